@@ -15,7 +15,7 @@ from . import runner
 from .drawn import drawn
 from .operated import across, maintained, operated, rebuilt
 from .scenario import Scenario
-from .stories import late_reports, sick_leaders, storm
+from .stories import late_reports, sick_leaders, storm, takeovers
 from .sweep import swept, untimed
 from .systematic import systematic
 
@@ -28,6 +28,7 @@ SHORT_SET = (
     "rollback-south", "corrupt-north.log", "pause-at-send-south", "kill-exchange",
     "all-members-kill", "all-members-reboot", "overload",
 )  # fmt: skip
+SHORT_TAKEOVER = "takeover-freeze-south"
 SHORT_SEEDS = range(1, 5)
 SHORT_OPERATED = range(1, 3)
 # What a machine adds if it has the cores to keep the default failure timeout.
@@ -38,6 +39,7 @@ QUICK_OPERATED = range(3, 7)
 SHORT_LEAST = {
     "intents with a healthy way": 20_000, "takeovers": 50, "whole listings amid faults": 100,
     "listings that admitted a gap": 20, "commands confirmed": 10, "changes logged": 3, "halts": 2,
+    "takeovers of the login": 1,
 }  # fmt: skip
 QUICK_LEAST = {
     "commands confirmed": 60, "changes logged": 20, "halts": 8,
@@ -76,7 +78,9 @@ def _parser() -> argparse.ArgumentParser:
         help="random scenarios in which operators give commands")  # fmt: skip
     add("--storms", type=lambda text: _pair("..", text), metavar="A..B",
         help="random scenarios whose faults strike the sockets of a FIX venue")  # fmt: skip
+    add("--takeovers", action="store_true", help="each way to lose the holder of a FIX login")
     add("--fix", action="store_true", help="play the chosen scenarios at a FIX venue")
+    add("--keep", action="store_true", help="keep the runs that pass, too")
     add("--only", metavar="GLOB", default="*", help="just the scenarios with such names")
     add("--shard", type=lambda text: _pair("/", text), metavar="I/N", default=(1, 1),
         help="every Nth scenario from the Ith, to share a set between machines")  # fmt: skip
@@ -104,6 +108,7 @@ def _short() -> list[Scenario]:
     scenarios += [s for s in systematic(slow, ticks) if s.name in SHORT_SET]
     scenarios += [drawn(seed, slow, ticks) for seed in SHORT_SEEDS]
     scenarios += [next(late_reports(slow))]
+    scenarios += [s for s in takeovers(slow, STORM_TICKS_PER_SECOND) if s.name == SHORT_TAKEOVER]
     scenarios = [replace(s, grace=SHORT_GRACE_S) for s in scenarios] + [*untimed(slow, ticks // 5)]
     scenarios = [replace(s, cores=SHORT_CORES) for s in scenarios]
     if _has_cores():
@@ -138,6 +143,8 @@ def _chosen(options: argparse.Namespace) -> list[Scenario]:
         scenarios += [drawn(seed, {}, PEAK_TICKS_PER_SECOND) for seed in range(first, last + 1)]
     if options.fix:
         scenarios = [s for s in map(Scenario.at_a_fix_venue, scenarios) if s.faults]
+    if options.takeovers:
+        scenarios += takeovers({"failure_timeout": "200ms"}, STORM_TICKS_PER_SECOND)
     if options.storms:
         first, last = options.storms
         cluster = {"failure_timeout": "200ms"}
@@ -172,10 +179,8 @@ def main() -> int:
         if options.command == "run":
             scenarios = _chosen(options)
             if not scenarios:
-                parser.error(
-                    "no scenario: give --short, --systematic, --sweep, --seeds, --operated or --storms"
-                )
-            results = runner.run_all(scenarios, options.out, options.jobs)
+                parser.error("no scenario: name a set, such as --short, --systematic or --seeds")
+            results = runner.run_all(scenarios, options.out, options.jobs, options.keep)
             print(runner.summary(results))
             if shortfalls := runner.shortfalls(results, _least(options)):
                 print("\n".join(shortfalls))

@@ -146,7 +146,7 @@ def waits(record: Record) -> Iterator[Wait]:
     }
     nights = days.nights(record)
     failover = _failover(record)
-    takeovers, answered = list(logins.takeovers(record)), record.rejected_unsent()
+    holdups, answered = logins.holdups(record), record.rejected_unsent()
     for intent in (intent for intent in record.intents if intent["order_id"] not in answered):
         strategy, cause = intent["strategy"], seconds(intent["cause_time_ns"])
         known = cause + (record.report_delay if intent["cause"] == "report" else 0)
@@ -155,12 +155,18 @@ def waits(record: Record) -> Iterator[Wait]:
         if any(since < due and cause < until for since, until in (*rests[strategy], *nights)):
             continue
         way = best[strategy].during(cause, due)
-        if any(since < due and cause < until for since, until in takeovers):
-            way = math.inf
+        held = holdups[strategy]
+        free = max([known, *(until for since, until in held if since < due)])
         steady = best[strategy].is_steady(cause - failover, due)
         needs = way + ALLOWANCE_S + (0 if steady else failover)
         taken = arrivals.get(intent["order_id"], math.inf)
-        yield Wait(intent, known, due, taken, way if known + needs <= due else math.inf, steady)
+        owed = free + needs <= due
+        if known < free and taken < math.inf:
+            # One that outlived a takeover has its 2 s anew once the login is back.
+            again = any(free < until and since < free + OUTAGE_S for since, until in held)
+            owed = taken > free + OUTAGE_S and not again
+            way = best[strategy].during(cause, free + OUTAGE_S)
+        yield Wait(intent, known, due, taken, way if owed else math.inf, steady)
 
 
 def healthy_way_is_used(record: Record) -> Iterator[str]:

@@ -34,8 +34,12 @@ class Book:
     resting: Mapping[str, int]
 
 
+# The states that a strategy's book had within a span, for each FIX login or for the exchange.
+Parts = list[list[Book]]
+
+
 class History:
-    """Every state that one strategy's book went through."""
+    """Every state that one strategy's book went through, on one login."""
 
     def __init__(self) -> None:
         self._times = [-math.inf]
@@ -59,34 +63,34 @@ def _nonzero(amounts: Mapping[str, int]) -> dict[str, int]:
 def listings_are_true(record: Record) -> Iterator[str]:
     """Each strategy's rows were the exchange's at some moment within the answer's stated age.
 
-    Two FIX logins report apart, so rows may then have any part of what happened within that age.
+    Two FIX logins report apart, so each may be seen at a moment of its own.
     """
-    histories: dict[str, History] = defaultdict(History)
+    histories: dict[str, dict[str, History]] = {name: {} for name in record.workers}
     for change in record.book:
-        histories[change["strategy"]].add(change)
-    names = record.workers.keys() | histories.keys()
+        own = histories.setdefault(change["strategy"], {})
+        own.setdefault(record.login(change["order_id"]), History()).add(change)
     # The exchange does not hear of positions that an operator sets.
     given = {c.words[1] for c in record.commands if c.words[0] == "set-positions"}
     for answer in (a for a in record.answers if "gaps" in a.body):
-        # A FIX venue dates what it has told by when it sent that, so nobody can know its delay.
-        span = _span(answer, record.report_delay if record.fix else 0)
-        books = {name: histories[name].between(*span) for name in sorted(names)}
+        books = {
+            name: [history.between(*_span(answer)) for history in own.values()]
+            for name, own in sorted(histories.items())
+        }
         if answer.route == "open-orders":
-            untrue = _orders(answer, books, record.fix)
+            untrue = _orders(answer, books)
         elif answer.route == "positions":
-            compared = {name: books[name] for name in books.keys() - given}
-            untrue = _positions(answer, compared, record.fix)
+            untrue = _positions(answer, {name: books[name] for name in books.keys() - given})
         else:
-            untrue = _exposure(answer, books, record.fix) if not given else iter(())
+            untrue = _exposure(answer, books) if not given else iter(())
         said = f"{answer.desk}'s {answer.route} at {answer.start:.2f} s"
         for what in untrue:
             yield f"{said}, {answer.body['ageMs']} ms old, had {what}"
 
 
-def _span(answer: Answer, hidden: float) -> tuple[float, float]:
+def _span(answer: Answer) -> tuple[float, float]:
     """When the exchange must have been in the state that an answer shows, however late it tells."""
     age = max(CACHED_S, answer.body["ageMs"] / 1000 + AGE_ERROR_S)
-    return answer.start - age - hidden - ALLOWANCE_S, answer.end + ALLOWANCE_S
+    return answer.start - age - ALLOWANCE_S, answer.end + ALLOWANCE_S
 
 
 def _rows(answer: Answer, key: str, names: Mapping[str, object]) -> Iterator[tuple[str, list[Row]]]:
@@ -97,49 +101,50 @@ def _rows(answer: Answer, key: str, names: Mapping[str, object]) -> Iterator[tup
             yield name, rows
 
 
-def _bounds(books: list[Book], symbol: str, in_part: bool) -> tuple[int, int]:
-    """The least and the most shares that the books had, or that a part of their fills gives."""
-    held = [book.positions.get(symbol, 0) for book in books]
-    if not in_part:
-        return min(held), max(held)
-    fills = [later - earlier for earlier, later in itertools.pairwise(held)]
-    return held[0] + sum(min(0, n) for n in fills), held[0] + sum(max(0, n) for n in fills)
+def _bounds(own: Parts, symbol: str) -> tuple[int, int]:
+    """The least and the most shares that a strategy can be seen to hold."""
+    held = [[book.positions.get(symbol, 0) for book in part] for part in own]
+    return sum(map(min, held)), sum(map(max, held))
 
 
-def _positions(answer: Answer, books: Mapping[str, list[Book]], in_part: bool) -> Iterator[str]:
+def _positions(answer: Answer, books: Mapping[str, Parts]) -> Iterator[str]:
     for name, rows in _rows(answer, "positions", books):
         shown = _nonzero({row["symbol"]: int(row["quantity"]) for row in rows})
-        true = any(book.positions == shown for book in books[name])
-        if in_part and not true:
-            symbols = shown.keys() | books[name][0].positions.keys()
-            bounds = {symbol: _bounds(books[name], symbol, in_part) for symbol in symbols}
-            true = all(least <= shown.get(s, 0) <= most for s, (least, most) in bounds.items())
-        if not true:
+        if not _adds_up(shown, sorted(books[name], key=len)):
             yield f"positions of {name} that the exchange did not have then: {shown}"
 
 
-def _orders(answer: Answer, books: Mapping[str, list[Book]], in_part: bool) -> Iterator[str]:
+def _adds_up(shown: Mapping[str, int], own: Parts) -> bool:
+    """Whether the positions are the sum of one state of each part."""
+    if len(own) <= 1:
+        return any(book.positions == shown for book in own[0]) if own else not shown
+    states = (held for held, _ in itertools.groupby(book.positions for book in own[0]))
+    rests = ({s: shown.get(s, 0) - held.get(s, 0) for s in {*shown, *held}} for held in states)
+    return any(_adds_up(_nonzero(rest), own[1:]) for rest in rests)
+
+
+def _orders(answer: Answer, books: Mapping[str, Parts]) -> Iterator[str]:
     """An order that waits for an answer may or may not rest. None that rests may be missing."""
     for name, rows in _rows(answer, "orders", books):
         listed = {row["orderId"] for row in rows}
         settled = {r["orderId"]: int(r["leaves"]) for r in rows if r["state"] == "resting"}
-        own = books[name]
-        true = any(settled.items() <= b.resting.items() and b.resting.keys() <= listed for b in own)
-        if in_part and not true:
-            rested = all(any(item in b.resting.items() for b in own) for item in settled.items())
-            true = rested and own[0].resting.keys() & own[-1].resting.keys() <= listed
-        if not true:
+        true = True
+        for part in books[name]:
+            rested = {order for book in part for order in book.resting}
+            own = {order: settled.pop(order) for order in rested & settled.keys()}.items()
+            true &= any(own <= b.resting.items() and b.resting.keys() <= listed for b in part)
+        if settled or not true:
             yield f"orders of {name} that were not those at the exchange then"
 
 
-def _exposure(answer: Answer, books: Mapping[str, list[Book]], in_part: bool) -> Iterator[str]:
+def _exposure(answer: Answer, books: Mapping[str, Parts]) -> Iterator[str]:
     """Each strategy may be seen at a moment of its own, so a sum has only bounds."""
     if answer.body["gaps"]:
         return
     shown = {row["symbol"]: row for row in answer.body["symbols"]}
-    held = {symbol for own in books.values() for book in own for symbol in book.positions}
-    for symbol in sorted(held | shown.keys()):
-        amounts = [_bounds(own, symbol, in_part) for own in books.values()]
+    every = (book for own in books.values() for part in own for book in part)
+    for symbol in sorted({symbol for book in every for symbol in book.positions} | shown.keys()):
+        amounts = [_bounds(own, symbol) for own in books.values()]
         row = shown.get(symbol, {"net": 0, "long": 0, "short": 0})
         for column, sign in (("long", 1), ("short", -1)):
             sides = [[max(0, sign * amount) for amount in own] for own in amounts]
@@ -201,11 +206,19 @@ def statuses_are_true(record: Record) -> Iterator[str]:
 
 
 def _grants(record: Record) -> Iterator[tuple[str, float, int]]:
-    """A FIX venue sees no fence, so a grant is dated by the strategy's next decision."""
+    """A FIX venue sees no fence, so a grant is dated by the first sign that its lane was past it."""
+    signs: dict[int, list[tuple[int, float]]] = defaultdict(list)
+    for intent in record.intents:
+        for write in record.written.get(intent["order_id"], ()):
+            lane = record.lanes.get(intent["strategy"], 0)
+            signs[lane].append((int(intent["position"]), write.latest))
+    for row in (row for row in record.status if row.get("commit_position")):
+        lane = int(row["endpoint"].partition("/")[2])
+        signs[lane].append((int(row["commit_position"]), seconds(row["time_ns"])))
     for name, epoch in record.grants:
-        own = (i for i in record.intents if i["strategy"] == name and i["cause"] != "report")
-        if later := next((i for i in own if int(i["position"]) > int(epoch)), None):
-            yield name, seconds(later["cause_time_ns"]), int(epoch)
+        later = [time for at, time in signs[record.lanes.get(name, 0)] if at > int(epoch)]
+        if later:
+            yield name, min(later), int(epoch)
 
 
 def _same_look(first: Answer, second: Answer) -> bool:

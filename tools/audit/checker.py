@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Callable, Iterator
 
-from . import availability, books, changes, days, fates, halts, limits, reductions
+from . import availability, books, changes, days, fates, halts, limits, logins, reductions
 from . import safety, sweep, timing, trail
 from .faults import SITES
 from .operators import READS
@@ -23,13 +23,14 @@ CHECKS: dict[str, tuple[Callable[[Record], Iterator[str]], ...]] = {
         timing.one_site_in_a_split,
     ),
     "P6": (safety.recovers_first, safety.one_leader, safety.commits_last),
-    "P7": (timing.nothing_stale, timing.nothing_late_is_accepted),
+    "P7": (timing.nothing_stale, timing.nothing_stale_is_written, timing.nothing_late_is_accepted),
     "P8": (safety.fills_count_once,),
     "P9": (
         availability.healthy_way_is_used,
         availability.sick_leader_costs_nothing,
         availability.outages_are_told,
     ),
+    "F6": (logins.lost_logins_return,),
     "linked": (fates.legs_share_one_fate,),
     "late start": (fates.latecomers_wait_for_an_emitter,),
     "states": (changes.stopped_is_never_shown_trading,),
@@ -100,6 +101,8 @@ def hazards(record: Record) -> dict[str, int]:
         return int(any(int(row[column]) > least for row in rows))
 
     fences = sum(row["event"] == "fence" for row in record.exchange)
+    consumed = {row["order_id"] for row in record.exchange}
+    consumed |= record.written.keys() - {intent["order_id"] for intent in record.intents}
     given = [command.code for command in record.commands if command.words[0] not in READS]
     halted = list(halts.given(record))
     deploys = {c.option("--name") for c in record.commands if c.words[0] == "deploy"}
@@ -141,7 +144,11 @@ def hazards(record: Record) -> dict[str, int]:
         "whole listings amid faults": books.compared(record),
         "listings that admitted a gap": sum(bool(a.body.get("gaps")) for a in record.answers),
         "takeovers": max(0, fences - len(record.workers)),
-        "takeovers of the login": max(0, sum(r["event"] == "logon" for r in record.logins) - 1),
+        "takeovers of the login": sum(
+            row["event"] == "logon" and 1 < seconds(row["time_ns"]) < record.duration
+            for row in record.logins
+        ),
+        "requests written and never consumed": len(record.written.keys() - consumed),
         "cancelled unsent": sum(i["outcome"] == "cancelled-unsent" for i in record.intents),
         "stale-epoch orders": sum(o["result"] == "stale-epoch" for o in record.orders()),
         "runs that trimmed the log": above("first_position", 1),

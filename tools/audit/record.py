@@ -8,12 +8,14 @@ import math
 import re
 from dataclasses import dataclass, field
 from datetime import datetime
+from functools import cached_property
 from pathlib import Path
 from typing import Any
 
+from . import wire
 from .faults import ALLOWANCE_S, Fault, merged
 from .inquiry import FILLS, FINAL, STORY
-from .operators import COMMANDS, EXPORT, Command
+from .operators import COMMANDS, EXPORT, OPENED, Command
 from .watcher import ANSWERS, LOOKS, Answer, Look
 
 Row = dict[str, str]
@@ -131,9 +133,21 @@ class Record:
     # What the desks listed during the run, and each change to what the exchange held.
     answers: list[Answer] = field(default_factory=list)
     book: list[Row] = field(default_factory=list)
-    # Whether the venue spoke FIX, and then each logon and logout.
+    # Whether the venue spoke FIX, and then each logon and logout, and all that was written to it.
     fix: bool = False
     logins: list[Row] = field(default_factory=list)
+    writes: list[wire.Write] = field(default_factory=list)
+
+    @cached_property
+    def written(self) -> dict[str, list[wire.Write]]:
+        """By order ID. A request that the venue skipped may be written again."""
+        by_order: dict[str, list[wire.Write]] = {}
+        for write in self.writes:
+            by_order.setdefault(write.order_id, []).append(write)
+        return by_order
+
+    def login(self, order_id: str) -> str:
+        return self.written[order_id][-1].login if order_id in self.written else ""
 
     def orders(self) -> list[Row]:
         return [row for row in self.exchange if row["event"] == "order"]
@@ -162,6 +176,8 @@ class Record:
 
     def earliest_send(self, order: Row) -> float:
         """The exchange sees only arrivals, so this takes off what faults can have added."""
+        if self.fix:
+            return self.written[order["order_id"]][-1].earliest
         sender = self.sender(order)
         time, cause = seconds(order["time_ns"]), seconds(order["cause_time_ns"])
         holding = (f for f in self.faults if f.holds_orders_of(sender, cause))
@@ -245,10 +261,17 @@ def read(directory: Path, grace: float) -> Record:
         {row["lane"]: int(row["end_position"]) for row in rows("lanes")},
         set(_UNSENT.findall(printed)) if printed and "lines were dropped" not in printed else None,
         answers,
-        rows("book") if answers else [],
+        rows("book") if answers or fix else [],
         fix,
         rows("logins") if fix else [],
+        _writes(directory) if fix else [],
     )
+
+
+def _writes(directory: Path) -> list[wire.Write]:
+    # The shaper is killed, so the last line may be cut short.
+    *lines, _ = (directory / wire.TAP).read_bytes().decode("latin-1").split("\n")
+    return list(wire.writes(lines, int((directory / OPENED).read_text(encoding="utf-8"))))
 
 
 def _lines(path: Path) -> list[str]:

@@ -58,15 +58,15 @@ def prepare(scenarios: Sequence[Scenario], out: Path) -> None:
         operators.build_probe(out)
 
 
-def run_all(scenarios: Sequence[Scenario], out: Path, jobs: int | None) -> list[Result]:
-    """Keeps only the failed runs' directories, and a line for each run in results.jsonl."""
+def run_all(scenarios: Sequence[Scenario], out: Path, jobs: int | None, keep: bool) -> list[Result]:
+    """Keeps the failed runs' directories, or all, and a line for each run in results.jsonl."""
     prepare(scenarios, out)
     results = []
     with open(out / RESULTS, "w", encoding="utf-8") as file:
         for cores in sorted({scenario.cores for scenario in scenarios}):
             pool = shares.pool(cores, jobs)
             try:
-                runs = [pool.submit(_run, s, out) for s in scenarios if s.cores == cores]
+                runs = [pool.submit(_run, s, out, keep) for s in scenarios if s.cores == cores]
                 for done in as_completed(runs):
                     results.append(done.result())
                     print(json.dumps(asdict(results[-1])), file=file, flush=True)
@@ -112,7 +112,7 @@ def play(scenario: Scenario, out: Path, cluster: Path | None = None) -> dict[str
     return failures
 
 
-def _run(scenario: Scenario, out: Path) -> Result:
+def _run(scenario: Scenario, out: Path, keep: bool) -> Result:
     directory = out / scenario.name
     if (directory / LAB_MARKER).exists():
         shutil.rmtree(directory)
@@ -120,7 +120,7 @@ def _run(scenario: Scenario, out: Path) -> Result:
     result = judge(directory, scenario.grace)
     result.breaches |= failures
     result.kind = _kind(scenario)
-    if not result.breaches:
+    if not (result.breaches or keep):
         shutil.rmtree(directory)
         for suffix in ("toml", "txt"):
             (out / f"{scenario.name}.{suffix}").unlink()

@@ -1,4 +1,4 @@
-"""Stories that need settings of their own: late reports, sick leaders, and storms on FIX."""
+"""Stories that need settings of their own: late reports, sick leaders, and faults at a FIX venue."""
 
 from __future__ import annotations
 
@@ -41,6 +41,25 @@ def sick_leaders() -> Iterator[Scenario]:
     for (name, faults), timeout in itertools.product(stories.items(), ("40ms", "200ms")):
         cluster = {"failure_timeout": timeout}
         yield _story(f"{SICK_LEADER}-{name}-{timeout}", faults, cluster, 2000, 200, "500ms")
+
+
+def takeovers(cluster: Table, ticks: int) -> Iterator[Scenario]:
+    """The venue answers 200 ms late, so each fault finds orders unanswered."""
+    for site in SITES:
+        log = f"{site}.log"
+        for name, fault in {
+            "kill": Fault("kill", site, 3, 9),
+            "freeze": Fault("pause", log, 3, 9),
+            "isolate": Fault("isolate", site, 3, 9, keep=("exchange",)),
+            "cut": Fault("cut", log, 3, 9, "exchange"),
+            "mute": Fault("cut", log, 3, 9, "exchange", one_way=True),
+            "deafen": Fault("cut", "exchange", 3, 9, log, one_way=True),
+            "slow": Fault("delay", log, 3, 9, "exchange", amount=0.7),
+        }.items():
+            title = f"takeover-{name}-{site}"
+            story = under_load(title, zlib.crc32(title.encode()), 12, 1, [fault], cluster, ticks)
+            tables = {**story.tables, "exchange": {"report_delay": "200ms"}}
+            yield replace(story, tables=tables).at_a_fix_venue()
 
 
 def storm(seed: int, cluster: Table, ticks: int) -> Scenario:

@@ -13,6 +13,7 @@ from .operators import Command
 from .record import Hold, Record, Trail
 from .test_checker import SECOND, expire, find, member, sound
 from .watcher import POLLED, Answer
+from .wire import Write
 
 # When, which order, shares bought, and what rests afterwards.
 CHANGES = ((1, "a1", 0, 10), (2, "a1", 4, 6), (6, "a1", 6, 0), (7, "a2", 0, 5), (15, "a2", -5, 0))
@@ -66,12 +67,26 @@ class BooksTest(unittest.TestCase):
         record.report_delay = 5
         self.assertIn("books", checker.breaches(record))
 
-    def test_two_fix_logins_may_show_a_part_of_the_fills_within_the_age(self) -> None:
-        for quantity, fix, breach in ((6, False, True), (6, True, False), (11, True, True)):
+    def test_only_fills_on_different_fix_logins_may_overtake_each_other(self) -> None:
+        for login, quantity, breach in (
+            ("1", 4, False),
+            ("1", 6, True),  # the first fill is lost
+            ("2", 6, True),
+            ("2", 8, True),  # it is booked twice
+            ("1", 104, True),
+            ("2", 104, False),
+        ):
             rows = [{"strategy": "a", "symbol": "S", "quantity": quantity}]
             record = told("positions", {"positions": rows, "gaps": [], "ageMs": 9000})
-            record.fix = fix
-            self.assertEqual(breach, any(books.listings_are_true(record)), (quantity, fix))
+            record.book[3]["bought"] = "100"
+            record.writes = [Write(0, 0, "", "1", "a1"), Write(0, 0, "", login, "a2")]
+            self.assertEqual(breach, any(books.listings_are_true(record)), (login, quantity))
+
+    def test_the_age_counts_a_fix_venues_late_reports(self) -> None:
+        rows = [{"strategy": "a", "symbol": "S", "quantity": 4}]
+        record = told("positions", {"positions": rows, "gaps": [], "ageMs": 0})
+        record.fix, record.report_delay = True, 5
+        self.assertTrue(any(books.listings_are_true(record)))
 
     def test_a_poll_has_exactly_the_fills_before_the_end_that_it_names(self) -> None:
         first, second = ({"time": f"1970-01-01T00:00:0{at}Z", "quantity": "1"} for at in (2, 6))
@@ -156,8 +171,16 @@ class BooksTest(unittest.TestCase):
         order = find(record.exchange, "a20")
         for time in map(str, range(6 * SECOND, 12 * SECOND, SECOND // 10)):
             record.exchange.append(order | {"time_ns": time, "cause_time_ns": time})
+        record.writes = [Write(n / 2, n / 2, "north.log", "1", f"b{n}") for n in range(1, 40)]
         for epoch, breach in (("4", True), ("19", False)):
             record.grants = {("a", epoch): "north"}
+            self.assertEqual(breach, any(books.statuses_are_true(record)))
+
+    def test_a_grant_with_no_later_order_still_supersedes(self) -> None:
+        record = told("status", status())
+        record.fix, record.grants = True, {("a", "1"): "north", ("a", "50"): "south"}
+        for committed, breach in (("50", False), ("51", True)):
+            record.status = [member(5, "witness/0", "follower") | {"commit_position": committed}]
             self.assertEqual(breach, any(books.statuses_are_true(record)))
 
     def test_one_look_counts_once_while_it_is_recent(self) -> None:

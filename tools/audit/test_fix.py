@@ -1,26 +1,50 @@
-"""The record of a FIX venue, which has no epochs and takes a repeat. North holds the login."""
+"""The record of a FIX venue, which has no epochs and takes a repeat. North holds login 1."""
 
 from __future__ import annotations
 
 import unittest
+from dataclasses import replace
 
-from . import checker
+from . import checker, wire
 from .faults import Fault
-from .record import Record
+from .record import Record, Row, seconds
 from .test_checker import SECOND, expire, find, sound
+from .wire import Write
+
+NORTH_DIES = Fault("kill", "north", 2.2, 12)
+
+
+def event(time: float, what: str, login: str, site: str) -> Row:
+    return {"time_ns": str(int(time * SECOND)), "event": what, "login": login, "site": site}
 
 
 def at_a_fix_venue(*faults: Fault) -> Record:
     record = sound(*faults)
     record.fix = True
-    record.logins = [{"time_ns": "-1", "event": "logon", "login": "main", "site": "north"}]
+    record.logins = [event(-1, "logon", "1", "north")]
     record.grants = {("a", "1"): "north", ("b", "2"): "south"}
-    record.exchange = [order | {"epoch": "0", "site": "north"} for order in record.orders()]
+    record.exchange = [o | {"epoch": "0", "site": "north", "login": "1"} for o in record.orders()]
     return record
 
 
-def broken(record: Record) -> list[str]:
-    return sorted(checker.breaches(record))
+def taken_over(logon: float, second_login: bool = False) -> Record:
+    """North dies, and South takes its login then. Later orders use South's own, if it has one."""
+    record = at_a_fix_venue(NORTH_DIES)
+    record.logins += [event(-1, "logon", "2", "south")] * second_login
+    record.logins += [event(logon, "logout", "1", "north"), event(logon, "logon", "1", "south")]
+    for order in record.exchange:
+        if seconds(order["time_ns"]) > NORTH_DIES.start:
+            order.update(site="south", login="2" if second_login else "1")
+    return record
+
+
+def broken(record: Record, **written: float) -> list[str]:
+    """Each order was written at its cause, unless another time is given."""
+    writes = list(record.writes)
+    for order in record.exchange:
+        time = written.get(order["order_id"], seconds(order["cause_time_ns"]))
+        writes.append(Write(time, time, f"{order['site']}.log", order["login"], order["order_id"]))
+    return sorted(checker.breaches(replace(record, writes=sorted(writes, key=lambda w: w.latest))))
 
 
 class FixTest(unittest.TestCase):
@@ -51,22 +75,81 @@ class FixTest(unittest.TestCase):
             find(record.exchange, "a5").update(kind=kind, quantity=quantity)
             self.assertEqual(promises, broken(record))
 
-    def test_a_paused_venue_reads_an_order_late_by_its_pause_and_no_more(self) -> None:
-        for read_at, breach in ((6.3, False), (6.8, True)):
-            record = at_a_fix_venue(Fault("pause", "exchange", 2.1, 6))
-            find(record.exchange, "a4")["time_ns"] = str(int(read_at * SECOND))
-            self.assertEqual(breach, "P7" in broken(record), read_at)
+    def test_a_paused_venue_excuses_a_late_arrival_and_no_late_write(self) -> None:
+        record = at_a_fix_venue(Fault("pause", "exchange", 2.1, 6))
+        find(record.exchange, "a5")["time_ns"] = str(int(6.05 * SECOND))
+        self.assertEqual([], broken(record, a5=2.9))
+        self.assertEqual(["P7"], broken(record, a5=3.2))
+
+    def test_a_starved_venue_excuses_no_late_write(self) -> None:
+        record = at_a_fix_venue()
+        find(record.exchange, "a5")["time_ns"] = str(int(3.3 * SECOND))
+        look = {"time_ns": str(3 * SECOND), "finding": "starved", "waited_ns": str(SECOND)}
+        record.health = [look | {"subject": subject} for subject in ("exchange", "shaper")]
+        self.assertEqual([], broken(record))
+        self.assertEqual(["P7"], broken(record, a5=3.2))
+
+    def test_a_late_write_counts_though_the_venue_never_read_it(self) -> None:
+        record = at_a_fix_venue()
+        expire(record, "a", 3, 3)
+        record.writes = [Write(4, 4, "north.log", "1", "a6")]
+        self.assertIn("P7", broken(record))
+
+    def test_a_holder_that_wakes_may_finish_one_write(self) -> None:
+        record = at_a_fix_venue(Fault("pause", "north.log", 2.001, 2.9))
+        expire(record, "ab", 2.5, 2.5)
+        self.assertEqual([], broken(record, a4=2.9))
+        self.assertEqual(["P7"], broken(record, a4=2.9, b4=2.91))
 
     def test_the_socket_falls_silent_with_its_majority(self) -> None:
         self.assertEqual([], broken(at_a_fix_venue(Fault("isolate", "south", 2, 9))))
         cut_off = Fault("isolate", "north.log", 2, 9, keep=("exchange",))
         self.assertIn("P5", broken(at_a_fix_venue(cut_off)))
 
-    def test_intents_may_expire_only_for_a_while_after_the_holder_fails(self) -> None:
-        for site, time, breach in (("north", 3, False), ("north", 7.5, True), ("south", 3, True)):
-            record = at_a_fix_venue(Fault("kill", site, 2, 9))
-            for order in record.exchange:
-                moved = site == "north" and int(order["time_ns"]) > 2 * SECOND
-                order["site"] = "south" if moved else "north"
+    def test_not_even_a_heartbeat_goes_to_a_paused_venue_without_a_majority(self) -> None:
+        record = at_a_fix_venue(Fault("isolate", "south", 2, 9), Fault("pause", "exchange", 2, 9))
+        for time, promises in ((4.9, []), (5.1, ["P5"])):
+            record.writes = [Write(time, time, "south.log", "2", "")]
+            self.assertEqual(promises, broken(record))
+
+    def test_a_lost_login_is_back_within_five_seconds(self) -> None:
+        self.assertEqual([], broken(taken_over(7.1, second_login=True)))
+        self.assertEqual(["F6"], broken(taken_over(7.3, second_login=True)))
+
+    def test_intents_may_expire_only_until_the_only_login_is_back(self) -> None:
+        for logon, time, breach in ((5.5, 3, False), (5.5, 6, False), (3, 4, True), (7, 7, True)):
+            record = taken_over(logon)
             expire(record, "a", time, time)
-            self.assertEqual(["P9"] * breach, broken(record), (site, time))
+            self.assertEqual(["P9"] * breach, broken(record), (logon, time))
+
+    def test_beside_an_open_login_only_a_strategy_with_a_request_on_the_lost_one_waits(self) -> None:
+        for first, promises in ((2, []), (2.5, ["P9"])):
+            record = taken_over(5.5, second_login=True)
+            expire(record, "a", first, 5)
+            self.assertEqual(promises, broken(record), first)
+
+    def test_a_change_waits_for_the_login_on_which_its_order_rests(self) -> None:
+        record = taken_over(5.5, second_login=True)
+        expire(record, "a", 2.5, 5)
+        find(record.intents, "a5")["kind"] = "replace"
+        self.assertEqual(["P9"], broken(record))
+        rests = {"time_ns": "1", "order_id": "a1", "symbol": "S", "bought": "0", "leaves": "1"}
+        record.book = [rests | {"strategy": "a"}]
+        self.assertEqual([], broken(record))
+
+    def test_a_slow_holder_or_the_loss_of_the_other_site_excuses_no_expiry(self) -> None:
+        slow = Fault("delay", "north.log", 2, 9, "exchange", amount=0.02)
+        for fault in (slow, Fault("kill", "south", 2, 9)):
+            record = at_a_fix_venue(fault)
+            expire(record, "a", 3, 3)
+            self.assertEqual(["P9"], broken(record), fault)
+
+    def test_a_message_may_be_split_between_reads(self) -> None:
+        lines = [
+            "10 20 north.log 7 8=FIX.4.4|35=0|49=A|10=000|8=FIX.4.4|35=D|49=A|1",
+            "10 30 south.log 8 8=FIX.4.4|35=H|49=B|11=x|10=000|",
+            "20 40 north.log 7 1=x|10=000|",
+        ]
+        found = wire.writes((line.replace("|", "\x01") for line in lines), 0)
+        told = [(round(w.latest * SECOND), w.login, w.order_id) for w in found]
+        self.assertEqual([(20, "A", ""), (30, "B", ""), (40, "A", "x")], told)

@@ -8,9 +8,10 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from . import changes, days, halts, logins, reductions
-from .faults import ALLOWANCE_S, KILLS, SITES, STOP_LIMIT_S, Fault, Phase, merged, phases
+from .faults import ALLOWANCE_S, KILLS, SITES, STOP_ERROR_S, STOP_LIMIT_S
+from .faults import Fault, Phase, merged, phases
 from .record import Record, Row, seconds
-from .starvation import Starvation
+from .wire import Write
 
 # Under faults that spare a site and a majority, every strategy trades again within this time.
 FAILOVER_LIMIT_S = 5.0
@@ -24,6 +25,9 @@ FRESH_S = 0.5
 
 def stop_times(record: Record) -> Iterator[tuple[str, float]]:
     """Yields, for each time that a worker lost the majority, how long it went on sending."""
+    if record.fix:
+        yield from _stop_times_of_gateways(record)
+        return
     by_sender: dict[tuple[str, str], list[Row]] = defaultdict(list)
     for order in record.orders():
         by_sender[record.sender(order), record.log(order)].append(order)
@@ -33,6 +37,16 @@ def stop_times(record: Record) -> Iterator[tuple[str, float]]:
             # An order that arrived after the span may have been sent after it.
             during = (o for o in orders if start < seconds(o["time_ns"]) < end)
             yield worker, max([start, *(record.earliest_send(o) for o in during)]) - start
+
+
+def _stop_times_of_gateways(record: Record) -> Iterator[tuple[str, float]]:
+    """F4 is about every message, whether or not the venue read it."""
+    for node in map(record.gateway, SITES):
+        cut_off = (p for p in phases(record.faults) if not p.has_majority(node, record.logs[-1]))
+        for start, end in merged([(p.start, p.end) for p in cut_off]):
+            own = (w for w in record.writes if w.node == node)
+            during = [w for w in own if start < w.earliest and w.latest < end]
+            yield node, max(0, _begun(record, during[-1]) - start) if during else 0
 
 
 def stops_in_time(record: Record) -> Iterator[str]:
@@ -78,19 +92,37 @@ def one_site_in_a_split(record: Record) -> Iterator[str]:
 
 def nothing_stale(record: Record) -> Iterator[str]:
     limits = {i["order_id"]: seconds(i["max_age_ns"]) for i in record.intents if i["max_age_ns"]}
-    starvation = Starvation(record)
-    for order in record.orders():
+    for order in () if record.fix else record.orders():
         cause = seconds(order["cause_time_ns"])
         deadline = cause + limits.get(order["order_id"], math.inf) + ALLOWANCE_S
         arrival = seconds(order["time_ns"])
-        if record.fix and arrival > deadline:
-            # That venue notes an order as it reads it, after any pause or wait for a core.
-            pauses = (f for f in record.faults if f.do == "pause" and f.hits("exchange"))
-            paused = sum(max(0, min(f.end, arrival) - max(f.start, cause)) for f in pauses)
-            starved = sum(starvation.of(p, deadline, arrival) for p in ("shaper", "exchange"))
-            deadline += paused + starved
         if arrival > deadline and record.earliest_send(order) > deadline:
             yield f"{order['order_id']} came {arrival - cause:.3f} s after its cause"
+
+
+def nothing_stale_is_written(record: Record) -> Iterator[str]:
+    """F5, also for what the venue never read. Nothing that befalls the venue is an excuse."""
+    for intent in (intent for intent in record.intents if intent["max_age_ns"]):
+        cause = seconds(intent["cause_time_ns"])
+        deadline = cause + seconds(intent["max_age_ns"]) + ALLOWANCE_S
+        for write in record.written.get(intent["order_id"], ()):
+            if write.earliest > deadline and not cause <= _begun(record, write) <= deadline:
+                yield f"{write.order_id} was written {write.earliest - cause:.3f} s after its cause"
+
+
+def _begun(record: Record, write: Write) -> float:
+    """A stop can fall between the last check and the write, so it holds one write of each login."""
+    for fault in (f for f in record.faults if f.hits(write.node) and f.start < write.latest):
+        if fault.do == "stutter" and write.earliest < fault.end + fault.amount:
+            stop = max(fault.start, write.earliest - fault.amount) + STOP_ERROR_S
+        elif fault.stops(write.node):
+            stop = fault.start + STOP_ERROR_S
+        else:
+            continue
+        own = (w for w in record.writes if (w.node, w.login) == (write.node, write.login))
+        if not any(stop < w.earliest and w.latest < write.latest for w in own):
+            return min(stop, write.earliest)
+    return write.earliest
 
 
 def nothing_late_is_accepted(record: Record) -> Iterator[str]:
@@ -171,12 +203,11 @@ def due(record: Record, start: float, end: float) -> set[str]:
         before, after = close - start, end - reopen
         if close < end and start < reopen and max(before, after) < ORDER_GAP_S:
             return set()
-    if any(since < end and end - until < ORDER_GAP_S for since, until in logins.takeovers(record)):
-        return set()
     return {
         strategy
-        for strategy in record.workers
-        if not any(
+        for strategy, held in logins.holdups(record).items()
+        if not any(since < end and end - until < ORDER_GAP_S for since, until in held)
+        and not any(
             since < end and start < until
             for since, until in (
                 *changes.rests(record, strategy),

@@ -48,6 +48,12 @@ final class ByteQueue {
     return count;
   }
 
+  /** Returns a view of what the last {@link #fill} read, given its count. */
+  ByteBuffer lastRead(int count) {
+    ByteBuffer in = chunks.getLast().in;
+    return in.slice(in.position() - count, count);
+  }
+
   /** Writes up to the {@code end}th byte ever added. Returns whether the sink took it all. */
   boolean drain(WritableByteChannel sink, long end) throws IOException {
     while (removed < end) {

@@ -34,8 +34,12 @@ final class Connection {
     this.server = configure(SocketChannel.open(), door);
     this.clientKey = client.register(relay.selector(), SelectionKey.OP_READ, this);
     this.dialAtNs = System.nanoTime() + 3 * door.forward().delayNs;
-    this.forward = new Pipe(relay, door.forward(), client, server, dialAtNs);
-    this.backward = new Pipe(relay, door.backward(), server, client, 0);
+    Tap.Line tapped =
+        door.tap() == null
+            ? null
+            : new Tap.Line(door.tap(), door.route().hop().from(), client.socket().getPort());
+    this.forward = new Pipe(relay, door.forward(), client, server, dialAtNs, tapped);
+    this.backward = new Pipe(relay, door.backward(), server, client, 0, null);
   }
 
   private static SocketChannel configure(SocketChannel channel, Relay.Door door)
@@ -96,7 +100,7 @@ final class Connection {
         if (door.source() != null) {
           server.bind(door.source());
         }
-        InetSocketAddress target = Shaper.loopback(door.targetPort());
+        InetSocketAddress target = Shaper.loopback(door.route().targetPort());
         established = server.connect(target);
       } else {
         established = server.finishConnect();

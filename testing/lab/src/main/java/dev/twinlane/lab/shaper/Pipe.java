@@ -3,6 +3,7 @@ package dev.twinlane.lab.shaper;
 import java.io.IOException;
 import java.nio.channels.SocketChannel;
 import org.agrona.collections.LongArrayQueue;
+import org.jspecify.annotations.Nullable;
 
 /** One direction of one relayed connection. Each read is delivered when it is due, in order. */
 final class Pipe {
@@ -16,6 +17,7 @@ final class Pipe {
   private final SocketChannel source;
   private final SocketChannel sink;
   private final ByteQueue bytes;
+  private final Tap.@Nullable Line tapped;
 
   // For each read in flight: where it ends, when it is due, and when it was due at the earliest,
   // had it reached the socket just after the relay last looked.
@@ -33,7 +35,14 @@ final class Pipe {
   private boolean finished;
 
   /** Makes a pipe that delivers nothing before {@code firstDueNs}. */
-  Pipe(Relay relay, Leg leg, SocketChannel source, SocketChannel sink, long firstDueNs) {
+  Pipe(
+      Relay relay,
+      Leg leg,
+      SocketChannel source,
+      SocketChannel sink,
+      long firstDueNs,
+      Tap.@Nullable Line tapped) {
+    this.tapped = tapped;
     this.relay = relay;
     this.leg = leg;
     this.source = source;
@@ -69,6 +78,9 @@ final class Pipe {
           bytes.fill(source, bottleneck == null ? ByteQueue.CHUNK_BYTES : bottleneck.turnBytes());
     } catch (IOException reset) {
       count = -1;
+    }
+    if (count > 0 && tapped != null) {
+      tapped.record(bytes.lastRead(count), relay.drainedAtNs());
     }
     if (count < 0) {
       endSource();

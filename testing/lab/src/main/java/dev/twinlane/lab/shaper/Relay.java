@@ -22,7 +22,7 @@ import org.HdrHistogram.SingleWriterRecorder;
 import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
 
-/** One thread of the shaper, with the connections that it carries. It makes no garbage. */
+/** One thread of the shaper, with the connections that it carries. Only a tap makes garbage. */
 final class Relay implements Runnable {
   static final long MAX_ERROR_NS = 60_000_000_000L;
 
@@ -36,7 +36,8 @@ final class Relay implements Runnable {
   /** A listening port, where it leads, and from which address if that matters. */
   record Door(
       ServerSocketChannel listener,
-      int targetPort,
+      ShaperPlan.Route route,
+      @Nullable Tap tap,
       @Nullable InetSocketAddress source,
       Leg forward,
       Leg backward) {}
@@ -49,6 +50,7 @@ final class Relay implements Runnable {
   private final SingleWriterRecorder errors = new SingleWriterRecorder(1, MAX_ERROR_NS, 2);
   private final Consumer<SelectionKey> onReady = this::onReady;
   private long blindSinceNs;
+  private long drainedAtNs = System.nanoTime();
   private boolean asleep;
   private boolean worked;
   private volatile boolean stopped;
@@ -62,15 +64,21 @@ final class Relay implements Runnable {
   }
 
   void listen(
-      int port, int targetPort, @Nullable InetSocketAddress source, Leg forward, Leg backward)
+      ShaperPlan.Route route,
+      @Nullable Tap tap,
+      @Nullable InetSocketAddress source,
+      Leg forward,
+      Leg backward)
       throws IOException {
     ServerSocketChannel listener = ServerSocketChannel.open();
-    listener.setOption(StandardSocketOptions.SO_REUSEADDR, true).bind(Shaper.loopback(port));
+    listener
+        .setOption(StandardSocketOptions.SO_REUSEADDR, true)
+        .bind(Shaper.loopback(route.listenPort()));
     listener.configureBlocking(false);
     listener.register(
         selector,
         SelectionKey.OP_ACCEPT,
-        new Door(listener, targetPort, source, forward, backward));
+        new Door(listener, route, tap, source, forward, backward));
   }
 
   @Override
@@ -86,7 +94,8 @@ final class Relay implements Runnable {
           spinner.stop();
         }
         blindSinceNs = lookedNs;
-        long waitNs = spin ? 0 : nextNs - System.nanoTime();
+        long roundNs = System.nanoTime();
+        long waitNs = spin ? 0 : nextNs - roundNs;
         asleep = waitNs >= MILLISECOND_NS;
         if (asleep) {
           selector.select(onReady, Math.min(waitNs / MILLISECOND_NS, 1000));
@@ -100,6 +109,7 @@ final class Relay implements Runnable {
           lookedNs = System.nanoTime();
           selector.selectNow(onReady);
         }
+        drainedAtNs = roundNs;
       }
       connections.forEach(Connection::close);
       selector.keys().forEach(key -> CloseHelper.quietClose(key.channel()));
@@ -131,6 +141,13 @@ final class Relay implements Runnable {
   /** Returns the earliest time at which what is being read now may have reached its socket. */
   long blindSinceNs() {
     return blindSinceNs;
+  }
+
+  /**
+   * Like {@link #blindSinceNs}, but true even if the thread then waited for a core in its sleep.
+   */
+  long drainedAtNs() {
+    return drainedAtNs;
   }
 
   Selector selector() {

@@ -5,12 +5,14 @@ import dev.twinlane.io.Site;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.HdrHistogram.Histogram;
+import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
 
 /** Relays TCP connections with delay, jitter, a bandwidth cap and cuts. It is never early. */
@@ -21,9 +23,11 @@ public final class Shaper implements AutoCloseable {
   private final Map<Hop, Leg> legs = new HashMap<>();
   private final Map<Integer, Relay> relays = new TreeMap<>();
   private final Bottleneck[] witnessWires = new Bottleneck[2];
+  private final @Nullable Tap tap;
 
   /** Listens on every route's port and starts relaying. */
   public Shaper(ShaperPlan plan) throws IOException {
+    tap = plan.tapFile().isEmpty() ? null : new Tap(Path.of(plan.tapFile()));
     if (plan.witnessBitsPerSecond() > 0) {
       Arrays.setAll(witnessWires, way -> new Bottleneck(plan.witnessBitsPerSecond()));
     }
@@ -34,8 +38,8 @@ public final class Shaper implements AutoCloseable {
         relays.put(route.thread(), relay);
       }
       relay.listen(
-          route.listenPort(),
-          route.targetPort(),
+          route,
+          route.hop().to().equals(Names.EXCHANGE) ? tap : null,
           sourceOf(route.hop()),
           leg(route.hop(), route),
           leg(route.hop().reversed(), route));
@@ -83,6 +87,7 @@ public final class Shaper implements AutoCloseable {
   @Override
   public void close() {
     relays.values().forEach(Relay::stop);
+    CloseHelper.quietClose(tap);
   }
 
   private static @Nullable InetSocketAddress sourceOf(Hop hop) {

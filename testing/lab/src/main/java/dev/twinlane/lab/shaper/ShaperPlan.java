@@ -7,8 +7,10 @@ import java.util.List;
  *
  * @param spin whether its threads spin, which is exact, or sleep, which spares cores
  * @param witnessBitsPerSecond the witness's bandwidth each way, or 0 for no cap
+ * @param tapFile where to record what nodes write to the exchange, or empty
  */
-public record ShaperPlan(long seed, boolean spin, long witnessBitsPerSecond, List<Route> routes) {
+public record ShaperPlan(
+    long seed, boolean spin, long witnessBitsPerSecond, List<Route> routes, String tapFile) {
   /**
    * The way from one node to one endpoint of another.
    *

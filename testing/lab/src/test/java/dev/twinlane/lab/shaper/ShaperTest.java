@@ -181,7 +181,7 @@ class ShaperTest {
     target = keep(new ServerSocket(0, 8, InetAddress.getLoopbackAddress()));
     port = keep(new Ports()).take();
     var route = new ShaperPlan.Route(OUT, port, target.getLocalPort(), DELAY_NS, jitterNs, 0);
-    shaper = keep(new Shaper(new ShaperPlan(1, spin, bitsPerSecond, List.of(route))));
+    shaper = keep(new Shaper(new ShaperPlan(1, spin, bitsPerSecond, List.of(route), "")));
   }
 
   private Socket connect() throws IOException {
