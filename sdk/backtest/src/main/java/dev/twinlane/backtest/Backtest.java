@@ -44,7 +44,12 @@ public final class Backtest {
   private int day;
   private int lapses;
 
-  private Backtest(RecordedMarket market, Replica replica, long latencyNs, Blotter blotter) {
+  private Backtest(
+      RecordedMarket market,
+      Replica replica,
+      long latencyNs,
+      double surpriseRatio,
+      Blotter blotter) {
     this.market = market;
     this.replica = replica;
     this.latencyNs = latencyNs;
@@ -55,7 +60,7 @@ public final class Backtest {
     for (int i = 0; i < described.size(); i++) {
       instruments.put(symbols[i], described.get(i));
     }
-    exchange = new LocalExchange(market.symbolCount(), this::isListed, this::queue);
+    exchange = new LocalExchange(market.symbolCount(), this::isListed, surpriseRatio, this::queue);
     lane = new LocalLane(replica, new Sender(), nowNs);
   }
 
@@ -65,16 +70,21 @@ public final class Backtest {
    */
   public static List<String> run(
       RecordedMarket market, Replica replica, long latencyNs, Path directory) throws IOException {
-    return run(market, replica, latencyNs, FeedOutage.none(), directory);
+    return run(market, replica, latencyNs, FeedOutage.none(), 0, directory);
   }
 
   public static List<String> run(
-      RecordedMarket market, Replica replica, long latencyNs, FeedOutage outage, Path directory)
+      RecordedMarket market,
+      Replica replica,
+      long latencyNs,
+      FeedOutage outage,
+      double surpriseRatio,
+      Path directory)
       throws IOException {
     try (Blotter blotter = new Blotter(market, directory);
         TableWriter log = new TableWriter(directory.resolve("log.csv"), List.of("time", "text"))) {
       replica.log().follow(line -> log.row(Instant.EPOCH.plusNanos(line.timeNs()), line.text()));
-      new Backtest(market, replica, latencyNs, blotter).play(outage);
+      new Backtest(market, replica, latencyNs, surpriseRatio, blotter).play(outage);
       replica
           .hiddenState()
           .ifPresent(

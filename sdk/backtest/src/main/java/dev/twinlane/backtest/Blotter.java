@@ -76,17 +76,17 @@ final class Blotter implements Closeable {
     if (report.type == Report.Type.ACCEPTED || report.type == Report.Type.REJECTED) {
       requests[order.kind.ordinal()]++;
       rejected += report.type == Report.Type.REJECTED ? 1 : 0;
-    } else if (report.type == Report.Type.FILL) {
+    } else if (report.type.isTrade()) {
       advanceTo(report.timeNs);
-      fills++;
-      traded += report.fillQuantity;
-      long position =
-          equity.onFill(order.symbol, order.side.sign() * report.fillQuantity, report.fillPrice);
+      int sign = report.type == Report.Type.BUSTED ? -1 : 1;
+      fills += sign;
+      traded += sign * report.fillQuantity;
+      long position = equity.onFill(order.symbol, report.bought(), report.fillPrice);
       trades.row(
           Instant.EPOCH.plusNanos(report.timeNs),
           market.symbols().get(order.symbol),
           order.side.name().toLowerCase(Locale.ROOT),
-          plain(quantity(report.fillQuantity)),
+          plain(quantity(sign * report.fillQuantity)),
           plain(price(report.fillPrice)),
           plain(quantity(position)),
           order.rootId);

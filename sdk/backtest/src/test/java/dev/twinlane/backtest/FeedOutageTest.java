@@ -65,6 +65,7 @@ class FeedOutageTest {
         Replica.start(deployment, 1, listener),
         MS,
         new FeedOutage(1000 * MS, 3000 * MS),
+        0,
         directory);
 
     assertThat(heard).containsExactly("tick", "silent", "age 2500", "gap 2", "back", "tick");

@@ -1,7 +1,12 @@
 package dev.twinlane.harness;
 
+import dev.twinlane.api.Reason;
+import dev.twinlane.api.Side;
+import dev.twinlane.api.TickKind;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
+import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +19,14 @@ final class Counterparty {
   private final Consumer<Report> reports;
   private int toReject;
 
+  /** By order, the fills that stand, latest last. */
+  private final Map<Long, ArrayDeque<Report>> fills = new HashMap<>();
+
+  /** Today's latest price of each symbol and kind of tick. */
+  private final Map<List<?>, Long> prices = new HashMap<>();
+
+  private boolean open;
+
   Counterparty(Consumer<Report> reports) {
     this.reports = reports;
   }
@@ -22,11 +35,29 @@ final class Counterparty {
     toReject++;
   }
 
+  void setOpen(boolean nowOpen) {
+    if (nowOpen && !open) {
+      prices.clear();
+    }
+    open = nowOpen;
+  }
+
+  void onTick(TickKind kind, int symbol, long price, long size) {
+    prices.compute(List.of(symbol, kind), (key, former) -> size == 0 ? null : price);
+  }
+
   void take(Order request) {
     Resting root = resting.get(request.rootId);
     if (toReject > 0 || (root == null && request.kind != Order.Kind.NEW)) {
       toReject = Math.max(0, toReject - 1);
       reports.accept(report(Report.Type.REJECTED, request, root == null ? 0 : root.leaves));
+      return;
+    }
+    Reason objection = objection(request, root == null ? request : root.order);
+    if (objection != Reason.NONE) {
+      Report rejection = report(Report.Type.REJECTED, request, root == null ? 0 : root.leaves);
+      rejection.reason = objection;
+      reports.accept(rejection);
       return;
     }
     if (root == null) {
@@ -37,6 +68,41 @@ final class Counterparty {
     root.price = request.price;
     leave(root, request.kind == Order.Kind.CANCEL ? 0 : request.quantity);
     reports.accept(report(Report.Type.ACCEPTED, request, root.leaves));
+    if (root.leaves > 0 && meetsOwn(root.order, root.price)) {
+      cancel(root, Reason.SELF_TRADE);
+    }
+  }
+
+  private Reason objection(Order request, Order root) {
+    Long facing =
+        prices.get(List.of(root.symbol, root.side == Side.BUY ? TickKind.ASK : TickKind.BID));
+    boolean traded = prices.containsKey(List.of(root.symbol, TickKind.TRADE));
+    if (request.kind == Order.Kind.CANCEL) {
+      return Reason.NONE;
+    } else if (request.auction != Order.Auction.NONE
+        && (!open || (traded && request.auction == Order.Auction.OPEN))) {
+      return Reason.AUCTION_OVER;
+    } else if (root.postOnly
+        && facing != null
+        && root.side.sign() * (request.price - facing) >= 0) {
+      return Reason.WOULD_TAKE;
+    }
+    return request.kind == Order.Kind.REPLACE && meetsOwn(root, request.price)
+        ? Reason.SELF_TRADE
+        : Reason.NONE;
+  }
+
+  private boolean meetsOwn(Order order, long price) {
+    return order.selfTradeGroup != 0
+        && order.auction == Order.Auction.NONE
+        && resting.values().stream()
+            .filter(
+                other ->
+                    other.order.selfTradeGroup == order.selfTradeGroup
+                        && other.order.auction == Order.Auction.NONE
+                        && !other.order.immediate)
+            .filter(other -> other.order.symbol == order.symbol && other.order.side != order.side)
+            .anyMatch(other -> price == 0 || order.side.sign() * (price - other.price) >= 0);
   }
 
   boolean hasResting() {
@@ -60,19 +126,58 @@ final class Counterparty {
       throw new IllegalArgumentException("a fill-or-kill order fills in full or not at all");
     }
     leave(root, root.leaves - quantity);
-    Report fill = report(Report.Type.FILL, root.order, root.leaves);
-    fill.fillQuantity = quantity;
-    fill.fillPrice = price;
-    reports.accept(fill);
+    keep(tell(Report.Type.FILL, Reason.NONE, root.order, quantity, price));
+  }
+
+  /** Takes back an order's latest fill that stands, and returns the order. */
+  Order bust(SentOrder order, Reason reason) {
+    Report fill = fills.getOrDefault(order.orderId(), new ArrayDeque<>()).pollLast();
+    if (fill == null) {
+      throw new AssertionError(order + " has no fill");
+    }
+    return tell(Report.Type.BUSTED, reason, fill.order, fill.fillQuantity, fill.fillPrice).order;
+  }
+
+  void correct(SentOrder order, long quantity, long price) {
+    requirePositive(quantity, price);
+    keep(
+        tell(Report.Type.FILL, Reason.CORRECTION, bust(order, Reason.CORRECTION), quantity, price));
+  }
+
+  void restate(Resting root, long quantity, long price) {
+    requirePositive(quantity, price);
+    root.price = price;
+    leave(root, quantity);
+    tell(Report.Type.RESTATED, Reason.NONE, root.order, 0, price);
   }
 
   void cancelAll(Predicate<Resting> which) {
-    for (Resting root : List.copyOf(resting.values())) {
-      if (which.test(root)) {
-        leave(root, 0);
-        reports.accept(report(Report.Type.CANCELLED, root.order, 0));
-      }
+    List.copyOf(resting.values()).stream().filter(which).forEach(root -> cancel(root, Reason.NONE));
+  }
+
+  private void cancel(Resting root, Reason reason) {
+    leave(root, 0);
+    tell(Report.Type.CANCELLED, reason, root.order, 0, 0);
+  }
+
+  private static void requirePositive(long quantity, long price) {
+    if (quantity <= 0 || price <= 0) {
+      throw new IllegalArgumentException("the quantity and the price must be above 0");
     }
+  }
+
+  private void keep(Report fill) {
+    fills.computeIfAbsent(fill.order.id, id -> new ArrayDeque<>()).add(fill);
+  }
+
+  private Report tell(Report.Type type, Reason reason, Order order, long quantity, long price) {
+    Resting root = resting.get(order.id);
+    Report report = report(type, order, root == null ? 0 : root.leaves);
+    report.reason = reason;
+    report.fillQuantity = quantity;
+    report.fillPrice = price;
+    reports.accept(report);
+    return report;
   }
 
   private void leave(Resting root, long quantity) {

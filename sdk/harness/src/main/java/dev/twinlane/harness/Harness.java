@@ -3,6 +3,7 @@ package dev.twinlane.harness;
 import dev.twinlane.api.DataSet;
 import dev.twinlane.api.OrderEvent.Request;
 import dev.twinlane.api.Prices;
+import dev.twinlane.api.Reason;
 import dev.twinlane.api.Strategy;
 import dev.twinlane.api.TickKind;
 import dev.twinlane.engine.LocalLane;
@@ -150,6 +151,7 @@ public final class Harness implements AutoCloseable {
   public Harness closeMarket() {
     lane.append(new Entry.Session(Sequences.first(day), nowNs, false));
     open = false;
+    exchange.setOpen(false);
     exchange.cancelAll(resting -> true);
     return settle();
   }
@@ -161,6 +163,7 @@ public final class Harness implements AutoCloseable {
     }
     day += open ? 0 : 1;
     open = true;
+    exchange.setOpen(true);
     lane.append(new Entry.Session(Sequences.first(day), nowNs, true));
     return settle();
   }
@@ -174,6 +177,24 @@ public final class Harness implements AutoCloseable {
 
   public Harness fill(SentOrder order, long quantity, double price) {
     exchange.fill(exchange.resting(order), quantity, Prices.of(price));
+    return settle();
+  }
+
+  /** Has the exchange take back an order's latest fill. */
+  public Harness bust(SentOrder order) {
+    exchange.bust(order, Reason.NONE);
+    return settle();
+  }
+
+  /** Has the exchange give an order's latest fill another quantity and price. */
+  public Harness correct(SentOrder order, long quantity, double price) {
+    exchange.correct(order, quantity, Prices.of(price));
+    return settle();
+  }
+
+  /** Has the exchange change what rests of an order, and its price, unasked. */
+  public Harness restate(SentOrder order, long quantity, double price) {
+    exchange.restate(exchange.resting(order), quantity, Prices.of(price));
     return settle();
   }
 
@@ -321,6 +342,7 @@ public final class Harness implements AutoCloseable {
     if (fixed < 0 || fixed > Ticks.MAX_PRICE || size < 0 || size > Ticks.MAX_SIZE) {
       throw new IllegalArgumentException("no feed can carry " + size + " at " + price);
     }
+    exchange.onTick(kind, number(symbol), fixed, size);
     lane.appendTick(nowNs, Ticks.firstWord(kind, number(symbol), fixed), size);
     return settle();
   }
@@ -375,7 +397,11 @@ public final class Harness implements AutoCloseable {
         Prices.toDouble(order.price),
         order.immediate,
         order.fillOrKill,
-        order.shortSale);
+        order.shortSale,
+        order.postOnly,
+        order.auction == Order.Auction.OPEN,
+        order.auction == Order.Auction.CLOSE,
+        order.profile);
   }
 
   /** What a strategy is deployed with. The defaults are those of {@code twinlane deploy}. */

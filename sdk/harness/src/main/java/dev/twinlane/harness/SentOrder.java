@@ -10,7 +10,8 @@ import java.math.BigDecimal;
  *
  * @param orderId the ID that the order got when it was new; its cancels and replaces keep it
  * @param price in the currency, such as 12.34; 0 for a market order
- * @param immediate whether it is a market, immediate-or-cancel or fill-or-kill order
+ * @param immediate whether what does not fill at once is cancelled
+ * @param profile the number of its account and tags, or 0
  */
 public record SentOrder(
     long orderId,
@@ -21,7 +22,11 @@ public record SentOrder(
     double price,
     boolean immediate,
     boolean fillOrKill,
-    boolean shortSale) {
+    boolean shortSale,
+    boolean postOnly,
+    boolean atOpen,
+    boolean atClose,
+    int profile) {
   public SentOrder(
       long orderId,
       Request request,
@@ -30,13 +35,16 @@ public record SentOrder(
       String symbol,
       double price,
       boolean immediate) {
-    this(orderId, request, side, quantity, symbol, price, immediate, false, false);
+    this(
+        orderId, request, side, quantity, symbol, price, immediate, false, false, false, false,
+        false, 0);
   }
 
   /**
    * Returns a form to assert on: {@code BUY 100 AAPL at 12.34}, {@code SELL 5 AAPL at market},
-   * {@code BUY 1 AAPL at 12 IOC}, {@code SELL SHORT 1 AAPL at 12 FOK}, {@code REPLACE BUY 50 AAPL
-   * at 12.3} or {@code CANCEL BUY AAPL}.
+   * {@code BUY 1 AAPL at 12 IOC}, {@code SELL SHORT 1 AAPL at 12 FOK}, {@code BUY 1 AAPL at market
+   * ON CLOSE}, {@code BUY 1 AAPL at 12 POST ONLY}, {@code REPLACE BUY 50 AAPL at 12.3} or {@code
+   * CANCEL BUY AAPL}.
    */
   @Override
   public String toString() {
@@ -55,6 +63,7 @@ public record SentOrder(
             quantity,
             symbol,
             (price == 0 ? "market" : limit)
-                + (fillOrKill ? " FOK" : immediate && price != 0 ? " IOC" : ""));
+                + (fillOrKill ? " FOK" : immediate && price != 0 ? " IOC" : "")
+                + (postOnly ? " POST ONLY" : atOpen ? " ON OPEN" : atClose ? " ON CLOSE" : ""));
   }
 }

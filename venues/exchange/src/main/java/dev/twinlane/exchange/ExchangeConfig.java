@@ -24,6 +24,8 @@ import java.util.concurrent.TimeUnit;
  *     the first, and any further ones
  * @param nightNs from a close to such an open
  * @param journalKeptNs how long a day is kept after it has ended
+ * @param surpriseRatio the share of fills that are busted or corrected, and of orders that are
+ *     restated
  */
 public record ExchangeConfig(
     long seed,
@@ -38,7 +40,8 @@ public record ExchangeConfig(
     List<String> strategyNames,
     int days,
     long nightNs,
-    long journalKeptNs) {
+    long journalKeptNs,
+    double surpriseRatio) {
   /** The duration of a market that never closes: nine years. */
   public static final long ENDLESS = Market.NEVER_NS;
 
@@ -50,6 +53,7 @@ public record ExchangeConfig(
     require(reportDelayNs >= 0 && reportDelayNs < ENDLESS, "report_delay must be 0 to 9 years");
     require(rejectRatio >= 0 && rejectRatio <= 1, "reject_ratio must be from 0 to 1");
     require(cancelRatio >= 0 && cancelRatio <= 1, "the cancel ratio must be from 0 to 1");
+    require(surpriseRatio >= 0 && surpriseRatio <= 1, "surprise_ratio must be from 0 to 1");
     require(heartbeatNs > 0, "the heartbeat interval must be above 0");
     require(feedKeptNs > 0, "the time that the feed is kept must be above 0");
     require(feedFrameNs >= 0, "the time between frames must be 0 or more");
@@ -60,8 +64,48 @@ public record ExchangeConfig(
     strategyNames = List.copyOf(strategyNames);
   }
 
+  /** Makes one with no surprises. */
+  public ExchangeConfig(
+      long seed,
+      MarketConfig market,
+      long durationNs,
+      long reportDelayNs,
+      double rejectRatio,
+      double cancelRatio,
+      long heartbeatNs,
+      long feedKeptNs,
+      long feedFrameNs,
+      List<String> strategyNames,
+      int days,
+      long nightNs,
+      long journalKeptNs) {
+    this(
+        seed,
+        market,
+        durationNs,
+        reportDelayNs,
+        rejectRatio,
+        cancelRatio,
+        heartbeatNs,
+        feedKeptNs,
+        feedFrameNs,
+        strategyNames,
+        days,
+        nightNs,
+        journalKeptNs,
+        0);
+  }
+
+  public ExchangeConfig withSurprises(double ratio) {
+    return with(days, nightNs, ratio);
+  }
+
   /** Returns a copy that runs {@code count} days by itself. */
   public ExchangeConfig withDays(int count, long betweenNs) {
+    return with(count, betweenNs, surpriseRatio);
+  }
+
+  private ExchangeConfig with(int count, long betweenNs, double surprises) {
     return new ExchangeConfig(
         seed,
         market,
@@ -75,7 +119,8 @@ public record ExchangeConfig(
         strategyNames,
         count,
         betweenNs,
-        journalKeptNs);
+        journalKeptNs,
+        surprises);
   }
 
   /**

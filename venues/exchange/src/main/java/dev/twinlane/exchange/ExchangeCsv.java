@@ -91,7 +91,7 @@ public final class ExchangeCsv {
         name(strategies, order.strategy),
         OrderIds.text(origin.series, origin.lane, order.strategy, order.rootId),
         name(symbols, order.symbol),
-        report.type == Report.Type.FILL ? order.side.sign() * report.fillQuantity : 0,
+        report.bought(),
         report.leavesQuantity);
   }
 

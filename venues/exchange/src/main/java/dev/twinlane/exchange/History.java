@@ -74,7 +74,7 @@ final class History {
           entries, report.timeNs, event.site, report.order.strategy, report.epoch, result);
     } else if (result != null) {
       observer.onOrder(entries, report.timeNs, event.site, report.epoch, report.order, result);
-    } else if (event.kind == Event.Kind.REPORT && report.type == Report.Type.FILL) {
+    } else if (event.kind == Event.Kind.REPORT && report.type.isTrade()) {
       observer.onFill(entries, report);
     }
     entries++;

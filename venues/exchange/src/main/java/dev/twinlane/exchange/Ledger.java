@@ -1,5 +1,6 @@
 package dev.twinlane.exchange;
 
+import dev.twinlane.api.Reason;
 import dev.twinlane.api.Side;
 import dev.twinlane.exchange.ExchangeControl.Position;
 import dev.twinlane.exchange.journal.Event;
@@ -9,8 +10,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +34,9 @@ final class Ledger {
 
   private final ArrayDeque<RestingOrder> unused = new ArrayDeque<>();
   private long restingOrders;
+
+  /** The orders that wait for an auction, oldest first. They are in none of the lists. */
+  final Set<RestingOrder> forAuction = new LinkedHashSet<>();
 
   Ledger(int symbols) {
     best = new RestingOrder[2 * symbols];
@@ -54,6 +60,23 @@ final class Ledger {
   /** Returns whether any order on one side of a symbol would trade at {@code price}. */
   boolean reaches(int symbol, Side side, long price) {
     return reach[slot(symbol, side)] >= side.sign() * price;
+  }
+
+  /**
+   * Returns the best order of the same self-trade group that one would meet at a price, or at any
+   * for 0.
+   */
+  @Nullable RestingOrder ownFacing(Order order, long price) {
+    RestingOrder other =
+        order.selfTradeGroup == 0 || order.auction != Order.Auction.NONE
+            ? null
+            : best(order.symbol, order.side.opposite());
+    for (; other != null && (price == 0 || other.accepts(price)); other = other.worse) {
+      if (other.root.selfTradeGroup == order.selfTradeGroup) {
+        return other;
+      }
+    }
+    return null;
   }
 
   long restingOrders() {
@@ -112,19 +135,16 @@ final class Ledger {
         account.highestId = Math.max(account.highestId, order.id);
         onAccepted(account, report);
       }
-      case FILL -> {
-        move(account, report);
-        setLeaves(account, root(account, report), report);
+      case FILL, BUSTED -> {
+        long held = account.positions.getOrDefault(order.symbol, 0);
+        account.positions.put(order.symbol, held + report.bought());
+        if (report.type == Report.Type.FILL && report.reason != Reason.CORRECTION) {
+          setLeaves(account, root(account, report), report);
+        }
       }
-      case BUSTED -> move(account, report);
       case CANCELLED, RESTATED -> setLeaves(account, root(account, report), report);
       case CANCELLED_UNSENT -> throw new IllegalArgumentException("not an exchange's report");
     }
-  }
-
-  private static void move(Account account, Report report) {
-    int symbol = report.order.symbol;
-    account.positions.put(symbol, account.positions.getOrDefault(symbol, 0) + report.bought());
   }
 
   private void onAccepted(Account account, Report report) {
@@ -161,6 +181,10 @@ final class Ledger {
   }
 
   private void link(RestingOrder resting) {
+    if (resting.root.auction != Order.Auction.NONE) {
+      forAuction.add(resting);
+      return;
+    }
     int slot = slot(resting.root.symbol, resting.root.side);
     RestingOrder better = null;
     RestingOrder worse = best[slot];
@@ -173,6 +197,10 @@ final class Ledger {
   }
 
   private void unlink(RestingOrder resting) {
+    if (resting.root.auction != Order.Auction.NONE) {
+      forAuction.remove(resting);
+      return;
+    }
     join(slot(resting.root.symbol, resting.root.side), resting.better, resting.worse);
   }
 

@@ -30,8 +30,9 @@ public final class LocalExchange {
    * listed}. {@code reports} takes each report during the call that causes it, and must not call
    * back.
    */
-  public LocalExchange(int symbols, Predicate<Order> listed, Consumer<Report> reports) {
-    this(NO_LUCK, symbols, reports);
+  public LocalExchange(
+      int symbols, Predicate<Order> listed, double surpriseRatio, Consumer<Report> reports) {
+    this(NO_LUCK.withSurprises(surpriseRatio), symbols, reports);
     matcher.beStrict(listed);
   }
 

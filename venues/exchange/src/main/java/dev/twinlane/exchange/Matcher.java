@@ -1,5 +1,6 @@
 package dev.twinlane.exchange;
 
+import dev.twinlane.api.Reason;
 import dev.twinlane.api.Side;
 import dev.twinlane.api.TickKind;
 import dev.twinlane.exchange.journal.Event;
@@ -41,6 +42,9 @@ final class Matcher {
   /** Null unless the matcher is {@linkplain #beStrict strict}. */
   private @Nullable Predicate<Order> listed;
 
+  private final AuctionPrices auctions;
+  private final Surprises surprises;
+  private final Surprises.Amendments amendments = this::amend;
   private final Event unasked = new Event();
   private boolean closed;
   private long dayEndedNs = Long.MIN_VALUE;
@@ -52,6 +56,8 @@ final class Matcher {
     this.recorder = recorder;
     quotePrices = new long[2 * symbols];
     quoteSizes = new long[2 * symbols];
+    auctions = new AuctionPrices(symbols);
+    surprises = new Surprises(config);
   }
 
   /**
@@ -70,7 +76,7 @@ final class Matcher {
     if (fence.report.epoch < ledger.account(fence.report.order.strategy).epoch) {
       recorder.record(Event.Kind.STALE_FENCE, fence);
     } else {
-      report(fence, Report.Type.FENCED, 0);
+      report(fence, Report.Type.FENCED, Reason.NONE, 0);
     }
   }
 
@@ -81,15 +87,25 @@ final class Matcher {
     RestingOrder root = account.resting.get(order.rootId);
     long luck = Dice.roll(Dice.roll(config.seed(), order.strategy), order.id);
     boolean bygone = isBygone(order);
-    if (bygone || !isValid(order, account, root) || Dice.fraction(luck) < config.rejectRatio()) {
+    boolean valid = !bygone && isValid(order, account, root);
+    Reason objection = valid ? objection(order, root == null ? order : root.root) : Reason.NONE;
+    if (!valid || objection != Reason.NONE || Dice.fraction(luck) < config.rejectRatio()) {
       long leaves = root == null || order.kind == Order.Kind.NEW ? 0 : root.leavesQuantity;
-      report(intent, Report.Type.REJECTED, leaves);
+      report(intent, Report.Type.REJECTED, objection, leaves);
       return;
     }
-    report(intent, Report.Type.ACCEPTED, order.kind == Order.Kind.CANCEL ? 0 : order.quantity);
+    report(
+        intent,
+        Report.Type.ACCEPTED,
+        Reason.NONE,
+        order.kind == Order.Kind.CANCEL ? 0 : order.quantity);
     RestingOrder placed = account.resting.get(order.rootId);
     if (placed != null) {
       onPlaced(placed);
+      if (placed.leavesQuantity > 1 && surprises.hits(intent.report)) {
+        describe(placed.root, 0, 0);
+        report(unasked, Report.Type.RESTATED, Reason.NONE, placed.leavesQuantity / 2);
+      }
     }
     if (order.kind == Order.Kind.NEW && Dice.fraction(Dice.roll(luck, 0)) < config.cancelRatio()) {
       RestingOrder victim = ledger.best(order.symbol, order.side);
@@ -110,6 +126,7 @@ final class Matcher {
   /** Follows one encoded run of {@link Ticks}. */
   void onTicks(DirectBuffer run, int length) {
     long baseTimeNs = Ticks.baseTimeNs(run, 0);
+    surprises.onTime(baseTimeNs, amendments);
     for (int i = 0, count = Ticks.count(length); i < count; i++) {
       long first = run.getLong(Ticks.at(0, i));
       long second = run.getLong(Ticks.at(0, i) + Long.BYTES);
@@ -127,6 +144,8 @@ final class Matcher {
         }
         quotePrices[slot] = price;
         quoteSizes[slot] = size;
+      } else if (auctions.onTrade(symbol, price, timeNs)) {
+        holdAuction(order -> order.auction == Order.Auction.OPEN && order.symbol == symbol);
       }
       if (kind != TickKind.BID && ledger.reaches(symbol, Side.BUY, price)) {
         sweep(symbol, Side.BUY, kind, price, size, timeNs);
@@ -137,9 +156,14 @@ final class Matcher {
     }
   }
 
-  /** Cancels all that rests. From now on an order gets what it can at once, and never rests. */
+  /**
+   * Holds the closing auction, and cancels all that rests. From now on an order gets what it can at
+   * once, and never rests.
+   */
   void close() {
     closed = true;
+    holdAuction(order -> true);
+    surprises.onTime(Long.MAX_VALUE, amendments);
     cancelAll(order -> true);
   }
 
@@ -150,6 +174,7 @@ final class Matcher {
   void open(long lastEndedNs) {
     closed = false;
     dayEndedNs = lastEndedNs;
+    auctions.beginDay();
     forgetQuotes();
   }
 
@@ -207,15 +232,58 @@ final class Matcher {
     };
   }
 
+  /** Returns why a valid request cannot be granted under the terms of its {@code root} order. */
+  private Reason objection(Order request, Order root) {
+    int facing = Ledger.slot(root.symbol, root.side.opposite());
+    if (request.kind == Order.Kind.CANCEL) {
+      return Reason.NONE;
+    } else if (root.auction != Order.Auction.NONE) {
+      return closed || auctions.missedTheOpening(root) ? Reason.AUCTION_OVER : Reason.NONE;
+    } else if (root.postOnly
+        && quoteSizes[facing] > 0
+        && root.side.sign() * (request.price - quotePrices[facing]) >= 0) {
+      return Reason.WOULD_TAKE;
+    }
+    return request.kind == Order.Kind.REPLACE && ledger.ownFacing(root, request.price) != null
+        ? Reason.SELF_TRADE
+        : Reason.NONE;
+  }
+
+  private void holdAuction(Predicate<Order> takesPart) {
+    if (!ledger.forAuction.isEmpty()) {
+      ledger.forAuction.stream()
+          .filter(order -> takesPart.test(order.root))
+          .toList()
+          .forEach(this::cross);
+    }
+  }
+
+  private void cross(RestingOrder order) {
+    long price = auctions.of(order.root);
+    if (price != 0 && order.accepts(price)) {
+      fill(order, price, order.leavesQuantity);
+    } else {
+      cancel(order);
+    }
+  }
+
   private void onPlaced(RestingOrder placed) {
+    if (placed.root.auction != Order.Auction.NONE) {
+      if (placed.root.auction == Order.Auction.OPEN && auctions.of(placed.root) != 0) {
+        cross(placed);
+      }
+      return;
+    }
+    RestingOrder own = ledger.ownFacing(placed.root, placed.price);
     int facing = Ledger.slot(placed.root.symbol, placed.root.side.opposite());
     long least = placed.root.fillOrKill ? placed.leavesQuantity : 1;
-    if (quoteSizes[facing] >= least
-        && (placed.root.isMarket() || placed.accepts(quotePrices[facing]))) {
+    boolean ownIsBetter =
+        own != null && placed.root.side.sign() * (quotePrices[facing] - own.price) > 0;
+    if (quoteSizes[facing] >= least && placed.accepts(quotePrices[facing]) && !ownIsBetter) {
       take(facing, fill(placed, quotePrices[facing], quoteSizes[facing]));
     }
-    if ((closed || placed.root.immediate) && placed.leavesQuantity > 0) {
-      cancel(placed);
+    if ((own != null || closed || placed.root.immediate) && placed.leavesQuantity > 0) {
+      cancel(placed, own == null ? Reason.NONE : Reason.SELF_TRADE);
     }
   }
 
@@ -250,24 +318,36 @@ final class Matcher {
 
   private long fill(RestingOrder order, long price, long available) {
     long quantity = Math.min(available, order.leavesQuantity);
-    describe(order, quantity, price);
-    report(unasked, Report.Type.FILL, order.leavesQuantity - quantity);
+    describe(order.root, quantity, price);
+    report(unasked, Report.Type.FILL, Reason.NONE, order.leavesQuantity - quantity);
+    surprises.onFill(unasked.report);
     return quantity;
   }
 
-  private void cancel(RestingOrder order) {
-    describe(order, 0, 0);
-    report(unasked, Report.Type.CANCELLED, 0);
+  private void amend(Report.Type type, Reason reason, Order root, long quantity, long price) {
+    RestingOrder resting = ledger.account(root.strategy).resting.get(root.id);
+    describe(root, quantity, price);
+    report(unasked, type, reason, resting == null ? 0 : resting.leavesQuantity);
   }
 
-  private void describe(RestingOrder order, long fillQuantity, long fillPrice) {
-    unasked.report.order.copyFrom(order.root);
-    unasked.report.epoch = ledger.account(order.root.strategy).epoch;
+  private void cancel(RestingOrder order) {
+    cancel(order, Reason.NONE);
+  }
+
+  private void cancel(RestingOrder order, Reason reason) {
+    describe(order.root, 0, 0);
+    report(unasked, Report.Type.CANCELLED, reason, 0);
+  }
+
+  private void describe(Order root, long fillQuantity, long fillPrice) {
+    unasked.report.order.copyFrom(root);
+    unasked.report.epoch = ledger.account(root.strategy).epoch;
     unasked.report.fillQuantity = fillQuantity;
     unasked.report.fillPrice = fillPrice;
   }
 
-  private void report(Event event, Report.Type type, long leavesQuantity) {
+  private void report(Event event, Report.Type type, Reason reason, long leavesQuantity) {
+    event.report.reason = reason;
     event.report.type = type;
     event.report.leavesQuantity = leavesQuantity;
     recorder.record(Event.Kind.REPORT, event);

@@ -9,7 +9,9 @@ final class RestingOrder {
   /** As it was first sent. */
   final Order root = new Order();
 
+  /** It is 0 for a market order. */
   long price;
+
   long leavesQuantity;
 
   /** When it last changed. Only a later tick can fill it. */
@@ -20,6 +22,6 @@ final class RestingOrder {
 
   /** Returns whether it would trade at {@code otherPrice}. */
   boolean accepts(long otherPrice) {
-    return root.side == Side.BUY ? price >= otherPrice : price <= otherPrice;
+    return price == 0 || (root.side == Side.BUY ? price >= otherPrice : price <= otherPrice);
   }
 }

@@ -1,7 +1,10 @@
 package dev.twinlane.fixvenue;
 
+import dev.twinlane.api.Reason;
 import dev.twinlane.fixvenue.Happening.Kind;
+import dev.twinlane.fixvenue.Happening.Trade;
 import dev.twinlane.io.Names;
+import dev.twinlane.market.Dice;
 import dev.twinlane.market.Market;
 import dev.twinlane.output.TableWriter;
 import dev.twinlane.wire.Order;
@@ -35,6 +38,9 @@ import quickfix.field.ResetSeqNumFlag;
 public final class FixVenue implements Closeable {
   /** Beside the simulated exchange's tables: when each login came and went, and from where. */
   public static final String LOGINS_FILE = "logins.csv";
+
+  /** Orders that have the same value in this field do not trade with each other. */
+  public static final int SELF_TRADE_TAG = 7928;
 
   private static final int TICKS_PER_MESSAGE = 32;
   private static final long LEAST_SLEEP_NS = 100_000;
@@ -100,7 +106,12 @@ public final class FixVenue implements Closeable {
       List.copyOf(connected).forEach(this::onDisconnect);
       for (Happening last : restart.resting.values()) {
         record(
-            Kind.CANCELLED, last.login(), null, Objects.requireNonNull(last.order()).ended(), 0, 0);
+            Kind.CANCELLED,
+            last.login(),
+            null,
+            Objects.requireNonNull(last.order()).ended(),
+            Trade.NONE,
+            Reason.NONE);
       }
     } finally {
       lock.unlock();
@@ -113,7 +124,7 @@ public final class FixVenue implements Closeable {
     lock.lock();
     try {
       if (openNs == 0) {
-        openNs = record(Kind.OPEN, "", null, null, 0, 0).timeNs();
+        openNs = record(Kind.OPEN, "", null, null, Trade.NONE, Reason.NONE).timeNs();
       }
     } finally {
       lock.unlock();
@@ -218,7 +229,11 @@ public final class FixVenue implements Closeable {
     long delayNs = config.exchange().reportDelayNs();
     while (!unsent.isEmpty() && unsent.element().timeNs() + delayNs <= nowNs) {
       Happening next = unsent.remove();
-      sessions.of(next.login()).send(Replies.to(next));
+      boolean odd =
+          Dice.fraction(Dice.roll(config.exchange().seed(), -next.number()))
+              < config.exchange().surpriseRatio();
+      (odd ? Replies.oddlyTo(next) : List.of(Replies.to(next)))
+          .forEach(sessions.of(next.login())::send);
     }
     return unsent.isEmpty() ? Long.MAX_VALUE : unsent.element().timeNs() + delayNs;
   }
@@ -228,8 +243,8 @@ public final class FixVenue implements Closeable {
       String login,
       Happening.@Nullable Request request,
       Happening.@Nullable OrderState order,
-      long fillQuantity,
-      long fillPrice) {
+      Trade trade,
+      Reason reason) {
     String site = sites.getOrDefault(login, "");
     Happening happening =
         new Happening(
@@ -240,8 +255,8 @@ public final class FixVenue implements Closeable {
             site,
             request,
             order,
-            fillQuantity,
-            fillPrice,
+            trade,
+            reason,
             ticksSent);
     journal.append(happening);
     ended.add(happening);
@@ -253,7 +268,7 @@ public final class FixVenue implements Closeable {
 
   private void onDisconnect(String login) {
     if (connected.remove(login)) {
-      record(Kind.LOGOUT, login, null, null, 0, 0);
+      record(Kind.LOGOUT, login, null, null, Trade.NONE, Reason.NONE);
     }
     if (config.logins().contains(login)) {
       orders.cancelAll(login);
@@ -272,7 +287,8 @@ public final class FixVenue implements Closeable {
           onDisconnect(login);
           sessions.siteOf(login).ifPresent(site -> sites.put(login, site));
           connected.add(login);
-          record(resets ? Kind.RESET_LOGON : Kind.LOGON, login, null, null, 0, 0);
+          record(
+              resets ? Kind.RESET_LOGON : Kind.LOGON, login, null, null, Trade.NONE, Reason.NONE);
         } finally {
           lock.unlock();
         }

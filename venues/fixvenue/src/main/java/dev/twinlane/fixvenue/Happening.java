@@ -1,5 +1,6 @@
 package dev.twinlane.fixvenue;
 
+import dev.twinlane.api.Reason;
 import dev.twinlane.api.Side;
 import dev.twinlane.wire.Order;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +22,8 @@ record Happening(
     String site,
     @Nullable Request request,
     @Nullable OrderState order,
-    long fillQuantity,
-    long fillPrice,
+    Trade trade,
+    Reason reason,
     long ticksSent) {
   enum Kind {
     OPEN,
@@ -33,8 +34,20 @@ record Happening(
     ACCEPTED,
     REJECTED,
     FILL,
+    BUSTED,
+    CORRECTED,
+    RESTATED,
     /** The venue ended an order unasked. */
     CANCELLED
+  }
+
+  /**
+   * What has traded, and which earlier trade no longer stands.
+   *
+   * @param bustedNumber the happening of that one, or 0
+   */
+  record Trade(long quantity, long price, long bustedNumber, long bustedQuantity) {
+    static final Trade NONE = new Trade(0, 0, 0, 0);
   }
 
   /**
@@ -49,6 +62,7 @@ record Happening(
       int messageNumber,
       String clientId,
       String formerId,
+      String account,
       String symbol,
       Side side,
       long quantity,
@@ -66,6 +80,7 @@ record Happening(
       long id,
       String firstId,
       String clientId,
+      String account,
       String symbol,
       Side side,
       long price,
@@ -78,6 +93,7 @@ record Happening(
           id,
           firstId,
           newClientId,
+          account,
           symbol,
           side,
           newPrice,
@@ -91,19 +107,25 @@ record Happening(
       return changed(clientId, price, quantity, 0);
     }
 
-    OrderState afterFill(long fillQuantity, long fillPrice) {
+    /** A bust has a negative quantity. */
+    OrderState afterFill(long fillQuantity, long fillPrice, long newLeaves) {
       return new OrderState(
           id,
           firstId,
           clientId,
+          account,
           symbol,
           side,
           price,
           quantity,
-          leaves - fillQuantity,
+          newLeaves,
           filled + fillQuantity,
           filledValue + (double) fillQuantity * (double) fillPrice);
     }
+  }
+
+  long bought() {
+    return order == null ? 0 : order.side.sign() * (trade.quantity - trade.bustedQuantity);
   }
 
   boolean hasReply() {

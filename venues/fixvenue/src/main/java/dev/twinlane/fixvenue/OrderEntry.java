@@ -1,10 +1,12 @@
 package dev.twinlane.fixvenue;
 
+import dev.twinlane.api.Reason;
 import dev.twinlane.api.Side;
 import dev.twinlane.exchange.LocalExchange;
 import dev.twinlane.fixvenue.Happening.Kind;
 import dev.twinlane.fixvenue.Happening.OrderState;
 import dev.twinlane.fixvenue.Happening.Request;
+import dev.twinlane.fixvenue.Happening.Trade;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
 import java.util.HashMap;
@@ -14,7 +16,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import quickfix.FieldNotFound;
 import quickfix.Message;
+import quickfix.field.Account;
 import quickfix.field.ClOrdID;
+import quickfix.field.ExecInst;
 import quickfix.field.MsgSeqNum;
 import quickfix.field.OrdType;
 import quickfix.field.OrderQty;
@@ -30,14 +34,25 @@ import quickfix.field.TimeInForce;
 final class OrderEntry {
   /** Takes each decision, in order. */
   interface Outcomes {
-    void onOutcome(
+    Happening onOutcome(
         Kind kind,
         String login,
         @Nullable Request request,
         @Nullable OrderState order,
-        long fillQuantity,
-        long fillPrice);
+        Trade trade,
+        Reason reason);
   }
+
+  /** The opening auction takes orders for this long after its price is known. */
+  private static final long OPENING_NS = 1_000_000_000L;
+
+  private static final String LIVES =
+      ""
+          + TimeInForce.DAY
+          + TimeInForce.AT_THE_OPENING
+          + TimeInForce.IMMEDIATE_OR_CANCEL
+          + TimeInForce.FILL_OR_KILL
+          + TimeInForce.AT_THE_CLOSE;
 
   private final List<String> logins;
   private final Map<String, Integer> symbols;
@@ -48,6 +63,13 @@ final class OrderEntry {
 
   /** By login and last accepted ClOrdID, which is the only one that a change may name. */
   private final Map<List<String>, Long> named = new HashMap<>();
+
+  private final PastFills pastFills = new PastFills();
+  private final boolean busts;
+  private final Map<String, Integer> selfTradeGroups = new HashMap<>();
+
+  /** The fill whose correction the matcher is about to report. */
+  private @Nullable Happening corrected;
 
   private final Order intent = new Order();
   private @Nullable Request asking;
@@ -64,6 +86,7 @@ final class OrderEntry {
     this.symbols = symbols;
     this.lastId = lastId;
     this.ended = ended;
+    busts = config.exchange().surpriseRatio() > 0;
     this.outcomes = outcomes;
     matcher = new LocalExchange(config.exchange(), symbols.size(), this::onReport);
   }
@@ -102,15 +125,13 @@ final class OrderEntry {
             : TimeInForce.DAY;
     boolean supported =
         (type == OrdType.MARKET || (type == OrdType.LIMIT && request.price() != 0))
-            && (life == TimeInForce.DAY
-                || life == TimeInForce.IMMEDIATE_OR_CANCEL
-                || life == TimeInForce.FILL_OR_KILL);
+            && LIVES.indexOf(life) >= 0;
     boolean fitsTarget =
         target != null
             && target.symbol().equals(request.symbol())
             && target.side() == request.side();
     if (kind == Order.Kind.NEW ? !supported : !fitsTarget) {
-      outcomes.onOutcome(Kind.REJECTED, login, request, target, 0, 0);
+      outcomes.onOutcome(Kind.REJECTED, login, request, target, Trade.NONE, Reason.NONE);
       return;
     }
     intent.strategy = logins.indexOf(login);
@@ -122,7 +143,21 @@ final class OrderEntry {
     intent.side = request.side();
     intent.quantity = request.quantity();
     intent.price = request.price();
-    intent.immediate = type == OrdType.MARKET || life != TimeInForce.DAY;
+    intent.auction =
+        switch (life) {
+          case TimeInForce.AT_THE_OPENING -> Order.Auction.OPEN;
+          case TimeInForce.AT_THE_CLOSE -> Order.Auction.CLOSE;
+          default -> Order.Auction.NONE;
+        };
+    intent.immediate =
+        intent.auction == Order.Auction.NONE && (type == OrdType.MARKET || life != TimeInForce.DAY);
+    intent.postOnly = message.getOptionalString(ExecInst.FIELD).orElse("").indexOf('6') >= 0;
+    intent.selfTradeGroup =
+        message
+            .getOptionalString(FixVenue.SELF_TRADE_TAG)
+            .map(mark -> selfTradeGroups.computeIfAbsent(mark, any -> selfTradeGroups.size() + 1))
+            .orElse(0);
+    intent.causeTimeNs = Wire.nowNs() - OPENING_NS;
     intent.fillOrKill = life == TimeInForce.FILL_OR_KILL;
     asking = request;
     matcher.onOrder(Wire.nowNs(), intent);
@@ -144,6 +179,7 @@ final class OrderEntry {
         message.getHeader().getInt(MsgSeqNum.FIELD),
         message.getString(ClOrdID.FIELD),
         formerId,
+        message.getOptionalString(Account.FIELD).orElse(""),
         message.getString(Symbol.FIELD),
         sideOf(message),
         quantity,
@@ -154,24 +190,59 @@ final class OrderEntry {
     String login = logins.get(report.order.strategy);
     OrderState before = resting.get(report.order.rootId);
     if (report.type == Report.Type.REJECTED) {
-      outcomes.onOutcome(Kind.REJECTED, login, asking, before, 0, 0);
+      outcomes.onOutcome(Kind.REJECTED, login, asking, before, Trade.NONE, report.reason);
     } else if (report.type == Report.Type.ACCEPTED) {
-      OrderState after = accepted(Objects.requireNonNull(asking), before, report);
-      keep(login, before, after);
-      outcomes.onOutcome(Kind.ACCEPTED, login, asking, after, 0, 0);
+      tell(
+          Kind.ACCEPTED,
+          report,
+          accepted(Objects.requireNonNull(asking), before, report),
+          Trade.NONE);
+    } else if (report.type == Report.Type.BUSTED || report.reason == Reason.CORRECTION) {
+      onAmendment(report);
     } else {
-      boolean filled = report.type == Report.Type.FILL;
-      Objects.requireNonNull(before);
       OrderState after =
-          filled ? before.afterFill(report.fillQuantity, report.fillPrice) : before.ended();
-      keep(login, before, after);
-      outcomes.onOutcome(
-          filled ? Kind.FILL : Kind.CANCELLED,
-          login,
-          null,
+          Objects.requireNonNull(before)
+              .afterFill(report.fillQuantity, report.fillPrice, report.leavesQuantity);
+      tell(
+          Kind.valueOf(report.type.name()),
+          report,
           after,
-          report.fillQuantity,
-          report.fillPrice);
+          new Trade(report.fillQuantity, report.fillPrice, 0, 0));
+    }
+  }
+
+  /** The matcher reports a correction as a bust and a fill, of which FIX makes one message. */
+  private void onAmendment(Report report) {
+    boolean bust = report.type == Report.Type.BUSTED;
+    Happening fill = bust ? pastFills.take(report).orElse(null) : corrected;
+    if (bust && report.reason == Reason.CORRECTION) {
+      corrected = fill;
+    } else if (fill != null) {
+      Trade trade =
+          new Trade(
+              bust ? 0 : report.fillQuantity,
+              report.fillPrice,
+              fill.number(),
+              fill.trade().quantity());
+      OrderState after =
+          pastFills
+              .order(report.order.rootId)
+              .afterFill(
+                  trade.quantity() - trade.bustedQuantity(),
+                  report.fillPrice,
+                  report.leavesQuantity);
+      tell(bust ? Kind.BUSTED : Kind.CORRECTED, report, after, trade);
+    }
+  }
+
+  private void tell(Kind kind, Report report, OrderState after, Trade trade) {
+    String login = logins.get(report.order.strategy);
+    keep(login, resting.get(after.id()), after);
+    Happening happening =
+        outcomes.onOutcome(
+            kind, login, kind == Kind.ACCEPTED ? asking : null, after, trade, report.reason);
+    if (busts) {
+      pastFills.add(happening, after);
     }
   }
 
@@ -183,6 +254,7 @@ final class OrderEntry {
           report.order.id,
           id,
           id,
+          request.account(),
           request.symbol(),
           request.side(),
           request.price(),

@@ -1,34 +1,45 @@
 package dev.twinlane.fixvenue;
 
+import dev.twinlane.api.Reason;
 import dev.twinlane.fixvenue.Happening.OrderState;
 import dev.twinlane.fixvenue.Happening.Request;
 import dev.twinlane.wire.Order;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import quickfix.FieldNotFound;
 import quickfix.Message;
 import quickfix.UtcTimestampPrecision;
+import quickfix.field.Account;
 import quickfix.field.AvgPx;
+import quickfix.field.BusinessRejectReason;
+import quickfix.field.BusinessRejectRefID;
 import quickfix.field.ClOrdID;
 import quickfix.field.CumQty;
 import quickfix.field.CxlRejReason;
 import quickfix.field.CxlRejResponseTo;
 import quickfix.field.ExecID;
+import quickfix.field.ExecRefID;
+import quickfix.field.ExecRestatementReason;
 import quickfix.field.ExecType;
 import quickfix.field.LastPx;
 import quickfix.field.LastQty;
 import quickfix.field.LeavesQty;
+import quickfix.field.MsgType;
 import quickfix.field.OrdRejReason;
 import quickfix.field.OrdStatus;
 import quickfix.field.OrderID;
 import quickfix.field.OrderQty;
 import quickfix.field.OrigClOrdID;
+import quickfix.field.PossResend;
 import quickfix.field.Price;
+import quickfix.field.RefMsgType;
 import quickfix.field.SecondaryOrderID;
 import quickfix.field.Side;
 import quickfix.field.Symbol;
 import quickfix.field.Text;
 import quickfix.field.TransactTime;
+import quickfix.fix44.BusinessMessageReject;
 import quickfix.fix44.ExecutionReport;
 import quickfix.fix44.OrderCancelReject;
 
@@ -38,6 +49,9 @@ final class Replies {
   static final int NUMBER = SecondaryOrderID.FIELD;
 
   private static final String NO_ORDER = "NONE";
+
+  /** An ExecRestatementReason of later versions of FIX. */
+  private static final int SELF_MATCH_PREVENTED = 18;
 
   private Replies() {}
 
@@ -49,7 +63,17 @@ final class Replies {
           request.kind() == Order.Kind.NEW
               ? noOrder(request.clientId(), request.symbol(), request.side(), ExecType.REJECTED)
               : changeRejection(request, happening.order());
-      reply.setString(Text.FIELD, "the venue refuses it");
+      reply.setString(
+          Text.FIELD,
+          switch (happening.reason()) {
+            case SELF_TRADE -> "it would trade with your own order";
+            case WOULD_TAKE -> "it would take liquidity";
+            case AUCTION_OVER -> "its auction is over";
+            default -> "the venue refuses it";
+          });
+      if (happening.reason() == Reason.AUCTION_OVER) {
+        reply.setInt(OrdRejReason.FIELD, OrdRejReason.TOO_LATE_TO_ENTER);
+      }
     } else {
       reply = execution(happening, Objects.requireNonNull(happening.order()));
     }
@@ -61,6 +85,42 @@ final class Replies {
     reply.setUtcTimeStamp(
         TransactTime.FIELD, Wire.time(happening.timeNs()), UtcTimestampPrecision.MICROS);
     return reply;
+  }
+
+  /** Says the same in a rarer way: as a business reject, or behind a pending state and twice. */
+  static List<Message> oddlyTo(Happening happening) {
+    Request request = happening.request();
+    Message repeat = to(happening);
+    repeat.getHeader().setBoolean(PossResend.FIELD, true);
+    if (request == null) {
+      return List.of(to(happening), repeat);
+    } else if (happening.kind() == Happening.Kind.REJECTED) {
+      return List.of(businessReject(request));
+    }
+    char state =
+        switch (request.kind()) {
+          case NEW -> ExecType.PENDING_NEW;
+          case CANCEL -> ExecType.PENDING_CANCEL;
+          case REPLACE -> ExecType.PENDING_REPLACE;
+        };
+    Message pending = report(Objects.requireNonNull(happening.order()), state, state);
+    pending.setString(ExecID.FIELD, "P" + happening.number());
+    return List.of(pending, to(happening), repeat);
+  }
+
+  private static Message businessReject(Request request) {
+    Message reject = new BusinessMessageReject();
+    reject.setString(
+        RefMsgType.FIELD,
+        switch (request.kind()) {
+          case NEW -> MsgType.ORDER_SINGLE;
+          case CANCEL -> MsgType.ORDER_CANCEL_REQUEST;
+          case REPLACE -> MsgType.ORDER_CANCEL_REPLACE_REQUEST;
+        });
+    reject.setString(BusinessRejectRefID.FIELD, request.clientId());
+    reject.setInt(BusinessRejectReason.FIELD, BusinessRejectReason.OTHER);
+    reject.setString(Text.FIELD, "the venue refuses the message");
+    return reject;
   }
 
   /** Answers an OrderStatusRequest. Like many a venue, it forgets an order that has ended. */
@@ -80,18 +140,32 @@ final class Replies {
 
   private static Message execution(Happening happening, OrderState order) {
     Request request = happening.request();
-    if (happening.kind() == Happening.Kind.FILL) {
-      Message fill = report(order, ExecType.TRADE, statusOf(order));
-      fill.setString(LastQty.FIELD, Long.toString(happening.fillQuantity()));
-      fill.setString(LastPx.FIELD, Wire.price(happening.fillPrice()));
-      return fill;
-    }
-    Message report =
-        switch (request == null ? Order.Kind.CANCEL : request.kind()) {
-          case NEW -> report(order, ExecType.NEW, OrdStatus.NEW);
-          case CANCEL -> report(order, ExecType.CANCELED, OrdStatus.CANCELED);
-          case REPLACE -> report(order, ExecType.REPLACED, statusOf(order));
+    char type =
+        switch (happening.kind()) {
+          case FILL -> ExecType.TRADE;
+          case BUSTED -> ExecType.TRADE_CANCEL;
+          case CORRECTED -> ExecType.TRADE_CORRECT;
+          case RESTATED -> ExecType.RESTATED;
+          default ->
+              switch (request == null ? Order.Kind.CANCEL : request.kind()) {
+                case NEW -> ExecType.NEW;
+                case CANCEL -> ExecType.CANCELED;
+                case REPLACE -> ExecType.REPLACED;
+              };
         };
+    Message report =
+        report(order, type, type == ExecType.CANCELED ? OrdStatus.CANCELED : statusOf(order));
+    Happening.Trade trade = happening.trade();
+    if (trade.quantity() > 0) {
+      report.setString(LastQty.FIELD, Long.toString(trade.quantity()));
+      report.setString(LastPx.FIELD, Wire.price(trade.price()));
+    }
+    if (trade.bustedNumber() > 0) {
+      report.setString(ExecRefID.FIELD, Long.toString(trade.bustedNumber()));
+    }
+    if (happening.reason() == Reason.SELF_TRADE) {
+      report.setInt(ExecRestatementReason.FIELD, SELF_MATCH_PREVENTED);
+    }
     if (request != null && request.kind() != Order.Kind.NEW) {
       report.setString(OrigClOrdID.FIELD, request.formerId());
     }
@@ -116,7 +190,8 @@ final class Replies {
 
   private static Message noOrder(String id, String symbol, dev.twinlane.api.Side side, char type) {
     Message report =
-        report(new OrderState(0, id, id, symbol, side, 0, 0, 0, 0, 0), type, OrdStatus.REJECTED);
+        report(
+            new OrderState(0, id, id, "", symbol, side, 0, 0, 0, 0, 0), type, OrdStatus.REJECTED);
     report.setString(OrderID.FIELD, NO_ORDER);
     report.removeField(OrderQty.FIELD);
     return report;
@@ -131,6 +206,9 @@ final class Replies {
     report.setString(Symbol.FIELD, order.symbol());
     report.setChar(Side.FIELD, order.side().sign() > 0 ? Side.BUY : Side.SELL);
     report.setString(OrderQty.FIELD, Long.toString(order.quantity()));
+    if (!order.account().isEmpty()) {
+      report.setString(Account.FIELD, order.account());
+    }
     if (order.price() > 0) {
       report.setString(Price.FIELD, Wire.price(order.price()));
     }

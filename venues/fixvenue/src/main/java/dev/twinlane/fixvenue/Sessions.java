@@ -42,6 +42,7 @@ final class Sessions implements AutoCloseable {
     settings.setBool(NetworkingOptions.SETTING_SOCKET_REUSE_ADDRESS, true);
     settings.setBool(NetworkingOptions.SETTING_SOCKET_TCP_NODELAY, true);
     settings.setBool(Session.SETTING_NON_STOP_SESSION, true);
+    settings.setBool(Session.SETTING_VALIDATE_USER_DEFINED_FIELDS, false);
     settings.setString(Session.SETTING_TIMESTAMP_PRECISION, "MICROS");
     settings.setLong(Session.SETTING_MAX_SCHEDULED_WRITE_REQUESTS, MAX_QUEUED_MESSAGES);
     settings.setString(

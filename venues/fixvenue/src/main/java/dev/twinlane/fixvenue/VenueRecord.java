@@ -42,11 +42,11 @@ final class VenueRecord implements Closeable {
     journal.scan(
         happening -> {
           OrderState order = happening.order();
-          if (happening.kind() == Happening.Kind.FILL && order != null) {
+          if (happening.bought() != 0 && order != null) {
             int strategy = parse(order.firstId()).map(OrderIds.Parts::strategy).orElse(-1);
             positions
                 .computeIfAbsent(strategy, any -> new TreeMap<>())
-                .merge(order.symbol(), order.side().sign() * happening.fillQuantity(), Long::sum);
+                .merge(order.symbol(), happening.bought(), Long::sum);
           }
         });
     return positions;
@@ -63,9 +63,9 @@ final class VenueRecord implements Closeable {
       case LOGOUT -> logins.row(timeNs, "logout", happening.login(), happening.site());
       default -> {
         if (order != null && happening.kind() != Happening.Kind.REJECTED) {
-          long bought = order.side().sign() * happening.fillQuantity();
+
           String id = order.firstId();
-          book.row(timeNs, strategyOf(id), id, order.symbol(), bought, order.leaves());
+          book.row(timeNs, strategyOf(id), id, order.symbol(), happening.bought(), order.leaves());
         }
       }
     }

@@ -38,9 +38,10 @@ final class WarmUp {
             symbols,
             0,
             new EndedOrders(),
-            (kind, login, request, order, quantity, price) ->
-                outcomes.add(
-                    new Happening(1, 0, kind, login, "", request, order, quantity, price, 0)));
+            (kind, login, request, order, trade, reason) -> {
+              outcomes.add(new Happening(1, 0, kind, login, "", request, order, trade, reason, 0));
+              return outcomes.get(outcomes.size() - 1);
+            });
     Quotes quotes = new Quotes(config.symbols(), symbols);
     String text = ORDER.replace("55=A", "55=" + config.symbols().get(0));
     try {

@@ -103,6 +103,13 @@ public final class BacktestCommand implements Callable<Integer> {
       description = "Keeps the ticks from the strategy, so many seconds in and for so many.")
   long[] lostFeed = {};
 
+  @Option(
+      names = "--surprise-ratio",
+      paramLabel = "SHARE",
+      description =
+          "The share of fills that are busted or corrected, and of orders that are restated.")
+  double surpriseRatio;
+
   @Mixin Terms terms = new Terms();
 
   @Option(names = "--attach", paramLabel = "NAME=FILE", description = "A data set to attach.")
@@ -200,7 +207,8 @@ public final class BacktestCommand implements Callable<Integer> {
     }
     replica.checkParameters();
     printSymbols(market, deployment.symbols());
-    Backtest.run(market, replica, latencyUs * 1000, outage, directory).forEach(out::println);
+    Backtest.run(market, replica, latencyUs * 1000, outage, surpriseRatio, directory)
+        .forEach(out::println);
     double runSeconds = (double) (System.nanoTime() - readNs) / 1e9;
     out.println("Files   trades.csv, pnl.csv, pnl.svg and log.csv in " + directory);
     if (ReplayCommand.printFault(replica, out)) {

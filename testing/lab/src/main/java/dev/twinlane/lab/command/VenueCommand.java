@@ -52,6 +52,12 @@ final class VenueCommand implements Callable<Integer> {
       description = "The pace of its generated market. Default: ${DEFAULT-VALUE}.")
   int ticksPerSecond = 200;
 
+  @Option(
+      names = "--surprise-ratio",
+      paramLabel = "SHARE",
+      description = "The share of fills that it busts or corrects, and of orders that it restates.")
+  double surpriseRatio;
+
   private final PrintStream out;
 
   VenueCommand(PrintStream out) {
@@ -93,7 +99,8 @@ final class VenueCommand implements Callable<Integer> {
     MarketConfig market = MarketConfig.steady(symbols.size(), ticksPerSecond).withListings(sizes);
     return new VenueConfig(
         ExchangeConfig.of(
-            1, market, ExchangeConfig.ENDLESS, 0, 0, config.topology().settings(), List.of()),
+                1, market, ExchangeConfig.ENDLESS, 0, 0, config.topology().settings(), List.of())
+            .withSurprises(surpriseRatio),
         symbols.stream().map(Instrument::name).toList(),
         venue.port(),
         venue.target(),

@@ -102,6 +102,7 @@ public record Scenario(
       List<OrderRate> orderRates,
       long reportDelayNs,
       double rejectRatio,
+      double surpriseRatio,
       Days days) {}
 
   /** The trading days that share the duration: each is open for {@code openNs}. */
@@ -125,6 +126,7 @@ public record Scenario(
             venue.rejectRatio,
             settings,
             strategyNames)
+        .withSurprises(venue.surpriseRatio)
         .withDays(several && !ends ? Sequences.MAX_DAYS : days.count, days.nightNs);
   }
 

@@ -54,7 +54,8 @@ final class ScenarioReader {
     Scenario.Window measure = measure(top.table("measure"), durationNs);
     Scenario.Days days = days(top, durationNs);
     Scenario.Links links = links(top.table("links"));
-    Section exchange = top.table("exchange").allow("report_delay", "reject_ratio", "protocol");
+    Section exchange =
+        top.table("exchange").allow("report_delay", "reject_ratio", "surprise_ratio", "protocol");
     boolean fix =
         exchange.has("protocol")
             && exchange.choice("protocol", List.of("direct", "fix")).equals("fix");
@@ -83,6 +84,7 @@ final class ScenarioReader {
             orderRates(market, groups),
             reportDelayNs,
             rejectRatio,
+            exchange.number("surprise_ratio", 0, 1, 0),
             days);
     List<PlannedFault> faults = FaultReader.read(top, cluster, durationNs);
     Scenario scenario =

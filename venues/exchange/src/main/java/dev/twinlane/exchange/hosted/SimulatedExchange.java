@@ -37,12 +37,20 @@ public record SimulatedExchange(ExchangeConfig config, @Nullable PinnedFile pinn
   private static final long LOOK_EVERY_NS = 20_000_000;
   private static final ExchangeControl GET_STATUS = new ExchangeControl.GetStatus(false);
 
+  /**
+   * It is stored only if it is not 0, so that the settings of earlier releases stay as they are.
+   */
+  private static final String SURPRISES = "surpriseRatio";
+
   /** Reads its part of {@code cluster.json}. */
   public static final class Provider implements VenueProvider {
     @Override
     public SimulatedExchange read(JsonNode settings) {
       JsonNode stored = settings.deepCopy();
       JsonNode pinned = stored instanceof ObjectNode all ? all.remove(PINNED) : null;
+      if (stored instanceof ObjectNode all && !all.has(SURPRISES)) {
+        all.put(SURPRISES, 0.0);
+      }
       // Earlier releases wrote none of these, and pinned no file.
       if (stored.path("market") instanceof ObjectNode market) {
         market.putIfAbsent("listings", market.arrayNode());
@@ -67,6 +75,9 @@ public record SimulatedExchange(ExchangeConfig config, @Nullable PinnedFile pinn
   /** Returns its part of {@code cluster.json}, for which it reads the market's file, if any. */
   public static JsonNode settings(ExchangeConfig config) {
     ObjectNode settings = (ObjectNode) Json.tree(config);
+    if (config.surpriseRatio() == 0) {
+      settings.remove(SURPRISES);
+    }
     if (config.market().file() != null && config.loadMarket() instanceof RecordedMarket recorded) {
       settings.set(PINNED, Json.tree(PinnedFile.of(recorded)));
     }

@@ -1,0 +1,70 @@
+package dev.twinlane.harness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.api.Context;
+import dev.twinlane.api.OrderEvent;
+import dev.twinlane.api.Prices;
+import dev.twinlane.api.Side;
+import dev.twinlane.api.Strategy;
+import dev.twinlane.api.Tick;
+import org.junit.jupiter.api.Test;
+
+class TermsTest {
+  /** Sends an order of each rarer kind, and logs what it hears. */
+  public static class Prober implements Strategy {
+    @Override
+    public void onOpen(Context context) {
+      context.order(Side.BUY, 0, 100, Prices.of(10)).atOpen().profile(2).send();
+    }
+
+    @Override
+    public void onQuote(Context context, Tick ask) {
+      context.order(Side.BUY, 0, 1, ask.price()).postOnly().send();
+    }
+
+    @Override
+    public void onClose(Context context) {
+      context.marketOrder(Side.BUY, 0, 1).atClose().send();
+    }
+
+    @Override
+    public void onRejected(Context context, OrderEvent event) {
+      context.log(event.reason().name());
+    }
+
+    @Override
+    public void onBust(Context context, OrderEvent fill) {
+      context.log("bust of {}, holding {}", fill.quantity(), context.position(0));
+    }
+
+    @Override
+    public void onRestated(Context context, OrderEvent event) {
+      context.log("{} rest", event.leavesQuantity());
+    }
+  }
+
+  @Test
+  void anOpeningOrderIsFilledRestatedCorrectedAndBusted() {
+    try (Harness market = Harness.of(Prober.class).symbols("A").start()) {
+      SentOrder order = market.expectOrder("BUY 100 A at 10 ON OPEN");
+      market.fill(order, 30, 10).restate(order, 20, 9).fill(order).failover();
+      market.correct(order, 5, 9).bust(order);
+
+      assertThat(order.profile()).isEqualTo(2);
+      assertThat(market.log()).containsExactly("bust of 20, holding 30", "bust of 5, holding 30");
+      assertThat(market.realizedPnl("A")).isZero();
+    }
+  }
+
+  @Test
+  void theExchangeRefusesWhatWouldTakeOrHasMissedItsAuction() {
+    try (Harness market = Harness.of(Prober.class).symbols("A").start()) {
+      market.ask("A", 11, 5).closeMarket();
+
+      market.expectOrders(
+          "BUY 100 A at 10 ON OPEN", "BUY 1 A at 11 POST ONLY", "BUY 1 A at market ON CLOSE");
+      assertThat(market.log()).containsExactly("WOULD_TAKE", "AUCTION_OVER");
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package dev.twinlane.exchange;
+
+import dev.twinlane.wire.Order;
+import java.util.Arrays;
+
+/** A feed shows no auctions, so each symbol's first and last trade of the day stand for them. */
+final class AuctionPrices {
+  private final long[] openings;
+  private final long[] openedNs;
+  private final long[] latest;
+
+  AuctionPrices(int symbols) {
+    openings = new long[symbols];
+    openedNs = new long[symbols];
+    latest = new long[symbols];
+  }
+
+  void beginDay() {
+    Arrays.fill(openings, 0);
+    Arrays.fill(latest, 0);
+  }
+
+  /** Returns whether it is the symbol's first. */
+  boolean onTrade(int symbol, long price, long timeNs) {
+    boolean first = latest[symbol] == 0;
+    latest[symbol] = price;
+    if (first) {
+      openings[symbol] = price;
+      openedNs[symbol] = timeNs;
+    }
+    return first;
+  }
+
+  /** Returns the price of an order's auction as it stands, or 0. */
+  long of(Order order) {
+    return (order.auction == Order.Auction.OPEN ? openings : latest)[order.symbol];
+  }
+
+  /**
+   * No order can be sent before the open, so one that was decided without knowing the first trade
+   * is in time for it.
+   */
+  boolean missedTheOpening(Order order) {
+    long knownNs = order.causeTimeNs + (order.cause == Order.Cause.TICK ? 1 : 0);
+    return order.auction == Order.Auction.OPEN
+        && of(order) != 0
+        && knownNs > openedNs[order.symbol];
+  }
+}
