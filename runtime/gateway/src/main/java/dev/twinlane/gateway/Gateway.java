@@ -113,8 +113,8 @@ public final class Gateway implements Agent {
     }
 
     @Override
-    public long timeNs() {
-      return clock.timeNs();
+    public GatewayClock clock() {
+      return clock;
     }
 
     @Override

@@ -3,10 +3,13 @@ package dev.twinlane.gateway;
 import dev.twinlane.io.Environment;
 
 /**
- * The gateway's estimate of the venue's time, in nanoseconds since 1970. It starts from the wall
- * clock and runs at its rate, but ignores its jumps. It never goes back, and never lies behind a
- * time that the venue or the other site has named, so a clock that is slow makes no order look
- * young.
+ * The gateway's estimate of the venue's time, in nanoseconds since 1970. It never goes back, and
+ * never lies behind a time that the venue or the other site has named, so a clock that is slow
+ * makes no order look young.
+ *
+ * <p>A time that is ahead would stay in the log for good. So this takes the wall clock's reading
+ * only once another clock agrees, and goes on from the log's time until then. It runs at the wall
+ * clock's rate, and ignores its jumps.
  */
 public final class GatewayClock {
   private static final long SAMPLE_GAP_NS = 10_000_000L;
@@ -16,20 +19,35 @@ public final class GatewayClock {
 
   private static final long JUMP_NS = 2_000_000L;
 
-  /** How far the venue's timestamps may pull this clock ahead of the wall clock. */
+  /** Two readings agree if they are this close, since one of them has been on its way. */
+  private static final long AGREEMENT_NS = 100_000_000L;
+
+  /** How far the venue's timestamps may pull this clock ahead once it is set. */
   private static final long MOST_AHEAD_NS = 1_000_000_000L;
+
+  /** No delay on the way explains a difference of this much. */
+  private static final long WRONG_NS = 5_000_000_000L;
 
   /** A lead over the wall clock shrinks by one part in this, or each pull would count for ever. */
   private static final long DECAY = 10_000;
 
   private final Environment environment;
 
-  // Each is added to the monotonic clock.
+  // Each is added to the monotonic clock. The steady one leaves out jumps and pulls.
   private long wallOffsetNs;
+  private long steadyOffsetNs;
   private long offsetNs;
 
+  private Source source = Source.NONE;
   private long sampledNs;
   private long lastNs;
+
+  /** What it was set by. */
+  private enum Source {
+    NONE,
+    ANOTHER_CLOCK,
+    WALL_CLOCK
+  }
 
   public GatewayClock(Environment environment) {
     this.environment = environment;
@@ -37,31 +55,81 @@ public final class GatewayClock {
     long wallNs = environment.wallClockNs();
     sampledNs = environment.nowNs();
     wallOffsetNs = wallNs - sampledNs;
-    offsetNs = wallOffsetNs;
+    steadyOffsetNs = wallOffsetNs;
   }
 
+  /** Returns 0 until any time is known to be reached. */
   public long timeNs() {
     long nowNs = environment.nowNs();
     if (nowNs - sampledNs >= SAMPLE_GAP_NS) {
       sample(nowNs);
     }
-    lastNs = Math.max(lastNs, nowNs + offsetNs);
+    lastNs = lastNs == 0 ? 0 : Math.max(lastNs, nowNs + offsetNs);
     return lastNs;
+  }
+
+  /** Returns whether it shows the present, and not just a time that has passed. */
+  public boolean isSet() {
+    return source != Source.NONE;
+  }
+
+  /** Returns the best guess at the present, which nothing may have confirmed. */
+  public long readingNs() {
+    return isSet() ? timeNs() : environment.wallClockNs();
+  }
+
+  /**
+   * Hears what another clock has just read.
+   *
+   * @param decisive whether that is the venue's, or one that is set, and so outweighs the wall
+   *     clock
+   */
+  public void onReading(long theirNs, boolean decisive) {
+    if (source == Source.WALL_CLOCK) {
+      return;
+    }
+    long wallNs = environment.wallClockNs();
+    long aheadNs = wallNs - theirNs;
+    if (Math.abs(aheadNs) <= AGREEMENT_NS) {
+      set(wallNs, Source.WALL_CLOCK);
+    } else if (source == Source.NONE && !decisive) {
+      onReached(Math.min(wallNs, theirNs));
+    } else if (source == Source.NONE) {
+      set(theirNs, Source.ANOTHER_CLOCK);
+      if (Math.abs(aheadNs) > WRONG_NS) {
+        environment.alarm(
+            "this machine's wall clock is %d s %s, so the gateway does not go by it"
+                .formatted(Math.abs(aheadNs) / 1_000_000_000, aheadNs > 0 ? "ahead" : "behind"));
+      }
+    }
+  }
+
+  private void set(long presentNs, Source by) {
+    source = by;
+    onReached(presentNs);
+    steadyOffsetNs = presentNs - environment.nowNs();
   }
 
   /** Somebody's clock is known to have reached a time. */
   public void onReached(long reachedNs) {
-    offsetNs += Math.max(0, reachedNs - timeNs());
+    if (reachedNs > timeNs()) {
+      lastNs = reachedNs;
+      offsetNs = reachedNs - environment.nowNs();
+    }
   }
 
   /** Returns a timestamp of the venue, or the latest time that it can plausibly stand for. */
   public long believe(long venueNs) {
-    long nowNs = timeNs();
-    return venueNs <= nowNs
-        ? venueNs
-        : Math.min(
-            venueNs,
-            Math.max(nowNs, nowNs - offsetNs + Math.min(offsetNs, wallOffsetNs) + MOST_AHEAD_NS));
+    if (venueNs <= lastNs) {
+      return venueNs;
+    }
+    return Math.min(
+        venueNs, Math.max(timeNs(), environment.nowNs() + plausibleOffsetNs() + MOST_AHEAD_NS));
+  }
+
+  /** A jump forward may be true, as after a machine was suspended, if the venue bears it out. */
+  private long plausibleOffsetNs() {
+    return Math.max(steadyOffsetNs, wallOffsetNs);
   }
 
   private void sample(long nowNs) {
@@ -73,12 +141,13 @@ public final class GatewayClock {
     long movedNs = measuredNs - wallOffsetNs;
     if (Math.abs(movedNs) <= JUMP_NS + elapsedNs / 8) {
       offsetNs += movedNs;
+      steadyOffsetNs += movedNs;
     } else {
       environment.note(
           "the wall clock jumped by " + movedNs / 1_000_000 + " ms, which the gateway ignores");
     }
     wallOffsetNs = measuredNs;
     sampledNs = nowNs;
-    offsetNs -= Math.max(0, Math.min(offsetNs - wallOffsetNs, elapsedNs / DECAY));
+    offsetNs -= Math.max(0, Math.min(offsetNs - steadyOffsetNs, elapsedNs / DECAY));
   }
 }

@@ -11,6 +11,7 @@ import dev.twinlane.io.Site;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Report;
+import dev.twinlane.wire.StreamMessage;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
@@ -22,9 +23,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Intents that expire beside an open order login. A passing twin pins down each cause. */
+/** Queues and late ticks, which must not let intents expire beside an open order login. */
 class FallingBehindTest {
   private static final long MAX_AGE_NS = 500 * MS;
   private static final int REPLACES = 300;
@@ -86,9 +86,6 @@ class FallingBehindTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "LAG: a data login that is seconds behind is kept, and orders on its ticks expire",
-      withExceptions = AssertionError.class)
   void tradingGoesOnThoughADataLoginFallsBehind() {
     delayFirstDataLogin();
     assertThat(orderOnTheLatestTick()).isEqualTo(Report.Type.ACCEPTED);
@@ -100,6 +97,31 @@ class FallingBehindTest {
     rig.venue.call(venue -> venue.session("DATA1").disconnect());
     rig.world.runFor(SECOND);
     assertThat(rig.session("DATA2").connected()).isTrue();
+    assertThat(orderOnTheLatestTick()).isEqualTo(Report.Type.ACCEPTED);
+  }
+
+  @Test
+  void aDataLoginThatCatchesUpIsKeptAndItsLateTicksAreAGap() {
+    rig.market().quoteRatio = 0.2;
+    rig.await(() -> rig.lane.ticks > 100);
+    rig.world.network().hiccup(Rig.VENUE, Names.logNode(Site.NORTH), 600 * MS);
+    rig.world.runFor(100 * MS);
+    rig.market().quoteRatio = 0;
+    long before = rig.lane.ticks;
+    rig.world.runFor(600 * MS);
+    assertThat(rig.lane.ticks - before).as("both sides of both symbols").isEqualTo(4);
+    assertThat(rig.lane.feedNews).last().isInstanceOf(StreamMessage.Gap.class);
+    assertThat(orderOnTheLatestTick()).isEqualTo(Report.Type.ACCEPTED);
+    rig.world.runFor(SECOND);
+    assertThat(rig.session("DATA2").heard).isEmpty();
+  }
+
+  @Test
+  void theOtherSiteTakesTheDataWithinASecondOfItsFallingSilent() {
+    rig.market().quoteRatio = 0.2;
+    rig.await(() -> rig.lane.ticks > 100);
+    rig.world.network().cut(Rig.VENUE, Names.logNode(Site.NORTH));
+    rig.world.runFor(SECOND);
     assertThat(orderOnTheLatestTick()).isEqualTo(Report.Type.ACCEPTED);
   }
 

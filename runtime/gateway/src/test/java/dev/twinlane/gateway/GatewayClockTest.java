@@ -6,15 +6,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.fakes.World;
 import dev.twinlane.io.Agent;
+import dev.twinlane.io.Site;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class GatewayClockTest {
   private final World world = new World(1);
   private final GatewayClock clock =
       world.start("north.log", env -> new Reader(new GatewayClock(env))).agent().clock;
-  private final long startNs = clock.timeNs();
+  private final long startNs = clock.readingNs();
+
+  GatewayClockTest() {
+    clock.onReading(startNs, false);
+  }
 
   private record Reader(GatewayClock clock) implements Agent {
     @Override
@@ -30,6 +36,32 @@ class GatewayClockTest {
     world.node("north.log").jumpWallClock(jumpMs);
     world.runFor(SECOND);
     assertThat(clock.timeNs() - startNs).isBetween(999 * MS, 1001 * MS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "NORTH, 30, false",
+    "SOUTH, -30, false",
+    "NORTH, 30, true",
+    "SOUTH, 30, true",
+    "NORTH, -30, true"
+  })
+  void oneWrongClockAtAStartCostsAnAlarmAndNoMore(Site wrong, long days, boolean bothStart) {
+    Rig rig = Rig.scripted("A", "B");
+    rig.node(wrong).crash();
+    rig.node(wrong).jumpWallClock(days * 86_400_000);
+    if (bothStart) {
+      rig.node(wrong.other()).crash();
+      rig.world.runFor(10 * SECOND);
+      rig.node(wrong.other()).restart();
+    }
+    rig.node(wrong).restart();
+    rig.awaitLogins();
+    rig.world.runFor(SECOND);
+    rig.node(wrong.other()).crash();
+    rig.world.runFor(3 * SECOND);
+    assertThat(rig.status(wrong).timeNs() - rig.timeNs()).isBetween(-50 * MS, MS);
+    assertThat(rig.node(wrong).alarms()).anyMatch(alarm -> alarm.contains("wall clock is"));
   }
 
   @Test

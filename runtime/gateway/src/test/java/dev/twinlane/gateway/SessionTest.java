@@ -106,7 +106,8 @@ class SessionTest {
   void aLogoutInTurnIsConfirmed() {
     rig.send("A", "5", "58=good night|");
     assertThat(venue.heard("5")).hasSize(1);
-    assertThat(rig.login("A").problem()).isEqualTo("the venue logged out: good night");
+    assertThat(rig.node(Site.SOUTH).alarms())
+        .contains("the login A is not connected: the venue logged out: good night");
   }
 
   @Test
@@ -242,7 +243,7 @@ class SessionTest {
   @CsvSource({"5000, a value of over 4096 bytes", "300000, longer than 262144 bytes"})
   void anOversizedMessageEndsItsConnectionAlone(int length, String cause) {
     rig.send("A", "0", "58=" + "x".repeat(length) + "|");
-    assertThat(rig.login("A").problem()).contains(cause);
+    assertThat(rig.node(Site.SOUTH).alarms()).singleElement().asString().contains("login A", cause);
     assertThat(rig.login("B").stage()).isEqualTo(LoginStage.OPEN);
     rig.awaitLogins();
   }

@@ -103,7 +103,7 @@ class FixClusterTest {
     cluster.world.runFor(2 * SECOND_NS);
     assertThat(cluster.feedWasSilent).isTrue();
     assertThat(cluster.status().logins().get(1).stage())
-        .isEqualTo(GatewayControl.LoginStage.SILENT);
+        .isEqualTo(GatewayControl.LoginStage.CONNECTING);
     cluster.venue.agent().session("DATA").losing = message -> false;
     cluster.market.quoteRatio = 0.2;
     cluster.awaitOrdersOfAll();

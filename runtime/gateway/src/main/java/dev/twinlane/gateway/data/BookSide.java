@@ -17,10 +17,18 @@ final class BookSide {
   /** Shared by all sides, since a change or a deletion may name nothing but its ID. */
   private final Map<String, BookSide> sideById;
 
-  private final List<DataEntry> entries = new ArrayList<>();
+  private final List<Shown> entries = new ArrayList<>(1);
   private long deepestPosition;
   private long toldPrice = DataEntry.ABSENT;
   private long toldSize;
+
+  /** What is kept of an entry. */
+  private static final class Shown {
+    String id = "";
+    long price;
+    long size;
+    boolean inactive;
+  }
 
   BookSide(int symbol, TickKind kind, Map<String, BookSide> sideById) {
     this.symbol = symbol;
@@ -49,7 +57,7 @@ final class BookSide {
 
   /** Applies an entry of a venue that shows only the top, where each quote replaces the last. */
   void applyToTop(DataEntry entry) {
-    if (!entry.action.equals(DataEntry.DELETE)) {
+    if (entry.action != DataEntry.DELETE) {
       replace(entries.isEmpty() ? -1 : 0, entry);
     } else if (!entries.isEmpty() && !namesAnother(entry, entries.get(0))) {
       remove(0);
@@ -59,7 +67,7 @@ final class BookSide {
   /** Applies an entry of a venue that shows more, by ID, else by position, else by price. */
   void applyInDepth(DataEntry entry) {
     int index = indexOf(entry);
-    if (!entry.action.equals(DataEntry.DELETE)) {
+    if (entry.action != DataEntry.DELETE) {
       replace(index, entry);
       // What is pushed off the end of a book of fixed depth is never deleted.
       if (entry.position > 0 && entry.id.isEmpty() && entries.size() > deepestPosition) {
@@ -74,7 +82,8 @@ final class BookSide {
   void tell(long timeNs, boolean always, MarketData.TickSink ticks) {
     long price = 0;
     long size = 0;
-    for (DataEntry entry : entries) {
+    for (int i = 0; i < entries.size(); i++) {
+      Shown entry = entries.get(i);
       if (entry.price <= 0 || entry.size == 0 || entry.inactive) {
         continue;
       } else if (size == 0 || (kind == TickKind.BID ? entry.price > price : entry.price < price)) {
@@ -93,8 +102,15 @@ final class BookSide {
     }
   }
 
+  /** Tells its quote again, if it ever had one to tell. */
+  void retell(long timeNs, MarketData.TickSink ticks) {
+    if (toldPrice != DataEntry.ABSENT) {
+      tell(timeNs, true, ticks);
+    }
+  }
+
   /** A venue may add the new top before it deletes the old. */
-  private static boolean namesAnother(DataEntry deletion, DataEntry top) {
+  private static boolean namesAnother(DataEntry deletion, Shown top) {
     return (deletion.id.isEmpty() || top.id.isEmpty())
         ? (deletion.price > 0 && deletion.price != top.price)
         : !deletion.id.equals(top.id);
@@ -103,7 +119,7 @@ final class BookSide {
   private int indexOf(DataEntry entry) {
     String id = entry.knownId();
     if (id.isEmpty() && entry.position > 0) {
-      boolean held = entry.position <= entries.size() && !entry.action.equals(DataEntry.NEW);
+      boolean held = entry.position <= entries.size() && entry.action != DataEntry.NEW;
       return held ? (int) entry.position - 1 : -1;
     }
     for (int i = 0; i < entries.size(); i++) {
@@ -116,26 +132,27 @@ final class BookSide {
 
   /** A change keeps what it does not name. An index of -1 adds the entry. */
   private void replace(int index, DataEntry entry) {
-    if (index >= 0) {
-      DataEntry old = remove(index);
-      if (!entry.action.equals(DataEntry.NEW)) {
-        entry.price = entry.price == DataEntry.ABSENT ? old.price : entry.price;
-        entry.size = entry.size == DataEntry.ABSENT ? old.size : entry.size;
-      }
-    }
+    Shown shown = index >= 0 ? remove(index) : new Shown();
+    boolean changes = index >= 0 && entry.action != DataEntry.NEW;
+    shown.price = changes && entry.price == DataEntry.ABSENT ? shown.price : entry.price;
+    shown.size = changes && entry.size == DataEntry.ABSENT ? shown.size : entry.size;
+    shown.id = entry.id;
+    shown.inactive = entry.inactive;
     MalformedException.check(entries.size() < MAX_ENTRIES, "a book has over 10,000 entries a side");
     boolean placed = entry.position > 0;
     entries.add(
-        placed ? (int) Math.min(entry.position - 1, entries.size()) : entries.size(), entry);
+        placed ? (int) Math.min(entry.position - 1, entries.size()) : entries.size(), shown);
     if (!entry.id.isEmpty()) {
       sideById.put(entry.id, this);
     }
     deepestPosition = Math.max(deepestPosition, entry.position);
   }
 
-  private DataEntry remove(int index) {
-    DataEntry entry = entries.remove(index);
-    sideById.remove(entry.id, this);
+  private Shown remove(int index) {
+    Shown entry = entries.remove(index);
+    if (!entry.id.isEmpty()) {
+      sideById.remove(entry.id, this);
+    }
     return entry;
   }
 }

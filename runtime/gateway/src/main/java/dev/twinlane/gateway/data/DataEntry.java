@@ -1,21 +1,27 @@
 package dev.twinlane.gateway.data;
 
+import com.paritytrading.philadelphia.FIXMessage;
+import com.paritytrading.philadelphia.FIXValue;
 import dev.twinlane.gateway.fix.FixValues;
 import dev.twinlane.wire.Ticks;
 
-/** One entry of a snapshot or an incremental refresh. What the venue left out is empty or -1. */
+/**
+ * One entry of a snapshot or an incremental refresh, read in place. What the venue left out is
+ * empty or -1.
+ */
 final class DataEntry {
   static final long ABSENT = -1;
 
   // The values of MDEntryType.
-  static final String BID = "0";
-  static final String OFFER = "1";
-  static final String TRADE = "2";
-  static final String EMPTY_BOOK = "J";
+  static final char BID = '0';
+  static final char OFFER = '1';
+  static final char TRADE = '2';
+  static final char EMPTY_BOOK = 'J';
+  static final char NO_TYPE = 0;
 
   // The values of MDUpdateAction. Any other changes an entry.
-  static final String NEW = "0";
-  static final String DELETE = "2";
+  static final char NEW = '0';
+  static final char DELETE = '2';
 
   static final int SYMBOL = 55;
   static final int TYPE = 269;
@@ -31,15 +37,14 @@ final class DataEntry {
   private static final int PRICE_LEVEL = 1023;
 
   private static final long PRICE_UNITS = 10_000;
-  private static final long DAY_NS = 86_400_000_000_000L;
 
-  String action = NEW;
-  String type = "";
-  String symbol = "";
+  char action;
+  char type;
+  CharSequence symbol = "";
   String id = "";
   String formerId = "";
-  String date = "";
-  String time = "";
+  CharSequence date = "";
+  CharSequence time = "";
 
   /** It is 0 if no tick can hold it. */
   long price = ABSENT;
@@ -51,15 +56,39 @@ final class DataEntry {
 
   boolean inactive;
 
-  void take(int tag, CharSequence value) {
+  /** Reads the entry that starts at a field, and returns where the next does, with the same tag. */
+  int read(FIXMessage message, int first) {
+    action = NEW;
+    type = NO_TYPE;
+    symbol = "";
+    id = "";
+    formerId = "";
+    date = "";
+    time = "";
+    price = ABSENT;
+    size = ABSENT;
+    position = ABSENT;
+    inactive = false;
+    int at = first;
+    do {
+      take(message.tagAt(at), message.valueAt(at));
+    } while (++at < message.getFieldCount() && message.tagAt(at) != message.tagAt(first));
+    return at;
+  }
+
+  private static char code(FIXValue value) {
+    return value.length() == 1 ? value.charAt(0) : '?';
+  }
+
+  private void take(int tag, FIXValue value) {
     switch (tag) {
-      case ACTION -> action = value.toString();
-      case TYPE -> type = value.toString();
-      case SYMBOL -> symbol = value.toString();
+      case ACTION -> action = code(value);
+      case TYPE -> type = code(value);
+      case SYMBOL -> symbol = value;
       case ID -> id = value.toString();
       case FORMER_ID -> formerId = value.toString();
-      case DATE -> date = value.toString();
-      case TIME -> time = value.toString();
+      case DATE -> date = value;
+      case TIME -> time = value;
       case POSITION, PRICE_LEVEL -> position = FixValues.whole(value);
       case QUOTE_CONDITION -> inactive = (" " + value + " ").contains(" B ");
       case PRICE -> {
@@ -82,15 +111,15 @@ final class DataEntry {
    * Returns when it happened. A time in whole seconds would make its orders up to a second too old,
    * so the message's own serves then.
    */
-  long timeNs(String sentText, long sentNs) {
-    if (time.indexOf('.') < 0) {
+  long timeNs(long sentNs) {
+    if (FixValues.isInWholeSeconds(time)) {
       return sentNs;
-    } else if (time.indexOf('-') >= 0) {
+    } else if (FixValues.hasDate(time)) {
       return Math.min(sentNs, FixValues.timestampNs(time));
     }
-    String day = date.isEmpty() ? sentText.substring(0, sentText.indexOf('-')) : date;
-    long timeNs = FixValues.timestampNs(day + "-" + time);
-    boolean beforeMidnight = date.isEmpty() && timeNs - sentNs > DAY_NS / 2;
-    return Math.min(sentNs, beforeMidnight ? timeNs - DAY_NS : timeNs);
+    long dayNs = date.isEmpty() ? sentNs - sentNs % FixValues.DAY_NS : FixValues.dateNs(date);
+    long timeNs = dayNs + FixValues.timeOfDayNs(time, 0);
+    boolean beforeMidnight = date.isEmpty() && timeNs - sentNs > FixValues.DAY_NS / 2;
+    return Math.min(sentNs, beforeMidnight ? timeNs - FixValues.DAY_NS : timeNs);
   }
 }

@@ -1,7 +1,9 @@
 package dev.twinlane.gateway.data;
 
 import com.paritytrading.philadelphia.FIXMessage;
+import com.paritytrading.philadelphia.FIXValue;
 import dev.twinlane.api.TickKind;
+import dev.twinlane.gateway.fix.Fields;
 import dev.twinlane.gateway.fix.FixValues;
 import dev.twinlane.gateway.fix.FixWriter;
 import dev.twinlane.gateway.fix.Tags;
@@ -9,11 +11,10 @@ import dev.twinlane.io.MalformedException;
 import dev.twinlane.wire.Instrument;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,10 +35,15 @@ public final class FixMarketData implements MarketData {
   private static final char INCREMENTAL = '1';
 
   private final List<Instrument> symbols;
-  private final Map<String, Book> books = new HashMap<>();
+  private final Map<Ticker, Book> books = new HashMap<>();
   private final Map<String, Book> bookByRequest = new HashMap<>();
   private final Map<String, BookSide> sideById = new HashMap<>();
+  private final Ticker sought = new Ticker();
+  private final DataEntry entry = new DataEntry();
+  private final List<BookSide> untold = new ArrayList<>();
   private boolean showsDepth;
+
+  private record Trade(String id, String time, long price, long size) {}
 
   private static final class Book {
     final int number;
@@ -45,7 +51,7 @@ public final class FixMarketData implements MarketData {
     final BookSide offers;
 
     /** The trades of the last snapshot, which the next may repeat. Null before the first. */
-    @Nullable List<List<?>> lastTrades;
+    @Nullable List<Trade> lastTrades;
 
     Book(int number, Map<String, BookSide> sideById) {
       this.number = number;
@@ -53,8 +59,8 @@ public final class FixMarketData implements MarketData {
       offers = new BookSide(number, TickKind.ASK, sideById);
     }
 
-    @Nullable BookSide side(String type) {
-      return type.equals(DataEntry.BID) ? bids : type.equals(DataEntry.OFFER) ? offers : null;
+    @Nullable BookSide side(char type) {
+      return type == DataEntry.BID ? bids : type == DataEntry.OFFER ? offers : null;
     }
   }
 
@@ -62,24 +68,35 @@ public final class FixMarketData implements MarketData {
     this.symbols = symbols;
     for (int number = 0; number < symbols.size(); number++) {
       Book book = new Book(number, sideById);
-      books.put(symbols.get(number).name(), book);
+      books.put(new Ticker().set(symbols.get(number).name()), book);
       bookByRequest.put(requestId(number), book);
     }
   }
 
   /** Each symbol has a request of its own, as many venues demand, and so a refusal names it. */
   @Override
-  public List<FixWriter> requests() {
-    return IntStream.range(0, symbols.size()).mapToObj(this::request).toList();
+  public Iterator<FixWriter> requests() {
+    return IntStream.range(0, symbols.size()).mapToObj(this::request).iterator();
+  }
+
+  @Override
+  public void retell(long timeNs, TickSink ticks) {
+    for (Instrument symbol : symbols) {
+      Book book = Objects.requireNonNull(books.get(sought.set(symbol.name())));
+      book.bids.retell(timeNs, ticks);
+      book.offers.retell(timeNs, ticks);
+    }
   }
 
   @Override
   public void decode(FIXMessage message, TickSink ticks) {
-    switch (text(message, Tags.MSG_TYPE)) {
-      case "W" -> onSnapshot(message, ticks);
-      case "X" -> onRefresh(message, ticks);
-      case "Y", "j" -> throw refusal(message);
-      default -> {}
+    Fields fields = new Fields(message);
+    if (fields.is(Tags.MSG_TYPE, "X")) {
+      onRefresh(message, FixValues.timestampNs(fields.value(Tags.SENDING_TIME)), ticks);
+    } else if (fields.is(Tags.MSG_TYPE, "W")) {
+      onSnapshot(message, FixValues.timestampNs(fields.value(Tags.SENDING_TIME)), ticks);
+    } else if (fields.is(Tags.MSG_TYPE, "Y")) {
+      throw refusal(message);
     }
   }
 
@@ -113,70 +130,79 @@ public final class FixMarketData implements MarketData {
   }
 
   /** Its quotes hold now, however long ago they were made, so they bear the message's time. */
-  private void onSnapshot(FIXMessage message, TickSink ticks) {
-    Book book = bookOf(text(message, Tags.SYMBOL), message);
+  private void onSnapshot(FIXMessage message, long sentNs, TickSink ticks) {
+    Book book = bookOf(message);
     if (book == null) {
       return;
     }
-    long sentNs = FixValues.timestampNs(text(message, Tags.SENDING_TIME));
-    List<DataEntry> entries = entries(message);
-    List<DataEntry> trades = entries.stream().filter(e -> e.type.equals(DataEntry.TRADE)).toList();
-    if (!entries.isEmpty() && trades.size() == entries.size()) {
-      // Some venues report each trade in a snapshot of its own, which says nothing of the quotes.
-      trades.forEach(trade -> tellTrade(book, trade, sentNs, ticks));
-      return;
+    int first = firstEntry(message);
+    boolean onlyTrades = first < message.getFieldCount();
+    List<Trade> trades = new ArrayList<>();
+    for (int at = first; at < message.getFieldCount(); ) {
+      at = entry.read(message, at);
+      onlyTrades &= entry.type == DataEntry.TRADE;
+      if (entry.type == DataEntry.TRADE) {
+        trades.add(new Trade(entry.id, entry.time.toString(), entry.price, entry.size));
+      }
     }
+    // Some venues report each trade in a snapshot of its own, which says nothing of the quotes.
+    List<Trade> known = List.of();
+    if (!onlyTrades) {
+      replaceQuotes(book, message, first);
+      book.bids.tell(sentNs, false, ticks);
+      book.offers.tell(sentNs, false, ticks);
+      // The first snapshot's trades are history.
+      known = book.lastTrades == null ? trades : book.lastTrades;
+      book.lastTrades = trades;
+    }
+    for (Trade trade : trades) {
+      if (!known.contains(trade)) {
+        tellTrade(book, trade.price, trade.size, sentNs, ticks);
+      }
+    }
+  }
+
+  private void replaceQuotes(Book book, FIXMessage message, int first) {
     book.bids.clear();
     book.offers.clear();
-    for (DataEntry entry : entries) {
+    for (int at = first; at < message.getFieldCount(); ) {
+      at = entry.read(message, at);
       BookSide side = book.side(entry.type);
       if (side != null) {
         side.add(entry);
         showsDepth |= side.depth() > 1;
       }
     }
-    book.bids.tell(sentNs, false, ticks);
-    book.offers.tell(sentNs, false, ticks);
-    // The first snapshot's trades are history.
-    for (DataEntry trade : trades) {
-      if (book.lastTrades != null && !book.lastTrades.contains(identity(trade))) {
-        tellTrade(book, trade, sentNs, ticks);
-      }
-    }
-    book.lastTrades = trades.stream().<List<?>>map(FixMarketData::identity).toList();
   }
 
   /** A quote that is deleted and replaced within one message is never shown as empty. */
-  private void onRefresh(FIXMessage message, TickSink ticks) {
-    String sentText = text(message, Tags.SENDING_TIME);
-    long sentNs = FixValues.timestampNs(sentText);
+  private void onRefresh(FIXMessage message, long sentNs, TickSink ticks) {
     long timeNs = sentNs;
-    Set<BookSide> untold = new LinkedHashSet<>();
+    untold.clear();
     // An entry that names no symbol is of the one before it.
-    Book book = bookOf(text(message, Tags.SYMBOL), message);
-    for (DataEntry entry : entries(message)) {
-      book = entry.symbol.isEmpty() ? book : books.get(entry.symbol);
-      timeNs = entry.timeNs(sentText, sentNs);
-      BookSide side = sideOf(entry, book);
+    Book book = bookOf(message);
+    for (int at = firstEntry(message); at < message.getFieldCount(); ) {
+      at = entry.read(message, at);
+      book = entry.symbol.isEmpty() ? book : books.get(sought.set(entry.symbol));
+      timeNs = entry.timeNs(sentNs);
+      BookSide side = sideOf(book);
       showsDepth |= side != null && entry.position > 1;
       if (side != null && showsDepth) {
         side.applyInDepth(entry);
         untold.add(side);
       } else if (side != null) {
         side.applyToTop(entry);
-        if (entry.action.equals(DataEntry.DELETE)) {
+        if (entry.action == DataEntry.DELETE) {
           untold.add(side);
         } else {
           side.tell(timeNs, true, ticks);
         }
-      } else if (book != null && entry.type.equals(DataEntry.EMPTY_BOOK)) {
+      } else if (book != null && entry.type == DataEntry.EMPTY_BOOK) {
         book.bids.clear();
         book.offers.clear();
         untold.addAll(List.of(book.bids, book.offers));
-      } else if (book != null
-          && entry.type.equals(DataEntry.TRADE)
-          && entry.action.equals(DataEntry.NEW)) {
-        tellTrade(book, entry, timeNs, ticks);
+      } else if (book != null && entry.type == DataEntry.TRADE && entry.action == DataEntry.NEW) {
+        tellTrade(book, entry.price, entry.size, timeNs, ticks);
       }
     }
     for (BookSide side : untold) {
@@ -184,10 +210,10 @@ public final class FixMarketData implements MarketData {
     }
   }
 
-  private @Nullable BookSide sideOf(DataEntry entry, @Nullable Book book) {
+  private @Nullable BookSide sideOf(@Nullable Book book) {
     BookSide named = book == null ? null : book.side(entry.type);
-    boolean namedInFull = !entry.symbol.isEmpty() && !entry.type.isEmpty();
-    if (namedInFull || entry.action.equals(DataEntry.NEW)) {
+    boolean namedInFull = !entry.symbol.isEmpty() && entry.type != DataEntry.NO_TYPE;
+    if (namedInFull || entry.action == DataEntry.NEW) {
       return named;
     }
     // Some venues use an ID once for each symbol, so the symbol's own sides come first.
@@ -199,36 +225,35 @@ public final class FixMarketData implements MarketData {
     return entry.symbol.isEmpty() ? sideById.getOrDefault(entry.knownId(), named) : null;
   }
 
-  private @Nullable Book bookOf(String symbol, FIXMessage message) {
-    return symbol.isEmpty() ? bookByRequest.get(text(message, REQUEST_ID)) : books.get(symbol);
+  private @Nullable Book bookOf(FIXMessage message) {
+    FIXValue symbol = message.valueOf(Tags.SYMBOL);
+    return symbol == null
+        ? bookByRequest.get(text(message, REQUEST_ID))
+        : books.get(sought.set(symbol));
   }
 
-  private static void tellTrade(Book book, DataEntry trade, long timeNs, TickSink ticks) {
-    if (trade.price > 0 && trade.size > 0) {
-      ticks.onTick(timeNs, TickKind.TRADE, book.number, trade.price, trade.size);
+  private static void tellTrade(Book book, long price, long size, long timeNs, TickSink ticks) {
+    if (price > 0 && size > 0) {
+      ticks.onTick(timeNs, TickKind.TRADE, book.number, price, size);
     }
   }
 
-  private static List<?> identity(DataEntry trade) {
-    return List.of(trade.id, trade.time, trade.price, trade.size);
-  }
-
-  /** Each entry starts with the tag that the first does. */
-  private static List<DataEntry> entries(FIXMessage message) {
-    int countAt = message.indexOf(NO_ENTRIES);
-    List<DataEntry> entries = new ArrayList<>();
-    long count = countAt < 0 ? 0 : FixValues.whole(message.valueAt(countAt));
-    for (int i = countAt + 1; count > 0 && i < message.getFieldCount(); i++) {
-      if (message.tagAt(i) == message.tagAt(countAt + 1)) {
-        entries.add(new DataEntry());
-      }
-      entries.get(entries.size() - 1).take(message.tagAt(i), message.valueAt(i));
+  /** Returns the field at which the entries start. Each starts with the tag that the first does. */
+  private static int firstEntry(FIXMessage message) {
+    int first = message.indexOf(NO_ENTRIES) + 1;
+    long announced = first == 0 ? 0 : FixValues.whole(message.valueAt(first - 1));
+    if (announced == 0) {
+      return message.getFieldCount();
     }
-    if (entries.size() != count) {
+    int found = 0;
+    for (int at = first; at < message.getFieldCount(); at++) {
+      found += message.tagAt(at) == message.tagAt(first) ? 1 : 0;
+    }
+    if (found != announced) {
       throw new MalformedException(
-          "market data announces " + count + " entries, and has " + entries.size());
+          "market data announces " + announced + " entries, and has " + found);
     }
-    return entries;
+    return first;
   }
 
   private static String text(FIXMessage message, int tag) {

@@ -3,12 +3,15 @@ package dev.twinlane.gateway.data;
 import com.paritytrading.philadelphia.FIXMessage;
 import dev.twinlane.api.TickKind;
 import dev.twinlane.gateway.fix.FixWriter;
-import java.util.List;
+import java.util.Iterator;
 
 /** Asks for market data on one connection, and turns it into ticks. The next gets a new one. */
 public interface MarketData {
   /** Returns the requests to send once the venue has answered the Logon. */
-  List<FixWriter> requests();
+  Iterator<FixWriter> requests();
+
+  /** Tells every quote as it stands, for those who have missed ticks. */
+  void retell(long timeNs, TickSink ticks);
 
   /**
    * Reads one application message. Throws {@link dev.twinlane.io.MalformedException} with the cause

@@ -14,13 +14,30 @@ public record Fields(FIXMessage message) {
     return value == null ? "" : value.toString();
   }
 
+  public boolean is(int tag, String text) {
+    FIXValue value = message.valueOf(tag);
+    return value != null && value.contentEquals(text);
+  }
+
   public String required(int tag) {
-    String text = text(tag);
-    if (text.isEmpty()) {
+    return value(tag).toString();
+  }
+
+  /** Like {@link #required}, with no copy. It is valid for as long as the message. */
+  public CharSequence value(int tag) {
+    FIXValue value = message.valueOf(tag);
+    if (value == null || value.length() == 0) {
       throw new MalformedException(
           "a message of type " + text(Tags.MSG_TYPE) + " lacks the field " + tag);
     }
-    return text;
+    return value;
+  }
+
+  /** Returns a timestamp. {@code nearNs} supplies the fraction that one in whole seconds lacks. */
+  public long timeNs(int tag, long nearNs) {
+    CharSequence text = value(tag);
+    long statedNs = FixValues.timestampNs(text);
+    return FixValues.isInWholeSeconds(text) ? FixValues.withinSecondNs(statedNs, nearNs) : statedNs;
   }
 
   public String type() {
@@ -29,7 +46,7 @@ public record Fields(FIXMessage message) {
 
   /** Returns a whole number that is not negative. */
   public long count(int tag) {
-    long value = FixValues.whole(required(tag));
+    long value = FixValues.whole(value(tag));
     if (value < 0) {
       throw new MalformedException("the field " + tag + " is negative");
     }
@@ -37,7 +54,7 @@ public record Fields(FIXMessage message) {
   }
 
   public boolean flag(int tag) {
-    return text(tag).equals("Y");
+    return is(tag, "Y");
   }
 
   /** Returns the venue's own words, made safe for a line of a log. */

@@ -2,37 +2,34 @@ package dev.twinlane.gateway.fix;
 
 import dev.twinlane.io.MalformedException;
 import java.math.BigDecimal;
-import java.math.RoundingMode;
 import java.time.DateTimeException;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeFormatterBuilder;
-import java.time.temporal.ChronoField;
-import java.time.temporal.ChronoUnit;
 import java.util.Locale;
 
 /**
- * The text of prices, quantities and times. None passes through a double. Text that is none of
- * these draws a {@link MalformedException}.
+ * The text of prices, quantities and times. None passes through a double, and reading makes no
+ * garbage, since each tick has four. Text that is none of these draws a {@link MalformedException}.
  */
 public final class FixValues {
+  public static final long DAY_NS = 86_400_000_000_000L;
+
+  private static final long SECOND_NS = 1_000_000_000L;
   private static final int PRICE_DIGITS = 4;
-  private static final int MAX_NUMBER_LENGTH = 40;
+  private static final int NANO_DIGITS = 9;
+  private static final int DATE_LENGTH = "20270108".length();
+  private static final int TIME_LENGTH = "09:30:00".length();
+  private static final long LARGEST_BEFORE_A_DIGIT = Long.MAX_VALUE / 10 - 1;
   private static final DateTimeFormatter WRITTEN =
       DateTimeFormatter.ofPattern("uuuuMMdd-HH:mm:ss.SSS", Locale.ROOT).withZone(ZoneOffset.UTC);
-  private static final DateTimeFormatter READ =
-      new DateTimeFormatterBuilder()
-          .appendPattern("uuuuMMdd-HH:mm:ss")
-          .appendFraction(ChronoField.NANO_OF_SECOND, 0, 9, true)
-          .toFormatter(Locale.ROOT)
-          .withZone(ZoneOffset.UTC);
 
   private FixValues() {}
 
   /** Returns a price in units of 1/10,000. A finer one, such as an average, is rounded. */
   public static long price(CharSequence text) {
-    return scaled(text, PRICE_DIGITS, RoundingMode.HALF_EVEN, "price");
+    return scaled(text, 0, PRICE_DIGITS, "price");
   }
 
   public static String priceText(long price) {
@@ -41,45 +38,115 @@ public final class FixValues {
 
   /** Returns a whole number, which a quantity may write with a fraction of zeros. */
   public static long whole(CharSequence text) {
-    return scaled(text, 0, RoundingMode.UNNECESSARY, "whole number");
+    return scaled(text, 0, 0, "whole number");
   }
 
   /** Returns a UTCTimestamp in nanoseconds since 1970. */
   public static long timestampNs(CharSequence text) {
+    if (!hasDate(text)) {
+      throw notA("timestamp", text);
+    }
+    return dateNs(text) + timeOfDayNs(text, DATE_LENGTH + 1);
+  }
+
+  /** Tells a UTCTimestamp from a UTCTimeOnly. */
+  public static boolean hasDate(CharSequence time) {
+    return time.length() > DATE_LENGTH && time.charAt(DATE_LENGTH) == '-';
+  }
+
+  /** Returns the start of the date with which a text begins. */
+  public static long dateNs(CharSequence text) {
     try {
-      return ChronoUnit.NANOS.between(Instant.EPOCH, READ.parse(text, Instant::from));
+      LocalDate date = LocalDate.of(digits(text, 0, 4), digits(text, 4, 2), digits(text, 6, 2));
+      return Math.multiplyExact(date.toEpochDay() + 1, DAY_NS) - DAY_NS;
     } catch (DateTimeException | ArithmeticException e) {
-      throw new MalformedException("\"" + text + "\" is no timestamp");
+      throw notA("timestamp", text);
     }
   }
 
-  /** Returns whether a UTCTimestamp stands for any time within its second. */
-  public static boolean isInWholeSeconds(String timestamp) {
-    return timestamp.indexOf('.') < 0;
+  /** Returns the UTCTimeOnly that fills a text from an index on. It may be in a leap second. */
+  public static long timeOfDayNs(CharSequence text, int from) {
+    int hour = digits(text, from, 2);
+    int minute = digits(text, from + 3, 2);
+    int end = from + TIME_LENGTH;
+    if (hour > 23
+        || minute > 59
+        || digits(text, from + 6, 2) > 60
+        || text.charAt(from + 2) != ':'
+        || text.charAt(from + 5) != ':'
+        || (text.length() > end && text.charAt(end) != '.')) {
+      throw notA("timestamp", text);
+    }
+    return (hour * 60L + minute) * 60 * SECOND_NS
+        + scaled(text, from + 6, NANO_DIGITS, "timestamp");
+  }
+
+  /** Returns whether a time stands for any within its second. */
+  public static boolean isInWholeSeconds(CharSequence time) {
+    return time.length() <= (hasDate(time) ? DATE_LENGTH + 1 : 0) + TIME_LENGTH;
   }
 
   /** Returns the time within the second from {@code secondNs} that is nearest to {@code nearNs}. */
   public static long withinSecondNs(long secondNs, long nearNs) {
-    return Math.max(secondNs, Math.min(nearNs, secondNs + 999_999_999L));
+    return Math.max(secondNs, Math.min(nearNs, secondNs + SECOND_NS - 1));
   }
 
   public static String timestampText(long timeNs) {
     return WRITTEN.format(Instant.ofEpochSecond(0, timeNs));
   }
 
-  private static long scaled(CharSequence text, int digits, RoundingMode rounding, String kind) {
-    // An exponent, which FIX does not have, could make the arithmetic take minutes.
-    if (text.length() > MAX_NUMBER_LENGTH || text.chars().anyMatch(c -> c > '9')) {
+  private static int digits(CharSequence text, int from, int count) {
+    if (text.length() < from + count) {
+      throw notA("timestamp", text);
+    }
+    int value = 0;
+    for (int at = from; at < from + count; at++) {
+      value = 10 * value + digit(text, at, "timestamp");
+    }
+    return value;
+  }
+
+  /** Returns a decimal in units of its last place that is kept. A half goes to the even side. */
+  private static long scaled(CharSequence text, int from, int places, String kind) {
+    int end = text.length();
+    char sign = from < end ? text.charAt(from) : '+';
+    int first = sign == '-' || sign == '+' ? from + 1 : from;
+    int at = first;
+    long value = 0;
+    for (; at < end && text.charAt(at) != '.'; at++) {
+      value = append(value, digit(text, at, kind), text, kind);
+    }
+    if (at++ == first && at >= end) {
       throw notA(kind, text);
     }
-    try {
-      return new BigDecimal(text.toString())
-          .movePointRight(digits)
-          .setScale(0, rounding)
-          .longValueExact();
-    } catch (NumberFormatException | ArithmeticException e) {
+    for (int place = 0; place < places; place++, at++) {
+      value = append(value, at < end ? digit(text, at, kind) : 0, text, kind);
+    }
+    // Twice the first digit that is dropped, and one more if anything follows that.
+    int dropped = at < end ? 2 * digit(text, at++, kind) : 0;
+    for (; at < end; at++) {
+      dropped |= Math.min(1, digit(text, at, kind));
+    }
+    if (places == 0 && dropped > 0) {
       throw notA(kind, text);
     }
+    value += dropped + (value & 1) > 10 ? 1 : 0;
+    return sign == '-' ? -value : value;
+  }
+
+  private static long append(long value, int digit, CharSequence text, String kind) {
+    if (value > LARGEST_BEFORE_A_DIGIT) {
+      throw notA(kind, text);
+    }
+    return 10 * value + digit;
+  }
+
+  private static int digit(CharSequence text, int at, String kind) {
+    int digit = text.charAt(at) - '0';
+    if (digit < 0 || digit > 9) {
+      throw notA(kind, text);
+    }
+    return digit;
   }
 
   private static MalformedException notA(String kind, CharSequence text) {

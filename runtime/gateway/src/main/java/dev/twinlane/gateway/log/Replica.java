@@ -1,5 +1,6 @@
 package dev.twinlane.gateway.log;
 
+import dev.twinlane.gateway.GatewayClock;
 import dev.twinlane.gateway.state.Effects;
 import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.gateway.state.Input;
@@ -35,6 +36,7 @@ public final class Replica implements Agent {
   /** Pulses move the feed's time on, so they come this often whatever the failure timeout. */
   private static final long PULSE_GAP_NS = 10_000_000L;
 
+  private static final long READING_GAP_NS = 100_000_000L;
   private static final long SUMMARY_GAP_NS = 5_000_000_000L;
   private static final int APPLY_SLICE_BYTES = 1 << 20;
 
@@ -57,14 +59,14 @@ public final class Replica implements Agent {
   private long pulseAtNs;
   private boolean pulsing;
   private long pulsedNs;
+  private long readingAtNs;
   private long otherSilentNs;
   private long summaryAtNs;
   private boolean summing;
 
   /** The rest of the site's member. */
   public interface Member extends Effects {
-    /** Returns the gateway's time. */
-    long timeNs();
+    GatewayClock clock();
 
     /** Returns the number below which every lane is known to have logged the reports. */
     long reportsLogged();
@@ -111,7 +113,7 @@ public final class Replica implements Agent {
 
   /** Returns whether its inputs commit in good time, so that what it serves is current. */
   public boolean current() {
-    return proposer.joined() && proposer.stalledNs() < patienceNs / 4;
+    return proposer.joined() && state.timeNs() > 0 && proposer.stalledNs() < patienceNs / 4;
   }
 
   /** Applies what is committed. The member then acts on that, and calls {@link #flush}. */
@@ -199,6 +201,8 @@ public final class Replica implements Agent {
       String refusal = state.apply(from, input);
       if (from == site && life == proposer.life()) {
         proposer.onApplied(refusal);
+      } else if (from != site && proposer.joined() && input instanceof Input.Reading reading) {
+        member.clock().onReading(reading.timeNs(), reading.isSet());
       }
     }
     otherSilentNs = from == site ? otherSilentNs : 0;
@@ -234,7 +238,7 @@ public final class Replica implements Agent {
     if (sequencer == null || !sequencer.current()) {
       return false;
     }
-    sequencer.offer(buffer, offset, length, member.timeNs());
+    sequencer.offer(buffer, offset, length, member.clock().timeNs());
     return true;
   }
 
@@ -249,6 +253,10 @@ public final class Replica implements Agent {
         toLeader(Proposal.of(site, joiningLife, Proposal.JOIN, join));
       }
       return nowNs + PULSE_GAP_NS;
+    }
+    if (!pulsing && nowNs >= readingAtNs) {
+      readingAtNs = nowNs + READING_GAP_NS;
+      proposer.propose(new Input.Reading(member.clock().readingNs(), member.clock().isSet()));
     }
     if (!pulsing && nowNs >= pulseAtNs) {
       pulsing = true;

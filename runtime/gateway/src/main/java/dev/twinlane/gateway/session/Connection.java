@@ -168,9 +168,12 @@ abstract class Connection implements ByteStream.Handler {
     Fields fields = new Fields(message);
     heardNs = means.environment.nowNs();
     tested = false;
-    if (!fields.text(Tags.SENDER_COMP_ID).equals(means.venue.target())
-        || !fields.text(Tags.TARGET_COMP_ID).equals(login)) {
+    if (!fields.is(Tags.SENDER_COMP_ID, means.venue.target())
+        || !fields.is(Tags.TARGET_COMP_ID, login)) {
       throw new MalformedException("it is not from " + means.venue.target() + " to " + login);
+    }
+    if (!loggedOn) {
+      means.clock.onReading(fields.timeNs(Tags.SENDING_TIME, means.clock.readingNs()), true);
     }
     if (loggedOn || fields.type().equals(MsgTypes.LOGON)) {
       onMessage(fields);
@@ -213,7 +216,7 @@ abstract class Connection implements ByteStream.Handler {
   }
 
   final void write(FixWriter message, long number) {
-    byte[] bytes = message.frame(login, means.venue.target(), number, means.clock.timeNs());
+    byte[] bytes = message.frame(login, means.venue.target(), number, means.clock.readingNs());
     stream.write(new UnsafeBuffer(bytes), 0, bytes.length);
     spokenNs = means.environment.nowNs();
   }

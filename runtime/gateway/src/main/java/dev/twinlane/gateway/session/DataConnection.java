@@ -5,17 +5,23 @@ import dev.twinlane.gateway.data.MarketData;
 import dev.twinlane.gateway.fix.Fields;
 import dev.twinlane.gateway.fix.FixReader;
 import dev.twinlane.gateway.fix.FixValues;
+import dev.twinlane.gateway.fix.FixWriter;
 import dev.twinlane.gateway.fix.MsgTypes;
 import dev.twinlane.gateway.fix.Tags;
 import dev.twinlane.gateway.state.Input;
 import dev.twinlane.gateway.state.Outgoing;
 import dev.twinlane.wire.Ticks;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Iterator;
 import org.agrona.ExpandableArrayBuffer;
 
 /**
  * One connection of a data login. It starts its numbers at 1 and takes a fresh snapshot, so it
  * needs no replay, and the log holds only its ticks.
+ *
+ * <p>Orders on late ticks would only expire. So while it is behind, it logs a gap and keeps its
+ * books. If it soon catches up it tells every quote anew, and if not it gives way to another.
  */
 final class DataConnection extends Connection implements MarketData.TickSink {
   private static final int MAX_FIELDS = 8192;
@@ -26,8 +32,22 @@ final class DataConnection extends Connection implements MarketData.TickSink {
 
   private static final long TELLING_GAP_NS = 100_000_000L;
 
+  /** How long it may stay behind, or leave a TestRequest unanswered beyond the Logon's time. */
+  private static final long PATIENCE_NS = 400_000_000L;
+
+  /** Orders share the thread, so thousands of symbols are asked for in many rounds. */
+  private static final int REQUESTS_A_ROUND = 64;
+
+  private static final MarketData.TickSink NOBODY = (timeNs, kind, symbol, price, size) -> {};
+
   private final MarketData mapping;
   private final ExpandableArrayBuffer run = new ExpandableArrayBuffer();
+  private final Lateness lateness;
+  private Iterator<FixWriter> requests = Collections.emptyIterator();
+  private long claimedNs;
+  private long roundTripNs;
+  private boolean behind;
+  private long giveUpAtNs = Long.MAX_VALUE;
   private long nextOutgoing = 1;
   private long nextIncoming = 1;
   private long runNs;
@@ -39,8 +59,9 @@ final class DataConnection extends Connection implements MarketData.TickSink {
 
   private long testAtNs = Long.MAX_VALUE;
 
-  DataConnection(Means means, String login, MarketData mapping) {
+  DataConnection(Means means, String login, MarketData mapping, Lateness lateness) {
     super(means, login);
+    this.lateness = lateness;
     this.mapping = mapping;
   }
 
@@ -56,6 +77,7 @@ final class DataConnection extends Connection implements MarketData.TickSink {
 
   @Override
   void onClaimed() {
+    claimedNs = means.environment().nowNs();
     write(logon().add(Tags.RESET_SEQ_NUM_FLAG, 'Y'), nextOutgoing++);
   }
 
@@ -67,11 +89,17 @@ final class DataConnection extends Connection implements MarketData.TickSink {
   @Override
   void work(long nowNs) {
     proposeRun();
+    for (int i = 0; i < REQUESTS_A_ROUND && requests.hasNext(); i++) {
+      write(requests.next(), nextOutgoing++);
+    }
     if (nowNs >= testAtNs) {
+      giveUpAtNs = Math.min(giveUpAtNs, nowNs + PATIENCE_NS + roundTripNs);
       testAtNs = Long.MAX_VALUE;
       say(Outgoing.Word.TEST_REQUEST, "quiet");
     }
-    if (means.proposer().busy()) {
+    if (nowNs >= giveUpAtNs) {
+      end(Cause.BROKEN, behind ? "its market data has fallen behind" : "the venue does not answer");
+    } else if (means.proposer().busy()) {
       end(Cause.BROKEN, "market data comes faster than the gateway's log commits it");
     }
   }
@@ -83,11 +111,42 @@ final class DataConnection extends Connection implements MarketData.TickSink {
       end(Cause.BROKEN, "the venue sent " + number + " where " + (nextIncoming - 1) + " was next");
       return;
     }
-    String sent = message.required(Tags.SENDING_TIME);
-    sentSecondNs = FixValues.isInWholeSeconds(sent) ? FixValues.timestampNs(sent) : -1;
+    CharSequence sent = message.value(Tags.SENDING_TIME);
+    long statedNs = FixValues.timestampNs(sent);
+    sentSecondNs = FixValues.isInWholeSeconds(sent) ? statedNs : -1;
+    long sentNs = believe(statedNs);
+    long nowNs = means.environment().nowNs();
+    testAtNs = nowNs + QUIET_NS;
+    keepPace(sentNs, nowNs);
+    act(message, nowNs);
+    if (nowNs >= tellAtNs && !ended() && !behind) {
+      tellAtNs = nowNs + TELLING_GAP_NS;
+      proposeRun();
+      means.proposer().propose(new Input.Heard(id, sentNs));
+    }
+  }
+
+  private void keepPace(long sentNs, long nowNs) {
+    boolean late = lateness.isLate(means.clock().timeNs() - sentNs, nowNs);
+    if (late && !behind) {
+      giveUpAtNs = nowNs + PATIENCE_NS;
+      proposeRun();
+      means.proposer().propose(new Input.TicksMissed(id));
+    } else if (!late) {
+      giveUpAtNs = Long.MAX_VALUE;
+      if (behind) {
+        means.environment().note("the login " + login + " was behind, and has left out ticks");
+        mapping.retell(sentNs, this);
+      }
+    }
+    behind = late;
+  }
+
+  private void act(Fields message, long nowNs) {
     switch (message.type()) {
       case MsgTypes.LOGON -> {
-        mapping.requests().forEach(request -> write(request, nextOutgoing++));
+        roundTripNs = nowNs - claimedNs;
+        requests = mapping.requests();
         means.proposer().propose(new Input.Opened(id));
       }
       case MsgTypes.HEARTBEAT -> {}
@@ -100,14 +159,7 @@ final class DataConnection extends Connection implements MarketData.TickSink {
           end(Cause.BROKEN, "the venue has lost track of the numbers");
       case MsgTypes.REJECT, MsgTypes.BUSINESS_REJECT ->
           end(Cause.REFUSED, "the venue refused a request for data: " + message.remark());
-      default -> mapping.decode(message.message(), this);
-    }
-    long nowNs = means.environment().nowNs();
-    testAtNs = nowNs + QUIET_NS;
-    if (nowNs >= tellAtNs && !ended()) {
-      tellAtNs = nowNs + TELLING_GAP_NS;
-      proposeRun();
-      means.proposer().propose(new Input.Heard(id, believe(FixValues.timestampNs(sent))));
+      default -> mapping.decode(message.message(), behind ? NOBODY : this);
     }
   }
 

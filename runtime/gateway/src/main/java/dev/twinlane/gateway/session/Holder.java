@@ -47,6 +47,7 @@ public final class Holder {
   private final Map<String, Slot> orderSlots = new LinkedHashMap<>();
   private final Slot dataSlot;
   private final List<Slot> slots = new ArrayList<>();
+  private final Lateness lateness = new Lateness();
   private long unreachableUntilNs;
   private List<Site> inMaintenance = List.of();
   private long offerAtNs;
@@ -82,7 +83,7 @@ public final class Holder {
   private Connection dialData(Holding last) {
     List<String> logins = means.venue().dataLogins();
     String login = logins.get((logins.indexOf(last.login()) + 1) % logins.size());
-    return new DataConnection(means, login, new FixMarketData(means.venue().symbols()));
+    return new DataConnection(means, login, new FixMarketData(means.venue().symbols()), lateness);
   }
 
   public void onNumbered(long connection, Outgoing message) {
@@ -190,6 +191,7 @@ public final class Holder {
     private final Function<Holding, Connection> dial;
     private @Nullable Connection connection;
     private long takenNs;
+    private boolean otherHeldLast;
     private long retryAtNs;
     private long refusedRetryNs = RETRY_NS;
     private String problem = "";
@@ -204,6 +206,7 @@ public final class Holder {
       Holding holding = holdingIn.apply(state);
       boolean free = wanted && holding.isFree();
       takenNs = free && takenNs > 0 ? takenNs : nowNs;
+      otherHeldLast = wanted && (holding.isAt(site.other()) || (otherHeldLast && holding.isFree()));
       if (holding.isOpen()) {
         problem = "";
         refusedRetryNs = RETRY_NS;
@@ -223,7 +226,8 @@ public final class Holder {
       } else if (inMaintenance.contains(site)) {
         return LAST_RESORT_NS;
       }
-      return site == home ? 0 : HEAD_START_NS;
+      // A site that has just lost the login needs no head start.
+      return site == home || otherHeldLast ? 0 : HEAD_START_NS;
     }
 
     private void tend(Connection present, Holding holding, long nowNs) {

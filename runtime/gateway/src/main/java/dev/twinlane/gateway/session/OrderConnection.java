@@ -275,17 +275,9 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
 
   /** {@code nearNs} supplies the fraction that a time in whole seconds lacks. */
   private long time(Fields message, int tag, long otherwiseNs, long nearNs) {
-    String text = message.text(tag);
-    if (text.isEmpty()) {
-      return otherwiseNs;
-    }
-    long statedNs = FixValues.timestampNs(text);
-    return means
-        .clock()
-        .believe(
-            FixValues.isInWholeSeconds(text)
-                ? FixValues.withinSecondNs(statedNs, nearNs)
-                : statedNs);
+    return message.text(tag).isEmpty()
+        ? otherwiseNs
+        : means.clock().believe(message.timeNs(tag, nearNs));
   }
 
   @Override

@@ -115,6 +115,10 @@ public final class Feed {
     holding = holding.at(Holding.Stage.OPEN);
   }
 
+  void onGap() {
+    next++;
+  }
+
   /** The gap is told at once, so that no strategy trades on quotes that nothing keeps current. */
   void disconnect(String problem) {
     next += holding.isOpen() ? 1 : 0;

@@ -233,7 +233,7 @@ public final class GatewayState {
       login.connect(site, connect.connection());
     } else if (input instanceof Input.ConnectData connect) {
       return feed.connect(connect.login(), site, connect.connection()) ? "" : "no data is wanted";
-    } else {
+    } else if (!(input instanceof Input.Reading)) {
       return command(input);
     }
     return "";
@@ -340,6 +340,8 @@ public final class GatewayState {
   private void onDataConnection(Input.OnConnection news) {
     if (news instanceof Input.Ticked ticked) {
       timeNs = Math.max(timeNs, feed.publish(ticked.run()));
+    } else if (news instanceof Input.TicksMissed) {
+      feed.onGap();
     } else if (news instanceof Input.Heard heard) {
       timeNs = Math.max(timeNs, heard.sentNs());
       feed.onHeard(heard.sentNs());

@@ -31,6 +31,10 @@ public sealed interface Input {
   @Tag(3)
   record Pulse(long reportsLogged) implements Input {}
 
+  /** What a site's clock reads, for the other site's. See {@link GatewayClock#onReading}. */
+  @Tag(4)
+  record Reading(long timeNs, boolean isSet) implements Input {}
+
   /** See {@link VenueMessage.Fence}. */
   @Tag(10)
   record Fence(int lane, int strategy, long epoch, int series) implements Input {}
@@ -100,6 +104,10 @@ public sealed interface Input {
   /** All that the venue sent on a data connection up to a time of its clock is logged. */
   @Tag(29)
   record Heard(long connection, long sentNs) implements OnConnection {}
+
+  /** A data connection has begun to leave out ticks. */
+  @Tag(30)
+  record TicksMissed(long connection) implements OnConnection {}
 
   /** Opens the market. */
   @Tag(40)

@@ -198,7 +198,7 @@ final class Router {
       Account.Refusal refusal = account.refusals.remove();
       Order intent = OrderBytes.read(refusal.intent());
       LiveOrder order = account.orders.get(intent.rootId);
-      long leaves = intent.kind == Order.Kind.NEW || order == null ? 0 : order.leavesQuantity;
+      long leaves = intent.kind == Order.Kind.NEW || order == null ? 0 : order.reportedLeaves();
       account.answeredId = Math.max(account.answeredId, intent.id);
       state
           .reports()

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.paritytrading.philadelphia.FIXMessage;
 import dev.twinlane.gateway.fix.FixValues;
+import dev.twinlane.gateway.fix.FixWriter;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.wire.Instrument;
 import java.nio.charset.StandardCharsets;
@@ -24,8 +25,10 @@ class FixMarketDataTest {
 
   @Test
   void eachSymbolIsAskedForAlone() {
-    byte[] second = data.requests().get(1).frame("US", "VENUE", 1, 0);
-    assertThat(data.requests()).hasSize(2);
+    List<FixWriter> requests = new ArrayList<>();
+    data.requests().forEachRemaining(requests::add);
+    byte[] second = requests.get(1).frame("US", "VENUE", 1, 0);
+    assertThat(requests).hasSize(2);
     assertThat(new String(second, StandardCharsets.US_ASCII).replace('\1', ' '))
         .contains("262=MD1 263=1 264=1 265=1 267=3 269=0 269=1 269=2 146=1 55=BBB ");
   }
