@@ -31,9 +31,19 @@ Breaches of a limit are paid off by the feed's time. That stands in a silence, w
 without the feed, then 4 s to draw level. The status never read it. It inferred one from a leader that hears nothing, which ends with the first late byte. In the simulator 39 of 40 looks in those 4 s said `trading`.
 Each strategy's status now carries the log's own flag, and in an open market all 40 say `waiting`, with `StrategyNotTrading`. It is no obstacle to sending, since hedges pass and a handover must still finish.
 
-A feed that comes in bursts did end and begin a silence with each burst. Now a silence that begins within 0.5 s of the last one's end lasts until the feed has flowed for 1 s. Asking that of every silence would add 1 s to each plain outage.
+A feed that comes in bursts did end and begin a silence with each burst. Now a silence that begins soon after the last one's end lasts until the feed has flowed for 1 s. Asking that of every silence would add 1 s to each plain outage.
 Keeping the memory in the leader failed: the lead often moves when both sites stop hearing, so it is taken from the log.
 
-**Left.** A move of the lead restarts the 0.5 s, so gaps of up to about 1 s may log no silence. Strategies then trade on each burst, and the status and the alert follow them by fits. A feed that trickles with shorter gaps is late and not silent, so timers are late with it. A backtest has a silence only on request, since a file cannot tell one from a quiet market.
+**Shorter bursts.** Gaps of 0.5 to 1 s were known to flicker. A sweep in the simulator, with bursts of 0.1 s, showed it for every gap from 0.3 to 0.9 s, from three causes:
+
+| Gap | Cause | Now |
+|---|---|---|
+| 0.5 to 0.9 s | A site counts as deaf after 0.5 s, so the lead moved just as the silence was due, and the new leader counted from zero. | It counts from when its own site last heard the feed, or from the log's last word of the feed if that is later. |
+| 0.3 to 0.5 s | No silence is due, but orders counted as stopped after 0.25 s without a tick. | The flow of orders is judged as of the start of the gap, for up to 1 s. By then the silence is logged, unless no node hears the venue. |
+| Around 0.5 s | Long and short gaps in turn began and ended silences. | A second silence within 2 s lasts until 1 s has passed with no gap of 0.25 s. |
+
+Letting a follower count the log's standstill was rejected by reading: a follower that was cut off would begin its term with a false silence.
+
+**Left.** A feed that trickles with shorter gaps is late and not silent, so timers are late with it. A backtest has a silence only on request, since a file cannot tell one from a quiet market.
 
 **Tests.** `SequencerTest`, `FeedSilenceTest`, `LostInputTest`, `LateFeedTest`, `HarnessTest`.

@@ -31,13 +31,16 @@ final class MonitorCommands {
     @Option(names = "--limit", paramLabel = "N", description = "How many (default 50).")
     int limit = 50;
 
+    @Option(names = "--strategy", paramLabel = "NAME", description = "Only those that concern it.")
+    String strategy = "";
+
     Events(PrintStream out) {
       super(out, 5);
     }
 
     @Override
     protected int run(ApiClients api) throws IOException {
-      return show(api, "/api/events", "limit", String.valueOf(limit));
+      return show(api, "/api/events", "limit", String.valueOf(limit), "strategy", strategy);
     }
   }
 }

@@ -1,6 +1,7 @@
 package dev.twinlane.desk;
 
 import dev.twinlane.admin.health.AlertKind;
+import dev.twinlane.admin.health.Health.StrategyHealth;
 import dev.twinlane.desk.http.Reply;
 import dev.twinlane.desk.http.Request;
 import dev.twinlane.desk.http.Response;
@@ -27,7 +28,7 @@ record MonitorRoutes(Desk desk) {
   List<Route> routes() {
     return List.of(
         Route.report("/api/alerts", this::alerts),
-        Route.report("/api/events", this::events, "after", "limit"),
+        Route.report("/api/events", this::events, "after", "limit", "strategy"),
         Route.get("/api/latency", this::latency, "seconds"),
         Route.get("/metrics", this::metrics));
   }
@@ -53,10 +54,16 @@ record MonitorRoutes(Desk desk) {
     return lines.isEmpty() ? List.of("No alerts.") : lines;
   }
 
-  private Reply events(Request request) {
+  private Reply events(Request request) throws IOException {
     long after = request.number("after", 0, Long.MAX_VALUE, 0);
     int limit = (int) request.number("limit", 1, MAX_EVENTS, 200);
-    List<Timeline.Item> events = desk.monitor().events(after, limit);
+    String name = request.text("strategy");
+    Timeline.Subject subject = null;
+    if (!name.isEmpty()) {
+      StrategyHealth one = desk.views().latest().strategy(name, desk.config().topology());
+      subject = new Timeline.Subject(name, one.number(), one.lane(), one.worker());
+    }
+    List<Timeline.Item> events = desk.monitor().events(after, limit, subject);
     return new Reply(new Events(events), () -> table(events).lines(), true);
   }
 

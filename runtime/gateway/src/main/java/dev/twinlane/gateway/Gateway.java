@@ -7,6 +7,7 @@ import dev.twinlane.gateway.serve.ReportServer;
 import dev.twinlane.gateway.serve.WorkerLinks;
 import dev.twinlane.gateway.session.Holder;
 import dev.twinlane.gateway.state.Outgoing;
+import dev.twinlane.io.About;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Event;
@@ -101,7 +102,7 @@ public final class Gateway implements Agent {
     @Override
     public void onNote(String text) {
       if (replica.proposer().joined()) {
-        environment.event(Event.Kind.RESUME, text);
+        environment.event(Event.Kind.RESUME, About.NONE, text);
       }
     }
 

@@ -1,5 +1,6 @@
 package dev.twinlane.host;
 
+import dev.twinlane.io.About;
 import dev.twinlane.io.Background;
 import dev.twinlane.io.ByteStream;
 import dev.twinlane.io.Disk;
@@ -124,16 +125,16 @@ public final class HostEnvironment implements Environment {
   }
 
   @Override
-  public void alarm(String message) {
+  public void alarm(About about, String message) {
     console.alarm(endpoint, message);
-    events.add(new Event(wallClockMs(), Event.Kind.ALARM, message), nowNs());
+    events.add(new Event(wallClockMs(), Event.Kind.ALARM, about, message), nowNs());
   }
 
   @Override
-  public void event(Event.Kind kind, long atNs, String message) {
+  public void event(Event.Kind kind, About about, long atNs, String message) {
     long nowNs = nowNs();
     long timeMs = wallClockMs() - (nowNs - atNs) / 1_000_000;
-    String kept = events.add(new Event(timeMs, kind, message), nowNs);
+    String kept = events.add(new Event(timeMs, kind, about, message), nowNs);
     if (!kept.isEmpty()) {
       console.note(timeMs, endpoint, kept);
     }

@@ -58,7 +58,7 @@ public final class RecentEvents {
     if (events.size() == KEPT) {
       events.remove();
     }
-    events.add(new Event(event.timeMs(), event.kind(), text));
+    events.add(new Event(event.timeMs(), event.kind(), event.about(), text));
     count++;
     return text;
   }

@@ -2,6 +2,7 @@ package dev.twinlane.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.io.About;
 import dev.twinlane.io.Event;
 import org.junit.jupiter.api.Test;
 
@@ -32,6 +33,6 @@ class RecentEventsTest {
   }
 
   private String add(Event.Kind kind, String text, long nowNs) {
-    return events.add(new Event(0, kind, text), nowNs);
+    return events.add(new Event(0, kind, About.NONE, text), nowNs);
   }
 }

@@ -55,16 +55,21 @@ public interface Environment {
   void note(String message);
 
   /** Tells the operator of something that needs attention. */
-  void alarm(String message);
+  void alarm(About about, String message);
+
+  /** Raises an alarm about the node itself. */
+  default void alarm(String message) {
+    alarm(About.NONE, message);
+  }
 
   /** Like {@link #note}, for the timeline: who leads and trades, and why. It may be rationed. */
-  default void event(Event.Kind kind, long atNs, String message) {
+  default void event(Event.Kind kind, About about, long atNs, String message) {
     note(message);
   }
 
   /** Tells of an event that happens now. */
-  default void event(Event.Kind kind, String message) {
-    event(kind, nowNs(), message);
+  default void event(Event.Kind kind, About about, String message) {
+    event(kind, about, nowNs(), message);
   }
 
   /** Counts an order that a tick caused, and that should reach the venue at this age. */

@@ -5,7 +5,7 @@ package dev.twinlane.io;
  *
  * @param timeMs on its node's wall clock
  */
-public record Event(long timeMs, Kind kind, String text) {
+public record Event(long timeMs, Kind kind, About about, String text) {
   /** What happened. */
   public enum Kind {
     START,

@@ -1,5 +1,6 @@
 package dev.twinlane.log;
 
+import dev.twinlane.io.About;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Event;
@@ -166,7 +167,9 @@ final class TieBreak {
       return;
     }
     environment.event(
-        Event.Kind.ELECTION, "the choice of " + current.label() + " has ended: " + reason.text);
+        Event.Kind.ELECTION,
+        About.ALL,
+        "the choice of " + current.label() + " has ended: " + reason.text);
     if (reason == Reason.HEALED || healed(current) || !able(current.other())) {
       chosen = null;
       healedNs = nowNs;

@@ -8,6 +8,7 @@ import dev.twinlane.host.HostEnvironment;
 import dev.twinlane.host.Identity;
 import dev.twinlane.host.OwnCores;
 import dev.twinlane.host.ReadOnlyDisk;
+import dev.twinlane.io.About;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.Disk;
 import dev.twinlane.io.Environment;
@@ -89,7 +90,7 @@ final class RunningNode implements Closeable {
                 Agent agent = agent(decorators.environment(endpoint, real), Names.laneOf(endpoint));
                 EchoService.listen(host.network());
                 TelemetryService.listen(real, config.dataDirectory(endpoint), identity.endMs());
-                real.event(Event.Kind.START, "listening at " + hostConfig.listen());
+                real.event(Event.Kind.START, About.ALL, "listening at " + hostConfig.listen());
                 return decorators.agent(endpoint, agent);
               }));
     }

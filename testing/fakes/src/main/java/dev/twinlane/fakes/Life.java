@@ -1,5 +1,6 @@
 package dev.twinlane.fakes;
 
+import dev.twinlane.io.About;
 import dev.twinlane.io.Background;
 import dev.twinlane.io.ByteStream;
 import dev.twinlane.io.Disk;
@@ -117,7 +118,7 @@ final class Life implements Environment, Network {
   }
 
   @Override
-  public void alarm(String message) {
+  public void alarm(About about, String message) {
     if (alive) {
       node.tell(name(), true, message);
     }

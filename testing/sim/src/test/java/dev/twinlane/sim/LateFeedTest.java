@@ -11,6 +11,8 @@ import dev.twinlane.admin.health.Health;
 import dev.twinlane.io.Names;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** However the feed fails at both sites, it is one silence, and the status tells of all of it. */
 class LateFeedTest {
@@ -58,6 +60,25 @@ class LateFeedTest {
     watch(2500);
     assertThat(looks).matches("N+T+");
     assertThat(script.tap.sentSince(script.nowNs() - 500 * MILLISECOND_NS)).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"300, 400, T+", "400, 600, N+", "600, 600, N+", "800, 800, N+", "500, 900, N+"})
+  void statusKeepsToOneAnswerWhileTheFeedComesInShortBursts(
+      int evenGapMs, int oddGapMs, String expected) {
+    for (int burst = 0; burst < 8; burst++) {
+      LOG_NODES.forEach(node -> script.network.cut(node, Names.EXCHANGE));
+      watch(burst % 2 == 0 ? evenGapMs : oddGapMs);
+      script.network.healAll();
+      watch(100);
+      if (burst == 3) {
+        // The first silence may be the only one, and ends at once. The second shows the bursts.
+        looks.setLength(0);
+      }
+    }
+    assertThat(looks).matches(expected);
+    watch(2500);
+    assertThat(looks).matches("N*T+");
   }
 
   private void assertOneSilence() {

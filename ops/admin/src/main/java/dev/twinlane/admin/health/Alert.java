@@ -12,8 +12,14 @@ import java.util.stream.Collectors;
  * A condition of the catalogue that holds now.
  *
  * @param subject the site, node, lane or strategy concerned. With the name, it identifies the alert
+ * @param strategies the names of those that it is about, if it is about strategies
  */
-public record Alert(AlertKind name, AlertKind.Severity severity, String subject, String text) {
+public record Alert(
+    AlertKind name,
+    AlertKind.Severity severity,
+    String subject,
+    String text,
+    List<String> strategies) {
   /** The subject of an alert that stands for more than {@link #MAX_SUBJECTS}. */
   public static final String MANY = "many";
 
@@ -22,7 +28,11 @@ public record Alert(AlertKind name, AlertKind.Severity severity, String subject,
   private static final int ITEMS_SHOWN = 3;
 
   public static Alert of(AlertKind name, String subject, String text) {
-    return new Alert(name, name.severity(), subject, text);
+    return new Alert(name, name.severity(), subject, text, List.of());
+  }
+
+  Alert about(List<String> names) {
+    return new Alert(name, severity, subject, text, names);
   }
 
   /** Returns the first alert of each name and subject, worst first, with any flood folded. */
@@ -39,7 +49,9 @@ public record Alert(AlertKind name, AlertKind.Severity severity, String subject,
           } else {
             Alert first = subjects.values().iterator().next();
             String all = some(List.copyOf(subjects.keySet()), ", ");
-            tidy.add(of(name, MANY, all + "; " + first.subject + ": " + first.text));
+            List<String> names =
+                subjects.values().stream().flatMap(one -> one.strategies.stream()).toList();
+            tidy.add(of(name, MANY, all + "; " + first.subject + ": " + first.text).about(names));
           }
         });
     return tidy;

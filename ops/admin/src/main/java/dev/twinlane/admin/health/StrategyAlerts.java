@@ -126,12 +126,13 @@ final class StrategyAlerts {
     boolean retired = strategy != null && strategy.state() == StrategyState.RETIRED;
     String name = strategy == null ? "strategy " + replica.strategy() : strategy.name();
     if (!replica.problem().isEmpty() && !retired) {
-      alerts.add(Alert.of(AlertKind.STRATEGY_FAULTED, name, replica.problem()));
+      alerts.add(
+          Alert.of(AlertKind.STRATEGY_FAULTED, name, replica.problem()).about(List.of(name)));
     }
     if (replica.overloaded()) {
       String text =
           "its code needs " + replica.loadNs() / 10_000_000 + "% of a core, so it falls behind";
-      alerts.add(Alert.of(AlertKind.STRATEGY_OVERLOADED, name, text));
+      alerts.add(Alert.of(AlertKind.STRATEGY_OVERLOADED, name, text).about(List.of(name)));
     }
   }
 
@@ -140,7 +141,7 @@ final class StrategyAlerts {
   }
 
   private void add(AlertKind kind, StrategyHealth strategy, String text) {
-    alerts.add(Alert.of(kind, strategy.name(), text));
+    alerts.add(Alert.of(kind, strategy.name(), text).about(List.of(strategy.name())));
   }
 
   private void share(AlertKind kind, String subject, StrategyHealth strategy) {
@@ -160,7 +161,7 @@ final class StrategyAlerts {
           slowParts.stream().filter(part -> Names.workerOf(part.subject()) == 0).map(Alert::text);
       why = Alert.some(Stream.concat(Stream.of(why), roots).toList(), "; ");
     }
-    String names = Alert.some(group.stream().map(StrategyHealth::name).toList(), ", ");
-    alerts.add(Alert.of(key.kind, key.subject, names + ": " + why));
+    List<String> names = group.stream().map(StrategyHealth::name).toList();
+    alerts.add(Alert.of(key.kind, key.subject, Alert.some(names, ", ") + ": " + why).about(names));
   }
 }

@@ -5,6 +5,7 @@ import dev.twinlane.admin.health.Alert;
 import dev.twinlane.admin.health.AlertKind;
 import dev.twinlane.admin.health.Health;
 import dev.twinlane.host.Certificates;
+import dev.twinlane.io.About;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.io.Versions;
@@ -125,8 +126,9 @@ public final class Monitor {
   }
 
   /** Returns the newest {@code limit} events whose id is above {@code after}, oldest first. */
-  public synchronized List<Timeline.Item> events(long after, int limit) {
-    return timeline.items(after, limit);
+  public synchronized List<Timeline.Item> events(
+      long after, int limit, Timeline.@Nullable Subject strategy) {
+    return timeline.items(after, limit, strategy);
   }
 
   public synchronized List<LatencySeries.Point> latency(int points) {
@@ -169,7 +171,7 @@ public final class Monitor {
 
   private void onAlert(Alert alert, boolean raised, long timeMs) {
     String text = raised ? alert.line() : alert.name().label() + " " + alert.subject();
-    timeline.add(timeMs, name, raised ? "alert" : "cleared", text);
+    timeline.add(timeMs, name, raised ? "alert" : "cleared", About.named(alert.strategies()), text);
     output.accept((raised ? "raised " : "cleared ") + text);
   }
 }

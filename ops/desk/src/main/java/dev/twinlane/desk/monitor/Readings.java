@@ -46,7 +46,7 @@ final class Readings {
   void add(String endpoint, Telemetry.Reading reading) {
     for (Event event : reading.events()) {
       String kind = event.kind().name().toLowerCase(Locale.ROOT);
-      timeline.add(event.timeMs(), endpoint, kind, event.text());
+      timeline.add(event.timeMs(), endpoint, kind, event.about(), event.text());
     }
     Histogram total = Histogram.decodeFromByteBuffer(ByteBuffer.wrap(reading.tickToOrderUs()), 0);
     Latest before = latest.put(endpoint, new Latest(reading, total));

@@ -1,7 +1,7 @@
 // The views that open over the page: one strategy, and the whole firm's exposure.
 import { Component, h } from "./preact.js";
 import { endReduceOnly, halt, lift, pause, reduceOnly, resume } from "./actions.js";
-import { TYPED, capital, profit } from "./format.js";
+import { capital, profit } from "./format.js";
 import { eventList } from "./lists.js";
 import { Live, count, money, price, shares, table, text, time } from "./listing.js";
 import { actionButton, badge, line, note } from "./parts.js";
@@ -102,23 +102,6 @@ function buttons({ name, state, restraints }, board, confirm) {
   );
 }
 
-/** An event names only a few strategies, so those of its workers and of its lane's leader count too. */
-function concerns({ name, lane, worker }, { source, kind, text: full }) {
-  const [text] = full.split(TYPED);
-  const ours = source.endsWith(`/${lane}`);
-  const restrained = text.match(/\b(?:halt|reduce-only) of (\S+)/)?.[1];
-  if (restrained) return restrained === name || (restrained === "*" && ours);
-  const hosts = new RegExp(`\\.worker${worker}\\b`);
-  const several = /^(granted |recalled )?\d+ strategies/.test(text);
-  return (
-    text.split(/[\s,():]+/).includes(name) ||
-    (ours &&
-      (kind === "election" ||
-        (kind !== "alarm" && hosts.test(source)) ||
-        (several && (hosts.test(text) || text.includes(" workers at ")))))
-  );
-}
-
 export function strategyDetails(strategy, board, problem, confirm, onClose) {
   const { name, emitter, away, worker, lane, dayPnl } = strategy;
   const live = (path, show, everyMs) =>
@@ -176,14 +159,7 @@ export function strategyDetails(strategy, board, problem, confirm, onClose) {
       part(
         "own-events",
         "Recent events, newest first",
-        h(Live, {
-          path: "/api/events?limit=1000",
-          show: ({ events }) =>
-            eventList(
-              "Its events",
-              events.filter((event) => concerns(strategy, event)),
-            ),
-        }),
+        live("/api/events?", ({ events }) => eventList("Its events", events)),
       ),
       part(
         "log",

@@ -52,7 +52,7 @@ export function tally(strategies, key) {
 const JAVA_FAILURE = /\b(?:[a-z]\w*\.)*(?:[\w$]+\$)?([A-Z]\w*?)(?:Exception|Error)\b/g;
 
 /** Where a halt's reason begins. From there on the words are an operator's own. */
-export const TYPED = /\bby [^:]{1,64}: /;
+const TYPED = /\bby [^:]{1,64}: /;
 
 const inWords = (text) =>
   text.replace(

@@ -7,6 +7,7 @@ import dev.twinlane.admin.client.Survey;
 import dev.twinlane.admin.health.AlertKind;
 import dev.twinlane.admin.health.Health;
 import dev.twinlane.desk.monitor.LatencySeries.Point;
+import dev.twinlane.io.About;
 import dev.twinlane.io.Event;
 import dev.twinlane.io.Versions;
 import dev.twinlane.server.Telemetry;
@@ -76,13 +77,32 @@ class MonitorTest {
 
   @Test
   void floodOfAlarmsLeavesTheElectionInTheTimeline() {
-    events = List.of(new Event(5, Event.Kind.ELECTION, "leading"));
+    events = List.of(new Event(5, Event.Kind.ELECTION, About.ALL, "leading"));
     read(1);
-    events = Collections.nCopies(3000, new Event(4, Event.Kind.ALARM, "noise"));
+    events = Collections.nCopies(3000, new Event(4, Event.Kind.ALARM, About.NONE, "noise"));
     read(1);
-    assertThat(monitor.events(0, 5000)).hasSize(1 + Timeline.KEPT_OF_A_KIND);
-    assertThat(monitor.events(0, 1)).extracting(Timeline.Item::text).containsExactly("leading");
-    assertThat(monitor.events(3000, 9)).extracting(Timeline.Item::id).containsExactly(3001L);
+    assertThat(monitor.events(0, 5000, null)).hasSize(1 + Timeline.KEPT_OF_A_KIND);
+    assertThat(monitor.events(0, 1, null))
+        .extracting(Timeline.Item::text)
+        .containsExactly("leading");
+    assertThat(monitor.events(3000, 9, null)).extracting(Timeline.Item::id).containsExactly(3001L);
+  }
+
+  @Test
+  void strategysEventsArePickedByWhatTheyCarryAndNotByTheirWords() {
+    Timeline timeline = new Timeline();
+    timeline.add(1, "north.log/1", "alarm", About.ALL, "the feed is silent");
+    timeline.add(2, "north.log/0", "alarm", About.ALL, "its lane");
+    timeline.add(3, "north.log/0", "grant", About.numbered(List.of(2, 4, 6, 8)), "4 strategies");
+    timeline.add(4, "north.log/0", "grant", About.numbered(List.of(2, 4, 6, 10)), "4 others");
+    timeline.add(5, "south.worker2/0", "pause", About.ALL, "another worker");
+    timeline.add(6, "south.worker1/0", "pause", About.ALL, "its worker");
+    timeline.add(7, "south.worker1/0", "pause", About.named("maker"), "halt of feed, he typed");
+    timeline.add(8, "north.desk", "alert", About.named(List.of("maker", "feed")), "many");
+    timeline.add(9, "north.log/0", "alarm", About.NONE, "a jar named feed");
+    assertThat(timeline.items(0, 99, new Timeline.Subject("feed", 8, 0, 1)))
+        .extracting(Timeline.Item::text)
+        .containsExactly("its lane", "4 strategies", "its worker", "many");
   }
 
   @Test

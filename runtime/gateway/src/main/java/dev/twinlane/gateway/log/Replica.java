@@ -5,6 +5,7 @@ import dev.twinlane.gateway.state.Effects;
 import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.gateway.state.Input;
 import dev.twinlane.gateway.state.Tenure;
+import dev.twinlane.io.About;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.Background;
 import dev.twinlane.io.Environment;
@@ -282,7 +283,8 @@ public final class Replica implements Agent {
   private void endTenure(String why) {
     joiningLife = environment.random().nextLong() | 1;
     if (proposer.joined()) {
-      environment.event(Event.Kind.PAUSE, "the gateway here closes its connections: " + why);
+      environment.event(
+          Event.Kind.PAUSE, About.NONE, "the gateway here closes its connections: " + why);
       pulsing = false;
       proposer.end();
       member.onTenureEnded();

@@ -12,6 +12,9 @@ final class FeedWatch {
   /** Longer than a feed that comes in bursts takes to stand again. */
   private static final long STEADY_AFTER_NS = 2 * FeedSilence.AFTER_NS;
 
+  /** Well below a silence, so that gaps of about that length do not end one and begin the next. */
+  private static final long FALTERS_AFTER_NS = FeedSilence.AFTER_NS / 2;
+
   private final long longestStepNs;
   private long progress;
   private long feedNs;
@@ -19,7 +22,7 @@ final class FeedWatch {
   private long steppedNs;
   private long stoodNs;
 
-  /** When the feed first moved in this term, or since it last stood. */
+  /** When the feed first moved in this term, or since it last faltered. */
   private long flowingSinceNs;
 
   /** A step of the venue's clock counts as {@code longestStepNs} at most. */
@@ -35,7 +38,7 @@ final class FeedWatch {
    */
   void look(long newProgress, long newVenueNs, long nowNs) {
     if (newProgress != progress) {
-      if (feedStands() || (flowingSinceNs == 0 && progress != 0)) {
+      if (stoodNs >= FALTERS_AFTER_NS || (flowingSinceNs == 0 && progress != 0)) {
         flowingSinceNs = nowNs;
       }
       progress = newProgress;
@@ -48,12 +51,19 @@ final class FeedWatch {
     venueNs = Math.max(venueNs, newVenueNs);
   }
 
+  /** The lead often moves when both sites lose the feed, which must not restart the count. */
+  void inherit(long standstillNs) {
+    stoodNs = Math.max(stoodNs, standstillNs);
+  }
+
   boolean feedStands() {
     return stoodNs >= FeedSilence.AFTER_NS;
   }
 
   boolean feedFlowsSteadily() {
-    return !feedStands() && flowingSinceNs != 0 && steppedNs - flowingSinceNs >= STEADY_AFTER_NS;
+    return stoodNs < FALTERS_AFTER_NS
+        && flowingSinceNs != 0
+        && steppedNs - flowingSinceNs >= STEADY_AFTER_NS;
   }
 
   /** Notes how far the feed had come when a clock entry was logged. */

@@ -1,5 +1,6 @@
 package dev.twinlane.node.lane;
 
+import dev.twinlane.io.About;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Event;
 
@@ -58,7 +59,7 @@ final class Fitness {
       why = "it is behind in applying the log";
     }
     if (leading && !why.isEmpty() && !why.equals(unfitness)) {
-      environment.event(Event.Kind.ELECTION, "unfit to lead: " + why);
+      environment.event(Event.Kind.ELECTION, About.ALL, "unfit to lead: " + why);
     }
     unfitness = why;
     return why.isEmpty();

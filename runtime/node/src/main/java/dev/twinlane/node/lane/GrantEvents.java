@@ -1,5 +1,6 @@
 package dev.twinlane.node.lane;
 
+import dev.twinlane.io.About;
 import dev.twinlane.io.Event;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntArrayList;
 
 /**
  * Tells the operator why strategies stopped trading, were recalled and granted, and when they
@@ -22,7 +24,7 @@ final class GrantEvents {
 
   /** Where the lines go. */
   interface Output {
-    void event(Event.Kind kind, long atNs, String text);
+    void event(Event.Kind kind, About about, long atNs, String text);
   }
 
   /** Why a right is free or recalled, or why a site is chosen for it. */
@@ -122,7 +124,7 @@ final class GrantEvents {
   /** Says all that has gathered. */
   void tell() {
     for (Group group : groups) {
-      output.event(group.kind, group.firstNs, group.text());
+      output.event(group.kind, About.numbered(group.numbers), group.firstNs, group.text());
     }
     groups.clear();
   }
@@ -148,7 +150,7 @@ final class GrantEvents {
     final long firstNs;
     private final List<String> names = new ArrayList<>(NAMES_SHOWN);
     private final BitSet workers = new BitSet();
-    private int count;
+    private final IntArrayList numbers = new IntArrayList();
     private long longestPauseNs;
 
     Group(Event.Kind kind, Why why, Why choice, Site site, long firstNs) {
@@ -160,7 +162,8 @@ final class GrantEvents {
     }
 
     void add(StrategyRecord hosted, long pauseNs) {
-      if (count++ < NAMES_SHOWN) {
+      numbers.addInt(hosted.strategy());
+      if (names.size() < NAMES_SHOWN) {
         names.add(hosted.deployment.name());
       }
       workers.set(hosted.worker());
@@ -169,8 +172,8 @@ final class GrantEvents {
 
     String text() {
       String who = String.join(", ", names);
-      if (count > NAMES_SHOWN) {
-        who = count + " strategies (" + who + ", ...)";
+      if (numbers.size() > NAMES_SHOWN) {
+        who = numbers.size() + " strategies (" + who + ", ...)";
       }
       String where =
           workers.cardinality() == 1

@@ -36,6 +36,10 @@ public final class Inputs implements Agent {
     return true;
   }
 
+  long feedUnheardNs(long nowNs) {
+    return source(Input.FEED).unheardNs(nowNs);
+  }
+
   boolean venueHasOneCopy(long nowNs) {
     Source reports = source(Input.REPORTS);
     return reports.identity(nowNs) != null && reports.hasOneCopy();

@@ -11,6 +11,7 @@ import dev.twinlane.node.lane.state.GrantState;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.FeedSilence;
 import dev.twinlane.wire.Input;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,7 +26,7 @@ final class LaneReport {
       AdminMessage.GetStatus get,
       ReplicatedLog log,
       boolean aside,
-      boolean hasInputs,
+      Inputs inputs,
       Reported reported,
       boolean caughtUp,
       LaneState state,
@@ -35,6 +36,9 @@ final class LaneReport {
     WorkerHealth seats = traffic.seats;
     // The renewals are of the present, so they say nothing of a state that is behind.
     boolean present = log.serving() && caughtUp;
+    // A gap in the feed only delays orders until it is logged as a silence, or should have been.
+    long unheardNs = inputs.feedUnheardNs(nowNs);
+    long flowAtNs = unheardNs < 2 * FeedSilence.AFTER_NS ? nowNs - unheardNs : nowNs;
     // Strategies only ever join at the end of the list.
     List<StrategyRecord> all = state.strategies();
     int from = Math.min(get.from(), all.size());
@@ -42,7 +46,7 @@ final class LaneReport {
     AdminMessage status =
         new AdminMessage.LaneStatus(
             log.status().inMaintenance(aside),
-            hasInputs,
+            inputs.heard(nowNs),
             state.session != null && state.session.open(),
             state.position,
             state.timeNs,
@@ -62,7 +66,7 @@ final class LaneReport {
             shortestAgeNs(all),
             from == 0 ? new EmissionReport(state, seats, nowNs).paths() : List.of(),
             all.subList(from, to).stream()
-                .map(h -> strategy(h, state, traffic, present, nowNs))
+                .map(h -> strategy(h, state, traffic, present, flowAtNs, nowNs))
                 .toList());
     return to == all.size()
         ? status
@@ -91,9 +95,14 @@ final class LaneReport {
   }
 
   private static AdminMessage.StrategyStatus strategy(
-      StrategyRecord hosted, LaneState state, LeaseTraffic traffic, boolean present, long nowNs) {
+      StrategyRecord hosted,
+      LaneState state,
+      LeaseTraffic traffic,
+      boolean present,
+      long flowAtNs,
+      long nowNs) {
     WorkerHealth seats = traffic.seats;
-    boolean flowing = traffic.flows.flowing(hosted, nowNs);
+    boolean flowing = traffic.flows.flowing(hosted, flowAtNs);
     Deployment deployment = hosted.current();
     GrantState right = hosted.right;
     WorkerHealth.Seat emitter = seats.at(right.site(), hosted.worker());

@@ -1,5 +1,6 @@
 package dev.twinlane.node.lane;
 
+import dev.twinlane.io.About;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Environment;
@@ -267,7 +268,7 @@ public final class LogLane implements Agent {
               get,
               log,
               fitness.aside,
-              inputs.heard(nowNs),
+              inputs,
               reportWatch.reported(),
               fitness.caughtUp(),
               state,
@@ -339,8 +340,8 @@ public final class LogLane implements Agent {
   private final class Events
       implements LaneState.Listener, ReplicatedLog.Owner, GrantEvents.Output, LogRetention.Output {
     @Override
-    public void event(Event.Kind kind, long atNs, String text) {
-      environment.event(kind, atNs, text);
+    public void event(Event.Kind kind, About about, long atNs, String text) {
+      environment.event(kind, about, atNs, text);
     }
 
     @Override
@@ -387,8 +388,8 @@ public final class LogLane implements Agent {
     }
 
     @Override
-    public void onAlarm(String message) {
-      OldNews.tell(environment, !fitness.isNews(state.position), message);
+    public void onAlarm(About about, String message) {
+      OldNews.tell(environment, !fitness.isNews(state.position), about, message);
     }
 
     @Override

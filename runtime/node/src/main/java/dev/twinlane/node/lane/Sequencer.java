@@ -44,6 +44,7 @@ final class Sequencer {
   private final LaneState state;
   private final WorkerHealth seats;
   private final Appender appender;
+  private final Inputs inputs;
   private final RecentFeed recent;
   private final Feed feed;
   private final Reports reports;
@@ -76,6 +77,7 @@ final class Sequencer {
     this.state = state;
     this.seats = seats;
     this.appender = appender;
+    this.inputs = inputs;
     this.recent = inputs.recent();
     // At the default, a quarter of a second of 2,000,000 ticks: a far feed keeps up too.
     int window = Math.max(256, settings.logMemoryBytes() / Ticks.TICK_BYTES / 8);
@@ -175,7 +177,11 @@ final class Sequencer {
       feed.allow(appender.roomForTicks());
       reports.allow(appender.resting() ? 0 : Long.MAX_VALUE);
     }
-    watch.look(timeNs + feed.next, Math.max(reportsNs, seats.venueNs), nowNs);
+    long venueNs = Math.max(reportsNs, seats.venueNs);
+    watch.look(timeNs + feed.next, venueNs, nowNs);
+    if (!feed.started) {
+      watch.inherit(Math.min(inputs.feedUnheardNs(nowNs), venueNs - timeNs));
+    }
     if (!appender.resting()) {
       tellTime();
     }

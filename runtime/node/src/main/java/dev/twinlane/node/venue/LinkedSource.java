@@ -54,6 +54,11 @@ public final class LinkedSource implements Source, LinkHandler {
   }
 
   @Override
+  public long unheardNs(long nowNs) {
+    return last == null ? 0 : Math.max(0, nowNs - dialer.heardNs());
+  }
+
+  @Override
   public StreamMessage.Life life() {
     return life;
   }

@@ -1,5 +1,6 @@
 package dev.twinlane.node.venue;
 
+import dev.twinlane.io.About;
 import dev.twinlane.io.Dialer;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Link;
@@ -110,7 +111,7 @@ public final class LinkedVenue implements Venue, LinkHandler {
     if (nowNs >= pingAtNs) {
       pingAtNs = nowNs + Math.min(settings.renewalNs(), VenueClock.FRESH_NS);
       if (echoing && session != 0 && echoes.overdueNs(nowNs) > settings.readyLagNs() * 3 / 2) {
-        environment.alarm("the exchange stopped echoing; holding back every order");
+        environment.alarm(About.ALL, "the exchange stopped echoing; holding back every order");
         echoing = false;
       }
       VenueMessage.CODEC.send(dialer.link(), new VenueMessage.Ping(nowNs));

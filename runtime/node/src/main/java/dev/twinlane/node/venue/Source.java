@@ -18,6 +18,11 @@ public interface Source extends Agent {
    */
   long delayNs(long nowNs);
 
+  /** Returns how long ago it was last heard, or 0 if it never was. */
+  default long unheardNs(long nowNs) {
+    return 0;
+  }
+
   /** Returns the life of the venue that it last heard, from which its next item comes. */
   StreamMessage.Life life();
 

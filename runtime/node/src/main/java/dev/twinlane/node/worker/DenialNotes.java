@@ -3,6 +3,7 @@ package dev.twinlane.node.worker;
 import dev.twinlane.api.Denial;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.engine.orders.Denials;
+import dev.twinlane.io.About;
 import dev.twinlane.io.Environment;
 import dev.twinlane.node.OldNews;
 
@@ -26,6 +27,7 @@ final class DenialNotes {
       OldNews.tell(
           environment,
           reliving || replica.timeNs() - now.lastNs() > NEW_FOR_NS,
+          About.named(name),
           name + " is a runaway (" + now.last() + "), latched off until it is resumed");
     } else if (now.last() == Denial.HALTED || now.last() == Denial.PAUSED) {
       told = now; // the operator knows

@@ -1,6 +1,7 @@
 package dev.twinlane.node.worker;
 
 import dev.twinlane.engine.Replica;
+import dev.twinlane.io.About;
 import dev.twinlane.io.Background;
 import dev.twinlane.io.Environment;
 import dev.twinlane.node.admin.PendingHalts;
@@ -73,7 +74,7 @@ final class HiddenStateWatch {
     for (Finding finding : findings) {
       Deployment deployment = finding.look.replica.deployment();
       finding.look.slot.hidesState = true;
-      environment.alarm(deployment.name() + " " + finding.problem);
+      environment.alarm(About.named(deployment.name()), deployment.name() + " " + finding.problem);
       // Both twins, in all their lives, give one halt for this code, so a lifting of it lasts.
       String code = deployment.name() + " " + deployment.jarHash() + " " + deployment.className();
       long id =

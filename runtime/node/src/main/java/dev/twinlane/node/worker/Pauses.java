@@ -1,5 +1,6 @@
 package dev.twinlane.node.worker;
 
+import dev.twinlane.io.About;
 import dev.twinlane.io.Dialer;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Event;
@@ -25,13 +26,16 @@ final class Pauses {
     if (!holdsRights) {
       if (heldRights && means.venue().session() == 0) {
         environment.event(
-            Event.Kind.PAUSE, "gave up its rights: it has lost its connection to the exchange");
+            Event.Kind.PAUSE,
+            About.ALL,
+            "gave up its rights: it has lost its connection to the exchange");
       }
       sinceNs = 0;
     } else if (sinceNs == 0 && !means.lease().valid()) {
       sinceNs = heldRights ? Math.min(nowNs, means.lease().expiresNs()) : nowNs;
       environment.event(
           Event.Kind.PAUSE,
+          About.ALL,
           sinceNs,
           control.link() == null
               ? "holds back its orders: its lease ran out, and its log node is unreachable"
@@ -39,7 +43,9 @@ final class Pauses {
     } else if (sinceNs != 0 && means.lease().valid()) {
       long pauseMs = (nowNs - sinceNs) / 1_000_000;
       environment.event(
-          Event.Kind.RESUME, "sends orders again after " + pauseMs + " ms: its lease is renewed");
+          Event.Kind.RESUME,
+          About.ALL,
+          "sends orders again after " + pauseMs + " ms: its lease is renewed");
       sinceNs = 0;
     }
     heldRights = holdsRights;

@@ -4,6 +4,7 @@ import dev.twinlane.api.Strategy;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.engine.artifact.Artifacts;
 import dev.twinlane.engine.artifact.LoadedData;
+import dev.twinlane.io.About;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.Background;
 import dev.twinlane.io.BadInputException;
@@ -292,6 +293,7 @@ final class ReplicaLoader implements Agent {
       slot.copiesLoneState = restored.filter(from -> isLoneCopy(from, slot)).isPresent();
       if (slot.copiesLoneState) {
         environment.alarm(
+            About.numbered(slot.strategy()),
             deployment.name()
                 + " starts from state that no twin has checked: the log to check it is gone");
       }
@@ -381,7 +383,7 @@ final class ReplicaLoader implements Agent {
 
   private void retry(ReplicaSlot slot, String why, boolean lacksMemory) {
     if (!lacksMemory || slot.former == null) {
-      slot.setback.note(environment, slot.deployment.name() + " cannot run: " + why);
+      slot.setback.note(environment, slot.deployment.name(), "cannot run: " + why);
     }
     if (lacksMemory) {
       starved.accept(slot);

@@ -2,6 +2,7 @@ package dev.twinlane.node.worker;
 
 import dev.twinlane.engine.Replica;
 import dev.twinlane.engine.artifact.LoadedData;
+import dev.twinlane.io.About;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.Background;
 import dev.twinlane.io.Environment;
@@ -195,7 +196,9 @@ final class Replicas implements Agent {
         && standing.part().speaksForSite()) {
       // Its books are still needed, and only its hashes can tell the log that the code is at fault.
       slot.strayedAt = standing.agreed();
-      environment.alarm(slot.deployment.name() + " replays otherwise than it ran: check its jar");
+      environment.alarm(
+          About.numbered(slot.strategy()),
+          slot.deployment.name() + " replays otherwise than it ran: check its jar");
       wake(slot);
     } else if (match != RecentHashes.Match.UNKNOWN
         && (alone == null || !standing.part().speaksForSite())) {
@@ -214,7 +217,7 @@ final class Replicas implements Agent {
   /** Stops a replica from emitting at once, and has it rebuilt from trusted state. */
   private void condemn(ReplicaSlot slot, String why) {
     if (!slot.condemned) {
-      environment.alarm(slot.deployment.name() + ": " + why);
+      environment.alarm(About.numbered(slot.strategy()), slot.deployment.name() + ": " + why);
       slot.condemned = true;
       slot.setback.relapse(environment.nowNs());
       slot.distrusted = true;
@@ -342,7 +345,11 @@ final class Replicas implements Agent {
   private void onCondition(ReplicaSlot slot, Replica replica) {
     String problem = WorkerReport.problem(replica);
     if (!problem.equals(slot.problem) && !problem.isEmpty() && replica.damage().isEmpty()) {
-      OldNews.tell(environment, slot.isReliving(), replica.deployment().name() + ": " + problem);
+      OldNews.tell(
+          environment,
+          slot.isReliving(),
+          About.numbered(slot.strategy()),
+          replica.deployment().name() + ": " + problem);
     }
     slot.problem = problem;
     faultTraces.look(replica);

@@ -269,7 +269,7 @@ final class Reviser {
               returned.accept(slot, replica);
               return;
             }
-            slot.setback.note(environment, slot.deployment.name() + " cannot change: " + problem);
+            slot.setback.note(environment, slot.deployment.name(), "cannot change: " + problem);
             starved.accept(slot);
             onStopped(slot, replica);
           });

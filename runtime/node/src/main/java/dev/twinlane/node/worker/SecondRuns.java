@@ -1,6 +1,7 @@
 package dev.twinlane.node.worker;
 
 import dev.twinlane.engine.Replica;
+import dev.twinlane.io.About;
 import dev.twinlane.io.Environment;
 import java.util.HashSet;
 import java.util.Set;
@@ -23,6 +24,7 @@ final class SecondRuns {
     long at = replica.runner().runsDifferedAt();
     if (at != 0 && at <= differedAt && unrepeatableJars.add(replica.deployment().jarHash())) {
       environment.alarm(
+          About.named(replica.deployment().name()),
           replica.deployment().name()
               + " keeps hidden state, so its orders leave without a second run to check them");
     }

@@ -1,5 +1,6 @@
 package dev.twinlane.node.worker;
 
+import dev.twinlane.io.About;
 import dev.twinlane.io.Environment;
 
 /** Why a replica could not be loaded or changed, and when to try again. */
@@ -16,9 +17,10 @@ final class Setback {
   private long soundAtNs;
 
   /** Notes a failed attempt. The operator hears of the first in a row. */
-  void note(Environment environment, String why) {
+  void note(Environment environment, String strategy, String problem) {
+    String why = strategy + " " + problem;
     if (reason.isEmpty()) {
-      environment.alarm(why + "; it will be tried again");
+      environment.alarm(About.named(strategy), why + "; it will be tried again");
     }
     reason = why;
     pauseNs = doubled(pauseNs);

@@ -1,5 +1,6 @@
 package dev.twinlane.node.worker;
 
+import dev.twinlane.io.About;
 import dev.twinlane.io.Event;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.AdminMessage.HaltStage;
@@ -89,7 +90,10 @@ final class WorkerHalts {
     means.proposer().propose(halt);
     means
         .environment()
-        .event(Event.Kind.PAUSE, "latched a halt of " + halt.strategy() + " " + halt.describe());
+        .event(
+            Event.Kind.PAUSE,
+            About.named(halt.strategy()),
+            "latched a halt of " + halt.strategy() + " " + halt.describe());
     return true;
   }
 

@@ -33,7 +33,8 @@ class GranterTest {
   private final TwinComparisons comparisons = new TwinComparisons(seats, SoloLog.SETTINGS);
   private long nowNs = 1000 * MS;
   private final List<String> told = new ArrayList<>();
-  private final GrantEvents chronicle = new GrantEvents((kind, atNs, text) -> told.add(text));
+  private final GrantEvents chronicle =
+      new GrantEvents((kind, about, atNs, text) -> told.add(text));
   private Leases leases;
   private Granter granter;
   private boolean comparing = true;

@@ -1,5 +1,6 @@
 package dev.twinlane.node.lane;
 
+import dev.twinlane.io.About;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.Batch;
 import dev.twinlane.log.LogReader;
@@ -267,7 +268,7 @@ final class SoloLog implements ReplicatedLog {
     public void onCancelled(StrategyRecord hosted, long id) {}
 
     @Override
-    public void onAlarm(String message) {
+    public void onAlarm(About about, String message) {
       alarms.add(message);
     }
   }

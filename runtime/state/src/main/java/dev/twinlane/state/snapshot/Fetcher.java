@@ -1,5 +1,6 @@
 package dev.twinlane.state.snapshot;
 
+import dev.twinlane.io.About;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Dialer;
 import dev.twinlane.io.Link;
@@ -208,10 +209,12 @@ final class Fetcher implements LinkHandler {
     progressNs = context.nowNs();
     if (!finished.failure().isEmpty()) {
       context.environment.alarm(
+          About.numbered(header.strategy()),
           "a snapshot of strategy " + header.strategy() + " is not fetched: " + finished.failure());
       end();
     } else if (!finished.isSound()) {
       context.environment.alarm(
+          About.numbered(header.strategy()),
           "the twin's snapshot of strategy " + header.strategy() + " does not match its hash");
       damagedPosition = header.position();
       retry();

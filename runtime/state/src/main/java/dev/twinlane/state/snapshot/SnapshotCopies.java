@@ -91,9 +91,7 @@ public final class SnapshotCopies implements Agent {
   public long poll(long nowNs) {
     if (nowNs >= context.wakeNs) {
       context.wakeNs = Math.min(fetcher.poll(nowNs), server.poll(nowNs));
-      for (String alarm; (alarm = context.store.nextAlarm()) != null; ) {
-        context.environment.alarm(alarm);
-      }
+      context.store.raiseAlarms(context.environment);
     }
     return context.wakeNs;
   }

@@ -76,6 +76,7 @@ final class SnapshotPass extends Pass {
       }
       if (firstFailure) {
         context.store.alarm(
+            account.strategy,
             "a snapshot of strategy "
                 + account.strategy
                 + " failed, and will be tried again: "
@@ -160,6 +161,7 @@ final class SnapshotPass extends Pass {
     account.dueNs = writes ? context.nowNs() : account.dueNs;
     if (++account.overflows == MOST_OVERFLOWS) {
       context.store.alarm(
+          account.strategy,
           "strategy "
               + account.strategy
               + " changes its state faster than the disk takes it: a snapshot may double its memory");

@@ -95,9 +95,9 @@ final class SnapshotSlot {
     }
     Header found = Header.decode(block);
     if (found == null) {
-      store.alarm(name + " is not used: its header is damaged or of an unknown version");
+      store.alarm(strategy, name + " is not used: its header is damaged or of an unknown version");
     } else if (found.clusterId() != store.clusterId() || found.strategy() != strategy) {
-      store.alarm(name + " is not used: it belongs to another cluster or strategy");
+      store.alarm(strategy, name + " is not used: it belongs to another cluster or strategy");
       return null;
     }
     return found;
@@ -119,7 +119,7 @@ final class SnapshotSlot {
       }
       store.disk().sync();
     } else {
-      store.alarm(name + " is not used: its content does not match its hash");
+      store.alarm(strategy, name + " is not used: its content does not match its hash");
       // A block that cannot be read is mended only by writing the file anew.
       found.free();
     }

@@ -1,23 +1,26 @@
 package dev.twinlane.state.snapshot;
 
+import dev.twinlane.io.About;
 import dev.twinlane.io.Disk;
+import dev.twinlane.io.Environment;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The snapshot files of one directory. One background thread does all the work on them, so nothing
- * changes under a job. The agent calls only {@link #nextAlarm}.
+ * changes under a job. The agent calls only {@link #raiseAlarms}.
  */
 final class SnapshotStore {
+  private record Alarm(int strategy, String message) {}
+
   private final Disk disk;
   private final int clusterId;
   private final Chunk chunk = new Chunk();
   private final Map<Integer, SlotPair> shelves = new HashMap<>();
-  private final Queue<String> alarms = new ConcurrentLinkedQueue<>();
+  private final Queue<Alarm> alarms = new ConcurrentLinkedQueue<>();
 
   SnapshotStore(Disk disk, int clusterId) {
     this.disk = disk;
@@ -54,11 +57,13 @@ final class SnapshotStore {
     return shelf;
   }
 
-  void alarm(String message) {
-    alarms.add(message);
+  void alarm(int strategy, String message) {
+    alarms.add(new Alarm(strategy, message));
   }
 
-  @Nullable String nextAlarm() {
-    return alarms.poll();
+  void raiseAlarms(Environment environment) {
+    for (Alarm alarm; (alarm = alarms.poll()) != null; ) {
+      environment.alarm(About.numbered(alarm.strategy), alarm.message);
+    }
   }
 }

@@ -325,9 +325,7 @@ public final class Snapshots implements Agent {
 
   /** Comes last in a poll, so the owner may call anything from its callbacks. */
   private void tellOwner() {
-    for (String alarm; (alarm = context.store.nextAlarm()) != null; ) {
-      context.environment.alarm(alarm);
-    }
+    context.store.raiseAlarms(context.environment);
     for (Restore restore; (restore = endedRestores.poll()) != null; ) {
       ArrayDeque<Restore> waiting = restore.account.restores;
       waiting.remove();

@@ -1,5 +1,6 @@
 package dev.twinlane.lab.child;
 
+import dev.twinlane.io.About;
 import dev.twinlane.io.Background;
 import dev.twinlane.io.ByteStream;
 import dev.twinlane.io.Disk;
@@ -110,13 +111,13 @@ final class AilingEnvironment implements Environment {
   }
 
   @Override
-  public void alarm(String message) {
-    real.alarm(message);
+  public void alarm(About about, String message) {
+    real.alarm(about, message);
   }
 
   @Override
-  public void event(Event.Kind kind, long atNs, String message) {
-    real.event(kind, atNs, message);
+  public void event(Event.Kind kind, About about, long atNs, String message) {
+    real.event(kind, about, atNs, message);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.twinlane.node.lane.command;
 
+import dev.twinlane.io.About;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Event;
 import dev.twinlane.wire.Entry;
@@ -14,7 +15,10 @@ public record CommandNotes(Environment environment, BooleanSupplier leading) {
 
   public void lifted(Entry.Lift lift, long position) {
     String scope = "halt of " + lift.strategy();
-    tell(Event.Kind.RESUME, scope + " lifted at position " + position + " by " + lift.operator());
+    tell(
+        Event.Kind.RESUME,
+        lift.strategy(),
+        scope + " lifted at position " + position + " by " + lift.operator());
   }
 
   public void ended(Entry.EndHalts end, long position) {
@@ -28,6 +32,7 @@ public record CommandNotes(Environment environment, BooleanSupplier leading) {
     String what = "reduce-only of " + order.strategy() + (order.on() ? " begins" : " ends");
     tell(
         order.on() ? Event.Kind.PAUSE : Event.Kind.RESUME,
+        order.strategy(),
         what + " at position " + position + " by " + order.operator());
   }
 
@@ -36,8 +41,8 @@ public record CommandNotes(Environment environment, BooleanSupplier leading) {
     String text =
         what + " (" + change.action() + ") by " + change.operator() + " at position " + position;
     switch (change.action()) {
-      case PAUSE -> tell(Event.Kind.PAUSE, text);
-      case RESUME -> tell(Event.Kind.RESUME, text);
+      case PAUSE -> tell(Event.Kind.PAUSE, change.deployment().name(), text);
+      case RESUME -> tell(Event.Kind.RESUME, change.deployment().name(), text);
       case REVISE,
           CANCEL_ORDERS,
           SET_POSITIONS,
@@ -50,9 +55,9 @@ public record CommandNotes(Environment environment, BooleanSupplier leading) {
   }
 
   /** Only a leader puts an entry on the timeline: another may be reading it days later. */
-  private void tell(Event.Kind kind, String text) {
+  private void tell(Event.Kind kind, String strategy, String text) {
     if (leading.getAsBoolean()) {
-      environment.event(kind, text);
+      environment.event(kind, About.named(strategy), text);
     } else {
       environment.note(text);
     }

@@ -1,5 +1,6 @@
 package dev.twinlane.node.lane.state;
 
+import dev.twinlane.io.About;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Since;
 import dev.twinlane.io.Site;
@@ -47,7 +48,7 @@ public final class LaneState {
     /** A cancellation has counted, under the present grant. */
     void onCancelled(StrategyRecord hosted, long id);
 
-    void onAlarm(String message);
+    void onAlarm(About about, String message);
   }
 
   /** The stored form. Its tag is its version. */
@@ -105,7 +106,7 @@ public final class LaneState {
   public long feedSilentSinceNs;
 
   /**
-   * Whether the last silence began right after the one before it ended. It only advises the leader,
+   * Whether the last silence began soon after the one before it ended. It only advises the leader,
    * so no snapshot keeps it.
    */
   public boolean feedIsFitful;
@@ -330,15 +331,18 @@ public final class LaneState {
       cursors.raise(Input.FEED, news.feedSequence() + 1);
     } else if (entry instanceof FeedSilence silence) {
       if (feedSilentSinceNs == 0 && !silence.isOver()) {
-        listener.onAlarm("the feed is silent; only cancels, hedges and closing orders pass");
-        feedIsFitful = silence.sinceNs() - feedBackAtNs < FeedSilence.AFTER_NS;
+        listener.onAlarm(
+            About.ALL, "the feed is silent; only cancels, hedges and closing orders pass");
+        feedIsFitful =
+            feedBackAtNs != 0 && silence.sinceNs() - feedBackAtNs < 4 * FeedSilence.AFTER_NS;
       } else if (silence.isOver()) {
         feedBackAtNs = timeNs;
       }
       feedSilentSinceNs = silence.sinceNs();
     } else if (entry instanceof Entry.FeedGap gap) {
       cursors.set(Input.FEED, gap.to());
-      listener.onAlarm("the feed could not supply items " + Sequences.range(gap.from(), gap.to()));
+      listener.onAlarm(
+          About.ALL, "the feed could not supply items " + Sequences.range(gap.from(), gap.to()));
     } else if (entry instanceof Entry.Sources named) {
       sources = named;
     } else if (entry instanceof Entry.HistoryLost order) {
@@ -492,7 +496,9 @@ public final class LaneState {
   private void agree(StrategyRecord hosted, Agreement agreement) {
     String reason = agreement.suspended();
     if (!reason.isEmpty() && !reason.equals(hosted.agreement.suspended())) {
-      listener.onAlarm("strategy " + hosted.deployment.name() + " is suspended: " + reason);
+      listener.onAlarm(
+          About.numbered(hosted.strategy()),
+          "strategy " + hosted.deployment.name() + " is suspended: " + reason);
     }
     hosted.agreement = agreement;
   }
@@ -516,7 +522,7 @@ public final class LaneState {
   private void halt(String reason) {
     if (halt.isEmpty()) {
       halt = reason;
-      listener.onAlarm("trading is halted: " + reason);
+      listener.onAlarm(About.ALL, "trading is halted: " + reason);
       strategies.forEach(listener::onChanged);
     }
   }
