@@ -1,0 +1,32 @@
+"""Each planted breach at the second FIX engine is caught."""
+
+from __future__ import annotations
+
+import unittest
+
+from ..peer.verdict import breaches
+
+
+def broken(traded: str = "ab", accepted: str = "ab", booked: str = "ab", held: int = 2) -> set[str]:
+    """The intents `a`, `b` and `c` each buy a share."""
+    trades = [{"11": order, "55": "S", "54": "1", "32": "1", "31": "5"} for order in traded]
+    orders = [
+        {"order_id": order, "strategy": "s", "position": position, "ordinal": 0}
+        | {"kind": "new", "outcome": "accepted" if order in accepted else "cancelled-unsent"}
+        for position, order in enumerate("abc")
+    ]
+    fills = [{"order_id": order, "quantity": "1", "price": "5.00"} for order in booked]
+    positions = [{"strategy": "s", "symbol": "S", "quantity": held}]
+    return {breach[:2] for breach in breaches(trades, orders, fills, positions)}
+
+
+class PeerTest(unittest.TestCase):
+    def test_each_breach_is_caught(self) -> None:
+        self.assertEqual(set(), broken())
+        self.assertEqual({"F1"}, broken(traded="abb", booked="abb", held=3))
+        self.assertEqual({"F1"}, broken(traded="ba"))
+        self.assertEqual({"F2"}, broken(accepted="a"))
+        self.assertEqual({"F2"}, broken(accepted="abc"))
+        self.assertEqual({"F3"}, broken(booked="abb"))
+        self.assertEqual({"P1"}, broken(traded="abx", booked="abx"))
+        self.assertEqual({"P8"}, broken(held=1))

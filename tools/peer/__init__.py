@@ -1,0 +1,1 @@
+"""Takeovers at a second FIX engine, the `executor` example of QuickFIX."""
