@@ -20,6 +20,7 @@
     <module>runtime/wire</module>
     <module>runtime/log</module>
     <module>runtime/trail</module>
+    <module>runtime/adapter</module>
     <module>runtime/gateway</module>
     <module>runtime/state</module>
     <module>runtime/engine</module>

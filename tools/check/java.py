@@ -14,7 +14,7 @@ CLASS_PATH_FILE = "target/test.classpath"
 # Their tests use no real clock, socket or process. Any other module's get cores of their own.
 PATIENT_MODULES = {
     "runtime/api", "runtime/io", "runtime/wire", "runtime/log", "runtime/trail", "runtime/engine",
-    "runtime/node", "runtime/gateway",
+    "runtime/node", "runtime/gateway", "runtime/adapter",
     "sdk/examples", "sdk/harness", "sdk/backtest", "venues/exchange",
     "venues/market", "testing/fakes", "testing/sim", "testing/evidence",
 }  # fmt: skip

@@ -6,6 +6,7 @@ import dev.twinlane.cli.author.ReplayCommand;
 import dev.twinlane.cli.author.StrategyCommands;
 import dev.twinlane.cli.doctor.DoctorCommand;
 import dev.twinlane.cli.fleet.ApplyCommand;
+import dev.twinlane.cli.fleet.CertifyCommand;
 import dev.twinlane.cli.fleet.DeployCommand;
 import dev.twinlane.cli.fleet.PlacementCommands;
 import dev.twinlane.cli.fleet.RestoreCommand;
@@ -82,6 +83,7 @@ public final class Main {
     Menu.Deferred maintenance = () -> List.of(MaintenanceCommands.create(out));
     Menu.Deferred log = () -> List.of(LogVerifyCommand.family(out, err));
     Menu.Deferred login = () -> List.of(VenueCommands.login(out));
+    Menu.Deferred venue = () -> List.of(CertifyCommand.family(out));
     Menu.Deferred provided = () -> provided(out);
     Menu menu =
         new Menu()
@@ -137,7 +139,8 @@ public final class Main {
                 new MarketCommands.Open(out),
                 new MarketCommands.Close(out),
                 new VenueCommands.Settle(out),
-                login)
+                login,
+                venue)
             .section(
                 "Look into the past",
                 new TrailCommands.Explain(out, err),

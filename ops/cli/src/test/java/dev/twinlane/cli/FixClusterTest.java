@@ -26,6 +26,7 @@ class FixClusterTest {
       data_logins = ["DATA1"]
       heartbeat = "1s"
       symbols = ["AAA"]
+      account = "HOUSE"
       """;
 
   private static final String RESTER =
@@ -105,7 +106,7 @@ class FixClusterTest {
     Matcher filled = ORDER_ID.matcher(Outcome.of("export fills --log DIR", directory).succeeded());
     assertThat(filled.find()).isTrue();
     assertThat(Outcome.of("explain --log DIR " + filled.group(), directory).succeeded())
-        .contains("maker");
+        .contains("maker", "|35=D|", "|1=HOUSE|", "|150=F|");
     Outcome.of("replay maker --cluster DIR --out DIR/replay", directory).succeeded();
     assertThat(Outcome.of("replay maker --log DIR/data/north.log/gateway", directory).err())
         .contains("is the gateway's");
@@ -125,6 +126,11 @@ class FixClusterTest {
         cluster.run("open-market").succeeded();
         cluster.run("lift --all").succeeded();
         cluster.await("export fills", ",maker,");
+        assertThat(
+                cluster
+                    .run("venue certify --symbol AAA --yes --jar " + LocalCluster.JAR)
+                    .succeeded())
+            .contains("PASS  REPLACE_CHAIN", "PASS  TAKEOVER_ORDERS1");
         String jar = cluster.jar("rester", "Rester", RESTER);
         cluster
             .run("deploy --class Rester --name rester --home north --symbols AAA" + jar)

@@ -44,11 +44,12 @@ class ModulesTest {
           engine, api io wire state
           harness, api io wire state engine
           trail, api io wire log
-          gateway, api io wire log
-          node, api io wire state engine log trail gateway
-          server, api io wire state engine log trail gateway node host
-          admin, api io wire state engine log trail gateway node host server
-          desk, api io wire state engine log trail gateway node host server admin
+          adapter, api
+          gateway, api io wire log adapter
+          node, api io wire state engine log trail adapter gateway
+          server, api io wire state engine log trail adapter gateway node host
+          admin, api io wire state engine log trail adapter gateway node host server
+          desk, api io wire state engine log trail adapter gateway node host server admin
           replay, api io wire state engine log output
           backtest, api io wire state engine output market exchange
           """)

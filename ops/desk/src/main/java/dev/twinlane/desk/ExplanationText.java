@@ -4,15 +4,19 @@ import dev.twinlane.admin.audit.EntryView;
 import dev.twinlane.admin.audit.Explanation;
 import dev.twinlane.desk.http.TextTable;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** An {@link Explanation} for a person. */
 final class ExplanationText {
   private final List<String> lines = new ArrayList<>();
+
+  private final Set<String> shownMessages = new HashSet<>();
 
   private ExplanationText() {}
 
@@ -46,9 +50,7 @@ final class ExplanationText {
               terms.quantity(),
               terms.symbol(),
               terms.price().signum() == 0 ? "the market" : terms.price(),
-              terms.fillOrKill()
-                  ? ", fill or kill"
-                  : terms.immediate() ? ", immediate or cancel" : "",
+              marks(terms),
               terms.maxAgeNs() == null
                   ? "must be sent"
                   : "expires after " + millis(terms.maxAgeNs())));
@@ -68,6 +70,16 @@ final class ExplanationText {
       String granted = emitter.granted() == null ? "" : ", granted" + at(emitter.granted());
       line("Emitter", site(emitter.site()) + ", epoch " + emitter.epoch() + granted);
     }
+  }
+
+  private static String marks(Explanation.Terms terms) {
+    return (terms.fillOrKill()
+            ? ", fill or kill"
+            : terms.immediate() ? ", immediate or cancel" : "")
+        + (terms.postOnly() ? ", post only" : "")
+        + (terms.auction().equals("none") ? "" : ", on the " + terms.auction())
+        + (terms.profile() == 0 ? "" : ", profile " + terms.profile())
+        + (terms.tag() == 0 ? "" : ", tag " + terms.tag());
   }
 
   private void deployment(Explanation story) {
@@ -130,6 +142,17 @@ final class ExplanationText {
       if (!event.reason().isEmpty()) {
         lines.add("At position " + event.position() + " the reason given was: " + event.reason());
       }
+    }
+    for (Explanation.Event event : life.events()) {
+      message("Sent", event.sent());
+      message("Received", event.received());
+    }
+  }
+
+  /** A correction is one message and two reports. */
+  private void message(String label, String text) {
+    if (!text.isEmpty() && shownMessages.add(text)) {
+      line(label, text);
     }
   }
 

@@ -28,7 +28,8 @@ public record FixSettings(
     List<String> dataLogins,
     int heartbeatSeconds,
     List<Instrument> symbols,
-    String trustedPem) {
+    String trustedPem,
+    OrderSettings orders) {
   public static final int MAX_LOGINS = 16;
   public static final int MAX_NAME_LENGTH = 32;
   public static final int MAX_HEARTBEAT_SECONDS = 300;
@@ -66,7 +67,18 @@ public record FixSettings(
       List<String> dataLogins,
       int heartbeatSeconds,
       List<Instrument> symbols) {
-    this(name, host, port, tls, target, logins, dataLogins, heartbeatSeconds, symbols, "");
+    this(
+        name,
+        host,
+        port,
+        tls,
+        target,
+        logins,
+        dataLogins,
+        heartbeatSeconds,
+        symbols,
+        "",
+        OrderSettings.STANDARD);
   }
 
   public ByteStream.Target address() {
@@ -75,6 +87,14 @@ public record FixSettings(
 
   /** Returns the same venue as a site that has its own way to it sees it. */
   public FixSettings at(String otherHost, int otherPort) {
+    return with(otherHost, otherPort, orders);
+  }
+
+  public FixSettings with(OrderSettings otherOrders) {
+    return with(host, port, otherOrders);
+  }
+
+  private FixSettings with(String otherHost, int otherPort, OrderSettings otherOrders) {
     return new FixSettings(
         name,
         otherHost,
@@ -85,7 +105,8 @@ public record FixSettings(
         dataLogins,
         heartbeatSeconds,
         symbols,
-        trustedPem);
+        trustedPem,
+        otherOrders);
   }
 
   /** Throws {@link BadInputException} unless the names differ and each fits a FIX field. */

@@ -50,7 +50,7 @@ public final class Gateway implements Agent {
     Site usualLeader = config.preferredLeaders().get(topology.gatewayLog());
     holder =
         new Holder(environment, site, usualLeader, venue, passwords, clock, replica.proposer());
-    workers = new WorkerLinks(replica, clock);
+    workers = new WorkerLinks(replica, clock, venue.orders());
     feed = new FeedServer(replica, topology.settings());
     reports = new ReportServer(replica, topology);
     operators = new OperatorLinks(replica, holder, venue);

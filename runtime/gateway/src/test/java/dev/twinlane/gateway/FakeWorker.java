@@ -77,7 +77,9 @@ final class FakeWorker implements Agent, LinkHandler {
     if (!emitter.fenceSent) {
       emitter.fenceSent = true;
       VenueMessage.CODEC.send(
-          link, new VenueMessage.Fence(grant.strategy(), grant.epoch(), FakeLane.SERIES));
+          link,
+          new VenueMessage.Fence(
+              grant.strategy(), grant.epoch(), FakeLane.SERIES, "maker-" + grant.strategy()));
     }
     if (strategy.fencedEpoch < grant.epoch()) {
       return;

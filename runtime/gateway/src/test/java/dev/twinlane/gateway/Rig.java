@@ -58,6 +58,10 @@ final class Rig {
   }
 
   Rig(long seed, String... logins) {
+    this(seed, OrderSettings.STANDARD, logins);
+  }
+
+  Rig(long seed, OrderSettings orders, String... logins) {
     world = new World(seed);
     // Small segments make the log trim, so that a site which returns needs a summary.
     LogConfig config =
@@ -74,15 +78,16 @@ final class Rig {
             1);
     FixSettings settings =
         new FixSettings(
-            "broker",
-            VENUE,
-            FakeFixVenue.PORT,
-            false,
-            FakeFixVenue.COMP_ID,
-            List.of(logins),
-            List.of("DATA1", "DATA2"),
-            1,
-            List.of(Instrument.named("AAA"), Instrument.named("BBB")));
+                "broker",
+                VENUE,
+                FakeFixVenue.PORT,
+                false,
+                FakeFixVenue.COMP_ID,
+                List.of(logins),
+                List.of("DATA1", "DATA2"),
+                1,
+                List.of(Instrument.named("AAA"), Instrument.named("BBB")))
+            .with(orders);
     venue = world.start(VENUE, FakeFixVenue::new);
     world.start(Names.WITNESS, env -> new Witness(env, config));
     for (Site site : Site.values()) {
@@ -103,7 +108,11 @@ final class Rig {
    * Returns a rig whose market is open, and whose strategy 0 trades from South at a silent venue.
    */
   static Rig scripted(String... logins) {
-    Rig rig = new Rig(1, logins);
+    return scripted(OrderSettings.STANDARD, logins);
+  }
+
+  static Rig scripted(OrderSettings orders, String... logins) {
+    Rig rig = new Rig(1, orders, logins);
     rig.market().answering = false;
     rig.market().quoteRatio = 0;
     rig.awaitLogins();

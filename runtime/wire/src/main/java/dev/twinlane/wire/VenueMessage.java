@@ -26,7 +26,7 @@ public sealed interface VenueMessage {
    * @param series the {@link Deployment#series} of the orders that follow
    */
   @Tag(17)
-  record Fence(int strategy, long epoch, int series) implements VenueMessage {}
+  record Fence(int strategy, long epoch, int series, String name) implements VenueMessage {}
 
   /**
    * Tells the sender of a fence that has taken effect the highest order ID taken before it, or 0.

@@ -175,7 +175,7 @@ class MatchingTest {
 
   @Test
   void anOrderIdStartsWithTheSeriesThatTheFenceNamed() throws IOException {
-    north.call(peer -> peer.send(VenueMessage.CODEC.toBytes(new VenueMessage.Fence(0, 6, 61))));
+    north.call(peer -> peer.send(VenueMessage.CODEC.toBytes(new VenueMessage.Fence(0, 6, 61, ""))));
     submit(north, 6, order(OrderIds.of(12, 3), Side.SELL, 10, 99_000));
     rig.allReports();
 

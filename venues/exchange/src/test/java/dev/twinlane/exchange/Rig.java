@@ -132,7 +132,7 @@ final class Rig implements Observer {
 
   static void fence(FakeEndpoint<Peer> emitter, long epoch) {
     emitter.call(
-        peer -> peer.send(VenueMessage.CODEC.toBytes(new VenueMessage.Fence(0, epoch, 0))));
+        peer -> peer.send(VenueMessage.CODEC.toBytes(new VenueMessage.Fence(0, epoch, 0, ""))));
   }
 
   static void submit(FakeEndpoint<Peer> emitter, long epoch, Order order) {

@@ -1,5 +1,6 @@
 package dev.twinlane.admin.audit;
 
+import dev.twinlane.api.Reason;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.wire.Entry;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
@@ -105,7 +107,7 @@ public final class EntryView {
     if (report.type != Report.Type.FENCED) {
       putOrder(values, report.order);
     }
-    if (report.type == Report.Type.FILL) {
+    if (report.type.isTrade()) {
       values.put("fillQuantity", report.fillQuantity);
       values.put("fillPrice", Spelling.price(report.fillPrice));
     }
@@ -113,12 +115,13 @@ public final class EntryView {
       values.put("leavesQuantity", report.leavesQuantity);
       values.put("sequence", sequence(report.sequence));
     }
-    if (!report.details.executionId().isEmpty()) {
-      values.put("executionId", report.details.executionId());
-    }
-    if (!report.details.reason().isEmpty()) {
-      values.put("reason", report.details.reason());
-    }
+    BiConsumer<String, String> putIfAny =
+        (key, text) -> values.compute(key, (same, none) -> text.isEmpty() ? null : text);
+    putIfAny.accept("executionId", report.details.executionId());
+    putIfAny.accept("refersTo", report.details.refersTo());
+    putIfAny.accept("account", report.details.account());
+    putIfAny.accept("reasonCode", report.reason == Reason.NONE ? "" : Spelling.word(report.reason));
+    putIfAny.accept("reason", report.details.reason());
     List<Map<String, Object>> legs = new ArrayList<>();
     for (int leg = 0; leg < report.legs(length); leg++) {
       report.order.read(buffer, body + Report.legAt(leg));

@@ -1,6 +1,7 @@
 package dev.twinlane.admin.audit;
 
 import dev.twinlane.admin.audit.Dossier.Logged;
+import dev.twinlane.api.Reason;
 import dev.twinlane.node.lane.state.HaltState;
 import dev.twinlane.trail.DayIndex;
 import dev.twinlane.trail.Origins;
@@ -144,6 +145,11 @@ final class Explainer {
         order.immediate,
         order.fillOrKill,
         order.shortSale,
+        order.postOnly,
+        Spelling.word(order.auction),
+        order.profile,
+        order.selfTradeGroup,
+        order.tag,
         order.maxAgeNs == Order.NEVER_EXPIRES ? null : order.maxAgeNs);
   }
 
@@ -184,11 +190,13 @@ final class Explainer {
     BigDecimal worth = BigDecimal.ZERO;
     for (Logged logged : reports) {
       Report report = logged.report();
-      if (report.type == Report.Type.FILL) {
-        filled += report.fillQuantity;
-        worth =
-            worth.add(
-                Spelling.price(report.fillPrice).multiply(new BigDecimal(report.fillQuantity)));
+      if (report.type.isTrade()) {
+        long shares = report.order.side.sign() * report.bought();
+        filled += shares;
+        worth = worth.add(Spelling.price(report.fillPrice).multiply(new BigDecimal(shares)));
+      }
+      if (report.type == Report.Type.BUSTED || report.reason == Reason.CORRECTION) {
+        continue;
       }
       boolean failed = report.type.isOutcome() && report.type != Report.Type.ACCEPTED;
       if (!failed) {
@@ -217,20 +225,26 @@ final class Explainer {
 
   private Explanation.Event event(Logged logged) {
     Report report = logged.report();
-    boolean fill = report.type == Report.Type.FILL;
+    boolean fill = report.type.isTrade();
+    boolean restated = report.type == Report.Type.RESTATED;
+    String words = report.details.reason();
     return new Explanation.Event(
         logged.position(),
         Spelling.time(report.timeNs),
         report.type == Report.Type.CANCELLED ? end(report.type) : Spelling.word(report.type),
         text(report.order.id),
         Spelling.word(report.order.kind),
-        fill ? report.fillQuantity : report.order.quantity,
-        Spelling.price(fill ? report.fillPrice : report.order.price),
+        fill ? report.fillQuantity : restated ? report.leavesQuantity : report.order.quantity,
+        Spelling.price(
+            fill || (restated && report.fillPrice != 0) ? report.fillPrice : report.order.price),
         report.type == Report.Type.CANCELLED_UNSENT ? null : report.leavesQuantity,
         report.epoch,
         emitter(report.epoch).site(),
         report.details.executionId(),
-        report.details.reason());
+        words.isEmpty() && report.reason != Reason.NONE ? Spelling.word(report.reason) : words,
+        report.details.account(),
+        report.details.sent(),
+        report.details.received());
   }
 
   private List<String> notes(@Nullable Report own) {

@@ -37,6 +37,7 @@ public record Explanation(
    * What was asked of the venue.
    *
    * @param price 0 for a market order
+   * @param auction {@code open}, {@code close} or {@code none}
    * @param maxAgeNs how old it might be when sent, or null if it does not expire
    */
   public record Terms(
@@ -48,6 +49,11 @@ public record Explanation(
       boolean immediate,
       boolean fillOrKill,
       boolean shortSale,
+      boolean postOnly,
+      String auction,
+      int profile,
+      int selfTradeGroup,
+      long tag,
       @Nullable Long maxAgeNs) {}
 
   /**
@@ -88,11 +94,14 @@ public record Explanation(
       List<Event> events) {}
 
   /**
-   * One report. A fill has its own quantity and price; any other, those of its intent.
+   * One report. A fill, a bust or a restatement has its own quantity and price; any other, those of
+   * its intent.
    *
    * @param site whose grant stood
    * @param executionId the venue's name for a fill, or empty
    * @param reason what the venue or the gateway said, or empty
+   * @param sent the FIX message that it answers, with a bar after each field, or empty
+   * @param received the venue's, likewise
    */
   public record Event(
       long position,
@@ -106,5 +115,8 @@ public record Explanation(
       long epoch,
       @Nullable String site,
       String executionId,
-      String reason) {}
+      String reason,
+      String account,
+      String sent,
+      String received) {}
 }

@@ -50,7 +50,7 @@ final class VenueTable {
     String name = names.get(0);
     venues.require(
         name.matches("[\\w-]{1,32}"), name, "a venue's name is 1 to 32 letters, digits, - or _");
-    Section table = venues.table(name).allow(KEYS.split(","));
+    Section table = venues.table(name).allow((KEYS + "," + OrderKeys.KEYS).split(","));
     table.choice("kind", List.of("fix"));
     String host = ClusterToml.host(table, "host", table.text("host"));
     Address address = new Address(host, (int) table.whole("port", 1, ClusterToml.MAX_PORT));
@@ -75,7 +75,8 @@ final class VenueTable {
             names(table, "data_logins", FixSettings.MAX_LOGINS, logins),
             (int) (heartbeatNs / SECOND_NS),
             instruments(table),
-            table.has("trust") ? certificates(table) : ""));
+            table.has("trust") ? certificates(table) : "",
+            OrderKeys.read(table)));
   }
 
   /** The gateway's log counts symbols and logins by their places in these lists. */

@@ -36,6 +36,8 @@ class VenueTableTest {
       heartbeat = "1s"
       symbols = ["AAA", "7203"]
       listings = [{ name = "7203", tick_size = 0.5, lot_size = 100 }]
+      account = "HOUSE"
+      report_tags = ["30"]
       """;
 
   @TempDir Path directory;
@@ -102,6 +104,11 @@ class VenueTableTest {
           "AAA", "7203"|"7203", "AAA"|14: symbols can only be added at the end; keep AAA in place 1
           , "ORDERS2"|''|11: logins cannot change once a cluster is made
           "VENUE"|"OTHER"|10: target cannot change once a cluster is made
+          listings|tags = ["554=secret"]\\nlistings|15: only the gateway writes the field 554
+          listings|tags = ["SMART"]\\nlistings|15: each of tags is a number and a value
+          listings|profiles = [{ number = 64 }]\\nlistings|15: number must be from 1 to 63
+          listings|dialect = "ib"\\nlistings|15: no dialect is named ib; there are example-broker, standard
+          listings|dialect = "example-broker"\\nlistings|15: example-broker needs the option lender
           """)
   void mistakeIsRefusedAtItsLine(String right, String wrong, String error) throws IOException {
     apply(TOML);

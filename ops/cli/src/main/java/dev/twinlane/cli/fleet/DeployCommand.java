@@ -1,11 +1,8 @@
 package dev.twinlane.cli.fleet;
 
-import dev.twinlane.admin.fleet.Fleet;
-import dev.twinlane.admin.fleet.Plan;
 import dev.twinlane.admin.fleet.Spec;
 import dev.twinlane.admin.setup.ClusterToml;
 import dev.twinlane.cli.Ranges;
-import dev.twinlane.desk.FleetRoutes;
 import dev.twinlane.desk.client.ApiClient;
 import dev.twinlane.desk.client.ApiClients;
 import dev.twinlane.io.BadInputException;
@@ -93,12 +90,7 @@ public final class DeployCommand extends RolloutCommand {
             limits,
             data.hashes(),
             null);
-    FleetRoutes.Change change =
-        change(new Fleet.Target(List.of(spec), false), null, false, data.uploads);
     ApiClient desk = desks.best();
-    Plan plan = plan(desk, change);
-    data.uploads.tryStarts(plan, any -> "");
-    data.uploads.send(plan, desk, timeout());
-    return carryOut(desk, change);
+    return carryOut(desk, prepare(desk, spec, data.uploads));
   }
 }

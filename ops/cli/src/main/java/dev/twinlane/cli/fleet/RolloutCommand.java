@@ -3,6 +3,7 @@ package dev.twinlane.cli.fleet;
 import dev.twinlane.admin.fleet.Edit;
 import dev.twinlane.admin.fleet.Fleet;
 import dev.twinlane.admin.fleet.Plan;
+import dev.twinlane.admin.fleet.Spec;
 import dev.twinlane.cli.DeskAction;
 import dev.twinlane.desk.FleetRoutes;
 import dev.twinlane.desk.client.ApiClient;
@@ -10,6 +11,7 @@ import dev.twinlane.desk.http.Route;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A command that asks a desk for a plan, sends the files that it needs, and then has it done. */
@@ -33,6 +35,16 @@ abstract class RolloutCommand extends DeskAction {
     return desk.read(
         desk.ask(Route.UPLOADS + "plan?action=" + action, change, patience().plus(timeout())),
         Plan.class);
+  }
+
+  /** Tries a new strategy's start and sends its files. Returns the change that deploys it. */
+  final FleetRoutes.Change prepare(ApiClient desk, Spec spec, Uploads uploads) throws IOException {
+    FleetRoutes.Change change =
+        change(new Fleet.Target(List.of(spec), false), null, false, uploads);
+    Plan plan = plan(desk, change);
+    uploads.tryStarts(plan, any -> "");
+    uploads.send(plan, desk, timeout());
+    return change;
   }
 
   final int carryOut(ApiClient desk, FleetRoutes.Change change) throws IOException {

@@ -1,6 +1,7 @@
 package dev.twinlane.gateway.serve;
 
 import dev.twinlane.gateway.GatewayClock;
+import dev.twinlane.gateway.OrderSettings;
 import dev.twinlane.gateway.log.Proposer;
 import dev.twinlane.gateway.log.Replica;
 import dev.twinlane.gateway.state.Input;
@@ -26,6 +27,7 @@ import org.agrona.DirectBuffer;
 public final class WorkerLinks implements LinkHandler {
   private final Replica replica;
   private final GatewayClock clock;
+  private final OrderSettings settings;
   private final Map<Link, VenueMessage.Login> logins = new LinkedHashMap<>();
 
   /** By strategy, the link that brought its highest fence. */
@@ -38,7 +40,8 @@ public final class WorkerLinks implements LinkHandler {
 
   private record Fenced(Link link, long epoch) {}
 
-  public WorkerLinks(Replica replica, GatewayClock clock) {
+  public WorkerLinks(Replica replica, GatewayClock clock, OrderSettings settings) {
+    this.settings = settings;
     this.replica = replica;
     this.clock = clock;
   }
@@ -124,7 +127,15 @@ public final class WorkerLinks implements LinkHandler {
         new Fenced(link, fence.epoch()),
         (old, next) -> next.epoch > old.epoch ? next : old);
     int series = OrderIds.series(login.clusterId(), fence.series());
-    propose(link, new Input.Fence(login.lane(), fence.strategy(), fence.epoch(), series));
+    propose(
+        link,
+        new Input.Fence(
+            login.lane(),
+            fence.strategy(),
+            fence.epoch(),
+            series,
+            fence.name(),
+            settings.profileNumbersOf(fence.name())));
   }
 
   private void propose(Link link, Input input) {

@@ -49,6 +49,8 @@ abstract class Connection implements ByteStream.Handler {
       Environment environment,
       FixSettings venue,
       Passwords passwords,
+      OrderMapping requests,
+      ReportMapping reports,
       GatewayClock clock,
       Proposer proposer) {}
 
@@ -215,10 +217,12 @@ abstract class Connection implements ByteStream.Handler {
     return Objects.requireNonNull(reader).raw();
   }
 
-  final void write(FixWriter message, long number) {
+  /** Returns the bytes written. */
+  final byte[] write(FixWriter message, long number) {
     byte[] bytes = message.frame(login, means.venue.target(), number, means.clock.readingNs());
     stream.write(new UnsafeBuffer(bytes), 0, bytes.length);
     spokenNs = means.environment.nowNs();
+    return bytes;
   }
 
   final void flush() {

@@ -1,5 +1,6 @@
 package dev.twinlane.gateway.session;
 
+import dev.twinlane.adapter.FixDialect;
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.gateway.GatewayClock;
 import dev.twinlane.gateway.Passwords;
@@ -66,7 +67,16 @@ public final class Holder {
       GatewayClock clock,
       Proposer proposer) {
     this.site = site;
-    means = new Connection.Means(environment, venue, passwords, clock, proposer);
+    FixDialect dialect = venue.orders().loadDialect();
+    means =
+        new Connection.Means(
+            environment,
+            venue,
+            passwords,
+            new OrderMapping(venue, dialect),
+            new ReportMapping(venue, dialect),
+            clock,
+            proposer);
     Site home = usualLeader;
     for (String login : new TreeSet<>(venue.logins())) {
       home = home.other();

@@ -21,9 +21,8 @@ import java.util.Optional;
 final class OrderConnection extends Connection implements Arrivals.Taker<OrderConnection.Arrival> {
   private static final int MAX_FIELDS = 512;
   private static final int MAX_VALUE_BYTES = 4096;
-  private static final byte[] NO_BYTES = {};
 
-  private final OrderMapping mapping;
+  private final Transcript transcript;
   private final ArrayDeque<Outgoing> numbered = new ArrayDeque<>();
   private Arrivals<Arrival> arrivals = new Arrivals<>(1, this);
   private long logonNumber;
@@ -47,12 +46,11 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
    *
    * @param flaw why the books cannot use it, or empty
    */
-  record Arrival(
-      long sentNs, Optional<Execution> execution, byte[] raw, boolean isEcho, String flaw) {}
+  record Arrival(long sentNs, Optional<Execution> execution, boolean isEcho, String flaw) {}
 
   OrderConnection(Means means, String login) {
     super(means, login);
-    mapping = new OrderMapping(means.venue().symbols());
+    transcript = new Transcript(means.passwords().of(login));
   }
 
   @Override
@@ -146,7 +144,14 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
   }
 
   private void write(Outgoing message) {
-    write(encode(message), message.number());
+    try {
+      byte[] written = write(encode(message), message.number());
+      if (message instanceof Outgoing.Request request) {
+        transcript.onSent(request.id(), request.number(), written);
+      }
+    } catch (MalformedException e) {
+      end(Cause.NEEDS_OPERATOR, String.valueOf(e.getMessage()));
+    }
     if (message instanceof Outgoing.Said said && said.word() == Outgoing.Word.LOGOUT) {
       end(farewell.isEmpty() ? Cause.LEFT : Cause.BROKEN, farewell);
     }
@@ -154,11 +159,11 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
 
   private FixWriter encode(Outgoing message) {
     if (message instanceof Outgoing.Request request) {
-      return mapping.encode(request, means.clock().timeNs());
+      return means.requests().encode(request, means.clock().timeNs());
     } else if (message instanceof Outgoing.Said said) {
       return encode(said.word(), said.argument());
     } else if (message instanceof Outgoing.StatusRequest request) {
-      return mapping.encode(request);
+      return means.requests().encode(request);
     } else if (message instanceof Outgoing.GapFill fill) {
       return MsgTypes.begin(MsgTypes.SEQUENCE_RESET)
           .add(Tags.POSS_DUP_FLAG, 'Y')
@@ -263,13 +268,16 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
               0,
               means.clock().timeNs());
       long timeNs = time(message, Tags.TRANSACT_TIME, sentNs, sentNs);
-      Optional<Execution> execution = mapping.decode(message, timeNs);
+      Optional<Execution> execution =
+          ReportMapping.concernsOrders(message.type())
+              ? Optional.of(means.reports().decode(message::text, raw(), timeNs, transcript))
+              : Optional.empty();
       boolean isEcho =
           message.type().equals(MsgTypes.HEARTBEAT)
               && message.text(Tags.TEST_REQ_ID).equals(echoId());
-      return new Arrival(sentNs, execution, execution.isPresent() ? raw() : NO_BYTES, isEcho, "");
+      return new Arrival(sentNs, execution, isEcho, "");
     } catch (MalformedException e) {
-      return new Arrival(0, Optional.empty(), NO_BYTES, false, String.valueOf(e.getMessage()));
+      return new Arrival(0, Optional.empty(), false, String.valueOf(e.getMessage()));
     }
   }
 
@@ -288,9 +296,7 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
     }
     means
         .proposer()
-        .propose(
-            new Input.Received(
-                id, number, number + 1, arrival.sentNs, arrival.execution, arrival.raw));
+        .propose(new Input.Received(id, number, number + 1, arrival.sentNs, arrival.execution));
     if (arrival.isEcho && stage == Stage.AWAITING_ECHO) {
       stage = Stage.OPEN;
       means.proposer().propose(new Input.Opened(id));
@@ -300,6 +306,6 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
 
   @Override
   public void skip(long from, long to) {
-    means.proposer().propose(new Input.Received(id, from, to, 0, Optional.empty(), NO_BYTES));
+    means.proposer().propose(new Input.Received(id, from, to, 0, Optional.empty()));
   }
 }

@@ -1,5 +1,6 @@
 package dev.twinlane.gateway.state;
 
+import dev.twinlane.api.Reason;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
 import java.util.ArrayDeque;
@@ -21,6 +22,11 @@ final class Account {
 
   int lane;
   int series;
+  String name = "";
+
+  /** The numbers that its orders may name, as bits. */
+  long profiles;
+
   long epoch;
   Right right = Right.REVOKED;
 
@@ -46,12 +52,14 @@ final class Account {
     REVOKED
   }
 
-  record Refusal(long id, byte[] intent, long epoch, String reason) {}
+  record Refusal(long id, byte[] intent, long epoch, Reason reason, String words) {}
 
   record Saved(
       int strategy,
       int lane,
       int series,
+      String name,
+      long profiles,
       long epoch,
       Right right,
       boolean lastWasLate,
@@ -69,6 +77,8 @@ final class Account {
     strategy = saved.strategy;
     lane = saved.lane;
     series = saved.series;
+    name = saved.name;
+    profiles = saved.profiles;
     epoch = saved.epoch;
     right = saved.right;
     lastWasLate = saved.lastWasLate;
@@ -83,6 +93,8 @@ final class Account {
         strategy,
         lane,
         series,
+        name,
+        profiles,
         epoch,
         right,
         lastWasLate,

@@ -35,9 +35,14 @@ public sealed interface Input {
   @Tag(4)
   record Reading(long timeNs, boolean isSet) implements Input {}
 
-  /** See {@link VenueMessage.Fence}. */
+  /**
+   * See {@link VenueMessage.Fence}.
+   *
+   * @param profiles the numbers that its orders may name, as bits
+   */
   @Tag(10)
-  record Fence(int lane, int strategy, long epoch, int series) implements Input {}
+  record Fence(int lane, int strategy, long epoch, int series, String name, long profiles)
+      implements Input {}
 
   /** An intent, as {@link OrderBytes} writes it. */
   @Tag(11)
@@ -73,16 +78,10 @@ public sealed interface Input {
    * are skipped on the venue's word.
    *
    * @param sentNs the venue has sent nothing later that is older than this; or 0
-   * @param raw the message, if it concerns orders
    */
   @Tag(24)
   record Received(
-      long connection,
-      long number,
-      long next,
-      long sentNs,
-      Optional<Execution> execution,
-      byte[] raw)
+      long connection, long number, long next, long sentNs, Optional<Execution> execution)
       implements OnConnection {}
 
   /** The venue has echoed, and all that it sent before that is logged. */

@@ -12,6 +12,7 @@ final class LiveOrder {
   private static final int RECENT_IDS = 3;
 
   final Order root;
+  final String strategy;
   final Login login;
 
   /** Its first ID, and then the latest that the venue has accepted. */
@@ -66,6 +67,7 @@ final class LiveOrder {
 
   record Saved(
       byte[] root,
+      String strategy,
       String login,
       List<String> ids,
       String venueId,
@@ -79,7 +81,8 @@ final class LiveOrder {
       List<Request> requests,
       boolean chainBroken) {}
 
-  LiveOrder(Order root, String id, Login login) {
+  LiveOrder(Order root, String id, String strategy, Login login) {
+    this.strategy = strategy;
     this.root = root;
     this.login = login;
     ids.add(id);
@@ -89,6 +92,7 @@ final class LiveOrder {
   LiveOrder(Saved saved, Login login) {
     this.login = login;
     root = OrderBytes.read(saved.root);
+    strategy = saved.strategy;
     ids.addAll(saved.ids);
     venueId = saved.venueId;
     filledQuantity = saved.filledQuantity;
@@ -105,6 +109,7 @@ final class LiveOrder {
   Saved saved() {
     return new Saved(
         OrderBytes.of(root),
+        strategy,
         login.name(),
         List.copyOf(ids),
         venueId,
@@ -163,6 +168,6 @@ final class LiveOrder {
   }
 
   Outgoing.Subject subject() {
-    return new Outgoing.Subject(lastId(), venueId, root);
+    return new Outgoing.Subject(lastId(), venueId, strategy, root);
   }
 }

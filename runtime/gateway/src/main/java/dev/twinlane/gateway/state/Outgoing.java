@@ -49,5 +49,5 @@ public sealed interface Outgoing {
    * @param acceptedId the last ID of its chain that the venue has not refused
    * @param venueId the venue's own name for it, or empty
    */
-  record Subject(String acceptedId, String venueId, Order root) {}
+  record Subject(String acceptedId, String venueId, String strategy, Order root) {}
 }

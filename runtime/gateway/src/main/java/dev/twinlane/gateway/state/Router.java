@@ -1,5 +1,6 @@
 package dev.twinlane.gateway.state;
 
+import dev.twinlane.api.Reason;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.VenueMessage;
@@ -42,6 +43,8 @@ final class Router {
       account.answeredId = account.series == fence.series() ? account.answeredId : -1;
       account.lane = fence.lane();
       account.series = fence.series();
+      account.name = fence.name();
+      account.profiles = fence.profiles();
       account.epoch = fence.epoch();
       account.right = Account.Right.FENCING;
       account.lastWasLate = false;
@@ -167,7 +170,18 @@ final class Router {
     } else if (bygone || isNew != (order == null)) {
       String reason =
           bygone ? "the gateway found its day over" : "the gateway knows no such resting order";
-      account.refusals.add(new Account.Refusal(intent.id, bytes, account.epoch, reason));
+      account.refusals.add(
+          new Account.Refusal(intent.id, bytes, account.epoch, Reason.NONE, reason));
+      return true;
+    } else if ((account.profiles >>> intent.profile & 1) == 0) {
+      String words = "the venue's settings give " + account.name + " no profile " + intent.profile;
+      account.refusals.add(
+          new Account.Refusal(intent.id, bytes, account.epoch, Reason.NONE, words));
+      return true;
+    } else if (intent.auction == Order.Auction.CLOSE && !state.feed().isOpen()) {
+      account.refusals.add(
+          new Account.Refusal(
+              intent.id, bytes, account.epoch, Reason.AUCTION_OVER, "the market has closed"));
       return true;
     }
     boolean bound = !account.unanswered.isEmpty();
@@ -181,7 +195,7 @@ final class Router {
     }
     String id = account.clientOrderId(intent);
     if (order == null) {
-      order = new LiveOrder(intent, id, login);
+      order = new LiveOrder(intent, id, account.name, login);
       order.doomed = !state.feed().isOpen();
       book.add(order);
     }
@@ -202,7 +216,12 @@ final class Router {
       account.answeredId = Math.max(account.answeredId, intent.id);
       state
           .reports()
-          .add(Report.Type.REJECTED, intent, refusal.epoch(), leaves, state.now(refusal.reason()));
+          .add(
+              Report.Type.REJECTED,
+              intent,
+              refusal.epoch(),
+              leaves,
+              state.now(refusal.words()).because(refusal.reason()));
     }
   }
 

@@ -60,7 +60,7 @@ final class Trades {
     String rootId = book.account(root.strategy).clientOrderId(root);
     LiveOrder order = book.find(rootId);
     if (order == null) {
-      order = new LiveOrder(root, rootId, login);
+      order = new LiveOrder(root, rootId, book.account(root.strategy).name, login);
       order.setLeaves(0);
       order.recounted = true;
       order.filledQuantity = news.filledQuantity();

@@ -176,7 +176,7 @@ class TakeoverTest implements Effects {
   @Test
   void aMessageOutOfTurnIsNotBooked() {
     submit(1, 1);
-    apply(new Input.Received(A, 2, 3, 0, Optional.of(acceptance(1)), new byte[0]));
+    apply(new Input.Received(A, 2, 3, 0, Optional.of(acceptance(1))));
     assertThat(reports())
         .as("reports of a message out of turn")
         .containsExactly(Report.Type.FENCED);
@@ -205,7 +205,7 @@ class TakeoverTest implements Effects {
   @Test
   void reportsThatALaneLacksAreKeptAndTooManyHoldNewOrders() {
     for (int epoch = 2; epoch <= ReportStream.MOST_KEPT; epoch++) {
-      state.apply(Site.NORTH, new Input.Fence(0, 0, epoch, 1));
+      state.apply(Site.NORTH, new Input.Fence(0, 0, epoch, 1, "maker", 1));
     }
     submit(ReportStream.MOST_KEPT, 1);
     assertThat(unanswered()).isZero();
@@ -230,7 +230,7 @@ class TakeoverTest implements Effects {
   }
 
   private void fence(long epoch) {
-    apply(new Input.Fence(0, 0, epoch, 1));
+    apply(new Input.Fence(0, 0, epoch, 1, "maker", 1));
   }
 
   private void submit(long epoch, long id) {
@@ -253,9 +253,7 @@ class TakeoverTest implements Effects {
 
   private void accept(long id) {
     long next = state.logins().iterator().next().nextIncoming();
-    apply(
-        new Input.Received(
-            connection, next, next + 1, 0, Optional.of(acceptance(id)), new byte[0]));
+    apply(new Input.Received(connection, next, next + 1, 0, Optional.of(acceptance(id))));
   }
 
   private static Execution acceptance(long id) {

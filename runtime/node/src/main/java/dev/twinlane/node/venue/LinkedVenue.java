@@ -67,8 +67,8 @@ public final class LinkedVenue implements Venue, LinkHandler {
   }
 
   @Override
-  public void fence(int strategy, long epoch, int series) {
-    VenueMessage.CODEC.send(dialer.link(), new VenueMessage.Fence(strategy, epoch, series));
+  public void fence(int strategy, long epoch, int series, String name) {
+    VenueMessage.CODEC.send(dialer.link(), new VenueMessage.Fence(strategy, epoch, series, name));
   }
 
   @Override

@@ -28,7 +28,7 @@ public interface Venue extends Agent {
   long dayEndedNs();
 
   /** The strategy's orders that follow are of the {@code series} that its deployment names. */
-  void fence(int strategy, long epoch, int series);
+  void fence(int strategy, long epoch, int series, String name);
 
   /** Names who hears the direct answers to fences and to late orders. */
   void onAnswer(Consumer<VenueMessage.Answer> listener);

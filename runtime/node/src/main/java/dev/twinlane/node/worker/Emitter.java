@@ -125,7 +125,8 @@ final class Emitter {
         return false;
       }
       fenceSent = true;
-      means.venue.fence(replica.strategy(), epoch, replica.deployment().series());
+      means.venue.fence(
+          replica.strategy(), epoch, replica.deployment().series(), replica.deployment().name());
     }
     if (!live() && level && answeredId >= 0) {
       resume();

@@ -149,7 +149,7 @@ class LeaseTest {
     }
 
     @Override
-    public void fence(int strategy, long epoch, int series) {}
+    public void fence(int strategy, long epoch, int series, String name) {}
 
     @Override
     public void onAnswer(Consumer<VenueMessage.Answer> listener) {}

@@ -1,0 +1,211 @@
+package dev.twinlane.cli.fleet;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.twinlane.admin.fleet.Spec;
+import dev.twinlane.api.Ticket;
+import dev.twinlane.cli.Ranges;
+import dev.twinlane.desk.FleetRoutes;
+import dev.twinlane.desk.VenueRoutes;
+import dev.twinlane.desk.client.ApiClient;
+import dev.twinlane.desk.client.ApiClients;
+import dev.twinlane.desk.http.Response;
+import dev.twinlane.gateway.GatewayControl.LoginStage;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.io.Site;
+import dev.twinlane.server.ClusterFiles;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Runs the example {@code Certifier} on a cluster, so that all of the real path is tried. */
+@Command(
+    name = "certify",
+    sortOptions = false,
+    description = {
+      "Tries each kind of order, and a takeover of each login, at a venue's test environment.",
+      "It trades one lot, and reconnects the logins. Exit 0 when every step passes."
+    })
+public final class CertifyCommand extends RolloutCommand {
+  private static final String ROUNDS = "rounds";
+  private static final long POLL_NS = 100_000_000L;
+
+  @Command(name = "venue", description = "Tries a FIX venue.")
+  private static final class Family {}
+
+  @Option(
+      names = "--symbol",
+      required = true,
+      paramLabel = "SYMBOL",
+      description = "One that trades there now.")
+  String symbol = "";
+
+  @Option(names = "--profile", paramLabel = "N", description = "The profile that its orders name.")
+  int profile;
+
+  @Option(
+      names = "--jar",
+      paramLabel = "JAR",
+      description = "The examples' jar (default: this release's).")
+  Path jar = Path.of(System.getProperty("twinlane.examples", "twinlane-examples.jar"));
+
+  @Option(names = "--yes", description = "Confirms that this cluster may trade for a test.")
+  boolean yes;
+
+  private final String name =
+      "certify-" + Long.toString(System.currentTimeMillis(), Character.MAX_RADIX);
+  private final Map<String, Boolean> verdicts = new LinkedHashMap<>();
+
+  private record Result(String strategy, boolean passed, Map<String, Boolean> steps) {}
+
+  private interface Condition {
+    boolean holds() throws IOException;
+  }
+
+  private CertifyCommand(PrintStream out) {
+    super(out, "deploy");
+  }
+
+  public static CommandLine family(PrintStream out) {
+    return new CommandLine(new Family()).addSubcommand(new CertifyCommand(out));
+  }
+
+  @Override
+  protected int run(ApiClients desks) throws IOException {
+    Ranges.check("--profile", profile, 0, Ticket.MAX_PROFILE);
+    if (!yes) {
+      throw new BadInputException(
+          "this sends orders that trade, and reconnects each login, at which a venue may cancel all its orders. At a test environment, add --yes");
+    }
+    ApiClient desk = desks.best();
+    List<String> logins =
+        ClusterFiles.read(cluster.directory).venues().stream()
+            .flatMap(venue -> venue.logins().stream())
+            .toList();
+    if (logins.isEmpty()) {
+      throw new BadInputException("this cluster has no [venues.NAME] in its cluster.toml");
+    }
+    deploy(desk);
+    try {
+      tryOrders(desk);
+      for (String login : logins) {
+        judge("TAKEOVER_" + login, survivesTakeover(desk, login));
+      }
+    } finally {
+      desk.ask(
+          signed("/api/retire"),
+          new FleetRoutes.Steer(name, false, true, timeoutSeconds),
+          patience().plus(timeout()));
+    }
+    boolean passed = !verdicts.containsValue(false);
+    out.println(
+        json
+            ? Response.json(new Result(name, passed, verdicts)).text().strip()
+            : "%s See twinlane export orders --strategy %s, and explain ID for the FIX messages."
+                .formatted(
+                    passed
+                        ? "Every step passed."
+                        : "Some steps FAILED, and a position may be left.",
+                    name));
+    return passed ? 0 : 1;
+  }
+
+  private void deploy(ApiClient desk) throws IOException {
+    Uploads uploads = new Uploads();
+    Spec spec =
+        new Spec(
+            "",
+            name,
+            uploads.jar(jar),
+            "dev.twinlane.examples.Certifier",
+            List.of(symbol),
+            List.of(),
+            Site.NORTH.label(),
+            0,
+            Map.of("profile", Integer.toString(profile)),
+            Map.of(),
+            Map.of(),
+            null);
+    Response deployed =
+        desk.ask(signed("/api/deploy"), prepare(desk, spec, uploads), patience().plus(timeout()));
+    if (!deployed.good()) {
+      throw new IOException(name + " did not start: " + deployed.text());
+    }
+  }
+
+  private void tryOrders(ApiClient desk) throws IOException {
+    for (String step : gauges(desk).keySet()) {
+      if (!await(() -> gauges(desk).getOrDefault(step, -1L) >= 0)) {
+        throw new IOException(
+            name
+                + " did not get through "
+                + step
+                + ". The market must be open, and "
+                + symbol
+                + " must have a price; see twinlane status");
+      } else if (!step.equals(ROUNDS)) {
+        judge(step, gauges(desk).getOrDefault(step, 0L) == 1);
+      }
+    }
+  }
+
+  /** The strategy places and cancels all the while, and a round ends only when all is answered. */
+  private boolean survivesTakeover(ApiClient desk, String login) throws IOException {
+    desk.ask(
+        signed("/api/login/restart"),
+        new VenueRoutes.Restart(login, 0, 0, timeoutSeconds),
+        patience());
+    if (!await(() -> isOpenAndAnswered(desk, login))) {
+      return false;
+    }
+    long rounds = gauges(desk).getOrDefault(ROUNDS, 0L);
+    return await(() -> gauges(desk).getOrDefault(ROUNDS, 0L) > rounds + 1);
+  }
+
+  private boolean isOpenAndAnswered(ApiClient desk, String login) throws IOException {
+    for (JsonNode one : read(desk, "/api/status?fresh=true").findPath("logins")) {
+      if (one.path("name").asText().equals(login)) {
+        return one.path("stage").asText().equalsIgnoreCase(LoginStage.OPEN.name())
+            && one.path("unanswered").asInt() == 0;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the strategy's gauges, with -1 for those that have no value yet. */
+  private Map<String, Long> gauges(ApiClient desk) throws IOException {
+    Map<String, Long> values = new LinkedHashMap<>();
+    read(desk, "/api/gauges?strategy=" + name)
+        .path("gauges")
+        .forEach(gauge -> values.put(gauge.path("name").asText(), gauge.path("value").asLong(-1)));
+    return values;
+  }
+
+  private JsonNode read(ApiClient desk, String target) throws IOException {
+    return desk.read(desk.ask(target, null, patience()), JsonNode.class);
+  }
+
+  private boolean await(Condition condition) throws IOException {
+    long endNs = System.nanoTime() + timeout().toNanos();
+    while (!condition.holds()) {
+      if (System.nanoTime() > endNs) {
+        return false;
+      }
+      LockSupport.parkNanos(POLL_NS);
+    }
+    return true;
+  }
+
+  private void judge(String step, boolean passed) {
+    verdicts.put(step, passed);
+    if (!json) {
+      out.println((passed ? "PASS  " : "FAIL  ") + step);
+    }
+  }
+}

@@ -1,0 +1,19 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.twinlane</groupId>
+    <artifactId>twinlane</artifactId>
+    <version>0.4.0-SNAPSHOT</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>twinlane-adapter</artifactId>
+  <description>All that the author of a venue's dialect sees.</description>
+  <dependencies>
+    <dependency>
+      <groupId>dev.twinlane</groupId>
+      <artifactId>twinlane-api</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,2 @@
+/** A dialect to copy. */
+package dev.twinlane.adapter.example;

@@ -1,0 +1,212 @@
+package dev.twinlane.gateway.session;
+
+import dev.twinlane.adapter.FixDialect;
+import dev.twinlane.adapter.FixFields;
+import dev.twinlane.api.Side;
+import dev.twinlane.gateway.FixSettings;
+import dev.twinlane.gateway.fix.FixValues;
+import dev.twinlane.gateway.fix.MsgTypes;
+import dev.twinlane.gateway.fix.Tags;
+import dev.twinlane.gateway.state.Execution;
+import dev.twinlane.io.MalformedException;
+import dev.twinlane.wire.Report;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.StringJoiner;
+
+/** Reads what a venue's messages say of orders, once its dialect has made them standard. */
+final class ReportMapping {
+  /** The OrdRejReason with which some venues answer an OrderStatusRequest. */
+  private static final String UNKNOWN_ORDER = "5";
+
+  /** The CxlRejReason for an order that the venue does not know. */
+  private static final String UNKNOWN_TO_CHANGE = "1";
+
+  private final FixDialect dialect;
+  private final List<Integer> reportTags;
+  private final Map<String, Integer> numbers = new HashMap<>();
+
+  ReportMapping(FixSettings venue, FixDialect dialect) {
+    this.dialect = dialect;
+    reportTags = venue.orders().reportTags();
+    venue.symbols().forEach(symbol -> numbers.put(symbol.name(), numbers.size()));
+  }
+
+  static boolean concernsOrders(String type) {
+    return switch (type) {
+      case MsgTypes.EXECUTION_REPORT,
+          MsgTypes.ORDER_CANCEL_REJECT,
+          MsgTypes.REJECT,
+          MsgTypes.BUSINESS_REJECT ->
+          true;
+      default -> false;
+    };
+  }
+
+  /**
+   * Reads a message that {@link #concernsOrders}. Throws {@link MalformedException} if it lacks
+   * what the books need, or the dialect fails on it.
+   *
+   * @param timeNs when the event took place
+   */
+  Execution decode(FixFields message, byte[] raw, long timeNs, Transcript transcript) {
+    try {
+      return decode(dialect.decode(message), message, transcript.text(raw), timeNs, transcript);
+    } catch (MalformedException e) {
+      throw e;
+    } catch (RuntimeException | LinkageError e) {
+      throw new MalformedException("the dialect failed on it: " + e);
+    }
+  }
+
+  private Execution decode(
+      FixFields in, FixFields asItCame, String received, long timeNs, Transcript transcript) {
+    Execution.Kind kind =
+        switch (in.text(Tags.MSG_TYPE)) {
+          case MsgTypes.EXECUTION_REPORT -> kindOf(in);
+          case MsgTypes.ORDER_CANCEL_REJECT -> refusalOf(in);
+          default -> Execution.Kind.MESSAGE_REJECTED;
+        };
+    String id = kind == Execution.Kind.MESSAGE_REJECTED ? refusedId(in) : in.text(Tags.CL_ORD_ID);
+    long refusedNumber = count(in, Tags.REF_SEQ_NUM, false);
+    String words = transcript.text(in.text(Tags.TEXT));
+    boolean fill = kind == Execution.Kind.FILL;
+    boolean priced = fill || kind == Execution.Kind.CORRECTED;
+    boolean restated = kind == Execution.Kind.RESTATED;
+    boolean replaced = in.text(Tags.EXEC_TYPE).equals("5");
+    long lastQuantity = count(in, Tags.LAST_QTY, priced);
+    long filledQuantity = count(in, Tags.CUM_QTY, fill);
+    MalformedException.check(
+        !fill || (lastQuantity > 0 && lastQuantity <= filledQuantity),
+        "a fill's LastQty is 0, or above its CumQty");
+    return new Execution(
+        kind,
+        id,
+        in.text(Tags.ORIG_CL_ORD_ID),
+        refusedNumber,
+        timeNs,
+        in.text(Tags.POSS_RESEND).equals("Y"),
+        in.text(Tags.SIDE).isEmpty() ? -1 : numbers.getOrDefault(in.text(Tags.SYMBOL), -1),
+        in.text(Tags.SIDE).equals("1") ? Side.BUY : Side.SELL,
+        lastQuantity,
+        restated
+            ? price(in, Tags.PRICE, false)
+            : priced || kind == Execution.Kind.BUSTED ? price(in, Tags.LAST_PX, priced) : 0,
+        filledQuantity,
+        fill || replaced || restated || !in.text(Tags.LEAVES_QTY).isEmpty()
+            ? count(in, Tags.LEAVES_QTY, true)
+            : Execution.UNSTATED,
+        Objects.requireNonNull(dialect.reason(asItCame)),
+        new Report.Details(
+            in.text(Tags.EXEC_ID),
+            switch (kind) {
+              case MESSAGE_REJECTED -> words.isEmpty() ? "it gave no reason" : words;
+              case OTHER -> "ExecType " + in.text(Tags.EXEC_TYPE);
+              default -> words;
+            },
+            in.text(Tags.ACCOUNT),
+            in.text(Tags.ORDER_ID),
+            in.text(Tags.EXEC_REF_ID),
+            keptFields(asItCame, transcript),
+            kind == Execution.Kind.PENDING || kind == Execution.Kind.INCONCLUSIVE
+                ? ""
+                : transcript.takeSent(id, refusedNumber),
+            received));
+  }
+
+  private String keptFields(FixFields in, Transcript transcript) {
+    StringJoiner kept = new StringJoiner(" ");
+    for (int tag : reportTags) {
+      if (!in.text(tag).isEmpty()) {
+        kept.add(tag + "=" + in.text(tag));
+      }
+    }
+    return transcript.text(kept.toString());
+  }
+
+  private static String required(FixFields in, int tag) {
+    String text = in.text(tag);
+    if (text.isEmpty()) {
+      throw new MalformedException("a report lacks the field " + tag);
+    }
+    return text;
+  }
+
+  private static long price(FixFields in, int tag, boolean required) {
+    return required || !in.text(tag).isEmpty() ? FixValues.price(required(in, tag)) : 0;
+  }
+
+  /** A refused OrderStatusRequest bears an order's ID too, and says nothing of that order. */
+  private static String refusedId(FixFields in) {
+    return switch (in.text(Tags.REF_MSG_TYPE)) {
+      case MsgTypes.NEW_ORDER, MsgTypes.CANCEL, MsgTypes.REPLACE ->
+          in.text(Tags.BUSINESS_REJECT_REF_ID);
+      default -> "";
+    };
+  }
+
+  private static long count(FixFields in, int tag, boolean required) {
+    long value = required || !in.text(tag).isEmpty() ? FixValues.whole(required(in, tag)) : 0;
+    if (value < 0) {
+      throw new MalformedException("the field " + tag + " is negative");
+    }
+    return value;
+  }
+
+  /**
+   * ExecType 1 and 2, and ExecTransType, are of earlier versions, but some engines still send them.
+   */
+  private static Execution.Kind kindOf(FixFields in) {
+    return switch (in.text(Tags.EXEC_TRANS_TYPE)) {
+      case "1" -> Execution.Kind.BUSTED;
+      case "2" -> Execution.Kind.CORRECTED;
+      case "3" -> statusOf(in);
+      default -> execTypeOf(in);
+    };
+  }
+
+  private static Execution.Kind execTypeOf(FixFields in) {
+    return switch (required(in, Tags.EXEC_TYPE)) {
+      case "0", "5" -> Execution.Kind.ACCEPTED;
+      case "A", "6", "E" -> Execution.Kind.PENDING;
+      case "8" ->
+          in.text(Tags.ORD_REJ_REASON).equals(UNKNOWN_ORDER)
+                  && in.text(Tags.ORIG_CL_ORD_ID).isEmpty()
+              ? Execution.Kind.INCONCLUSIVE
+              : Execution.Kind.REJECTED;
+      case "F", "1", "2" -> Execution.Kind.FILL;
+      case "4", "C", "3" -> Execution.Kind.CANCELLED;
+      case "H" -> Execution.Kind.BUSTED;
+      case "G" -> Execution.Kind.CORRECTED;
+      case "D" -> Execution.Kind.RESTATED;
+      case "I" -> statusOf(in);
+      default ->
+          statusOf(in) == Execution.Kind.FOUND_CANCELLED
+              ? Execution.Kind.CANCELLED
+              : Execution.Kind.OTHER;
+    };
+  }
+
+  /** Of an order that the venue calls filled, the fill's own report says the rest. */
+  private static Execution.Kind refusalOf(FixFields in) {
+    boolean gone =
+        switch (in.text(Tags.ORD_STATUS)) {
+          case "4", "C", "3" -> true;
+          case "8", "" -> in.text(Tags.CXL_REJ_REASON).equals(UNKNOWN_TO_CHANGE);
+          default -> false;
+        };
+    return gone ? Execution.Kind.NOTHING_TO_CHANGE : Execution.Kind.CHANGE_REJECTED;
+  }
+
+  /** A venue calls an order that it does not know rejected, though it may be on its way. */
+  private static Execution.Kind statusOf(FixFields in) {
+    return switch (in.text(Tags.ORD_STATUS)) {
+      case "0", "1" -> Execution.Kind.FOUND_RESTING;
+      case "A" -> Execution.Kind.PENDING;
+      case "4", "C", "3" -> Execution.Kind.FOUND_CANCELLED;
+      default -> Execution.Kind.INCONCLUSIVE;
+    };
+  }
+}
