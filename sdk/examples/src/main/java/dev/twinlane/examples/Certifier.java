@@ -50,7 +50,7 @@ public final class Certifier implements Strategy {
   private final Gauge[] verdicts = new Gauge[steps.length];
   private Gauge rounds;
   private Cell done;
-  private Table facts;
+  private Table<Fact> facts;
   private boolean repeats;
   private int profile;
   private long paceNs;
