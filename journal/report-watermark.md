@@ -44,11 +44,21 @@ The simulator shows the same with no FIX at all: a worker restarted in a site th
 
 Both the gateway's clock and the simulated exchange's start from the wall clock. Only ages and the lag in the status use the fallback. No order or lease does. The audit's scenario was not run again.
 
-## Left
+## The watermark by position
 
-The rest of AGE has another root. Only a log node's memory knows how late the reports are, and only for the end of its log. A replica that stands at an earlier position, or whose log node is gone,
-is not charged with how late they were at that position. The age is then too low by that much, though the answer says `INCOMPLETE`. In the audit's `--fix --seeds 960202..960202`, a stated age fell from 2,473 to 902 ms when the
-log node died. `LateReportsTest` has that case, marked. The false listings of that run and of 960208 both came from replicas that were passing through a time when the gateway had no login, which fits, but was not replayed.
-A mend needs the watermark by position, in the log or beside it.
+Only a log node's memory knew how late the reports were, and only for the end of its log. The desk added that to each replica's lag. A replica at an earlier position, or one whose log node was gone,
+was not charged with how late they were at its own position. In the audit's `--fix --seeds 960202..960202`, a stated age fell from 2,473 to 902 ms when the log node died. Each of the last two mends above had added one more term to that sum.
+
+| Option | Against |
+|---|---|
+| The log node tells workers pairs of position and time | A restart of both forgets them, and a replica that was loaded from a snapshot has none. |
+| A time in each `Clock` entry | A hashed write for every replica, 200 times a second. |
+| **An entry only while reports are late** | Every age of an open market has 50 ms added, the lateness that goes unsaid. |
+
+The leader logs `ReportsLate` before any entry that would take a replica's time over 50 ms past the watermark, again for each 50 ms that the watermark moves, and once when it has drawn level.
+The replica keeps that time in its state, so snapshots have it. Its age is the exchange's clock less `Replica.reportedNs`, and the desk adds nothing of its survey. A new leader states what it knows in any case,
+and a replica keeps the later of the two times, so the lane's own state needs no copy. A replica with a closed market and no order awaits nothing. `LateReportsTest` and, through a real desk, `SilentWorkerTest` guard it.
+
+## Left
 
 An intent that is cancelled unsent bears its emitter's time, and can be logged after an export has passed it. Exports from files name no end.

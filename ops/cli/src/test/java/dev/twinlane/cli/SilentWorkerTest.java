@@ -7,10 +7,13 @@ import dev.twinlane.admin.client.Appraisal;
 import dev.twinlane.admin.client.Operator;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.engine.orders.Inventory;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,6 +27,7 @@ class SilentWorkerTest {
       import dev.twinlane.api.*;
       public class Idle implements Strategy {
         public void declare(Setup setup) {}
+        public void onTick(Context context, Tick tick) { context.buy(0, 1, tick.price()); }
       }
       """;
 
@@ -32,8 +36,12 @@ class SilentWorkerTest {
   @Test
   void theTwinIsAskedAndAWaitCountsTowardsTheOthersAge() throws Exception {
     try (LocalCluster cluster = new LocalCluster(directory)) {
-      String toml =
-          LocalCluster.toml(directory) + "market = '" + Outcome.ROOT + "/scenarios/demo.toml'";
+      Path market = directory.resolve("late-reports.toml");
+      Files.writeString(
+          market,
+          Files.readString(Path.of(Outcome.ROOT + "/scenarios/demo.toml"))
+              .replace("[exchange]", "[exchange]\nreport_delay = \"25s\""));
+      String toml = LocalCluster.toml(directory) + "market = '" + market + "'";
       cluster.configure(toml.replace("workers = [", "workers = [\"127.0.0.1\", ")).succeeded();
       cluster.startAll("node --print-command");
       cluster.awaitStatus("no strategy is deployed");
@@ -62,7 +70,31 @@ class SilentWorkerTest {
         cluster.signal("south.worker1", "CONT");
         cluster.signal("north.worker1", "CONT");
       }
+      lateReportsCountThoughNoLogNodeCanTell(cluster);
     }
+  }
+
+  /** The desk's answer counts the exchange's delay of reports, also once the log is gone. */
+  private static void lateReportsCountThoughNoLogNodeCanTell(LocalCluster cluster)
+      throws Exception {
+    cluster.awaitStatus("2 with a ready standby");
+    cluster.run("open-market").succeeded();
+    cluster.await("positions --json", "is up to date");
+    Thread.sleep(1000);
+    double before = statedAgeSeconds(cluster);
+    cluster.powerOff("north.log");
+    cluster.powerOff("south.log");
+
+    cluster.await("positions --json", "last view");
+    assertThat(before).isGreaterThan(2);
+    assertThat(statedAgeSeconds(cluster)).isGreaterThanOrEqualTo(before);
+  }
+
+  private static double statedAgeSeconds(LocalCluster cluster) {
+    Outcome listing = cluster.run("positions --json");
+    Matcher age = Pattern.compile("([0-9.]+) s old").matcher(listing.out());
+    assertThat(age.find()).as("%s", listing).isTrue();
+    return Double.parseDouble(age.group(1));
   }
 
   private static Collection<Aged<Inventory>> books(Operator operator, Survey survey) {

@@ -84,9 +84,7 @@ final class Stocktaking {
       }
       List<Aged<Book>> inLane = aged.stream().filter(one -> one.value().lane() == here).toList();
       long ageNs = inLane.stream().mapToLong(Aged::ageNs).max().orElse(0);
-      // Reports may have stopped since the survey, which is the last word on them.
-      long unvouchedNs = held ? taken.atNs - taken.view.askedNs() + survey.behindNs(lane) : 0;
-      oldestNs = Math.max(oldestNs, Math.max(ageNs, unvouchedNs));
+      oldestNs = Math.max(oldestNs, ageNs);
       if (held && !survey.hasLeader(lane)) {
         gaps.add(
             String.format(

@@ -9,6 +9,7 @@ import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.FeedSilence;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
+import dev.twinlane.wire.ReportsLate;
 import dev.twinlane.wire.Sequences;
 
 /**
@@ -99,6 +100,11 @@ final class LaneEvents {
       runner.setFeedSilent(!silence.isOver());
       runner.mayHaveMissedNews = true;
       hasChores = true;
+    } else if (entry instanceof ReportsLate late) {
+      // A new leader may know less than its predecessor has said.
+      fields.set(
+          Field.REPORTS_LATE_NS,
+          late.isOver() ? 0 : Math.max(late.sinceNs(), replica.reportedNs()));
     } else if (entry instanceof Entry.LateStart start) {
       runner.waitForPrices(start.pricesByNs());
     } else if (entry instanceof Entry.Rules rules) {

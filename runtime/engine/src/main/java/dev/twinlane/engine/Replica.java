@@ -22,6 +22,7 @@ import dev.twinlane.state.snapshot.StoredSnapshot;
 import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.ReportsLate;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.util.Collection;
@@ -523,6 +524,17 @@ public final class Replica implements Stateful {
   /** Returns its log time. */
   public long timeNs() {
     return runner.timeNs();
+  }
+
+  /** Returns the time before which its books hold all that the venue has reported. */
+  public long reportedNs() {
+    if (ledger.fields.get(ReplicaFields.Field.MARKET_OPEN) == 0
+        && openOrderCount() == 0
+        && outbox().size() == 0) {
+      return timeNs();
+    }
+    long lateSinceNs = ledger.fields.get(ReplicaFields.Field.REPORTS_LATE_NS);
+    return lateSinceNs == 0 ? timeNs() - ReportsLate.AFTER_NS : Math.min(timeNs(), lateSinceNs);
   }
 
   public long denialCount() {

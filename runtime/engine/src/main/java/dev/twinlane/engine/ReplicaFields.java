@@ -71,6 +71,8 @@ public final class ReplicaFields {
     TOLD_SILENT(30),
     /** Under reduce-only, how much more value its hedges may add to positions. */
     HEDGE_ROOM(31),
+    /** While reports are late, the time before which it has them all. Otherwise 0. */
+    REPORTS_LATE_NS(49),
     /** 1 once the last emitter of a strategy that was retired while suspended has finished. */
     WOUND_UP(50),
     ;

@@ -37,6 +37,7 @@ public sealed interface Entry
         Entry.EndHalts,
         Entry.FeedGap,
         FeedSilence,
+        ReportsLate,
         Entry.Grant,
         Entry.Halt,
         Entry.Handover,

@@ -9,8 +9,6 @@ import dev.twinlane.admin.client.Survey;
 import dev.twinlane.io.Names;
 import dev.twinlane.node.admin.AdminMessage;
 import java.util.List;
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A lane knows how late the exchange's reports are, though its feed and its log time keep up. */
 class LateReportsTest {
@@ -22,27 +20,34 @@ class LateReportsTest {
     script.runMs(3000);
 
     Survey survey = survey(script);
-    assertThat(ageNs(survey)).isGreaterThan(2 * SECOND_NS);
+    assertThat(ageNs(script, survey)).isGreaterThan(2 * SECOND_NS);
     assertThat(survey.doubt(0)).isPresent();
   }
 
   /** Log time leaps when the exchange is back, ahead of its reports, so a replica looks current. */
   @Seeds
   void surveyFromAnOutageOfTheExchangeVouchesForNothingSince(long seed) {
-    Script script = new Script(Setting.northTrades(seed));
-    script.powerOff(5000, Names.EXCHANGE);
+    Setting setting = Setting.northTrades(seed);
+    setting.reportDelayNs = 3 * SECOND_NS;
+    Script script = new Script(setting);
     script.runMs(3000);
+    script.powerOff(1000, Names.EXCHANGE);
+    script.runMs(500);
 
     Survey survey = survey(script);
-    assertThat(survey.reportsLateNs(0)).isLessThan(SECOND_NS);
-    assertThat(survey.behindNs(0)).isGreaterThan(2 * SECOND_NS);
+    assertThat(survey.doubt(0)).isPresent();
+    for (int look = 0; look < 40; look++) {
+      assertThat(ageNs(script, survey)).isGreaterThan(2 * SECOND_NS);
+      script.runMs(25);
+    }
   }
 
   @Seeds
   void promptReportsLeaveNoDoubt(long seed) {
-    Survey survey = survey(new Script(Setting.northTrades(seed)));
+    Script script = new Script(Setting.northTrades(seed));
+    Survey survey = survey(script);
 
-    assertThat(ageNs(survey)).isLessThan(200 * MILLISECOND_NS);
+    assertThat(ageNs(script, survey)).isLessThan(200 * MILLISECOND_NS);
     assertThat(survey.doubt(0)).isEmpty();
   }
 
@@ -69,29 +74,24 @@ class LateReportsTest {
         .allSatisfy(age -> assertThat(age.ns(laneTimeNs)).isBetween(4 * SECOND_NS, 7 * SECOND_NS));
   }
 
-  @Test
-  @ExpectedToFail("AGE: only a live log node knows how late reports are, and only at its end")
-  void replicaThatLostItsLogStillCountsHowLateItsReportsWere() {
-    Setting setting = Setting.northTrades(1);
+  @Seeds
+  void replicaThatLostItsLogStillCountsHowLateItsReportsWere(long seed) {
+    Setting setting = Setting.northTrades(seed);
     setting.reportDelayNs = 3 * SECOND_NS;
     Script script = new Script(setting);
     script.runMs(3000);
     script.powerOff(10_000, Script.NORTH_LOG, Script.SOUTH_LOG);
     script.runMs(500);
 
-    Survey survey = survey(script);
+    assertThat(ageNs(script, survey(script))).isGreaterThan(3 * SECOND_NS);
+  }
+
+  private static long ageNs(Script script, Survey survey) {
     var page =
         (AdminMessage.Inventories)
             script.ask(
                 script.firstLane(Script.NORTH_WORKER).name(), new AdminMessage.GetInventories(0));
-    assertThat(Aged.of("books", page.ages().get(0), survey, 0).ageNs())
-        .isGreaterThan(3 * SECOND_NS);
-  }
-
-  /** Returns the age of a replica that is level with its log. */
-  private static long ageNs(Survey survey) {
-    long timeNs = survey.lane(0).orElseThrow().timeNs();
-    return Aged.of("books", new AdminMessage.Age(timeNs, timeNs), survey, 0).ageNs();
+    return Aged.of("books", page.ages().get(0), survey, 0).ageNs();
   }
 
   private static Survey survey(Script script) {

@@ -15,8 +15,8 @@ public record Aged<T>(T value, long ageNs) {
 
   /** Dates an answer from a lane. The survey must be from before the question. */
   public static <T> Aged<T> of(T value, AdminMessage.Age age, Survey survey, int lane) {
-    long behindNs = age.ns(survey.lane(lane).map(AdminMessage.LaneStatus::timeNs).orElse(0L));
-    return new Aged<>(value, behindNs + survey.reportsLateNs(lane));
+    return new Aged<>(
+        value, age.ns(survey.lane(lane).map(AdminMessage.LaneStatus::timeNs).orElse(0L)));
   }
 
   public static <T> Aged<T> fresher(Aged<T> one, Aged<T> other) {

@@ -140,7 +140,7 @@ public record Survey(
           "lane " + lane + " has no leader in reach, so its part may be old or missing");
     }
     LaneStatus view = lane(lane).orElseThrow();
-    long lateSeconds = TimeUnit.NANOSECONDS.toSeconds(behindNs(lane));
+    long lateSeconds = TimeUnit.NANOSECONDS.toSeconds(behindNs(view));
     String cause =
         !leader(lane).orElseThrow().getValue().hasInputs() || reported(lane).beforeNs() == 0
             ? "does not hear the exchange"
@@ -163,21 +163,11 @@ public record Survey(
   }
 
   /**
-   * Returns how far a lane's reports trail its log time. That is 0 if nothing is known of them, for
-   * which there is a {@link #doubt}.
-   */
-  public long reportsLateNs(int lane) {
-    long beforeNs = reported(lane).beforeNs();
-    long timeNs = lane(lane).map(LaneStatus::timeNs).orElse(0L);
-    return beforeNs == 0 ? 0 : Math.max(0, timeNs - beforeNs);
-  }
-
-  /**
    * Returns how far a lane's reports were behind the exchange, also if its own time stood still.
    */
-  public long behindNs(int lane) {
-    return lane(lane).filter(this::awaitsReports).map(this::latenessNs).orElse(0L)
-        + reportsLateNs(lane);
+  private long behindNs(LaneStatus view) {
+    long beforeNs = reported(view.member().lane()).beforeNs();
+    return latenessNs(view) + Math.max(0, view.timeNs() - beforeNs);
   }
 
   /** The close comes with the feed. The last reports come apart from it, and end every order. */

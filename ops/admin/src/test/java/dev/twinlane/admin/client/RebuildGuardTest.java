@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 class RebuildGuardTest extends ScriptedNodes {
   @Test
   void aRebuildIsRefusedWhileAWorkersDiskHangs() throws Exception {
-    var age = new AdminMessage.Age(1, 1);
+    var age = new AdminMessage.Age(1, 1, 1);
     var books = new AdminMessage.Books(1, age, "", "", 0, List.of(), Denials.NONE);
     serve("north.worker1/0", request -> request instanceof AdminMessage.ProbeDisk ? null : books);
     Survey survey = new Survey(Map.of(), Map.of(), null, Map.of());

@@ -73,7 +73,7 @@ class RehearsalTest extends ScriptedNodes {
   }
 
   private void serveReplica(String endpoint, long position, long lateSeconds) throws Exception {
-    var age = new AdminMessage.Age(SECOND_NS, (1 + lateSeconds) * SECOND_NS);
+    var age = new AdminMessage.Age(SECOND_NS, SECOND_NS, (1 + lateSeconds) * SECOND_NS);
     serve(
         endpoint,
         request ->

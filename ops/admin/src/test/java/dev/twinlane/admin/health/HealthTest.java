@@ -2,7 +2,6 @@ package dev.twinlane.admin.health;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.twinlane.admin.client.Aged;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.engine.orders.Denials;
 import dev.twinlane.gateway.GatewayControl;
@@ -10,7 +9,6 @@ import dev.twinlane.gateway.GatewayControl.LoginStage;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.MemberStatus;
 import dev.twinlane.log.Trouble;
-import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.AdminMessage.Hashes;
 import dev.twinlane.node.admin.AdminMessage.LaneStatus;
 import dev.twinlane.node.admin.AdminMessage.ReplicaStatus;
@@ -261,15 +259,13 @@ class HealthTest {
   }
 
   @Test
-  void lateReportsAgeTheBooksThoughLogTimeKeepsUp() {
+  void lateReportsAreDoubtedThoughLogTimeKeepsUp() {
     timeNs = 10_000_000_000L;
     reported = new Reported(6_000_000_000L, 5);
     lanes.put("south.log/0", lane("leader", 9, "", strategy(true, true, "")));
     Survey late = withOpenOrders(1);
 
     assertThat(late.doubt(0)).hasValueSatisfying(doubt -> assertThat(doubt).contains("4 s behind"));
-    assertThat(Aged.of("books", new AdminMessage.Age(timeNs, timeNs), late, 0).ageNs())
-        .isEqualTo(4_000_000_000L);
 
     marketOpen = false;
     lanes.put("south.log/0", lane("leader", 9, "", strategy(true, true, "")));

@@ -125,12 +125,13 @@ public sealed interface AdminMessage {
    * How old a replica's answer is.
    *
    * @param reachedNs its log time, or 0 if it has seen none since it was deployed
+   * @param reportedNs it holds all that the exchange has reported before this time
    * @param clockNs the exchange's clock as its worker knows it
    */
-  record Age(long reachedNs, long clockNs) {
+  record Age(long reachedNs, long reportedNs, long clockNs) {
     /** A worker that has never heard the exchange cannot tell, so the lane's time counts too. */
     public long ns(long laneTimeNs) {
-      return reachedNs == 0 ? 0 : Math.max(0, Math.max(clockNs, laneTimeNs) - reachedNs);
+      return reachedNs == 0 ? 0 : Math.max(0, Math.max(clockNs, laneTimeNs) - reportedNs);
     }
 
     public boolean hasReached(long laneTimeNs) {

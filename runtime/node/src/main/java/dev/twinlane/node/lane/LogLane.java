@@ -158,7 +158,8 @@ public final class LogLane implements Agent {
       deadlineNs = Math.min(deadlineNs, streams.pump(state, nowNs));
     }
     if (applying) {
-      reportWatch.poll(inputs.source(Input.REPORTS), state);
+      reportWatch.poll(
+          inputs.source(Input.REPORTS), state.cursors.next(Input.REPORTS), state.position);
     }
     if (log.lastPosition() != lastPosition) {
       logDeadlineNs = log.poll(nowNs);

@@ -1,9 +1,7 @@
 package dev.twinlane.node.lane;
 
 import dev.twinlane.node.admin.Reported;
-import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.venue.Source;
-import dev.twinlane.wire.Input;
 import dev.twinlane.wire.StreamMessage;
 import org.jspecify.annotations.Nullable;
 
@@ -14,15 +12,20 @@ final class ReportWatch {
   private long nextSequence;
   private long position;
 
-  void poll(Source reports, LaneState state) {
-    if (state.cursors.next(Input.REPORTS) != nextSequence) {
-      nextSequence = state.cursors.next(Input.REPORTS);
-      position = state.position;
+  /** Takes in that the log holds the reports below {@code next} by {@code logPosition}. */
+  void poll(Source reports, long next, long logPosition) {
+    if (next != nextSequence) {
+      nextSequence = next;
+      position = logPosition;
     }
     if (awaited == null || reach(awaited)) {
       StreamMessage.Heartbeat latest = reports.heartbeat();
       awaited = latest == null || reach(latest) ? null : latest;
     }
+  }
+
+  long beforeNs() {
+    return beforeNs;
   }
 
   Reported reported() {

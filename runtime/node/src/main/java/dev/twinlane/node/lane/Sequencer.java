@@ -50,6 +50,8 @@ final class Sequencer {
   private final Reports reports;
   private final EarlyReports early;
   private final FeedWatch watch;
+  private final ReportWatch reportWatch = new ReportWatch();
+  private final ReportLateness lateness;
   private final long backlogClockNs;
   private int version;
   private final Symbols symbols = new Symbols();
@@ -85,6 +87,7 @@ final class Sequencer {
     this.reports = new Reports(inputs, Math.max(64, window / 16));
     early = new EarlyReports(settings.readyLagNs());
     watch = new FeedWatch(settings.readyLagNs());
+    lateness = new ReportLateness(appender);
     backlogClockNs = settings.readyLagNs();
     version = state.versionToLead();
     session = state.session;
@@ -131,10 +134,12 @@ final class Sequencer {
     if (!silence.isOver()) {
       appender.addLeavingOpen(silence);
     }
+    tellLateness(logTimeNs());
     appender.addLeavingOpen(new Entry.Rules(version, logTimeNs()));
     if (isOpen()) {
       appender.addLeavingOpen(Objects.requireNonNull(session));
     }
+    lateness.repeat();
     appender.flush();
   }
 
@@ -223,7 +228,17 @@ final class Sequencer {
     }
   }
 
+  private void tellLateness(long atNs) {
+    if (deployed || !state.strategies().isEmpty()) {
+      if (!halted) {
+        reportWatch.poll(reports.source, reports.next, appender.lastPosition());
+      }
+      lateness.tell(Math.max(atNs, logTimeNs()), reportWatch.beforeNs());
+    }
+  }
+
   private void addClock(long atNs) {
+    tellLateness(atNs);
     clockNs = atNs;
     watch.onClock(timeNs);
     appender.add(new Entry.Clock(atNs, feed.next, reports.next));
@@ -392,6 +407,7 @@ final class Sequencer {
         if (news.timeNs() - clockNs > CLOCK_INTERVAL_NS) {
           tellTimeUpTo(news.timeNs());
         }
+        tellLateness(news.timeNs());
         session = new Entry.Session(next++, news.timeNs(), news.open());
         appender.add(session);
         timeNs = Math.max(timeNs, news.timeNs());
@@ -428,6 +444,8 @@ final class Sequencer {
       if (baseNs - clockNs > backlogClockNs) {
         tellTimeUpTo(baseNs);
       }
+      long lastNs = baseNs + Ticks.timeOffsetNs(buffer.getLong(Ticks.at(run, count - 1) + 8));
+      tellLateness(lastNs);
       MutableDirectBuffer out = appender.buffer();
       int body = appender.body();
       int kept = symbols.filter(buffer, run, (int) (next - first), count, out, body, true);
@@ -437,8 +455,7 @@ final class Sequencer {
         appender.finish(Ticks.at(0, kept), kept);
       }
       next = first + count;
-      long lastWord = buffer.getLong(Ticks.at(run, count - 1) + 8);
-      timeNs = Math.max(timeNs, baseNs + Ticks.timeOffsetNs(lastWord));
+      timeNs = Math.max(timeNs, lastNs);
     }
   }
 
@@ -495,10 +512,11 @@ final class Sequencer {
       if (Codec.tag(buffer, offset) == Report.TAG) {
         report.read(buffer, offset, length);
         if (report.sequence == next) {
-          next++;
           if (state.find(report.order.strategy) != null) {
+            tellLateness(report.timeNs);
             appender.add(buffer, offset, length);
           }
+          next++;
         }
         return;
       }

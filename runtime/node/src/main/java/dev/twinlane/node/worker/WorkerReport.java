@@ -137,7 +137,7 @@ final class WorkerReport {
   }
 
   static AdminMessage.Age age(Replica replica, LongSupplier exchangeTimeNs) {
-    return new AdminMessage.Age(replica.timeNs(), exchangeTimeNs.getAsLong());
+    return new AdminMessage.Age(replica.timeNs(), replica.reportedNs(), exchangeTimeNs.getAsLong());
   }
 
   static String problem(Replica replica) {
