@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class DiskFaults {
   private static final long UPLOADS_BYTES = 4 << 20;
 
+  /** An eighth of a disk is its reserve, which must hold the gateway's summary of 200 KB or so. */
+  private static final long GATEWAYS_DISK_BYTES = 4 << 20;
+
   private final LongSupplier endNs;
   private final Stage stage;
   private final Dice dice;
@@ -65,7 +68,7 @@ final class DiskFaults {
   void shrinkLogDisks() {
     Topology topology = stage.plan.topology();
     long leastBytes =
-        Math.max(300 << 10, 6L * topology.lanes() * topology.settings().segmentBytes());
+        Math.max(topology.hasGateway() ? GATEWAYS_DISK_BYTES : 300 << 10, 6L * topology.lanes() * topology.settings().segmentBytes());
     for (FakeNode node : stage.cluster.nodes()) {
       if (Cluster.isLogMember(node.name())) {
         long bytes = dice.anyScale(leastBytes, 3 * leastBytes);
