@@ -2,6 +2,8 @@ package dev.twinlane.sim;
 
 import static dev.twinlane.fakes.World.MILLISECOND_NS;
 
+import java.util.function.Predicate;
+import dev.twinlane.fakes.fix.FakeFixMessage;
 import dev.twinlane.fakes.FakeNode;
 import dev.twinlane.fakes.fix.FakeFixSession;
 import dev.twinlane.fakes.fix.FakeFixVenue;
@@ -15,11 +17,17 @@ final class FixFaults {
   private final Stage stage;
   private final Dice dice;
   private final FakeFixVenue venue;
+  private final FixVenueNode node;
+  private final long usualDelayNs;
+  private final List<String> orderLogins;
   private final List<String> logins;
 
-  FixFaults(Stage stage, FixPlan plan, FakeFixVenue venue) {
+  FixFaults(Stage stage, FixPlan plan, FixVenueNode node) {
     this.stage = stage;
-    this.venue = venue;
+    this.node = node;
+    venue = node.venue;
+    usualDelayNs = venue.market.longestDelayNs;
+    orderLogins = plan.logins();
     dice = stage.dice;
     logins = Stream.concat(plan.logins().stream(), plan.dataLogins().stream()).toList();
   }
@@ -28,37 +36,64 @@ final class FixFaults {
     return List.of(
         new Fault("orders that outlive their holder", this::lateOrders),
         new Fault("broken takeovers", this::breakTakeovers),
+        new Fault("lost numbers", this::loseNumbers),
         new Fault("garbled messages", this::garble));
   }
 
   /** What a holder wrote before it froze arrives while its successor logs on. */
-  private boolean lateOrders(FakeNode node, long durationNs) {
-    FakeNode holder = stage.world.node(Names.logNode(stage.siteNear(node)));
+  private boolean lateOrders(FakeNode target, long durationNs) {
+    FakeNode holder = stage.world.node(Names.logNode(stage.siteNear(target)));
     long replacedNs = Math.max(500 * MILLISECOND_NS, 3 * stage.plan.timeoutNs());
     long writingNs = dice.anyScale(10 * MILLISECOND_NS, 100 * MILLISECOND_NS);
     long heldNs = writingNs + replacedNs + dice.random().nextLong(3 * stage.plan.timeoutNs());
+    answerLate(heldNs);
     stage.world.network().hiccup(holder.name(), Names.EXCHANGE, heldNs);
     stage.world.after(writingNs, () -> holder.pauseFor(heldNs + durationNs));
     return stage.mendAfter(writingNs + heldNs + durationNs, "the holder's pause", () -> {});
   }
 
   /** Breaks a connection with orders on their way, and the next ones at any step. */
-  private boolean breakTakeovers(FakeNode node, long durationNs) {
-    long stormNs = 700 * MILLISECOND_NS;
+  private boolean breakTakeovers(FakeNode target, long durationNs) {
+    long firstNs = dice.between(10, 90) * MILLISECOND_NS;
+    long stormNs = dice.between(100, 1500) * MILLISECOND_NS;
+    answerLate(stormNs);
     for (Site site : Site.values()) {
-      for (long atNs = 0; atNs < stormNs; atNs += dice.between(10, 90) * MILLISECOND_NS) {
-        stage.world.after(
-            atNs, () -> stage.world.network().reset(Names.logNode(site), Names.EXCHANGE));
+      String holder = Names.logNode(site);
+      if (dice.oneIn(2)) {
+        stage.world.network().hiccup(holder, Names.EXCHANGE, firstNs);
+      }
+      for (long atNs = firstNs; atNs < stormNs; atNs += dice.between(10, 200) * MILLISECOND_NS) {
+        stage.world.after(atNs, () -> stage.world.network().reset(holder, Names.EXCHANGE));
       }
     }
-    return stage.mendAfter(stormNs, "the resets", () -> {});
+    // With no echo, each takeover gets as far as its cut and no further.
+    boolean noEchoes = dice.oneIn(2);
+    return lose(orderLogins, message -> noEchoes && message.type().equals("0"), stormNs);
+  }
+
+  /** In half of the cases, answers are still owed when the next holder has logged on. */
+  private void answerLate(long durationNs) {
+    if (dice.oneIn(2)) {
+      venue.market.longestDelayNs = 2 * durationNs;
+      stage.mendAfter(durationNs, "late answers", () -> venue.market.longestDelayNs = usualDelayNs);
+    }
+  }
+
+  /** The venue forgets what it has consumed. Its login must stop, until its staff have mended that. */
+  private boolean loseNumbers(FakeNode target, long durationNs) {
+    return node.loseNumbers(dice.pick(orderLogins));
   }
 
   /** A reader skips a garbled message, and finds a gap at the next. */
-  private boolean garble(FakeNode node, long durationNs) {
-    FakeFixSession session = venue.session(dice.pick(logins));
+  private boolean garble(FakeNode target, long durationNs) {
     int oneIn = dice.between(1, 5);
-    session.losing = message -> dice.oneIn(oneIn);
-    return stage.mendAfter(durationNs, "the garbling", () -> session.losing = message -> false);
+    return lose(List.of(dice.pick(logins)), message -> dice.oneIn(oneIn), durationNs);
+  }
+
+  private boolean lose(List<String> names, Predicate<FakeFixMessage> lost, long durationNs) {
+    List<FakeFixSession> sessions = names.stream().map(venue::session).toList();
+    sessions.forEach(session -> session.losing = lost);
+    return stage.mendAfter(
+        durationNs, "lost messages", () -> sessions.forEach(one -> one.losing = message -> false));
   }
 }

@@ -1,5 +1,8 @@
 package dev.twinlane.sim;
 
+import dev.twinlane.fakes.fix.FakeFixSession;
+import dev.twinlane.io.Site;
+import dev.twinlane.io.Names;
 import dev.twinlane.exchange.ExchangeConfig;
 import dev.twinlane.exchange.ExchangeControl;
 import dev.twinlane.fakes.FakeStreams;
@@ -22,11 +25,17 @@ final class FixVenueNode {
   private static final String STORE = "venue.store";
 
   final FakeFixVenue venue;
+  private final World world;
   private final Environment store;
   private final FixCheck check;
+
+  /** The logins whose numbers are lost, with the one that each should expect. */
+  private final Map<String, Long> lost = new HashMap<>();
+
   private int checked;
 
   FixVenueNode(World world, ExchangeConfig market, FixPlan plan, FixCheck check) {
+    this.world = world;
     this.check = check;
     store = world.start(STORE, Store::new).agent().environment;
     venue = new FakeFixVenue(store);
@@ -42,12 +51,40 @@ final class FixVenueNode {
     venue.forgetConnections();
     FakeStreams.listen(environment, FakeFixVenue.PORT, venue);
     return nowNs -> {
+      for (String login : lost.keySet()) {
+        if (venue.session(login).expected > 1) {
+          throw Events.violation("P2:", login, "goes on though the venue has lost its numbers");
+        }
+      }
       List<FakeFixMessage> consumed = venue.market.consumed;
       while (checked < consumed.size()) {
         check.onConsumed(consumed.get(checked++));
       }
       return nowNs + venue.poll(store.nowNs()) - store.nowNs();
     };
+  }
+
+  /** Has a login expect the number 1 again, if the gateway must know better by now. */
+  boolean loseNumbers(String login) {
+    FakeFixSession session = venue.session(login);
+    if (session.heard("D").isEmpty() || lost.containsKey(login) || !venue.oneLineOnly) {
+      return false;
+    }
+    lost.put(login, session.expected);
+    session.expected = 1;
+    for (Site site : Site.values()) {
+      world.network().reset(Names.logNode(site), Names.EXCHANGE);
+    }
+    return true;
+  }
+
+  /** Puts a login's numbers right, and returns whether they were lost. */
+  boolean findNumbers(String login) {
+    Long expected = lost.remove(login);
+    if (expected != null) {
+      venue.session(login).expected = expected;
+    }
+    return expected != null;
   }
 
   /** Returns the net of the fills by the venue's own record. */

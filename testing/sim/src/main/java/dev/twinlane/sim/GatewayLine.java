@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The operator's way to both members of the gateway. It also does an operator's daily work at a FIX
- * venue: it turns the plan's days, and settles what the venue says that it refused.
+ * venue: it turns the plan's days, settles what the venue says that it refused, and restarts a login whose numbers the venue has found again.
  */
 final class GatewayLine implements VenueLine {
   private final ExchangeConfig days;
@@ -114,6 +114,7 @@ final class GatewayLine implements VenueLine {
       if (requests.isEmpty() && latest != null) {
         turnDay(latest);
         settle(latest);
+        latest.logins().forEach(this::restartIfStopped);
       }
       if (!requests.isEmpty()) {
         members.forEach(member -> offer(member, requests.element()));
@@ -152,11 +153,6 @@ final class GatewayLine implements VenueLine {
 
   private void onStatus(Member member, GatewayControl.Status status) {
     statuses.put(member.endpoint, status);
-    for (GatewayControl.LoginStatus login : status.logins()) {
-      if (login.stage() == GatewayControl.LoginStage.STOPPED) {
-        throw Events.violation("P8: a login has stopped at a sound venue:", login);
-      }
-    }
     if (status.current()
         && (latest == null
             || status.member().commitPosition() >= latest.member().commitPosition())) {
@@ -186,6 +182,16 @@ final class GatewayLine implements VenueLine {
         events.log(Names.OPERATOR, "order settled by hand", id);
         requests.add(new Request(new GatewayControl.Settle(id, false), answer -> {}));
       }
+    }
+  }
+
+  private void restartIfStopped(GatewayControl.LoginStatus login) {
+    if (login.stage() == GatewayControl.LoginStage.STOPPED) {
+      if (!venue.findNumbers(login.name())) {
+        throw Events.violation("P8: a login has stopped at a sound venue:", login);
+      }
+      events.log(Names.OPERATOR, "login restarted by hand", login.name());
+      requests.add(new Request(new GatewayControl.Restart(login.name(), 0, 0), answer -> {}));
     }
   }
 

@@ -58,7 +58,7 @@ final class Stage {
       operator =
           Operator.start(
               world, cluster.adminEndpoints(), env -> new GatewayLine(env, plan, fix, events));
-      venueFaults = new FixFaults(this, plan.fix(), fix.venue).all();
+      venueFaults = new FixFaults(this, plan.fix(), fix).all();
     }
     checks.whenStopped(this::onStop);
   }
