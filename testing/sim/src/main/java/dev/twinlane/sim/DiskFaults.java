@@ -68,7 +68,9 @@ final class DiskFaults {
   void shrinkLogDisks() {
     Topology topology = stage.plan.topology();
     long leastBytes =
-        Math.max(topology.hasGateway() ? GATEWAYS_DISK_BYTES : 300 << 10, 6L * topology.lanes() * topology.settings().segmentBytes());
+        Math.max(
+            topology.hasGateway() ? GATEWAYS_DISK_BYTES : 300 << 10,
+            6L * topology.lanes() * topology.settings().segmentBytes());
     for (FakeNode node : stage.cluster.nodes()) {
       if (Cluster.isLogMember(node.name())) {
         long bytes = dice.anyScale(leastBytes, 3 * leastBytes);

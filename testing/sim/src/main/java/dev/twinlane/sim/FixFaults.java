@@ -2,14 +2,14 @@ package dev.twinlane.sim;
 
 import static dev.twinlane.fakes.World.MILLISECOND_NS;
 
-import java.util.function.Predicate;
-import dev.twinlane.fakes.fix.FakeFixMessage;
 import dev.twinlane.fakes.FakeNode;
+import dev.twinlane.fakes.fix.FakeFixMessage;
 import dev.twinlane.fakes.fix.FakeFixSession;
 import dev.twinlane.fakes.fix.FakeFixVenue;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Faults that aim at a FIX login and its takeover. */
@@ -79,7 +79,9 @@ final class FixFaults {
     }
   }
 
-  /** The venue forgets what it has consumed. Its login must stop, until its staff have mended that. */
+  /**
+   * The venue forgets what it has consumed. Its login must stop, until its staff have mended that.
+   */
   private boolean loseNumbers(FakeNode target, long durationNs) {
     return node.loseNumbers(dice.pick(orderLogins));
   }

@@ -1,16 +1,16 @@
 package dev.twinlane.sim;
 
-import dev.twinlane.fakes.fix.FakeFixSession;
-import dev.twinlane.io.Site;
-import dev.twinlane.io.Names;
 import dev.twinlane.exchange.ExchangeConfig;
 import dev.twinlane.exchange.ExchangeControl;
 import dev.twinlane.fakes.FakeStreams;
 import dev.twinlane.fakes.World;
 import dev.twinlane.fakes.fix.FakeFixMessage;
+import dev.twinlane.fakes.fix.FakeFixSession;
 import dev.twinlane.fakes.fix.FakeFixVenue;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.Environment;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
 import dev.twinlane.sim.check.FixCheck;
 import dev.twinlane.wire.OrderIds;
 import java.util.HashMap;

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The operator's way to both members of the gateway. It also does an operator's daily work at a FIX
- * venue: it turns the plan's days, settles what the venue says that it refused, and restarts a login whose numbers the venue has found again.
+ * venue: it turns the plan's days, settles what the venue says that it refused, and restarts a
+ * login whose numbers the venue has found again.
  */
 final class GatewayLine implements VenueLine {
   private final ExchangeConfig days;

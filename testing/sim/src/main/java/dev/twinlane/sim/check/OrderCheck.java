@@ -107,12 +107,16 @@ public final class OrderCheck implements Observer {
   }
 
   private void checkFate(Intent intent, Order order, Report.Type outcome) {
+    if (outcome == Report.Type.REJECTED && !intent.taken && gatewayMayRefuse(intent.order)) {
+      events.count("order refused by the gateway");
+      intent.taken = true;
+    }
     boolean cancelled = outcome == Report.Type.CANCELLED_UNSENT;
     boolean early =
         cancelled
             && order.causeTimeNs >= (hasGateway ? facts.lastOpenNs() : dayEndedNs)
             && !facts.halts().mayCancel(order);
-    if (cancelled == intent.taken && !isRefusedByGateway(intent, outcome)) {
+    if (cancelled == intent.taken) {
       throw violation("P1:", describe(order), "is", outcome, "but taken is", intent.taken);
     } else if (early && intent.first.taken) {
       throw violation("a leg is left alone: its partner", describe(order), "was cancelled");
@@ -122,14 +126,8 @@ public final class OrderCheck implements Observer {
   }
 
   /** The gateway itself refuses an order of a day that is over, and a change to a finished one. */
-  private boolean isRefusedByGateway(Intent intent, Report.Type outcome) {
-    Order order = intent.order;
-    boolean refused =
-        hasGateway
-            && outcome == Report.Type.REJECTED
-            && (order.kind != Order.Kind.NEW || order.causeTimeNs < facts.lastOpenNs());
-    events.count("order refused by the gateway", refused && intent.outcome == null ? 1 : 0);
-    return refused;
+  private boolean gatewayMayRefuse(Order order) {
+    return hasGateway && (order.kind != Order.Kind.NEW || order.causeTimeNs < facts.lastOpenNs());
   }
 
   /**
