@@ -9,7 +9,8 @@ import dev.twinlane.wire.Ticks;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Function;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -19,9 +20,12 @@ import org.agrona.MutableDirectBuffer;
  * never the lane's own.
  */
 final class Archivist {
+  /** A volume that grows is written again at each save, so it grows no further than this. */
+  private static final int GROWING_BYTES = 256 << 10;
+
   private final Disk archive;
   private final int lane;
-  private final TrailWriter current;
+  private final TrailAppender current;
   private final TrailWriter mending;
   private final TrailWriter allCauses;
   private final TrailWriter causesSoFar;
@@ -64,16 +68,23 @@ final class Archivist {
   Archivist(Disk archive, int clusterId, int lane, int volumeBytes, boolean besideLog) {
     this.archive = archive;
     this.lane = lane;
-    Function<TrailFileName.Kind, TrailWriter> writer =
-        kind ->
+    BiFunction<TrailFileBuilder, Integer, TrailWriter> writer =
+        (draft, bytes) ->
             new TrailWriter(
-                archive, new TrailFileBuilder(kind, clusterId, lane), volumeBytes, besideLog);
-    current = writer.apply(TrailFileName.Kind.TRAIL);
-    mending = writer.apply(TrailFileName.Kind.TRAIL);
-    allCauses = writer.apply(TrailFileName.Kind.CAUSES);
-    causesSoFar =
-        new TrailWriter(
-            archive, TrailFileBuilder.ofProvisionalCauses(clusterId, lane), volumeBytes, besideLog);
+                archive, draft, bytes, new StandIns(archive, volumeBytes / bytes), besideLog);
+    Supplier<TrailFileBuilder> trail =
+        () -> new TrailFileBuilder(TrailFileName.Kind.TRAIL, clusterId, lane);
+    int smallBytes = Math.min(volumeBytes, GROWING_BYTES);
+    current =
+        new TrailAppender(
+            archive,
+            volumeBytes,
+            writer.apply(trail.get(), volumeBytes),
+            writer.apply(trail.get(), smallBytes));
+    mending = writer.apply(trail.get(), volumeBytes);
+    allCauses =
+        writer.apply(new TrailFileBuilder(TrailFileName.Kind.CAUSES, clusterId, lane), smallBytes);
+    causesSoFar = writer.apply(TrailFileBuilder.ofProvisionalCauses(clusterId, lane), smallBytes);
   }
 
   /** Returns the last position that any volume covers. */
@@ -84,9 +95,7 @@ final class Archivist {
   /** Saves the records that the log holds from {@code first} to {@code last}. */
   synchronized void add(DirectBuffer records, int length, long first, long last)
       throws IOException {
-    current.continueAt(first);
-    current.draft.take(records, 0, length, last);
-    current.save();
+    current.add(records, length, first, last);
   }
 
   /**

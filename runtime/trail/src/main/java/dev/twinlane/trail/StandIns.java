@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,7 +25,7 @@ import java.util.stream.Stream;
  */
 public final class StandIns {
   /** A backup finds what it listed until this many further volumes have been filled. */
-  static final int KEPT = 16;
+  private static final int KEPT_VOLUMES = 16;
 
   private static final String UNFINISHED = "stand-in.draft";
   private static final Pattern NAME =
@@ -36,9 +37,11 @@ public final class StandIns {
   }
 
   private final Disk archive;
+  private final int kept;
   private final ByteBuffer label = Disk.alignedBuffer(Disk.BLOCK_BYTES);
 
-  StandIns(Disk archive) {
+  StandIns(Disk archive, int filesPerVolume) {
+    kept = KEPT_VOLUMES * filesPerVolume;
     this.archive = archive;
   }
 
@@ -53,7 +56,7 @@ public final class StandIns {
     String name =
         "lane%s-at%s-%s.stand-in1".formatted(volume.lane(), volume.first(), volume.kind().suffix);
     if (!hasRoom || !archive.exists(name)) {
-      prune(volume, hasRoom ? KEPT - 1 : 0);
+      prune(volume, hasRoom ? kept - 1 : 0);
     }
     if (hasRoom) {
       try (DiskFile file = archive.openDirect(UNFINISHED)) {
@@ -83,25 +86,33 @@ public final class StandIns {
    * Returns the volumes that a directory lacks but has stand-ins for: by name, the file to read.
    */
   public static Map<String, String> needed(Disk directory) throws IOException {
-    Map<String, String> needed = new TreeMap<>();
+    Map<TrailFileName, String> offered = new HashMap<>();
     for (String file : directory.list()) {
       Matcher parts = NAME.matcher(file);
       Optional<TrailFileName> found =
           parts.matches()
               ? volumeIn(directory, file, Integer.parseInt(parts.group(1)))
               : Optional.empty();
-      // Volumes are listed last, so none seems to be missing where a node still writes.
-      if (found.isPresent() && !holds(directory, found.get())) {
-        needed.put(found.get().name(), file);
+      found.ifPresent(volume -> offered.put(volume, file));
+    }
+    // Volumes are listed last, so none seems to be missing where a node still writes.
+    for (int lane : offered.keySet().stream().map(TrailFileName::lane).distinct().toList()) {
+      for (TrailFileName.Kind kind : TrailFileName.Kind.values()) {
+        for (TrailFileName.Shelved held : TrailFileName.list(List.of(directory), lane, kind)) {
+          offered.keySet().removeIf(volume -> covers(held.spine(), volume));
+        }
       }
     }
+    Map<String, String> needed = new TreeMap<>();
+    offered.forEach((volume, file) -> needed.put(volume.name(), file));
     return needed;
   }
 
-  private static boolean holds(Disk directory, TrailFileName volume) throws IOException {
-    return TrailFileName.list(List.of(directory), volume.lane(), volume.kind()).stream()
-        .map(TrailFileName.Shelved::spine)
-        .anyMatch(held -> held.first() <= volume.first() && held.last() >= volume.last());
+  private static boolean covers(TrailFileName held, TrailFileName volume) {
+    return held.lane() == volume.lane()
+        && held.kind() == volume.kind()
+        && held.first() <= volume.first()
+        && held.last() >= volume.last();
   }
 
   private static Optional<TrailFileName> volumeIn(Disk directory, String name, int lane)
