@@ -103,7 +103,7 @@ public final class Exchange implements Agent {
     matcher = new Matcher(config, market.symbolCount(), ledger, recorder);
     matcher.recover();
     gate = new Gate(journal, reading, ledger, recorder, matcher);
-    feed = new Feed(config, history, matcher, source, life);
+    feed = new Feed(environment, config, history, matcher, source, life);
     bell = new Bell(config, history, journal, recorder, ledger, matcher, feed);
     reports = new Reports(journal, reading, config.reportDelayNs(), history, this::heartbeat);
     control = new ControlLinks(new Desk(), journal, exporting);

@@ -1,5 +1,6 @@
 package dev.twinlane.exchange;
 
+import dev.twinlane.io.Environment;
 import dev.twinlane.market.Market;
 import dev.twinlane.wire.StreamMessage;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,7 @@ final class Feed {
   private final long frameNs;
   private final Matcher matcher;
   private final TickRun run;
+  private final @Nullable TickMaker maker;
   private final Subscribers subscribers;
 
   private @Nullable Day today;
@@ -46,6 +48,7 @@ final class Feed {
   private long matched;
 
   Feed(
+      Environment environment,
       ExchangeConfig config,
       History history,
       Matcher matcher,
@@ -54,7 +57,9 @@ final class Feed {
     this.history = history;
     this.matcher = matcher;
 
-    run = new TickRun(history.market);
+    RecentTicks ticks = new RecentTicks(history.market);
+    run = new TickRun(ticks);
+    maker = TickMaker.of(environment, config, ticks);
     keptNs = config.feedKeptNs();
     frameNs = config.feedFrameNs();
     subscribers =
@@ -67,7 +72,7 @@ final class Feed {
   static Market warmed(ExchangeConfig config, Market market) {
     int symbols = market.symbolCount();
     Matcher matcher = new Matcher(config, symbols, new Ledger(symbols), (kind, event) -> {});
-    TickRun run = new TickRun(market);
+    TickRun run = new TickRun(new RecentTicks(market));
     Day day = new Day(1, 0, config.durationNs(), market);
     long end = Math.min(day.firstTickSequence() + WARMING_TICKS, day.closeSequence());
     for (long next = day.firstTickSequence(); next < end; next += run.count()) {
@@ -137,6 +142,9 @@ final class Feed {
       if (subscriber.wants(released)) {
         waitNs = Math.min(waitNs, subscriber.isBackedUp() ? Subscriber.BACKLOG_RETRY_NS : 0);
       }
+    }
+    if (maker != null && today != null) {
+      maker.keepAheadOf(today, published);
     }
     return match() ? waitNs : 0;
   }

@@ -14,7 +14,7 @@ final class RecentTicks {
   private static final int MOST_TICKS = 1 << 20;
 
   /** A tick's sequence number, time since the open, first word and size. */
-  private static final int WORDS = 4;
+  static final int WORDS = 4;
 
   private final long[] words;
   private final int mask;
@@ -33,13 +33,28 @@ final class RecentTicks {
   void moveTo(Day day, long sequence) {
     at = ((int) sequence & mask) * WORDS;
     if (words[at] != sequence) {
-      long tick = sequence - day.firstTickSequence();
-      long timeNs = day.market.timeNs(tick);
-      words[at] = sequence;
-      words[at + 1] = timeNs;
-      words[at + 2] = day.market.firstWord(tick, timeNs);
-      words[at + 3] = day.market.size(tick);
+      make(day.market, sequence - day.firstTickSequence(), sequence, words, at);
     }
+  }
+
+  static void make(Market market, long tick, long sequence, long[] into, int at) {
+    long timeNs = market.timeNs(tick);
+    into[at] = sequence;
+    into[at + 1] = timeNs;
+    into[at + 2] = market.firstWord(tick, timeNs);
+    into[at + 3] = market.size(tick);
+  }
+
+  /** Takes consecutive ticks that were {@linkplain #make made} elsewhere. */
+  void add(long[] made, int count) {
+    int start = ((int) made[0] & mask) * WORDS;
+    int fitting = Math.min(count * WORDS, words.length - start);
+    System.arraycopy(made, 0, words, start, fitting);
+    System.arraycopy(made, fitting, words, 0, count * WORDS - fitting);
+  }
+
+  int capacity() {
+    return mask + 1;
   }
 
   long sinceOpenNs() {

@@ -1,6 +1,5 @@
 package dev.twinlane.exchange;
 
-import dev.twinlane.market.Market;
 import dev.twinlane.wire.Ticks;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -13,8 +12,8 @@ final class TickRun {
   private long firstSequence;
   private int count;
 
-  TickRun(Market market) {
-    ticks = new RecentTicks(market);
+  TickRun(RecentTicks ticks) {
+    this.ticks = ticks;
   }
 
   /** Makes this a run that starts at feed item {@code from} and ends at or before {@code until}. */

@@ -10,6 +10,7 @@ import dev.twinlane.exchange.Peer.Tick;
 import dev.twinlane.fakes.FakeEndpoint;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Names;
+import dev.twinlane.market.Market;
 import dev.twinlane.market.MarketConfig;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.StreamMessage;
@@ -65,6 +66,26 @@ class FeedTest {
       assertThat(lateNs).isBetween(0L, i < 500 ? 10 * MS : MS / 4);
     }
     assertThat(rig.status().ticksSent()).isEqualTo(50_000);
+  }
+
+  @Test
+  void ticksThatWereMadeAheadAreTheMarketsOwn() {
+    ExchangeConfig config = config(MarketConfig.steady(50, 1_000_000), 300 * MS, 0, 0);
+    Rig rig = new Rig(1, config);
+    Peer reader = rig.subscribe(StreamMessage.FEED, 0, Long.MAX_VALUE).agent();
+    long openNs = rig.open().openTimeNs();
+    rig.runMs(400);
+    Market market = config.loadMarket();
+    assertThat(reader.ticks())
+        .hasSize(300_000)
+        .allMatch(
+            tick -> {
+              long number = tick.sequence() - 1;
+              long sinceOpenNs = market.timeNs(number);
+              return tick.timeNs() == openNs + sinceOpenNs
+                  && tick.firstWord() == market.firstWord(number, sinceOpenNs)
+                  && tick.size() == market.size(number);
+            });
   }
 
   @Test
