@@ -2,6 +2,7 @@ package dev.twinlane.io;
 
 import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
+import java.lang.reflect.Executable;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;
@@ -32,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Shape {
   private static final Object[] NO_ARGUMENTS = {};
+  private static final ThreadLocal<MutableDirectBuffer> TRIAL =
+      ThreadLocal.withInitial(ExpandableArrayBuffer::new);
 
   private final Writer writer;
   private final Function<Input, Object> reader;
@@ -67,9 +70,12 @@ final class Shape {
 
   /** Returns whether it is the value that older bytes give to a component which they lack. */
   private boolean isZero(Object value) {
-    ExpandableArrayBuffer bytes = new ExpandableArrayBuffer();
+    MutableDirectBuffer bytes = TRIAL.get();
     int length = write(value, bytes, 0);
-    return IntStream.range(0, length).allMatch(i -> bytes.getByte(i) == 0);
+    while (length > 0 && bytes.getByte(length - 1) == 0) {
+      length--;
+    }
+    return length == 0;
   }
 
   /** Writes a value and returns the offset after it. */
@@ -322,40 +328,46 @@ final class Shape {
       shapes[i] = of(components[i].getGenericType(), writtenVersion).addedIn(since(components[i]));
       types[i] = components[i].getType();
     }
-    Constructor<?> constructor = reflect(() -> type.getDeclaredConstructor(types));
+    Constructor<?> constructor =
+        Arrays.stream(type.getDeclaredConstructors())
+            .filter(one -> Arrays.equals(one.getParameterTypes(), types))
+            .findAny()
+            .orElseThrow();
     constructor.setAccessible(true);
     int[] versioned =
         IntStream.range(0, shapes.length).filter(i -> shapes[i].versions != null).toArray();
     ToIntFunction<Object> versions =
-        value ->
-            Arrays.stream(versioned)
-                .map(
-                    i ->
-                        shapes[i].versionFor(
-                            reflect(() -> accessors[i].invoke(value, NO_ARGUMENTS))))
-                .max()
-                .orElse(1);
+        value -> {
+          int version = 1;
+          for (int i : versioned) {
+            version =
+                Math.max(version, shapes[i].versionFor(call(accessors[i], value, NO_ARGUMENTS)));
+          }
+          return version;
+        };
     return new Shape(
         (value, buffer, at) -> {
           int next = at;
           for (int i : written) {
-            Method accessor = accessors[i];
-            next =
-                shapes[i].write(reflect(() -> accessor.invoke(value, NO_ARGUMENTS)), buffer, next);
+            next = shapes[i].write(call(accessors[i], value, NO_ARGUMENTS), buffer, next);
           }
           return next;
         },
         input -> {
           Object[] values = new Object[shapes.length];
-          Arrays.setAll(values, i -> shapes[i].read(input));
-          return reflect(() -> constructor.newInstance(values));
+          for (int i = 0; i < values.length; i++) {
+            values[i] = shapes[i].read(input);
+          }
+          return call(constructor, null, values);
         },
         versioned.length == 0 ? null : versions);
   }
 
-  private static <T> T reflect(Reflection<T> call) {
+  private static Object call(Executable code, @Nullable Object receiver, Object[] arguments) {
     try {
-      return call.get();
+      return code instanceof Method method
+          ? method.invoke(receiver, arguments)
+          : ((Constructor<?>) code).newInstance(arguments);
     } catch (InvocationTargetException refused) {
       throw new MalformedException("a message is invalid: " + refused.getCause());
     } catch (ReflectiveOperationException e) {
@@ -370,10 +382,6 @@ final class Shape {
 
   private interface Writer {
     int write(Object value, MutableDirectBuffer buffer, int offset);
-  }
-
-  private interface Reflection<T> {
-    T get() throws ReflectiveOperationException;
   }
 
   /** A range of bytes that is read from the front. */

@@ -19,7 +19,8 @@ import org.junit.jupiter.api.Test;
 class TrailAppenderTest {
   private static final int REPORT_BYTES = 134;
 
-  private final FakeDisk archive = new World(1).start("north.log/0", environment -> nowNs -> Long.MAX_VALUE).archive();
+  private final FakeDisk archive =
+      new World(1).start("north.log/0", environment -> nowNs -> Long.MAX_VALUE).archive();
   private final Map<String, Integer> everWritten = new HashMap<>();
   private Archivist archivist = new Archivist(archive, 1, 0, 4 << 20, false);
   private long last;
