@@ -80,6 +80,7 @@ def _parser() -> argparse.ArgumentParser:
         help="random scenarios whose faults strike the sockets of a FIX venue")  # fmt: skip
     add("--takeovers", action="store_true", help="each way to lose the holder of a FIX login")
     add("--fix", action="store_true", help="play the chosen scenarios at a FIX venue")
+    add("--surprises", action="store_true", help="let the venue bust, correct and restate")
     add("--keep", action="store_true", help="keep the runs that pass, too")
     add("--only", metavar="GLOB", default="*", help="just the scenarios with such names")
     add("--shard", type=lambda text: _pair("/", text), metavar="I/N", default=(1, 1),
@@ -149,6 +150,8 @@ def _chosen(options: argparse.Namespace) -> list[Scenario]:
         first, last = options.storms
         cluster = {"failure_timeout": "200ms"}
         scenarios += [storm(s, cluster, STORM_TICKS_PER_SECOND) for s in range(first, last + 1)]
+    if options.surprises:
+        scenarios = [scenario.with_surprises() for scenario in scenarios]
     named = {s.name: s for s in scenarios if fnmatch.fnmatchcase(s.name, options.only)}
     index, shards = options.shard
     return list(named.values())[index - 1 :: shards]

@@ -51,6 +51,11 @@ class Scenario:
         faults = [f for f in self.faults if f.target != "exchange" or f.do in AT_A_FIX_VENUE]
         return replace(self, tables=tables, faults=faults, days=1, grace=self.grace + 4)
 
+    def with_surprises(self) -> Scenario:
+        """The venue busts, corrects and restates."""
+        exchange = {**self.tables.get("exchange", {}), "surprise_ratio": 0.05}
+        return replace(self, tables={**self.tables, "exchange": exchange})
+
     def toml(self) -> str:
         top = {"name": self.name, "seed": self.seed, "duration": millis(self.duration + self.grace)}
         top |= {"days": self.days, "night": millis(self.night)} if self.days > 1 else {}
