@@ -62,6 +62,7 @@ class SeededFaultsTest {
       rig.market().rejectRatio = 0.05;
       rig.market().sessionRejectRatio = random.nextBoolean() ? 0 : 0.005;
       rig.market().quoteRatio = 0.02;
+      rig.market().bustRatio = seed % 3 == 0 ? 0.2 : 0;
       for (String far : List.of(Rig.VENUE, Names.WITNESS, Names.logNode(Site.SOUTH))) {
         for (Site site : Site.values()) {
           if (!far.equals(Names.logNode(site))) {

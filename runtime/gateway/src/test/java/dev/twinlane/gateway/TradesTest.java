@@ -110,6 +110,25 @@ class TradesTest {
   }
 
   @Test
+  void aFillThatIsTooOldCanBeBustedByItsQuantityButNotCorrected() {
+    rig.venue.call(
+        venue -> {
+          for (int i = 1; i <= 20_002; i++) {
+            venue
+                .session("A")
+                .send("8", "11=%s|17=E%d|150=F|32=1|31=99|14=%d|151=1|".formatted(id, i, i));
+          }
+        });
+    rig.await(() -> filled() == 20_002);
+    report("17=B1|19=E1|150=H|32=1|31=99|");
+    report("17=B1|19=E1|150=H|32=1|31=99|");
+    report("17=C1|19=E2|150=G|32=5|31=99|");
+
+    assertThat(filled()).isEqualTo(20_001);
+    assertThat(rig.login("A").problem()).contains("\"E2\"", "too old");
+  }
+
+  @Test
   void aBustOfAFillThatWasNeverReportedStopsTheLogin() {
     report("17=E2|19=E1|150=H|32=30|31=99|14=0|151=100|");
 

@@ -77,6 +77,7 @@ class LabTest {
             + """
             [exchange]
             protocol = "fix"
+            surprise_ratio = 0.2
             [[faults]]
             at = "1s"
             do = "kill"

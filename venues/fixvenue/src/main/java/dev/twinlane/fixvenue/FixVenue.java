@@ -229,13 +229,15 @@ public final class FixVenue implements Closeable {
     long delayNs = config.exchange().reportDelayNs();
     while (!unsent.isEmpty() && unsent.element().timeNs() + delayNs <= nowNs) {
       Happening next = unsent.remove();
-      boolean odd =
-          Dice.fraction(Dice.roll(config.exchange().seed(), -next.number()))
-              < config.exchange().surpriseRatio();
-      (odd ? Replies.oddlyTo(next) : List.of(Replies.to(next)))
+      (isOdd(next) ? Replies.oddlyTo(next) : List.of(Replies.to(next)))
           .forEach(sessions.of(next.login())::send);
     }
     return unsent.isEmpty() ? Long.MAX_VALUE : unsent.element().timeNs() + delayNs;
+  }
+
+  private boolean isOdd(Happening happening) {
+    return Dice.fraction(Dice.roll(config.exchange().seed(), -happening.number()))
+        < config.exchange().surpriseRatio();
   }
 
   private Happening record(
@@ -260,7 +262,9 @@ public final class FixVenue implements Closeable {
             ticksSent);
     journal.append(happening);
     ended.add(happening);
-    if (happening.hasReply()) {
+    if (happening.refusesAnUnknownOrder() && isOdd(happening)) {
+      sessions.of(login).send(Replies.outOfTurn(happening));
+    } else if (happening.hasReply()) {
       unsent.add(happening);
     }
     return happening;

@@ -131,4 +131,8 @@ record Happening(
   boolean hasReply() {
     return request != null || order != null;
   }
+
+  boolean refusesAnUnknownOrder() {
+    return request != null && request.kind != Order.Kind.NEW && order == null;
+  }
 }

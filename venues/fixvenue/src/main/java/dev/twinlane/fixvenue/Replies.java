@@ -108,6 +108,13 @@ final class Replies {
     return List.of(pending, to(happening), repeat);
   }
 
+  /** It has no number, or a restart would take the replies that it overtakes for sent. */
+  static Message outOfTurn(Happening happening) {
+    Message reply = to(happening);
+    reply.removeField(NUMBER);
+    return reply;
+  }
+
   private static Message businessReject(Request request) {
     Message reject = new BusinessMessageReject();
     reject.setString(

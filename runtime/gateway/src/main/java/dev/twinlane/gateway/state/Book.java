@@ -83,7 +83,7 @@ final class Book {
     }
     return sentId(news).stream()
         .flatMap(id -> account(id.strategy()).orders.values().stream())
-        .filter(live -> live.venueId.equals(venueId))
+        .filter(live -> live.venueId.equals(venueId) && live.root.symbol == news.symbol())
         .findFirst()
         .orElse(null);
   }

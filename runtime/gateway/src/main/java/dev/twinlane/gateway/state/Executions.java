@@ -23,6 +23,7 @@ final class Executions {
    * @param successor the ID of its correction, or empty
    */
   record Booked(
+      String login,
       String id,
       byte[] root,
       long timeNs,
@@ -32,6 +33,7 @@ final class Executions {
       String successor) {
     static Booked of(LiveOrder order, String id, Execution news) {
       return new Booked(
+          order.login.name(),
           id,
           OrderBytes.of(order.root),
           news.timeNs(),
@@ -41,8 +43,16 @@ final class Executions {
           "");
     }
 
+    int strategy() {
+      return OrderBytes.read(root).strategy;
+    }
+
+    boolean isSame(Execution news) {
+      return quantity == news.lastQuantity() && price == news.lastPrice();
+    }
+
     Booked replacedBy(String correction) {
-      return new Booked(id, root, timeNs, quantity, price, false, correction);
+      return new Booked(login, id, root, timeNs, quantity, price, false, correction);
     }
   }
 
@@ -51,9 +61,9 @@ final class Executions {
   }
 
   /** Some venues give both sides of a trade one ID, or count for each symbol. */
-  private record Key(int strategy, int symbol, Side side, String id) {
-    Key(Order order, String id) {
-      this(order.strategy, order.symbol, order.side, id);
+  private record Key(String login, int symbol, Side side, String id) {
+    Key(String login, Order order, String id) {
+      this(login, order.symbol, order.side, id);
     }
   }
 
@@ -66,18 +76,22 @@ final class Executions {
     return new Saved(List.copyOf(byKey.values()), forgottenUpToNs);
   }
 
-  @Nullable Booked find(Order order, String id) {
-    return id.isEmpty() ? null : byKey.get(new Key(order, id));
+  @Nullable Booked find(Login login, Order order, String id) {
+    return id.isEmpty() ? null : byKey.get(new Key(login.name(), order, id));
   }
 
   /** Returns a fill as it was last corrected, by any of its IDs. */
-  @Nullable Booked latest(Order order, String id) {
-    Booked fill = find(order, id);
+  @Nullable Booked latest(LiveOrder order, String id) {
+    Booked fill = find(order.login, order.root, id);
+    // A venue may use an ID again on a later day.
+    if (fill != null && !OrderBytes.read(fill.root).sameTerms(order.root)) {
+      return null;
+    }
     return fill == null || fill.successor.isEmpty() ? fill : latest(order, fill.successor);
   }
 
   void put(Booked booked) {
-    Key key = new Key(OrderBytes.read(booked.root), booked.id);
+    Key key = new Key(booked.login, OrderBytes.read(booked.root), booked.id);
     byKey.remove(key);
     byKey.put(key, booked);
     if (byKey.size() > KEPT) {

@@ -23,31 +23,30 @@ final class Trades {
   }
 
   /**
-   * Brings back the forgotten order of a trade, as one that has ended. An ID says whose it is, and
-   * the message says the rest. If that cannot be trusted, it stops the login and returns null.
+   * Brings back the forgotten order of a trade, as one that has ended. The fill that it names says
+   * which it is, or else the message does. If neither can, it stops the login and returns null.
    */
   @Nullable LiveOrder recall(Login login, Execution news) {
+    Order root = new Order();
+    root.symbol = news.symbol();
+    root.side = news.side();
+    boolean fill = news.kind() == Execution.Kind.FILL;
+    Booked known =
+        executions.find(
+            login, root, fill ? news.details().executionId() : news.details().refersTo());
     OrderIds.Parts id = book.sentId(news).orElse(null);
-    if (id == null || news.symbol() < 0) {
+    // A venue may use an execution ID again on a later day.
+    if (known != null
+        && (!fill || known.isSame(news))
+        && (id == null || id.strategy() == known.strategy())) {
+      root = OrderBytes.read(known.root());
+    } else if (id == null || news.symbol() < 0) {
       login.stop(
           "the venue reports a trade of "
               + news.clientOrderId()
               + ", which is no order known here");
       return null;
-    }
-    Order root = new Order();
-    root.strategy = id.strategy();
-    root.id = id.id();
-    root.rootId = id.id();
-    root.symbol = news.symbol();
-    root.side = news.side();
-    root.quantity = Math.max(news.lastQuantity(), news.filledQuantity());
-    root.price = news.lastPrice();
-    root.causeTimeNs = news.timeNs();
-    boolean fill = news.kind() == Execution.Kind.FILL;
-    Booked known =
-        executions.find(root, fill ? news.details().executionId() : news.details().refersTo());
-    if (fill && known == null && executions.mayHaveForgotten(news)) {
+    } else if (fill && executions.mayHaveForgotten(news)) {
       login.stop(
           "the fill "
               + news.details().executionId()
@@ -55,18 +54,25 @@ final class Trades {
               + id.text()
               + " is too old to tell whether the books have it");
       return null;
+    } else {
+      root.strategy = id.strategy();
+      root.id = id.id();
+      root.rootId = id.id();
+      root.quantity = Math.max(news.lastQuantity(), news.filledQuantity());
+      root.price = news.lastPrice();
+      root.causeTimeNs = news.timeNs();
     }
-    root = fill || known == null ? root : OrderBytes.read(known.root());
-    String rootId = book.account(root.strategy).clientOrderId(root);
+    Account account = book.account(root.strategy);
+    String rootId = account.clientOrderId(root);
     LiveOrder order = book.find(rootId);
     if (order == null) {
-      order = new LiveOrder(root, rootId, book.account(root.strategy).name, login);
+      order = new LiveOrder(root, rootId, account.name, login);
       order.setLeaves(0);
       order.recounted = true;
       order.filledQuantity = news.filledQuantity();
       book.add(order);
-      if (!rootId.equals(id.text())) {
-        book.moveChain(order, id.text());
+      if (!news.clientOrderId().isEmpty() && !news.clientOrderId().equals(rootId)) {
+        book.moveChain(order, news.clientOrderId());
       }
     }
     return order;
@@ -93,7 +99,7 @@ final class Trades {
   void bust(LiveOrder order, Execution news) {
     boolean corrects = news.kind() == Execution.Kind.CORRECTED && news.lastQuantity() > 0;
     String named = news.details().refersTo();
-    Booked fill = executions.latest(order.root, named);
+    Booked fill = executions.latest(order, named);
     if (corrects && isRepeat(order, news)) {
       return;
     } else if (fill == null && statesAForgottenFill(news)) {
@@ -184,10 +190,8 @@ final class Trades {
   }
 
   private boolean isRepeat(LiveOrder order, Execution news) {
-    Booked known = executions.find(order.root, news.details().executionId());
-    return known != null
-        && known.quantity() == news.lastQuantity()
-        && known.price() == news.lastPrice();
+    Booked known = executions.find(order.login, order.root, news.details().executionId());
+    return known != null && known.isSame(news);
   }
 
   private Booked remember(LiveOrder order, Execution news) {

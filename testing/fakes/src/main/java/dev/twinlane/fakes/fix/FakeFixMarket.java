@@ -33,6 +33,12 @@ public final class FakeFixMarket {
   public double rejectRatio;
   public double sessionRejectRatio;
 
+  /**
+   * The chance at each fill that an earlier one is busted or corrected, and that this is said
+   * twice.
+   */
+  public double bustRatio;
+
   /** The chance that something fills in each millisecond, and likewise that a quote changes. */
   public double fillRatio = 0.1;
 
@@ -44,8 +50,11 @@ public final class FakeFixMarket {
   private final Map<String, Resting> resting = new LinkedHashMap<>();
   private final Map<String, FakeFixSession> subscribers = new HashMap<>();
   private final List<String> quoted = new ArrayList<>();
+  private final List<Trade> trades = new ArrayList<>();
   private long steppedNs;
   private long executions;
+
+  private record Trade(Resting order, long execution, long quantity) {}
 
   private record Due(long atNs, FakeFixSession session, FakeFixMessage request) {}
 
@@ -159,10 +168,35 @@ public final class FakeFixMarket {
   private void fill(Resting order) {
     long leaves = order.total - order.done;
     long quantity = random.nextBoolean() ? leaves : 1 + random.nextLong(leaves);
+    trade(order, quantity);
+    report(order, "F", "32=" + quantity + "|31=" + order.price + "|");
+    if (bustRatio > 0) {
+      trades.add(new Trade(order, executions, quantity));
+      if (random.nextDouble() < bustRatio) {
+        bust(trades.remove(random.nextInt(trades.size())));
+      }
+    }
+  }
+
+  private void bust(Trade trade) {
+    Resting order = trade.order;
+    long kept = random.nextBoolean() ? 0 : trade.quantity / 2;
+    trade(order, kept - trade.quantity);
+    order.total += kept - trade.quantity;
+    String type = kept == 0 ? "H" : "G";
+    String more =
+        "19=E%d|32=%d|31=%s|55=%s|54=%s|"
+            .formatted(
+                trade.execution, kept, order.price, order.first.get(55), order.first.get(54));
+    report(order, type, more);
+    executions--;
+    report(order, type, more + "97=Y|");
+  }
+
+  private void trade(Resting order, long quantity) {
     order.done += quantity;
     filled.merge(
         order.first.get(11), order.first.get(54).equals("1") ? quantity : -quantity, Long::sum);
-    report(order, "F", "32=" + quantity + "|31=" + order.price + "|");
   }
 
   private void report(Resting order, String execType, String more) {
