@@ -17,6 +17,7 @@ from .jobs import OUT, ROOT, Job, Result
 
 PYTHON = sys.executable
 SEEDS = 2000
+FIX_SEEDS = 100
 SEEDS_PER_JOB = 250
 MUTANTS_FROM_CORES = 16
 RELEASE_CORES = 6
@@ -40,10 +41,11 @@ def _python_tests() -> Iterator[Job]:
 
 
 def _seeds_and_mutants() -> Iterator[Job]:
-    for first in range(1, SEEDS, SEEDS_PER_JOB):
-        seeds = f"{first}..{first + SEEDS_PER_JOB - 1}"
-        command = ["env", "JDK_JAVA_OPTIONS=-XX:ActiveProcessorCount=2", "./twinlane", "sim"]
-        yield Job(f"seeds.{seeds}", [*command, "--seeds", seeds], patient=True)
+    sim = ["env", "JDK_JAVA_OPTIONS=-XX:ActiveProcessorCount=2", "./twinlane", "sim"]
+    for name, count, options in (("seeds", SEEDS, []), ("fix-seeds", FIX_SEEDS, ["--fix"])):
+        for first in range(1, count, SEEDS_PER_JOB):
+            seeds = f"{first}..{min(count, first + SEEDS_PER_JOB - 1)}"
+            yield Job(f"{name}.{seeds}", [*sim, "--seeds", seeds, *options], patient=True)
     # The queue runs each mutant's test on the real code, so the tool need not.
     hunt = ["--no-build", "--tests-pass", "--cores", "4"]
     many_cores = len(os.sched_getaffinity(0)) >= MUTANTS_FROM_CORES

@@ -2,6 +2,7 @@ package dev.twinlane.sim;
 
 import static dev.twinlane.fakes.World.MILLISECOND_NS;
 
+import dev.twinlane.fakes.FakeNetwork;
 import dev.twinlane.fakes.FakeNode;
 import dev.twinlane.fakes.fix.FakeFixMessage;
 import dev.twinlane.fakes.fix.FakeFixSession;
@@ -35,6 +36,7 @@ final class FixFaults {
   List<Fault> all() {
     return List.of(
         new Fault("orders that outlive their holder", this::lateOrders),
+        new Fault("orders that overtake a gap fill", this::overtakeGapFill),
         new Fault("broken takeovers", this::breakTakeovers),
         new Fault("lost numbers", this::loseNumbers),
         new Fault("garbled messages", this::garble));
@@ -43,13 +45,37 @@ final class FixFaults {
   /** What a holder wrote before it froze arrives while its successor logs on. */
   private boolean lateOrders(FakeNode target, long durationNs) {
     FakeNode holder = stage.world.node(Names.logNode(stage.siteNear(target)));
-    long replacedNs = Math.max(500 * MILLISECOND_NS, 3 * stage.plan.timeoutNs());
     long writingNs = dice.anyScale(10 * MILLISECOND_NS, 100 * MILLISECOND_NS);
-    long heldNs = writingNs + replacedNs + dice.random().nextLong(3 * stage.plan.timeoutNs());
+    long heldNs = writingNs + replacedNs() + dice.random().nextLong(3 * stage.plan.timeoutNs());
     answerLate(heldNs);
     stage.world.network().hiccup(holder.name(), Names.EXCHANGE, heldNs);
     stage.world.after(writingNs, () -> holder.pauseFor(heldNs + durationNs));
     return stage.mendAfter(writingNs + heldNs + durationNs, "the holder's pause", () -> {});
+  }
+
+  /** They arrive just after the venue has told the successor that it lacks them. */
+  private boolean overtakeGapFill(FakeNode target, long durationNs) {
+    FakeNode holder = stage.world.node(Names.logNode(stage.siteNear(target)));
+    FakeNetwork network = stage.world.network();
+    Runnable release = () -> network.healOneWay(holder.name(), Names.EXCHANGE);
+    long frozenNs = 2 * replacedNs();
+    answerLate(frozenNs);
+    network.cutOneWay(holder.name(), Names.EXCHANGE);
+    stage.world.after(50 * MILLISECOND_NS, () -> holder.pauseFor(frozenNs));
+    stage.mendAfter(frozenNs, "the hold on its orders", release);
+    return lose(
+        orderLogins,
+        message -> {
+          if (message.type().equals("2")) {
+            release.run();
+          }
+          return false;
+        },
+        frozenNs);
+  }
+
+  private long replacedNs() {
+    return Math.max(500 * MILLISECOND_NS, 3 * stage.plan.timeoutNs());
   }
 
   /** Breaks a connection with orders on their way, and the next ones at any step. */

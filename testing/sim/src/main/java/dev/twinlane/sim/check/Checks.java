@@ -160,6 +160,8 @@ public final class Checks implements Observer {
     TALLIED.forEach((words, event) -> events.count(event, message.contains(words) ? 1 : 0));
     if (message.startsWith("malformed frame")) {
       throw Events.violation(endpoint, "got a", message);
+    } else if (message.endsWith("is not its strategy's newest ID")) {
+      throw Events.violation("P2: a repeat got past the epochs, and", endpoint, message);
     }
     saysOneCopy |= message.contains("the journal has one copy");
     saysOneCopy &= !message.contains("keeps up with the journal again");
