@@ -6,6 +6,7 @@ import dev.twinlane.gateway.serve.OperatorLinks;
 import dev.twinlane.gateway.serve.ReportServer;
 import dev.twinlane.gateway.serve.WorkerLinks;
 import dev.twinlane.gateway.session.Holder;
+import dev.twinlane.gateway.state.Booked;
 import dev.twinlane.gateway.state.Outgoing;
 import dev.twinlane.io.About;
 import dev.twinlane.io.Agent;
@@ -31,6 +32,7 @@ public final class Gateway implements Agent {
   private final GatewayClock clock;
   private final Replica replica;
   private final Holder holder;
+  private final OldFills oldFills;
   private final WorkerLinks workers;
   private final FeedServer feed;
   private final ReportServer reports;
@@ -50,6 +52,7 @@ public final class Gateway implements Agent {
     Site usualLeader = config.preferredLeaders().get(topology.gatewayLog());
     holder =
         new Holder(environment, site, usualLeader, venue, passwords, clock, replica.proposer());
+    oldFills = new OldFills(environment, replica.proposer());
     workers = new WorkerLinks(replica, clock, venue.orders());
     feed = new FeedServer(replica, topology.settings());
     reports = new ReportServer(replica, topology);
@@ -75,6 +78,7 @@ public final class Gateway implements Agent {
       workers.poll();
     }
     deadlineNs = Math.min(deadlineNs, Math.min(feed.poll(nowNs), reports.poll(nowNs)));
+    oldFills.poll(replica.state().soughtFills());
     return Math.min(deadlineNs, replica.flush(nowNs));
   }
 
@@ -91,6 +95,11 @@ public final class Gateway implements Agent {
     @Override
     public void onAnswer(VenueMessage.Answer answer) {
       workers.onAnswer(answer);
+    }
+
+    @Override
+    public void onForgotten(Booked fill) {
+      oldFills.add(fill);
     }
 
     @Override

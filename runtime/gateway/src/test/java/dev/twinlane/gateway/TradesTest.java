@@ -110,22 +110,28 @@ class TradesTest {
   }
 
   @Test
-  void aFillThatIsTooOldCanBeBustedByItsQuantityButNotCorrected() {
+  void aFillThatTheStateHasForgottenIsFoundOnEitherSitesDisk() {
     rig.venue.call(
         venue -> {
-          for (int i = 1; i <= 20_002; i++) {
+          for (int i = 1; i <= 22_000; i++) {
             venue
                 .session("A")
                 .send("8", "11=%s|17=E%d|150=F|32=1|31=99|14=%d|151=1|".formatted(id, i, i));
           }
         });
-    rig.await(() -> filled() == 20_002);
-    report("17=B1|19=E1|150=H|32=1|31=99|");
-    report("17=B1|19=E1|150=H|32=1|31=99|");
-    report("17=C1|19=E2|150=G|32=5|31=99|");
+    rig.await(() -> filled() == 22_000);
+    rig.node(Site.SOUTH).crash();
+    report("17=B1|19=E1|150=H|14=21999|151=1|");
+    report("97=Y|17=B1|19=E1|150=H|14=21999|151=1|");
+    report("17=C1|19=E2|150=G|32=5|31=99|14=22003|151=1|");
+    report("17=E0|150=F|32=1|31=99|14=22004|151=0|");
+    rig.world.runFor(5 * SECOND);
+    assertThat(filled()).isEqualTo(22_004);
 
-    assertThat(filled()).isEqualTo(20_001);
-    assertThat(rig.login("A").problem()).contains("\"E2\"", "too old");
+    report("17=B2|19=NEVER|150=H|14=22004|151=0|");
+    assertThat(rig.login("A").stage()).isEqualTo(LoginStage.OPEN);
+    rig.world.runFor(125 * SECOND);
+    assertThat(rig.login("A").problem()).contains("\"NEVER\"", "unknown here");
   }
 
   @Test

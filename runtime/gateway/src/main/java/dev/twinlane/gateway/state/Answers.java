@@ -13,6 +13,9 @@ final class Answers {
   /** A request that has no answer for this long is asked after, and shown to the operator. */
   private static final long OVERDUE_NS = 2_000_000_000L;
 
+  /** How long the members may search their disks for a fill. */
+  private static final long SEARCH_NS = 120_000_000_000L;
+
   private static final Set<Execution.Kind> TRADES =
       Set.of(Execution.Kind.FILL, Execution.Kind.BUSTED, Execution.Kind.CORRECTED);
 
@@ -43,6 +46,8 @@ final class Answers {
               + login.name()
               + ": "
               + news.details().reason());
+    } else if (trades.defers(login, order, news, state.timeNs())) {
+      return;
     } else if (order == null && TRADES.contains(news.kind())) {
       order = trades.recall(login, news);
     } else if (news.kind() == Execution.Kind.INCONCLUSIVE) {
@@ -66,6 +71,18 @@ final class Answers {
       }
       apply(order, news, named);
       router.onSettled(order);
+    }
+  }
+
+  /** Books the busts that have waited for a fill. */
+  void onFound(Login login, Booked fill) {
+    for (Executions.Waiting bust : book.executions.onFound(fill)) {
+      LiveOrder order = book.find(bust.news());
+      order = order == null ? trades.recall(login, bust.news()) : order;
+      if (order != null) {
+        trades.bust(order, bust.news(), bust.orderUpdated());
+        router.onSettled(order);
+      }
     }
   }
 
@@ -101,7 +118,7 @@ final class Answers {
         acceptIfNew(order, at.implied());
         trades.fill(order, news);
       }
-      case BUSTED, CORRECTED -> trades.bust(order, news);
+      case BUSTED, CORRECTED -> trades.bust(order, news, false);
       case RESTATED -> {
         acceptIfNew(order, at.implied());
         trades.restate(order, news);
@@ -221,6 +238,12 @@ final class Answers {
     if (!login.holding().isOpen() || state.timeNs() - login.openedNs() < OVERDUE_NS) {
       return;
     }
+    book.executions
+        .take(
+            bust ->
+                bust.fill().login().equals(login.name())
+                    && state.timeNs() - bust.sinceNs() > SEARCH_NS)
+        .forEach(bust -> trades.giveUp(login, bust.news()));
     book.takeVanished(login, state.timeNs() - OVERDUE_NS).forEach(this::endVanished);
     for (Awaited one : overdue(login).toList()) {
       LiveOrder order = one.order();

@@ -33,8 +33,8 @@ final class Book {
     static final Saved EMPTY = new Saved(List.of(), List.of(), Executions.Saved.EMPTY);
   }
 
-  Book(Saved saved, Map<String, Login> logins) {
-    executions = new Executions(saved.executions);
+  Book(Saved saved, Map<String, Login> logins, Effects effects) {
+    executions = new Executions(saved.executions, effects);
     saved.accounts.forEach(account -> accounts.put(account.strategy(), new Account(account)));
     for (LiveOrder.Saved stored : saved.orders) {
       LiveOrder order = new LiveOrder(stored, Objects.requireNonNull(logins.get(stored.login())));

@@ -11,6 +11,9 @@ public interface Effects {
   /** A run of {@link Ticks} is published. The state keeps none. */
   void onTicks(byte[] run);
 
+  /** The state no longer has a fill, and may ask for it by {@link GatewayState#soughtFills}. */
+  default void onForgotten(Booked fill) {}
+
   void onNote(String text);
 
   void onAlarm(String text);

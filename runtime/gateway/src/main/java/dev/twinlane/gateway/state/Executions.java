@@ -1,113 +1,146 @@
 package dev.twinlane.gateway.state;
 
-import dev.twinlane.api.Side;
+import dev.twinlane.gateway.state.Booked.Key;
 import dev.twinlane.wire.Order;
-import java.util.Iterator;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The latest fills and restatements by their execution IDs, which busts and repeats name. */
+/**
+ * The latest fills and restatements by their execution IDs, which busts and repeats name. Older
+ * fills are left to the members' disks, and a bust of one waits here until a member has found it.
+ */
 final class Executions {
-  static final int KEPT = 20_000;
+  private static final int KEPT = 20_000;
 
-  private final Map<Key, Booked> byKey = new LinkedHashMap<>();
-  private long forgottenUpToNs;
+  private final Effects effects;
+  private final Map<Key, Booked> plain = new LinkedHashMap<>();
 
   /**
-   * One that has been reported.
-   *
-   * @param root its order's first intent
-   * @param stands false once it is busted or corrected
-   * @param successor the ID of its correction, or empty
+   * What a bust or a correction has touched stays apart, so that no older copy on a disk counts.
    */
-  record Booked(
-      String login,
-      String id,
-      byte[] root,
-      long timeNs,
-      long quantity,
-      long price,
-      boolean stands,
-      String successor) {
-    static Booked of(LiveOrder order, String id, Execution news) {
-      return new Booked(
-          order.login.name(),
-          id,
-          OrderBytes.of(order.root),
-          news.timeNs(),
-          news.lastQuantity(),
-          news.lastPrice(),
-          true,
-          "");
-    }
+  private final Map<Key, Booked> amended = new LinkedHashMap<>();
 
-    int strategy() {
-      return OrderBytes.read(root).strategy;
-    }
+  private final List<Waiting> waiting = new ArrayList<>();
+  private long forgottenUpToNs;
+  private long amendedForgottenUpToNs;
 
-    boolean isSame(Execution news) {
-      return quantity == news.lastQuantity() && price == news.lastPrice();
-    }
+  /**
+   * A bust or a correction whose fill is being sought.
+   *
+   * @param orderUpdated whether what it says of its order's totals has been taken in
+   */
+  record Waiting(Key fill, Execution news, long sinceNs, boolean orderUpdated) {}
 
-    Booked replacedBy(String correction) {
-      return new Booked(login, id, root, timeNs, quantity, price, false, correction);
-    }
+  record Saved(
+      List<Booked> plain,
+      List<Booked> amended,
+      List<Waiting> waiting,
+      long forgottenUpToNs,
+      long amendedForgottenUpToNs) {
+    static final Saved EMPTY = new Saved(List.of(), List.of(), List.of(), 0, 0);
   }
 
-  record Saved(List<Booked> booked, long forgottenUpToNs) {
-    static final Saved EMPTY = new Saved(List.of(), 0);
-  }
-
-  /** Some venues give both sides of a trade one ID, or count for each symbol. */
-  private record Key(String login, int symbol, Side side, String id) {
-    Key(String login, Order order, String id) {
-      this(login, order.symbol, order.side, id);
-    }
-  }
-
-  Executions(Saved saved) {
-    saved.booked.forEach(this::put);
+  Executions(Saved saved, Effects effects) {
+    this.effects = effects;
+    saved.plain.forEach(this::put);
+    saved.amended.forEach(this::putAmended);
+    waiting.addAll(saved.waiting);
     forgottenUpToNs = saved.forgottenUpToNs;
+    amendedForgottenUpToNs = saved.amendedForgottenUpToNs;
   }
 
   Saved saved() {
-    return new Saved(List.copyOf(byKey.values()), forgottenUpToNs);
+    return new Saved(
+        List.copyOf(plain.values()),
+        List.copyOf(amended.values()),
+        List.copyOf(waiting),
+        forgottenUpToNs,
+        amendedForgottenUpToNs);
   }
 
   @Nullable Booked find(Login login, Order order, String id) {
-    return id.isEmpty() ? null : byKey.get(new Key(login.name(), order, id));
+    return find(new Key(login.name(), order, id));
+  }
+
+  private @Nullable Booked find(Key key) {
+    return key.id().isEmpty() ? null : plain.getOrDefault(key, amended.get(key));
   }
 
   /** Returns a fill as it was last corrected, by any of its IDs. */
   @Nullable Booked latest(LiveOrder order, String id) {
     Booked fill = find(order.login, order.root, id);
     // A venue may use an ID again on a later day.
-    if (fill != null && !OrderBytes.read(fill.root).sameTerms(order.root)) {
+    if (fill != null && !OrderBytes.read(fill.root()).sameTerms(order.root)) {
       return null;
     }
-    return fill == null || fill.successor.isEmpty() ? fill : latest(order, fill.successor);
+    return fill == null || fill.successor().isEmpty() ? fill : latest(order, fill.successor());
   }
 
   void put(Booked booked) {
-    Key key = new Key(booked.login, OrderBytes.read(booked.root), booked.id);
-    byKey.remove(key);
-    byKey.put(key, booked);
-    if (byKey.size() > KEPT) {
-      Iterator<Booked> oldest = byKey.values().iterator();
-      forgottenUpToNs = Math.max(forgottenUpToNs, oldest.next().timeNs);
-      oldest.remove();
+    Booked oldest = put(booked, plain);
+    if (oldest != null) {
+      forgottenUpToNs = Math.max(forgottenUpToNs, oldest.timeNs());
+      effects.onForgotten(oldest);
     }
   }
 
-  boolean hasForgotten() {
-    return forgottenUpToNs != 0;
+  void putAmended(Booked booked) {
+    Booked oldest = put(booked, amended);
+    if (oldest != null) {
+      amendedForgottenUpToNs = Math.max(amendedForgottenUpToNs, oldest.timeNs());
+    }
   }
 
-  /** Returns whether news that is not found here may have been booked all the same. */
+  /** Returns the one that has made room, if any. */
+  private @Nullable Booked put(Booked booked, Map<Key, Booked> into) {
+    Key key = booked.key();
+    plain.remove(key);
+    amended.remove(key);
+    into.put(key, booked);
+    return into.size() > KEPT ? into.remove(into.keySet().iterator().next()) : null;
+  }
+
+  /** Returns whether a fill that is not found here may have been booked all the same. */
   boolean mayHaveForgotten(Execution news) {
+    long upToNs = Math.max(forgottenUpToNs, amendedForgottenUpToNs);
     return news.details().executionId().isEmpty()
-        || (hasForgotten() && (news.resent() || news.timeNs() <= forgottenUpToNs));
+        || (upToNs != 0 && (news.resent() || news.timeNs() <= upToNs));
+  }
+
+  /** Has a bust wait if only a disk can have its fill, and returns whether it does. */
+  boolean awaitIfForgotten(Waiting bust) {
+    boolean waits =
+        forgottenUpToNs != 0
+            && !bust.fill.id().isEmpty()
+            && find(bust.fill) == null
+            && waiting.size() < KEPT;
+    return waits && waiting.add(bust);
+  }
+
+  List<Key> sought() {
+    return waiting.isEmpty() ? List.of() : waiting.stream().map(Waiting::fill).toList();
+  }
+
+  /**
+   * Takes a fill back in, unless it may have been amended since. Returns the busts that awaited it.
+   */
+  List<Waiting> onFound(Booked fill) {
+    Key key = fill.key();
+    List<Waiting> busts =
+        take(bust -> bust.fill.equals(key) && fill.timeNs() > amendedForgottenUpToNs);
+    if (!busts.isEmpty() && find(key) == null) {
+      put(fill);
+    }
+    return busts;
+  }
+
+  List<Waiting> take(Predicate<Waiting> which) {
+    List<Waiting> taken = waiting.stream().filter(which).toList();
+    waiting.removeIf(which);
+    return taken;
   }
 }

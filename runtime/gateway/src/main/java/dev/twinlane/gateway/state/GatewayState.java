@@ -5,6 +5,7 @@ import dev.twinlane.io.Site;
 import dev.twinlane.wire.Sequences;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
@@ -72,7 +73,7 @@ public final class GatewayState {
     saved.logins.forEach(login -> logins.put(login.holding().login(), new Login(login, effects)));
     feed = new Feed(saved.feed, effects);
     reports = new ReportStream(saved.reports);
-    book = new Book(saved.book, logins);
+    book = new Book(saved.book, logins, effects);
     router = new Router(this, book, saved.ownCancels, effects);
     answers = new Answers(this, book, router, effects);
   }
@@ -138,6 +139,11 @@ public final class GatewayState {
 
   public ReportStream reports() {
     return reports;
+  }
+
+  /** Returns the forgotten fills that busts are waiting for. */
+  public List<Booked.Key> soughtFills() {
+    return book.executions.sought();
   }
 
   public long restingOrders() {
@@ -223,6 +229,8 @@ public final class GatewayState {
       router.fence(fence);
     } else if (input instanceof Input.Halt halt) {
       router.halt(halt);
+    } else if (input instanceof Input.Found found) {
+      answers.onFound(Objects.requireNonNull(logins.get(found.fill().login())), found.fill());
     } else if (input instanceof Input.Evict evict) {
       evict(site.other(), evict.generation());
     } else if (input instanceof Input.Connect connect) {

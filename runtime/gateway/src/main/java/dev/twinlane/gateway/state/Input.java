@@ -52,6 +52,10 @@ public sealed interface Input {
   @Tag(12)
   record Halt(int strategy, boolean cancelOrders) implements Input {}
 
+  /** A member has found on its disk a fill that a bust is waiting for. */
+  @Tag(19)
+  record Found(Booked fill) implements Input {}
+
   /** Claims a free order login, which leaves a hole and numbers the Logon. */
   @Tag(20)
   record Connect(String login, long connection) implements Input {}

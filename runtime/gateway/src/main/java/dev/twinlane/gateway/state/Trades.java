@@ -1,7 +1,6 @@
 package dev.twinlane.gateway.state;
 
 import dev.twinlane.api.Reason;
-import dev.twinlane.gateway.state.Executions.Booked;
 import dev.twinlane.gateway.state.ReportStream.Occasion;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
@@ -95,49 +94,72 @@ final class Trades {
     report(Report.Type.FILL, order, remember(order, news), at);
   }
 
-  /** A correction is the bust of a fill, and then another fill. */
-  void bust(LiveOrder order, Execution news) {
-    boolean corrects = news.kind() == Execution.Kind.CORRECTED && news.lastQuantity() > 0;
+  /**
+   * Puts off a bust whose fill must first be found on a disk, and returns whether it has. Its order
+   * trades on meanwhile, by the totals that the bust gives.
+   */
+  boolean defers(Login login, @Nullable LiveOrder order, Execution news, long nowNs) {
+    if (news.kind() != Execution.Kind.BUSTED && news.kind() != Execution.Kind.CORRECTED) {
+      return false;
+    }
     String named = news.details().refersTo();
-    Booked fill = executions.latest(order, named);
-    if (corrects && isRepeat(order, news)) {
+    Booked.Key fill =
+        order == null
+            ? new Booked.Key(login.name(), news.symbol(), news.side(), named)
+            : new Booked.Key(login.name(), order.root, named);
+    boolean waits =
+        executions.awaitIfForgotten(
+            new Executions.Waiting(fill, news, nowNs, order != null && !news.resent()));
+    if (waits && order != null && !news.resent()) {
+      updateTotals(order, news, 0);
+    }
+    return waits;
+  }
+
+  /** A correction is the bust of a fill, and then another fill. */
+  void bust(LiveOrder order, Execution news, boolean orderUpdated) {
+    boolean corrects = news.kind() == Execution.Kind.CORRECTED && news.lastQuantity() > 0;
+    Booked fill = executions.latest(order, news.details().refersTo());
+    if (fill == null) {
+      giveUp(order.login, news);
       return;
-    } else if (fill == null && statesAForgottenFill(news)) {
-      fill = Booked.of(order, named, news);
-    } else if (fill == null) {
-      order.login.stop(
-          "the venue took back or corrected the fill \""
-              + named
-              + "\" of "
-              + order.ids.get(0)
-              + ", which is unknown or too old here, so the books are as they were");
-      return;
-    } else if (!fill.stands()) {
+    } else if (!fill.stands() || (corrects && isRepeat(order, news))) {
       return;
     }
     Occasion at = news.occasion().because(corrects ? Reason.CORRECTION : Reason.NONE);
-    executions.put(fill.replacedBy(corrects ? news.details().executionId() : ""));
+    executions.putAmended(fill.replacedBy(corrects ? news.details().executionId() : ""));
     report(Report.Type.BUSTED, order, fill, at);
     if (corrects) {
-      report(Report.Type.FILL, order, remember(order, news), at);
+      Booked correction = Booked.of(order, news);
+      executions.putAmended(correction);
+      report(Report.Type.FILL, order, correction, at);
     }
+    if (!orderUpdated) {
+      updateTotals(
+          order,
+          news,
+          order.filledQuantity - fill.quantity() + (corrects ? news.lastQuantity() : 0));
+    }
+  }
+
+  void giveUp(Login login, Execution bust) {
+    login.stop(
+        "the venue took back or corrected the fill \""
+            + bust.details().refersTo()
+            + "\" of "
+            + bust.clientOrderId()
+            + ", which is unknown here, so the books are as they were");
+  }
+
+  private void updateTotals(LiveOrder order, Execution news, long standingQuantity) {
+    Occasion at = news.occasion();
     // Some venues go on counting a busted fill in the order's total.
-    long standing = order.filledQuantity - fill.quantity() + (corrects ? news.lastQuantity() : 0);
-    order.filledQuantity = Math.max(news.filledQuantity(), standing);
+    order.filledQuantity = Math.max(news.filledQuantity(), standingQuantity);
     order.recounted = true;
     if (news.leavesQuantity() != Execution.UNSTATED
         && news.leavesQuantity() != order.leavesQuantity) {
       restate(order, news.leavesQuantity(), 0, at.implied());
     }
-  }
-
-  private boolean statesAForgottenFill(Execution news) {
-    return executions.hasForgotten()
-        && news.kind() == Execution.Kind.BUSTED
-        && !news.resent()
-        && !news.details().refersTo().isEmpty()
-        && news.lastQuantity() > 0
-        && news.lastPrice() > 0;
   }
 
   void restate(LiveOrder order, Execution news) {
@@ -195,7 +217,7 @@ final class Trades {
   }
 
   private Booked remember(LiveOrder order, Execution news) {
-    Booked booked = Booked.of(order, news.details().executionId(), news);
+    Booked booked = Booked.of(order, news);
     executions.put(booked);
     return booked;
   }
