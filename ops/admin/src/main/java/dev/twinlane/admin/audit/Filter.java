@@ -77,7 +77,7 @@ public record Filter(
 
   private static List<Report.Type> types(String what, String outcome) {
     if (what.equals("fills") && outcome.isEmpty()) {
-      return List.of(Report.Type.FILL);
+      return List.of(Report.Type.FILL, Report.Type.BUSTED);
     } else if (!what.equals("orders")) {
       throw new BadInputException(
           what.equals("fills") ? "fills have no outcome" : "the exports are orders and fills");

@@ -352,7 +352,7 @@ public final class Selection {
       position,
       symbols.apply(order.symbol),
       Spelling.word(order.side),
-      report.fillQuantity,
+      order.side.sign() * report.bought(),
       Spelling.price(report.fillPrice),
       report.leavesQuantity,
       Spelling.time(report.timeNs),

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.twinlane.node.admin.Reported;
 import dev.twinlane.trail.Trail;
 import dev.twinlane.wire.Order;
+import dev.twinlane.wire.Report;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -90,5 +91,24 @@ class SelectionTest extends AuditFixture {
 
   private List<Trail> site() {
     return List.of(Audit.trailIn(List.of(data, archive), ScriptedLane.CLUSTER, 0));
+  }
+
+  @Test
+  void aCorrectedFillAddsUpInTheExportAndTheExplanation() throws Exception {
+    Order order = order(lane.ticks(1), 0);
+    log(Report.Type.ACCEPTED, order, 100);
+    fill(order, 100, 123_400, 0);
+    Report bust = report(Report.Type.BUSTED, order);
+    bust.fillQuantity = 100;
+    bust.fillPrice = 123_400;
+    lane.report(bust);
+    fill(order, 60, 123_400, 0);
+    lane.settle();
+
+    Audit audit = audit(List.of(data, archive));
+    assertThat(rows(audit, FILLS))
+        .map(row -> row.get("quantity"))
+        .containsExactly("100", "-100", "60");
+    assertThat(audit.explain(id(order)).order().filledQuantity()).isEqualTo(60);
   }
 }

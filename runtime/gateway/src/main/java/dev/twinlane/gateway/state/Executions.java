@@ -1,6 +1,5 @@
 package dev.twinlane.gateway.state;
 
-import dev.twinlane.gateway.state.Booked.Key;
 import dev.twinlane.wire.Order;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -17,12 +16,12 @@ final class Executions {
   private static final int KEPT = 20_000;
 
   private final Effects effects;
-  private final Map<Key, Booked> plain = new LinkedHashMap<>();
+  private final Map<Booked.Key, Booked> plain = new LinkedHashMap<>();
 
   /**
    * What a bust or a correction has touched stays apart, so that no older copy on a disk counts.
    */
-  private final Map<Key, Booked> amended = new LinkedHashMap<>();
+  private final Map<Booked.Key, Booked> amended = new LinkedHashMap<>();
 
   private final List<Waiting> waiting = new ArrayList<>();
   private long forgottenUpToNs;
@@ -33,7 +32,7 @@ final class Executions {
    *
    * @param orderUpdated whether what it says of its order's totals has been taken in
    */
-  record Waiting(Key fill, Execution news, long sinceNs, boolean orderUpdated) {}
+  record Waiting(Booked.Key fill, Execution news, long sinceNs, boolean orderUpdated) {}
 
   record Saved(
       List<Booked> plain,
@@ -63,10 +62,10 @@ final class Executions {
   }
 
   @Nullable Booked find(Login login, Order order, String id) {
-    return find(new Key(login.name(), order, id));
+    return find(new Booked.Key(login.name(), order, id));
   }
 
-  private @Nullable Booked find(Key key) {
+  private @Nullable Booked find(Booked.Key key) {
     return key.id().isEmpty() ? null : plain.getOrDefault(key, amended.get(key));
   }
 
@@ -96,8 +95,8 @@ final class Executions {
   }
 
   /** Returns the one that has made room, if any. */
-  private @Nullable Booked put(Booked booked, Map<Key, Booked> into) {
-    Key key = booked.key();
+  private @Nullable Booked put(Booked booked, Map<Booked.Key, Booked> into) {
+    Booked.Key key = booked.key();
     plain.remove(key);
     amended.remove(key);
     into.put(key, booked);
@@ -121,7 +120,7 @@ final class Executions {
     return waits && waiting.add(bust);
   }
 
-  List<Key> sought() {
+  List<Booked.Key> sought() {
     return waiting.isEmpty() ? List.of() : waiting.stream().map(Waiting::fill).toList();
   }
 
@@ -129,7 +128,7 @@ final class Executions {
    * Takes a fill back in, unless it may have been amended since. Returns the busts that awaited it.
    */
   List<Waiting> onFound(Booked fill) {
-    Key key = fill.key();
+    Booked.Key key = fill.key();
     List<Waiting> busts =
         take(bust -> bust.fill.equals(key) && fill.timeNs() > amendedForgottenUpToNs);
     if (!busts.isEmpty() && find(key) == null) {
