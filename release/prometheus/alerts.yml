@@ -68,6 +68,12 @@ groups:
         annotations:
           summary: "{{ $labels.subject }}: Find out why it broke its limits, then resume it."
           runbook: docs/runbook.md#strategyrunaway
+      - alert: GroupStopped
+        expr: min without (instance, name) (twinlane_alert_start_time_seconds{name="GroupStopped"})
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.subject }}: Check its positions, and decide whether to resume it."
+          runbook: docs/runbook.md#groupstopped
       - alert: LoginStopped
         expr: min without (instance, name) (twinlane_alert_start_time_seconds{name="LoginStopped"})
         labels: {severity: critical}

@@ -8,6 +8,7 @@ import dev.twinlane.cli.doctor.DoctorCommand;
 import dev.twinlane.cli.fleet.ApplyCommand;
 import dev.twinlane.cli.fleet.CertifyCommand;
 import dev.twinlane.cli.fleet.DeployCommand;
+import dev.twinlane.cli.fleet.GroupCommands;
 import dev.twinlane.cli.fleet.PlacementCommands;
 import dev.twinlane.cli.fleet.RestoreCommand;
 import dev.twinlane.cli.fleet.ReviseCommands;
@@ -108,6 +109,12 @@ public final class Main {
                 new ExposureCommands.ReduceOnly(out),
                 new SteerCommands.Pause(out),
                 new SteerCommands.Resume(out))
+            .section(
+                "Limit groups of strategies",
+                new GroupCommands.ListGroups(out),
+                new GroupCommands.SetGroup(out),
+                new GroupCommands.Restrict(out),
+                new GroupCommands.Resume(out))
             .section(
                 "Deploy and change strategies",
                 new ApplyCommand(out),

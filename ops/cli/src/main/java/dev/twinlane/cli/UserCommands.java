@@ -42,7 +42,7 @@ final class UserCommands {
               names = "--role",
               required = true,
               paramLabel = "ROLE",
-              description = "viewer or operator.")
+              description = "viewer, risk or operator.")
           Users.Role role)
       throws IOException {
     Credentials credentials = Users.draw(name);

@@ -104,10 +104,12 @@ class RestoreTest {
       String terms = " --home south --symbols 3,1,2 --state-mb 2 --data lots=DIR/lots";
       cluster.run("deploy --class Keeper --name keeper" + terms + jar).succeeded();
       cluster.run("subscribe keeper --drop 2").succeeded();
+      cluster.run("set-group firm --strategies * --max-position 1=400").succeeded();
       cluster.run("open-market").succeeded();
       cluster.await("orders", "keeper");
       awaitSnapshotWithTheOrder(cluster, "north");
       awaitSnapshotWithTheOrder(cluster, "south");
+      cluster.await(restore("north") + " --dry-run", "Group firm comes back");
     }
 
     try (LocalCluster cluster = start(fresh)) {
@@ -139,6 +141,7 @@ class RestoreTest {
       cluster.run("open-market").succeeded();
       cluster.run("lift --all").succeeded();
       cluster.await("positions", "-293");
+      assertThat(cluster.run("groups").succeeded()).containsPattern("firm +1 +S1 short +\\d+ +400");
     }
 
     String verify = "log verify DIR/data/south.log DIR/archive/south.log";

@@ -29,6 +29,7 @@ final class Api {
     routes.addAll(new HaltRoutes(desk).routes());
     routes.addAll(new FleetRoutes(desk).routes());
 
+    routes.addAll(new GroupRoutes(desk).routes());
     routes.addAll(new MonitorRoutes(desk).routes());
 
     routes.addAll(new AuditRoutes(desk).routes());

@@ -37,6 +37,7 @@ final class BoardRoutes {
       long timeMs,
       long ageMs,
       String now,
+      boolean hasGroups,
       @JsonUnwrapped Board board) {}
 
   private record Drawn(View view, Board board) {}
@@ -66,6 +67,8 @@ final class BoardRoutes {
             drawn.view.timeMs(),
             drawn.view.ageMs(),
             Deadline.after(Duration.ZERO),
+            drawn.view.survey().lanes().values().stream()
+                .anyMatch(lane -> !lane.groupStops().isEmpty()),
             drawn.board));
   }
 

@@ -6,6 +6,7 @@ import dev.twinlane.admin.client.Uploader;
 import dev.twinlane.admin.fleet.Edit;
 import dev.twinlane.admin.fleet.Fleet;
 import dev.twinlane.admin.fleet.FleetFile;
+import dev.twinlane.admin.fleet.GroupSpec;
 import dev.twinlane.admin.fleet.Outcome;
 import dev.twinlane.admin.fleet.Plan;
 import dev.twinlane.admin.fleet.Roster;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 public record FleetRoutes(Desk desk) {
   public static final int MAX_BLOCK_BYTES = 4 << 20;
 
+  public static final String APPLY_GROUPS = "apply-groups";
   private static final int MAX_FLEET_BYTES = 8 << 20;
   private static final Duration SECOND_LOOK = Duration.ofSeconds(3);
 
@@ -125,8 +127,16 @@ public record FleetRoutes(Desk desk) {
             "oneSite",
             "timeoutSeconds"));
     routes.add(
-        change("deploy", (fleet, body) -> fleet.deploy(target(body).strategies(), body.dataBytes)));
+        change(
+            "deploy",
+            (fleet, body) -> {
+              if (target(body).groups() != null) {
+                throw new BadInputException("deploy takes no groups; give them to apply");
+              }
+              return fleet.deploy(target(body).strategies(), body.dataBytes);
+            }));
     routes.add(change("apply", (fleet, body) -> fleet.apply(target(body), body.dataBytes)));
+    routes.add(change(APPLY_GROUPS, (fleet, body) -> fleet.applyGroups(target(body))));
     REVISIONS.forEach(
         (action, done) ->
             routes.add(
@@ -186,11 +196,13 @@ public record FleetRoutes(Desk desk) {
   private Reply export() throws IOException {
     Roster roster = roster(0);
     List<Spec> specs = roster.specs();
+    List<GroupSpec> groups = roster.groupSpecs();
     List<String> gaps = roster.gaps();
     return new Reply(
-        new Fleet.Target(specs, false),
+        new Fleet.Target(specs, false, groups.isEmpty() ? null : groups, List.of()),
         () ->
-            Stream.concat(gaps.stream().map(gap -> "# " + gap), FleetFile.write(specs).stream())
+            Stream.concat(
+                    gaps.stream().map(gap -> "# " + gap), FleetFile.write(specs, groups).stream())
                 .toList(),
         gaps.isEmpty());
   }
@@ -206,7 +218,9 @@ public record FleetRoutes(Desk desk) {
     Plan plan =
         body.target == null
             ? fleet.plan(REVISIONS.containsKey(action) ? edit(body).as(action) : edit(body))
-            : fleet.plan(body.target, action.equals("deploy"));
+            : action.equals(APPLY_GROUPS)
+                ? fleet.planGroups(body.target)
+                : fleet.plan(body.target, action.equals("deploy"));
     return json(plan);
   }
 
@@ -260,7 +274,7 @@ public record FleetRoutes(Desk desk) {
     return new Fleet(roster(body.timeoutSeconds), seen, user);
   }
 
-  private Roster roster(int timeoutSeconds) {
+  Roster roster(int timeoutSeconds) {
     return new Roster(
         desk.operator(), desk.survey(), desk.symbols(), Timeouts.of(timeoutSeconds, 30));
   }
@@ -279,7 +293,7 @@ public record FleetRoutes(Desk desk) {
     return body.edit;
   }
 
-  private static Reply reply(Outcome outcome) {
+  static Reply reply(Outcome outcome) {
     return new Reply(
         new Reply.Message(String.join("\n", outcome.lines())), outcome::lines, outcome.good());
   }

@@ -49,5 +49,19 @@ public enum Denial {
   /** An operator allows only must-send hedges, and orders that shrink a position. */
   REDUCE_ONLY,
   /** The feed is silent, and the order is neither must-send nor shrinks a position. */
-  FEED_SILENT
+  FEED_SILENT,
+  /**
+   * The gross value would pass the strategy's share of a group's limit. The share may soon grow.
+   */
+  GROUP_GROSS,
+  /** Likewise for the net value. */
+  GROUP_NET,
+  /** Likewise for the position in the order's symbol. */
+  GROUP_POSITION,
+  /**
+   * One of its groups has reached its limit on the day's loss, and the order closes no position.
+   */
+  GROUP_LOSS,
+  /** The symbol is on a group's restricted list, and the order closes no position. */
+  RESTRICTED
 }

@@ -7,6 +7,7 @@ import dev.twinlane.engine.orders.OrderDesk;
 import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.FeedSilence;
+import dev.twinlane.wire.LimitEntry;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.ReportsLate;
@@ -74,7 +75,8 @@ final class LaneEvents {
   /** The first grant goes to a replica that is level, and its fence shows that it can send. */
   private boolean mayStart(long clockNs) {
     return fields.get(Field.FENCED_EPOCH) != 0
-        && (clockNs >= fields.get(Field.PRICES_BY_NS) || ledger.prices.areAllKnown());
+        && (clockNs >= fields.get(Field.PRICES_BY_NS)
+            || (ledger.prices.areAllKnown() && !ledger.shares.isAwaited()));
   }
 
   /** Applies one of the rare entries that are addressed to this replica. */
@@ -87,6 +89,11 @@ final class LaneEvents {
       replica.apply(change);
     } else if (entry instanceof ChangeEntry.WoundUp end) {
       replica.bookkeeper().windUp(end.epoch());
+    } else if (entry instanceof LimitEntry.Binding binding) {
+      bind(binding);
+    } else if (entry instanceof LimitEntry.Share share) {
+      ledger.shares.apply(share);
+      askForReport();
     } else if (entry instanceof Entry.Session session) {
       session(session);
     } else if (entry instanceof Entry.FeedGap gap) {
@@ -127,6 +134,22 @@ final class LaneEvents {
     }
   }
 
+  private void bind(LimitEntry.Binding binding) {
+    if (ledger.shares.apply(binding, runner.cursor().position)) {
+      cancelOrders();
+    }
+    ledger.shareCheck.forgetSums();
+    if (binding.limited()) {
+      hasChores = true;
+      askForReport();
+    }
+  }
+
+  private void askForReport() {
+    ledger.demand.onSharesChanged();
+    runner.announceCondition();
+  }
+
   /** Has the orders that are open now cancelled, from the next clock entry on. */
   void cancelOrders() {
     fields.raise(Field.CANCEL_BELOW_ID, OrderIds.of(runner.cursor().position, 0));
@@ -148,6 +171,7 @@ final class LaneEvents {
     }
     tellNews();
     hasChores = desk.cancelBelow(fields.get(Field.CANCEL_BELOW_ID)) || runner.catchingUp;
+    hasChores |= desk.cancelRestricted();
     runner.announceIntents();
     runner.cursor().causedBy(Order.Cause.TIMER, clockNs);
   }

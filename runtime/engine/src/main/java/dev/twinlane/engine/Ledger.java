@@ -1,6 +1,7 @@
 package dev.twinlane.engine;
 
 import dev.twinlane.engine.former.GuessedGroups;
+import dev.twinlane.engine.orders.Demand;
 import dev.twinlane.engine.orders.DenialTally;
 import dev.twinlane.engine.orders.ExactBooks;
 import dev.twinlane.engine.orders.GroupTable;
@@ -12,6 +13,8 @@ import dev.twinlane.engine.orders.MissedReports;
 import dev.twinlane.engine.orders.OpenOrders;
 import dev.twinlane.engine.orders.Positions;
 import dev.twinlane.engine.orders.RecentFills;
+import dev.twinlane.engine.orders.ShareCheck;
+import dev.twinlane.engine.orders.Shares;
 import dev.twinlane.state.Memory;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
@@ -44,6 +47,9 @@ public final class Ledger {
   public final Restraints restraints;
   public final DenialTally denials = new DenialTally();
   public final HedgeCheck hedgeCheck;
+  public final Shares shares;
+  public final ShareCheck shareCheck;
+  public final Demand demand;
 
   private final List<Region> regions = new ArrayList<>();
   private final Groups formerGroups;
@@ -75,6 +81,9 @@ public final class Ledger {
     groupTable = new GroupTable(legs, orders, fields);
     restraints = new Restraints(fields);
     hedgeCheck = new HedgeCheck(this);
+    shares = new Shares(takeFromTail(Shares.words(symbols)), subscription);
+    shareCheck = new ShareCheck(this, takeFromTail(ShareCheck.WORDS));
+    demand = new Demand(this);
     subscription.parameterUse.refuseLateReadsWhile(() -> fields.follows(Rule.EXACT_PARAMETERS));
   }
 
@@ -97,7 +106,9 @@ public final class Ledger {
             + ExactBooks.words(symbols)
             + symbols
             + MissedReports.words(deployment.limits())
-            + RecentFills.words(deployment.limits().openOrders()));
+            + RecentFills.words(deployment.limits().openOrders())
+            + Shares.words(symbols)
+            + ShareCheck.WORDS);
   }
 
   static long headBytes(Deployment deployment) {
@@ -212,6 +223,7 @@ public final class Ledger {
       groups().forgetEnded();
     }
     hedgeCheck.renewAllowance();
+    shareCheck.forgetSums();
   }
 
   /**

@@ -4,6 +4,7 @@ import dev.twinlane.io.Site;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.FeedSilence;
+import dev.twinlane.wire.LimitEntry;
 import dev.twinlane.wire.Records;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Ticks;
@@ -31,6 +32,18 @@ public final class LocalLane {
     replayer = new Replayer(List.of(replica), listener);
     nextClockNs = clockFrom(timeNs + 1);
     append(new Entry.Rules(Entry.Rules.LATEST, timeNs));
+    if (replica.epoch() == 0) {
+      append(
+          new LimitEntry.Binding(
+              replica.strategy(),
+              0,
+              LimitEntry.Binding.FIRM,
+              false,
+              false,
+              List.of(),
+              List.of(),
+              true));
+    }
     append(new Entry.Grant(replica.strategy(), Site.NORTH, 1));
     Report fenced = new Report();
     fenced.type = Report.Type.FENCED;
@@ -98,6 +111,10 @@ public final class LocalLane {
   }
 
   public void append(Entry entry) {
+    if (entry instanceof LimitEntry) {
+      // Only these grow with the symbols.
+      record.wrap(new byte[Math.max(record.capacity(), BODY + Entry.CODEC.toBytes(entry).length)]);
+    }
     apply(Entry.CODEC.encode(entry, record, BODY));
   }
 

@@ -29,7 +29,10 @@ public final class Replayer {
      */
     default void onOutcome(Replica replica, Order order, Report.Type outcome) {}
 
-    /** A replica's epoch, fenced epoch, fault or contradiction changed, or a change stopped it. */
+    /**
+     * A replica's epoch, fenced epoch, fault or contradiction changed, a change stopped it, or its
+     * usage is due.
+     */
     default void onCondition(Replica replica) {}
 
     /** Every replica whose position is now exactly {@code position} is at a checkpoint. */

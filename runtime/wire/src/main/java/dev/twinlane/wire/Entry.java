@@ -38,6 +38,7 @@ public sealed interface Entry
         Entry.FeedGap,
         FeedSilence,
         ReportsLate,
+        LimitEntry,
         Entry.Grant,
         Entry.Halt,
         Entry.Handover,

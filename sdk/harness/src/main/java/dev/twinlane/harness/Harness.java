@@ -60,6 +60,7 @@ public final class Harness implements AutoCloseable {
   private final Map<String, DataSet> data;
   private final Counterparty exchange = new Counterparty(this::report);
   private final List<SentOrder> unread = new ArrayList<>();
+  private final GroupLimits group = new GroupLimits(this::number, this::limit);
   private Replica replica;
   private LocalLane lane;
   private final long stepsALook;
@@ -208,6 +209,17 @@ public final class Harness implements AutoCloseable {
   public Harness reduceOnly(boolean on) {
     lane.append(new Entry.ReduceOnly(Entry.Halt.ALL, on, false, ""));
     return settle();
+  }
+
+  /** Returns the limits of the strategy's group, of which there are none at first. */
+  public GroupLimits group() {
+    return group;
+  }
+
+  private void limit(List<Entry> entries) {
+    entries.forEach(lane::append);
+    lane.append(new Entry.Clock(nowNs, 0, 0));
+    settle();
   }
 
   /** Has the exchange reject the next request that it gets. */

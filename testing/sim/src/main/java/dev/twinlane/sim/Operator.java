@@ -153,6 +153,14 @@ final class Operator implements Agent {
     request(Site.NORTH, lane, order(entry), answered);
   }
 
+  /**
+   * Gives a command that is no longer valid once it is logged, and so needs an ID to be repeated.
+   */
+  void commandOnce(int lane, Entry entry, long id, Runnable done) {
+    var command = new AdminMessage.Command(List.of(Entry.CODEC.toBytes(entry)), id, 0, false);
+    request(Site.NORTH, lane, command, expectNone(done));
+  }
+
   private static AdminMessage order(Entry entry) {
     return new AdminMessage.Command(List.of(Entry.CODEC.toBytes(entry)));
   }

@@ -8,6 +8,7 @@ import dev.twinlane.wire.Settings;
 import java.io.PrintStream;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +73,10 @@ final class Trial {
     if (smallDisks) {
       nemesis.diskFaults().shrinkLogDisks();
     }
+    Dice grouping = new Dice(new SplittableRandom(plan.exchange().seed()));
+    Optional<GroupFaults> groups =
+        grouping.oneIn(4) ? Optional.of(new GroupFaults(stage, grouping)) : Optional.empty();
+    groups.ifPresent(GroupFaults::start);
     undeployed = plan.deployments().size();
     int early = undeployed > 1 && lateness.oneIn(4) ? undeployed - 1 : undeployed;
     plan.deployments().subList(0, early).forEach(first -> deploy(stage, first));
@@ -98,6 +103,7 @@ final class Trial {
     await(stage, "the close", flow::close);
     await(stage, "settled", progress::settled);
     stage.checks.orders().checkCancellations();
+    groups.ifPresent(GroupFaults::judge);
     if (plan.topology().settings().archiveRetentionMs() == Settings.DEFAULTS.archiveRetentionMs()) {
       stage.lanes().forEach(lane -> lane.readBack(world));
     }

@@ -4,6 +4,7 @@ import dev.twinlane.admin.audit.LogDirectories;
 import dev.twinlane.node.lane.state.HaltState;
 import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.LimitEntry;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -28,6 +29,12 @@ public final class LoggedRestraints {
   /** By ID, the halts that nodes obeyed without a log, as they do once the majority is lost. */
   private final Map<Long, Entry.Halt> latched = new LinkedHashMap<>();
 
+  private LimitEntry.Policy policy = LimitEntry.Policy.EMPTY;
+
+  public LimitEntry.Policy policy() {
+    return policy;
+  }
+
   void addLatched(List<Entry.Halt> halts) {
     halts.forEach(halt -> latched.put(halt.id(), halt));
   }
@@ -43,6 +50,8 @@ public final class LoggedRestraints {
       } else if (change.action() == Entry.Change.Action.RESUME) {
         stopped.remove(change.deployment().name());
       }
+    } else if (entry instanceof LimitEntry.Policy next && next.number() > policy.number()) {
+      policy = next;
     } else if (entry instanceof ChangeEntry.Doubt doubt) {
       doubted.add(doubt.strategy());
     } else if (entry instanceof Entry.Rebuild order) {

@@ -339,7 +339,7 @@ public final class Operator implements AutoCloseable {
   }
 
   /** Returns a lane's leader, once it has shown by a commit that no other has succeeded it. */
-  String provenLeader(int lane, Duration timeout) throws IOException {
+  public String provenLeader(int lane, Duration timeout) throws IOException {
     AdminMessage nothing = new AdminMessage.Command(List.of());
     return askLeader(lane, nothing, timeout);
   }

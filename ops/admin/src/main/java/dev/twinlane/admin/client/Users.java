@@ -32,10 +32,12 @@ public record Users(List<User> users) {
   private static final Pattern NAME = Pattern.compile("[\\p{L}\\p{N}][\\p{L}\\p{N}._@-]{0,63}");
   private static final int SECRET_BYTES = 20;
 
-  /** What a user may do: look, or also act. */
+  /** What a user may do: look, also set limits and stop trading, or do anything. */
   public enum Role {
     @JsonProperty("viewer")
     VIEWER,
+    @JsonProperty("risk")
+    RISK,
     @JsonProperty("operator")
     OPERATOR;
 

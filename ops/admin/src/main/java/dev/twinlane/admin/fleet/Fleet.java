@@ -1,8 +1,12 @@
 package dev.twinlane.admin.fleet;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.twinlane.admin.client.Basis;
 import dev.twinlane.admin.client.Parallel;
 import dev.twinlane.admin.health.Health;
+import dev.twinlane.io.BadInputException;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.wire.Deployment;
 import java.io.IOException;
@@ -11,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The operator's requests to deploy and change strategies. Each is safe to repeat. It throws {@link
@@ -23,9 +29,52 @@ public record Fleet(Roster roster, Basis seen, String who) {
   /**
    * What the cluster's strategies are to be.
    *
-   * @param prune whether to retire those that are not listed
+   * @param prune whether to retire those that are not listed, and remove such groups
+   * @param groups null leaves all groups as they are
+   * @param stoppedGroups those of them that are to be stopped for their loss, as in a backup
    */
-  public record Target(List<Spec> strategies, boolean prune) {}
+  public record Target(
+      List<Spec> strategies,
+      boolean prune,
+      @JsonInclude(JsonInclude.Include.NON_NULL)
+          @JsonSetter(nulls = Nulls.SET, contentNulls = Nulls.FAIL)
+          @Nullable List<GroupSpec> groups,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> stoppedGroups) {
+    public Target(List<Spec> strategies, boolean prune) {
+      this(strategies, prune, null, List.of());
+    }
+  }
+
+  /** Compares the cluster with the groups of a target that has no strategies. */
+  public Plan planGroups(Target target) throws IOException {
+    GroupChange change = groupsAlone(target);
+    List<String> lines = change.lines();
+    int pending = lines.size();
+    lines.addAll(change.misses(roster.names()));
+    return Plan.of(List.of(), List.of(), lines, pending, roster.shown());
+  }
+
+  public Outcome applyGroups(Target target) throws IOException {
+    return groupsAlone(target).commit(seen, who);
+  }
+
+  /** Changes a part of one group, or makes it. */
+  public Outcome setGroup(GroupSpec spec, List<String> unrestricted) throws IOException {
+    GroupChange change = GroupChange.editing(roster, spec, unrestricted);
+    return Outcome.join(
+        List.of(new Outcome(change.misses(roster.names()), true), change.commit(seen, who)));
+  }
+
+  public Outcome resumeGroup(String name) throws IOException {
+    return GroupChange.resuming(roster, name).commit(seen, who);
+  }
+
+  private GroupChange groupsAlone(Target target) throws IOException {
+    if (target.groups == null || !target.strategies.isEmpty()) {
+      throw new BadInputException("this action takes groups, and no strategies");
+    }
+    return GroupChange.toward(roster, target);
+  }
 
   /** Compares the cluster with a target. {@code deployOnly} is as for {@link #deploy}. */
   public Plan plan(Target target, boolean deployOnly) throws IOException {
@@ -42,11 +91,21 @@ public record Fleet(Roster roster, Basis seen, String who) {
     }
     lines.addAll(roster.gaps());
     int retired = target.prune ? difference.unlisted().size() : 0;
+    int groups = 0;
+    if (target.groups != null) {
+      GroupChange change = GroupChange.toward(roster, target);
+      groups = change.lines().size();
+      lines.addAll(change.lines());
+      lines.addAll(
+          change.misses(
+              Stream.concat(roster.names().stream(), target.strategies.stream().map(Spec::name))
+                  .toList()));
+    }
     return Plan.of(
         difference.steps(),
         difference.running(),
         lines,
-        difference.steps().size() + retired,
+        difference.steps().size() + retired + groups,
         roster.shown());
   }
 
@@ -66,9 +125,22 @@ public record Fleet(Roster roster, Basis seen, String who) {
     requireSeen(difference.steps());
     roster.describe(leaving).forEach(seen::requireSeen);
     Parallel.map(leaving, roster::requireFlat);
-    Outcome rolled = roll(difference, dataBytes);
+    GroupChange groups = target.groups == null ? null : GroupChange.toward(roster, target);
+    Rollout rollout = new Rollout(roster, who, difference.steps());
+    rollout.rehearse(dataBytes);
+    // The limits come first, so that no new strategy trades without them.
+    Outcome limited = groups == null ? Outcome.join(List.of()) : groups.commit(seen, who);
+    Outcome rolled;
+    try {
+      rolled = rollout.commit("is as listed");
+    } catch (BadInputException refused) {
+      if (groups == null || groups.lines().isEmpty()) {
+        throw refused;
+      }
+      throw new IOException("the groups are changed, but " + refused.getMessage(), refused);
+    }
     return Outcome.join(
-        List.of(rolled, new Steering(roster, seen, who).retireEach(leaving, false, true)));
+        List.of(limited, rolled, new Steering(roster, seen, who).retireEach(leaving, false, true)));
   }
 
   /** Changes strategies. {@code done} says how one stands afterwards. */

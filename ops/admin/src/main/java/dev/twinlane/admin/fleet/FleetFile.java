@@ -4,17 +4,23 @@ import dev.twinlane.admin.toml.Section;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.RiskGroup;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.tomlj.Toml;
 
-/** A fleet as TOML: one {@code [[strategies]]} table for each. */
+/**
+ * A fleet as TOML: one {@code [[strategies]]} table for each, and one {@code [[groups]]} table for
+ * each group.
+ */
 public final class FleetFile {
   private static final int MAX_BYTES = 8 << 20;
   private static final String STORED = "sha256:";
@@ -26,14 +32,50 @@ public final class FleetFile {
 
   private FleetFile() {}
 
+  /** What a file lists. A part is null if the file lacks its key. */
+  public record Content(@Nullable List<Spec> strategies, @Nullable List<GroupSpec> groups) {}
+
   /** Reads a file, or throws {@link BadInputException} with the line and the cause. */
-  public static List<Spec> read(Path file, Hasher jars, Hasher dataSets) {
-    Section top = Section.read(file, "fleet", MAX_BYTES).allow("strategies");
+  public static Content read(Path file, Hasher jars, Hasher dataSets) {
+    Section top = Section.read(file, "fleet", MAX_BYTES).allow("strategies", "groups");
     top.require(
-        top.has("strategies"),
+        top.has("strategies") || top.has("groups"),
         "strategies",
         "the fleet needs a [[strategies]] table for each strategy");
-    return top.tables("strategies").stream().map(table -> spec(table, jars, dataSets)).toList();
+    return new Content(
+        top.has("strategies")
+            ? top.tables("strategies").stream().map(table -> spec(table, jars, dataSets)).toList()
+            : null,
+        top.has("groups") ? top.tables("groups").stream().map(FleetFile::group).toList() : null);
+  }
+
+  /** Reads one {@code [[groups]]} table. */
+  public static GroupSpec group(Section table) {
+    table.allow(
+        "name",
+        "strategies",
+        "max_gross",
+        "max_net",
+        "max_position",
+        "max_day_loss",
+        "restricted",
+        "self_trade");
+    Section positions = table.table("max_position");
+    return new GroupSpec(
+        table.where("name"),
+        table.text("name"),
+        table.texts("strategies"),
+        limit(table, "max_gross"),
+        limit(table, "max_net"),
+        positions.keys().stream()
+            .collect(Collectors.toMap(key -> key, key -> positions.whole(key, 1, RiskGroup.MOST))),
+        limit(table, "max_day_loss"),
+        table.texts("restricted"),
+        table.has("self_trade") ? table.choice("self_trade", GroupSpec.SELF_TRADE_WORDS) : "");
+  }
+
+  private static @Nullable Long limit(Section table, String key) {
+    return table.has(key) ? table.whole(key, 1, RiskGroup.MOST) : null;
   }
 
   private static Spec spec(Section table, Hasher jars, Hasher dataSets) {
@@ -86,8 +128,8 @@ public final class FleetFile {
   /**
    * Returns the lines of a file. It names jars and data sets by the hashes that the cluster holds.
    */
-  public static List<String> write(List<Spec> specs) {
-    List<String> lines = new ArrayList<>();
+  public static List<String> write(List<Spec> specs, List<GroupSpec> groups) {
+    List<String> lines = new ArrayList<>(specs.isEmpty() ? List.of("strategies = []") : List.of());
     for (Spec spec : specs) {
       lines.add("[[strategies]]");
       lines.add("name = " + quote(spec.name()));
@@ -103,7 +145,34 @@ public final class FleetFile {
       new TreeMap<>(spec.limits()).forEach((key, value) -> lines.add(key + " = " + value));
       lines.add("");
     }
-    return specs.isEmpty() ? List.of("strategies = []") : lines;
+    for (GroupSpec group : groups) {
+      lines.add("[[groups]]");
+      lines.add("name = " + quote(group.name()));
+      terms(group).forEach((key, value) -> lines.add(key + " = " + value));
+      lines.add("");
+    }
+    return lines;
+  }
+
+  /** Returns what a group states beside its name, as keys and the text of their values. */
+  static Map<String, String> terms(GroupSpec group) {
+    Map<String, String> terms = new LinkedHashMap<>();
+    terms.put("strategies", list(group.strategies()));
+    terms.put("max_gross", Objects.toString(group.maxGross(), ""));
+    terms.put("max_net", Objects.toString(group.maxNet(), ""));
+    terms.put(
+        "max_position",
+        group.maxPosition().isEmpty()
+            ? ""
+            : new TreeMap<>(group.maxPosition())
+                .entrySet().stream()
+                    .map(entry -> quote(entry.getKey()) + " = " + entry.getValue())
+                    .collect(Collectors.joining(", ", "{", "}")));
+    terms.put("max_day_loss", Objects.toString(group.maxDayLoss(), ""));
+    terms.put("restricted", group.restricted().isEmpty() ? "" : list(group.restricted()));
+    terms.put("self_trade", group.selfTrade().isEmpty() ? "" : quote(group.selfTrade()));
+    terms.values().removeIf(String::isEmpty);
+    return terms;
   }
 
   private static String list(List<String> texts) {

@@ -57,6 +57,19 @@ public final class Roster {
     return Basis.of(survey, operator.config().topology().lanes());
   }
 
+  GroupStanding groups() throws IOException {
+    return GroupStanding.proven(operator, timeout);
+  }
+
+  /** Returns the groups, as a file would state them. */
+  public List<GroupSpec> groupSpecs() throws IOException {
+    return groups().policy().groups().stream().map(group -> GroupSpec.of(group, symbols)).toList();
+  }
+
+  List<String> names() throws IOException {
+    return all().stream().map(Health.StrategyHealth::name).toList();
+  }
+
   Layout layout() throws IOException {
     all();
     return Layout.of(operator.config(), survey);

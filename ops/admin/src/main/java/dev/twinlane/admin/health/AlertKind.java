@@ -20,6 +20,7 @@ public enum AlertKind {
   STRATEGY_SUSPENDED(Severity.CRITICAL, 0.25, "Make sure that both replicas run, then rebuild it."),
   STRATEGY_FAULTED(Severity.CRITICAL, 0, "Cancel its orders, then upgrade it to a corrected jar."),
   STRATEGY_RUNAWAY(Severity.CRITICAL, 0, "Find out why it broke its limits, then resume it."),
+  GROUP_STOPPED(Severity.CRITICAL, 0, "Check its positions, and decide whether to resume it."),
   LOGIN_STOPPED(Severity.CRITICAL, 0, "Reconcile with the venue, then restart the login."),
   ORDER_UNANSWERED(Severity.CRITICAL, 2, "Ask the venue what became of it, then settle it."),
   SITE_LOST(Severity.CRITICAL, 0.25, "Check that the other site trades, then bring this one back."),

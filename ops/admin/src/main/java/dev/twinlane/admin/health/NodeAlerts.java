@@ -7,6 +7,8 @@ import dev.twinlane.log.MemberStatus;
 import dev.twinlane.log.Trouble;
 import dev.twinlane.node.admin.AdminMessage.LaneStatus;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.LimitEntry;
+import dev.twinlane.wire.RiskGroup;
 import dev.twinlane.wire.Topology;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,11 +39,23 @@ final class NodeAlerts {
     }
     members.forEach((node, lanes) -> lanes.forEach(member -> found.checkMember(node, member)));
     found.checkNodes(spare);
+    survey
+        .lane(LimitEntry.Policy.LANE)
+        .ifPresent(lane -> lane.groupStops().forEach(found::checkGroup));
     found.alerts.addAll(Copies.alerts(survey));
     for (Site site : Site.values()) {
       found.checkSite(topology, site);
     }
     return found.alerts;
+  }
+
+  private void checkGroup(String name, RiskGroup.LossStop stop) {
+    if (stop.stopped()) {
+      add(
+          AlertKind.GROUP_STOPPED,
+          name,
+          "it has reached its limit on the day's loss, and only closes positions");
+    }
   }
 
   private void checkSite(Topology topology, Site site) {

@@ -55,7 +55,8 @@ class RehearsalTest extends ScriptedNodes {
             null,
             0,
             List.of(),
-            List.of());
+            List.of(),
+            Map.of());
     Survey survey =
         new Survey(
             Map.of("north.log/0", lane, "south.log/0", lane),

@@ -85,7 +85,8 @@ class FleetFileTest {
               Map.of("state_mb", 3L),
               Map.of(text.get(), HASH),
               null);
-      assertThat(read(String.join("\n", FleetFile.write(List.of(spec))))).containsExactly(spec);
+      assertThat(read(String.join("\n", FleetFile.write(List.of(spec), List.of()))))
+          .containsExactly(spec);
     }
   }
 
@@ -111,6 +112,7 @@ class FleetFileTest {
 
   private List<Spec> read(String text) throws IOException {
     return FleetFile.read(
-        Files.writeString(directory.resolve("fleet.toml"), text), file -> HASH, file -> HASH);
+            Files.writeString(directory.resolve("fleet.toml"), text), file -> HASH, file -> HASH)
+        .strategies();
   }
 }

@@ -189,7 +189,8 @@ class AlertsTest {
               Retention.NONE,
               Long.MAX_VALUE,
               List.of(),
-              all));
+              all,
+              Map.of()));
     }
     MemberStatus witness = members.get("witness");
     return Health.of(

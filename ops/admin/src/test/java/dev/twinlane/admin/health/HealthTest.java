@@ -198,7 +198,8 @@ class HealthTest {
             Retention.NONE,
             Long.MAX_VALUE,
             List.of(),
-            List.of()));
+            List.of(),
+            Map.of()));
     Health health = Health.of(ONE_LANE, new Survey(lanes, Map.of(), null, Map.of()));
     assertThat(health.alerts())
         .filteredOn(alert -> alert.name() == AlertKind.SITE_DECLARED_GONE)
@@ -410,7 +411,8 @@ class HealthTest {
         Retention.NONE,
         Long.MAX_VALUE,
         List.of(),
-        List.of(strategies));
+        List.of(strategies),
+        Map.of());
   }
 
   private static MemberStatus member(String role, String waiting, List<Trouble> troubles) {

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -36,7 +37,8 @@ public final class ApplyCommand extends RolloutCommand {
 
   @Option(
       names = "--prune",
-      description = "Also retires the strategies that the file does not list.")
+      description =
+          "Also retires the strategies that the file does not list, and removes such groups. It leaves alone a kind that the file lacks.")
   boolean prune;
 
   @Mixin Uploads uploads = new Uploads();
@@ -47,8 +49,13 @@ public final class ApplyCommand extends RolloutCommand {
 
   @Override
   protected int run(ApiClients desks) throws IOException {
-    List<Spec> specs = FleetFile.read(file, uploads::jar, uploads::dataSet);
-    FleetRoutes.Change change = change(new Fleet.Target(specs, prune), null, false, uploads);
+    FleetFile.Content content = FleetFile.read(file, uploads::jar, uploads::dataSet);
+    List<Spec> specs = Objects.requireNonNullElse(content.strategies(), List.of());
+    if (content.strategies() == null) {
+      action = FleetRoutes.APPLY_GROUPS;
+    }
+    FleetRoutes.Change change =
+        change(new Fleet.Target(specs, prune, content.groups(), List.of()), null, false, uploads);
     ApiClient desk = desks.best();
     Plan plan = plan(desk, change);
     Map<String, String> places =
@@ -57,8 +64,13 @@ public final class ApplyCommand extends RolloutCommand {
     List<String> lines = new ArrayList<>(plan.lines());
     lines.add(
         plan.pending() == 0
-            ? "Every listed strategy is as the file says."
-            : "Strategies to change: " + plan.pending() + ".");
+            ? "Every listed "
+                + (content.groups() == null ? "strategy" : "strategy and group")
+                + " is as the file says."
+            : (content.groups() == null ? "Strategies" : "Strategies and groups")
+                + " to change: "
+                + plan.pending()
+                + ".");
     if (!json || !yes || plan.pending() == 0) {
       print(new Reply(new Reply.Message(String.join("\n", lines)), () -> lines, true));
     }

@@ -6,6 +6,7 @@ import dev.twinlane.engine.Restraints;
 import dev.twinlane.engine.SavedState;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.RiskGroup;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -23,6 +24,7 @@ final class CopiedRestraints {
 
   private final LoggedRestraints logged;
   private final Set<String> paused = new HashSet<>();
+  private long newestPolicy;
   private final Set<String> doubted = new HashSet<>();
   private final Set<String> reduceOnly = new HashSet<>();
 
@@ -40,6 +42,7 @@ final class CopiedRestraints {
     Deployment deployment = saved.deployment();
     String name = deployment.name();
     Restraints restraints = saved.ledger().restraints;
+    newestPolicy = Math.max(newestPolicy, saved.ledger().shares.policy());
     boolean faulted = SavedState.exists(saved) && !saved.fault().isEmpty();
     if (restraints.awaitsResume() || faulted || deployment.retired() || logged.isStopped(name)) {
       paused.add(name);
@@ -80,6 +83,26 @@ final class CopiedRestraints {
 
   Set<String> haltReasons(String scope) {
     return halts.getOrDefault(scope, Set.of());
+  }
+
+  /**
+   * Returns a line for each group. The audit trail is written every few seconds, so a snapshot can
+   * be newer.
+   */
+  List<String> describeGroups() {
+    List<String> lines = new ArrayList<>();
+    for (RiskGroup group : logged.policy().groups()) {
+      lines.add(
+          "Group "
+              + group.name()
+              + " comes back"
+              + (group.lossStop().stopped() ? ", stopped for its loss." : "."));
+    }
+    if (newestPolicy > logged.policy().number()) {
+      lines.add(
+          "THE COPY LACKS THE LAST CHANGE OF GROUPS. Check twinlane groups before you lift the halt.");
+    }
+    return lines;
   }
 
   /** Returns a line for each restraint of a strategy. */

@@ -7,6 +7,7 @@ import dev.twinlane.admin.backup.VenueBook;
 import dev.twinlane.admin.client.HaltOutcome;
 import dev.twinlane.admin.client.SymbolNames;
 import dev.twinlane.admin.fleet.Fleet;
+import dev.twinlane.admin.fleet.GroupSpec;
 import dev.twinlane.admin.fleet.Spec;
 import dev.twinlane.api.Strategy;
 import dev.twinlane.desk.ExposureRoutes;
@@ -27,6 +28,7 @@ import dev.twinlane.server.Json;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Instrument;
+import dev.twinlane.wire.RiskGroup;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
@@ -137,6 +139,11 @@ public final class RestoreCommand extends RolloutCommand {
     out.printf(
         "To restore: %d. Deployed already, and left as they are: %d.%n",
         absent.size() + unfinished.size(), all.size() - absent.size() - unfinished.size());
+    restraints.describeGroups().forEach(out::println);
+    List<RiskGroup> groups = copy.loggedRestraints().policy().groups();
+    if (!groups.isEmpty() && !absent.isEmpty()) {
+      restoreGroups(groups, desk);
+    }
     if (dryRun) {
       return 0;
     }
@@ -170,6 +177,26 @@ public final class RestoreCommand extends RolloutCommand {
         "All trading is halted. Check twinlane positions, and then end the restore's own halt:");
     out.println("  twinlane lift --all --halt " + String.join(",", own.ids()));
     return 0;
+  }
+
+  /** Brings the groups back before any strategy, but for those that the new cluster has already. */
+  private void restoreGroups(List<RiskGroup> saved, ApiClient desk) throws IOException {
+    List<String> present =
+        desk.read(desk.ask("/api/groups", null, patience()), JsonNode.class)
+            .path("groups")
+            .findValuesAsText("name");
+    List<RiskGroup> absent =
+        saved.stream().filter(group -> !present.contains(group.name())).toList();
+    List<String> stopped =
+        absent.stream().filter(group -> group.lossStop().stopped()).map(RiskGroup::name).toList();
+    List<GroupSpec> specs = absent.stream().map(group -> GroupSpec.of(group, symbols)).toList();
+    FleetRoutes.Change change =
+        change(new Fleet.Target(List.of(), false, specs, stopped), null, false, new Uploads());
+    if (dryRun) {
+      plan(desk, change).lines().forEach(out::println);
+    } else {
+      require(carryOut(desk, change));
+    }
   }
 
   private void printOtherHalts(List<String> own, ApiClient desk) throws IOException {

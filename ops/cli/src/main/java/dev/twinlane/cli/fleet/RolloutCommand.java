@@ -19,7 +19,7 @@ abstract class RolloutCommand extends DeskAction {
   /** A desk gives up by itself, but allows each worker time for its data and state. */
   private static final Duration LONGEST = Duration.ofHours(6);
 
-  private final String action;
+  String action;
 
   RolloutCommand(PrintStream out, String action) {
     super(out, 30);

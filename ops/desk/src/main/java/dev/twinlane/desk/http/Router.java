@@ -11,11 +11,22 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Takes an authenticated request to its route. Every action passes the check of its role here. */
 public final class Router {
+  /** None of these starts a strategy, or ends a restraint that an operator gave it. */
+  private static final Set<String> RISK_ACTIONS =
+      Set.of(
+          "/api/apply-groups",
+          "/api/set-group",
+          "/api/resume-group",
+          "/api/halt",
+          "/api/pause",
+          Route.UPLOADS + "plan");
+
   private final List<Route> routes;
   private final ActionLog actions;
   private final Consumer<Throwable> onBug;
@@ -79,8 +90,13 @@ public final class Router {
             .filter(route -> route.method().equals(method))
             .findFirst()
             .orElseThrow(() -> new Refusal(405, path + " takes " + here.get(0).method()));
-    if (!method.equals(Route.GET) && user.role() != Users.Role.OPERATOR) {
+    if (!method.equals(Route.GET) && user.role() == Users.Role.VIEWER) {
       throw new Refusal(403, user.name() + " is a viewer, and can change nothing");
+    } else if (!method.equals(Route.GET)
+        && user.role() == Users.Role.RISK
+        && !RISK_ACTIONS.contains(path)) {
+      throw new Refusal(
+          403, user.name() + " has the risk role, which can only change groups, halt and pause");
     }
     return found;
   }

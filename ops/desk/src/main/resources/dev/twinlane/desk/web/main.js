@@ -16,6 +16,7 @@ import { charts } from "./charts.js";
 import { Confirmation } from "./confirmation.js";
 import { exposureDetails, strategyDetails } from "./details.js";
 import { duration, plain } from "./format.js";
+import { groups } from "./groups.js";
 import { Timeline, alertList } from "./lists.js";
 import { actionButton, badge, otherDesks } from "./parts.js";
 import { lanes, sites } from "./sites.js";
@@ -44,6 +45,12 @@ function setPending(action) {
   pending = action;
   draw();
 }
+
+const RISK_PATHS = ["/api/halt", "/api/pause", "/api/resume-group"];
+const CONFIRM_BY_ROLE = {
+  operator: setPending,
+  risk: Object.assign((action) => setPending(action), { paths: RISK_PATHS }),
+};
 
 function open(view) {
   opened = view;
@@ -120,6 +127,7 @@ function panels(board, stale, confirm) {
     { class: stale ? "stale" : "" },
     summary(board, points, stale),
     h(Cancelled, { board, confirm }),
+    groups(board, confirm),
     h(
       "div",
       { class: "columns" },
@@ -147,7 +155,7 @@ function drawPage() {
   const board = withKeys(feeds.board.value);
   const ageMs = feeds.board.ageMs + (board?.ageMs ?? 0);
   const problem = trouble(ageMs);
-  const confirm = board?.role === "operator" ? setPending : null;
+  const confirm = CONFIRM_BY_ROLE[board?.role] ?? null;
   document.title = `${problem ? "NOT LIVE · " : ""}Twinlane${board ? ` · ${board.desk}` : ""}`;
   render(
     [

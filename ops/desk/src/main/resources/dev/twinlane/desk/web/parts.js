@@ -21,8 +21,12 @@ export function panel(id, title, aside, ...content) {
 export const line = (tone, text) => h("p", null, badge(tone, text));
 export const note = (...content) => h("p", { class: "note" }, ...content);
 
-/** A button that opens an action's confirmation. Viewers get no `confirm`, and so no button. */
+/**
+ * A button that opens an action's confirmation. Viewers get no `confirm`, and so no button. One that
+ * has `paths` gives buttons only for those.
+ */
 export function actionButton(confirm, action, text, attributes) {
+  if (confirm?.paths?.includes(action.path) === false) return null;
   const onClick = () => confirm(action);
   return confirm && h("button", { "aria-label": action.title, ...attributes, onClick }, text);
 }

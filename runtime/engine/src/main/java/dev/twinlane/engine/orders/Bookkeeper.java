@@ -44,6 +44,7 @@ public final class Bookkeeper {
   }
 
   public void report(Report report) {
+    ledger.shareCheck.onReport(report);
     long epoch = fields.get(ReplicaFields.Field.EPOCH);
     if (report.type == Report.Type.CANCELLED_UNSENT) {
       if (report.epoch == epoch) {

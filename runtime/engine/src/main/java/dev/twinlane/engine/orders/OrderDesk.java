@@ -193,10 +193,23 @@ public final class OrderDesk implements Ticket, Receipt {
                   ? asHedge(i)
                   : risk.reduction(leg.symbol, leg.side, leg.quantity + alongside(i)));
     }
+    if (verdict == Denial.NONE && ledger.shares.isLimited()) {
+      ledger.shareCheck.begin();
+      for (int i = 0; i < legCount; i++) {
+        Leg leg = legs.get(i);
+        long against = earlierShares(i, leg.side.opposite());
+        verdict =
+            either(
+                verdict,
+                ledger.shareCheck.leg(leg.symbol, leg.side, leg.quantity, alongside(i), against));
+      }
+      verdict = byShareOfValue(verdict);
+    }
     verdict = risk.conclude(verdict, legCount);
     Groups groups = ledger.groups();
     if (verdict == Denial.NONE) {
       groups.makeRoom(legCount);
+      ledger.shareCheck.onSaved();
     }
     for (int i = 0; i < legCount && verdict == Denial.NONE; i++) {
       Leg leg = legs.get(i);
@@ -208,6 +221,7 @@ public final class OrderDesk implements Ticket, Receipt {
       intent.postOnly = postOnly;
       intent.auction = auction;
       intent.profile = profile;
+      intent.selfTradeGroup = ledger.shares.selfTradeGroup();
       intent.tag = ledger.fields.follows(Rule.TAGS_SENT) ? tag : 0;
       save(leg.quantity, leg.price, mustSend);
       boolean marked = mustSend && ledger.fields.follows(Rule.ONLY_HEDGES_PASS);
@@ -245,12 +259,18 @@ public final class OrderDesk implements Ticket, Receipt {
           risk.terms(target.symbol(), target.side(), quantity, price, false, target.isForOpen(), 0);
       verdict = either(verdict, risk.reduction(target.symbol(), target.side(), quantity));
     }
+    if (verdict == Denial.NONE && ledger.shares.isLimited()) {
+      ledger.shareCheck.begin();
+      verdict =
+          byShareOfValue(ledger.shareCheck.leg(target.symbol(), target.side(), quantity, 0, 0));
+    }
     // An order that has just ended, or is about to, is no matter for the operator.
     if (verdict != Denial.UNKNOWN_ORDER && verdict != Denial.ALREADY_CANCELLING) {
       verdict = risk.conclude(verdict, 1);
     }
     if (verdict == Denial.NONE) {
       amend(Order.Kind.REPLACE, quantity, price);
+      ledger.shareCheck.onSaved();
       // The old quantity can nearly all fill before the new one takes its place.
       ledger.positions.addWorking(target.symbol(), target.side(), quantity);
     }
@@ -301,6 +321,16 @@ public final class OrderDesk implements Ticket, Receipt {
     }
   }
 
+  /** Ends the check against the groups' limits, of a request whose legs got {@code verdict}. */
+  private Denial byShareOfValue(Denial verdict) {
+    Denial whole =
+        verdict == Denial.NONE ? ledger.shareCheck.value(runner.knownMarketNs()) : verdict;
+    if (ledger.demand.urges(runner.timeNs())) {
+      runner.announceCondition();
+    }
+    return whole;
+  }
+
   /** Checks a leg of a must-send order against reduce-only. */
   private Denial asHedge(int index) {
     if (!ledger.restraints.isReduceOnly() || !ledger.fields.follows(Rule.ONLY_HEDGES_PASS)) {
@@ -328,11 +358,15 @@ public final class OrderDesk implements Ticket, Receipt {
 
   /** Returns the quantity of the earlier legs that have the same symbol and side. */
   private long alongside(int index) {
+    return earlierShares(index, legs.get(index).side);
+  }
+
+  private long earlierShares(int index, Side side) {
     Leg leg = legs.get(index);
     long quantity = 0;
     for (int i = 0; i < index; i++) {
       Leg earlier = legs.get(i);
-      quantity += earlier.symbol == leg.symbol && earlier.side == leg.side ? earlier.quantity : 0;
+      quantity += earlier.symbol == leg.symbol && earlier.side == side ? earlier.quantity : 0;
     }
     return quantity;
   }
@@ -367,6 +401,7 @@ public final class OrderDesk implements Ticket, Receipt {
     intent.postOnly = false;
     intent.auction = Order.Auction.NONE;
     intent.profile = 0;
+    intent.selfTradeGroup = 0;
     intent.tag = 0;
     intent.failedChanges =
         kind == Order.Kind.CANCEL ? (int) ledger.fields.get(ReplicaFields.Field.FAILED_CHANGES) : 0;
@@ -417,5 +452,17 @@ public final class OrderDesk implements Ticket, Receipt {
       cancel(target.orderId());
     }
     return row > 0;
+  }
+
+  /** Likewise for the orders from before their symbols were restricted. */
+  public boolean cancelRestricted() {
+    boolean any = false;
+    for (int row = 0; ledger.shares.isLimited() && row < ledger.orders.size(); row++) {
+      if (target.at(row).orderId() < ledger.shares.restrictedFromId(target.symbol())) {
+        cancel(target.orderId());
+        any = true;
+      }
+    }
+    return any;
   }
 }

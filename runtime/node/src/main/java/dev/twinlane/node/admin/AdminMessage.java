@@ -13,6 +13,7 @@ import dev.twinlane.log.MemberStatus;
 import dev.twinlane.state.snapshot.Snapshots;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.RiskGroup;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -333,7 +334,8 @@ public sealed interface AdminMessage {
       Retention retention,
       long shortestAgeNs,
       List<WorkerPath> paths,
-      List<StrategyStatus> strategies)
+      List<StrategyStatus> strategies,
+      Map<String, RiskGroup.LossStop> groupStops)
       implements AdminMessage {
     public LaneStatus with(List<StrategyStatus> all) {
       return new LaneStatus(
@@ -357,7 +359,8 @@ public sealed interface AdminMessage {
           retention,
           shortestAgeNs,
           paths,
-          all);
+          all,
+          groupStops);
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.twinlane.node.lane;
 
 import dev.twinlane.log.ReplicatedLog;
+import dev.twinlane.node.lane.limits.Binder;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Records;
 import dev.twinlane.wire.Settings;
@@ -10,7 +11,7 @@ import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
 
 /** Gathers one leader's entries into batches, for one term. */
-public final class Appender {
+public final class Appender implements Binder.Output {
   /** Enough for a tick's share of its batch, and for the same tick in the other lanes. */
   private static final int DISK_BYTES_PER_TICK = 64;
 
@@ -70,7 +71,13 @@ public final class Appender {
     return nextPosition - 1;
   }
 
-  void add(Entry entry) {
+  @Override
+  public boolean isOpen() {
+    return current() && hasRoom() && !resting();
+  }
+
+  @Override
+  public void add(Entry entry) {
     finish(Entry.CODEC.encode(entry, batch, body()), 1);
   }
 

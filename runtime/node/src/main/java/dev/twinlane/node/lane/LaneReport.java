@@ -67,7 +67,8 @@ final class LaneReport {
             from == 0 ? new EmissionReport(state, seats, nowNs).paths() : List.of(),
             all.subList(from, to).stream()
                 .map(h -> strategy(h, state, traffic, present, flowAtNs, nowNs))
-                .toList());
+                .toList(),
+            state.stakes.groupStops());
     return to == all.size()
         ? status
         : new AdminMessage.Part(AdminMessage.CODEC.toBytes(status), to);

@@ -5,10 +5,12 @@ import dev.twinlane.io.Link;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.ReplicatedLog;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.lane.limits.Binder;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.LimitEntry;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Settings;
 import java.util.ArrayList;
@@ -25,6 +27,7 @@ final class Leadership {
   private static final int HELD_TAG = Entry.CODEC.tagOf(Entry.SnapshotsHeld.class);
   private static final int OUTCOME_TAG = Entry.CODEC.tagOf(ChangeEntry.Outcome.class);
   private static final int UNANSWERED_TAG = Entry.CODEC.tagOf(Entry.Unanswered.class);
+  private static final int USAGE_TAG = Entry.CODEC.tagOf(LimitEntry.Usage.class);
   private static final int HALT_TAG = Entry.CODEC.tagOf(Entry.Halt.class);
 
   private final LaneState state;
@@ -87,6 +90,8 @@ final class Leadership {
       if (!due.hashes().isEmpty() && appender.hasRoom()) {
         appender.add(due);
       }
+    } else if (Codec.tag(buffer, offset) == USAGE_TAG) {
+      binder().propose((LimitEntry.Usage) Entry.CODEC.decode(buffer, offset, length));
     } else if (Codec.tag(buffer, offset) == OUTCOME_TAG) {
       propose((ChangeEntry.Outcome) Entry.CODEC.decode(buffer, offset, length));
     } else if (Codec.tag(buffer, offset) == UNANSWERED_TAG) {
@@ -143,13 +148,17 @@ final class Leadership {
     return hosted != null && held.equals(hosted.held(held.site(), held.worker()));
   }
 
+  Binder binder() {
+    return sequencer.binder;
+  }
+
   Leases leases() {
     return leases;
   }
 
   /** Returns whether a command could be checked against the state and logged now. */
   boolean takesCommands() {
-    return commander == null && current() && appender.hasRoom();
+    return commander == null && current() && appender.hasRoom() && binder().isSettled();
   }
 
   /**
@@ -191,6 +200,7 @@ final class Leadership {
     mover.poll(nowNs);
     sequencer.poll(nowNs);
     long deadlineNs = Math.min(leases.poll(nowNs), granter.poll(nowNs));
+    deadlineNs = Math.min(deadlineNs, binder().poll(nowNs));
     appender.flush();
     grantEvents.poll(nowNs);
     return deadlineNs;

@@ -23,6 +23,7 @@ import dev.twinlane.node.lane.command.CommandNotes;
 import dev.twinlane.node.lane.command.Commands;
 import dev.twinlane.node.lane.command.LaneRoom;
 import dev.twinlane.node.lane.feed.RecordPacking;
+import dev.twinlane.node.lane.limits.LimitService;
 import dev.twinlane.node.lane.peer.PeerLog;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
@@ -66,6 +67,7 @@ public final class LogLane implements Agent {
   private final ReportWatch reportWatch = new ReportWatch();
   private final Fitness fitness;
   private final CommandNotes notes;
+  private final LimitService limits;
   private LaneState state;
   private @Nullable LogReader reader;
   private @Nullable Leadership leadership;
@@ -118,6 +120,7 @@ public final class LogLane implements Agent {
             this::propose);
     streams = new WorkerStreams(site, log, peerLog, topology.settings().streamFramesPerSecond());
     state = new LaneState(new byte[0], events);
+    limits = new LimitService(environment, topology, lane, () -> state);
 
     Predicate<String> workers =
         node -> Names.workerOf(node) > 0 && Names.siteOf(node).equals(Optional.of(site));
@@ -218,13 +221,17 @@ public final class LogLane implements Agent {
   private long lead(long nowNs) {
     if (leadership != null && !leadership.current()) {
       leadership.end();
+      limits.onTermEnded();
       leadership = null;
     }
     if (leadership == null && log.leading() && state.position >= log.inheritedPosition()) {
       leadership =
           new Leadership(log, state, site, traffic, inputs, topology.settings(), events, nowNs);
+      limits.onLeading(leadership.binder(), log.term());
     }
-    return leadership == null ? Long.MAX_VALUE : leadership.poll(nowNs);
+    return leadership == null
+        ? Long.MAX_VALUE
+        : Math.min(leadership.poll(nowNs), limits.poll(nowNs));
   }
 
   private void propose(Entry entry) {

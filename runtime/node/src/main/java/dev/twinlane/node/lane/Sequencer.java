@@ -3,6 +3,7 @@ package dev.twinlane.node.lane;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.node.lane.feed.RecentFeed;
+import dev.twinlane.node.lane.limits.Binder;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.stream.Symbols;
 import dev.twinlane.node.venue.Source;
@@ -11,6 +12,7 @@ import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.FeedSilence;
 import dev.twinlane.wire.Finalize;
 import dev.twinlane.wire.Input;
+import dev.twinlane.wire.LimitEntry;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.Settings;
@@ -40,6 +42,8 @@ final class Sequencer {
 
   /** A night of 17 hours that was missed is told in steps of a minute. */
   private static final long MOST_CLOCKS_PER_SILENCE = 1000;
+
+  final Binder binder;
 
   private final LaneState state;
   private final WorkerHealth seats;
@@ -80,6 +84,7 @@ final class Sequencer {
     this.seats = seats;
     this.appender = appender;
     this.inputs = inputs;
+    binder = new Binder(state, appender);
     this.recent = inputs.recent();
     // At the default, a quarter of a second of 2,000,000 ticks: a far feed keeps up too.
     int window = Math.max(256, settings.logMemoryBytes() / Ticks.TICK_BYTES / 8);
@@ -122,6 +127,7 @@ final class Sequencer {
         appender.addLeavingOpen(
             new Entry.LateStart(deployment.strategy(), logTimeNs() + WAIT_FOR_PRICES_NS));
       }
+      binder.behind(deploys.get(i)).ifPresent(appender::addLeavingOpen);
       haltOfAll.ifPresent(halt -> appender.addLeavingOpen(halt.repeatedFor(deployment.name())));
       reduceAll.ifPresent(order -> appender.addLeavingOpen(order.repeatedFor(deployment.name())));
       if (appender.full() || i == deploys.size() - 1) {
@@ -159,12 +165,19 @@ final class Sequencer {
       version = Math.max(version, order.version());
       addRulesAndOpen();
       return;
+    } else if (entry instanceof LimitEntry.Policy policy) {
+      binder.command(policy);
+      return;
     }
-    appender.add(entry);
+    appender.addLeavingOpen(entry);
     if (entry instanceof Entry.Change change) {
+      binder.behind(change).ifPresent(appender::addLeavingOpen);
       symbols.add(change.deployment().subscribed());
     } else if (entry instanceof Entry.ReduceOnly order) {
       reduceAll = order.standingForAll(reduceAll);
+    }
+    if (appender.full()) {
+      appender.flush();
     }
   }
 

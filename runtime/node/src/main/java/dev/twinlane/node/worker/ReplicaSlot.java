@@ -415,6 +415,15 @@ final class ReplicaSlot {
         .ifPresent(epoch -> proposer.propose(new ChangeEntry.WoundUp(strategy(), epoch)));
   }
 
+  /** Tells the log what the replica, which must be still, uses of its groups' limits. */
+  void proposeUsage() {
+    if (standing.part().speaksForSite() && !isReliving()) {
+      read(still -> still.ledger().demand.report(still))
+          .flatMap(usage -> usage)
+          .ifPresent(proposer::propose);
+    }
+  }
+
   /** Tells the log how its pending change went, if the replica has passed that. */
   void proposeOutcome() {
     if (!proposingOutcome

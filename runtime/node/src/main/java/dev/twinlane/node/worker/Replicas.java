@@ -355,6 +355,9 @@ final class Replicas implements Agent {
     faultTraces.look(replica);
     slot.noteContradiction(replica);
     condemnIfDamaged(slot, replica);
+    if (replica.ledger().demand.isReportDue()) {
+      slot.proposeUsage();
+    }
     if (replica.stoppedBy().isPresent() && !slot.condemned) {
       reviser.onStopped(slot, replica);
     }
@@ -380,6 +383,7 @@ final class Replicas implements Agent {
     }
     slot.hashes.add(position, hash);
     compareWithAgreed(slot);
+    slot.proposeUsage();
     if (position > slot.standing.agreed() && slot.standing.part().speaksForSite()) {
       hashes.add(position, new Entry.Hash(slot.strategy(), slot.rebuild, hash), nowNs);
     }

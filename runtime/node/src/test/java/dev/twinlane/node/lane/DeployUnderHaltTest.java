@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Entry.Halt;
+import dev.twinlane.wire.LimitEntry;
 import dev.twinlane.wire.Records;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,6 +48,7 @@ class DeployUnderHaltTest {
         .containsExactly(
             Entry.CODEC.tagOf(Entry.Deploy.class),
             Entry.CODEC.tagOf(Entry.LateStart.class),
+            Entry.CODEC.tagOf(LimitEntry.Binding.class),
             Entry.CODEC.tagOf(Halt.class),
             Entry.CODEC.tagOf(Entry.Rules.class),
             Entry.CODEC.tagOf(Entry.Session.class));

@@ -54,6 +54,8 @@ public final class LogFacts {
   final ReductionCheck reductions;
   private final HaltCheck halts;
   private final LimitCheck limits;
+  private final ShareLogCheck shares;
+  private final GroupCheck groups;
   private final Report report = new Report();
   private long lastOpenNs;
   private IntConsumer moved = strategy -> {};
@@ -65,6 +67,8 @@ public final class LogFacts {
     reductions = new ReductionCheck(plan, events);
     halts = new HaltCheck(plan, events, this::leaseNs);
     limits = new LimitCheck(plan);
+    shares = new ShareLogCheck(plan, events);
+    groups = new GroupCheck(plan, events);
     positions = new long[plan.topology().lanes()];
     nextFeedSequences = new long[positions.length];
     nextReportSequences = new long[positions.length];
@@ -104,6 +108,10 @@ public final class LogFacts {
 
   public HaltCheck halts() {
     return halts;
+  }
+
+  public GroupCheck groups() {
+    return groups;
   }
 
   LimitCheck limits() {
@@ -166,6 +174,9 @@ public final class LogFacts {
           advance(nextFeedSequences, lane, Ticks.firstSequence(buffer, body), position);
           nextFeedSequences[lane] = Ticks.nextSequence(buffer, body);
           checkDay(lane, nextFeedSequences[lane], position);
+          for (int i = 0; i < Ticks.count(Records.bodyLength(buffer, record)); i++) {
+            groups.onTick(buffer.getLong(Ticks.at(body, i)));
+          }
         }
         case Report.TAG -> {
           report.read(buffer, body, Records.bodyLength(buffer, record));
@@ -181,6 +192,7 @@ public final class LogFacts {
       advance(nextReportSequences, lane, report.sequence, position);
       checkDay(lane, report.sequence, position);
       reductions.logged(position, report);
+      groups.logged(report);
     } else if (report.epoch != epochs[report.order.strategy]) {
       events.log(endpoint, "cancellation void after a grant", "at", position);
     } else {
@@ -204,6 +216,8 @@ public final class LogFacts {
     readMove(endpoint, position, entry);
     halts.logged(lane, position, entry);
     reductions.logged(lane, position, entry);
+    shares.logged(lane, position, entry);
+    groups.logged(position, entry);
     if (entry instanceof ChangeEntry.Outcome outcome) {
       changes.logged(outcome);
     } else if (entry instanceof Entry.Change change) {

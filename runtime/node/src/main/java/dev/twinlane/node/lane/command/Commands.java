@@ -9,6 +9,7 @@ import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.lane.Appender;
 import dev.twinlane.node.lane.artifact.DataStore;
 import dev.twinlane.node.lane.artifact.JarStore;
+import dev.twinlane.node.lane.limits.PolicyCheck;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.wire.AuditEntry;
@@ -18,6 +19,7 @@ import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.EntryKinds;
 import dev.twinlane.wire.Finalize;
 import dev.twinlane.wire.Handling;
+import dev.twinlane.wire.LimitEntry;
 import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Ticks;
 import java.util.ArrayList;
@@ -126,6 +128,9 @@ public final class Commands {
             order.strategy().equals(Entry.Halt.ALL)
                 || deployed.values().stream().anyMatch(one -> order.covers(one.name())),
             "no such strategy in lane " + lane);
+      } else if (entry instanceof LimitEntry.Policy policy) {
+        require(command.entries().size() == 1, "a change of groups is a command by itself");
+        check(policy, state);
       } else if (entry instanceof Entry.Lift lift) {
         checkLifting(lift.operator(), bytes);
       } else if (entry instanceof Entry.EndHalts end) {
@@ -242,6 +247,18 @@ public final class Commands {
     require(!hosted.agreement.isAbandoned(), name + " has no replica left");
     require(hosted.hold.stands(), name + " must be halted before a replica is adopted");
     require(state.gone != order.site(), order.site().label() + " is declared gone");
+  }
+
+  private void check(LimitEntry.Policy policy, LaneState state) {
+    require(lane == LimitEntry.Policy.LANE, "groups are set in lane " + LimitEntry.Policy.LANE);
+    require(
+        state.versionToLead() >= LimitEntry.SINCE,
+        "groups need the cluster's new version; run cluster finalize first");
+    require(!policy.operator().isBlank(), "a change of groups needs its operator's name");
+    checkOperator(policy.operator());
+    PolicyCheck.requireSeen(
+        state.stakes.policy, policy.number() == state.stakes.policy.number() + 1);
+    PolicyCheck.check(policy);
   }
 
   private void check(Entry.Move move, LaneState state) {

@@ -11,6 +11,7 @@ import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.EntryKinds;
 import dev.twinlane.wire.FeedSilence;
 import dev.twinlane.wire.Input;
+import dev.twinlane.wire.LimitEntry;
 import dev.twinlane.wire.Records;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Sequences;
@@ -74,7 +75,8 @@ public final class LaneState {
       @Since(4) Entry.Rules rules,
       @Since(4) List<Long> cursors,
       @Since(4) long feedSilentSinceNs,
-      @Since(4) List<String> changedJars) {}
+      @Since(4) List<String> changedJars,
+      @Since(4) Stakes.Saved stakes) {}
 
   private final Listener listener;
   private final Report report = new Report();
@@ -83,6 +85,7 @@ public final class LaneState {
 
   public final Absences absences = new Absences();
   public final Decisions decisions = new Decisions();
+  public final Stakes stakes = new Stakes();
 
   /** The workers that take no further strategies. */
   public final Set<Integer> retired = new TreeSet<>();
@@ -148,6 +151,7 @@ public final class LaneState {
       absences.handovers.addAll(saved.drains());
       absences.maintenance.addAll(saved.maintenance());
       decisions.load(saved.decisions());
+      stakes.load(saved.stakes());
       retired.addAll(saved.retired());
       changedJars.addAll(saved.changedJars());
       saved.claims().forEach(this::apply);
@@ -194,7 +198,8 @@ public final class LaneState {
             rules,
             cursors.save(),
             feedSilentSinceNs,
-            List.copyOf(changedJars));
+            List.copyOf(changedJars),
+            stakes.save());
     return () -> CODEC.toBytes(summary);
   }
 
@@ -208,7 +213,16 @@ public final class LaneState {
 
   /** Returns the version under which this release leads the lane. */
   public int versionToLead() {
-    return Versions.OWN.toLead(version(), version() == 0 && sources == null);
+    return Versions.OWN.toLead(version(), isNew());
+  }
+
+  private boolean isNew() {
+    return version() == 0 && sources == null;
+  }
+
+  /** Returns whether self-trades are prevented for a strategy of which no group says otherwise. */
+  public boolean preventsSelfTrade() {
+    return isNew() ? versionToLead() >= LimitEntry.SINCE : stakes.preventsSelfTrade;
   }
 
   private void adopt(Entry.Rules next) {
@@ -319,7 +333,10 @@ public final class LaneState {
     if (entry instanceof Entry.Clock clock) {
       tell(clock);
     } else if (entry instanceof Entry.Rules next) {
+      stakes.preventsSelfTrade |= isNew() && next.version() >= LimitEntry.SINCE;
       adopt(next);
+    } else if (entry instanceof LimitEntry limit) {
+      stakes.apply(limit, this);
     } else if (entry instanceof Entry.Commanded command) {
       decisions.remember(command);
     } else if (entry instanceof Entry.LeaseLimit limit) {

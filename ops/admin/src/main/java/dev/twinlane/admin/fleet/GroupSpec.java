@@ -1,0 +1,131 @@
+package dev.twinlane.admin.fleet;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import dev.twinlane.admin.client.SymbolNames;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.node.lane.limits.PolicyCheck;
+import dev.twinlane.wire.RiskGroup;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A group as people state it. A part that is null or empty sets no limit.
+ *
+ * @param where its file and line, or empty
+ * @param selfTrade {@code deny}, {@code allow} or empty
+ */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public record GroupSpec(
+    String where,
+    String name,
+    List<String> strategies,
+    @Nullable Long maxGross,
+    @Nullable Long maxNet,
+    @JsonSetter(nulls = Nulls.AS_EMPTY, contentNulls = Nulls.FAIL) Map<String, Long> maxPosition,
+    @Nullable Long maxDayLoss,
+    List<String> restricted,
+    String selfTrade) {
+  static final List<String> SELF_TRADE_WORDS = List.of("deny", "allow");
+
+  public static GroupSpec of(RiskGroup group, SymbolNames symbols) {
+    Map<String, Long> positions = new TreeMap<>();
+    group.maxPosition().forEach((symbol, most) -> positions.put(symbols.spelling(symbol), most));
+    return new GroupSpec(
+        "",
+        group.name(),
+        group.strategies(),
+        ifSet(group.maxGross()),
+        ifSet(group.maxNet()),
+        positions,
+        ifSet(group.maxDayLoss()),
+        group.restricted().stream().map(symbols::spelling).toList(),
+        group.selfTrade() == RiskGroup.SelfTrade.UNSAID
+            ? ""
+            : group.selfTrade().name().toLowerCase(Locale.ROOT));
+  }
+
+  private static @Nullable Long ifSet(long limit) {
+    return limit == 0 ? null : limit;
+  }
+
+  /** Returns a group of this name that has no members and no limits. */
+  RiskGroup blank() {
+    return new RiskGroup(
+        name,
+        List.of(),
+        0,
+        0,
+        Map.of(),
+        0,
+        List.of(),
+        RiskGroup.SelfTrade.UNSAID,
+        RiskGroup.LossStop.NONE);
+  }
+
+  /**
+   * Returns a group with what this states laid over it, or throws {@link BadInputException}.
+   *
+   * @param unrestricted symbols to take off its restricted list
+   */
+  RiskGroup over(RiskGroup base, List<String> unrestricted, SymbolNames symbols) {
+    try {
+      if (!selfTrade.isEmpty() && !SELF_TRADE_WORDS.contains(selfTrade)) {
+        throw new BadInputException("self-trades can be set to deny or allow, not " + selfTrade);
+      }
+      RiskGroup group =
+          new RiskGroup(
+              name,
+              strategies.isEmpty() ? base.strategies() : strategies,
+              limit(maxGross, base.maxGross()),
+              limit(maxNet, base.maxNet()),
+              positionsOver(base, symbols),
+              limit(maxDayLoss, base.maxDayLoss()),
+              restrictedOver(base, unrestricted, symbols),
+              selfTrade.isEmpty()
+                  ? base.selfTrade()
+                  : RiskGroup.SelfTrade.valueOf(selfTrade.toUpperCase(Locale.ROOT)),
+              base.lossStop());
+      PolicyCheck.check(group);
+      return group;
+    } catch (BadInputException refused) {
+      throw Difference.refusal(where, String.valueOf(refused.getMessage()));
+    }
+  }
+
+  private Map<Integer, Long> positionsOver(RiskGroup base, SymbolNames symbols) {
+    Map<Integer, Long> positions = new TreeMap<>();
+    maxPosition.forEach(
+        (symbol, most) -> {
+          if (positions.put(symbols.number("max_position", symbol), most) != null) {
+            throw new BadInputException(
+                "group " + name + " has two limits on the position in " + symbol);
+          }
+        });
+    base.maxPosition().forEach(positions::putIfAbsent);
+    return positions;
+  }
+
+  private List<Integer> restrictedOver(
+      RiskGroup base, List<String> unrestricted, SymbolNames symbols) {
+    Set<Integer> listed = new TreeSet<>(base.restricted());
+    Arrays.stream(symbols.numbers("unrestricted", unrestricted)).forEach(listed::remove);
+    Arrays.stream(symbols.numbers("restricted", restricted)).forEach(listed::add);
+    return List.copyOf(listed);
+  }
+
+  /** A limit of 0 must not pass for none. */
+  private long limit(@Nullable Long given, long otherwise) {
+    if (given != null && given == 0) {
+      throw new BadInputException("group " + name + " needs limits from 1 to " + RiskGroup.MOST);
+    }
+    return given == null ? otherwise : given;
+  }
+}

@@ -1,0 +1,174 @@
+package dev.twinlane.admin.fleet;
+
+import dev.twinlane.admin.client.Basis;
+import dev.twinlane.admin.client.Operator;
+import dev.twinlane.admin.client.Parallel;
+import dev.twinlane.admin.client.Survey;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.lane.limits.GroupBook;
+import dev.twinlane.node.lane.limits.LimitMessage;
+import dev.twinlane.node.lane.limits.Membership;
+import dev.twinlane.node.lane.limits.PolicyCheck;
+import dev.twinlane.node.lane.state.Stake;
+import dev.twinlane.wire.LimitEntry;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** The groups and their members' stakes, as one node of each lane has them. */
+public final class GroupStanding {
+  private final List<LimitMessage.View> lanes;
+  private final LimitEntry.Policy policy;
+  private final List<GroupBook> books;
+  private final boolean bindsAll;
+
+  private GroupStanding(List<LimitMessage.View> lanes) {
+    this.lanes = lanes;
+    policy = deciding().policy().orElseThrow();
+    bindsAll = bindsAll(policy, lanes);
+    books =
+        new Membership(policy)
+            .books(
+                lanes.stream()
+                    .flatMap(lane -> lane.stakes().stream())
+                    .sorted(Comparator.comparing(Stake::name))
+                    .toList());
+  }
+
+  /** Asks each lane's leader in a survey, or failing that its other node. */
+  public static GroupStanding read(Operator operator, Survey survey, Duration timeout)
+      throws IOException {
+    List<String> endpoints = new ArrayList<>();
+    for (int lane = 0; lane < operator.config().topology().lanes(); lane++) {
+      AdminMessage.LaneStatus best =
+          survey.leader(lane).map(Map.Entry::getValue).orElse(survey.lane(lane).orElse(null));
+      if (best == null) {
+        throw new IOException("no log node of lane " + lane + " answers");
+      }
+      survey.lanes().entrySet().stream()
+          .filter(node -> node.getValue().equals(best))
+          .findAny()
+          .ifPresent(node -> endpoints.add(node.getKey()));
+    }
+    return read(operator, endpoints, timeout);
+  }
+
+  /** Asks each lane's leader, once it has shown that it still leads. */
+  static GroupStanding proven(Operator operator, Duration timeout) throws IOException {
+    List<Integer> lanes = IntStream.range(0, operator.config().topology().lanes()).boxed().toList();
+    return read(
+        operator, Parallel.map(lanes, lane -> operator.provenLeader(lane, timeout)), timeout);
+  }
+
+  private static GroupStanding read(Operator operator, List<String> endpoints, Duration timeout)
+      throws IOException {
+    return new GroupStanding(
+        Parallel.map(
+            endpoints,
+            endpoint ->
+                (LimitMessage.View)
+                    operator.ask(
+                        endpoint,
+                        LimitMessage.SERVICE,
+                        LimitMessage.CODEC,
+                        LimitMessage.Look.AT_ALL,
+                        timeout)));
+  }
+
+  public LimitEntry.Policy policy() {
+    return policy;
+  }
+
+  public List<GroupBook> books() {
+    return books;
+  }
+
+  /** Returns a group's book, or throws {@link BadInputException}. */
+  public GroupBook book(String name) {
+    return books.stream()
+        .filter(book -> book.group().name().equals(name))
+        .findAny()
+        .orElseThrow(() -> new BadInputException("no group is named " + name));
+  }
+
+  public boolean preventsSelfTrade() {
+    return deciding().preventsSelfTrade();
+  }
+
+  /** Returns how far it shows each lane. */
+  public Basis shown() {
+    return new Basis(lanes.stream().map(LimitMessage.View::position).toList());
+  }
+
+  void requireSeen(Basis seen) {
+    PolicyCheck.requireSeen(policy, deciding().policyAt() <= seen.position(LimitEntry.Policy.LANE));
+  }
+
+  /** Says where the figures may be out of date. */
+  public List<String> gaps() {
+    return IntStream.range(0, lanes.size())
+        .filter(lane -> !lanes.get(lane).leads())
+        .mapToObj(lane -> "lane " + lane + " has no leader in reach")
+        .toList();
+  }
+
+  /** Returns whether the policy binds every strategy, and so any that is deployed from now on. */
+  boolean bindsAll() {
+    return bindsAll;
+  }
+
+  private static boolean bindsAll(LimitEntry.Policy policy, List<LimitMessage.View> lanes) {
+    return policy.number() == 0
+        || lanes.stream()
+            .allMatch(
+                lane ->
+                    lane.policyNumber() == policy.number()
+                        && lane.stakes().stream()
+                                .filter(stake -> stake.policy() == policy.number())
+                                .count()
+                            == lane.strategies());
+  }
+
+  /** Says what a group's limit on a measure waits for, unless it is in force. */
+  public Optional<String> obstacle(GroupBook book, int measure, long limit) {
+    if (!bindsAll() || book.holds(measure, limit)) {
+      return obstacleToAll();
+    }
+    return Optional.of(
+        book.members().stream()
+            .filter(stake -> stake.unreleased().containsKey(measure))
+            .map(stake -> "a replica of " + stake.name())
+            .findFirst()
+            .orElse("its shares to be lowered"));
+  }
+
+  /** Likewise for what needs no shares. */
+  public Optional<String> obstacleToAll() {
+    return bindsAll() ? Optional.empty() : Optional.of("every lane to have it");
+  }
+
+  /** Likewise for all limits of all groups. */
+  Optional<String> anyObstacle() {
+    return obstacleToAll()
+        .or(
+            () ->
+                books.stream()
+                    .flatMap(
+                        book ->
+                            book.group().bounds().entrySet().stream()
+                                .flatMap(
+                                    bound ->
+                                        obstacle(book, bound.getKey(), bound.getValue()).stream()))
+                    .findFirst());
+  }
+
+  private LimitMessage.View deciding() {
+    return lanes.get(LimitEntry.Policy.LANE);
+  }
+}

@@ -1,0 +1,54 @@
+// The limits over groups of strategies, and how much of each is used.
+import { h } from "./preact.js";
+import { Live, count, table, text } from "./listing.js";
+import { actionButton, badge, line, note, panel } from "./parts.js";
+
+const COLUMNS = [
+  text("Group", "group"),
+  count("Strategies", "strategies"),
+  text("Limit", "limit"),
+  count("Used", "used"),
+  count("At most", "max"),
+  {
+    title: "Share used",
+    key: "fraction",
+    format: (value) => h("meter", { value, high: 0.9, "aria-label": "Share used" }),
+  },
+  { title: "State", key: "state", format: (state) => badge(tone(state), state) },
+];
+
+const tone = (state) => ({ "in force": "good", stopped: "stopped" })[state] ?? "warning";
+const isCalm = (row) => Number(tone(row.state) === "good");
+
+/** `seen` is that of the answer which showed the stop, so no later stop is ended. */
+const resume = (group, seen) => ({
+  title: `Resume group ${group}`,
+  verb: "Resume",
+  effect: "Its strategies may open positions at once. Today it may lose as much again.",
+  path: "/api/resume-group",
+  body: () => ({ group, seen }),
+  outcome: (answer) => line("good", answer.message),
+});
+
+function show({ limits, stopped, notes, seen, gaps }, confirm) {
+  // What needs a look comes first, since a long table is cut short.
+  const rows = limits
+    .map((row) => ({ ...row, fraction: row.used / row.max }))
+    .sort((one, other) => isCalm(one) - isCalm(other));
+  const stop = (group) =>
+    h(
+      "div",
+      { class: "heading" },
+      badge("bad", `${group} has reached its limit on the day's loss, and only closes positions.`),
+      actionButton(confirm, resume(group, seen), "Resume…"),
+    );
+  return [
+    stopped.map(stop),
+    table(COLUMNS, rows, gaps, "No group limits a value, a position or a loss."),
+    h("div", { class: "rows", tabIndex: 0 }, notes.map((words) => note(words))),
+  ];
+}
+
+export const groups = (board, confirm) =>
+  board.hasGroups &&
+  panel("groups", "Groups", null, h(Live, { path: "/api/groups", show: (answer) => show(answer, confirm) }));

@@ -1,0 +1,160 @@
+package dev.twinlane.node.lane.limits;
+
+import dev.twinlane.io.Background;
+import dev.twinlane.io.Environment;
+import dev.twinlane.node.lane.state.LaneState;
+import dev.twinlane.node.lane.state.Stake;
+import dev.twinlane.wire.LimitEntry;
+import dev.twinlane.wire.RiskGroup;
+import dev.twinlane.wire.Topology;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/**
+ * Moves shares between the strategies of all lanes, and stops a group for its loss. The leader of
+ * {@link LimitEntry.Policy#LANE} has one for its term.
+ *
+ * <p>It stores nothing. Its first round in each lane shuts earlier allotters out, and the lane's
+ * log then tells it all that they gave. It raises no share until it has heard that from every lane.
+ */
+public final class Allotter {
+  private static final long LOOK_EVERY_NS = 20_000_000;
+
+  private static final long SILENT_AFTER_NS = 1_000_000_000;
+
+  private record Plan(List<LimitEntry.Share> shares, List<RiskGroup> judged) {}
+
+  private final Environment environment;
+  private final LaneState state;
+  private final Binder binder;
+  private final List<LaneLine> lanes = new ArrayList<>();
+  private final Supplier<Background> background;
+
+  /** Only the background uses it, but for its policy. */
+  private Membership membership = new Membership(LimitEntry.Policy.EMPTY);
+
+  /**
+   * The last policy that stopped a group. It is offered again, since the log may have had no room.
+   */
+  private LimitEntry.Policy stop = LimitEntry.Policy.EMPTY;
+
+  /** By strategy, since when a release is awaited. */
+  private final Map<Integer, Long> owingSinceNs = new HashMap<>();
+
+  private long dividedAtNs;
+  private boolean dividing;
+  private boolean ended;
+  private long lookAtNs;
+
+  public Allotter(
+      Environment environment,
+      Supplier<Background> background,
+      Topology topology,
+      LaneState state,
+      Binder binder,
+      long term) {
+    this.environment = environment;
+    this.background = background;
+    this.state = state;
+    this.binder = binder;
+    for (int lane = 0; lane < topology.lanes(); lane++) {
+      lanes.add(new LaneLine(environment, topology, lane, term));
+    }
+  }
+
+  public long poll(long nowNs) {
+    LimitEntry.Policy policy = state.stakes.policy;
+    if (policy.number() == 0) {
+      return Long.MAX_VALUE;
+    } else if (nowNs >= lookAtNs) {
+      lookAtNs = nowNs + LOOK_EVERY_NS;
+      lanes.forEach(lane -> lane.poll(nowNs));
+      binder.adopt(stop);
+    }
+    if (!dividing
+        && (hasNews()
+            || (!owingSinceNs.isEmpty() && nowNs - dividedAtNs >= SILENT_AFTER_NS)
+            || membership.policy.number() != policy.number())) {
+      divide(policy, nowNs);
+    }
+    return lookAtNs;
+  }
+
+  public void end() {
+    ended = true;
+    lanes.forEach(LaneLine::close);
+  }
+
+  private boolean hasNews() {
+    for (int i = 0; i < lanes.size(); i++) {
+      if (lanes.get(i).hasNews) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * No round begins until the plan is back, so until then what a member is charged can only fall.
+   */
+  private void divide(LimitEntry.Policy policy, long nowNs) {
+    if (membership.policy.number() != policy.number()) {
+      membership = new Membership(policy);
+    }
+    Membership groups = membership;
+    List<Stake> stakes = new ArrayList<>();
+    lanes.forEach(lane -> stakes.addAll(lane.takeStock()));
+    boolean heardAll = lanes.stream().allMatch(lane -> lane.isKnownUnder(policy));
+    Set<Integer> silent = silentAmong(stakes, nowNs);
+    dividedAtNs = nowNs;
+    dividing = true;
+    background
+        .get()
+        .submit(() -> plan(groups, stakes, silent, heardAll), plan -> carryOut(policy, plan));
+  }
+
+  private Set<Integer> silentAmong(List<Stake> stakes, long nowNs) {
+    Set<Integer> silent = new HashSet<>();
+    for (Stake stake : stakes) {
+      if (stake.unreleased().isEmpty()) {
+        owingSinceNs.remove(stake.strategy());
+      } else if (nowNs - owingSinceNs.computeIfAbsent(stake.strategy(), any -> nowNs)
+          >= SILENT_AFTER_NS) {
+        silent.add(stake.strategy());
+      }
+    }
+    return silent;
+  }
+
+  private static Plan plan(
+      Membership groups, List<Stake> stakes, Set<Integer> silent, boolean heardAll) {
+    List<GroupBook> books = groups.books(stakes);
+    boolean allBound =
+        heardAll && stakes.stream().allMatch(stake -> stake.policy() == groups.policy.number());
+    // The members that are not yet known may have gained what the others have lost.
+    return new Plan(
+        Division.of(books, silent, allBound),
+        allBound ? books.stream().map(GroupBook::judged).toList() : groups.policy.groups());
+  }
+
+  private void carryOut(LimitEntry.Policy policy, Plan plan) {
+    dividing = false;
+    if (ended) {
+      return;
+    }
+    for (LaneLine lane : lanes) {
+      if (lane.offer(policy, plan.shares)) {
+        lane.poll(environment.nowNs());
+      }
+    }
+    if (!plan.judged.equals(policy.groups())) {
+      stop = new LimitEntry.Policy(policy.number() + 1, plan.judged, "");
+      binder.adopt(stop);
+    }
+  }
+}

@@ -1,0 +1,140 @@
+package dev.twinlane.node.lane.limits;
+
+import dev.twinlane.io.Dialer;
+import dev.twinlane.io.Environment;
+import dev.twinlane.io.Link;
+import dev.twinlane.io.LinkHandler;
+import dev.twinlane.io.Site;
+import dev.twinlane.node.lane.state.Stake;
+import dev.twinlane.wire.LimitEntry;
+import dev.twinlane.wire.Topology;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.agrona.DirectBuffer;
+
+/**
+ * The allotter's dealings with one lane. A round must be seen committed before the next is sent.
+ */
+final class LaneLine implements LinkHandler {
+  private static final long REPEAT_NS = 100_000_000;
+  private static final long MAX_BACKLOG_BYTES = 64 << 10;
+
+  /** So that a round holds the lane's ticks up for well under a millisecond. */
+  private static final int MOST_SHARES_A_ROUND = 256;
+
+  private final List<Dialer> members = new ArrayList<>();
+
+  private final Map<Integer, Stake> stakes = new HashMap<>();
+
+  private LimitMessage.Allot sent;
+  private boolean committed;
+
+  /**
+   * A lane may drop a round's shares, and a step down from one of those could then be a step up.
+   */
+  private boolean stockIsCertain;
+
+  private long repeatAtNs;
+  private long position;
+  private long policyNumber;
+  private int strategies;
+
+  /** Whether anything was heard that the last division did not know. */
+  boolean hasNews;
+
+  LaneLine(Environment environment, Topology topology, int lane, long term) {
+    for (Site site : Site.values()) {
+      members.add(
+          new Dialer(
+              environment, topology.logNodes().endpoint(site, lane), LimitMessage.SERVICE, this));
+    }
+    // The first round only shuts earlier allotters out.
+    sent = new LimitMessage.Allot(new LimitEntry.Round(term, 1), Optional.empty(), 0, List.of());
+  }
+
+  /** Returns whether the lane has shown a policy in this term, and a stake for each strategy. */
+  boolean isKnownUnder(LimitEntry.Policy policy) {
+    return policyNumber == policy.number() && strategies == stakes.size();
+  }
+
+  /** Returns the stakes for a division. The shares that are on their way count as given. */
+  Collection<Stake> takeStock() {
+    hasNews = false;
+    stockIsCertain = committed;
+    Map<Integer, Stake> stock = new HashMap<>(stakes);
+    if (!committed) {
+      sent.shares()
+          .forEach(
+              share ->
+                  stock.computeIfPresent(
+                      share.strategy(), (any, stake) -> stake.with(share, position)));
+    }
+    return stock.values();
+  }
+
+  void close() {
+    members.forEach(Dialer::redial);
+  }
+
+  /**
+   * Begins a round, if the last was over when stock was taken and the lane lacks the policy or has
+   * any of the shares. Returns whether it did.
+   */
+  boolean offer(LimitEntry.Policy policy, List<LimitEntry.Share> shares) {
+    List<LimitEntry.Share> own =
+        shares.stream()
+            .filter(share -> stakes.containsKey(share.strategy()))
+            .limit(MOST_SHARES_A_ROUND)
+            .toList();
+    Optional<LimitEntry.Policy> lacking =
+        Optional.of(policy).filter(any -> policyNumber < policy.number());
+    if (stockIsCertain
+        && policyNumber <= policy.number()
+        && (lacking.isPresent() || !own.isEmpty())) {
+      LimitEntry.Round next = new LimitEntry.Round(sent.round().term(), sent.round().number() + 1);
+      sent = new LimitMessage.Allot(next, lacking, policy.number(), own);
+      committed = false;
+      repeatAtNs = 0;
+      return true;
+    }
+    return false;
+  }
+
+  void poll(long nowNs) {
+    boolean repeats = !committed && nowNs >= repeatAtNs;
+    for (Dialer member : members) {
+      member.poll(nowNs);
+      Link link = member.link();
+      if (link != null && link.backlogBytes() < MAX_BACKLOG_BYTES) {
+        if (repeats) {
+          LimitMessage.CODEC.send(link, sent);
+          repeatAtNs = nowNs + REPEAT_NS;
+        }
+        LimitMessage.CODEC.send(link, new LimitMessage.Look(position, sent.round()));
+      }
+    }
+  }
+
+  @Override
+  public void onOpen(Link link) {
+    repeatAtNs = 0;
+  }
+
+  @Override
+  public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
+    if (LimitMessage.CODEC.decode(buffer, offset, length) instanceof LimitMessage.View view
+        && view.round().equals(sent.round())
+        && view.position() > position) {
+      hasNews |= !committed || !view.stakes().isEmpty() || policyNumber != view.policyNumber();
+      committed = true;
+      position = view.position();
+      policyNumber = view.policyNumber();
+      strategies = view.strategies();
+      view.stakes().forEach(stake -> stakes.put(stake.strategy(), stake));
+    }
+  }
+}

@@ -1,0 +1,114 @@
+package dev.twinlane.node.lane.limits;
+
+import dev.twinlane.node.lane.state.Stake;
+import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.LimitEntry;
+import dev.twinlane.wire.Measures;
+import dev.twinlane.wire.RiskGroup;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import org.apache.commons.io.FilenameUtils;
+
+/**
+ * Says which groups of a policy a strategy is in, and what that means for it. One thread uses it.
+ */
+public final class Membership {
+  /** A group, made ready to be looked up in. */
+  private record Indexed(
+      RiskGroup group,
+      Set<String> names,
+      List<String> patterns,
+      Map<Integer, Long> bounds,
+      BitSet restricted) {
+    static Indexed of(RiskGroup group) {
+      BitSet restricted = new BitSet();
+      group.restricted().forEach(restricted::set);
+      return new Indexed(
+          group,
+          new HashSet<>(group.strategies()),
+          group.strategies().stream().filter(Membership::isPattern).toList(),
+          group.bounds(),
+          restricted);
+    }
+
+    boolean has(String strategy) {
+      return names.contains(strategy)
+          || patterns.stream().anyMatch(pattern -> FilenameUtils.wildcardMatch(strategy, pattern));
+    }
+  }
+
+  public final LimitEntry.Policy policy;
+  private final List<Indexed> groups;
+  private final Map<String, List<Indexed>> byStrategy = new HashMap<>();
+
+  public Membership(LimitEntry.Policy policy) {
+    this.policy = policy;
+    groups = policy.groups().stream().map(Indexed::of).toList();
+  }
+
+  static boolean isPattern(String text) {
+    return text.contains("*") || text.contains("?");
+  }
+
+  /** Returns each group with its members among some strategies, in the policy's order. */
+  public List<GroupBook> books(Collection<Stake> stakes) {
+    Map<String, GroupBook> books = new LinkedHashMap<>();
+    groups.forEach(one -> books.put(one.group.name(), new GroupBook(one.group, new ArrayList<>())));
+    for (Stake stake : stakes) {
+      groupsOf(stake.name())
+          .forEach(one -> Objects.requireNonNull(books.get(one.group.name())).members().add(stake));
+    }
+    return List.copyOf(books.values());
+  }
+
+  boolean limits(String strategy) {
+    return groupsOf(strategy).stream().anyMatch(one -> one.group.hasLimits());
+  }
+
+  LimitEntry.Binding binding(Deployment deployment, boolean preventsSelfTrade, boolean startsFlat) {
+    List<Indexed> own = groupsOf(deployment.name());
+    boolean limited = limits(deployment.name());
+    BitSet symbols = new BitSet();
+    Arrays.stream(deployment.symbols()).forEach(symbols::set);
+    BitSet restricted = new BitSet();
+    Set<Integer> measures = new TreeSet<>();
+    Set<RiskGroup.SelfTrade> said = new HashSet<>();
+    boolean stopped = limited && deployment.retired();
+    for (Indexed one : own) {
+      restricted.or(one.restricted);
+      measures.addAll(one.bounds.keySet());
+      said.add(one.group.selfTrade());
+      stopped |= one.group.lossStop().stopped();
+    }
+    restricted.and(symbols);
+    measures.removeIf(
+        measure -> Measures.isPosition(measure) && !symbols.get(Measures.symbolId(measure)));
+    boolean marked =
+        said.contains(RiskGroup.SelfTrade.DENY)
+            || (preventsSelfTrade && !said.contains(RiskGroup.SelfTrade.ALLOW));
+    return new LimitEntry.Binding(
+        deployment.strategy(),
+        policy.number(),
+        marked ? LimitEntry.Binding.FIRM : 0,
+        limited,
+        stopped,
+        restricted.stream().boxed().toList(),
+        List.copyOf(measures),
+        startsFlat);
+  }
+
+  private List<Indexed> groupsOf(String strategy) {
+    return byStrategy.computeIfAbsent(
+        strategy, name -> groups.stream().filter(one -> one.has(name)).toList());
+  }
+}

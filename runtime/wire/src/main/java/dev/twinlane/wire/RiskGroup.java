@@ -1,0 +1,79 @@
+package dev.twinlane.wire;
+
+import dev.twinlane.api.Prices;
+import dev.twinlane.api.Side;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Limits over several strategies. Money is in whole units of currency, and 0 means no limit.
+ *
+ * @param strategies names, or patterns with * and ?
+ * @param maxPosition the most shares, long or short, by feed number
+ * @param restricted the symbols in which positions may only be closed
+ */
+public record RiskGroup(
+    String name,
+    List<String> strategies,
+    long maxGross,
+    long maxNet,
+    Map<Integer, Long> maxPosition,
+    long maxDayLoss,
+    List<Integer> restricted,
+    SelfTrade selfTrade,
+    LossStop lossStop) {
+  /** The highest limit, in money or in shares. */
+  public static final long MOST = 100_000_000_000_000L;
+
+  /** Whether the members' orders ask the venue to keep them from trading with the firm's own. */
+  public enum SelfTrade {
+    UNSAID,
+    /** It wins over another group's {@link #ALLOW}. */
+    DENY,
+    ALLOW
+  }
+
+  /**
+   * Where a group stands with its limit on the day's loss.
+   *
+   * @param stopped whether it has reached it, so that its members may only close positions
+   * @param resumedDay the trading day on which an operator last ended a stop
+   * @param resumedPnl the day's profit then, in units of price. That day's loss counts from it
+   */
+  public record LossStop(boolean stopped, int resumedDay, long resumedPnl) {
+    public static final LossStop NONE = new LossStop(false, 0, 0);
+    public static final LossStop STOPPED = new LossStop(true, 0, 0);
+
+    /** Returns the profit from which a day's loss counts. */
+    public long baseline(int day) {
+      return day == resumedDay ? resumedPnl : 0;
+    }
+  }
+
+  /** Returns the limits that are shared out, by {@link Measures measure}. */
+  public Map<Integer, Long> bounds() {
+    Map<Integer, Long> bounds = new TreeMap<>();
+    bounds.put(Measures.GROSS, maxGross * Prices.UNIT);
+    for (Side side : Side.values()) {
+      bounds.put(Measures.net(side), maxNet * Prices.UNIT);
+      maxPosition.forEach((symbol, most) -> bounds.put(Measures.position(symbol, side), most));
+    }
+    bounds.values().removeIf(most -> most == 0);
+    return bounds;
+  }
+
+  /** Returns whether it says more than {@link #selfTrade}. */
+  public boolean hasLimits() {
+    return maxGross != 0
+        || maxNet != 0
+        || maxDayLoss != 0
+        || !maxPosition.isEmpty()
+        || !restricted.isEmpty();
+  }
+
+  public RiskGroup with(LossStop other) {
+    return new RiskGroup(
+        name, strategies, maxGross, maxNet, maxPosition, maxDayLoss, restricted, selfTrade, other);
+  }
+}

@@ -1,0 +1,183 @@
+package dev.twinlane.sim.check;
+
+import dev.twinlane.api.Side;
+import dev.twinlane.sim.Events;
+import dev.twinlane.sim.Plan;
+import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.LimitEntry;
+import dev.twinlane.wire.Measures;
+import dev.twinlane.wire.Order;
+import dev.twinlane.wire.OrderIds;
+import dev.twinlane.wire.Report;
+import dev.twinlane.wire.RiskGroup;
+import dev.twinlane.wire.Ticks;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * By the exchange's own books, no order takes a group over a limit. It adds up each member's worst
+ * case, and values it at the lowest prices so far, so that no move of the market is blamed on it.
+ */
+public final class GroupCheck {
+  private record Resting(int symbol, Side side, long leaves) {}
+
+  /** One strategy's books at the exchange. */
+  private static final class Account {
+    final Map<Integer, Long> held = new HashMap<>();
+    final Map<Long, Resting> resting = new HashMap<>();
+    long boundAt = Long.MAX_VALUE;
+
+    long lastUnboundNs = -1;
+
+    /** Whether an operator has set its positions, so that fills no longer give them. */
+    boolean adjusted;
+
+    void book(Report report) {
+      Order order = report.order;
+      if (report.type.isTrade()) {
+        held.merge(order.symbol, report.bought(), Long::sum);
+      }
+      if (report.leavesQuantity == 0 || report.type == Report.Type.CANCELLED) {
+        resting.remove(order.rootId);
+      } else {
+        resting.put(order.rootId, new Resting(order.symbol, order.side, report.leavesQuantity));
+      }
+    }
+
+    long reach(int symbol, Side side) {
+      return side.sign() * held.getOrDefault(symbol, 0L)
+          + resting.values().stream()
+              .filter(order -> order.symbol == symbol && order.side == side)
+              .mapToLong(Resting::leaves)
+              .sum();
+    }
+  }
+
+  private final Plan plan;
+  private final Events events;
+  private final List<Account> accounts;
+  private final Map<Integer, Long> lowestPrices = new HashMap<>();
+
+  /** Those of all lanes, in the order in which the exchange made them. */
+  private final TreeMap<Long, Report> reports = new TreeMap<>();
+
+  GroupCheck(Plan plan, Events events) {
+    this.plan = plan;
+    this.events = events;
+    accounts = plan.deployments().stream().map(any -> new Account()).toList();
+  }
+
+  /**
+   * Requires that no order which the exchange has taken since a time passed a group's gross value
+   * or positions.
+   */
+  public void require(RiskGroup group, long sinceNs, OrderCheck orders) {
+    List<Account> members = new ArrayList<>();
+    for (Deployment one : plan.deployments()) {
+      Account account = accounts.get(one.strategy());
+      account.held.clear();
+      account.resting.clear();
+      if (ShareLogCheck.has(group, one)
+          && !account.adjusted
+          && !orders.isMisled(one.strategy())
+          && account.lastUnboundNs < sinceNs) {
+        members.add(account);
+      }
+    }
+    for (Report report : reports.values()) {
+      Account account = accounts.get(report.order.strategy);
+      Map<Integer, Long> before = new HashMap<>();
+      if (report.type == Report.Type.ACCEPTED && members.contains(account)) {
+        Stream.of(Measures.GROSS, Measures.position(report.order.symbol, report.order.side))
+            .forEach(measure -> before.put(measure, level(account, measure)));
+      }
+      account.book(report);
+      before.forEach(
+          (measure, level) -> {
+            if (report.timeNs >= sinceNs && level(account, measure) > level) {
+              judge(
+                  group,
+                  report.order,
+                  measure,
+                  members.stream().mapToLong(one -> level(one, measure)).sum());
+            }
+          });
+    }
+  }
+
+  /** Returns the time of the last report, on the exchange's clock. */
+  public long lastReportNs() {
+    return reports.lastEntry().getValue().timeNs;
+  }
+
+  void onTick(long firstWord) {
+    if (Ticks.price(firstWord) != 0) {
+      lowestPrices.merge(Ticks.symbol(firstWord), Ticks.price(firstWord), Math::min);
+    }
+  }
+
+  void logged(long position, Entry entry) {
+    if (entry instanceof LimitEntry.Binding binding && binding.limited()) {
+      Account account = accounts.get(binding.strategy());
+      account.boundAt = Math.min(account.boundAt, position);
+    } else if (entry instanceof Entry.Change change && change.action().setsPositions()) {
+      accounts.get(change.strategy()).adjusted = true;
+    }
+  }
+
+  void logged(Report report) {
+    if (report.type == Report.Type.FENCED
+        || report.type == Report.Type.REJECTED
+        || report.type == Report.Type.CANCELLED_UNSENT) {
+      return;
+    }
+    Report copy = new Report();
+    copy.type = report.type;
+    copy.timeNs = report.timeNs;
+    copy.fillQuantity = report.fillQuantity;
+    copy.leavesQuantity = report.leavesQuantity;
+    copy.order.copyFrom(report.order);
+    reports.put(report.sequence, copy);
+    Account account = accounts.get(report.order.strategy);
+    if (report.type == Report.Type.ACCEPTED
+        && OrderIds.position(report.order.id) < account.boundAt) {
+      account.lastUnboundNs = report.timeNs;
+    }
+  }
+
+  private void judge(RiskGroup group, Order order, int measure, long level) {
+    long limit = group.bounds().getOrDefault(measure, Long.MAX_VALUE);
+    events.count(
+        "order took a group over three quarters of a limit", level > limit - limit / 4 ? 1 : 0);
+    if (level > limit) {
+      throw Events.violation(
+          "groups:",
+          OrderCheck.describe(order),
+          "takes measure",
+          measure,
+          "to",
+          level,
+          "in",
+          group);
+    }
+  }
+
+  private long level(Account account, int measure) {
+    if (Measures.isPosition(measure)) {
+      return Math.max(0, account.reach(Measures.symbolId(measure), Measures.side(measure)));
+    }
+    return lowestPrices.entrySet().stream()
+        .mapToLong(
+            price ->
+                price.getValue()
+                    * Math.max(
+                        account.reach(price.getKey(), Side.BUY),
+                        account.reach(price.getKey(), Side.SELL)))
+        .sum();
+  }
+}
