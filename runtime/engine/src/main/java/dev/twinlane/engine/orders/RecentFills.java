@@ -25,7 +25,7 @@ public final class RecentFills {
   }
 
   public static long words(int openOrders) {
-    return SortedRows.words(Math.min(openOrders, MOST_KEPT), WIDTH);
+    return SortedRows.words(Math.min((openOrders + 3) / 4, MOST_KEPT), WIDTH);
   }
 
   /** Notes a fill that {@code positions} is about to book. */
