@@ -208,6 +208,13 @@ inline logReport(l, at) {
   booked = booked | B(a); answer(l, a); cursor[l] = at + 1
 }
 
+/* The venue goes back one number on an open login, having answered what it took. Only an unanswered request is written again.
+ * A message that is lost and written again needs no step: it is one that arrives late. */
+inline askAgain(c) {
+  faults++; venueFailed = true; x = login[c]; expected[x]--; arrives[c]--;
+  for (m : 1 .. NI) { if :: (unanswered[x] & B(m)) && number[m] == arrives[c] -> COMING(c) = m :: else fi }; skip
+}
+
 inline crash(l) {
   faults++; venueFailed = true;
   for (n : 0 .. NC - 1) { if :: n < conns && login[n] == l -> drop(n) :: else fi }; skip
@@ -235,6 +242,11 @@ inline withdraw(l, i) {
 #else
 #define MAY_OPEN(c) (phase[c] == Echoed && cursor[login[c]] >= echoBehind[c])
 #endif
+#ifdef M_RESEND_UNREAD
+#define ALL_READ(l) true
+#else
+#define ALL_READ(l) (cursor[l] == stored[l])
+#endif
 #define CONNECTION(c) \
   :: d_step { phase[c] == Dialing -> takeLogon(c) } \
   :: d_step { phase[c] == Heard && MAY_CUT(c) -> logCut(c) } \
@@ -243,6 +255,8 @@ inline withdraw(l, i) {
   :: d_step { DUE(c) -> consume(c); if :: a -> matching[x] = matching[x] | B(a) :: else fi } \
   :: d_step { DUE(c) && COMING(c) && faults < FAULTS -> faults++; consume(c); rejected = rejected | B(a) } \
   :: d_step { DUE(c) && COMING(c) && faults < FAULTS -> consume(c); trade(x, a); expected[x]--; crash(x) } \
+  :: d_step { phase[c] == Trading && IS_CURRENT(c) && arrives[c] > logon[c] + 2 && !matching[login[c]] && !rejected && \
+              ALL_READ(login[c]) && faults < FAULTS -> askAgain(c) } \
   :: d_step { c < conns && phase[c] != Dead && !IS_CURRENT(c) -> drop(c) }
 
 #ifdef M_ADMIT_BEFORE_OPEN

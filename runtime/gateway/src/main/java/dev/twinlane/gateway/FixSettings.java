@@ -29,7 +29,8 @@ public record FixSettings(
     int heartbeatSeconds,
     List<Instrument> symbols,
     String trustedPem,
-    OrderSettings orders) {
+    OrderSettings orders,
+    SessionRules session) {
   public static final int MAX_LOGINS = 16;
   public static final int MAX_NAME_LENGTH = 32;
   public static final int MAX_HEARTBEAT_SECONDS = 300;
@@ -78,7 +79,8 @@ public record FixSettings(
         heartbeatSeconds,
         symbols,
         "",
-        OrderSettings.STANDARD);
+        OrderSettings.STANDARD,
+        SessionRules.NONE);
   }
 
   public ByteStream.Target address() {
@@ -106,7 +108,24 @@ public record FixSettings(
         heartbeatSeconds,
         symbols,
         trustedPem,
-        otherOrders);
+        otherOrders,
+        session);
+  }
+
+  public FixSettings with(SessionRules rules) {
+    return new FixSettings(
+        name,
+        host,
+        port,
+        tls,
+        target,
+        logins,
+        dataLogins,
+        heartbeatSeconds,
+        symbols,
+        trustedPem,
+        orders,
+        rules);
   }
 
   /** Throws {@link BadInputException} unless the names differ and each fits a FIX field. */

@@ -6,6 +6,8 @@ import dev.twinlane.gateway.serve.OperatorLinks;
 import dev.twinlane.gateway.serve.ReportServer;
 import dev.twinlane.gateway.serve.WorkerLinks;
 import dev.twinlane.gateway.session.Holder;
+import dev.twinlane.gateway.session.Means;
+import dev.twinlane.gateway.session.Schedule;
 import dev.twinlane.gateway.state.Booked;
 import dev.twinlane.gateway.state.Outgoing;
 import dev.twinlane.io.About;
@@ -31,6 +33,7 @@ public final class Gateway implements Agent {
   private final Site site;
   private final GatewayClock clock;
   private final Replica replica;
+  private final Schedule schedule;
   private final Holder holder;
   private final OldFills oldFills;
   private final WorkerLinks workers;
@@ -48,15 +51,19 @@ public final class Gateway implements Agent {
     this.environment = environment;
     this.site = site;
     clock = new GatewayClock(environment);
-    replica = new Replica(environment, topology, config, site, venue.logins(), new Events());
+    replica = new Replica(environment, topology, config, site, venue, new Events());
     Site usualLeader = config.preferredLeaders().get(topology.gatewayLog());
+    schedule = new Schedule(venue.session().calendar(), clock, replica.proposer());
     holder =
-        new Holder(environment, site, usualLeader, venue, passwords, clock, replica.proposer());
+        new Holder(
+            Means.of(environment, venue, passwords, clock, schedule, replica.proposer()),
+            site,
+            usualLeader);
     oldFills = new OldFills(environment, replica.proposer());
     workers = new WorkerLinks(replica, clock, venue.orders());
     feed = new FeedServer(replica, topology.settings());
     reports = new ReportServer(replica, topology);
-    operators = new OperatorLinks(replica, holder, venue);
+    operators = new OperatorLinks(replica, holder, clock, venue);
 
     Predicate<String> here = node -> Names.siteOf(node).equals(Optional.of(site));
     Network network = environment.network();
@@ -74,6 +81,7 @@ public final class Gateway implements Agent {
     long deadlineNs = replica.poll(nowNs);
     clock.onReached(replica.state().timeNs());
     if (replica.proposer().joined()) {
+      schedule.poll(replica.state().feed(), nowNs);
       holder.poll(replica.state(), reports.inMaintenance(), nowNs);
       workers.poll();
     }

@@ -85,7 +85,7 @@ public sealed interface GatewayControl {
 
   /** How far a login is. */
   enum LoginStage {
-    /** A data login that is not in use, or one that has yet to get a holder. */
+    /** A data login that is not in use, or an order login outside the calendar's hours. */
     IDLE,
     CONNECTING,
     OPEN,

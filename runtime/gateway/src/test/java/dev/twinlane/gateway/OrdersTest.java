@@ -230,6 +230,7 @@ class OrdersTest {
   void onlyCancelsAreWrittenToAVenueThatHasBeenSilentForASecond() {
     String id = rig.resting();
     rig.world.network().cutOneWay(Rig.VENUE, "south.log");
+    rig.world.network().cutOneWay(Rig.VENUE, "north.log");
     rig.await(() -> rig.login("A").stage() == LoginStage.SILENT);
     rig.save(Order.Kind.CANCEL, id, 0);
     rig.save(Order.Kind.NEW, "", 100);
@@ -289,6 +290,8 @@ class OrdersTest {
   void reportsAreCompleteOnlyAsFarAsALoginWithOrdersIsRead() {
     String id = rig.resting();
     rig.world.network().cutOneWay(Rig.VENUE, "south.log");
+    rig.world.network().cutOneWay(Rig.VENUE, "north.log");
+    rig.world.after(2 * SECOND, () -> rig.world.network().heal(Rig.VENUE, "north.log"));
     rig.world.runFor(10 * MS);
     long filledNs = rig.timeNs();
     fill(id, 100, 100, 0);

@@ -58,10 +58,10 @@ final class Rig {
   }
 
   Rig(long seed, String... logins) {
-    this(seed, OrderSettings.STANDARD, logins);
+    this(seed, OrderSettings.STANDARD, SessionRules.NONE, logins);
   }
 
-  Rig(long seed, OrderSettings orders, String... logins) {
+  Rig(long seed, OrderSettings orders, SessionRules rules, String... logins) {
     world = new World(seed);
     // Small segments make the log trim, so that a site which returns needs a summary.
     LogConfig config =
@@ -96,7 +96,7 @@ final class Rig {
           site,
           world.start(
               TOPOLOGY.gatewayEndpoint(site),
-              env -> new Gateway(env, TOPOLOGY, config, site, settings, passwords)));
+              env -> new Gateway(env, TOPOLOGY, config, site, settings.with(rules), passwords)));
       world.start(
           TOPOLOGY.logNodes().endpoint(site, 0), env -> new FakeLogLane(env, config, site, lane));
       workers.put(site, world.start(Names.worker(site, 1), env -> new FakeWorker(env, site, lane)));
@@ -112,7 +112,14 @@ final class Rig {
   }
 
   static Rig scripted(OrderSettings orders, String... logins) {
-    Rig rig = new Rig(1, orders, logins);
+    return scripted(new Rig(1, orders, SessionRules.NONE, logins));
+  }
+
+  static Rig scripted(SessionRules rules, String... logins) {
+    return scripted(new Rig(1, OrderSettings.STANDARD, rules, logins));
+  }
+
+  private static Rig scripted(Rig rig) {
     rig.market().answering = false;
     rig.market().quoteRatio = 0;
     rig.awaitLogins();

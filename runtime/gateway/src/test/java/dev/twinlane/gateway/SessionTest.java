@@ -69,12 +69,76 @@ class SessionTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 2, 1000})
-  void aLaterResendRequestIsAnsweredByATakeoverAndNeverByAnOrder(int last) {
+  void aLaterResendRequestForWhatIsAnsweredDrawsOneGapFillThatUsesNoNumber(int last) {
     rig.resting();
+    long next = rig.login("A").nextOutgoing();
     rig.send("A", "2", "7=1|16=" + last + "|");
-    rig.await(() -> venue.heard("A").size() == 2);
-    rig.awaitLogins();
+    FakeFixMessage fill = venue.heard.get(venue.heard.size() - 1);
+    assertThat(fill.text()).contains("35=4|", "|34=1|", "|36=" + (last == 2 ? 3 : next) + "|");
+    rig.place(Order.Kind.NEW, "", 100);
+    assertThat(venue.heard("D")).extracting(FakeFixMessage::number).containsExactly(next - 1, next);
+    assertThat(venue.heard("A")).hasSize(1);
+  }
+
+  @Test
+  void anOrderThatTheVenueMissedIsWrittenAgainUnderItsNumber() {
+    String id = rig.place(Order.Kind.NEW, "", 100);
+    askAgainFromTheOrder();
+    FakeFixMessage first = venue.heard("D").get(0);
+    assertThat(rig.market().consumed)
+        .singleElement()
+        .asString()
+        .contains("|34=" + first.number() + "|", "|43=Y|122=" + first.get(52) + "|", "|11=" + id);
+    assertThat(venue.heard("A")).hasSize(1);
+  }
+
+  @Test
+  void anOrderThatIsTooOldToBeWrittenAgainIsSettledByATakeover() {
+    rig.lane.save(0, Order.Kind.NEW, 0, 100, rig.timeNs(), 100 * MS);
+    rig.world.runFor(200 * MS);
+    askAgainFromTheOrder();
+    rig.await(() -> rig.lane.strategy(0).released);
     assertThat(venue.heard("D")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anOrderThatTheVenueMayHaveIsNeverWrittenAgain(boolean answerIsLost) {
+    String id = rig.place(Order.Kind.NEW, "", 100);
+    venue.losing =
+        message -> answerIsLost && message.type().equals("8") && message.get(43).isEmpty();
+    rig.send("A", "8", "11=" + id + "|150=A|");
+    askAgainFromTheOrder();
+    rig.world.runFor(SECOND);
+    assertThat(venue.heard("D")).as("the orders written").hasSize(1);
+  }
+
+  /** As if the order had been garbled on its way. */
+  private void askAgainFromTheOrder() {
+    rig.market().consumed.clear();
+    venue.expected = venue.heard("D").get(0).number();
+    rig.send("A", "2", "7=" + venue.expected + "|16=0|");
+  }
+
+  @Test
+  void aVenueThatSendsButDoesNotHearLosesItsHolder() {
+    rig.resting();
+    rig.world.network().cutOneWay("south.log", Rig.VENUE);
+    rig.save(Order.Kind.NEW, "", 100);
+    for (int i = 0; i < 55; i++) {
+      rig.send("A", "0", "");
+    }
+    assertThat(rig.login("A").stage()).isEqualTo(LoginStage.CONNECTING);
+  }
+
+  @Test
+  void aPasswordThatARejectQuotesReachesNoReport() {
+    rig.place(Order.Kind.NEW, "", 100);
+    rig.send("A", "3", "45=" + venue.heard("D").get(0).number() + "|58=554=" + Rig.PASSWORD + "|");
+    assertThat(rig.lane.reports.get(0).details)
+        .asString()
+        .contains("554=***")
+        .doesNotContain(Rig.PASSWORD);
   }
 
   @Test

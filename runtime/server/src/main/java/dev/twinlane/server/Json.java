@@ -7,8 +7,10 @@ import com.fasterxml.jackson.annotation.OptBoolean;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.InjectableValues;
+import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MapperFeature;
@@ -31,8 +33,12 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 
 /** Records as JSON: indented when written, and strictly checked when read. */
 public final class Json {
@@ -43,6 +49,9 @@ public final class Json {
   private static final JsonMapper MAPPER =
       JsonMapper.builder()
           .addModule(new SimpleModule().addSerializer(Path.class, ToStringSerializer.instance))
+          .addModule(asText(ZoneId.class, ZoneId::of))
+          .addModule(asText(LocalDate.class, LocalDate::parse))
+          .addModule(asText(LocalTime.class, LocalTime::parse))
           .addMixIn(Settings.class, AddedSettings.class)
           .addMixIn(Topology.class, AddedTopology.class)
           .addMixIn(ClusterConfig.class, AddedConfig.class)
@@ -88,6 +97,20 @@ public final class Json {
   }
 
   private Json() {}
+
+  private static <T> SimpleModule asText(Class<T> type, Function<String, T> parser) {
+    return new SimpleModule()
+        .addSerializer(type, ToStringSerializer.instance)
+        .addDeserializer(
+            type,
+            new JsonDeserializer<T>() {
+              @Override
+              public T deserialize(JsonParser in, DeserializationContext context)
+                  throws IOException {
+                return parser.apply(in.getText());
+              }
+            });
+  }
 
   private static void emptyIfAbsent(MutableConfigOverride type) {
     type.setSetterInfo(JsonSetter.Value.construct(Nulls.AS_EMPTY, Nulls.FAIL));

@@ -60,7 +60,8 @@ public final class GatewayHealth {
   String obstacle(int strategy) {
     if (status == null) {
       return exists ? LEADERLESS : "";
-    } else if (!anyOpen(false)) {
+    } else if (!anyOpen(false)
+        && status.logins().stream().anyMatch(GatewayHealth::isWantedForOrders)) {
       return "no login for orders is open";
     } else if (status.open() && !anyOpen(true)) {
       return "no login for market data is open";
@@ -83,7 +84,7 @@ public final class GatewayHealth {
     List<Alert> alerts = new ArrayList<>();
     for (LoginStatus login : status.logins()) {
       // One login for data is enough, and none is needed while the market is closed.
-      boolean needed = !login.forData() || (status.open() && !anyOpen(true));
+      boolean needed = isWantedForOrders(login) || (status.open() && !anyOpen(true));
       if (login.stage() == LoginStage.STOPPED) {
         alerts.add(Alert.of(AlertKind.LOGIN_STOPPED, login.name(), login.problem()));
       } else if (needed && login.stage() != LoginStage.OPEN) {
@@ -113,6 +114,10 @@ public final class GatewayHealth {
       alerts.add(Alert.of(AlertKind.ORDER_UNANSWERED, request.clientOrderId(), text));
     }
     return alerts;
+  }
+
+  private static boolean isWantedForOrders(LoginStatus login) {
+    return !login.forData() && login.stage() != LoginStage.IDLE;
   }
 
   private boolean anyOpen(boolean forData) {

@@ -25,7 +25,8 @@ import java.util.Set;
 /** Reads {@code [venues.NAME]}, and checks an edit of it against the cluster that exists. */
 final class VenueTable {
   private static final String KEYS =
-      "kind,host,port,tls,trust,target,logins,data_logins,heartbeat,symbols,tick_size,lot_size,listings";
+      "kind,host,port,tls,trust,target,logins,data_logins,heartbeat,symbols,tick_size,lot_size,listings,"
+          + SessionTable.KEYS;
 
   /** The one that brokers most often ask for. */
   private static final long USUAL_HEARTBEAT_NS = 30 * SECOND_NS;
@@ -76,7 +77,8 @@ final class VenueTable {
             (int) (heartbeatNs / SECOND_NS),
             instruments(table),
             table.has("trust") ? certificates(table) : "",
-            OrderKeys.read(table)));
+            OrderKeys.read(table),
+            SessionTable.read(table)));
   }
 
   /** The gateway's log counts symbols and logins by their places in these lists. */

@@ -36,6 +36,9 @@ class VenueTableTest {
       heartbeat = "1s"
       symbols = ["AAA", "7203"]
       listings = [{ name = "7203", tick_size = 0.5, lot_size = 100 }]
+      messages_per_second = 500
+      logon_tags = { 8013 = "Y" }
+      calendar = { zone = "Asia/Tokyo", open = "09:00", close = "15:30", reset = "06:00", until = "2027-12-31", holidays = ["2027-01-11"], early_closes = { 2027-12-30 = "11:30" } }
       account = "HOUSE"
       report_tags = ["30"]
       """;
@@ -49,6 +52,8 @@ class VenueTableTest {
     FixSettings venue = config.venues().get(0);
     assertThat(venue.logins()).containsExactly("ORDERS1", "ORDERS2");
     assertThat(venue.tls()).isFalse();
+    assertThat(venue.session().rate()).isEqualTo(500);
+    assertThat(venue.session().calendar().earlyCloses()).hasSize(1);
     assertThat(venue.symbols())
         .containsExactly(new Instrument("AAA", 100, 1), new Instrument("7203", 5000, 100));
     assertThat(new SymbolNames(config).number("--symbols", "7203")).isEqualTo(1);
@@ -89,6 +94,13 @@ class VenueTableTest {
       delimiter = '|',
       textBlock =
           """
+          Asia/Tokyo|Tokyo|18: "Tokyo" is not of the kind of "America/New_York"
+          2027-01-11|2027-02-30|18: "2027-02-30" is not of the kind of
+          "11:30"|"16:00"|18: the early close of 2027-12-30 lies outside the hours
+          "06:00"|"12:00"|18: a daily reset must lie between the close and the open
+          until = "2027-12-31",|''|18: [calendar] needs until
+          8013|554|17: tag 554 is secret
+          8013|141|17: tag 141 is the gateway's to set
           "fix"|"ouch"|7: kind cannot be "ouch"; choose from fix
           port =|prot =|9: unknown key "prot"
           7900|79000|9: port must be from 1 to 65535

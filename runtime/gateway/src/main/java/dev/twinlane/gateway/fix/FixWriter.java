@@ -28,6 +28,16 @@ public final class FixWriter {
     return this;
   }
 
+  /** Returns this message with the fields of another in front of its own. */
+  public FixWriter behind(FixWriter header) {
+    if (header.fields.isEmpty()) {
+      return this;
+    }
+    FixWriter both = new FixWriter(type);
+    both.fields.append(header.fields).append(fields);
+    return both;
+  }
+
   /** Returns the whole message. The body may start with further fields of the header. */
   public byte[] frame(String sender, String target, long number, long timeNs) {
     StringBuilder rest =

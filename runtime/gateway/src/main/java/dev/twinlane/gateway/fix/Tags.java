@@ -36,6 +36,7 @@ public final class Tags {
   public static final int TEXT = 58;
   public static final int TIME_IN_FORCE = 59;
   public static final int TRANSACT_TIME = 60;
+  public static final int RAW_DATA = 96;
   public static final int POSS_RESEND = 97;
 
   public static final int ENCRYPT_METHOD = 98;
@@ -52,8 +53,10 @@ public final class Tags {
   public static final int REF_MSG_TYPE = 372;
   public static final int EXEC_RESTATEMENT_REASON = 378;
   public static final int BUSINESS_REJECT_REF_ID = 379;
+  public static final int BUSINESS_REJECT_REASON = 380;
   public static final int USERNAME = 553;
   public static final int PASSWORD = 554;
+  public static final int NEW_PASSWORD = 925;
 
   private Tags() {}
 }

@@ -1,5 +1,6 @@
 package dev.twinlane.gateway.log;
 
+import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.gateway.GatewayClock;
 import dev.twinlane.gateway.state.Effects;
 import dev.twinlane.gateway.state.GatewayState;
@@ -20,7 +21,6 @@ import dev.twinlane.log.ReplicatedLog;
 import dev.twinlane.wire.Records;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Topology;
-import java.util.List;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -44,7 +44,7 @@ public final class Replica implements Agent {
   private final Environment environment;
   private final Site site;
   private final Settings settings;
-  private final List<String> logins;
+  private final FixSettings venue;
   private final Member member;
   private final ReplicatedLog log;
   private final Proposer proposer;
@@ -84,11 +84,11 @@ public final class Replica implements Agent {
       Topology topology,
       LogConfig config,
       Site site,
-      List<String> logins,
+      FixSettings venue,
       Member member) {
     this.environment = environment;
     this.site = site;
-    this.logins = logins;
+    this.venue = venue;
     this.member = member;
     settings = topology.settings();
     patienceNs = Math.max(LEAST_PATIENCE_NS, 6 * settings.failureTimeoutNs());
@@ -250,7 +250,8 @@ public final class Replica implements Agent {
     if (!proposer.joined()) {
       if (nowNs >= joinAtNs && log.serving() && state.position() >= log.commitPosition()) {
         joinAtNs = nowNs + settings.failureTimeoutNs();
-        Input.Join join = new Input.Join(state.tenure(site).generation(), logins);
+        Input.Join join =
+            new Input.Join(state.tenure(site).generation(), venue.logins(), venue.session().rate());
         toLeader(Proposal.of(site, joiningLife, Proposal.JOIN, join));
       }
       return nowNs + PULSE_GAP_NS;

@@ -1,6 +1,7 @@
 package dev.twinlane.gateway.serve;
 
 import dev.twinlane.gateway.FixSettings;
+import dev.twinlane.gateway.GatewayClock;
 import dev.twinlane.gateway.GatewayControl;
 import dev.twinlane.gateway.log.Proposer;
 import dev.twinlane.gateway.log.Replica;
@@ -25,9 +26,11 @@ public final class OperatorLinks implements LinkHandler {
 
   private final Replica replica;
   private final Holder holder;
+  private final GatewayClock clock;
   private final FixSettings venue;
 
-  public OperatorLinks(Replica replica, Holder holder, FixSettings venue) {
+  public OperatorLinks(Replica replica, Holder holder, GatewayClock clock, FixSettings venue) {
+    this.clock = clock;
     this.replica = replica;
     this.holder = holder;
     this.venue = venue;
@@ -42,10 +45,15 @@ public final class OperatorLinks implements LinkHandler {
       answer(link, "");
     } else if (request instanceof GatewayControl.Vouch vouch) {
       answer(link, replica.log().vouch(vouch.moved()));
+    } else if (request instanceof GatewayControl.Open && !knowsTheTime()) {
+      GatewayControl.CODEC.send(
+          link,
+          new GatewayControl.Refused(
+              "neither the other site nor the venue has confirmed the time yet", true));
     } else if (request instanceof GatewayControl.Open open) {
       command(link, new Input.OpenDay(open.day()));
     } else if (request instanceof GatewayControl.Close close) {
-      command(link, new Input.CloseDay(close.day()));
+      command(link, new Input.CloseDay(close.day(), false));
     } else if (request instanceof GatewayControl.Settle settle) {
 
       command(link, new Input.Settle(settle.clientOrderId(), settle.accepted()));
@@ -56,6 +64,11 @@ public final class OperatorLinks implements LinkHandler {
     } else {
       throw new MalformedException("only the gateway sends an answer");
     }
+  }
+
+  private boolean knowsTheTime() {
+    return clock.isSet()
+        || replica.state().logins().stream().anyMatch(login -> login.holding().isOpen());
   }
 
   private void command(Link link, Input input) {
@@ -125,7 +138,9 @@ public final class OperatorLinks implements LinkHandler {
     return new GatewayControl.LoginStatus(
         login.name(),
         false,
-        stage(holding, silent),
+        holding.stage() == Holding.Stage.STOPPED || holder.wants(login, replica.state())
+            ? stage(holding, silent)
+            : GatewayControl.LoginStage.IDLE,
         holding.holder().map(Site::label).orElse(""),
         problem(holding, silent, holder.problem(login.name())),
         login.nextOutgoing(),
@@ -164,7 +179,7 @@ public final class OperatorLinks implements LinkHandler {
 
   private static GatewayControl.LoginStage stage(Holding holding, boolean silent) {
     return switch (holding.stage()) {
-      case FREE, LOGGING_ON, CUT -> GatewayControl.LoginStage.CONNECTING;
+      case FREE, LOGGING_ON, CUT, LEAVING -> GatewayControl.LoginStage.CONNECTING;
       case OPEN -> silent ? GatewayControl.LoginStage.SILENT : GatewayControl.LoginStage.OPEN;
       case STOPPED -> GatewayControl.LoginStage.STOPPED;
     };

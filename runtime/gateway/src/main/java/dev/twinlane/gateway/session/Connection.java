@@ -1,21 +1,19 @@
 package dev.twinlane.gateway.session;
 
 import com.paritytrading.philadelphia.FIXMessage;
-import dev.twinlane.gateway.FixSettings;
-import dev.twinlane.gateway.GatewayClock;
-import dev.twinlane.gateway.Passwords;
+import dev.twinlane.gateway.SessionRules;
 import dev.twinlane.gateway.fix.Fields;
 import dev.twinlane.gateway.fix.FixReader;
 import dev.twinlane.gateway.fix.FixWriter;
 import dev.twinlane.gateway.fix.MsgTypes;
 import dev.twinlane.gateway.fix.Tags;
-import dev.twinlane.gateway.log.Proposer;
 import dev.twinlane.gateway.state.Input;
 import dev.twinlane.gateway.state.Outgoing;
 import dev.twinlane.io.ByteStream;
-import dev.twinlane.io.Environment;
 import dev.twinlane.io.MalformedException;
+import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +33,7 @@ abstract class Connection implements ByteStream.Handler {
   final long id;
   private final ByteStream stream;
   private final long heartbeatNs;
+  private final FixWriter header = MsgTypes.begin(MsgTypes.HEARTBEAT);
   private @Nullable FixReader reader;
   private boolean claiming;
   private boolean claimed;
@@ -43,16 +42,6 @@ abstract class Connection implements ByteStream.Handler {
   private long heardNs;
   private long spokenNs;
   private boolean tested;
-
-  /** What all of a site's connections share. */
-  record Means(
-      Environment environment,
-      FixSettings venue,
-      Passwords passwords,
-      OrderMapping requests,
-      ReportMapping reports,
-      GatewayClock clock,
-      Proposer proposer) {}
 
   /** Why a connection ended, which decides how soon the next is tried. */
   enum Cause {
@@ -73,10 +62,11 @@ abstract class Connection implements ByteStream.Handler {
   Connection(Means means, String login) {
     this.means = means;
     this.login = login;
-    id = means.environment.random().nextLong() | 1;
-    heartbeatNs = means.venue.heartbeatSeconds() * SECOND_NS;
-    heardNs = means.environment.nowNs();
-    stream = means.environment.openStream(means.venue.address(), this);
+    id = means.environment().random().nextLong() | 1;
+    heartbeatNs = means.venue().heartbeatSeconds() * SECOND_NS;
+    heardNs = means.environment().nowNs();
+    means.venue().session().headerTags().forEach(field -> header.add(field.tag(), field.value()));
+    stream = means.environment().openStream(means.venue().address(), this);
   }
 
   /** Returns the input that asks for the login. */
@@ -126,7 +116,7 @@ abstract class Connection implements ByteStream.Handler {
       if (silentNs > STEP_LIMIT_NS && claiming == claimed) {
         end(
             Cause.UNREACHABLE,
-            means.venue.address() + (claimed ? " did not answer the Logon" : " did not answer"));
+            means.venue().address() + (claimed ? " did not answer the Logon" : " did not answer"));
       }
     } else if (silentNs > heartbeatNs * 3) {
       end(Cause.UNREACHABLE, "the venue was silent for " + silentNs / SECOND_NS + " s");
@@ -142,17 +132,19 @@ abstract class Connection implements ByteStream.Handler {
   @Override
   public final void onOpen(ByteStream opened) {
     claiming = true;
-    means.proposer.propose(
-        claim(),
-        refusal -> {
-          claimed = refusal.isEmpty();
-          heardNs = means.environment.nowNs();
-          if (!claimed) {
-            end(Cause.RELEASED, "");
-          } else if (!ended()) {
-            onClaimed();
-          }
-        });
+    means
+        .proposer()
+        .propose(
+            claim(),
+            refusal -> {
+              claimed = refusal.isEmpty();
+              heardNs = means.environment().nowNs();
+              if (!claimed) {
+                end(Cause.RELEASED, "");
+              } else if (!ended()) {
+                onClaimed();
+              }
+            });
   }
 
   @Override
@@ -168,14 +160,14 @@ abstract class Connection implements ByteStream.Handler {
 
   private boolean read(FIXMessage message) {
     Fields fields = new Fields(message);
-    heardNs = means.environment.nowNs();
+    heardNs = means.environment().nowNs();
     tested = false;
-    if (!fields.is(Tags.SENDER_COMP_ID, means.venue.target())
+    if (!fields.is(Tags.SENDER_COMP_ID, means.venue().target())
         || !fields.is(Tags.TARGET_COMP_ID, login)) {
-      throw new MalformedException("it is not from " + means.venue.target() + " to " + login);
+      throw new MalformedException("it is not from " + means.venue().target() + " to " + login);
     }
     if (!loggedOn) {
-      means.clock.onReading(fields.timeNs(Tags.SENDING_TIME, means.clock.readingNs()), true);
+      means.clock().onReading(fields.timeNs(Tags.SENDING_TIME, means.clock().readingNs()), true);
     }
     if (loggedOn || fields.type().equals(MsgTypes.LOGON)) {
       onMessage(fields);
@@ -188,6 +180,9 @@ abstract class Connection implements ByteStream.Handler {
 
   @Override
   public final void onClose(ByteStream closed, String reason) {
+    if (hasLoggedOut()) {
+      end(Cause.LEFT, "");
+    }
     end(claiming ? Cause.BROKEN : Cause.UNREACHABLE, reason);
   }
 
@@ -195,20 +190,30 @@ abstract class Connection implements ByteStream.Handler {
     if (ended()) {
       return;
     }
-    // A venue may quote the Logon that it refuses.
-    String told =
-        means.passwords.of(login).map(secret -> problem.replace(secret, "***")).orElse(problem);
+    String told = withoutPassword(problem);
     ending = new Ending(cause, told);
     stream.flush();
     stream.close();
     if (claiming) {
-      means.proposer.propose(new Input.Disconnect(id, told, cause == Cause.NEEDS_OPERATOR));
+      means.proposer().propose(new Input.Disconnect(id, told, cause == Cause.NEEDS_OPERATOR));
     }
   }
 
-  /** Logs out, so that the other site can take the login. */
+  /** A venue may quote our Logon. */
+  final String withoutPassword(String text) {
+    return means.passwords().of(login).map(secret -> text.replace(secret, "***")).orElse(text);
+  }
+
+  /** Returns whether it only waits for the venue to confirm its Logout. */
+  boolean hasLoggedOut() {
+    return false;
+  }
+
+  /** Logs out, because the login is not needed or the other site is to take it. */
   void leave() {
-    say(Outgoing.Word.LOGOUT, "");
+    if (loggedOn) {
+      say(Outgoing.Word.LOGOUT, "");
+    }
     end(Cause.LEFT, "");
   }
 
@@ -219,9 +224,12 @@ abstract class Connection implements ByteStream.Handler {
 
   /** Returns the bytes written. */
   final byte[] write(FixWriter message, long number) {
-    byte[] bytes = message.frame(login, means.venue.target(), number, means.clock.readingNs());
+    byte[] bytes =
+        message
+            .behind(header)
+            .frame(login, means.venue().target(), number, means.clock().readingNs());
     stream.write(new UnsafeBuffer(bytes), 0, bytes.length);
-    spokenNs = means.environment.nowNs();
+    spokenNs = means.environment().nowNs();
     return bytes;
   }
 
@@ -229,15 +237,21 @@ abstract class Connection implements ByteStream.Handler {
     stream.flush();
   }
 
-  final FixWriter logon() {
+  final FixWriter logon(boolean resets) {
+    List<SessionRules.Field> more = means.venue().session().logonTags();
     FixWriter out =
         MsgTypes.begin(MsgTypes.LOGON)
             .add(Tags.ENCRYPT_METHOD, 0L)
-            .add(Tags.HEART_BT_INT, (long) means.venue.heartbeatSeconds());
-    means
-        .passwords
-        .of(login)
-        .ifPresent(secret -> out.add(Tags.USERNAME, login).add(Tags.PASSWORD, secret));
+            .add(Tags.HEART_BT_INT, (long) means.venue().heartbeatSeconds());
+    if (resets) {
+      out.add(Tags.RESET_SEQ_NUM_FLAG, 'Y');
+    }
+    more.forEach(field -> out.add(field.tag(), field.value()));
+    Optional<String> password = means.passwords().of(login);
+    if (password.isPresent() && more.stream().noneMatch(field -> field.tag() == Tags.USERNAME)) {
+      out.add(Tags.USERNAME, login);
+    }
+    password.ifPresent(secret -> out.add(Tags.PASSWORD, secret));
     return out;
   }
 

@@ -78,7 +78,7 @@ final class DataConnection extends Connection implements MarketData.TickSink {
   @Override
   void onClaimed() {
     claimedNs = means.environment().nowNs();
-    write(logon().add(Tags.RESET_SEQ_NUM_FLAG, 'Y'), nextOutgoing++);
+    write(logon(true), nextOutgoing++);
   }
 
   @Override

@@ -1,17 +1,11 @@
 package dev.twinlane.gateway.session;
 
-import dev.twinlane.adapter.FixDialect;
-import dev.twinlane.gateway.FixSettings;
-import dev.twinlane.gateway.GatewayClock;
-import dev.twinlane.gateway.Passwords;
 import dev.twinlane.gateway.data.FixMarketData;
-import dev.twinlane.gateway.log.Proposer;
 import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.gateway.state.Holding;
 import dev.twinlane.gateway.state.Login;
 import dev.twinlane.gateway.state.Outgoing;
 import dev.twinlane.gateway.state.Tenure;
-import dev.twinlane.io.Environment;
 import dev.twinlane.io.Site;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -43,7 +37,7 @@ public final class Holder {
   /** The head start against a site in maintenance, which covers a few refused Logons. */
   private static final long LAST_RESORT_NS = 3 * Connection.SECOND_NS;
 
-  private final Connection.Means means;
+  private final Means means;
   private final Site site;
   private final Map<String, Slot> orderSlots = new LinkedHashMap<>();
   private final Slot dataSlot;
@@ -58,27 +52,11 @@ public final class Holder {
    * The follower learns of a commit first, so the first order login is at home there. The data is
    * at home where it is logged.
    */
-  public Holder(
-      Environment environment,
-      Site site,
-      Site usualLeader,
-      FixSettings venue,
-      Passwords passwords,
-      GatewayClock clock,
-      Proposer proposer) {
+  public Holder(Means means, Site site, Site usualLeader) {
+    this.means = means;
     this.site = site;
-    FixDialect dialect = venue.orders().loadDialect();
-    means =
-        new Connection.Means(
-            environment,
-            venue,
-            passwords,
-            new OrderMapping(venue, dialect),
-            new ReportMapping(venue, dialect),
-            clock,
-            proposer);
     Site home = usualLeader;
-    for (String login : new TreeSet<>(venue.logins())) {
+    for (String login : new TreeSet<>(means.venue().logins())) {
       home = home.other();
       orderSlots.put(
           login,
@@ -111,13 +89,35 @@ public final class Holder {
       offerGapNs = FIRST_OFFER_NS;
       offerAtNs = inMaintenance.contains(site) ? nowNs : nowNs + offerGapNs;
     }
-    for (Slot slot : slots) {
-      slot.poll(state, slot != dataSlot || state.feed().isOpen(), nowNs);
+    dataSlot.poll(state, state.feed().isOpen(), nowNs);
+    for (Login login : state.logins()) {
+      Slot slot = orderSlots.get(login.name());
+      if (slot != null) {
+        slot.poll(state, wants(login, state), nowNs);
+        giveWayIfUnheard(slot, login, state);
+      }
     }
     if (isAvailable(site.other(), state) && inMaintenance.contains(site)) {
       giveUp(state, nowNs);
     } else if (!inMaintenance.contains(site)) {
       spread(state, nowNs);
+    }
+  }
+
+  /** Returns whether the calendar lets an order login be connected now. */
+  public boolean wants(Login login, GatewayState state) {
+    return means.schedule().wantsLogin(state.feed().isOpen() || login.hasOrders());
+  }
+
+  /** The venue serves the other site its data, so the fault is likely on this site's way to it. */
+  private void giveWayIfUnheard(Slot slot, Login login, GatewayState state) {
+    Holding data = state.feed().holding();
+    if (slot.connection != null
+        && login.holding().isOpen()
+        && login.isSilent(state.timeNs())
+        && data.isOpen()
+        && data.isAt(site.other())) {
+      slot.connection.end(Connection.Cause.BROKEN, "the venue does not answer");
     }
   }
 
@@ -222,6 +222,9 @@ public final class Holder {
         refusedRetryNs = RETRY_NS;
       }
       if (connection != null) {
+        if (!wanted) {
+          connection.leave();
+        }
         tend(connection, holding, nowNs);
       } else if (free && nowNs >= retryAtNs && nowNs - takenNs >= othersHeadStartNs(state)) {
         connection = dial.apply(holding);

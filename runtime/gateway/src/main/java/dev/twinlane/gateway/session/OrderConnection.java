@@ -6,13 +6,17 @@ import dev.twinlane.gateway.fix.FixValues;
 import dev.twinlane.gateway.fix.FixWriter;
 import dev.twinlane.gateway.fix.MsgTypes;
 import dev.twinlane.gateway.fix.Tags;
+import dev.twinlane.gateway.session.WrittenRequests.Written;
 import dev.twinlane.gateway.state.Execution;
 import dev.twinlane.gateway.state.Input;
 import dev.twinlane.gateway.state.Outgoing;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.wire.Order;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * One connection of an order login. It writes only what the log has numbered for it, in that order,
@@ -22,9 +26,14 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
   private static final int MAX_FIELDS = 512;
   private static final int MAX_VALUE_BYTES = 4096;
 
+  /** The values of BusinessRejectReason that speak of a throttle. */
+  private static final Set<String> THROTTLED = Set.of("8", "9", "10");
+
   private final Transcript transcript;
   private final ArrayDeque<Outgoing> numbered = new ArrayDeque<>();
   private Arrivals<Arrival> arrivals = new Arrivals<>(1, this);
+  private final WrittenRequests written = new WrittenRequests();
+  private long resetNs;
   private long logonNumber;
   private Stage stage = Stage.AWAITING_CUT;
   private long progressNs;
@@ -34,11 +43,13 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
 
   private boolean withdrawing;
   private String farewell = "";
+  private boolean leaving;
 
   private enum Stage {
     AWAITING_CUT,
     AWAITING_ECHO,
-    OPEN
+    OPEN,
+    LOGGED_OUT
   }
 
   /**
@@ -55,7 +66,12 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
 
   @Override
   Input claim() {
-    return new Input.Connect(login, id);
+    resetNs = lastResetNs();
+    return new Input.Connect(login, id, resetNs, means.venue().session().resetFlag());
+  }
+
+  private long lastResetNs() {
+    return means.schedule().phase().reset().lastNs();
   }
 
   @Override
@@ -83,14 +99,23 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
   /** Before the cut nothing may take the number that the GapFill is to name. */
   @Override
   void say(Outgoing.Word word, String argument) {
-    if (stage != Stage.AWAITING_CUT && !ended()) {
+    if (stage != Stage.AWAITING_CUT && !ended() && !leaving) {
+      leaving = word == Outgoing.Word.LOGOUT;
       means.proposer().propose(new Input.Say(id, word, argument));
     }
   }
 
   @Override
   void leave() {
+    if (stage == Stage.AWAITING_CUT) {
+      end(Cause.LEFT, "");
+    }
     say(Outgoing.Word.LOGOUT, "");
+  }
+
+  @Override
+  boolean hasLoggedOut() {
+    return stage == Stage.LOGGED_OUT;
   }
 
   @Override
@@ -105,6 +130,8 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
     }
     if (!loggedOn() || nowNs - progressNs <= STEP_LIMIT_NS) {
       return;
+    } else if (hasLoggedOut()) {
+      end(Cause.LEFT, "");
     } else if (arrivals.hasGap()) {
       end(Cause.BROKEN, "the venue did not send its message " + arrivals.expected() + " again");
     } else if (stage == Stage.AWAITING_CUT) {
@@ -122,9 +149,7 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
       return true;
     }
     Order intent = request.intent();
-    withdrawing =
-        !intent.linked
-            && Order.tooOldToSend(means.clock().timeNs() - intent.causeTimeNs, intent.maxAgeNs);
+    withdrawing = isTooOld(intent);
     if (withdrawing) {
       means.proposer().propose(new Input.Withdraw(id, intent.strategy, request.number()));
     }
@@ -144,17 +169,68 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
   }
 
   private void write(Outgoing message) {
+    if (message instanceof Outgoing.Resend resend) {
+      writeAgain(resend);
+      return;
+    }
     try {
-      byte[] written = write(encode(message), message.number());
+      FixWriter encoded = encode(message);
+      byte[] bytes = write(encoded, message.number());
       if (message instanceof Outgoing.Request request) {
-        transcript.onSent(request.id(), request.number(), written);
+        transcript.onSent(request.id(), request.number(), bytes);
+        written.add(
+            new Written(request.number(), encoded, request.intent(), means.clock().timeNs()));
       }
     } catch (MalformedException e) {
       end(Cause.NEEDS_OPERATOR, String.valueOf(e.getMessage()));
     }
     if (message instanceof Outgoing.Said said && said.word() == Outgoing.Word.LOGOUT) {
-      end(farewell.isEmpty() ? Cause.LEFT : Cause.BROKEN, farewell);
+      stage = Stage.LOGGED_OUT;
+      progressNs = means.environment().nowNs();
+      if (!farewell.isEmpty()) {
+        end(Cause.BROKEN, farewell);
+      }
     }
+  }
+
+  /**
+   * No GapFill may cover an unanswered request, which the venue might have kept and consume all the
+   * same. So if one is too old to be written again, only a takeover can settle it.
+   */
+  private void writeAgain(Outgoing.Resend resend) {
+    List<Written> requests = new ArrayList<>();
+    for (long number : resend.requests()) {
+      Written request = written.get(number);
+      if (request == null || isTooOld(request.intent())) {
+        end(Cause.BROKEN, "the venue asked too late for our message " + number + " again");
+        return;
+      }
+      requests.add(request);
+    }
+    long next = resend.number();
+    for (Written request : requests) {
+      fillGap(next, request.number());
+      write(request.message().behind(possibleDuplicate(request.sentNs())), request.number());
+      next = request.number() + 1;
+    }
+    fillGap(next, resend.end());
+  }
+
+  private void fillGap(long from, long end) {
+    if (from < end) {
+      write(new Outgoing.GapFill(from, end));
+    }
+  }
+
+  private static FixWriter possibleDuplicate(long firstSentNs) {
+    return MsgTypes.begin(MsgTypes.SEQUENCE_RESET)
+        .add(Tags.POSS_DUP_FLAG, 'Y')
+        .add(Tags.ORIG_SENDING_TIME, FixValues.timestampText(firstSentNs));
+  }
+
+  private boolean isTooOld(Order intent) {
+    return !intent.linked
+        && Order.tooOldToSend(means.clock().timeNs() - intent.causeTimeNs, intent.maxAgeNs);
   }
 
   private FixWriter encode(Outgoing message) {
@@ -165,17 +241,20 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
     } else if (message instanceof Outgoing.StatusRequest request) {
       return means.requests().encode(request);
     } else if (message instanceof Outgoing.GapFill fill) {
-      return MsgTypes.begin(MsgTypes.SEQUENCE_RESET)
-          .add(Tags.POSS_DUP_FLAG, 'Y')
-          .add(Tags.ORIG_SENDING_TIME, FixValues.timestampText(means.clock().timeNs()))
+      return possibleDuplicate(means.clock().timeNs())
           .add(Tags.GAP_FILL_FLAG, 'Y')
           .add(Tags.NEW_SEQ_NO, fill.next());
     }
-    return logon();
+    return logon(message.number() == 1);
   }
 
   @Override
   void onMessage(Fields message) {
+    // The venue's Logon may be the first to tell the time.
+    if (!loggedOn() && resetNs != lastResetNs()) {
+      end(Cause.RELEASED, "");
+      return;
+    }
     long number = message.count(Tags.MSG_SEQ_NUM);
     long expected = arrivals.expected();
     boolean hadGap = arrivals.hasGap();
@@ -220,9 +299,27 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
       return;
     }
     switch (type) {
-      case MsgTypes.RESEND_REQUEST -> cut(message.count(Tags.BEGIN_SEQ_NO));
+      case MsgTypes.LOGON -> {
+        if (logonNumber == 1 && stage == Stage.AWAITING_CUT) {
+          cut(logonNumber + 1);
+        }
+      }
+      case MsgTypes.RESEND_REQUEST -> onResendRequest(message.count(Tags.BEGIN_SEQ_NO), message);
+      case MsgTypes.HEARTBEAT -> {
+        if (!message.text(Tags.TEST_REQ_ID).isEmpty()) {
+          means.proposer().propose(new Input.Echoed(id));
+        }
+      }
+      case MsgTypes.BUSINESS_REJECT -> {
+        if (THROTTLED.contains(message.text(Tags.BUSINESS_REJECT_REASON))) {
+          means.proposer().propose(new Input.Throttled(id));
+        }
+      }
       case MsgTypes.TEST_REQUEST -> say(Outgoing.Word.HEARTBEAT, message.text(Tags.TEST_REQ_ID));
       case MsgTypes.LOGOUT -> {
+        if (hasLoggedOut()) {
+          end(Cause.LEFT, "");
+        }
         farewell = "the venue logged out: " + message.remark();
         // To confirm it would tell the venue that the reports in a gap have arrived.
         if (arrivals.hasGap() || stage == Stage.AWAITING_CUT) {
@@ -234,12 +331,19 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
     }
   }
 
-  /** Nothing is ever sent again, so only a takeover can answer a ResendRequest. */
-  private void cut(long firstUnconsumed) {
-    if (stage != Stage.AWAITING_CUT || firstUnconsumed >= logonNumber) {
-      end(Cause.BROKEN, "the venue asked for our messages from " + firstUnconsumed + " again");
-      return;
+  private void onResendRequest(long from, Fields message) {
+    if (stage == Stage.AWAITING_CUT && from < logonNumber) {
+      cut(from);
+    } else if (stage == Stage.OPEN) {
+      means
+          .proposer()
+          .propose(new Input.Resend(id, from, message.count(Tags.END_SEQ_NO), !arrivals.hasGap()));
+    } else {
+      end(Cause.BROKEN, "the venue asked for our messages from " + from + " again");
     }
+  }
+
+  private void cut(long firstUnconsumed) {
     stage = Stage.AWAITING_ECHO;
     progressNs = means.environment().nowNs();
     means.proposer().propose(new Input.Cut(id, firstUnconsumed));
@@ -260,6 +364,7 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
 
   private Arrival read(Fields message) {
     try {
+
       boolean repeated = message.flag(Tags.POSS_DUP_FLAG);
       long sentNs =
           time(

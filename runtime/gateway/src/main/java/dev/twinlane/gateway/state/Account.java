@@ -44,6 +44,12 @@ final class Account {
 
   @Nullable Login login;
 
+  /** Its place in the order in which strategies last sent a request. */
+  long turn;
+
+  /** Whether the gateway has given intents back to its emitter since it was last fenced. */
+  boolean gaveBack;
+
   /** What the holder of the epoch may do. The log stores these by position. */
   enum Right {
     /** {@code FENCED} is yet to be reported. */
@@ -65,6 +71,8 @@ final class Account {
       boolean lastWasLate,
       long answeredId,
       long seenId,
+      long turn,
+      boolean gaveBack,
       IntentQueue.Saved queue,
       List<Refusal> refusals) {}
 
@@ -84,6 +92,8 @@ final class Account {
     lastWasLate = saved.lastWasLate;
     answeredId = saved.answeredId;
     seenId = saved.seenId;
+    turn = saved.turn;
+    gaveBack = saved.gaveBack;
     queue = new IntentQueue(saved.queue);
     refusals.addAll(saved.refusals);
   }
@@ -100,6 +110,8 @@ final class Account {
         lastWasLate,
         answeredId,
         seenId,
+        turn,
+        gaveBack,
         queue.saved(),
         List.copyOf(refusals));
   }

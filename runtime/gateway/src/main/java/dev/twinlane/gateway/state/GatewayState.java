@@ -2,6 +2,7 @@ package dev.twinlane.gateway.state;
 
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Site;
+import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Sequences;
 import java.util.Collection;
 import java.util.List;
@@ -21,6 +22,10 @@ public final class GatewayState {
   private static final long LIVELY_NS = 100_000_000L;
 
   private static final long HELD_NS = 500_000_000L;
+
+  /** A closing auction's fills come a little after the close. */
+  private static final long AUCTION_NS = 60_000_000_000L;
+
   private static final String VOID = "it names a connection that has ended";
   private static final Codec<Summary> SUMMARY = Codec.of(Summary.class);
 
@@ -36,6 +41,9 @@ public final class GatewayState {
   private long timeNs;
   private long identity;
 
+  /** Whether orders for the closing auction are yet to be cancelled. */
+  private boolean awaitsAuction;
+
   /** A request whose fate is unknown. */
   public record Unanswered(String clientOrderId, int strategy, String login, long sentNs) {}
 
@@ -48,7 +56,8 @@ public final class GatewayState {
       Feed.Saved feed,
       ReportStream.Saved reports,
       Book.Saved book,
-      long ownCancels) {
+      long ownCancels,
+      boolean awaitsAuction) {
     static final Summary EMPTY =
         new Summary(
             0,
@@ -59,7 +68,8 @@ public final class GatewayState {
             Feed.Saved.EMPTY,
             ReportStream.Saved.EMPTY,
             Book.Saved.EMPTY,
-            0);
+            0,
+            false);
   }
 
   /** Starts from a {@link #summary}, or from nothing if that is empty. */
@@ -69,6 +79,7 @@ public final class GatewayState {
     position = saved.position;
     timeNs = saved.timeNs;
     identity = saved.identity;
+    awaitsAuction = saved.awaitsAuction;
     tenures = saved.tenures.toArray(Tenure[]::new);
     saved.logins.forEach(login -> logins.put(login.holding().login(), new Login(login, effects)));
     feed = new Feed(saved.feed, effects);
@@ -97,7 +108,8 @@ public final class GatewayState {
             feed.saved(),
             reports.saved(),
             book.saved(),
-            router.ownCancels());
+            router.ownCancels(),
+            awaitsAuction);
     return () -> SUMMARY.toBytes(copy);
   }
 
@@ -214,7 +226,10 @@ public final class GatewayState {
     free(site, "its holder, " + site.label() + ", began anew");
     tenures[site.ordinal()] = tenure(site).begun(life, timeNs);
     join.logins().forEach(name -> logins.putIfAbsent(name, new Login(name, effects)));
-    logins.values().forEach(login -> login.listed = join.logins().contains(login.name()));
+    for (Login login : logins.values()) {
+      login.listed = join.logins().contains(login.name());
+      login.throttle.setRate(join.rate());
+    }
   }
 
   /** Applies an input that was {@linkplain #admit admitted}. Returns a refusal, or empty. */
@@ -234,17 +249,34 @@ public final class GatewayState {
     } else if (input instanceof Input.Evict evict) {
       evict(site.other(), evict.generation());
     } else if (input instanceof Input.Connect connect) {
-      Login login = logins.get(connect.login());
-      if (login == null || !login.holding().isFree()) {
-        return "the login is not free";
-      }
-      login.connect(site, connect.connection());
+      return connect(site, connect);
     } else if (input instanceof Input.ConnectData connect) {
       return feed.connect(connect.login(), site, connect.connection()) ? "" : "no data is wanted";
-    } else if (!(input instanceof Input.Reading)) {
+    } else if (input instanceof Input.Reading reading) {
+      timeNs = Math.max(timeNs, reading.isSet() ? reading.timeNs() : 0);
+    } else {
       return command(input);
     }
     return "";
+  }
+
+  /** Only a cancel can show which orders have outlived a reset. */
+  private String connect(Site site, Input.Connect connect) {
+    Login login = logins.get(connect.login());
+    if (login == null || !login.holding().isFree()) {
+      return "the login is not free";
+    } else if (login.countsFromBefore(connect.resetNs())) {
+      if (!login.followReset(connect.resetNs())) {
+        return "the login has stopped";
+      }
+      doomAllOf(login);
+    }
+    login.connect(site, connect.connection(), connect.resetFlag());
+    return "";
+  }
+
+  private void doomAllOf(Login login) {
+    book.unfinished().filter(one -> one.login == login).forEach(router::doom);
   }
 
   private void onPulse(Input.Pulse pulse) {
@@ -256,6 +288,9 @@ public final class GatewayState {
       readUpToNs = Math.min(readUpToNs, login.readUpToNs());
     }
     reports.onCompleteUpTo(readUpToNs);
+    if (awaitsAuction && timeNs - feed.day(feed.today()).closeNs() > AUCTION_NS) {
+      endAuction();
+    }
     router.advanceAll();
   }
 
@@ -263,7 +298,7 @@ public final class GatewayState {
     if (input instanceof Input.OpenDay open) {
       return openDay(open.day());
     } else if (input instanceof Input.CloseDay close) {
-      return closeDay(close.day());
+      return closeDay(close.day(), close.byCalendar());
     } else if (input instanceof Input.Settle settle) {
       return answers.settle(settle.clientOrderId(), settle.accepted());
     } else if (input instanceof Input.Restart restart) {
@@ -280,9 +315,9 @@ public final class GatewayState {
     }
     boolean renumbered =
         restart.nextIncoming() != 0 && restart.nextIncoming() != login.nextIncoming();
-    String refusal = login.restart(restart.nextOutgoing(), restart.nextIncoming());
+    String refusal = login.restart(restart.nextOutgoing(), restart.nextIncoming(), timeNs);
     if (refusal.isEmpty() && renumbered) {
-      book.unfinished().filter(order -> order.login == login).forEach(router::doom);
+      doomAllOf(login);
     }
     return refusal;
   }
@@ -296,6 +331,9 @@ public final class GatewayState {
             + feed.today()
             + (feed.isOpen() ? ", which is open" : "");
       }
+      if (awaitsAuction) {
+        endAuction();
+      }
       feed.open(timeNs);
       reports.beginDay(day);
       effects.onNote("day " + day + " is open");
@@ -303,15 +341,25 @@ public final class GatewayState {
     return "";
   }
 
-  private String closeDay(int day) {
+  private String closeDay(int day, boolean byCalendar) {
     if (day > feed.today()) {
       return "day " + day + " has not opened";
     } else if (day == feed.today() && feed.isOpen()) {
       feed.close(timeNs);
-      book.unfinished().forEach(router::doom);
+      awaitsAuction = byCalendar;
+      book.unfinished()
+          .filter(order -> !byCalendar || order.root.auction != Order.Auction.CLOSE)
+          .forEach(router::doom);
       effects.onNote("day " + day + " has closed");
     }
     return "";
+  }
+
+  private void endAuction() {
+    awaitsAuction = false;
+    book.unfinished()
+        .filter(order -> order.root.auction == Order.Auction.CLOSE)
+        .forEach(router::doom);
   }
 
   private void evict(Site site, long generation) {
@@ -370,8 +418,14 @@ public final class GatewayState {
       login.cut(cut.firstUnconsumed());
     } else if (news instanceof Input.Opened && login.holding().stage() == Holding.Stage.CUT) {
       router.giveBack(login.open(timeNs));
-      router.onOpened();
+      router.advanceAll();
       noteOpen(login.holding());
+    } else if (news instanceof Input.Resend resend) {
+      login.resend(resend);
+    } else if (news instanceof Input.Echoed) {
+      login.onAnswered();
+    } else if (news instanceof Input.Throttled) {
+      login.throttle.onExceeded(timeNs);
     } else if (news instanceof Input.Withdraw withdraw) {
       router.giveBack(login.withdraw(withdraw.strategy(), withdraw.number()));
     } else if (news instanceof Input.Disconnect end && end.stop()) {
@@ -400,20 +454,24 @@ public final class GatewayState {
   }
 
   /** Returns the login for a strategy that has nothing unanswered, or null if none may be used. */
-  @Nullable Login loginForNewOrders() {
+  @Nullable Login loginForNewOrders(boolean urgent) {
     if (reports.isFull()) {
       return null;
     }
+    Login full = null;
     Login silent = null;
     for (Login login : logins.values()) {
       if (login.holding().isOpen() && !login.isSilent(timeNs)) {
         long holderSilentNs = timeNs - tenure(login.holding().holder().orElseThrow()).heardNs();
-        if (Math.max(holderSilentNs, login.silentNs(timeNs)) <= LIVELY_NS) {
+        if (Math.max(holderSilentNs, login.silentNs(timeNs)) > LIVELY_NS) {
+          silent = silent == null ? login : silent;
+        } else if (login.throttle.hasRoom(urgent)) {
           return login;
+        } else {
+          full = login;
         }
-        silent = silent == null ? login : silent;
       }
     }
-    return silent;
+    return full == null ? silent : full;
   }
 }

@@ -20,7 +20,9 @@ public record Holding(
     CUT,
     OPEN,
     /** It waits for an operator. */
-    STOPPED
+    STOPPED,
+    /** Its Logout has a number, and no order may follow that. */
+    LEAVING
   }
 
   static Holding free(String login) {

@@ -17,9 +17,10 @@ public sealed interface Input {
    * Begins a site's tenure and ends its last one, unless the site has left that generation.
    *
    * @param logins the order logins that are configured
+   * @param rate see {@link SessionRules#rate}
    */
   @Tag(1)
-  record Join(long generation, List<String> logins) implements Input {}
+  record Join(long generation, List<String> logins, int rate) implements Input {}
 
   /** Ends the other site's tenure, which frees its logins. */
   @Tag(2)
@@ -56,9 +57,14 @@ public sealed interface Input {
   @Tag(19)
   record Found(Booked fill) implements Input {}
 
-  /** Claims a free order login, which leaves a hole and numbers the Logon. */
+  /**
+   * Claims a free order login, which leaves a hole and numbers the Logon.
+   *
+   * @param resetNs when the venue last started its numbers anew, or 0
+   * @param resetFlag see {@link SessionRules#resetFlag}
+   */
   @Tag(20)
-  record Connect(String login, long connection) implements Input {}
+  record Connect(String login, long connection, long resetNs, boolean resetFlag) implements Input {}
 
   /** Claims the market data, if nobody holds it. */
   @Tag(21)
@@ -112,13 +118,33 @@ public sealed interface Input {
   @Tag(30)
   record TicksMissed(long connection) implements OnConnection {}
 
+  /**
+   * The venue asks an open login for messages again.
+   *
+   * @param through the last of them, or 0 for all
+   * @param allRead whether all that the venue sent before is logged
+   */
+  @Tag(31)
+  record Resend(long connection, long from, long through, boolean allRead)
+      implements OnConnection {}
+
+  /** The venue has answered a TestRequest. */
+  @Tag(32)
+  record Echoed(long connection) implements OnConnection {}
+
+  /** The venue has refused a message because too many came. */
+  @Tag(33)
+  record Throttled(long connection) implements OnConnection {}
+
   /** Opens the market. */
   @Tag(40)
   record OpenDay(int day) implements Input {}
 
-  /** Closes the market, and cancels what rests. */
+  /**
+   * Closes the market, and cancels what rests. At the venue's own close, its auction is awaited.
+   */
   @Tag(41)
-  record CloseDay(int day) implements Input {}
+  record CloseDay(int day, boolean byCalendar) implements Input {}
 
   /** An operator's word on a request that the venue has not answered. */
   @Tag(42)

@@ -11,8 +11,9 @@ final class IntentQueue {
 
   private final ArrayDeque<Queued> intents = new ArrayDeque<>();
   private long pressedAtNs = Long.MAX_VALUE;
+  private int urgent;
 
-  record Queued(byte[] intent, long sinceNs) {}
+  record Queued(byte[] intent, long sinceNs, boolean urgent) {}
 
   record Saved(List<Queued> intents, long pressedAtNs) {}
 
@@ -21,6 +22,7 @@ final class IntentQueue {
   IntentQueue(Saved saved) {
     intents.addAll(saved.intents);
     pressedAtNs = saved.pressedAtNs;
+    urgent = (int) intents.stream().filter(Queued::urgent).count();
   }
 
   Saved saved() {
@@ -44,13 +46,20 @@ final class IntentQueue {
     return timeNs >= pressedAtNs;
   }
 
+  /** Returns whether it holds a cancel, a hedge, or a leg whose first may have gone. */
+  boolean isUrgent() {
+    return urgent > 0;
+  }
+
   void add(Order intent, byte[] bytes, long timeNs) {
-    intents.add(new Queued(bytes, timeNs));
+    boolean mustGo = intent.linked || intent.maxAgeNs == Order.NEVER_EXPIRES;
+    intents.add(new Queued(bytes, timeNs, mustGo));
+    urgent += mustGo ? 1 : 0;
     pressedAtNs = Math.min(pressedAtNs, timeNs + intent.maxAgeNs / PATIENCE);
   }
 
   void removeFirst() {
-    intents.remove();
+    urgent -= intents.remove().urgent ? 1 : 0;
     if (isEmpty()) {
       clear();
     }
@@ -58,6 +67,7 @@ final class IntentQueue {
 
   void clear() {
     intents.clear();
+    urgent = 0;
     pressedAtNs = Long.MAX_VALUE;
   }
 }

@@ -1,8 +1,10 @@
 package dev.twinlane.gateway.state;
 
 import dev.twinlane.io.Site;
+import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /** One order login's numbers, and the takeover that each of its connections goes through. */
@@ -14,6 +16,10 @@ public final class Login {
   /** By their numbers. */
   final TreeMap<Long, Awaited> unanswered = new TreeMap<>();
 
+  /** The orders that the gateway cancels as soon as this login is open and has room. */
+  final TreeSet<LiveOrder> doomed = new TreeSet<>(Comparator.comparing(order -> order.ids.get(0)));
+
+  final Throttle throttle;
   private final Effects effects;
   private Holding holding;
 
@@ -45,8 +51,16 @@ public final class Login {
   private long readUpToNs;
   private long testedNs;
 
-  /** When it first asked for an answer since the venue's last message, or 0. */
+  /** When it first asked for an answer since the venue last gave one, or 0. */
   private long askedNs;
+
+  /** A reset of the venue's up to this time does not concern the present numbers. */
+  private long numberedNs;
+
+  private long restartedNs;
+
+  /** Whether it has not been open since its numbers were reset. */
+  private boolean unused;
 
   record Saved(
       Holding holding,
@@ -61,11 +75,16 @@ public final class Login {
       long openedNs,
       long readUpToNs,
       long testedNs,
-      long askedNs) {}
+      long askedNs,
+      long numberedNs,
+      long restartedNs,
+      boolean unused,
+      Throttle.Saved throttle) {}
 
   Login(String name, Effects effects) {
     this.effects = effects;
     holding = Holding.free(name);
+    throttle = new Throttle();
   }
 
   Login(Saved saved, Effects effects) {
@@ -83,6 +102,10 @@ public final class Login {
     readUpToNs = saved.readUpToNs;
     testedNs = saved.testedNs;
     askedNs = saved.askedNs;
+    numberedNs = saved.numberedNs;
+    restartedNs = saved.restartedNs;
+    unused = saved.unused;
+    throttle = new Throttle(saved.throttle);
   }
 
   Saved saved() {
@@ -99,7 +122,11 @@ public final class Login {
         openedNs,
         readUpToNs,
         testedNs,
-        askedNs);
+        askedNs,
+        numberedNs,
+        restartedNs,
+        unused,
+        throttle.saved());
   }
 
   public String name() {
@@ -124,6 +151,11 @@ public final class Login {
 
   public boolean hasOrders() {
     return liveOrders > 0;
+  }
+
+  /** Returns whether its rate holds ordinary orders back. */
+  public boolean isThrottled() {
+    return !throttle.hasRoom(false);
   }
 
   public int unansweredCount() {
@@ -153,14 +185,39 @@ public final class Login {
     return readUpToNs;
   }
 
+  boolean countsFromBefore(long resetNs) {
+    return numberedNs < resetNs;
+  }
+
+  /** Counts from 1 again, or stops and returns false if that could hide what became of an order. */
+  boolean followReset(long resetNs) {
+    if (!unanswered.isEmpty() || (hasOrders() && restartedNs < resetNs)) {
+      stop(
+          "the venue reset its numbers while %d orders were unfinished, so reports may be lost"
+              .formatted(liveOrders));
+      return false;
+    }
+    effects.onNote(
+        "the login %s counts from 1 again, in place of %d out and %d in"
+            .formatted(name(), nextOutgoing, nextIncoming));
+    countFrom(1, 1);
+    numberedNs = resetNs;
+    unused = true;
+    return true;
+  }
+
   /**
    * The unused number makes the Logon too high whatever the venue has consumed, so the venue must
    * say how far it got.
    */
-  void connect(Site site, long connection) {
+  void connect(Site site, long connection, boolean resetFlag) {
     holding = holding.claimed(name(), site, connection);
-    hole = hole == NONE ? nextOutgoing : hole;
-    nextOutgoing++;
+    if (unused && resetFlag) {
+      countFrom(1, 1);
+    } else {
+      hole = hole == NONE ? nextOutgoing : hole;
+      nextOutgoing++;
+    }
     send(number -> new Outgoing.Logon(number, nextIncoming));
   }
 
@@ -183,12 +240,32 @@ public final class Login {
     cut = firstUnconsumed <= hole ? firstUnconsumed : cut;
     filledTo = nextOutgoing;
     holding = holding.at(Holding.Stage.CUT);
-    effects.onNumbered(holding.connection(), new Outgoing.GapFill(firstUnconsumed, nextOutgoing));
+    if (firstUnconsumed < nextOutgoing) {
+      effects.onNumbered(holding.connection(), new Outgoing.GapFill(firstUnconsumed, nextOutgoing));
+    }
+  }
+
+  /**
+   * The venue consumes each number once, so a request may be written again under its own. That is
+   * no protection if the venue has gone back, which an answer that is yet to be read might show.
+   */
+  void resend(Input.Resend asked) {
+    long end = asked.through() == 0 ? nextOutgoing : Math.min(nextOutgoing, asked.through() + 1);
+    List<Long> requests = List.copyOf(unanswered.subMap(Math.min(asked.from(), end), end).keySet());
+    boolean safe = requests.isEmpty() || (asked.allRead() && asked.from() >= consumedBelow);
+    if (asked.from() > 0 && asked.from() < end && safe) {
+      requests.forEach(number -> throttle.onSent());
+      effects.onNumbered(holding.connection(), new Outgoing.Resend(asked.from(), end, requests));
+    } else {
+      disconnect("the venue asked for our messages from " + asked.from() + " again");
+      effects.onAlarm("the login " + name() + " logs on anew: " + holding.problem());
+    }
   }
 
   void say(Outgoing.Word word, String argument) {
     if (holding.stage() != Holding.Stage.LOGGING_ON) {
       send(number -> new Outgoing.Said(number, word, argument));
+      holding = word == Outgoing.Word.LOGOUT ? holding.at(Holding.Stage.LEAVING) : holding;
     }
   }
 
@@ -202,6 +279,9 @@ public final class Login {
     hole = NONE;
     cut = NONE;
     openedNs = timeNs;
+    numberedNs = Math.max(numberedNs, timeNs);
+    unused = false;
+    onAnswered();
     holding = holding.at(Holding.Stage.OPEN);
     return dead;
   }
@@ -217,18 +297,21 @@ public final class Login {
   /** Gives a message the next number, and returns that. */
   long send(Numbering message) {
     effects.onNumbered(holding.connection(), message.with(nextOutgoing));
+    throttle.onSent();
     return nextOutgoing++;
   }
 
   /** Takes the venue's messages if they are the next. */
   boolean receive(long number, long next) {
-    askedNs = 0;
     boolean isNext = number == nextIncoming && next > number;
     nextIncoming = isNext ? next : nextIncoming;
     return isNext;
   }
 
-  /** Returns for how long the venue has owed an answer and sent nothing at all. */
+  /**
+   * Returns for how long the venue has owed an answer. That it sends shows nothing of what it
+   * hears.
+   */
   long silentNs(long timeNs) {
     return askedNs == 0 ? 0 : timeNs - askedNs;
   }
@@ -242,18 +325,26 @@ public final class Login {
     askedNs = askedNs == 0 ? timeNs : askedNs;
   }
 
+  void onAnswered() {
+    askedNs = 0;
+  }
+
   void onReadUpTo(long venueNs) {
     readUpToNs = Math.max(readUpToNs, venueNs);
   }
 
   /**
    * Only the venue's next message shows that no fill is on its way, so a quiet login with orders
-   * asks for one. A login without orders has no reports to wait for.
+   * asks for one. A login without orders has no reports to wait for. An echo also tells a request
+   * that is slow from a venue that does not hear.
    */
   void onTime(long timeNs) {
+    throttle.onTime(timeNs);
     if (liveOrders == 0) {
       onReadUpTo(timeNs);
-    } else if (holding.isOpen() && timeNs - Math.max(readUpToNs, testedNs) > QUIET_NS) {
+    }
+    long sureNs = askedNs == 0 ? readUpToNs : Math.min(readUpToNs, askedNs);
+    if (holding.isOpen() && timeNs - Math.max(sureNs, testedNs) > QUIET_NS) {
       testedNs = timeNs;
       onAsked(timeNs);
       say(Outgoing.Word.TEST_REQUEST, "quiet");
@@ -262,6 +353,7 @@ public final class Login {
 
   /** The venue has shown that it has one of our messages. */
   void onConsumed(long number) {
+    onAnswered();
     consumedBelow = Math.max(consumedBelow, number + 1);
   }
 
@@ -275,7 +367,7 @@ public final class Login {
   }
 
   /** Returns a refusal, or empty. */
-  String restart(long newOutgoing, long newIncoming) {
+  String restart(long newOutgoing, long newIncoming, long timeNs) {
     if (newOutgoing < 0 || newIncoming < 0) {
       return "a sequence number is at least 1";
     } else if (newOutgoing > 0 && !unanswered.isEmpty()) {
@@ -285,15 +377,23 @@ public final class Login {
           + name()
           + "; settle them first";
     } else if (newOutgoing > 0) {
-      nextOutgoing = newOutgoing;
-      consumedBelow = 1;
-      queriedBelow = 0;
-      hole = NONE;
-      cut = NONE;
+      countFrom(newOutgoing, nextIncoming);
+      numberedNs = timeNs;
+      unused = false;
     }
+    restartedNs = timeNs;
     nextIncoming = newIncoming > 0 ? newIncoming : nextIncoming;
     disconnect("an operator restarted it");
     return "";
+  }
+
+  private void countFrom(long outgoing, long incoming) {
+    nextOutgoing = outgoing;
+    nextIncoming = incoming;
+    consumedBelow = 1;
+    queriedBelow = 0;
+    hole = NONE;
+    cut = NONE;
   }
 
   /** A message that lacks only its number. */

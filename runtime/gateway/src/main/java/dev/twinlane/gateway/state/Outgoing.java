@@ -1,8 +1,12 @@
 package dev.twinlane.gateway.state;
 
 import dev.twinlane.wire.Order;
+import java.util.List;
 
-/** A message that has its number. It is written at most once, on the connection that it is for. */
+/**
+ * A message that has its number. It is written under no other, and only on the connection that it
+ * is for.
+ */
 public sealed interface Outgoing {
   long number();
 
@@ -17,7 +21,10 @@ public sealed interface Outgoing {
     LOGOUT
   }
 
-  /** {@code nextIncoming} is the first of the venue's numbers that the log lacks. */
+  /**
+   * {@code nextIncoming} is the first of the venue's numbers that the log lacks. Only a Logon that
+   * resets the numbers leaves no hole, and so has the number 1.
+   */
   record Logon(long number, long nextIncoming) implements Outgoing {}
 
   /** Uses no number of its own, but stands for those that the venue has not consumed. */
@@ -27,6 +34,12 @@ public sealed interface Outgoing {
    * Is no message: a strategy's requests that are numbered and not written give way to Heartbeats.
    */
   record Withdrawal(long number, int strategy) implements Outgoing {}
+
+  /**
+   * The requests with these numbers are written again, and GapFills cover the rest below {@code
+   * end}.
+   */
+  record Resend(long number, long end, List<Long> requests) implements Outgoing {}
 
   /** See {@link Word}. */
   record Said(long number, Word word, String argument) implements Outgoing {}

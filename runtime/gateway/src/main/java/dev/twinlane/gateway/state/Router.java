@@ -4,7 +4,10 @@ import dev.twinlane.api.Reason;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.VenueMessage;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.PriorityQueue;
 import java.util.TreeSet;
 
 /**
@@ -18,12 +21,17 @@ final class Router {
   private static final long LONGEST_WAIT_NS = 1_000_000_000L;
 
   private static final byte[] OWN_CANCEL = {};
+  private static final Comparator<Account> WHOSE_TURN =
+      Comparator.comparing((Account one) -> !one.queue.isUrgent())
+          .thenComparingLong(one -> one.turn)
+          .thenComparingInt(one -> one.strategy);
 
   private final GatewayState state;
   private final Book book;
   private final Effects effects;
   private final TreeSet<Integer> waiting = new TreeSet<>();
   private long ownCancels;
+  private long turns;
 
   Router(GatewayState state, Book book, long ownCancels, Effects effects) {
     this.state = state;
@@ -31,6 +39,10 @@ final class Router {
     this.ownCancels = ownCancels;
     this.effects = effects;
     book.accounts().stream().filter(Account::waits).forEach(one -> waiting.add(one.strategy));
+    turns = book.accounts().stream().mapToLong(one -> one.turn).max().orElse(0);
+    book.unfinished()
+        .filter(Router::isToBeCancelled)
+        .forEach(order -> order.login.doomed.add(order));
   }
 
   long ownCancels() {
@@ -109,29 +121,52 @@ final class Router {
     dead.forEach(one -> onSettled(one.order()));
   }
 
-  void onOpened() {
-    book.unfinished().forEach(this::cancelIfDoomed);
-    advanceAll();
-  }
-
+  /** Gives each queue that waits one intent's turn at a time, the urgent ones first. */
   void advanceAll() {
-    if (!waiting.isEmpty()) {
-      List.copyOf(waiting).forEach(strategy -> advance(book.account(strategy)));
+    state.logins().forEach(this::cancelDoomed);
+    if (waiting.isEmpty()) {
+      return;
+    }
+    PriorityQueue<Account> line = new PriorityQueue<>(WHOSE_TURN);
+    waiting.forEach(strategy -> line.add(book.account(strategy)));
+    while (!line.isEmpty()) {
+      Account account = line.remove();
+      if (step(account)) {
+        line.add(account);
+      } else {
+        rest(account);
+      }
     }
   }
 
   private void advance(Account account) {
-    while (!account.queue.isEmpty() && handle(account, account.queue.first())) {
+    while (step(account)) {}
+    rest(account);
+  }
+
+  private boolean step(Account account) {
+    boolean moves = !account.queue.isEmpty() && handle(account, account.queue.first());
+    if (moves) {
       account.queue.removeFirst();
     }
+    return moves;
+  }
+
+  /** Does what is due once a queue can move no further. */
+  private void rest(Account account) {
     reportRefusals(account);
-    if (account.queue.waitedNs(state.timeNs()) > LONGEST_WAIT_NS) {
+    long overNs = account.queue.waitedNs(state.timeNs()) - LONGEST_WAIT_NS;
+    // A login that is at its rate has room again within one window.
+    if (overNs > Throttle.WINDOW_NS
+        || (overNs > 0 && state.logins().stream().noneMatch(Login::isThrottled))) {
       revoke(account);
     }
-    // While no login is open the intents are best left with the emitter.
+    // While no login is open the intents are best left with the emitter. At night it has none.
+    boolean idle = !state.feed().isOpen() && !account.gaveBack;
     if (account.right == Account.Right.FENCING
         && account.unanswered.isEmpty()
-        && state.loginForNewOrders() != null) {
+        && (idle || state.loginForNewOrders(true) != null)) {
+      account.gaveBack = false;
       account.right = Account.Right.TRADING;
       account.seenId = account.answeredId;
       Order named = new Order();
@@ -159,7 +194,7 @@ final class Router {
     if (account.lastWasLate) {
       return true;
     }
-    boolean isNew = intent.kind == Order.Kind.NEW;
+
     LiveOrder order = account.orders.get(intent.rootId);
     boolean chained = order != null && !order.requests.isEmpty();
     // Some venues refuse a change to an order that is pending, so it waits while it can afford to.
@@ -167,7 +202,7 @@ final class Router {
         && chained
         && !(account.queue.isPressed(state.timeNs()) && order.mayChain())) {
       return false;
-    } else if (bygone || isNew != (order == null)) {
+    } else if (bygone || (intent.kind == Order.Kind.NEW) != (order == null)) {
       String reason =
           bygone ? "the gateway found its day over" : "the gateway knows no such resting order";
       account.refusals.add(
@@ -185,12 +220,15 @@ final class Router {
       return true;
     }
     boolean bound = !account.unanswered.isEmpty();
-    Login login = order != null ? order.login : bound ? account.login : state.loginForNewOrders();
+    boolean urgent = account.queue.isUrgent();
+    Login login =
+        order != null ? order.login : bound ? account.login : state.loginForNewOrders(urgent);
     // Two logins share no order of arrival.
     if (login == null || !login.holding().isOpen() || (bound && login != account.login)) {
       return false;
     }
-    if (intent.kind != Order.Kind.CANCEL && login.isSilent(state.timeNs())) {
+    if (!login.throttle.hasRoom(urgent)
+        || (intent.kind != Order.Kind.CANCEL && login.isSilent(state.timeNs()))) {
       return false;
     }
     String id = account.clientOrderId(intent);
@@ -202,6 +240,7 @@ final class Router {
     // This cancel fails if the request before it does, and the order must end all the same.
     order.doomed |= chained && intent.kind == Order.Kind.CANCEL;
     send(order, id, intent, bytes, account.epoch);
+    account.turn = ++turns;
     return true;
   }
 
@@ -225,22 +264,37 @@ final class Router {
     }
   }
 
+  private static boolean isToBeCancelled(LiveOrder order) {
+    return order.doomed && order.rests() && order.requests.isEmpty();
+  }
+
   private void cancelIfDoomed(LiveOrder order) {
-    if (order.doomed
-        && order.rests()
-        && order.requests.isEmpty()
-        && order.login.holding().isOpen()) {
-      Order cancel = new Order();
-      cancel.strategy = order.root.strategy;
-      cancel.kind = Order.Kind.CANCEL;
-      cancel.maxAgeNs = Order.NEVER_EXPIRES;
-      // It is shorter than any strategy's ID, and the time sets it apart from another log's.
-      String id =
-          "X"
-              + Long.toString(state.timeNs() / 1_000_000, Character.MAX_RADIX)
-              + Long.toString(ownCancels++, Character.MAX_RADIX);
-      send(order, id, cancel, OWN_CANCEL, 0);
+    if (isToBeCancelled(order)) {
+      order.login.doomed.add(order);
+      cancelDoomed(order.login);
     }
+  }
+
+  private void cancelDoomed(Login login) {
+    while (!login.doomed.isEmpty() && login.holding().isOpen() && login.throttle.hasRoom(true)) {
+      LiveOrder order = Objects.requireNonNull(login.doomed.pollFirst());
+      if (isToBeCancelled(order)) {
+        cancel(order);
+      }
+    }
+  }
+
+  private void cancel(LiveOrder order) {
+    Order cancel = new Order();
+    cancel.strategy = order.root.strategy;
+    cancel.kind = Order.Kind.CANCEL;
+    cancel.maxAgeNs = Order.NEVER_EXPIRES;
+    // It is shorter than any strategy's ID, and the time sets it apart from another log's.
+    String id =
+        "X"
+            + Long.toString(state.timeNs() / 1_000_000, Character.MAX_RADIX)
+            + Long.toString(ownCancels++, Character.MAX_RADIX);
+    send(order, id, cancel, OWN_CANCEL, 0);
   }
 
   private void send(LiveOrder order, String id, Order intent, byte[] bytes, long epoch) {
@@ -257,6 +311,7 @@ final class Router {
   private void revoke(Account account) {
     if (account.right == Account.Right.TRADING) {
       account.right = Account.Right.REVOKED;
+      account.gaveBack = true;
       account.queue.clear();
       effects.onAnswer(new VenueMessage.Revoked(account.strategy, account.epoch));
     }

@@ -32,10 +32,10 @@ class TakeoverTest implements Effects {
   private long connection = A;
 
   TakeoverTest() {
-    state.join(Site.NORTH, 1, new Input.Join(0, List.of("A", "B")));
+    state.join(Site.NORTH, 1, new Input.Join(0, List.of("A", "B"), 0));
     apply(
         new Input.OpenDay(1),
-        new Input.Connect("A", A),
+        new Input.Connect("A", A, 0, false),
         new Input.Cut(A, 1),
         test(A),
         new Input.Opened(A));
@@ -163,7 +163,7 @@ class TakeoverTest implements Effects {
     submit(1, 1);
     accept(1);
     reconnect();
-    apply(new Input.Connect("B", B), new Input.Cut(B, 1), test(B), new Input.Opened(B));
+    apply(new Input.Connect("B", B, 0, false), new Input.Cut(B, 1), test(B), new Input.Opened(B));
     submit(1, 2);
     apply(
         new Input.Cut(connection, 5), test(connection), new Input.Opened(connection), cancel(3, 1));
@@ -226,7 +226,9 @@ class TakeoverTest implements Effects {
   }
 
   private void reconnect() {
-    apply(new Input.Disconnect(connection, "lost", false), new Input.Connect("A", ++connection));
+    apply(
+        new Input.Disconnect(connection, "lost", false),
+        new Input.Connect("A", ++connection, 0, false));
   }
 
   private void fence(long epoch) {

@@ -95,6 +95,13 @@ public final class FakeFixSession {
     }
   }
 
+  /** Starts its numbers anew, as at the end of a day. */
+  public void reset() {
+    expected = 1;
+    next = 1;
+    stored.clear();
+  }
+
   public void disconnect() {
     if (current != null) {
       close(current);

@@ -1,0 +1,109 @@
+package dev.twinlane.admin.setup;
+
+import dev.twinlane.admin.toml.Section;
+import dev.twinlane.gateway.SessionRules;
+import dev.twinlane.gateway.TradingCalendar;
+import java.time.DateTimeException;
+import java.time.DayOfWeek;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.function.Function;
+
+/** Reads the keys of {@code [venues.NAME]} that concern its sessions, and its calendar. */
+final class SessionTable {
+  static final String KEYS = "messages_per_second,logon_tags,header_tags,calendar";
+
+  private static final String CALENDAR_KEYS =
+      "zone,days,open,close,holidays,early_closes,until,logon_before,logout_after,reset,reset_days,reset_flag";
+  private static final List<String> DAYS = List.of("Mon", "Tue", "Wed", "Thu", "Fri", "Sat", "Sun");
+  private static final long USUAL_MARGIN_NS = 1800 * Section.SECOND_NS;
+  private static final long LONGEST_MARGIN_NS = 7 * 86_400 * Section.SECOND_NS;
+
+  private SessionTable() {}
+
+  static SessionRules read(Section venue) {
+    Section calendar = venue.table("calendar").allow(CALENDAR_KEYS.split(","));
+    return new SessionRules(
+        venue.count("messages_per_second", 1, SessionRules.MAX_RATE, 0),
+        fields(venue.table("logon_tags")),
+        fields(venue.table("header_tags")),
+        venue.has("calendar") ? calendar(calendar) : TradingCalendar.NONE,
+        calendar.flag("reset_flag", false));
+  }
+
+  private static List<SessionRules.Field> fields(Section tags) {
+    return tags.keys().stream().map(key -> field(tags, key)).toList();
+  }
+
+  private static SessionRules.Field field(Section tags, String key) {
+    tags.require(key.matches("[1-9][0-9]{0,8}"), key, Section.quote(key) + " is no tag's number");
+    String value = tags.text(key);
+    return tags.at(key, () -> new SessionRules.Field(Integer.parseInt(key), value));
+  }
+
+  private static TradingCalendar calendar(Section table) {
+    ZoneId zone = parse(table, "zone", table.text("zone"), ZoneId::of, "America/New_York");
+    List<DayOfWeek> days = days(table, "days", DAYS.subList(0, 5));
+    LocalTime open = time(table, "open");
+    LocalTime close = time(table, "close");
+    List<LocalDate> holidays =
+        table.texts("holidays").stream().map(text -> date(table, "holidays", text)).toList();
+    Section early = table.table("early_closes");
+    List<TradingCalendar.EarlyClose> earlyCloses =
+        early.keys().stream()
+            .map(key -> new TradingCalendar.EarlyClose(date(early, key, key), time(early, key)))
+            .toList();
+    LocalDate until = date(table, "until", table.text("until"));
+    TradingCalendar.Logins logins = logins(table, open, close);
+    return table.at(
+        "early_closes",
+        () -> new TradingCalendar(zone, days, open, close, holidays, earlyCloses, until, logins));
+  }
+
+  private static TradingCalendar.Logins logins(Section table, LocalTime open, LocalTime close) {
+    boolean resets = table.has("reset");
+    for (String key : List.of("reset_days", "reset_flag")) {
+      table.require(resets || !table.has(key), key, key + " needs reset");
+    }
+    LocalTime reset = resets ? time(table, "reset") : LocalTime.MIDNIGHT;
+    boolean whileClosed =
+        open.isBefore(close)
+            ? reset.isAfter(close) || reset.isBefore(open)
+            : reset.isAfter(close) && reset.isBefore(open);
+    table.require(
+        !resets || whileClosed || table.has("reset_days"),
+        "reset",
+        "a daily reset must lie between the close and the open");
+    return new TradingCalendar.Logins(
+        table.duration("logon_before", 0, LONGEST_MARGIN_NS, USUAL_MARGIN_NS),
+        table.duration("logout_after", 0, LONGEST_MARGIN_NS, USUAL_MARGIN_NS),
+        reset,
+        resets ? days(table, "reset_days", DAYS) : List.of());
+  }
+
+  private static List<DayOfWeek> days(Section table, String key, List<String> usual) {
+    List<String> names = table.has(key) ? table.choices(key, DAYS) : usual;
+    table.require(!names.isEmpty(), key, key + " must name at least one day");
+    return names.stream().map(name -> DayOfWeek.of(DAYS.indexOf(name) + 1)).toList();
+  }
+
+  private static LocalTime time(Section table, String key) {
+    return parse(table, key, table.text(key), LocalTime::parse, "09:30");
+  }
+
+  private static LocalDate date(Section table, String key, String text) {
+    return parse(table, key, text, LocalDate::parse, "2027-12-24");
+  }
+
+  private static <T> T parse(
+      Section table, String key, String text, Function<String, T> parser, String example) {
+    try {
+      return parser.apply(text);
+    } catch (DateTimeException e) {
+      throw table.refusal(
+          key, Section.quote(text) + " is not of the kind of " + Section.quote(example));
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package dev.twinlane.gateway.session;
+
+import dev.twinlane.gateway.GatewayClock;
+import dev.twinlane.gateway.TradingCalendar;
+import dev.twinlane.gateway.log.Proposer;
+import dev.twinlane.gateway.state.Feed;
+import dev.twinlane.gateway.state.Input;
+
+/**
+ * Follows the venue's calendar. Both sites propose each open and close, and the second has no
+ * effect. An operator's open lasts until the calendar's next close, and a close until its next
+ * open.
+ */
+public final class Schedule {
+  /**
+   * No order login is connected this near to a reset, so that its numbers are plainly old or new.
+   */
+  private static final long RESET_MARGIN_NS = 10 * Connection.SECOND_NS;
+
+  /** If the other site has not confirmed the time by then, only the venue can. */
+  private static final long CONFIRMATION_NS = Connection.SECOND_NS;
+
+  private static final long LONGEST_LOOK_GAP_NS = 86_400 * Connection.SECOND_NS;
+  private static final long REPEAT_NS = 200_000_000L;
+
+  private final TradingCalendar calendar;
+  private final GatewayClock clock;
+  private final Proposer proposer;
+  private TradingCalendar.Phase phase;
+  private long lookAgainNs;
+  private long proposeAtNs;
+  private long askVenueAtNs = Long.MAX_VALUE;
+  private boolean asksVenue;
+
+  public Schedule(TradingCalendar calendar, GatewayClock clock, Proposer proposer) {
+    this.calendar = calendar;
+    this.clock = clock;
+    this.proposer = proposer;
+    phase = calendar.phaseAt(0);
+  }
+
+  public TradingCalendar.Phase phase() {
+    long timeNs = clock.timeNs();
+    if (calendar.exists() && timeNs >= lookAgainNs) {
+      phase = calendar.phaseAt(timeNs);
+      lookAgainNs = Math.min(phase.endsNs(), timeNs + LONGEST_LOOK_GAP_NS);
+    }
+    return phase;
+  }
+
+  /** Call it only during a tenure. */
+  public void poll(Feed feed, long nowNs) {
+    askVenueAtNs = Math.min(askVenueAtNs, nowNs + CONFIRMATION_NS);
+    asksVenue = nowNs >= askVenueAtNs;
+    if (!calendar.exists() || !clock.isSet() || nowNs < proposeAtNs) {
+      return;
+    }
+    TradingCalendar.Phase now = phase();
+    boolean dayIsOver = feed.today() == 0 || feed.day(feed.today()).openNs() < now.close().lastNs();
+    if (feed.isOpen() && dayIsOver) {
+      propose(new Input.CloseDay(feed.today(), true), nowNs);
+    } else if (!feed.isOpen()
+        && now.inSession()
+        && (dayIsOver || feed.day(feed.today()).closeNs() < now.open().lastNs())) {
+      propose(new Input.OpenDay(feed.today() + 1), nowNs);
+    }
+  }
+
+  /**
+   * The reading comes first, so that a leader whose clock is a little behind logs no earlier time.
+   */
+  private void propose(Input turn, long nowNs) {
+    proposeAtNs = nowNs + REPEAT_NS;
+    proposer.propose(new Input.Reading(clock.timeNs(), true));
+    proposer.propose(turn);
+  }
+
+  /**
+   * Returns whether an order login should be connected. One that is in use always is, if it can.
+   */
+  boolean wantsLogin(boolean inUse) {
+    if (!calendar.exists()) {
+      return true;
+    } else if (!clock.isSet()) {
+      return asksVenue;
+    }
+    TradingCalendar.Phase now = phase();
+    long timeNs = clock.timeNs();
+    if (Math.min(timeNs - now.reset().lastNs(), now.reset().nextNs() - timeNs) < RESET_MARGIN_NS) {
+      return false;
+    }
+    return inUse
+        || now.inSession()
+        || now.open().nextNs() - timeNs <= calendar.logins().beforeNs()
+        || timeNs - now.close().lastNs() < calendar.logins().afterNs();
+  }
+}

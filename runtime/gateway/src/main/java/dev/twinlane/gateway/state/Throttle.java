@@ -1,0 +1,74 @@
+package dev.twinlane.gateway.state;
+
+import java.util.ArrayDeque;
+import java.util.List;
+
+/**
+ * Counts one login's messages over a sliding window of log time. Room comes free only in {@link
+ * #onTime}, after which the queues take turns, so no newcomer passes those that wait.
+ */
+final class Throttle {
+  /** A second, and a margin for messages that bunch up on their way. */
+  static final long WINDOW_NS = 1_050_000_000L;
+
+  /** One part in this of the rate is kept for cancels and hedges. */
+  private static final int RESERVE = 10;
+
+  private final ArrayDeque<Batch> window = new ArrayDeque<>();
+  private int rate;
+  private int sinceLastBatch;
+  private int count;
+  private boolean pausing;
+  private long pausedNs;
+
+  /** Messages that were numbered by a time. */
+  record Batch(long timeNs, int count) {}
+
+  record Saved(int rate, List<Batch> window, int sinceLastBatch, boolean pausing, long pausedNs) {}
+
+  Throttle() {}
+
+  Throttle(Saved saved) {
+    rate = saved.rate;
+    window.addAll(saved.window);
+    sinceLastBatch = saved.sinceLastBatch;
+    count = sinceLastBatch + window.stream().mapToInt(Batch::count).sum();
+    pausing = saved.pausing;
+    pausedNs = saved.pausedNs;
+  }
+
+  Saved saved() {
+    return new Saved(rate, List.copyOf(window), sinceLastBatch, pausing, pausedNs);
+  }
+
+  /** A rate of 0 is no limit. */
+  void setRate(int newRate) {
+    rate = newRate;
+  }
+
+  boolean hasRoom(boolean urgent) {
+    return !pausing && (rate == 0 || count < (urgent ? rate : rate - rate / RESERVE));
+  }
+
+  void onSent() {
+    sinceLastBatch++;
+    count++;
+  }
+
+  /** The venue has refused a message for its rate, so all of its window must pass. */
+  void onExceeded(long timeNs) {
+    pausing = true;
+    pausedNs = timeNs;
+  }
+
+  void onTime(long timeNs) {
+    if (sinceLastBatch > 0) {
+      window.add(new Batch(timeNs, sinceLastBatch));
+      sinceLastBatch = 0;
+    }
+    while (!window.isEmpty() && timeNs - window.element().timeNs >= WINDOW_NS) {
+      count -= window.remove().count;
+    }
+    pausing &= timeNs - pausedNs < WINDOW_NS;
+  }
+}

@@ -1,0 +1,190 @@
+package dev.twinlane.gateway;
+
+import static dev.twinlane.gateway.Rig.MS;
+import static dev.twinlane.gateway.Rig.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.fakes.fix.FakeFixMessage;
+import dev.twinlane.fakes.fix.FakeFixSession;
+import dev.twinlane.gateway.GatewayControl.LoginStage;
+import dev.twinlane.io.Site;
+import dev.twinlane.wire.Order;
+import java.time.DayOfWeek;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CalendarTest {
+  private static final List<DayOfWeek> ALL_DAYS = List.of(DayOfWeek.values());
+  private static final Instant START = Instant.ofEpochSecond(0, new Rig(1, "A").timeNs());
+
+  private static TradingCalendar newYork(String open, String close) {
+    return new TradingCalendar(
+        ZoneId.of("America/New_York"),
+        ALL_DAYS.subList(0, 5),
+        LocalTime.parse(open),
+        LocalTime.parse(close),
+        List.of(LocalDate.parse("2027-11-25")),
+        List.of(
+            new TradingCalendar.EarlyClose(
+                LocalDate.parse("2027-11-26"), LocalTime.parse("13:00"))),
+        LocalDate.parse("2027-12-30"),
+        TradingCalendar.NONE.logins());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "in winter, 09:30, 16:00, 2027-03-12T14:30:00Z, true, 2027-03-12T21:00:00Z",
+    "into summer time, 09:30, 16:00, 2027-03-12T21:00:00Z, false, 2027-03-15T13:30:00Z",
+    "a holiday, 09:30, 16:00, 2027-11-25T15:00:00Z, false, 2027-11-26T14:30:00Z",
+    "an early close, 09:30, 16:00, 2027-11-26T15:00:00Z, true, 2027-11-26T18:00:00Z",
+    "past the last date, 09:30, 16:00, 2027-12-31T15:00:00Z, false, 2262-04-11T23:47:16.854775807Z",
+    "Sunday evening, 18:00, 17:00, 2027-11-07T23:00:00Z, true, 2027-11-08T22:00:00Z",
+    "Friday evening, 18:00, 17:00, 2027-11-05T23:00:00Z, false, 2027-11-07T23:00:00Z",
+    "with no pause, 17:00, 17:00, 2027-01-05T22:00:00Z, true, 2027-01-06T22:00:00Z"
+  })
+  void itKnowsWhetherTheVenueTradesAndUntilWhen(
+      String what, String open, String close, Instant now, boolean trades, Instant until) {
+    TradingCalendar.Phase phase = newYork(open, close).phaseAt(now.getEpochSecond() * SECOND);
+    assertThat(phase.inSession()).as(what).isEqualTo(trades);
+    assertThat(Instant.ofEpochSecond(0, phase.endsNs())).isEqualTo(until);
+  }
+
+  /**
+   * Logs on after 2 s, trades from 4 to 7 s, logs out at 9 s, and has its numbers reset at 20 s.
+   */
+  private static Rig daily(boolean resetFlag) {
+    LocalTime start = LocalTime.ofInstant(START, ZoneOffset.UTC);
+    TradingCalendar calendar =
+        new TradingCalendar(
+            ZoneOffset.UTC,
+            ALL_DAYS,
+            start.plusSeconds(4),
+            start.plusSeconds(7),
+            List.of(),
+            List.of(),
+            LocalDate.ofInstant(START, ZoneOffset.UTC).plusDays(40),
+            new TradingCalendar.Logins(2 * SECOND, 2 * SECOND, start.plusSeconds(20), ALL_DAYS));
+    Rig rig =
+        new Rig(
+            1,
+            OrderSettings.STANDARD,
+            new SessionRules(
+                0,
+                List.of(new SessionRules.Field(8013, "Y")),
+                List.of(new SessionRules.Field(50, "DESK")),
+                calendar,
+                resetFlag),
+            "A");
+    rig.market().fillRatio = 0;
+    rig.market().quoteRatio = 0;
+    return rig;
+  }
+
+  private static void runTo(Rig rig, long second) {
+    rig.world.runFor(second * SECOND - rig.world.nowNs());
+  }
+
+  private static void trade(Rig rig, int day) {
+    rig.await(() -> rig.status(Site.NORTH).day() == day);
+    rig.grant(0, Site.NORTH);
+    String id = rig.place(Order.Kind.NEW, "", 100);
+    rig.await(() -> rig.lane.outcomes.containsKey(id));
+  }
+
+  /** The venue resets, and the gateway starts again at the first second of the next day. */
+  private static void skipTheNight(Rig rig, Site... returning) {
+    List.of(Site.values()).forEach(site -> rig.node(site).crash());
+    rig.world.nodes().forEach(node -> node.jumpWallClock(86_400_000 - rig.world.nowNs() / MS));
+    rig.session("A").reset();
+    List.of(returning).forEach(site -> rig.node(site).restart());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void daysTurnAndNumbersStartAnewWithNoOperator(boolean resetFlag) {
+    Rig rig = daily(resetFlag);
+    runTo(rig, 1);
+    assertThat(rig.login("A").stage()).isEqualTo(LoginStage.IDLE);
+    runTo(rig, 3);
+    assertThat(rig.login("A").stage()).isEqualTo(LoginStage.OPEN);
+    assertThat(rig.status(Site.NORTH).open()).isFalse();
+    trade(rig, 1);
+    runTo(rig, 10);
+    assertThat(rig.status(Site.NORTH).settled()).isTrue();
+    assertThat(rig.session("A").heard("5")).hasSize(1);
+    assertThat(rig.session("DATA1").heard("5")).hasSize(1);
+    skipTheNight(rig, Site.values());
+    trade(rig, 2);
+    rig.node(Site.SOUTH).crash();
+    rig.world.runFor(SECOND);
+    trade(rig, 2);
+    assertThat(rig.session("A").heard("A"))
+        .allMatch(logon -> logon.text().contains("|50=DESK|98=0|") && logon.get(8013).equals("Y"))
+        .extracting(logon -> Math.min(3, logon.number()) + logon.get(141))
+        .isEqualTo(resetFlag ? List.of("1Y", "1Y", "3") : List.of("2", "2", "3"));
+  }
+
+  @Test
+  void aSiteThatStartsAloneLearnsTheDayFromTheVenue() {
+    Rig rig = daily(false);
+    trade(rig, 1);
+    runTo(rig, 10);
+    skipTheNight(rig, Site.NORTH);
+    trade(rig, 2);
+    assertThat(rig.session("A").heard("A")).last().extracting(FakeFixMessage::number).isEqualTo(2L);
+  }
+
+  @Test
+  void aResetThatMayHideReportsWaitsForAnOperator() {
+    Rig rig = daily(false);
+    trade(rig, 1);
+    FakeFixSession venue = rig.session("A");
+    venue.refusal = "down";
+    rig.venue.call(agent -> venue.disconnect());
+    runTo(rig, 20);
+    venue.refusal = "";
+    venue.reset();
+    rig.await(() -> rig.login("A").stage() == LoginStage.STOPPED);
+    assertThat(rig.login("A").problem()).contains("1 orders were unfinished");
+    rig.command(new GatewayControl.Restart("A", 0, 0));
+    rig.await(() -> rig.status(Site.NORTH).settled());
+  }
+
+  @Test
+  void anOperatorsCloseLastsUntilTheNextOpen() {
+    Rig rig = daily(false);
+    trade(rig, 1);
+    rig.command(new GatewayControl.Close(1));
+    runTo(rig, 6);
+    assertThat(rig.status(Site.NORTH).open()).isFalse();
+    runTo(rig, 10);
+    rig.command(new GatewayControl.Open(2));
+    rig.world.runFor(SECOND);
+    assertThat(rig.status(Site.NORTH).open()).isTrue();
+  }
+
+  @Test
+  void anOrderForTheClosingAuctionOutlivesTheCloseButNotTheNight() {
+    Rig rig = daily(false);
+    trade(rig, 1);
+    rig.market().answering = false;
+    Order order = rig.lane.save(0, Order.Kind.NEW, 0, 100, rig.timeNs(), SECOND);
+    order.auction = Order.Auction.CLOSE;
+    rig.world.runFor(50 * MS);
+    rig.send("A", "8", "11=" + FakeLane.text(order) + "|150=0|14=0|151=100|");
+    rig.market().answering = true;
+    runTo(rig, 9);
+    assertThat(rig.session("A").heard("F")).hasSize(1);
+    assertThat(rig.status(Site.NORTH).restingOrders()).isEqualTo(1);
+    rig.command(new GatewayControl.Open(2));
+    rig.await(() -> rig.session("A").heard("F").size() == 2);
+  }
+}

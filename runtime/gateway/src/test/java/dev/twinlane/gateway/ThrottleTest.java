@@ -1,0 +1,104 @@
+package dev.twinlane.gateway;
+
+import static dev.twinlane.gateway.Rig.MS;
+import static dev.twinlane.gateway.Rig.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.fakes.fix.FakeFixMessage;
+import dev.twinlane.io.Site;
+import dev.twinlane.wire.Order;
+import dev.twinlane.wire.OrderIds;
+import dev.twinlane.wire.Report;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ThrottleTest {
+  private static final int RATE = 20;
+
+  private static Rig limited(String... logins) {
+    Rig rig =
+        Rig.scripted(
+            new SessionRules(RATE, List.of(), List.of(), TradingCalendar.NONE, false), logins);
+    rig.market().answering = true;
+    rig.market().fillRatio = 0;
+    rig.grant(1, Site.SOUTH);
+    rig.grant(2, Site.NORTH);
+    rig.world.runFor(2 * SECOND);
+    return rig;
+  }
+
+  private static void save(Rig rig, int strategy, int count, long maxAgeNs) {
+    for (int i = 0; i < count; i++) {
+      rig.lane.save(strategy, Order.Kind.NEW, 0, 100, rig.timeNs(), maxAgeNs);
+    }
+    rig.world.runFor(100 * MS);
+  }
+
+  private static List<Integer> senders(Rig rig) {
+    return rig.market().consumed.stream()
+        .map(one -> OrderIds.parse(one.get(11)).strategy())
+        .toList();
+  }
+
+  @Test
+  void queuesTakeTurnsAndOneWithAHedgeGoesFirstInItsOwnOrder() {
+    Rig rig = limited("A");
+    save(rig, 2, RATE - 1, Order.NEVER_EXPIRES);
+    rig.market().consumed.clear();
+    save(rig, 0, 4, 5 * SECOND);
+    save(rig, 1, 2, 5 * SECOND);
+    save(rig, 2, 1, 5 * SECOND);
+    save(rig, 2, 1, Order.NEVER_EXPIRES);
+    rig.world.runFor(SECOND);
+    assertThat(senders(rig)).containsExactly(2, 2, 0, 1, 0, 1, 0, 0);
+    assertThat(rig.market().consumed.subList(0, 2))
+        .extracting(one -> OrderIds.parse(one.get(11)).id())
+        .isSorted();
+  }
+
+  @Test
+  void aHedgeFindsRoomThatOrdinaryOrdersCannotUseAndTheseExpire() {
+    Rig rig = limited("A");
+    save(rig, 0, 2 * RATE, 300 * MS);
+    save(rig, 1, 1, Order.NEVER_EXPIRES);
+    assertThat(senders(rig)).endsWith(0, 1);
+    rig.world.runFor(200 * MS);
+    assertThat(rig.lane.outcomes).hasSize(2 * RATE + 1).containsValue(Report.Type.CANCELLED_UNSENT);
+  }
+
+  @Test
+  void noSecondHasMoreThanTheRateEvenAtTheClose() {
+    Rig rig = limited("A");
+    for (int i = 0; i < 3 * RATE; i++) {
+      save(rig, 0, 1, SECOND);
+    }
+    assertThat(rig.market().restingOrders()).isEqualTo(3 * RATE);
+    rig.command(new GatewayControl.Close(1));
+    rig.await(() -> rig.market().restingOrders() == 0);
+    List<FakeFixMessage> heard = rig.session("A").heard;
+    for (int i = RATE; i < heard.size(); i++) {
+      assertThat(heard.get(i).timeNs(52) - heard.get(i - RATE).timeNs(52)).isGreaterThan(SECOND);
+    }
+  }
+
+  @Test
+  void aSecondLoginTakesWhatTheFirstHasNoRoomFor() {
+    Rig rig = limited("A", "B");
+    save(rig, 0, RATE * 3 / 2, 300 * MS);
+    assertThat(rig.market().consumed).hasSize(RATE * 3 / 2);
+  }
+
+  @Test
+  void theVenuesOwnThrottleRejectsOneOrderAndPausesItsLogin() {
+    Rig rig = Rig.scripted("A");
+    String id = rig.place(Order.Kind.NEW, "", 100);
+    rig.send("A", "j", "372=D|379=" + id + "|380=8|");
+    rig.world.runFor(200 * MS);
+    rig.save(Order.Kind.NEW, "", 100);
+    rig.world.runFor(700 * MS);
+    assertThat(rig.lane.story).containsExactly("REJECTED NEW, leaves 0");
+    assertThat(rig.market().consumed).hasSize(1);
+    rig.world.runFor(200 * MS);
+    assertThat(rig.market().consumed).hasSize(2);
+  }
+}
