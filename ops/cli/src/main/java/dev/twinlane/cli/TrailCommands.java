@@ -7,6 +7,7 @@ import dev.twinlane.admin.audit.Selection;
 import dev.twinlane.admin.audit.UnknownOrderException;
 import dev.twinlane.desk.AuditRoutes;
 import dev.twinlane.desk.client.ApiClients;
+import dev.twinlane.desk.client.Follower;
 import dev.twinlane.desk.http.Response;
 import dev.twinlane.host.Failures;
 import dev.twinlane.io.BadInputException;
@@ -165,7 +166,7 @@ final class TrailCommands {
     @Parameters(
         arity = "0..1",
         paramLabel = "WHAT",
-        description = "orders or fills (default: ${DEFAULT-VALUE}).")
+        description = "orders, fills, or the venue's own updates (default: ${DEFAULT-VALUE}).")
     String what = "orders";
 
     @Option(
@@ -212,6 +213,17 @@ final class TrailCommands {
         description = "Writes this file, whole or not at all (default: standard output).")
     @Nullable Path file;
 
+    @Option(
+        names = "--follow",
+        description = "Goes on until it is stopped, with each row's cursor in a last column.")
+    boolean follow;
+
+    @Option(
+        names = "--after",
+        paramLabel = "CURSOR",
+        description = "Follows from behind this cursor, or from now (default: the start).")
+    @Nullable String after;
+
     Export(PrintStream out, PrintStream err) {
       super(out, err);
     }
@@ -223,11 +235,37 @@ final class TrailCommands {
         throw new BadInputException("an export is CSV, so it takes no --json");
       } else if (file != null && Files.exists(file) && !Files.isRegularFile(file)) {
         throw new BadInputException("--out: " + file + " is not a plain file");
+      } else if (after != null && (!follow || after.isBlank())) {
+        throw new BadInputException("--after takes a cursor or the word now, and needs --follow");
+      } else if (follow
+          && (partial || file != null || !logs.isEmpty() || !(day + from + to).isEmpty())) {
+        throw new BadInputException(
+            "--follow goes with none of --day, --from, --to, --partial, --out and --log");
       }
     }
 
     @Override
     protected int run(ApiClients api) throws IOException {
+      if (follow) {
+        new Follower(
+                filter().table(),
+                after == null ? "" : after,
+                new CheckedOutput(out),
+                note -> err.println("twinlane: " + note))
+            .follow(
+                api,
+                extend(
+                    "/api/stream?",
+                    "what",
+                    what,
+                    "strategy",
+                    strategies,
+                    "outcome",
+                    outcome,
+                    "since",
+                    since));
+        return 0;
+      }
       Object[] query = {
         "strategy",
         strategies,

@@ -33,6 +33,7 @@ final class Api {
     routes.addAll(new MonitorRoutes(desk).routes());
 
     routes.addAll(new AuditRoutes(desk).routes());
+    routes.addAll(new StreamRoutes(desk).routes());
     routes.addAll(new AccessRoutes(desk).routes());
     return routes;
   }

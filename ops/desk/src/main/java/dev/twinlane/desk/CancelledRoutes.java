@@ -2,6 +2,7 @@ package dev.twinlane.desk;
 
 import dev.twinlane.admin.audit.Audit;
 import dev.twinlane.admin.audit.Filter;
+import dev.twinlane.admin.audit.Row;
 import dev.twinlane.admin.audit.Selection;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.desk.http.Reply;
@@ -136,13 +137,12 @@ public final class CancelledRoutes {
   private static OrderRows read(Selection selection, Map<String, Mishaps> pending, int wanted)
       throws IOException {
     OrderRows rows = new OrderRows(selection, wanted);
-    Map<String, Deque<Selection.Row>> latest = new HashMap<>();
+    Map<String, Deque<Row>> latest = new HashMap<>();
     selection.read(
         row -> {
           Mishaps mishaps = pending.get(row.strategy());
           if (mishaps != null && row.causeNs() >= mishaps.oldestCauseNs()) {
-            Deque<Selection.Row> own =
-                latest.computeIfAbsent(row.strategy(), name -> new ArrayDeque<>());
+            Deque<Row> own = latest.computeIfAbsent(row.strategy(), name -> new ArrayDeque<>());
             own.add(row);
             if (own.size() > Math.min(wanted, mishaps.unacknowledged())) {
               own.remove();

@@ -1,6 +1,9 @@
 package dev.twinlane.desk;
 
 import dev.twinlane.admin.audit.Audit;
+import dev.twinlane.admin.audit.Filter;
+import dev.twinlane.admin.audit.LiveLanes;
+import dev.twinlane.admin.audit.OrderStream;
 import dev.twinlane.admin.client.Operator;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.admin.client.SymbolNames;
@@ -9,6 +12,7 @@ import dev.twinlane.desk.http.Router;
 import dev.twinlane.desk.monitor.Monitor;
 import dev.twinlane.host.Console;
 import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
 import dev.twinlane.server.ClusterConfig;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -30,8 +34,10 @@ public final class Desk implements AutoCloseable {
   private final Monitor monitor;
   private final TelemetryPoller telemetry;
   private final ActionLog actions;
+  private final LiveLanes live;
 
   private @Nullable SymbolNames symbols;
+  private boolean watching;
 
   public Desk(Path clusterDirectory, String name, Console console) {
     this.name = name;
@@ -53,6 +59,8 @@ public final class Desk implements AutoCloseable {
     views.onView(
         view -> monitor.onStatus(view.survey(), view.health(), view.timeMs(), view.askedNs()));
 
+    live = new LiveLanes(operator, Names.siteOf(name).orElse(Site.NORTH));
+    views.onView(view -> live.onSurvey(view.survey()));
     telemetry = new TelemetryPoller(operator, monitor);
     actions = new ActionLog(data, name, text -> console.alarm(name, text));
   }
@@ -115,6 +123,19 @@ public final class Desk implements AutoCloseable {
     return Audit.of(operator, survey(), symbols()::name);
   }
 
+  /** Opens a stream for the calling thread. Even a command's stand-in then watches the cluster. */
+  OrderStream openStream(String after, Filter filter) {
+    watch();
+    return live.open(after, filter, symbols()::name);
+  }
+
+  private synchronized void watch() {
+    if (!watching) {
+      watching = true;
+      views.start();
+    }
+  }
+
   public ActionLog actions() {
     return actions;
   }
@@ -129,7 +150,7 @@ public final class Desk implements AutoCloseable {
     monitor.onServedCertificate(certificateEndMs);
 
     telemetry.start();
-    views.start();
+    watch();
   }
 
   @Override

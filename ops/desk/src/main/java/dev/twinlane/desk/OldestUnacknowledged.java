@@ -1,5 +1,6 @@
 package dev.twinlane.desk;
 
+import dev.twinlane.admin.audit.Row;
 import dev.twinlane.admin.audit.Selection;
 import dev.twinlane.node.admin.AdminMessage.StrategyStatus;
 import java.io.IOException;
@@ -18,10 +19,10 @@ import java.util.TreeMap;
  */
 final class OldestUnacknowledged {
   /** An intent, and the count that acknowledges its strategy's up to it. */
-  private record Next(Selection.Row row, long count) {}
+  private record Next(Row row, long count) {}
 
   /** In the order in which they were cancelled. */
-  final List<Selection.Row> rows = new ArrayList<>();
+  final List<Row> rows = new ArrayList<>();
 
   /** By name, the count by which the listed intents, and no others, are acknowledged. */
   final Map<String, Long> seen = new TreeMap<>();
@@ -55,7 +56,7 @@ final class OldestUnacknowledged {
     return lanes.computeIfAbsent(lane, first -> new ArrayDeque<>());
   }
 
-  private void take(Selection.Row row) {
+  private void take(Row row) {
     StrategyStatus status = pending.get(row.strategy());
     if (status == null
         || row.position() < status.mishaps().runPosition()

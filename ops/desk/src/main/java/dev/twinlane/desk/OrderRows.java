@@ -1,5 +1,6 @@
 package dev.twinlane.desk;
 
+import dev.twinlane.admin.audit.Row;
 import dev.twinlane.admin.audit.Selection;
 import dev.twinlane.desk.http.Request;
 import java.util.Comparator;
@@ -17,14 +18,14 @@ final class OrderRows {
           "cause_time order_id strategy kind symbol side quantity price cause outcome site"
               .split(" "));
 
-  private static final Comparator<Selection.Row> AGE =
-      Comparator.comparingLong(Selection.Row::causeNs)
-          .thenComparing(Selection.Row::strategy)
-          .thenComparingLong(Selection.Row::intent);
+  private static final Comparator<Row> AGE =
+      Comparator.comparingLong(Row::causeNs)
+          .thenComparing(Row::strategy)
+          .thenComparingLong(Row::intent);
 
   private final Selection selection;
   private final int limit;
-  private final PriorityQueue<Selection.Row> newest = new PriorityQueue<>(AGE);
+  private final PriorityQueue<Row> newest = new PriorityQueue<>(AGE);
   private long offered;
 
   OrderRows(Selection selection, int limit) {
@@ -36,7 +37,7 @@ final class OrderRows {
     return (int) request.number("limit", 1, MAX_ROWS, 100);
   }
 
-  void add(Selection.Row row) {
+  void add(Row row) {
     newest.add(row);
     if (++offered > limit) {
       newest.remove();
@@ -55,10 +56,10 @@ final class OrderRows {
     return listing(selection, newest.stream().sorted(AGE).toList());
   }
 
-  static Listing listing(Selection selection, List<Selection.Row> rows) {
+  static Listing listing(Selection selection, List<Row> rows) {
     Listing listing = new Listing(COLUMNS, selection.shortcomings());
     int[] places = SOURCES.stream().mapToInt(selection.columns()::indexOf).toArray();
-    for (Selection.Row row : rows) {
+    for (Row row : rows) {
       @Nullable Object[] all = row.cells();
       @Nullable Object[] cells = new @Nullable Object[places.length + 1];
       for (int i = 0; i < places.length; i++) {

@@ -62,14 +62,7 @@ public final class StoredTrail implements Trail {
   }
 
   @Override
-  public Step read(Query query, Visitor visitor) throws IOException {
-    Step step = step(query);
-    replay(gathered, length, visitor);
-    return step;
-  }
-
-  /** Like {@link #read}, for sending. */
-  TrailMessage.Part part(Query query) throws IOException {
+  public TrailMessage.Part part(Query query) throws IOException {
     Step step = step(query);
     byte[] records = new byte[length];
     gathered.getBytes(0, records);

@@ -13,8 +13,15 @@ public interface Trail {
   /** Gathers all that bears on one intent and, if that is a new order, on its whole life. */
   Facts about(int strategy, long id) throws IOException;
 
-  /** Visits, in log order, what a query asks for in a bounded part of the record. */
-  Step read(Query query, Visitor visitor) throws IOException;
+  /** Returns, in log order, what a query asks for in a bounded part of the record. */
+  TrailMessage.Part part(Query query) throws IOException;
+
+  /** Visits one {@link #part}. */
+  default Step read(Query query, Visitor visitor) throws IOException {
+    TrailMessage.Part part = part(query);
+    part.replay(visitor);
+    return part.step();
+  }
 
   /** Takes log records, each valid only during the call. */
   interface Visitor {
@@ -96,7 +103,7 @@ public interface Trail {
       return new Query(next, strategies, fromNs, toNs, types, byOwnTime, tally);
     }
 
-    boolean isInTime(Report report) {
+    public boolean isInTime(Report report) {
       long timeNs = byOwnTime ? report.timeNs : TrailFile.timeOf(report);
       return fromNs <= timeNs && timeNs < toNs;
     }

@@ -8,6 +8,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 /** The calls of a {@link Trail} over a link to a log node, and their answers. */
 public sealed interface TrailMessage {
   String SERVICE = "trail";
+  String TAIL_SERVICE = "tail";
 
   Codec<TrailMessage> CODEC = Codec.of(TrailMessage.class);
 
@@ -32,4 +33,15 @@ public sealed interface TrailMessage {
 
   @Tag(5)
   record Failed(String reason) implements TrailMessage {}
+
+  /** Asks the {@link TailService} for what is committed from a position on, or with 0 from now. */
+  @Tag(6)
+  record Follow(long position) implements TrailMessage {}
+
+  /**
+   * The log records of the reports and audited entries from {@code first} to before {@code next}.
+   * It starts at the log's end if the live log does not hold what was asked for.
+   */
+  @Tag(7)
+  record Tail(long first, long next, long committed, byte[] records) implements TrailMessage {}
 }

@@ -132,8 +132,9 @@ public final class Audit {
   public Selection select(Filter filter, boolean partial) throws IOException {
     List<LaneReader> readers = new ArrayList<>();
     for (Map.Entry<Integer, List<Trail>> lane : lanes.entrySet()) {
-      readers.add(new LaneReader(lane.getKey(), lane.getValue(), coverage.apply(lane.getKey())));
+      LaneIndex index = new LaneIndex(clusterId, lane.getKey(), symbols);
+      readers.add(new LaneReader(index, lane.getValue(), coverage.apply(lane.getKey())));
     }
-    return new Selection(clusterId, readers, filter, symbols, partial);
+    return new Selection(readers, filter, partial);
   }
 }

@@ -34,7 +34,7 @@ public record Filter(
   /**
    * Reads a person's words, each of which may be empty, or throws {@link BadInputException}.
    *
-   * @param what {@code orders} or {@code fills}
+   * @param what the labels of {@link Table}s, with commas between
    * @param strategies names, with commas between
    * @param day a date in UTC, or a trading day's number
    */
@@ -71,21 +71,23 @@ public record Filter(
     return new Filter(types, strategies, time("since", time), toNs, tradingDay, true);
   }
 
-  boolean isFills() {
-    return types.contains(Report.Type.FILL);
+  /** Returns its table. Only a stream of events may have several. */
+  public Table table() {
+    if (types.stream().map(Table::of).distinct().count() > 1) {
+      throw new BadInputException("an export is of one kind: orders, fills or updates");
+    }
+    return Table.of(types.get(0));
   }
 
   private static List<Report.Type> types(String what, String outcome) {
-    if (what.equals("fills") && outcome.isEmpty()) {
-      return List.of(Report.Type.FILL, Report.Type.BUSTED);
-    } else if (!what.equals("orders")) {
-      throw new BadInputException(
-          what.equals("fills") ? "fills have no outcome" : "the exports are orders and fills");
+    List<Table> tables = Stream.of(what.split(",", -1)).map(Table::named).distinct().toList();
+    if (outcome.isEmpty()) {
+      return tables.stream().flatMap(Table::types).toList();
+    } else if (!tables.equals(List.of(Table.ORDERS))) {
+      throw new BadInputException("updates and fills have no outcome");
     }
     List<Report.Type> chosen =
-        OUTCOMES.stream()
-            .filter(type -> outcome.isEmpty() || outcome.equals(Spelling.word(type)))
-            .toList();
+        OUTCOMES.stream().filter(type -> outcome.equals(Spelling.word(type))).toList();
     if (chosen.isEmpty()) {
       throw new BadInputException(
           "outcome: give one of " + OUTCOMES.stream().map(Spelling::word).toList());

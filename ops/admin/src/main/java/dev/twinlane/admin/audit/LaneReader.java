@@ -2,28 +2,23 @@ package dev.twinlane.admin.audit;
 
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.node.admin.Reported;
-import dev.twinlane.trail.DayIndex;
-import dev.twinlane.trail.StrategyHistory;
 import dev.twinlane.trail.Trail;
+import dev.twinlane.trail.TrailMessage;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Records;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 
 /** Goes through one lane's trail, taking each part from whichever site has it. */
 final class LaneReader {
-  private static final Trail.Query REGISTERS = new Trail.Query(1, new int[0], 0, 0, 0, false);
+  static final Trail.Query REGISTERS = new Trail.Query(1, new int[0], 0, 0, 0, false);
 
   final int lane;
-  final DayIndex almanac = new DayIndex();
-  final Map<Integer, StrategyHistory> registers = new TreeMap<>();
+  final LaneIndex index;
 
   /** What no site held, in any pass so far. */
   final Set<Trail.Span> gaps = new LinkedHashSet<>();
@@ -35,8 +30,9 @@ final class LaneReader {
   final Reported reported;
 
   /** Fixes where the record ends, and reads the almanac and the registers up to there. */
-  LaneReader(int lane, List<Trail> sites, Coverage coverage) throws IOException {
-    this.lane = lane;
+  LaneReader(LaneIndex index, List<Trail> sites, Coverage coverage) throws IOException {
+    this.index = index;
+    lane = index.lane;
     doubt = coverage.doubt();
     reported = coverage.reported();
     Answers<Long> ends =
@@ -59,22 +55,15 @@ final class LaneReader {
         (timeNs, buffer, record) -> {
           Entry entry = Records.entry(buffer, record);
           long position = Records.position(buffer, record);
-          almanac.add(position, timeNs, entry);
+          index.add(position, timeNs, entry);
           if (entry instanceof Entry.HistoryLost lost) {
             this.doubt = Optional.of(Survey.halted(lane, lost.reason()));
-          }
-          if (StrategyHistory.strategyOf(entry) >= 0) {
-            register(StrategyHistory.strategyOf(entry)).add(position, timeNs, entry);
           }
         });
   }
 
   Optional<String> doubt() {
     return doubt;
-  }
-
-  StrategyHistory register(int strategy) {
-    return registers.computeIfAbsent(strategy, unseen -> new StrategyHistory());
   }
 
   /** Hears of each step, after its records. */
@@ -88,37 +77,28 @@ final class LaneReader {
   }
 
   void read(Trail.Query query, Trail.Visitor visitor, Steps steps) throws IOException {
-    // The visitor's own failure must not pass for a site's.
     Trail.Visitor bounded =
         (timeNs, buffer, record) -> {
-          try {
-            if (Records.position(buffer, record) <= end) {
-              visitor.visit(timeNs, buffer, record);
-            }
-          } catch (IOException e) {
-            throw new UncheckedIOException(e);
+          if (Records.position(buffer, record) <= end) {
+            visitor.visit(timeNs, buffer, record);
           }
         };
-    try {
-      for (long next = query.position(); next <= end; ) {
-        Trail.Step step = step(query.at(next), bounded);
-        next = steps.onStep(next, step.tallied()) ? step.next() : Trail.END;
-      }
-    } catch (UncheckedIOException e) {
-      throw e.getCause() == null ? new IOException(e) : e.getCause();
+    for (long next = query.position(); next <= end; ) {
+      TrailMessage.Part part = part(query.at(next));
+      part.replay(bounded);
+      next = steps.onStep(next, part.step().tallied()) ? part.step().next() : Trail.END;
     }
   }
 
-  /** A site that fails has visited nothing of the step, so the other can take over. */
-  private Trail.Step step(Trail.Query query, Trail.Visitor visitor) throws IOException {
+  private TrailMessage.Part part(Trail.Query query) throws IOException {
     long resume = end + 1;
     for (Trail trail : List.copyOf(trails)) {
       try {
-        Trail.Step step = trail.read(query, visitor);
-        if (step.held()) {
-          return step;
+        TrailMessage.Part part = trail.part(query);
+        if (part.step().held()) {
+          return part;
         }
-        resume = Math.min(resume, step.next());
+        resume = Math.min(resume, part.step().next());
       } catch (IOException e) {
         trails.remove(trail);
         if (trails.isEmpty()) {
@@ -127,6 +107,6 @@ final class LaneReader {
       }
     }
     gaps.add(new Trail.Span(query.position(), resume - 1));
-    return new Trail.Step(false, resume, end, 0);
+    return new TrailMessage.Part(new Trail.Step(false, resume, end, 0), new byte[0]);
   }
 }

@@ -135,8 +135,8 @@ public final class LogListing {
       Trail trail =
           Audit.trailIn(Objects.requireNonNull(directories.lanes().get(lane)), clusterId, lane);
       try {
-        LaneReader reader = new LaneReader(lane, List.of(trail), Coverage.OF_FILES);
-        return strategy -> reader.register(strategy).series(clusterId);
+        LaneIndex empty = new LaneIndex(clusterId, lane, Integer::toString);
+        return new LaneReader(empty, List.of(trail), Coverage.OF_FILES).index::series;
       } catch (IOException | MalformedException damaged) {
         // What is left of the log must still be listed.
       }

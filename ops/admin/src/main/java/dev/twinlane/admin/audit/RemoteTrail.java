@@ -17,22 +17,21 @@ record RemoteTrail(Operator operator, String endpoint, @Nullable String silence,
 
   @Override
   public Facts about(int strategy, long id) throws IOException {
-    return ask(new TrailMessage.About(strategy, id), TrailMessage.Found.class).facts();
+    return ask(new TrailMessage.About(strategy, id), TrailMessage.Found.class, TIMEOUT).facts();
   }
 
   @Override
-  public Step read(Query query, Visitor visitor) throws IOException {
-    TrailMessage.Part part = ask(new TrailMessage.Read(query), TrailMessage.Part.class);
-    part.replay(visitor);
-    return part.step();
+  public TrailMessage.Part part(Query query) throws IOException {
+    return ask(new TrailMessage.Read(query), TrailMessage.Part.class, TIMEOUT);
   }
 
-  private <T> T ask(TrailMessage request, Class<T> expected) throws IOException {
+  <T> T ask(TrailMessage request, Class<T> expected, Duration timeout) throws IOException {
     if (silence != null) {
       throw new IOException(endpoint + ": " + silence);
     }
-    TrailMessage answer =
-        operator.ask(endpoint, TrailMessage.SERVICE, TrailMessage.CODEC, request, TIMEOUT);
+    String service =
+        request instanceof TrailMessage.Follow ? TrailMessage.TAIL_SERVICE : TrailMessage.SERVICE;
+    TrailMessage answer = operator.ask(endpoint, service, TrailMessage.CODEC, request, timeout);
     if (answer instanceof TrailMessage.Failed failed) {
       throw new IOException(endpoint + ": " + failed.reason());
     } else if (!expected.isInstance(answer)) {

@@ -1,101 +1,25 @@
 package dev.twinlane.admin.audit;
 
 import dev.twinlane.io.BadInputException;
-import dev.twinlane.io.Cells;
-import dev.twinlane.trail.StrategyHistory;
 import dev.twinlane.trail.Trail;
-import dev.twinlane.wire.Order;
-import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Records;
 import dev.twinlane.wire.Report;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.commons.csv.CSVFormat;
-import org.jspecify.annotations.Nullable;
+import org.agrona.DirectBuffer;
 
 /**
  * The orders or the fills that a {@link Filter} selects: lane by lane, in the order in which they
  * were logged. Its memory grows with the strategies and their changes, not with the orders.
  */
 public final class Selection {
-  private static final CSVFormat CSV = CSVFormat.DEFAULT.builder().setRecordSeparator('\n').get();
-  private static final List<String> ORDER_COLUMNS =
-      List.of(
-          ("order_id,strategy,lane,position,ordinal,kind,root_order_id,symbol,side,quantity,price,"
-                  + "immediate,cause,cause_time,outcome,outcome_time,epoch,site,change,jar,day")
-              .split(","));
-  private static final List<String> FILL_COLUMNS =
-      List.of(
-          "order_id,strategy,lane,fill_position,symbol,side,quantity,price,leaves,time,day,execution_id"
-              .split(","));
-  private static final int FLUSH_CHARS = 1 << 16;
-
-  /** One report that is selected. Making its cells costs far more than finding it. */
-  public final class Row {
-    private final LaneReader lane;
-    private final long position;
-    private final Report report;
-
-    private Row(LaneReader lane, long position, Report report) {
-      this.lane = lane;
-      this.position = position;
-      this.report = report;
-    }
-
-    public int lane() {
-      return lane.lane;
-    }
-
-    /** Returns where its report stands in its lane's log. */
-    public long position() {
-      return position;
-    }
-
-    public String strategy() {
-      return register().name(report.order.strategy);
-    }
-
-    public long intent() {
-      return report.order.id;
-    }
-
-    public long causeNs() {
-      return report.order.causeTimeNs;
-    }
-
-    public long timeNs() {
-      return report.timeNs;
-    }
-
-    /** Returns why it was cancelled unsent, or null if it was not. */
-    public @Nullable String whyUnsent() {
-      return report.type == Report.Type.CANCELLED_UNSENT ? Spelling.word(report.unsent()) : null;
-    }
-
-    /** Returns them in the order of {@link #columns}. */
-    public @Nullable Object[] cells() {
-      return filter.isFills()
-          ? fill(lane, register(), position, report)
-          : order(lane, register(), report);
-    }
-
-    private StrategyHistory register() {
-      return lane.register(report.order.strategy);
-    }
-  }
-
   /** Takes rows, which it may keep. */
   public interface Rows {
     void take(Row row) throws IOException;
@@ -104,25 +28,19 @@ public final class Selection {
   /** The part of a lane from a position on, and how many reports of the exchange it selects. */
   private record Tally(long from, long reports) {}
 
-  private final int clusterId;
   private final List<LaneReader> lanes;
   private final Filter filter;
+  private final Table table;
   private final boolean partial;
   private final long untilNs;
-  private final IntFunction<String> symbols;
 
-  Selection(
-      int clusterId,
-      List<LaneReader> lanes,
-      Filter filter,
-      IntFunction<String> symbols,
-      boolean partial)
-      throws IOException {
+  Selection(List<LaneReader> lanes, Filter filter, boolean partial) throws IOException {
+
     this.partial = partial;
-    this.clusterId = clusterId;
+
     this.lanes = lanes;
     this.filter = filter;
-    this.symbols = symbols;
+    table = filter.table();
     untilNs =
         chosen().stream()
             .mapToLong(lane -> lane.reported.beforeNs())
@@ -138,7 +56,7 @@ public final class Selection {
   }
 
   public List<String> columns() {
-    return filter.isFills() ? FILL_COLUMNS : ORDER_COLUMNS;
+    return table.columns();
   }
 
   /** Says what no site holds. Damage that only reading the rows finds is added then. */
@@ -192,21 +110,10 @@ public final class Selection {
 
   /** Writes a header and the rows, in UTF-8. */
   public void writeCsv(OutputStream out) throws IOException {
-    StringBuilder text = new StringBuilder();
-    CSV.printRecord(text, columns().toArray());
-    read(
-        row -> {
-          @Nullable Object[] cells = row.cells();
-          for (int i = 0; i < cells.length; i++) {
-            Object cell = cells[i];
-            CSV.print(cell instanceof String words ? Cells.text(words) : cell, text, i == 0);
-          }
-          CSV.println(text);
-          if (text.length() >= FLUSH_CHARS) {
-            flush(text, out);
-          }
-        });
-    flush(text, out);
+    CsvWriter csv = new CsvWriter(out);
+    csv.write(columns().toArray());
+    read(row -> csv.write(row.cells()));
+    csv.flush();
   }
 
   /** Passes on each row. */
@@ -259,26 +166,30 @@ public final class Selection {
     return new Trail.Query(
         1,
         numbers(lane, filter.strategies()),
-        Math.max(filter.fromNs(), day == 0 ? Long.MIN_VALUE : lane.almanac.openAfterNs(day - 1)),
-        Math.min(filter.toNs(), day == 0 ? Long.MAX_VALUE : lane.almanac.openAfterNs(day)),
+        Math.max(
+            filter.fromNs(), day == 0 ? Long.MIN_VALUE : lane.index.almanac.openAfterNs(day - 1)),
+        Math.min(filter.toNs(), day == 0 ? Long.MAX_VALUE : lane.index.almanac.openAfterNs(day)),
         types.stream().mapToInt(Trail.Query::bit).sum(),
         filter.byOwnTime(),
         tally);
   }
 
   private Trail.Visitor visitor(LaneReader lane, Rows rows) {
-    Map<Integer, Set<Long>> cancelled = new HashMap<>();
+    Repeats repeats = new Repeats();
     return (timeNs, buffer, record) -> {
       long position = Records.position(buffer, record);
-      Report report = new Report();
-      report.readWithDetails(buffer, Records.body(record), Records.bodyLength(buffer, record));
-      StrategyHistory register = lane.register(report.order.strategy);
-      if (!register.isVoid(position, report)
-          && !repeats(report, register, cancelled)
+      Report report = report(buffer, record);
+      if (repeats.admits(position, report, lane.index.register(report.order.strategy))
           && (partial || report.timeNs < untilNs)) {
-        rows.take(new Row(lane, position, report));
+        rows.take(new Row(lane.index, position, report));
       }
     };
+  }
+
+  static Report report(DirectBuffer buffer, int record) {
+    Report report = new Report();
+    report.readWithDetails(buffer, Records.body(record), Records.bodyLength(buffer, record));
+    return report;
   }
 
   private void requireWhole() throws IOException {
@@ -291,80 +202,11 @@ public final class Selection {
     }
   }
 
-  private static void flush(StringBuilder text, OutputStream out) throws IOException {
-    out.write(text.toString().getBytes(StandardCharsets.UTF_8));
-    text.setLength(0);
-  }
-
-  /**
-   * A cancellation is proposed again only while its intent is in the outbox, so no more than an
-   * outbox's worth of others can come between it and its repeat. Twice that is remembered.
-   */
-  private static boolean repeats(
-      Report report, StrategyHistory register, Map<Integer, Set<Long>> seen) {
-    if (report.type != Report.Type.CANCELLED_UNSENT) {
-      return false;
-    }
-    Set<Long> recent = seen.computeIfAbsent(report.order.strategy, first -> new LinkedHashSet<>());
-    StrategyHistory.Version version = register.versionAt(Long.MAX_VALUE);
-    if (version != null && recent.size() > 2L * version.outboxIntents()) {
-      recent.remove(recent.iterator().next());
-    }
-    return !recent.add(report.order.id);
-  }
-
-  private @Nullable Object[] order(LaneReader lane, StrategyHistory register, Report report) {
-    Order order = report.order;
-    StrategyHistory.Grant grant = register.grant(report.epoch);
-    StrategyHistory.Version version = register.versionOf(order);
-    return new @Nullable Object[] {
-      OrderIds.text(register.series(clusterId), lane.lane, order.strategy, order.id),
-      register.name(order.strategy),
-      lane.lane,
-      OrderIds.position(order.id),
-      OrderIds.ordinal(order.id),
-      Spelling.word(order.kind),
-      OrderIds.text(register.series(clusterId), lane.lane, order.strategy, order.rootId),
-      symbols.apply(order.symbol),
-      Spelling.word(order.side),
-      order.quantity,
-      Spelling.price(order.price),
-      order.immediate,
-      Spelling.word(order.cause),
-      Spelling.time(order.causeTimeNs),
-      Spelling.word(report.type),
-      Spelling.time(report.timeNs),
-      report.epoch,
-      grant == null ? null : grant.site().label(),
-      version == null ? null : version.number(),
-      version == null ? null : version.jarHash(),
-      lane.almanac.dayAt(order.causeTimeNs)
-    };
-  }
-
-  private @Nullable Object[] fill(
-      LaneReader lane, StrategyHistory register, long position, Report report) {
-    Order order = report.order;
-    return new @Nullable Object[] {
-      OrderIds.text(register.series(clusterId), lane.lane, order.strategy, order.rootId),
-      register.name(order.strategy),
-      lane.lane,
-      position,
-      symbols.apply(order.symbol),
-      Spelling.word(order.side),
-      order.side.sign() * report.bought(),
-      Spelling.price(report.fillPrice),
-      report.leavesQuantity,
-      Spelling.time(report.timeNs),
-      lane.almanac.dayAt(report.timeNs),
-      report.details.executionId()
-    };
-  }
-
   private static int[] numbers(LaneReader lane, List<String> names) {
-    return lane.registers.entrySet().stream()
+    return lane.index.registers.entrySet().stream()
         .filter(known -> names.contains(known.getValue().name(known.getKey())))
         .mapToInt(Map.Entry::getKey)
+        .sorted()
         .toArray();
   }
 }

@@ -2,22 +2,32 @@ package dev.twinlane.admin.audit;
 
 import java.math.BigDecimal;
 import java.time.Instant;
+import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeFormatterBuilder;
 import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** How the audit trail writes its values. */
 final class Spelling {
   private static final int PRICE_DECIMALS = 4;
-  private static final DateTimeFormatter TIME =
-      new DateTimeFormatterBuilder().appendInstant(9).toFormatter(Locale.ROOT);
+  private static final long SECOND_NS = 1_000_000_000L;
+  private static final DateTimeFormatter SECOND =
+      DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss", Locale.ROOT).withZone(ZoneOffset.UTC);
+  private static final Map<Enum<?>, String> WORDS = new ConcurrentHashMap<>();
+
+  /** Rows come in order of time, and formatting a date costs as much as all else in one. */
+  private static final @Nullable Second[] RECENT = new Second[64];
+
+  private record Second(long sinceEpoch, String text) {}
 
   private Spelling() {}
 
   /** Spells {@code CANCELLED_UNSENT} as {@code cancelled-unsent}. */
   static String word(Enum<?> value) {
-    return value.name().toLowerCase(Locale.ROOT).replace('_', '-');
+    return WORDS.computeIfAbsent(
+        value, one -> one.name().toLowerCase(Locale.ROOT).replace('_', '-'));
   }
 
   static BigDecimal price(long fixed) {
@@ -26,6 +36,17 @@ final class Spelling {
 
   /** Returns null for 0, which stands for an unknown time. */
   static @Nullable String time(long timeNs) {
-    return timeNs == 0 ? null : TIME.format(Instant.EPOCH.plusNanos(timeNs));
+    if (timeNs == 0) {
+      return null;
+    }
+    long sinceEpoch = Math.floorDiv(timeNs, SECOND_NS);
+    int slot = Math.floorMod(sinceEpoch, RECENT.length);
+    Second second = RECENT[slot];
+    if (second == null || second.sinceEpoch != sinceEpoch) {
+      second = new Second(sinceEpoch, SECOND.format(Instant.ofEpochSecond(sinceEpoch)));
+      RECENT[slot] = second;
+    }
+    String fraction = Long.toString(SECOND_NS + Math.floorMod(timeNs, SECOND_NS)).substring(1);
+    return second.text + "." + fraction + "Z";
   }
 }

@@ -198,7 +198,7 @@ class AuditTest extends AuditFixture {
 
   @ParameterizedTest
   @CsvSource({
-    "trades,'','','','',orders and fills",
+    "trades,'','','','',fills and updates",
     "fills,accepted,'','','',no outcome",
     "orders,filled,'','','',cancelled-unsent",
     "orders,'',14/03/2031,'','',a date such as",

@@ -136,8 +136,12 @@ final class ScriptedLane {
     world.runFor(2 * RETENTION_MS * World.MILLISECOND_NS);
   }
 
+  ReplicatedLog log(Site site) {
+    return members.get(site).agent().log;
+  }
+
   private ReplicatedLog leader() {
-    return members.get(Site.NORTH).agent().log;
+    return log(Site.NORTH);
   }
 
   private long append(int bodyLength, int positions) {

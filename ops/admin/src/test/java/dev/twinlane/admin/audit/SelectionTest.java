@@ -40,7 +40,7 @@ class SelectionTest extends AuditFixture {
     assertThat(uneven.select(Filter.parse("fills", "", "", "", "", early), false).until())
         .contains(early);
 
-    List<Selection.Row> all = new ArrayList<>();
+    List<Row> all = new ArrayList<>();
     uneven.select(FILLS, true).read(all::add);
     assertThat(all).as("a partial export").hasSize(10);
   }

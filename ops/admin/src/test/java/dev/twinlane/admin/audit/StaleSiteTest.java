@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.twinlane.io.Disk;
 import dev.twinlane.trail.StoredTrail;
 import dev.twinlane.trail.Trail;
+import dev.twinlane.trail.TrailMessage;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.OrderIds;
 import java.io.IOException;
@@ -89,8 +90,8 @@ class StaleSiteTest extends AuditFixture {
     }
 
     @Override
-    public synchronized Step read(Query query, Visitor visitor) throws IOException {
-      return willing().read(query, visitor);
+    public synchronized TrailMessage.Part part(Query query) throws IOException {
+      return willing().part(query);
     }
 
     private Trail willing() throws IOException {

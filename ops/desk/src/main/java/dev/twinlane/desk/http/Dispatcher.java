@@ -2,7 +2,9 @@ package dev.twinlane.desk.http;
 
 import dev.twinlane.admin.client.Users;
 import dev.twinlane.host.Failures;
+import java.io.FilterOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.StandardSocketOptions;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -35,12 +37,14 @@ import org.eclipse.jetty.util.Callback;
 import org.eclipse.jetty.util.Promise;
 
 /**
- * Takes each HTTP request of an admitted user to the {@link Router}. Reads, exports, actions and
- * halts each have their own threads, so no number of the others can keep a halt waiting.
+ * Takes each HTTP request of an admitted user to the {@link Router}. Reads, exports, streams,
+ * actions and halts each have their own threads, so no number of the others can keep a halt
+ * waiting.
  */
 public final class Dispatcher extends Handler.Abstract {
   static final int MAX_WAITING = 1024;
   private static final int MAX_UNDELIVERED = 32;
+  private static final long READMIT_NS = 1_000_000_000L;
 
   private static final Map<String, String> GUARDS =
       Map.of(
@@ -70,6 +74,7 @@ public final class Dispatcher extends Handler.Abstract {
 
   private final ExecutorService reads = threads(64, MAX_WAITING);
   private final ExecutorService exports = threads(8, 0);
+  private final ExecutorService streams = threads(32, 0);
   private final ExecutorService actions = threads(64, MAX_WAITING);
   private final ExecutorService halts = Executors.newCachedThreadPool();
 
@@ -107,7 +112,7 @@ public final class Dispatcher extends Handler.Abstract {
 
   @Override
   protected void doStop() {
-    List.of(reads, exports, actions, halts).forEach(ExecutorService::shutdownNow);
+    List.of(reads, exports, streams, actions, halts).forEach(ExecutorService::shutdownNow);
   }
 
   private static ExecutorService threads(int most, int queued) {
@@ -228,6 +233,7 @@ public final class Dispatcher extends Handler.Abstract {
           switch (route.kind()) {
             case READ -> reads;
             case EXPORT -> exports;
+            case STREAM -> streams;
             case ACTION, UPLOAD -> actions;
             case URGENT -> halts;
           };
@@ -254,7 +260,12 @@ public final class Dispatcher extends Handler.Abstract {
                             () ->
                                 deliver(
                                     route,
-                                    router.answer(user, request.getMethod(), target(), body)));
+                                    router.answer(
+                                        user,
+                                        request.getMethod(),
+                                        target(),
+                                        body,
+                                        request.getHeaders().get("Last-Event-ID"))));
                       })));
     }
 
@@ -279,8 +290,8 @@ public final class Dispatcher extends Handler.Abstract {
         send(answer);
         return;
       }
-      // Clients that do not read must leave threads for the others. Exports have their own.
-      if (route.kind() != Route.Kind.EXPORT) {
+      // Clients that do not read must leave threads for the others. These two have their own.
+      if (route.kind() != Route.Kind.EXPORT && route.kind() != Route.Kind.STREAM) {
         undelivered.add(connection);
       }
       stream(answer);
@@ -299,7 +310,7 @@ public final class Dispatcher extends Handler.Abstract {
         response.getHeaders().put(HttpHeader.TRANSFER_ENCODING, HttpHeaderValue.CHUNKED);
       }
       try {
-        answer.body().writeTo(Content.Sink.asOutputStream(response));
+        answer.body().writeTo(whileAdmitted(Content.Sink.asOutputStream(response)));
       } catch (IOException e) {
         if (response.isCommitted()) {
           throw e;
@@ -310,6 +321,24 @@ public final class Dispatcher extends Handler.Abstract {
       }
       resetOnClose(false);
       done.succeeded();
+    }
+
+    /** An answer that never ends must not outlast its user's revocation. */
+    private OutputStream whileAdmitted(OutputStream sink) {
+      return new FilterOutputStream(sink) {
+        private long checkedNs = System.nanoTime();
+
+        @Override
+        public void write(byte[] bytes, int offset, int length) throws IOException {
+          if (System.nanoTime() - checkedNs > READMIT_NS) {
+            checkedNs = System.nanoTime();
+            if (admission.user(request).isEmpty()) {
+              throw new IOException("the user is no longer admitted");
+            }
+          }
+          out.write(bytes, offset, length);
+        }
+      };
     }
 
     private void resetOnClose(boolean reset) throws IOException {

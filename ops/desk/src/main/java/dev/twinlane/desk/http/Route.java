@@ -33,6 +33,9 @@ public record Route(
   /** The query key by which a user says for whom they act. */
   public static final String OPERATOR = "operator";
 
+  /** The query key that says where a stream starts, unless a Last-Event-ID does. */
+  public static final String AFTER = "after";
+
   private static final List<String> ACTION_KEYS = List.of(Reply.FORMAT, OPERATOR, Deadline.KEY);
 
   /** How the desk treats a request. Each kind has threads of its own. */
@@ -40,6 +43,8 @@ public record Route(
     READ,
     /** A read that may take hours. */
     EXPORT,
+    /** A read that never ends. */
+    STREAM,
     ACTION,
     /**
      * An action that never waits for another, and is done even if it cannot be recorded first. Its
@@ -124,6 +129,10 @@ public record Route(
 
   public Route asExport() {
     return new Route(method, path, keys, Kind.EXPORT, maxBodyBytes, handler);
+  }
+
+  public Route asStream() {
+    return new Route(method, path, keys, Kind.STREAM, maxBodyBytes, handler);
   }
 
   public Route withBodyOfUpTo(int bytes) {

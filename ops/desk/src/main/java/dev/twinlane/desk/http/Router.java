@@ -43,11 +43,20 @@ public final class Router {
 
   public Response answer(Users.User user, String method, URI target, byte[] body)
       throws IOException {
+    return answer(user, method, target, body, null);
+  }
+
+  Response answer(
+      Users.User user, String method, URI target, byte[] body, @Nullable String lastEventId)
+      throws IOException {
     try {
       String path = Objects.requireNonNullElse(target.getPath(), "");
       Route route = find(user, method, path);
       Map<String, String> values = query(route, target.getRawQuery());
       values.putAll(route.match(path).orElseThrow());
+      if (lastEventId != null && route.kind() == Route.Kind.STREAM) {
+        values.put(Route.AFTER, lastEventId);
+      }
       Request request = new Request(user, values, body);
       Reply.Format.of(request);
       if (method.equals(Route.GET) || route.kind() == Route.Kind.UPLOAD) {

@@ -7,6 +7,8 @@ import dev.twinlane.log.ReplicatedLog;
 import dev.twinlane.node.lane.peer.PeerLog;
 import dev.twinlane.node.lane.peer.PeerLogServer;
 import dev.twinlane.node.lane.state.LaneState;
+import dev.twinlane.trail.TailService;
+import dev.twinlane.trail.TrailMessage;
 import dev.twinlane.trail.TrailMirror;
 import dev.twinlane.wire.Topology;
 
@@ -50,6 +52,9 @@ final class Housekeeping {
     trimmer = new Trimmer(environment, log, retention);
     opening = new OpeningPreparation(log);
     environment.network().listen(PeerLogServer.SERVICE, peer::equals, peerLogServer);
+    environment
+        .network()
+        .listen(TrailMessage.TAIL_SERVICE, Names::mayOperate, new TailService(log));
   }
 
   /**

@@ -1,0 +1,38 @@
+package dev.twinlane.admin.audit;
+
+import dev.twinlane.trail.DayIndex;
+import dev.twinlane.trail.StrategyHistory;
+import dev.twinlane.wire.Entry;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.IntFunction;
+
+/** What a lane's rare entries say about its reports: the strategies, their grants, and the days. */
+final class LaneIndex {
+  final int lane;
+  final DayIndex almanac = new DayIndex();
+  final Map<Integer, StrategyHistory> registers = new HashMap<>();
+  final IntFunction<String> symbols;
+  private final int clusterId;
+
+  LaneIndex(int clusterId, int lane, IntFunction<String> symbols) {
+    this.clusterId = clusterId;
+    this.lane = lane;
+    this.symbols = symbols;
+  }
+
+  void add(long position, long timeNs, Entry entry) {
+    almanac.add(position, timeNs, entry);
+    if (StrategyHistory.strategyOf(entry) >= 0) {
+      register(StrategyHistory.strategyOf(entry)).add(position, timeNs, entry);
+    }
+  }
+
+  StrategyHistory register(int strategy) {
+    return registers.computeIfAbsent(strategy, unseen -> new StrategyHistory());
+  }
+
+  int series(int strategy) {
+    return register(strategy).series(clusterId);
+  }
+}

@@ -1,0 +1,34 @@
+package dev.twinlane.admin.audit;
+
+import dev.twinlane.trail.StrategyHistory;
+import dev.twinlane.wire.Report;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+
+/** Tells the one cancellation of an intent that counts from those that are void or repeat it. */
+final class Repeats {
+  private final Map<Integer, NavigableSet<Long>> seen = new HashMap<>();
+
+  /**
+   * Returns whether a report counts. A cancellation is proposed again only while its intent is in
+   * the outbox, so no more than an outbox's worth of later ones can come before its repeat. Twice
+   * that is remembered.
+   */
+  boolean admits(long position, Report report, StrategyHistory register) {
+    if (report.type != Report.Type.CANCELLED_UNSENT) {
+      return true;
+    } else if (register.isVoid(position, report)) {
+      return false;
+    }
+    NavigableSet<Long> recent =
+        seen.computeIfAbsent(report.order.strategy, first -> new TreeSet<>());
+    StrategyHistory.Version version = register.versionAt(Long.MAX_VALUE);
+    boolean isNew = recent.add(report.order.id);
+    if (version != null && recent.size() > 2L * version.outboxIntents()) {
+      recent.pollFirst();
+    }
+    return isNew;
+  }
+}

@@ -1,0 +1,158 @@
+package dev.twinlane.admin.audit;
+
+import dev.twinlane.api.Reason;
+import dev.twinlane.trail.StrategyHistory;
+import dev.twinlane.wire.Order;
+import dev.twinlane.wire.OrderIds;
+import dev.twinlane.wire.Report;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** One report as a row of its {@link Table}. Making its cells costs far more than finding it. */
+public final class Row {
+  private final LaneIndex index;
+  private final StrategyHistory register;
+  private final long position;
+  private final Report report;
+
+  Row(LaneIndex index, long position, Report report) {
+    this.index = index;
+    this.register = index.register(report.order.strategy);
+    this.position = position;
+    this.report = report;
+  }
+
+  public Table table() {
+    return Table.of(report.type);
+  }
+
+  public int lane() {
+    return index.lane;
+  }
+
+  /** Returns where its report stands in its lane's log. */
+  public long position() {
+    return position;
+  }
+
+  public String strategy() {
+    return register.name(report.order.strategy);
+  }
+
+  public long intent() {
+    return report.order.id;
+  }
+
+  public long causeNs() {
+    return report.order.causeTimeNs;
+  }
+
+  public long timeNs() {
+    return report.timeNs;
+  }
+
+  /** Returns why it was cancelled unsent, or null if it was not. */
+  public @Nullable String whyUnsent() {
+    return report.type == Report.Type.CANCELLED_UNSENT ? Spelling.word(report.unsent()) : null;
+  }
+
+  /** Returns the shares of a fill, or less those of a bust, so that a plain sum is right. */
+  public long filled() {
+    return report.order.side.sign() * report.bought();
+  }
+
+  /** Returns them in the order of its table's columns. */
+  public @Nullable Object[] cells() {
+    @Nullable Object[] own =
+        switch (table()) {
+          case ORDERS -> order(report.order);
+          case FILLS -> fill(report.order);
+          case UPDATES -> update(report.order);
+        };
+    @Nullable Object[] shared = {
+      report.reason == Reason.NONE ? whyUnsent() : Spelling.word(report.reason),
+      orNull(report.details.reason()),
+      orNull(report.details.account()),
+      report.order.tag,
+      orNull(report.details.venueOrderId()),
+      orNull(report.details.fields())
+    };
+    @Nullable Object[] all = Arrays.copyOf(own, own.length + shared.length);
+    System.arraycopy(shared, 0, all, own.length, shared.length);
+    return all;
+  }
+
+  private @Nullable Object[] order(Order order) {
+    StrategyHistory.Grant grant = register.grant(report.epoch);
+    StrategyHistory.Version version = register.versionOf(order);
+    return new @Nullable Object[] {
+      id(order.id),
+      strategy(),
+      lane(),
+      OrderIds.position(order.id),
+      OrderIds.ordinal(order.id),
+      Spelling.word(order.kind),
+      id(order.rootId),
+      index.symbols.apply(order.symbol),
+      Spelling.word(order.side),
+      order.quantity,
+      Spelling.price(order.price),
+      order.immediate,
+      Spelling.word(order.cause),
+      Spelling.time(order.causeTimeNs),
+      Spelling.word(report.type),
+      Spelling.time(report.timeNs),
+      report.epoch,
+      grant == null ? null : Spelling.word(grant.site()),
+      version == null ? null : version.number(),
+      version == null ? null : version.jarHash(),
+      index.almanac.dayAt(order.causeTimeNs)
+    };
+  }
+
+  private @Nullable Object[] fill(Order order) {
+    String execution = report.details.executionId();
+    return new @Nullable Object[] {
+      id(order.rootId),
+      strategy(),
+      lane(),
+      position,
+      index.symbols.apply(order.symbol),
+      Spelling.word(order.side),
+      filled(),
+      Spelling.price(report.fillPrice),
+      report.leavesQuantity,
+      Spelling.time(report.timeNs),
+      index.almanac.dayAt(report.timeNs),
+      // The simulated exchange names a fill only by its report's number.
+      execution.isEmpty() ? Long.toString(report.sequence) : execution,
+      report.type == Report.Type.BUSTED ? "bust" : "fill",
+      orNull(report.details.refersTo())
+    };
+  }
+
+  private @Nullable Object[] update(Order order) {
+    return new @Nullable Object[] {
+      id(order.rootId),
+      strategy(),
+      lane(),
+      position,
+      index.symbols.apply(order.symbol),
+      Spelling.word(order.side),
+      Spelling.word(report.type),
+      report.fillPrice == 0 ? null : Spelling.price(report.fillPrice),
+      report.leavesQuantity,
+      Spelling.time(report.timeNs),
+      index.almanac.dayAt(report.timeNs)
+    };
+  }
+
+  private String id(long id) {
+    int strategy = report.order.strategy;
+    return OrderIds.text(index.series(strategy), lane(), strategy, id);
+  }
+
+  private static @Nullable String orNull(String text) {
+    return text.isEmpty() ? null : text;
+  }
+}

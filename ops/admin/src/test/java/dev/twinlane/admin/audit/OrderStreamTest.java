@@ -1,0 +1,198 @@
+package dev.twinlane.admin.audit;
+
+import static dev.twinlane.wire.Report.Type.CANCELLED_UNSENT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.twinlane.fakes.FakeDisk;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.io.Disk;
+import dev.twinlane.io.Site;
+import dev.twinlane.trail.TailService;
+import dev.twinlane.trail.Trail;
+import dev.twinlane.trail.TrailMessage;
+import dev.twinlane.wire.Order;
+import dev.twinlane.wire.OrderIds;
+import dev.twinlane.wire.Report;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The stream over a real log and trail, with the desk's threads played by hand. */
+class OrderStreamTest extends AuditFixture {
+  private static final Filter ALL = Filter.parse("orders,fills,updates", "", "", "", "", "");
+
+  private final Set<Site> down = new HashSet<>();
+  private final LiveLane live =
+      new LiveLane(List.of(new Node(Site.NORTH), new Node(Site.SOUTH)), 16 << 10);
+  private long nowNs;
+
+  @Test
+  void everyCursorResumesWithExactlyTheRestEvenAfterTheLogHasExpired() throws IOException {
+    Reader reader = new Reader("").read();
+    trade(3);
+    Order first = order(lane.ticks(1), 0);
+    Order leg = order(OrderIds.position(first.id), 1);
+    lane.report(report(CANCELLED_UNSENT, first), leg);
+    trade(1);
+    lane.report(report(CANCELLED_UNSENT, first), leg);
+    Report overtaken = report(CANCELLED_UNSENT, order(lane.ticks(1), 0));
+    epoch = grant(Site.SOUTH);
+    lane.report(overtaken);
+    Order resting = order(lane.ticks(1), 0);
+    log(Report.Type.CANCELLED, resting, 0);
+    log(Report.Type.BUSTED, resting, 0);
+    List<List<Object>> rows = reader.read().rows;
+    assertThat(rows).as("without the repeat and the void cancellation").hasSize(12);
+
+    for (boolean expired : List.of(false, true)) {
+      if (expired) {
+        lane.fill(3);
+        lane.expire();
+        live.rest();
+      }
+      for (int i = 0; i < rows.size(); i++) {
+        assertThat(new Reader(reader.cursors.get(i)).read().rows)
+            .isEqualTo(rows.subList(i + 1, rows.size()));
+      }
+    }
+  }
+
+  @Test
+  void readerThatStallsThroughTheLossOfASiteMissesNothing() throws IOException {
+    trade(2);
+    lane.settle();
+    Reader reader = new Reader(Cursor.NOW).read();
+    List<String> ids = new ArrayList<>();
+    for (int i = 0; i < 300; i++) {
+      ids.addAll(trade(1));
+      live.fetch(nowNs);
+      if (i == 150) {
+        down.add(Site.NORTH);
+      }
+    }
+    assertThat(live.from(OrderIds.position(OrderIds.parse(ids.get(200)).id()))).isNull();
+    assertThat(reader.read().rows.stream().map(row -> row.get(0)).toList())
+        .isEqualTo(ids.stream().flatMap(id -> Stream.of(id, id)).toList());
+
+    down.add(Site.SOUTH);
+    assertThatThrownBy(reader::read).isInstanceOf(IOException.class).hasMessageContaining("reach");
+  }
+
+  @Test
+  void cursorThatDoesNotFitIsRefused() throws IOException {
+    trade(2);
+    lane.settle();
+    String good = new Reader("").read().cursors.get(0);
+    refuses(good.substring(0, good.length() - 4), "malformed");
+    refuses(good.substring(0, 9) + "z" + good.substring(10), "malformed");
+    refuses("né", "malformed");
+    refuses(new Cursor("", ScriptedLane.CLUSTER + 1, 1).text(), "another cluster");
+    Cursor changed = new Cursor(good, ScriptedLane.CLUSTER, 1);
+    changed.places.get(0).lineage++;
+    refuses(changed.text(), "another log");
+    changed.places.get(0).position = 1_000_000;
+    refuses(changed.text(), "beyond the log");
+  }
+
+  @Test
+  void whatNeitherSiteKeepsIsAnErrorAndNeverSkipped() throws IOException {
+    trade(200);
+    lane.fill(3);
+    lane.expire();
+    for (Site site : Site.values()) {
+      FakeDisk disk = lane.at(site).archive();
+      List<String> volumes =
+          disk.list().stream().filter(name -> name.endsWith("entries0.trail1")).toList();
+      for (String name : volumes) {
+        disk.delete(name);
+      }
+    }
+    refuses("", "beyond what is kept");
+    down.add(Site.SOUTH);
+    assertThatThrownBy(new Reader("")::read)
+        .as("South may have it")
+        .isInstanceOf(IOException.class);
+  }
+
+  private void refuses(String cursor, String why) {
+    assertThatThrownBy(() -> new Reader(cursor).read())
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining(why);
+  }
+
+  private final class Reader {
+    final List<List<Object>> rows = new ArrayList<>();
+    final List<String> cursors = new ArrayList<>();
+    private final OrderStream stream;
+
+    Reader(String after) {
+      var cluster =
+          new OrderStream.Cluster(ScriptedLane.CLUSTER, List.of(live), any -> "S", any -> true);
+      stream = new OrderStream(cluster, after, ALL, () -> {});
+    }
+
+    Reader read() throws IOException {
+      for (int i = 0; i < 50; i++) {
+        nowNs += 100_000_000;
+        live.fetch(nowNs);
+        stream.poll(
+            row -> {
+              rows.add(Arrays.asList(row.cells()));
+              cursors.add(stream.cursor());
+            },
+            nowNs);
+      }
+      return this;
+    }
+  }
+
+  private final class Node implements LiveLane.Source, Trail {
+    private final Site site;
+    private final TailService tail;
+
+    Node(Site site) {
+      this.site = site;
+      tail = new TailService(lane.log(site));
+    }
+
+    @Override
+    public TrailMessage.Tail tail(long position) throws IOException {
+      requireUp();
+      return tail.read(this, position);
+    }
+
+    @Override
+    public Trail trail() {
+      return this;
+    }
+
+    @Override
+    public long surveyed() {
+      return 0;
+    }
+
+    @Override
+    public Facts about(int strategy, long id) {
+      throw new AssertionError("a stream does not search");
+    }
+
+    @Override
+    public TrailMessage.Part part(Query query) throws IOException {
+      requireUp();
+      List<Disk> disks = List.of(lane.at(site).disk(), lane.at(site).archive());
+      return Audit.trailIn(disks, ScriptedLane.CLUSTER, 0).part(query);
+    }
+
+    private void requireUp() throws IOException {
+      if (down.contains(site)) {
+        throw new IOException(site + " is down");
+      }
+    }
+  }
+}

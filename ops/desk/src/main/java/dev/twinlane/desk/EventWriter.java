@@ -1,0 +1,68 @@
+package dev.twinlane.desk;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.io.SerializedString;
+import dev.twinlane.admin.audit.Row;
+import dev.twinlane.admin.audit.Table;
+import dev.twinlane.server.Json;
+import java.io.ByteArrayOutputStream;
+import java.io.Flushable;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Writes server-sent events, each with one line of JSON. Nothing leaves before a flush. */
+final class EventWriter implements Flushable {
+  private final ByteArrayOutputStream pending = new ByteArrayOutputStream();
+  private final Map<Table, List<SerializedString>> keys = new EnumMap<>(Table.class);
+  private final JsonGenerator json;
+  private final OutputStream out;
+
+  EventWriter(OutputStream out) throws IOException {
+    this.out = out;
+    json = new JsonFactory().createGenerator(pending).setRootValueSeparator(null);
+    for (Table table : Table.values()) {
+      keys.put(table, table.columns().stream().map(SerializedString::new).toList());
+    }
+  }
+
+  /** Writes a row as an event that is named after its table. Empty cells are left out. */
+  void row(String cursor, Row row) throws IOException {
+    List<SerializedString> names = Objects.requireNonNull(keys.get(row.table()));
+    @Nullable Object[] cells = row.cells();
+    begin(row.table().label(), cursor);
+    json.writeStartObject();
+    for (int i = 0; i < cells.length; i++) {
+      if (cells[i] != null) {
+        json.writeFieldName(names.get(i));
+        json.writeObject(cells[i]);
+      }
+    }
+    json.writeEndObject();
+    json.writeRaw("\n\n");
+  }
+
+  void other(String event, String cursor, Object data) throws IOException {
+    begin(event, cursor);
+    json.writeRaw(new String(Json.compact(data), StandardCharsets.UTF_8) + "\n\n");
+  }
+
+  @Override
+  public void flush() throws IOException {
+    json.flush();
+    if (pending.size() > 0) {
+      pending.writeTo(out);
+      pending.reset();
+    }
+  }
+
+  private void begin(String event, String cursor) throws IOException {
+    json.writeRaw("event: " + event + (cursor.isEmpty() ? "" : "\nid: ") + cursor + "\ndata: ");
+  }
+}
