@@ -22,6 +22,8 @@ public interface MemberRole {
     return Packing.NONE;
   }
 
+  default void onSyncEnded() {}
+
   /** See {@link ReplicatedLog.Owner#useful}. */
   default boolean useful() {
     return false;

@@ -19,6 +19,9 @@ public final class Appender implements Binder.Output {
   public static final int MAX_BODY_BYTES =
       ReplicatedLog.MAX_PAYLOAD_BYTES / 2 - Records.HEADER_BYTES;
 
+  /** With a slow disk here, the two other members commit what has waited this long. */
+  private static final long LONGEST_HOLD_NS = 1_000_000;
+
   private final ReplicatedLog log;
   private final long term;
   private final int fullBytes;
@@ -26,6 +29,7 @@ public final class Appender implements Binder.Output {
   private int length;
   private int entries;
   private long nextPosition;
+  private long flushByNs = Long.MAX_VALUE;
 
   Appender(ReplicatedLog log, Settings settings) {
     this.log = log;
@@ -122,6 +126,21 @@ public final class Appender implements Binder.Output {
     }
     length = 0;
     entries = 0;
+    flushByNs = Long.MAX_VALUE;
+  }
+
+  /**
+   * Leaves the batch open while this site's disk could not take it anyway. So each sync has one
+   * batch, and the other site's syncs keep step. Returns by when it must be called again.
+   */
+  long flushUnlessSyncing(long nowNs) {
+    // A leader that has no room may be about to hand over, and would lose the batch.
+    if (entries > 0 && log.syncing() && log.hasRoom() && nowNs < flushByNs) {
+      flushByNs = Math.min(flushByNs, nowNs + LONGEST_HOLD_NS);
+    } else {
+      flush();
+    }
+    return flushByNs;
   }
 
   private void count(int bodyLength, int positions) {

@@ -188,6 +188,10 @@ final class Leadership {
     answerAt(appender.lastPosition() + 1, link, new AdminMessage.Answer(reason, false));
   }
 
+  void onSyncEnded() {
+    appender.flush();
+  }
+
   void onReleased() {
     granter.wake();
   }
@@ -201,7 +205,7 @@ final class Leadership {
     sequencer.poll(nowNs);
     long deadlineNs = Math.min(leases.poll(nowNs), granter.poll(nowNs));
     deadlineNs = Math.min(deadlineNs, binder().poll(nowNs));
-    appender.flush();
+    deadlineNs = Math.min(deadlineNs, appender.flushUnlessSyncing(nowNs));
     grantEvents.poll(nowNs);
     return deadlineNs;
   }

@@ -406,6 +406,13 @@ public final class LogLane implements Agent {
     }
 
     @Override
+    public void onSyncEnded() {
+      if (leadership != null) {
+        leadership.onSyncEnded();
+      }
+    }
+
+    @Override
     public boolean useful() {
       return workersCanTrade;
     }
