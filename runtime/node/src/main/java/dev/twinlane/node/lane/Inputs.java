@@ -1,4 +1,5 @@
 package dev.twinlane.node.lane;
+import dev.twinlane.node.lane.feed.TickFilter;
 
 import dev.twinlane.io.Agent;
 import dev.twinlane.node.lane.feed.RecentFeed;
@@ -10,6 +11,8 @@ import java.util.function.Function;
  * A lane's source of each {@link Input}, and the ticks that it shares with the node's other lanes.
  */
 public final class Inputs implements Agent {
+  final TickFilter filter = new TickFilter();
+
   private final Source[] sources;
   private final RecentFeed recent;
 

@@ -101,7 +101,7 @@ public final class LogLane implements Agent {
     files =
         LaneFiles.open(
             environment, topology, lane, Names.endpoint(peer, lane), config.segmentBytes());
-    packing = new RecordPacking(inputs.recent());
+    packing = new RecordPacking(inputs.recent(), inputs.filter);
     log = Logs.open(environment, config, site, lane, events);
     fitness.onOpened(log.lastPosition());
     hooks.onOpen(log);

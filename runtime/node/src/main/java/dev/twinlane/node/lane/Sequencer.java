@@ -1,11 +1,12 @@
 package dev.twinlane.node.lane;
+import dev.twinlane.node.lane.feed.TickFilter;
 
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.node.lane.feed.RecentFeed;
 import dev.twinlane.node.lane.limits.Binder;
 import dev.twinlane.node.lane.state.LaneState;
-import dev.twinlane.node.lane.stream.Symbols;
+import dev.twinlane.node.lane.feed.Symbols;
 import dev.twinlane.node.venue.Source;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
@@ -22,7 +23,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.agrona.DirectBuffer;
-import org.agrona.MutableDirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +50,7 @@ final class Sequencer {
   private final Appender appender;
   private final Inputs inputs;
   private final RecentFeed recent;
+  private final TickFilter filter;
   private final Feed feed;
   private final Reports reports;
   private final EarlyReports early;
@@ -86,6 +87,7 @@ final class Sequencer {
     this.inputs = inputs;
     binder = new Binder(state, appender);
     this.recent = inputs.recent();
+    this.filter = inputs.filter;
     // At the default, a quarter of a second of 2,000,000 ticks: a far feed keeps up too.
     int window = Math.max(256, settings.logMemoryBytes() / Ticks.TICK_BYTES / 8);
     this.feed = new Feed(inputs, window);
@@ -459,12 +461,9 @@ final class Sequencer {
       }
       long lastNs = baseNs + Ticks.timeOffsetNs(buffer.getLong(Ticks.at(run, count - 1) + 8));
       tellLateness(lastNs);
-      MutableDirectBuffer out = appender.buffer();
-      int body = appender.body();
-      int kept = symbols.filter(buffer, run, (int) (next - first), count, out, body, true);
+      int kept = filter.filter(symbols, buffer, run, count, next, appender.buffer(), appender.body());
       recent.add(buffer, run, count);
       if (kept > 0) {
-        Ticks.putHeader(out, body, baseNs, next, (int) (first + count - next));
         appender.finish(Ticks.at(0, kept), kept);
       }
       next = first + count;

@@ -1,4 +1,5 @@
 package dev.twinlane.node.lane;
+import dev.twinlane.node.lane.feed.TickFilter;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,7 +11,7 @@ import dev.twinlane.log.store.BatchView;
 import dev.twinlane.node.lane.feed.RecentFeed;
 import dev.twinlane.node.lane.feed.RecordPacking;
 import dev.twinlane.node.lane.feed.WitnessBatches;
-import dev.twinlane.node.lane.stream.Symbols;
+import dev.twinlane.node.lane.feed.Symbols;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Records;
 import dev.twinlane.wire.Settings;
@@ -27,7 +28,8 @@ class RecordPackingTest {
   private final SplittableRandom random = new SplittableRandom(1);
   private final RecentFeed leaderFeed = new RecentFeed(Settings.DEFAULTS);
   private final RecentFeed followerFeed = new RecentFeed(Settings.DEFAULTS);
-  private final RecordPacking leader = new RecordPacking(leaderFeed);
+  private final TickFilter filter = new TickFilter();
+  private final RecordPacking leader = new RecordPacking(leaderFeed, filter);
   private final RecordPacking follower = new RecordPacking(followerFeed);
   private final VarintWriter packed = new VarintWriter();
   private final VarintWriter unpacked = new VarintWriter();
@@ -117,8 +119,7 @@ class RecordPackingTest {
     Symbols wanted = new Symbols();
     wanted.add(IntStream.range(0, SYMBOLS).filter(symbol -> symbol % 5 != 2).toArray());
     ExpandableArrayBuffer out = new ExpandableArrayBuffer();
-    int kept = wanted.filter(run, 0, 0, count, out, Records.body(0), true);
-    Ticks.putHeader(out, Records.body(0), timeNs, sequence, count);
+    int kept = filter.filter(wanted, run, 0, count, sequence, out, Records.body(0));
     int clock = Records.putHeader(out, 0, 7, Ticks.at(0, kept));
     int clockLength = Entry.CODEC.encode(new Entry.Clock(timeNs, 1, 2), out, Records.body(clock));
     sequence += count;

@@ -1,4 +1,7 @@
 package dev.twinlane.node.lane.feed;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import java.nio.ByteBuffer;
 
 import dev.twinlane.io.VarintReader;
 import dev.twinlane.io.VarintWriter;
@@ -11,29 +14,36 @@ import org.agrona.ExpandableArrayBuffer;
 /** Has the packing of ticks compiled at a start: its first use at full rate may be a failover. */
 final class PackingWarmup {
   private static final int ROUNDS = 6_000;
-  private static final int MOST_TICKS = 48;
+  private static final int MOST_TICKS = 200;
 
   private PackingWarmup() {}
 
   static void run() {
     RecentFeed feed = new RecentFeed(Settings.DEFAULTS);
-    RecordPacking packing = new RecordPacking(feed);
+    TickFilter filter = new TickFilter();
+    RecordPacking packing = new RecordPacking(feed, filter);
+    Symbols wanted = new Symbols();
+    wanted.add(new int[] {0, 1});
+    MutableDirectBuffer heard = new UnsafeBuffer(ByteBuffer.allocateDirect(Ticks.at(0, MOST_TICKS)));
     SplittableRandom random = new SplittableRandom(1);
     ExpandableArrayBuffer batch = new ExpandableArrayBuffer();
     VarintWriter packed = new VarintWriter();
     VarintWriter unpacked = new VarintWriter();
     int run = Records.body(0);
+    long sequence = 1;
     for (int round = 0; round < ROUNDS; round++) {
-      int count = 1 + random.nextInt(MOST_TICKS);
-      Ticks.putHeader(batch, run, round, (long) round * MOST_TICKS, count);
+      int count = 1 + random.nextInt(round % 7 == 0 ? MOST_TICKS : MOST_TICKS / 8);
+      Ticks.putHeader(heard, 0, round, sequence, count);
       for (int i = 0; i < count; i++) {
         long first = Ticks.firstWord(i % 3, random.nextInt(3), 100L * random.nextInt(1 << 14));
-        batch.putLong(Ticks.at(run, i), first);
-        batch.putLong(Ticks.at(run, i) + Long.BYTES, Ticks.secondWord(random.nextInt(9), i, i));
+        heard.putLong(Ticks.at(0, i), first);
+        heard.putLong(Ticks.at(0, i) + Long.BYTES, Ticks.secondWord(random.nextInt(9), i, i));
       }
-      feed.add(batch, run, count);
-      int length = Records.putHeader(batch, 0, 1, Ticks.at(0, count));
-      packing.pack(batch, 0, length, 1, round % 4 == 0, packed.clear());
+      feed.add(heard, 0, count);
+      int kept = filter.filter(wanted, heard, 0, count, sequence, batch, run);
+      sequence += count;
+      int length = Records.putHeader(batch, 0, 1, Ticks.at(0, kept));
+      packing.pack(new UnsafeBuffer(batch), 0, length, 1, round % 2 == 0, packed.clear());
       VarintReader in = new VarintReader().wrap(packed.buffer(), 0, packed.length());
       packing.unpack(in, 1, unpacked.clear());
     }

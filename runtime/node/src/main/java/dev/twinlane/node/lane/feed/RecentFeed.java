@@ -51,20 +51,21 @@ public final class RecentFeed {
     return first <= to - count && first >= from;
   }
 
-  /** Returns whether a tick of a run with this base time is the one with a sequence number. */
-  boolean matches(long sequence, long firstWord, long secondWord, long baseNs) {
-    int slot = slot(sequence);
-    return ((words[slot] ^ firstWord) | (words[slot + 1] ^ sizeAndTime(secondWord, baseNs))) == 0;
-  }
-
-  long firstWord(long sequence) {
-    return words[slot(sequence)];
-  }
-
-  /** Returns a tick's second word, for its place in a run with this base time. */
-  long secondWord(long sequence, long baseNs, int index) {
-    long word = words[slot(sequence) + 1];
-    return Ticks.secondWord(word >>> 32, (int) (word - baseNs) & Ticks.MAX_SPAN_NS, index);
+  /**
+   * Copies the ticks that {@code bits} picks from a sequence number on into a run with this base
+   * time, from an index on.
+   */
+  void copy(long sequence, long bits, long baseNs, byte[] out, int run, int firstIndex) {
+    long[] ring = words;
+    int index = firstIndex;
+    for (long rest = bits; rest != 0; rest &= rest - 1) {
+      int slot = slot(sequence + Long.numberOfTrailingZeros(rest));
+      long word = ring[slot + 1];
+      int offsetNs = (int) (word - baseNs) & Ticks.MAX_SPAN_NS;
+      Words.put(out, Ticks.at(run, index), ring[slot]);
+      Words.put(out, Ticks.at(run, index) + Long.BYTES, Ticks.secondWord(word >>> 32, offsetNs, index));
+      index++;
+    }
   }
 
   private int slot(long sequence) {

@@ -29,9 +29,14 @@ public final class RecordPacking implements Packing {
   private final TickColumns columns = new TickColumns();
   private boolean inputInTime;
 
+  /** Makes one that names no ticks. */
   public RecordPacking(RecentFeed feed) {
+    this(feed, new TickFilter());
+  }
+
+  public RecordPacking(RecentFeed feed, TickFilter filter) {
     this.feed = feed;
-    this.references = new TickReferences(feed);
+    this.references = new TickReferences(feed, filter);
   }
 
   @Override
@@ -63,11 +68,7 @@ public final class RecordPacking implements Packing {
   /** Returns false for a run that the short forms could not give back exactly. */
   private boolean packTicks(DirectBuffer in, int run, int count, boolean refer, VarintWriter out) {
     int covered = Ticks.covered(in, run);
-    int misplaced = 0;
-    for (int i = 0; i < count; i++) {
-      misplaced |= Ticks.index(in.getLong(Ticks.at(run, i) + Long.BYTES)) ^ i;
-    }
-    if (misplaced != 0 || covered < count || covered > Ticks.MAX_COUNT) {
+    if (covered < count || covered > Ticks.MAX_COUNT) {
       return false;
     }
     int formAt = out.length();
@@ -77,7 +78,7 @@ public final class RecordPacking implements Packing {
     if (!refer || !references.write(in, run, count, out)) {
       out.cut(ticksAt);
       out.buffer().putByte(formAt, (byte) PACKED_TICKS);
-      columns.write(in, run, count, out);
+      return columns.write(in, run, count, out);
     }
     return true;
   }

@@ -3,8 +3,6 @@ package dev.twinlane.node.lane.feed;
 import dev.twinlane.io.VarintReader;
 import dev.twinlane.io.VarintWriter;
 import dev.twinlane.wire.Ticks;
-import org.agrona.DirectBuffer;
-import org.agrona.MutableDirectBuffer;
 
 /**
  * One field of a run's ticks. It is stored as its lowest value, the step that all values share, and
@@ -14,23 +12,13 @@ final class TickColumn {
   /** The widest is the difference of two prices. */
   private static final int MOST_BITS = 42;
 
-  private final long[] values = new long[Ticks.MAX_COUNT];
-  private int count;
+  final long[] values = new long[Ticks.MAX_COUNT];
 
-  void clear() {
-    count = 0;
-  }
+  /** The bits being read, with room for a whole word from any of them on. */
+  private final byte[] packed = new byte[bytes(Ticks.MAX_COUNT, MOST_BITS) + Long.BYTES];
 
-  void add(long value) {
-    values[count++] = value;
-  }
-
-  /** Returns the next value, after {@link #read}. */
-  long next() {
-    return values[count++];
-  }
-
-  void write(VarintWriter out) {
+  /** Writes the first so many values, and spoils them. */
+  void write(int count, VarintWriter out) {
     if (count == 0) {
       return;
     }
@@ -40,31 +28,35 @@ final class TickColumn {
       lowest = Math.min(lowest, values[i]);
       highest = Math.max(highest, values[i]);
     }
-    long step = divideByCommonStep(lowest, highest - lowest);
+    long step = divideByCommonStep(count, lowest, highest - lowest);
     int width = Long.SIZE - Long.numberOfLeadingZeros((highest - lowest) / step);
     out.putSigned(lowest).put(step).put(width);
-    MutableDirectBuffer buffer = out.buffer();
     int at = out.skip(bytes(count, width));
+    putBits(count, width, Words.arrayOf(out.buffer(), out.length() + Long.BYTES), at);
+  }
+
+  private void putBits(int count, int width, byte[] out, int start) {
+    int at = start;
     long pending = 0;
     int pendingBits = 0;
     for (int i = 0; i < count; i++) {
       pending |= values[i] << pendingBits;
       pendingBits += width;
       if (pendingBits >= Long.SIZE) {
-        buffer.putLong(at, pending);
+        Words.put(out, at, pending);
         at += Long.BYTES;
         pendingBits -= Long.SIZE;
         pending = values[i] >>> (width - pendingBits);
       }
     }
-    buffer.putLong(at, pending);
+    Words.put(out, at, pending);
   }
 
   /**
    * Turns each value into its number of steps above the lowest, and returns the step. Division is
    * slow, so it tries multiplying by the step's inverse, which is exact for a multiple of the step.
    */
-  private long divideByCommonStep(long lowest, long range) {
+  private long divideByCommonStep(int count, long lowest, long range) {
     long step = Math.max(1, range);
     long inverse = inverseOfOddPart(step);
     for (int i = 0; i < count && step > 1; i++) {
@@ -92,30 +84,18 @@ final class TickColumn {
     return inverse;
   }
 
-  /** Reads so many values, and returns their sum. */
-  long read(VarintReader in, int wanted) {
-    count = 0;
-    if (wanted == 0) {
-      return 0;
+  void read(VarintReader in, int count) {
+    if (count == 0) {
+      return;
     }
     long lowest = in.getSigned();
     long step = in.get();
     int width = (int) in.get(MOST_BITS);
-    DirectBuffer buffer = in.buffer();
-    int at = in.skip(bytes(wanted, width));
-    long pending = 0;
-    int pendingBits = 0;
-    long sum = 0;
-    for (int i = 0; i < wanted; i++) {
-      for (; pendingBits < width; pendingBits += Byte.SIZE) {
-        pending |= (buffer.getByte(at++) & 0xFFL) << pendingBits;
-      }
-      values[i] = lowest + step * (pending & ((1L << width) - 1));
-      sum += values[i];
-      pending >>>= width;
-      pendingBits -= width;
+    in.buffer().getBytes(in.skip(bytes(count, width)), packed, 0, bytes(count, width));
+    long mask = (1L << width) - 1;
+    for (int i = 0, bit = 0; i < count; i++, bit += width) {
+      values[i] = lowest + step * ((Words.get(packed, bit >>> 3) >>> (bit & 7)) & mask);
     }
-    return sum;
   }
 
   private static int bytes(int count, int width) {

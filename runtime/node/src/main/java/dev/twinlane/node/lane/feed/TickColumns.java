@@ -1,6 +1,5 @@
 package dev.twinlane.node.lane.feed;
 
-import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.VarintReader;
 import dev.twinlane.io.VarintWriter;
 import dev.twinlane.wire.Ticks;
@@ -19,63 +18,81 @@ final class TickColumns {
   private final TickColumn symbols = new TickColumn();
   private final TickColumn prices = new TickColumn();
   private final TickColumn priceChanges = new TickColumn();
-  private final TickColumn[] all = {
-    newSymbols, kinds, sizes, gapsNs, symbols, prices, priceChanges
-  };
 
-  void write(DirectBuffer in, int run, int count, VarintWriter out) {
-    for (TickColumn column : all) {
-      column.clear();
-    }
-    int symbol = -1;
-    long price = 0;
+  /** Returns false if the ticks' indexes are not their places, which is all that it can give back. */
+  boolean write(DirectBuffer in, int run, int count, VarintWriter out) {
+    int misplaced = 0;
     int timeNs = 0;
     for (int i = 0; i < count; i++) {
-      long first = in.getLong(Ticks.at(run, i));
       long second = in.getLong(Ticks.at(run, i) + Long.BYTES);
-      kinds.add(Ticks.kindOrdinal(first));
-      sizes.add(Ticks.size(second));
-      gapsNs.add(Ticks.timeOffsetNs(second) - timeNs);
-      if (Ticks.symbol(first) == symbol) {
-        newSymbols.add(0);
-        priceChanges.add(Ticks.price(first) - price);
-      } else {
-        newSymbols.add(1);
-        symbols.add(Ticks.symbol(first));
-        prices.add(Ticks.price(first));
-      }
-      symbol = Ticks.symbol(first);
-      price = Ticks.price(first);
+      misplaced |= Ticks.index(second) ^ i;
+      sizes.values[i] = Ticks.size(second);
+      gapsNs.values[i] = Ticks.timeOffsetNs(second) - timeNs;
       timeNs = Ticks.timeOffsetNs(second);
     }
-    for (TickColumn column : all) {
-      column.write(out);
+    int changes = splitFirstWords(in, run, count);
+    newSymbols.write(count, out);
+    kinds.write(count, out);
+    sizes.write(count, out);
+    gapsNs.write(count, out);
+    symbols.write(changes, out);
+    prices.write(changes, out);
+    priceChanges.write(count - changes, out);
+    return misplaced == 0;
+  }
+
+  /**
+   * Returns how often the symbol changes. That cannot be predicted, so each tick is written in both
+   * forms, and the one that does not apply is overwritten.
+   */
+  private int splitFirstWords(DirectBuffer in, int run, int count) {
+    int changes = 0;
+    int symbol = Ticks.MAX_SYMBOLS;
+    long price = 0;
+    for (int i = 0; i < count; i++) {
+      long first = in.getLong(Ticks.at(run, i));
+      int isNew = -(Ticks.symbol(first) ^ symbol) >>> (Integer.SIZE - 1);
+      priceChanges.values[i - changes] = Ticks.price(first) - price;
+      symbol = Ticks.symbol(first);
+      price = Ticks.price(first);
+      kinds.values[i] = Ticks.kindOrdinal(first);
+      newSymbols.values[i] = isNew;
+      symbols.values[changes] = symbol;
+      prices.values[changes] = price;
+      changes += isNew;
     }
+    return changes;
   }
 
   /** Fills in the ticks of a run. */
   void read(VarintReader in, MutableDirectBuffer out, int run, int count) {
-    long changes = newSymbols.read(in, count);
-    MalformedException.check(changes >= 0 && changes <= count, "packed ticks are damaged");
+    newSymbols.read(in, count);
+    int changes = 0;
+    for (int i = 0; i < count; i++) {
+      changes += (int) newSymbols.values[i] & 1;
+    }
     kinds.read(in, count);
     sizes.read(in, count);
     gapsNs.read(in, count);
-    symbols.read(in, (int) changes);
-    prices.read(in, (int) changes);
-    priceChanges.read(in, count - (int) changes);
-    int symbol = 0;
+    symbols.read(in, changes);
+    prices.read(in, changes);
+    priceChanges.read(in, count - changes);
+    join(Words.arrayOf(out, Ticks.at(run, count)), run, count);
+  }
+
+  private void join(byte[] out, int run, int count) {
+    int changes = 0;
+    long symbol = 0;
     long price = 0;
     int timeNs = 0;
     for (int i = 0; i < count; i++) {
-      if (newSymbols.next() == 0) {
-        price += priceChanges.next();
-      } else {
-        symbol = (int) symbols.next();
-        price = prices.next();
-      }
-      timeNs += (int) gapsNs.next();
-      out.putLong(Ticks.at(run, i), Ticks.firstWord((int) kinds.next(), symbol, price));
-      out.putLong(Ticks.at(run, i) + Long.BYTES, Ticks.secondWord(sizes.next(), timeNs, i));
+      long ifNew = -(newSymbols.values[i] & 1);
+      symbol = (symbols.values[changes] & ifNew) | (symbol & ~ifNew);
+      price = (prices.values[changes] & ifNew) | ((price + priceChanges.values[i - changes]) & ~ifNew);
+      changes -= (int) ifNew;
+      timeNs += (int) gapsNs.values[i];
+      Words.put(out, Ticks.at(run, i), Ticks.firstWord((int) kinds.values[i], (int) symbol, price));
+      Words.put(out, Ticks.at(run, i) + Long.BYTES, Ticks.secondWord(sizes.values[i], timeNs, i));
     }
   }
 }

@@ -1,4 +1,6 @@
 package dev.twinlane.node.lane.feed;
+import org.agrona.concurrent.UnsafeBuffer;
+import java.nio.ByteOrder;
 
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.VarintReader;
@@ -13,31 +15,27 @@ import org.agrona.MutableDirectBuffer;
  */
 final class TickReferences {
   private final RecentFeed feed;
+  private final TickFilter filter;
+  private final MutableDirectBuffer named = new UnsafeBuffer(new byte[bytes(Ticks.MAX_COUNT)]);
 
-  TickReferences(RecentFeed feed) {
+  TickReferences(RecentFeed feed, TickFilter filter) {
+    this.filter = filter;
     this.feed = feed;
   }
 
-  /** Returns false if this site's feed does not hold the ticks, or packing them takes less. */
+  /** Returns false if this lane has not lately picked the ticks, or packing them takes less. */
   boolean write(DirectBuffer in, int run, int count, VarintWriter out) {
     long first = Ticks.firstSequence(in, run);
     int covered = Ticks.covered(in, run);
-    if (covered > Integer.SIZE * count || !feed.holds(first, covered)) {
+    if (covered > Integer.SIZE * count || !filter.remembers(first, covered)) {
       return false;
     }
-    long baseNs = Ticks.baseTimeNs(in, run);
+    int at = out.skip(bytes(covered));
     int found = 0;
-    for (int group = 0; group < covered; group += Byte.SIZE) {
-      int bits = 0;
-      for (int bit = 0; bit < Math.min(Byte.SIZE, covered - group) && found < count; bit++) {
-        int at = Ticks.at(run, found);
-        boolean kept =
-            feed.matches(first + group + bit, in.getLong(at), in.getLong(at + Long.BYTES), baseNs);
-        int one = kept ? 1 : 0;
-        bits |= one << bit;
-        found += one;
-      }
-      out.buffer().putByte(out.skip(1), (byte) bits);
+    for (int group = 0; group < covered; group += Long.SIZE) {
+      long bits = filter.keptFrom(first + group) & lowest(covered - group);
+      out.buffer().putLong(at + group / Byte.SIZE, bits, ByteOrder.LITTLE_ENDIAN);
+      found += Long.bitCount(bits);
     }
     return found == count;
   }
@@ -50,17 +48,23 @@ final class TickReferences {
       return false;
     }
     long baseNs = Ticks.baseTimeNs(out, run);
+    byte[] ticks = Words.arrayOf(out, Ticks.at(run, count));
+    in.buffer().getBytes(in.skip(bytes(covered)), named, 0, bytes(covered));
     int found = 0;
-    for (int group = 0; group < covered; group += Byte.SIZE) {
-      int bits = in.buffer().getByte(in.skip(1)) & 0xFF;
-      MalformedException.check(found + Integer.bitCount(bits) <= count, "too many ticks are named");
-      for (; bits != 0; bits &= bits - 1) {
-        long sequence = first + group + Integer.numberOfTrailingZeros(bits);
-        out.putLong(Ticks.at(run, found), feed.firstWord(sequence));
-        out.putLong(Ticks.at(run, found) + Long.BYTES, feed.secondWord(sequence, baseNs, found));
-        found++;
-      }
+    for (int group = 0; group < covered; group += Long.SIZE) {
+      long bits = named.getLong(group / Byte.SIZE, ByteOrder.LITTLE_ENDIAN) & lowest(covered - group);
+      MalformedException.check(found + Long.bitCount(bits) <= count, "too many ticks are named");
+      feed.copy(first + group, bits, baseNs, ticks, run, found);
+      found += Long.bitCount(bits);
     }
     return found == count;
+  }
+
+  private static int bytes(int bits) {
+    return (bits + Byte.SIZE - 1) / Byte.SIZE;
+  }
+
+  private static long lowest(int bits) {
+    return -1L >>> Math.max(0, Long.SIZE - bits);
   }
 }

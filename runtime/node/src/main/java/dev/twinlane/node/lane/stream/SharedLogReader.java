@@ -30,7 +30,7 @@ final class SharedLogReader {
   }
 
   boolean isFull() {
-    return taken == -1;
+    return Long.bitCount(taken) == TickSorter.TAKERS;
   }
 
   /** Takes a subscription in, if it has read exactly as far as the members have. */

@@ -1,4 +1,5 @@
 package dev.twinlane.node.lane.stream;
+import dev.twinlane.node.lane.feed.Symbols;
 
 import dev.twinlane.io.Link;
 import dev.twinlane.io.Site;
@@ -192,7 +193,7 @@ final class Subscription {
         endRun(
             buffer,
             record,
-            symbols.filter(buffer, run, 0, count, chunk, Records.body(length), false));
+            symbols.filter(buffer, run, count, chunk, Records.body(length)));
       } else {
         addIfWanted(buffer, record);
       }

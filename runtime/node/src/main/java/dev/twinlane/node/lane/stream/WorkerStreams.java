@@ -1,4 +1,5 @@
 package dev.twinlane.node.lane.stream;
+import dev.twinlane.node.lane.feed.Symbols;
 
 import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
