@@ -35,6 +35,11 @@ public interface Environment {
   /** Starts a thread for blocking work. */
   Background background(String name);
 
+  /** Starts a thread for work that touches no disk, and so goes on while the disk is stalled. */
+  default Background computingBackground(String name) {
+    return background(name);
+  }
+
   /** Starts a thread for short blocking work that an order waits for. */
   default Background urgentBackground(String name) {
     return background(name);

@@ -33,6 +33,9 @@ public final class Limits {
   /** With this much in a link's queue, no batches are added to it. */
   final int queuedBytes;
 
+  /** To pack this much takes less than to wake another thread for it. */
+  final int packedInLineBytes;
+
   Limits(long timeoutNs, int segmentBytes, int memoryBytes, int lanesPerDisk) {
     this.lanesPerDisk = lanesPerDisk;
     this.timeoutNs = timeoutNs;
@@ -42,6 +45,7 @@ public final class Limits {
     this.chunkBytes = Math.max(1 << 10, Math.min(memoryBytes / 8, 256 << 10));
     this.transferBytes = blocks(Math.max(16 << 10, Math.min(memoryBytes / 8, 1 << 20)));
     this.windowBytes = Math.max(64 << 10, Math.min(memoryBytes / 8, 8 << 20));
+    this.packedInLineBytes = chunkBytes / 32;
     this.queuedBytes = Math.max(64 << 10, chunkBytes);
   }
 

@@ -211,9 +211,9 @@ public final class Peer implements LinkHandler {
 
   /** Sends the batches that {@link Member#outgoing} holds. */
   void sendBatches(int tag, long id, boolean refer) {
-    Link link = session.link();
-    if (link != null) {
-      member.coder.send(link, tag, member.ballot.term(), id, member.outgoing, refer);
+    if (session.link() != null) {
+      member.coder.encode(tag, member.ballot.term(), id, member.outgoing, refer);
+      send(member.coder.encoded());
     }
   }
 

@@ -6,6 +6,8 @@ import java.util.ArrayDeque;
 
 /** A background thread. A job runs at one instant, and is done once its syncs would have ended. */
 final class FakeBackground implements Background {
+  private static final long COMPUTING_STEP_NS = 30 * World.MICROSECOND_NS;
+
   private final World world;
   private final Life life;
   private final FakeNode node;
@@ -13,9 +15,11 @@ final class FakeBackground implements Background {
   private final Runnable start = this::start;
   private final Runnable finish = this::finish;
   private final FakeNode.Code run = () -> jobs.element().run();
+  private final boolean usesDisk;
   private boolean busy;
 
-  FakeBackground(World world, Life life) {
+  FakeBackground(World world, Life life, boolean usesDisk) {
+    this.usesDisk = usesDisk;
     this.world = world;
     this.life = life;
     node = life.node();
@@ -30,20 +34,24 @@ final class FakeBackground implements Background {
   void advance() {
     if (!busy && !jobs.isEmpty()) {
       busy = true;
-      world.after(world.vary(node.syncNs() / 10), start);
+      world.after(world.vary(stepNs()), start);
     }
   }
 
   private void start() {
-    if (!life.running() || node.stalled()) {
+    if (!life.running() || (usesDisk && node.stalled())) {
       busy = false;
       return;
     }
     long syncsBefore = node.syncs();
     node.execute(run);
     long syncs = node.syncs() - syncsBefore;
-    long typicalNs = node.syncNs() / 10 + node.syncNs() * syncs;
+    long typicalNs = stepNs() + node.syncNs() * syncs;
     world.after(world.vary(typicalNs) + node.syncExtraNs() * syncs, finish);
+  }
+
+  private long stepNs() {
+    return usesDisk ? node.syncNs() / 10 : COMPUTING_STEP_NS;
   }
 
   private void finish() {

@@ -92,7 +92,15 @@ final class Life implements Environment, Network {
 
   @Override
   public Background background(String name) {
-    FakeBackground background = new FakeBackground(world, this);
+    return start(new FakeBackground(world, this, true));
+  }
+
+  @Override
+  public Background computingBackground(String name) {
+    return start(new FakeBackground(world, this, false));
+  }
+
+  private Background start(FakeBackground background) {
     backgrounds.add(background);
     return background;
   }

@@ -34,11 +34,11 @@ public final class BatchCoder {
   }
 
   /**
-   * Sends a frame.
+   * Writes a frame to {@link #encoded}.
    *
    * @param refer whether payloads may name input that the receiver gets too
    */
-  public void send(Link link, int tag, long term, long id, BatchFrame frame, boolean refer) {
+  public void encode(int tag, long term, long id, BatchFrame frame, boolean refer) {
     long base = frame.previousPosition;
     out.clear().put(tag).put(term).put(id).put(base).put(frame.previousTerm);
     out.putSigned(frame.durable - base).putSigned(frame.commit - base);
@@ -49,7 +49,10 @@ public final class BatchCoder {
       out.put(before - batch.commit()).put(before - batch.floor());
       writePayload(batch, refer);
     }
-    link.send(out.buffer(), 0, out.length());
+  }
+
+  public VarintWriter encoded() {
+    return out;
   }
 
   /** Returns how much of the witness's disk a site's batch would take. */

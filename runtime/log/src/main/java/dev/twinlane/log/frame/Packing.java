@@ -22,6 +22,11 @@ public interface Packing {
     return false;
   }
 
+  /** Returns one that packs the same bytes, and may do so while this one is in use. */
+  default Packing forAnotherThread() {
+    return this;
+  }
+
   /** Writes the payload of a short form. Returns false if that names input that is not here. */
   default boolean unpack(VarintReader in, long firstPosition, VarintWriter out) {
     return false;

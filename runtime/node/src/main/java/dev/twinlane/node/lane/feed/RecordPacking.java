@@ -123,6 +123,11 @@ public final class RecordPacking implements Packing {
   }
 
   @Override
+  public Packing forAnotherThread() {
+    return new RecordPacking(feed);
+  }
+
+  @Override
   public boolean inputInTime() {
     return inputInTime;
   }
