@@ -19,6 +19,7 @@ final class SharedInput implements Packing {
 
   int named;
   int missed;
+  int packedAside;
   private boolean inTime;
 
   static byte[] payload(int key, int length) {
@@ -55,6 +56,17 @@ final class SharedInput implements Packing {
     missed += refers && (late || different) ? 1 : 0;
     out.putBytes(new UnsafeBuffer(payload(key, length)), 0, length);
     return !(refers && late);
+  }
+
+  @Override
+  public Packing forAnotherThread() {
+    return new Packing() {
+      @Override
+      public boolean pack(Batch batch, boolean refer, VarintWriter out) {
+        packedAside++;
+        return SharedInput.this.pack(batch, refer, out);
+      }
+    };
   }
 
   @Override

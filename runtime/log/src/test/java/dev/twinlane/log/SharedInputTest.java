@@ -60,6 +60,28 @@ class SharedInputTest {
     cluster.checkHistory();
   }
 
+  @Test
+  void largeBatchesArePackedOnAnotherThreadOnceEachAndInOrder() {
+    north.late = true;
+    cluster.runMs(100);
+    cluster.appendGapNs = 0;
+    cluster.runMs(20);
+    SharedInput south = cluster.endpoint(SOUTH, 0).agent().input;
+    south.packedAside = 0;
+
+    cluster
+        .endpoint(SOUTH, 0)
+        .call(
+            driver -> {
+              driver.append(10_000);
+              driver.append(10_001);
+            });
+    cluster.runMs(20);
+
+    assertThat(cluster.log(NORTH).commitPosition()).isEqualTo(cluster.log(SOUTH).lastPosition());
+    assertThat(south.packedAside).as("a refusal would have them packed again").isEqualTo(2);
+  }
+
   private double commitMs() {
     cluster.appendGapNs = 0;
     cluster.runMs(20);

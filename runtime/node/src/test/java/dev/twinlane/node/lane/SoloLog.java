@@ -35,6 +35,7 @@ final class SoloLog implements ReplicatedLog {
   final LaneState state = new LaneState(new byte[0], listener);
   final Appender appender = new Appender(this, SETTINGS);
   int batchesRead;
+  boolean syncing;
   private int committed;
 
   /** One batch. */
@@ -175,6 +176,11 @@ final class SoloLog implements ReplicatedLog {
   @Override
   public boolean leading() {
     return true;
+  }
+
+  @Override
+  public boolean syncing() {
+    return syncing;
   }
 
   @Override

@@ -51,7 +51,7 @@ class StreamsTest {
     lane.commitTicks();
     lane.pump(WORKERS);
 
-    assertThat(lane.log.batchesRead).as("one read for each 64").isEqualTo(3);
+    assertThat(lane.log.batchesRead).as("one read for each 8").isEqualTo((WORKERS + 7) / 8);
     lane.workers.forEach(w -> assertThat(w.received).isEqualTo(w.expected));
   }
 
