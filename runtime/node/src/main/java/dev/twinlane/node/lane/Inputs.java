@@ -1,8 +1,8 @@
 package dev.twinlane.node.lane;
-import dev.twinlane.node.lane.feed.TickFilter;
 
 import dev.twinlane.io.Agent;
 import dev.twinlane.node.lane.feed.RecentFeed;
+import dev.twinlane.node.lane.feed.TickFilter;
 import dev.twinlane.node.venue.Source;
 import dev.twinlane.wire.Input;
 import java.util.function.Function;

@@ -1,12 +1,12 @@
 package dev.twinlane.node.lane;
-import dev.twinlane.node.lane.feed.TickFilter;
 
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.node.lane.feed.RecentFeed;
+import dev.twinlane.node.lane.feed.Symbols;
+import dev.twinlane.node.lane.feed.TickFilter;
 import dev.twinlane.node.lane.limits.Binder;
 import dev.twinlane.node.lane.state.LaneState;
-import dev.twinlane.node.lane.feed.Symbols;
 import dev.twinlane.node.venue.Source;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
@@ -461,7 +461,8 @@ final class Sequencer {
       }
       long lastNs = baseNs + Ticks.timeOffsetNs(buffer.getLong(Ticks.at(run, count - 1) + 8));
       tellLateness(lastNs);
-      int kept = filter.filter(symbols, buffer, run, count, next, appender.buffer(), appender.body());
+      int kept =
+          filter.filter(symbols, buffer, run, count, next, appender.buffer(), appender.body());
       recent.add(buffer, run, count);
       if (kept > 0) {
         appender.finish(Ticks.at(0, kept), kept);

@@ -1,5 +1,4 @@
 package dev.twinlane.node.lane;
-import dev.twinlane.node.lane.feed.TickFilter;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,8 +9,9 @@ import dev.twinlane.log.Batch;
 import dev.twinlane.log.store.BatchView;
 import dev.twinlane.node.lane.feed.RecentFeed;
 import dev.twinlane.node.lane.feed.RecordPacking;
-import dev.twinlane.node.lane.feed.WitnessBatches;
 import dev.twinlane.node.lane.feed.Symbols;
+import dev.twinlane.node.lane.feed.TickFilter;
+import dev.twinlane.node.lane.feed.WitnessBatches;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Records;
 import dev.twinlane.wire.Settings;

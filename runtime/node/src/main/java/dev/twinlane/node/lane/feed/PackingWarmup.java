@@ -1,15 +1,15 @@
 package dev.twinlane.node.lane.feed;
-import org.agrona.MutableDirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
-import java.nio.ByteBuffer;
 
 import dev.twinlane.io.VarintReader;
 import dev.twinlane.io.VarintWriter;
 import dev.twinlane.wire.Records;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Ticks;
+import java.nio.ByteBuffer;
 import java.util.SplittableRandom;
 import org.agrona.ExpandableArrayBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** Has the packing of ticks compiled at a start: its first use at full rate may be a failover. */
 final class PackingWarmup {
@@ -24,7 +24,8 @@ final class PackingWarmup {
     RecordPacking packing = new RecordPacking(feed, filter);
     Symbols wanted = new Symbols();
     wanted.add(new int[] {0, 1});
-    MutableDirectBuffer heard = new UnsafeBuffer(ByteBuffer.allocateDirect(Ticks.at(0, MOST_TICKS)));
+    MutableDirectBuffer heard =
+        new UnsafeBuffer(ByteBuffer.allocateDirect(Ticks.at(0, MOST_TICKS)));
     SplittableRandom random = new SplittableRandom(1);
     ExpandableArrayBuffer batch = new ExpandableArrayBuffer();
     VarintWriter packed = new VarintWriter();

@@ -63,7 +63,8 @@ public final class RecentFeed {
       long word = ring[slot + 1];
       int offsetNs = (int) (word - baseNs) & Ticks.MAX_SPAN_NS;
       Words.put(out, Ticks.at(run, index), ring[slot]);
-      Words.put(out, Ticks.at(run, index) + Long.BYTES, Ticks.secondWord(word >>> 32, offsetNs, index));
+      Words.put(
+          out, Ticks.at(run, index) + Long.BYTES, Ticks.secondWord(word >>> 32, offsetNs, index));
       index++;
     }
   }

@@ -36,8 +36,8 @@ public final class Symbols {
   }
 
   /**
-   * Copies the wanted ticks of a logged run, and returns how many there are. It copies every tick and
-   * advances past the wanted ones, which costs less than a branch that cannot be predicted.
+   * Copies the wanted ticks of a logged run, and returns how many there are. It copies every tick
+   * and advances past the wanted ones, which costs less than a branch that cannot be predicted.
    */
   public int filter(DirectBuffer in, int run, int count, MutableDirectBuffer out, int copy) {
     byte[] target = Words.arrayOf(out, Ticks.at(copy, count));
@@ -46,7 +46,8 @@ public final class Symbols {
     for (int i = 0; i < count; i++) {
       long first = in.getLong(Ticks.at(run, i));
       Words.put(target, Ticks.at(copy, kept), first);
-      Words.put(target, Ticks.at(copy, kept) + Long.BYTES, in.getLong(Ticks.at(run, i) + Long.BYTES));
+      Words.put(
+          target, Ticks.at(copy, kept) + Long.BYTES, in.getLong(Ticks.at(run, i) + Long.BYTES));
       kept += wanted[Math.min(Ticks.symbol(first), wanted.length - 1)];
     }
     return kept;

@@ -19,7 +19,9 @@ final class TickColumns {
   private final TickColumn prices = new TickColumn();
   private final TickColumn priceChanges = new TickColumn();
 
-  /** Returns false if the ticks' indexes are not their places, which is all that it can give back. */
+  /**
+   * Returns false if the ticks' indexes are not their places, which is all that it can give back.
+   */
   boolean write(DirectBuffer in, int run, int count, VarintWriter out) {
     int misplaced = 0;
     int timeNs = 0;
@@ -88,7 +90,8 @@ final class TickColumns {
     for (int i = 0; i < count; i++) {
       long ifNew = -(newSymbols.values[i] & 1);
       symbol = (symbols.values[changes] & ifNew) | (symbol & ~ifNew);
-      price = (prices.values[changes] & ifNew) | ((price + priceChanges.values[i - changes]) & ~ifNew);
+      price =
+          (prices.values[changes] & ifNew) | ((price + priceChanges.values[i - changes]) & ~ifNew);
       changes -= (int) ifNew;
       timeNs += (int) gapsNs.values[i];
       Words.put(out, Ticks.at(run, i), Ticks.firstWord((int) kinds.values[i], (int) symbol, price));

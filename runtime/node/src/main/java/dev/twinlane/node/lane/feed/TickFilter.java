@@ -24,7 +24,13 @@ public final class TickFilter {
    * returns how many they are.
    */
   public int filter(
-      Symbols wanted, DirectBuffer in, int run, int count, long first, MutableDirectBuffer out, int copy) {
+      Symbols wanted,
+      DirectBuffer in,
+      int run,
+      int count,
+      long first,
+      MutableDirectBuffer out,
+      int copy) {
     int skipped = (int) (first - Ticks.firstSequence(in, run));
     int covered = count - skipped;
     int start = Ticks.at(copy, 0);

@@ -1,13 +1,13 @@
 package dev.twinlane.node.lane.feed;
-import org.agrona.concurrent.UnsafeBuffer;
-import java.nio.ByteOrder;
 
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.VarintReader;
 import dev.twinlane.io.VarintWriter;
 import dev.twinlane.wire.Ticks;
+import java.nio.ByteOrder;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Names the ticks of a logged run by one bit for each tick of the feed that the run covers. So the
@@ -52,7 +52,8 @@ final class TickReferences {
     in.buffer().getBytes(in.skip(bytes(covered)), named, 0, bytes(covered));
     int found = 0;
     for (int group = 0; group < covered; group += Long.SIZE) {
-      long bits = named.getLong(group / Byte.SIZE, ByteOrder.LITTLE_ENDIAN) & lowest(covered - group);
+      long bits =
+          named.getLong(group / Byte.SIZE, ByteOrder.LITTLE_ENDIAN) & lowest(covered - group);
       MalformedException.check(found + Long.bitCount(bits) <= count, "too many ticks are named");
       feed.copy(first + group, bits, baseNs, ticks, run, found);
       found += Long.bitCount(bits);

@@ -1,10 +1,10 @@
 package dev.twinlane.node.lane.stream;
-import dev.twinlane.node.lane.feed.Symbols;
 
 import dev.twinlane.io.Link;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.Batch;
 import dev.twinlane.log.LogReader;
+import dev.twinlane.node.lane.feed.Symbols;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.node.link.Streaming;
@@ -190,10 +190,7 @@ final class Subscription {
       if (Records.tag(buffer, record) == Ticks.TAG) {
         int count = Ticks.count(Records.bodyLength(buffer, record));
         int run = Records.body(record);
-        endRun(
-            buffer,
-            record,
-            symbols.filter(buffer, run, count, chunk, Records.body(length)));
+        endRun(buffer, record, symbols.filter(buffer, run, count, chunk, Records.body(length)));
       } else {
         addIfWanted(buffer, record);
       }

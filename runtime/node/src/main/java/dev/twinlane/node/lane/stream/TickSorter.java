@@ -10,8 +10,8 @@ import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Finds, in one pass over a run, the ticks that each of up to eight numbered takers wants. No branch
- * depends on a tick. The run must lie in an array.
+ * Finds, in one pass over a run, the ticks that each of up to eight numbered takers wants. No
+ * branch depends on a tick. The run must lie in an array.
  */
 final class TickSorter {
   static final int TAKERS = Byte.SIZE;

@@ -1,5 +1,4 @@
 package dev.twinlane.node.lane.stream;
-import dev.twinlane.node.lane.feed.Symbols;
 
 import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
@@ -7,6 +6,7 @@ import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.LogReader;
 import dev.twinlane.log.ReplicatedLog;
+import dev.twinlane.node.lane.feed.Symbols;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.link.Streaming;
 import java.util.ArrayList;
