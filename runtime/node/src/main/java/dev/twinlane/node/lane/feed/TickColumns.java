@@ -29,7 +29,7 @@ final class TickColumns {
       long second = in.getLong(Ticks.at(run, i) + Long.BYTES);
       misplaced |= Ticks.index(second) ^ i;
       sizes.values[i] = Ticks.size(second);
-      gapsNs.values[i] = Ticks.timeOffsetNs(second) - timeNs;
+      gapsNs.values[i] = (long) Ticks.timeOffsetNs(second) - timeNs;
       timeNs = Ticks.timeOffsetNs(second);
     }
     int changes = splitFirstWords(in, run, count);
