@@ -1,6 +1,5 @@
 package dev.twinlane.state;
 
-import dev.twinlane.io.Disk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -13,26 +12,26 @@ import java.util.concurrent.atomic.AtomicLong;
  * sweeps} through them all. Nobody may write the source meanwhile.
  */
 final class Backfill {
-  private static final int PAGE_BYTES = Disk.BLOCK_BYTES;
+  private static final int PAGE_BYTES = Lines.PAGE_BYTES;
   private static final int EMPTY = 0;
   private static final int FILLING = 1;
   private static final int FILLED = 2;
 
   private final Memory source;
-  private final Block sourceBlock;
+  private final Lines sourceLines;
   private final Memory target;
-  private final Block targetBlock;
+  private final Lines targetLines;
   private final List<Fill> fills = new ArrayList<>();
   private final AtomicIntegerArray pages;
   private final AtomicLong hash = new AtomicLong();
   private final AtomicBoolean closed = new AtomicBoolean();
 
-  Backfill(Memory source, Memory target, Block targetBlock) {
-    pages = new AtomicIntegerArray((int) (Memory.padded(target.bytes()) / PAGE_BYTES));
+  Backfill(Memory source, Memory target, Lines targetLines) {
+    pages = new AtomicIntegerArray(pageOf(Memory.padded(target.bytes()) - 1) + 1);
     this.source = source;
     this.target = target;
-    this.targetBlock = targetBlock;
-    sourceBlock = source.retain();
+    this.targetLines = targetLines;
+    sourceLines = source.retain();
   }
 
   /** Takes on a fill, before any sweep. Pages that are in use already get their part now. */
@@ -78,7 +77,7 @@ final class Backfill {
   private void fill(int page) {
     long start = (long) page * PAGE_BYTES;
     for (long at = start; at < start + PAGE_BYTES; at += Long.BYTES) {
-      targetBlock.put(at, 0);
+      targetLines.put(at, 0);
     }
     PageWriter writer = new PageWriter();
     for (int i = 0; i < fills.size(); i++) {
@@ -87,7 +86,7 @@ final class Backfill {
         fill.write(source::read, start, start + PAGE_BYTES, writer);
       }
     }
-    target.addUpLines(start, PAGE_BYTES);
+    targetLines.addUp(start, PAGE_BYTES);
     hash.addAndGet(writer.share);
   }
 
@@ -97,23 +96,23 @@ final class Backfill {
 
     @Override
     public void put(long offset, long word) {
-      targetBlock.put(offset, word);
+      targetLines.put(offset, word);
       share += WordHash.change(offset, 0, word);
     }
   }
 
   /** Returns a job that fills all pages. It may outlast both memories. */
   Runnable sweep() {
-    sourceBlock.retain();
-    targetBlock.retain();
+    sourceLines.retain();
+    targetLines.retain();
     return () -> {
       try {
         // First of all, since the memory's own thread must not be left to take the page faults.
-        targetBlock.touch(0, Memory.footprint(target.bytes()));
+        targetLines.touch();
         finish();
       } finally {
-        sourceBlock.release();
-        targetBlock.release();
+        sourceLines.release();
+        targetLines.release();
       }
     };
   }
@@ -134,7 +133,7 @@ final class Backfill {
   /** Lets go of the source, as all is filled or the new memory is freed. */
   void close() {
     if (!closed.getAndSet(true)) {
-      sourceBlock.release();
+      sourceLines.release();
     }
   }
 }

@@ -5,7 +5,6 @@ import java.lang.ref.Cleaner;
 import java.lang.ref.Reference;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.agrona.BitUtil;
-import org.agrona.DirectBuffer;
 import org.agrona.UnsafeApi;
 import org.jspecify.annotations.Nullable;
 
@@ -86,18 +85,18 @@ public final class Block {
   }
 
   public long get(long offset) {
-    long[] words = array;
+    long[] words = ALL_OFF_HEAP ? null : array;
     long value = words == null ? UnsafeApi.getLong(start + offset) : words[(int) (offset >>> 3)];
     Reference.reachabilityFence(this);
     return value;
   }
 
   long address(long offset) {
-    return array == null ? start + offset : 0;
+    return ALL_OFF_HEAP || array == null ? start + offset : 0;
   }
 
   public void put(long offset, long value) {
-    if (array == null) {
+    if (ALL_OFF_HEAP || array == null) {
       UnsafeApi.putLong(start + offset, value);
       Reference.reachabilityFence(this);
     } else {
@@ -116,16 +115,8 @@ public final class Block {
     Reference.reachabilityFence(this);
   }
 
-  void copyTo(long offset, DirectBuffer to, int bytes) {
-    to.boundsCheck(0, bytes);
-    UnsafeApi.copyMemory(array, start + offset, to.byteArray(), to.addressOffset(), bytes);
-    Reference.reachabilityFence(this);
-  }
-
-  void copyFrom(long offset, DirectBuffer from, int bytes) {
-    from.boundsCheck(0, bytes);
-    touch(offset, bytes);
-    UnsafeApi.copyMemory(from.byteArray(), from.addressOffset(), array, start + offset, bytes);
+  void copyTo(long offset, byte @Nullable [] to, long address, long bytes) {
+    UnsafeApi.copyMemory(array, start + offset, to, address, bytes);
     Reference.reachabilityFence(this);
   }
 

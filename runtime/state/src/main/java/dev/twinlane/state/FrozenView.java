@@ -25,7 +25,7 @@ public final class FrozenView {
   /** Lasts a busy writer for seconds, in case the reader has to wait for its disk. */
   private static final int RESIDENT_AHEAD_BYTES = 32 << 20;
 
-  private final Block live;
+  private final Lines live;
   private final long bytes;
   private final long bitmapBytes;
   private final long capacityBytes;
@@ -45,7 +45,7 @@ public final class FrozenView {
   private long residentBytes;
 
   /** Prepares a view, on the reader's thread. The caller keeps {@code live} allocated. */
-  public FrozenView(Block live, long bytes, long mostSavedBytes) {
+  public FrozenView(Lines live, long bytes, long mostSavedBytes) {
     long lines = (bytes + LINE_BYTES - 1) / LINE_BYTES;
     this.live = live;
     this.bytes = bytes;

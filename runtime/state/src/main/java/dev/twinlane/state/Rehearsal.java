@@ -12,7 +12,7 @@ public final class Rehearsal {
   static {
     Memory memory = new Memory(BYTES);
     for (int round = 0; round < ROUNDS; round++) {
-      Block live = memory.retain();
+      Lines live = memory.retain();
       FrozenView view = new FrozenView(live, BYTES, BYTES / 2);
       memory.freeze(view);
       view.passed(BYTES / 4);

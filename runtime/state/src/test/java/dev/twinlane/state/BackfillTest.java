@@ -67,9 +67,9 @@ final class BackfillTest {
     Memory source = new Memory(16_384);
     Memory copy = Memory.toLoad(source.bytes()).fillFrom(source);
     copy.copyLater(new Memory.Copy(0, 8, 0, 8, 2048));
-    Block block = source.retain();
-    block.put(9000, 3);
-    block.release();
+    Lines lines = source.retain();
+    lines.put(9000, 3);
+    lines.release();
     copy.getLong(9000);
     assertThat(copy.damage()).contains("flipped");
   }

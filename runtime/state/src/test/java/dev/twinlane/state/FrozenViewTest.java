@@ -19,7 +19,7 @@ final class FrozenViewTest {
   @Test
   void readerThreadSeesOneInstantWhileTheWriterRunsOn() {
     for (int round = 0; round < 100; round++) {
-      Block live = memory.retain();
+      Lines live = memory.retain();
       FrozenView view = new FrozenView(live, BYTES, Long.MAX_VALUE);
       long frozenHash = memory.hash();
       memory.freeze(view);

@@ -180,7 +180,7 @@ final class MemoryTest {
   /** The content decides the sign with which each flip counts. */
   @Property(seed = "4", tries = 8)
   void anyTwoFlippedBitsInALineAreKnown(@ForAll long seed) {
-    byte[] line = new byte[FrozenView.LINE_BYTES];
+    byte[] line = new byte[Lines.CONTENT_BYTES];
     new SplittableRandom(seed).nextBytes(line);
     for (int first = 0; first < line.length * Byte.SIZE; first++) {
       for (int second = 0; second < first; second++) {
@@ -204,9 +204,9 @@ final class MemoryTest {
   }
 
   private static void flip(Memory memory, long offset, long bits) {
-    Block block = memory.retain();
-    block.put(offset, block.get(offset) ^ bits);
-    block.release();
+    Lines lines = memory.retain();
+    lines.put(offset, lines.get(offset) ^ bits);
+    lines.release();
   }
 
   /** Each kept a megabyte of heap for good. */

@@ -22,8 +22,8 @@ import java.util.stream.IntStream;
 public record Layout(int lanes, List<Pair> pairs, List<Tenant> tenants) {
   private static final long RUNTIME_BYTES = 1L << 30;
 
-  /** Its checksums take an eighth more than the state, and a snapshot may need a quarter more. */
-  private static final double STATE_SHARE = 0.72;
+  /** Its checksums take a seventh more than the state, and a snapshot may need a quarter more. */
+  private static final double STATE_SHARE = 0.71;
 
   /**
    * The workers of one number, one at each site.

@@ -98,6 +98,6 @@ public final class LoadedData implements DataSet {
 
   private long element(long index, int width) {
     long offset = Objects.checkIndex(index, bytes / width) * width;
-    return memory.getLong(offset & -Long.BYTES) >>> ((offset & (Long.BYTES - 1)) * Byte.SIZE);
+    return memory.getShared(offset & -Long.BYTES) >>> ((offset & (Long.BYTES - 1)) * Byte.SIZE);
   }
 }

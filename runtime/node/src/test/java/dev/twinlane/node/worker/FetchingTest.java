@@ -20,6 +20,7 @@ import dev.twinlane.node.link.DataIntake;
 import dev.twinlane.node.link.DataMessage;
 import dev.twinlane.node.link.JarClient;
 import dev.twinlane.state.Block;
+import dev.twinlane.state.Lines;
 import dev.twinlane.state.Memory;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Settings;
@@ -126,9 +127,9 @@ class FetchingTest {
 
     var memory = LoadedData.class.getDeclaredField("memory");
     memory.setAccessible(true);
-    Block block = ((Memory) memory.get(data.get("weights"))).retain();
-    block.put(8, 1024);
-    block.release();
+    Lines lines = ((Memory) memory.get(data.get("weights"))).retain();
+    lines.put(8, 1024);
+    lines.release();
     assertThat(data.get("weights").longAt(1)).isEqualTo(1024);
 
     assertThat(reader.damage()).contains("data set");

@@ -11,6 +11,7 @@ import dev.twinlane.io.Codec;
 import dev.twinlane.io.Names;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.state.Block;
+import dev.twinlane.state.Lines;
 import dev.twinlane.state.Memory;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
@@ -35,10 +36,10 @@ class WrongStateTest {
   void noOrderThatAFlippedBitHasTouchedLeaves() {
     rig.fenced(rig.grant());
     long first = rig.tick(1, 0);
-    Block block = rig.replica.memory().retain();
+    Lines lines = rig.replica.memory().retain();
     long lastSavedId = (long) ReplicaFields.Field.LAST_SAVED_ID.slot() * Long.BYTES;
-    block.put(lastSavedId, block.get(lastSavedId) ^ (1 << 2));
-    block.release();
+    lines.put(lastSavedId, lines.get(lastSavedId) ^ (1 << 2));
+    lines.release();
     long second = rig.tick(1, 0);
     assertThat(rig.sent).containsExactly(first);
     assertThat(rig.world.node(Surroundings.WORKER).alarms())
@@ -56,13 +57,13 @@ class WrongStateTest {
   void twoFlippedBitsInOneWordAreFoundBeforeItsOrderLeaves() {
     long price = 777_777;
     rig.tick(price, 0);
-    Block block = rig.replica.memory().retain();
+    Lines lines = rig.replica.memory().retain();
     for (long at = 0; at < rig.replica.bytes(); at += Long.BYTES) {
-      if (block.get(at) == price) {
-        block.put(at, price ^ 0b11);
+      if (lines.get(at) == price) {
+        lines.put(at, price ^ 0b11);
       }
     }
-    block.release();
+    lines.release();
     rig.fenced(rig.grant());
     assertThat(rig.sent).as("sent by the spoiled replica").isEmpty();
   }
@@ -152,13 +153,13 @@ class WrongStateTest {
   void damagedOutboxCostsItsReplicaAndNotTheWorker(boolean foundByAReport) {
     long id = rig.tick(1, 0);
     Replica spoiled = rig.replica;
-    Block block = spoiled.memory().retain();
+    Lines lines = spoiled.memory().retain();
     for (long at = 0; at < spoiled.bytes(); at += Long.BYTES) {
-      if (block.get(at) == id && block.get(at - Long.BYTES) == 1) {
-        block.put(at - Long.BYTES, 1 << 30); // how many rows its table has
+      if (lines.get(at) == id && lines.get(at - Long.BYTES) == 1) {
+        lines.put(at - Long.BYTES, 1 << 30); // how many rows its table has
       }
     }
-    block.release();
+    lines.release();
     if (foundByAReport) {
       rig.outcome(Report.Type.REJECTED, 0, id);
       rig.publish();
@@ -189,12 +190,12 @@ class WrongStateTest {
     rig.tick(1, 0);
     assertThat(rig.ask(question)).matches(WrongStateTest::showsAReplica);
     Memory memory = rig.replica.memory();
-    Block block = memory.retain();
+    Lines lines = memory.retain();
     long head = Ledger.tailOffset(rig.replica.deployment()) - rig.replica.deployment().stateBytes();
     for (long at = 0; at < head; at += Long.BYTES) {
-      block.put(at, block.get(at) ^ (1 << 4));
+      lines.put(at, lines.get(at) ^ (1 << 4));
     }
-    block.release();
+    lines.release();
     assertThat(showsAReplica(rig.ask(question))).isFalse();
   }
 

@@ -2,6 +2,7 @@ package dev.twinlane.state.snapshot;
 
 import dev.twinlane.io.Job;
 import dev.twinlane.state.Block;
+import dev.twinlane.state.Lines;
 import dev.twinlane.state.FrozenView;
 import dev.twinlane.state.Memory;
 import dev.twinlane.state.WordHash;
@@ -31,7 +32,7 @@ final class SnapshotPass extends Pass {
 
   private final Stateful source;
   private final Memory memory;
-  private final Block live;
+  private final Lines live;
   private final boolean writes;
   private final int overflows;
   private final boolean firstFailure;
@@ -209,7 +210,7 @@ final class SnapshotPass extends Pass {
   }
 
   /** Unmapping a large block takes milliseconds, so the background thread does it. */
-  record Release(Block live, @Nullable FrozenView view) implements Job {
+  record Release(Lines live, @Nullable FrozenView view) implements Job {
     @Override
     public void run() {
       if (view != null) {

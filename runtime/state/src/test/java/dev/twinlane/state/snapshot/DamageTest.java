@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.twinlane.fakes.FakeEndpoint;
 import dev.twinlane.fakes.World;
 import dev.twinlane.state.Block;
+import dev.twinlane.state.Lines;
 import dev.twinlane.state.Memory;
 import java.io.IOException;
 import java.util.Arrays;
@@ -204,8 +205,8 @@ final class DamageTest {
   }
 
   private static void flipBit(Memory memory) {
-    Block block = memory.retain();
-    block.put(800, block.get(800) ^ 16);
-    block.release();
+    Lines lines = memory.retain();
+    lines.put(800, lines.get(800) ^ 16);
+    lines.release();
   }
 }

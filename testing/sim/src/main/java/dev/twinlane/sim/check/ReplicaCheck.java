@@ -14,6 +14,7 @@ import dev.twinlane.sim.Events;
 import dev.twinlane.sim.Juggler;
 import dev.twinlane.sim.Strategies;
 import dev.twinlane.state.Block;
+import dev.twinlane.state.Lines;
 import dev.twinlane.state.Memory;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Order;
@@ -118,20 +119,20 @@ public final class ReplicaCheck {
     if (replica == null || replica.isFilling()) {
       return false;
     }
-    Block block;
+    Lines lines;
     try {
-      block = replica.memory().retain();
+      lines = replica.memory().retain();
     } catch (IllegalStateException freed) {
       return false;
     }
     int oneIn = 1 << random.nextInt(8);
     for (long at = 0; at < replica.bytes(); at += Long.BYTES) {
-      if (block.get(at) != 0 && random.nextInt(oneIn) == 0) {
+      if (lines.get(at) != 0 && random.nextInt(oneIn) == 0) {
         long bits = random.nextBoolean() ? 3L << random.nextInt(Long.SIZE) : random.nextLong();
-        block.put(at, block.get(at) ^ bits);
+        lines.put(at, lines.get(at) ^ bits);
       }
     }
-    block.release();
+    lines.release();
     damages.planted(new Copy(endpoint, strategy), replica.memory());
     return true;
   }

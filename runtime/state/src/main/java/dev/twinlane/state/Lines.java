@@ -1,0 +1,147 @@
+package dev.twinlane.state;
+
+import org.agrona.DirectBuffer;
+import org.agrona.UnsafeApi;
+
+/**
+ * A memory's words as they are stored, with no bounds checks. Each cache line holds seven words and
+ * then their sum, so that one fetch from main memory brings both. Any change to one word alters the
+ * sum.
+ *
+ * <p>An offset counts the bytes of the content alone. A place counts the sums too.
+ */
+public final class Lines {
+  /** The content of one line. */
+  static final int CONTENT_BYTES = 7 * Long.BYTES;
+
+  /** The content of one page of the machine. A memory has whole pages. */
+  static final int PAGE_BYTES = 64 * CONTENT_BYTES;
+
+  private static final int LINE_BYTES = CONTENT_BYTES + Long.BYTES;
+
+  /** 2^64 / 56, rounded up. */
+  private static final long PER_LINE = 0x0492492492492493L;
+
+  // One for each word of a line. They are odd, so multiplying by one loses no bit.
+  private static final int W0 = 0x5bd1e995;
+  private static final int W1 = 0x7feb352d;
+  private static final int W2 = 0x68e31da5;
+  private static final int W3 = 0x45d9f3b1;
+  private static final int W4 = 0x735a2d97;
+  private static final int W5 = 0x4cf5ad43;
+  private static final int W6 = 0x61c88647;
+  private static final int[] WEIGHTS = {W0, W1, W2, W3, W4, W5, W6, 0};
+
+  private final Block block;
+  private final long storedBytes;
+
+  Lines(long memoryBytes, boolean zeroed) {
+    storedBytes = Memory.footprint(memoryBytes);
+    block = new Block(storedBytes, zeroed ? storedBytes : 0, memoryBytes, storedBytes);
+  }
+
+  /** Returns how much room some content takes. */
+  static long storedBytes(long contentBytes) {
+    return place((contentBytes + PAGE_BYTES - 1) / PAGE_BYTES * PAGE_BYTES);
+  }
+
+  static long place(long offset) {
+    return offset + Math.multiplyHigh(offset, PER_LINE) * Long.BYTES;
+  }
+
+  /** Returns the storage, which the static methods take so that an access follows no pointer. */
+  Block block() {
+    return block;
+  }
+
+  /** Returns whether the line of a place matches its sum. */
+  static boolean isSound(Block block, long place) {
+    long line = place & -LINE_BYTES;
+    return block.get(line + CONTENT_BYTES) == addUp(block, line);
+  }
+
+  /** Changes a word and its sum. A line that was not sound stays so. */
+  static void replace(Block block, long place, long former, long value) {
+    long change = (folded(value) - folded(former)) * WEIGHTS[(int) (place >>> 3) & 7];
+    long sum = block.get(place | CONTENT_BYTES) + change;
+    block.put(place, value);
+    block.put(place | CONTENT_BYTES, sum);
+  }
+
+  private static long addUp(Block block, long line) {
+    return folded(block.get(line)) * W0
+        + folded(block.get(line + 8)) * W1
+        + folded(block.get(line + 16)) * W2
+        + folded(block.get(line + 24)) * W3
+        + folded(block.get(line + 32)) * W4
+        + folded(block.get(line + 40)) * W5
+        + folded(block.get(line + 48)) * W6;
+  }
+
+  /** A product never carries a bit downwards, so two words' top bits would cancel without this. */
+  private static long folded(long word) {
+    return word ^ (word >>> Integer.SIZE);
+  }
+
+  /** Reads a word, unchecked. */
+  public long get(long offset) {
+    return block.get(place(offset));
+  }
+
+  /** Writes a word, and leaves its sum as it is. */
+  public void put(long offset, long value) {
+    block.put(place(offset), value);
+  }
+
+  /** Stores the sums of a range that was written by {@link #put}. */
+  void addUp(long offset, int bytes) {
+    long end = place(offset + bytes);
+    for (long line = place(offset) & -LINE_BYTES; line < end; line += LINE_BYTES) {
+      block.put(line + CONTENT_BYTES, addUp(block, line));
+    }
+  }
+
+  /** Makes all of it resident without changing it, even while another thread writes it. */
+  void touch() {
+    block.touch(0, storedBytes);
+  }
+
+  void copyTo(long offset, DirectBuffer to, int bytes) {
+    to.boundsCheck(0, bytes);
+    byte[] array = to.byteArray();
+    long at = to.addressOffset();
+    long end = at + bytes;
+    long place = place(offset);
+    for (; at + Long.BYTES <= end; at += Long.BYTES, place = after(place)) {
+      UnsafeApi.putLong(array, at, block.get(place));
+    }
+    block.copyTo(place, array, at, end - at);
+  }
+
+  void copyFrom(long offset, DirectBuffer from, int bytes) {
+    from.boundsCheck(0, bytes);
+    byte[] array = from.byteArray();
+    long at = from.addressOffset();
+    long end = at + bytes;
+    long place = place(offset);
+    block.touch(place, place(offset + bytes) - place);
+    for (; at + Long.BYTES <= end; at += Long.BYTES, place = after(place)) {
+      block.put(place, UnsafeApi.getLong(array, at));
+    }
+    addUp(offset, bytes);
+  }
+
+  /** Returns the place of the next word. */
+  private static long after(long place) {
+    long next = place + Long.BYTES;
+    return (next & CONTENT_BYTES) == CONTENT_BYTES ? next + Long.BYTES : next;
+  }
+
+  void retain() {
+    block.retain();
+  }
+
+  public void release() {
+    block.release();
+  }
+}
