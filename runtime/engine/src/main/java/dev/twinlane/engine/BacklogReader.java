@@ -111,14 +111,18 @@ public final class BacklogReader {
     cursor.meter = Meter.current();
     Block current = advance();
     long[] words = current.words;
-    int at = readAt;
-    do {
-      if (words[at] != 0) {
-        show(words, at);
-        runner.prefetch(prefetcher);
-      }
-      at += Backlog.ENTRY_WORDS;
-    } while (at < current.length && prefetcher.hasRoom());
+    int at = current.length;
+    if (runner.beginHints()) {
+      at = readAt;
+      do {
+        if (words[at] != 0) {
+          show(words, at);
+          runner.hint(prefetcher);
+        }
+        at += Backlog.ENTRY_WORDS;
+      } while (at < current.length && prefetcher.hasRoom());
+      runner.endHints();
+    }
     hinted = (at - readAt) / Backlog.ENTRY_WORDS;
   }
 

@@ -167,7 +167,11 @@ public final class Replayer {
     int id = Ticks.symbol(cursor.firstTickWord);
     for (int place = all.start(id), end = all.start(id + 1); place < end; place++) {
       cursor.symbol = all.symbols[place];
-      runners[all.replicas[place]].prefetch(hints);
+      Runner runner = runners[all.replicas[place]];
+      if (runner.beginHints()) {
+        runner.hint(hints);
+        runner.endHints();
+      }
     }
   }
 

@@ -41,7 +41,7 @@ final class UndoLog {
   }
 
   int writes() {
-    return length / 2;
+    return Math.max(0, length) >> 1;
   }
 
   long offset(int write) {

@@ -28,8 +28,8 @@ public final class MarketPrices {
   private final ReplicaFields fields;
   private final long[] rows;
 
-  /** Whether the memory may be out of date. A checkpoint asks for the hash more than once. */
-  private boolean changed;
+  /** A bit for each symbol whose prices in the memory may be out of date. */
+  private final long[] changed;
 
   public MarketPrices(
       Region savedLast,
@@ -42,6 +42,7 @@ public final class MarketPrices {
     this.savedQuotes = savedQuotes;
     this.savedTimes = savedTimes;
     this.fields = fields;
+    changed = new long[(int) savedLast.length() / Long.SIZE + 1];
     rows = new long[WIDTH * (int) savedLast.length()];
     for (int symbol = 0; symbol < savedLast.length(); symbol++) {
       rows[symbol * WIDTH + LAST] = savedLast.get(symbol);
@@ -59,18 +60,34 @@ public final class MarketPrices {
   /** Notes a tick, whose words are as {@link Ticks} has them. */
   public void note(int symbol, long firstWord, long secondWord, long timeNs) {
     long price = Ticks.size(secondWord) == 0 ? 0 : Ticks.price(firstWord);
+    int row = symbol * WIDTH;
+    long signs = 0;
+    for (int kind = 0; kind < KINDS; kind++) {
+      signs |= rows[row + kind];
+    }
+    if (signs < 0 || rows[row + LAST] == 0) {
+      noteFirst(symbol, price);
+    }
+    rows[row + Ticks.kindOrdinal(firstWord)] = price;
+    markChanged(symbol);
+    if (price != 0) {
+      rows[row + LAST] = price;
+      rows[row + PRICED_NS] = timeNs;
+    }
+  }
+
+  /** Prepares for what may be a symbol's first tick of a day, or its first price of all. */
+  private void noteFirst(int symbol, long price) {
     for (int at = symbol * WIDTH; at < symbol * WIDTH + KINDS; at++) {
       rows[at] = Math.max(0, rows[at]);
     }
-    rows[symbol * WIDTH + Ticks.kindOrdinal(firstWord)] = price;
-    changed = true;
-    if (price != 0) {
-      if (last(symbol) == 0) {
-        positions.onFirstPrice(symbol, price);
-      }
-      rows[symbol * WIDTH + LAST] = price;
-      rows[symbol * WIDTH + PRICED_NS] = timeNs;
+    if (price != 0 && last(symbol) == 0) {
+      positions.onFirstPrice(symbol, price);
     }
+  }
+
+  private void markChanged(int symbol) {
+    changed[symbol >>> 6] |= 1L << symbol;
   }
 
   /** Returns the price of the last tick of any kind that had one, or 0. */
@@ -122,32 +139,38 @@ public final class MarketPrices {
   public void ageQuotes() {
     for (int at = 0; at < rows.length; at++) {
       rows[at] = at % WIDTH >= LAST ? rows[at] : -Math.abs(rows[at]);
+      markChanged(at / WIDTH);
     }
-    changed = true;
   }
 
   /** Forgets all prices of one symbol. */
   public void forget(int symbol) {
     Arrays.fill(rows, symbol * WIDTH, (symbol + 1) * WIDTH, 0);
-    changed = true;
+    markChanged(symbol);
   }
 
   /** Forgets all but the last price of one symbol, and takes that for old. */
   public void noteMissedTicks(int symbol) {
     rows[symbol * WIDTH + LAST] = -last(symbol);
     Arrays.fill(rows, symbol * WIDTH, symbol * WIDTH + KINDS, 0);
-    changed = true;
+    markChanged(symbol);
   }
 
   /** Brings the memory up to date. */
   public void flush() {
-    if (!changed) {
-      return;
+    for (int word = 0; word < changed.length; word++) {
+      if (changed[word] != 0) {
+        flush(word * Long.SIZE, changed[word]);
+        changed[word] = 0;
+      }
     }
-    changed = false;
+  }
+
+  private void flush(int first, long symbols) {
     int kinds = fields.follows(Rule.QUOTES_KEPT) ? KINDS : 0;
     boolean timed = fields.follows(Rule.PRICE_TIMES);
-    for (int symbol = 0; symbol < savedLast.length(); symbol++) {
+    for (long rest = symbols; rest != 0; rest &= rest - 1) {
+      int symbol = first + Long.numberOfTrailingZeros(rest);
       savedLast.update(symbol, rows[symbol * WIDTH + LAST]);
       if (timed) {
         savedTimes.update(symbol, pricedNs(symbol));

@@ -153,8 +153,12 @@ public final class Meter {
     depth = 0;
   }
 
+  public boolean isSpent() {
+    return stepsLeft < 0;
+  }
+
   public void check() {
-    if (stepsLeft < 0) {
+    if (isSpent()) {
       throw overrun();
     }
   }
