@@ -58,6 +58,14 @@ public final class Backlog {
   /** It has been given all that concerns it up to here, and takes none of that again. */
   long givenThrough;
 
+  /** The router that deals to it, and its index there. */
+  @Nullable RecordRouter router;
+
+  int member;
+
+  /** Its reader, while that rests. */
+  private @Nullable BacklogReader resting;
+
   private long[] room = NO_ROOM;
   private int writeAt;
   private int recordsAt;
@@ -89,7 +97,37 @@ public final class Backlog {
 
   /** Notes that the router which it is leaving has given it the log up to a position. */
   public void passed(long position) {
+    wake();
+    router = null;
     givenThrough = Math.max(givenThrough, position);
+  }
+
+  /** Returns whether its router keeps clock entries back from it. */
+  public boolean rests() {
+    return resting != null;
+  }
+
+  /** Brings a replica that rests up to the last clock entry. */
+  public void catchUp() {
+    if (resting != null && router != null) {
+      resting.passClock(router.clockPosition(), router.timeNs());
+    }
+  }
+
+  /** Like {@link #catchUp}, and it gets every entry from now on. */
+  public void wake() {
+    if (resting != null && router != null) {
+      catchUp();
+      resting = null;
+      router.quietUntilNs[member] = Long.MIN_VALUE;
+    }
+  }
+
+  void restUntil(long untilNs, BacklogReader reader) {
+    if (router != null) {
+      resting = reader;
+      router.quietUntilNs[member] = untilNs;
+    }
   }
 
   void addTick(long position, long timeNs, long firstWord, long size, int symbol) {
@@ -124,6 +162,7 @@ public final class Backlog {
     if (last == null) {
       first = block;
       onFirstEntry.run();
+      wake();
     } else {
       last.length = writeAt;
       last.next = block;

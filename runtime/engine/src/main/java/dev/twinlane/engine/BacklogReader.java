@@ -93,6 +93,20 @@ public final class BacklogReader {
     }
   }
 
+  /**
+   * Has its router keep back the clock entries that would only move log time, until it deals it any
+   * other entry. Nothing may be left to apply.
+   */
+  public void rest() {
+    backlog.restUntil(runner.quietUntilNs(), this);
+  }
+
+  void passClock(long position, long clockNs) {
+    if (position > cursor.position) {
+      replayer.passClock(position, clockNs);
+    }
+  }
+
   /** For the listener: ends {@link #replay} after the entry in hand. */
   public void interrupt() {
     interrupted = true;

@@ -72,6 +72,12 @@ final class LaneEvents {
     }
   }
 
+  /** Returns the time before which a {@link #clock} entry would only move log time. */
+  long quietUntilNs() {
+    boolean busy = runner.isWaiting() || hasChores || runner.catchingUp;
+    return busy ? Long.MIN_VALUE : ledger.timers.quietUntilNs();
+  }
+
   /** The first grant goes to a replica that is level, and its fence shows that it can send. */
   private boolean mayStart(long clockNs) {
     return fields.get(Field.FENCED_EPOCH) != 0

@@ -12,7 +12,12 @@ public final class RecordRouter {
   private final Backlog[] backlogs;
   private final Subscribers subscribers;
   private final Int2ObjectHashMap<Backlog> byStrategy = new Int2ObjectHashMap<>();
+
+  /** For each backlog, the time before which it needs no clock entry. */
+  final long[] quietUntilNs;
+
   private long position;
+  private long clockPosition;
   private long timeNs;
   private long dealt;
 
@@ -22,6 +27,12 @@ public final class RecordRouter {
     subscribers = new Subscribers(members.stream().map(member -> member.symbols).toList());
     members.forEach(member -> byStrategy.put(member.strategy, member));
     position = members.stream().mapToLong(Backlog::givenThrough).min().orElse(0);
+    quietUntilNs = new long[backlogs.length];
+    for (int i = 0; i < backlogs.length; i++) {
+      quietUntilNs[i] = Long.MIN_VALUE;
+      backlogs[i].router = this;
+      backlogs[i].member = i;
+    }
   }
 
   /** Returns the position up to which all is dealt. */
@@ -32,6 +43,11 @@ public final class RecordRouter {
   /** Returns the time of the last clock entry dealt, or 0. */
   public long timeNs() {
     return timeNs;
+  }
+
+  /** Returns the position of the last clock entry dealt, or 0. */
+  public long clockPosition() {
+    return clockPosition;
   }
 
   /** Returns how many entries it has added to backlogs. */
@@ -57,7 +73,10 @@ public final class RecordRouter {
       return true;
     }
     position = at;
-    timeNs = tag == ReplicaEntries.CLOCK ? ReplicaEntries.clockTimeNs(records, record) : timeNs;
+    if (tag == ReplicaEntries.CLOCK) {
+      dealClock(records, record);
+      return true;
+    }
     int addressee = ReplicaEntries.addressee(records, record);
     if (addressee == ReplicaEntries.ALL) {
       for (Backlog backlog : backlogs) {
@@ -67,6 +86,19 @@ public final class RecordRouter {
       give(byStrategy.get(addressee), records, record);
     }
     return true;
+  }
+
+  /** A later entry stands for those kept back before it, unless it bears an earlier time. */
+  private void dealClock(DirectBuffer records, int record) {
+    long clockNs = ReplicaEntries.clockTimeNs(records, record);
+    long wakesNs = clockNs < timeNs ? Long.MAX_VALUE : clockNs;
+    for (int i = 0; i < backlogs.length; i++) {
+      if (quietUntilNs[i] <= wakesNs) {
+        give(backlogs[i], records, record);
+      }
+    }
+    clockPosition = position;
+    timeNs = clockNs;
   }
 
   private void give(Backlog backlog, DirectBuffer records, int record) {

@@ -150,6 +150,15 @@ public final class Replayer {
     deliver();
   }
 
+  /** Applies a clock entry that is known to do nothing but move log time. */
+  void passClock(long position, long clockNs) {
+    cursor.position = position;
+    timeNs = clockNs;
+    for (Runner runner : runners) {
+      runner.advanceToClock(clockNs);
+    }
+  }
+
   ReplayCursor cursor() {
     return cursor;
   }

@@ -30,6 +30,10 @@ final class Timers {
     words.set(DEADLINES + timer, atNs);
   }
 
+  long quietUntilNs() {
+    return quietUntilNs;
+  }
+
   /** Sets a timer again for its last deadline. */
   void restore(int timer) {
     set(timer, words.get(DEADLINES + timer));

@@ -211,6 +211,42 @@ class ReplayTest {
         .containsExactlyElementsOf(together.stream().map(Replica::hash).toList());
   }
 
+  @Property(seed = "10", tries = 40)
+  void replicaThatRestsIsSparedClockEntriesAndAlwaysCatchesUpToTheSameState(@ForAll long seed) {
+    Random random = new Random(seed);
+    TestLog log = record(random, new Trace());
+    for (int i = 0; i < 200; i++) {
+      log.entry(new Entry.Clock(log.timeNs + i / 2, 0, 0));
+    }
+    int strategy = random.nextInt(STRATEGIES);
+    Trace expected = new Trace();
+    Replica wakeful = startAll().get(strategy);
+    Replayer replayer = new Replayer(List.of(wakeful), expected);
+    Trace actual = new Trace();
+    Replica resting = startAll().get(strategy);
+    Backlog backlog = new Backlog(resting, new Backlog.Blocks(), () -> {});
+    BacklogReader reader = new BacklogReader(resting, backlog, actual);
+    RecordRouter router = new RecordRouter(List.of(backlog));
+    Prefetcher prefetcher = new Prefetcher();
+
+    int spared = 0;
+    for (byte[] record : log.records) {
+      replayer.apply(new UnsafeBuffer(record), 0);
+      router.deal(new UnsafeBuffer(record), 0, Long.MAX_VALUE);
+      spared += router.clockPosition() == router.position() && backlog.rests() ? 1 : 0;
+      reader.refill();
+      reader.replay(Integer.MAX_VALUE, prefetcher);
+      reader.recycle();
+      reader.rest();
+      if (random.nextInt(4) == 0) {
+        backlog.catchUp();
+        assertThat(resting.hash()).isEqualTo(wakeful.hash());
+      }
+    }
+    assertThat(actual.lines).isEqualTo(expected.lines);
+    assertThat(spared).isGreaterThan(20);
+  }
+
   @Property(seed = "5", tries = 40)
   void h5SnapshotsAtOnePositionAreIdenticalWhateverSurroundsTheReplica(@ForAll long seed) {
     Random random = new Random(seed);

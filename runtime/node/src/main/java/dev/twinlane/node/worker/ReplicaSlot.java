@@ -157,7 +157,15 @@ final class ReplicaSlot {
     if (replica == null || busy()) {
       throw new IllegalStateException(deployment.name() + " has no replica at hand: " + state);
     }
+    catchUp();
     return replica;
+  }
+
+  /** See {@link ReplayTask#catchUp}. */
+  void catchUp() {
+    if (task != null) {
+      task.catchUp();
+    }
   }
 
   /** Returns whether the replica, or one that is being made, may need a jar or a data set. */
@@ -323,8 +331,16 @@ final class ReplicaSlot {
     return state == State.LENT;
   }
 
+  /** Returns its meter, which knows how far replay has come. */
   DelayMeter delayMeter() {
+    noteProgress();
     return delayMeter;
+  }
+
+  void noteProgress() {
+    if (task != null) {
+      delayMeter.reached(task.timeNs(), task.reachedNs());
+    }
   }
 
   /** Takes the replica that a load or a change has made. */

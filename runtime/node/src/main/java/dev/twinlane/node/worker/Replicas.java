@@ -317,7 +317,7 @@ final class Replicas implements Agent {
   private void onTurnEnded(ReplicaSlot slot, ReplayTask task, long nowNs) {
     TurnEvents turn = task.events();
     condemnIfDamaged(slot, slot.replica());
-    slot.delayMeter().reached(task.timeNs(), nowNs);
+    slot.noteProgress();
     if (turn.outboxChanged() || slot.emitMissed) {
       wake(slot);
     }

@@ -58,11 +58,13 @@ final class Tracked implements Stateful {
 
   @Override
   public long position() {
+    slot.catchUp();
     return slot.position();
   }
 
   @Override
   public Memory memory() {
+    slot.catchUp();
     return slot.busy() ? memory : replica.memory();
   }
 

@@ -51,6 +51,7 @@ public final class ReplayTask {
   private int taken;
   private long position;
   private long timeNs;
+  private long reachedNs;
   private long deliveries;
   private double entryNs;
   private boolean overloaded;
@@ -74,6 +75,7 @@ public final class ReplayTask {
    * makes the stream start over, and hundreds of those would starve the others.
    */
   public void hold() {
+    wake();
     state = State.HELD;
   }
 
@@ -101,14 +103,43 @@ public final class ReplayTask {
     return state == State.IN_TURN;
   }
 
-  /** Returns the replica's position at the end of its last turn. */
+  /** Returns the replica's position at the end of its last turn, or in its rest. */
   public long position() {
+    followClock();
     return position;
   }
 
   /** Returns the log time reached by then, or 0 if that is not known yet. */
   public long timeNs() {
+    followClock();
     return timeNs;
+  }
+
+  /** Returns when it came to {@link #timeNs}, by the worker's clock. */
+  public long reachedNs() {
+    followClock();
+    return reachedNs;
+  }
+
+  /**
+   * Makes the replica stand at {@link #position}, before it is read. One with nothing to do rests,
+   * and gets no turn for a clock entry: thousands of quiet strategies would fill a core with those.
+   */
+  public void catchUp() {
+    backlog.catchUp();
+  }
+
+  void wake() {
+    followClock();
+    backlog.wake();
+  }
+
+  private void followClock() {
+    if (backlog.rests() && group != null && group.clockPosition() > position) {
+      position = group.clockPosition();
+      timeNs = group.timeNs();
+      reachedNs = group.clockDealtNs();
+    }
   }
 
   /** Returns whether it has once caught up with the others, or has shown that it never will. */
@@ -172,6 +203,7 @@ public final class ReplayTask {
 
   private void onWork() {
     if (state == State.IDLE) {
+      followClock();
       state = State.WAITING;
       replay.scheduler.add(this);
     }
@@ -193,15 +225,20 @@ public final class ReplayTask {
       group.onApplied(taken - reader.size());
     }
     taken = reader.size();
+    boolean gotTicks = reader.deliveries() != deliveries;
     replay.deliveries += reader.deliveries() - deliveries;
     deliveries = reader.deliveries();
     position = replica.position();
+    reachedNs = reader.timeNs() == timeNs ? reachedNs : nowNs;
     timeNs = reader.timeNs();
     cost.reached(timeNs, nowNs);
     entryNs = cost.entryNs();
     overloaded = cost.overloaded();
     level |= overloaded;
     queueUp();
+    if (isIdle() && !gotTicks) {
+      reader.rest();
+    }
     owner.onTurnEnded(this, nowNs);
     events.clear();
   }

@@ -23,6 +23,7 @@ final class StreamGroup implements StreamInbox.Reader {
   private List<ReplayTask> tasks = List.of();
   private RecordRouter router = new RecordRouter(List.of());
   private long queued;
+  private long clockDealtNs;
 
   StreamGroup(Replay replay, String logEndpoint, int windowBytes) {
     this.replay = replay;
@@ -42,6 +43,15 @@ final class StreamGroup implements StreamInbox.Reader {
   /** Returns the log time there, or 0 if no clock entry has come since the members changed. */
   long timeNs() {
     return router.timeNs();
+  }
+
+  long clockPosition() {
+    return router.clockPosition();
+  }
+
+  /** Returns when the last clock entry was dealt. */
+  long clockDealtNs() {
+    return clockDealtNs;
   }
 
   /** Returns the members' mean backlog, in entries. */
@@ -79,6 +89,7 @@ final class StreamGroup implements StreamInbox.Reader {
   /** Changes the members, which keep their backlogs, and goes on from the one furthest behind. */
   private void regroup(List<ReplayTask> members) {
     for (ReplayTask task : tasks) {
+      task.wake();
       task.backlog.passed(router.position());
       task.group = null;
     }
@@ -98,6 +109,7 @@ final class StreamGroup implements StreamInbox.Reader {
     long before = router.dealt();
     long limit = before + Math.min(SLICE_ENTRIES, budgetEntries - queued);
     DirectBuffer records = inbox.records();
+    long clockPosition = router.clockPosition();
     for (int i = 0; i < SLICE_RECORDS && !inbox.isEmpty() && router.dealt() < limit; i++) {
       int record = inbox.peek();
       if (Records.tag(records, record) == Streaming.PROGRESS_TAG) {
@@ -105,6 +117,7 @@ final class StreamGroup implements StreamInbox.Reader {
       } else if (!router.deal(records, record, limit)) {
         break;
       }
+      clockDealtNs = router.clockPosition() == clockPosition ? clockDealtNs : replay.nowNs;
       inbox.skip();
     }
     queued += router.dealt() - before;
