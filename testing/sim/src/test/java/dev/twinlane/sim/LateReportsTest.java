@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.admin.client.Aged;
 import dev.twinlane.admin.client.Survey;
+import dev.twinlane.engine.orders.Outbox;
 import dev.twinlane.io.Names;
 import dev.twinlane.node.admin.AdminMessage;
 import java.util.List;
@@ -30,16 +31,30 @@ class LateReportsTest {
     Setting setting = Setting.northTrades(seed);
     setting.reportDelayNs = 3 * SECOND_NS;
     Script script = new Script(setting);
-    script.runMs(3000);
+    script.runMs(2900);
+    long takenId =
+        script.tap.sent.stream()
+            .filter(seen -> seen.order().strategy == 0)
+            .mapToLong(seen -> seen.order().id)
+            .max()
+            .orElseThrow();
+    script.runMs(100);
     script.powerOff(1000, Names.EXCHANGE);
     script.runMs(500);
 
     Survey survey = survey(script);
     assertThat(survey.doubt(0)).isPresent();
-    for (int look = 0; look < 40; look++) {
-      assertThat(ageNs(script, survey)).isGreaterThan(2 * SECOND_NS);
+    String worker = script.firstLane(Script.NORTH_WORKER).name();
+    Outbox outbox = script.stage.checks.replicas().running(worker, 0).orElseThrow().outbox();
+    assertThat(outbox.lastTakenId()).isLessThan(takenId);
+    for (int look = 0; look < 80; look++) {
+      // A restarted exchange publishes all that it held back, and only that makes books young.
+      if (ageNs(script, survey) <= 2 * SECOND_NS) {
+        assertThat(outbox.lastTakenId()).isGreaterThanOrEqualTo(takenId);
+      }
       script.runMs(25);
     }
+    assertThat(outbox.lastTakenId()).isGreaterThanOrEqualTo(takenId);
   }
 
   @Seeds

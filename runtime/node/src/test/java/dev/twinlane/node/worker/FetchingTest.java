@@ -19,7 +19,6 @@ import dev.twinlane.node.link.DataClient;
 import dev.twinlane.node.link.DataIntake;
 import dev.twinlane.node.link.DataMessage;
 import dev.twinlane.node.link.JarClient;
-import dev.twinlane.state.Block;
 import dev.twinlane.state.Lines;
 import dev.twinlane.state.Memory;
 import dev.twinlane.wire.Deployment;

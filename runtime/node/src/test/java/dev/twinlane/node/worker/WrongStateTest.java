@@ -10,7 +10,6 @@ import dev.twinlane.fakes.Observer;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Names;
 import dev.twinlane.node.admin.AdminMessage;
-import dev.twinlane.state.Block;
 import dev.twinlane.state.Lines;
 import dev.twinlane.state.Memory;
 import dev.twinlane.wire.Deployment;

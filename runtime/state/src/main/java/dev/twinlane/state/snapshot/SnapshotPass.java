@@ -1,9 +1,8 @@
 package dev.twinlane.state.snapshot;
 
 import dev.twinlane.io.Job;
-import dev.twinlane.state.Block;
-import dev.twinlane.state.Lines;
 import dev.twinlane.state.FrozenView;
+import dev.twinlane.state.Lines;
 import dev.twinlane.state.Memory;
 import dev.twinlane.state.WordHash;
 import java.io.IOException;

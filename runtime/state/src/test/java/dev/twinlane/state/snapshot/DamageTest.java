@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.fakes.FakeEndpoint;
 import dev.twinlane.fakes.World;
-import dev.twinlane.state.Block;
 import dev.twinlane.state.Lines;
 import dev.twinlane.state.Memory;
 import java.io.IOException;

@@ -13,7 +13,6 @@ import dev.twinlane.node.WorkerHooks;
 import dev.twinlane.sim.Events;
 import dev.twinlane.sim.Juggler;
 import dev.twinlane.sim.Strategies;
-import dev.twinlane.state.Block;
 import dev.twinlane.state.Lines;
 import dev.twinlane.state.Memory;
 import dev.twinlane.wire.Deployment;
