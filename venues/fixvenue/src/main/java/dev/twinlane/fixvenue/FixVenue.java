@@ -42,7 +42,7 @@ public final class FixVenue implements Closeable {
   /** Orders that have the same value in this field do not trade with each other. */
   public static final int SELF_TRADE_TAG = 7928;
 
-  private static final int TICKS_PER_MESSAGE = 32;
+  private static final int TICKS_PER_MESSAGE = 512;
   private static final long LEAST_SLEEP_NS = 100_000;
   private static final long MOST_SLEEP_NS = 5_000_000;
 

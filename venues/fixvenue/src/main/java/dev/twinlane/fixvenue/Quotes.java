@@ -2,7 +2,6 @@ package dev.twinlane.fixvenue;
 
 import dev.twinlane.api.TickKind;
 import dev.twinlane.wire.Ticks;
-import java.time.LocalDateTime;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,11 +10,8 @@ import quickfix.FieldNotFound;
 import quickfix.Group;
 import quickfix.Message;
 import quickfix.Session;
-import quickfix.UtcTimestampPrecision;
-import quickfix.field.MDEntryDate;
 import quickfix.field.MDEntryPx;
 import quickfix.field.MDEntrySize;
-import quickfix.field.MDEntryTime;
 import quickfix.field.MDEntryType;
 import quickfix.field.MDReqID;
 import quickfix.field.MDReqRejReason;
@@ -25,7 +21,6 @@ import quickfix.field.NoRelatedSym;
 import quickfix.field.SubscriptionRequestType;
 import quickfix.field.Symbol;
 import quickfix.field.Text;
-import quickfix.fix44.MarketDataIncrementalRefresh;
 import quickfix.fix44.MarketDataRequestReject;
 import quickfix.fix44.MarketDataSnapshotFullRefresh;
 
@@ -44,7 +39,7 @@ final class Quotes {
 
   private static final class Subscriber {
     final boolean[] wants;
-    Message refresh = new MarketDataIncrementalRefresh();
+    final Refresh refresh = new Refresh();
 
     Subscriber(int symbols) {
       wants = new boolean[symbols];
@@ -100,20 +95,10 @@ final class Quotes {
     }
     for (Subscriber subscriber : subscribers.values()) {
       if (subscriber.wants[symbol]) {
-        subscriber.refresh.addGroupRef(entry(action, timeNs, firstWord, size));
+        subscriber.refresh.add(
+            action, names.get(symbol), typeOf(kind), Ticks.price(firstWord), size, timeNs);
       }
     }
-  }
-
-  Group entry(char action, long timeNs, long firstWord, long size) {
-    Group entry = new MarketDataIncrementalRefresh.NoMDEntries();
-    entry.setChar(MDUpdateAction.FIELD, action);
-    entry.setString(Symbol.FIELD, names.get(Ticks.symbol(firstWord)));
-    describe(entry, Ticks.kind(firstWord), Ticks.price(firstWord), size);
-    LocalDateTime time = Wire.time(timeNs);
-    entry.setUtcDateOnly(MDEntryDate.FIELD, time.toLocalDate());
-    entry.setUtcTimeOnly(MDEntryTime.FIELD, time.toLocalTime(), UtcTimestampPrecision.NANOS);
-    return entry;
   }
 
   void flush() {
@@ -121,9 +106,8 @@ final class Quotes {
     Map.copyOf(subscribers)
         .forEach(
             (session, subscriber) -> {
-              if (subscriber.refresh.hasGroup(NoMDEntries.FIELD)) {
-                session.send(subscriber.refresh);
-                subscriber.refresh = new MarketDataIncrementalRefresh();
+              if (!subscriber.refresh.isEmpty()) {
+                session.send(subscriber.refresh.take());
               }
             });
   }
@@ -148,14 +132,16 @@ final class Quotes {
     return 2 * symbol + SIDES.indexOf(side);
   }
 
+  private static char typeOf(TickKind kind) {
+    return switch (kind) {
+      case BID -> MDEntryType.BID;
+      case ASK -> MDEntryType.OFFER;
+      case TRADE -> MDEntryType.TRADE;
+    };
+  }
+
   private static void describe(FieldMap entry, TickKind kind, long price, long size) {
-    entry.setChar(
-        MDEntryType.FIELD,
-        switch (kind) {
-          case BID -> MDEntryType.BID;
-          case ASK -> MDEntryType.OFFER;
-          case TRADE -> MDEntryType.TRADE;
-        });
+    entry.setChar(MDEntryType.FIELD, typeOf(kind));
     if (size > 0) {
       entry.setString(MDEntryPx.FIELD, Wire.price(price));
       entry.setString(MDEntrySize.FIELD, Long.toString(size));

@@ -14,7 +14,6 @@ import quickfix.IncorrectDataFormat;
 import quickfix.IncorrectTagValue;
 import quickfix.InvalidMessage;
 import quickfix.Message;
-import quickfix.fix44.MarketDataIncrementalRefresh;
 
 /**
  * Runs orders and ticks past a throwaway book to have the code compiled. A cold venue takes
@@ -22,6 +21,7 @@ import quickfix.fix44.MarketDataIncrementalRefresh;
  */
 final class WarmUp {
   private static final int ROUNDS = 1500;
+  private static final int TICKS_A_ROUND = 50;
   private static final String ORDER =
       ("8=FIX.4.4|9=0|35=D|34=2|49=US|52=20270101-00:00:00.000|56=VENUE|11=a|21=1|55=A|54=1"
               + "|60=20270101-00:00:00.000|38=100|40=2|44=1.5|59=3|10=000|")
@@ -42,7 +42,7 @@ final class WarmUp {
               outcomes.add(new Happening(1, 0, kind, login, "", request, order, trade, reason, 0));
               return outcomes.get(outcomes.size() - 1);
             });
-    Quotes quotes = new Quotes(config.symbols(), symbols);
+    Refresh refresh = new Refresh();
     String text = ORDER.replace("55=A", "55=" + config.symbols().get(0));
     try {
       DataDictionary dictionary = new DataDictionary("FIX44.xml");
@@ -50,13 +50,15 @@ final class WarmUp {
         Message order = new Message(text, dictionary, false);
         dictionary.validate(order);
         orders.onRequest(config.logins().get(0), Order.Kind.NEW, order);
-        Message refresh = new MarketDataIncrementalRefresh();
+
         if (market.timeNs(round) < Market.NEVER_NS) {
           long firstWord = market.firstWord(round, market.timeNs(round));
           orders.matcher().onTick(Wire.nowNs(), firstWord, market.size(round));
-          refresh.addGroupRef(quotes.entry('0', Wire.nowNs(), firstWord, market.size(round)));
+          for (int i = 0; i < TICKS_A_ROUND; i++) {
+            refresh.add('0', config.symbols().get(0), '0', round, market.size(round), Wire.nowNs());
+          }
         }
-        var unused = refresh.toString();
+        var unused = refresh.take().toString();
         for (Happening outcome : outcomes) {
           Json.compact(outcome);
           unused = Replies.to(outcome).toString();
