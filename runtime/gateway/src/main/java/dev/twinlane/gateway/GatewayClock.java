@@ -92,9 +92,7 @@ public final class GatewayClock {
     long aheadNs = wallNs - theirNs;
     if (Math.abs(aheadNs) <= AGREEMENT_NS) {
       set(wallNs, Source.WALL_CLOCK);
-    } else if (source == Source.NONE && !decisive) {
-      onReached(Math.min(wallNs, theirNs));
-    } else if (source == Source.NONE) {
+    } else if (source == Source.NONE && decisive) {
       set(theirNs, Source.ANOTHER_CLOCK);
       if (Math.abs(aheadNs) > WRONG_NS) {
         environment.alarm(

@@ -65,6 +65,18 @@ class GatewayClockTest {
   }
 
   @Test
+  void theVenueOutvotesTwoClocksThatDisagree() {
+    Rig rig = Rig.scripted("A");
+    for (Site site : Site.values()) {
+      rig.node(site).crash();
+      rig.node(site).jumpWallClock((site.ordinal() + 1) * 86_400_000L);
+      rig.node(site).restart();
+    }
+    rig.awaitLogins();
+    assertThat(rig.status(Site.NORTH).timeNs()).isLessThanOrEqualTo(rig.timeNs());
+  }
+
+  @Test
   void aVenueThatIsAheadPullsItAlongButOnlySoFar() {
     clock.onReached(clock.believe(startNs + 30 * MS));
     assertThat(clock.timeNs()).isEqualTo(startNs + 30 * MS);

@@ -83,8 +83,10 @@ class FixClusterTest {
   @Test
   void whatTheGatewayHasQueuedDoesNotPassAHalt() {
     FixCluster cluster = FixCluster.trading(2);
+    cluster.venue.agent().session("A").refusal = "not yet";
     cluster.venue.call(venue -> venue.session("A").disconnect());
     cluster.world.runFor(150 * MILLISECOND_NS);
+    cluster.venue.agent().session("A").refusal = "";
     int before = cluster.market.consumed.size();
     cluster.haltAll();
     cluster.world.runFor(2 * SECOND_NS);

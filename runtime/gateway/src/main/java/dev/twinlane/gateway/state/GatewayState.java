@@ -443,6 +443,7 @@ public final class GatewayState {
     timeNs = Math.max(timeNs, received.sentNs());
     if (received.execution().isPresent()) {
       timeNs = Math.max(timeNs, received.execution().get().timeNs());
+      login.onReport(received.execution().get().timeNs(), received.sentNs());
       answers.apply(login, received.execution().get());
     }
     login.onReadUpTo(received.sentNs());

@@ -9,6 +9,8 @@ final class IntentQueue {
   /** An intent may spend one part in this of its age limit on waiting for answers. */
   private static final long PATIENCE = 10;
 
+  private static final long LONGEST_PATIENCE_NS = 250_000_000L;
+
   private final ArrayDeque<Queued> intents = new ArrayDeque<>();
   private long pressedAtNs = Long.MAX_VALUE;
   private int urgent;
@@ -55,7 +57,8 @@ final class IntentQueue {
     boolean mustGo = intent.linked || intent.maxAgeNs == Order.NEVER_EXPIRES;
     intents.add(new Queued(bytes, timeNs, mustGo));
     urgent += mustGo ? 1 : 0;
-    pressedAtNs = Math.min(pressedAtNs, timeNs + intent.maxAgeNs / PATIENCE);
+    pressedAtNs =
+        Math.min(pressedAtNs, timeNs + Math.min(intent.maxAgeNs / PATIENCE, LONGEST_PATIENCE_NS));
   }
 
   void removeFirst() {

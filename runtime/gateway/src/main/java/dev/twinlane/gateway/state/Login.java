@@ -12,6 +12,7 @@ public final class Login {
   private static final long NONE = 0;
   private static final long QUIET_NS = 500_000_000L;
   private static final long SILENT_NS = 1_000_000_000L;
+  private static final long DELAY_REMEMBERED_NS = 10_000_000_000L;
 
   /** By their numbers. */
   final TreeMap<Long, Awaited> unanswered = new TreeMap<>();
@@ -59,6 +60,11 @@ public final class Login {
 
   private long restartedNs;
 
+  /** How long after its event the venue sent its last report, and when. */
+  private long reportDelayNs;
+
+  private long reportedNs;
+
   /** Whether it has not been open since its numbers were reset. */
   private boolean unused;
 
@@ -78,6 +84,8 @@ public final class Login {
       long askedNs,
       long numberedNs,
       long restartedNs,
+      long reportDelayNs,
+      long reportedNs,
       boolean unused,
       Throttle.Saved throttle) {}
 
@@ -104,6 +112,8 @@ public final class Login {
     askedNs = saved.askedNs;
     numberedNs = saved.numberedNs;
     restartedNs = saved.restartedNs;
+    reportDelayNs = saved.reportDelayNs;
+    reportedNs = saved.reportedNs;
     unused = saved.unused;
     throttle = new Throttle(saved.throttle);
   }
@@ -125,6 +135,8 @@ public final class Login {
         askedNs,
         numberedNs,
         restartedNs,
+        reportDelayNs,
+        reportedNs,
         unused,
         throttle.saved());
   }
@@ -180,9 +192,20 @@ public final class Login {
     return openedNs;
   }
 
-  /** Returns the venue's time up to which all that it sent on this login is logged. */
+  /**
+   * Returns the venue's time up to which all that happened on this login is logged. Its session may
+   * run ahead of its reports, as an unanswered request or a late report shows.
+   */
   long readUpToNs() {
-    return readUpToNs;
+    long upToNs = readUpToNs - (readUpToNs - reportedNs < DELAY_REMEMBERED_NS ? reportDelayNs : 0);
+    return unanswered.isEmpty()
+        ? upToNs
+        : Math.min(upToNs, unanswered.firstEntry().getValue().request().sentNs());
+  }
+
+  void onReport(long eventNs, long sentNs) {
+    reportDelayNs = Math.max(0, sentNs - eventNs);
+    reportedNs = sentNs;
   }
 
   boolean countsFromBefore(long resetNs) {

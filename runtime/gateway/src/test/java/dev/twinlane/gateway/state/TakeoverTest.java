@@ -159,6 +159,14 @@ class TakeoverTest implements Effects {
   }
 
   @Test
+  void reportsAreNotCompleteBeyondAnUnansweredRequestWhateverElseTheVenueSends() {
+    state.moveTo(1, 1000);
+    submit(1, 1);
+    apply(new Input.Received(A, 1, 2, 9000, Optional.empty()), new Input.Pulse(0));
+    assertThat(state.reports().completeUpToNs()).isEqualTo(1000);
+  }
+
+  @Test
   void aStrategyHasUnansweredOrdersOnOneLoginAtATime() {
     submit(1, 1);
     accept(1);
