@@ -27,7 +27,16 @@ But the last eight bytes of an order were already the outbox's word of codes, an
 - **A report may have `Details` behind it.** Replicas and the leader skip them. The trail copies them unread into the slots behind the report's own, so its index and old volumes are as they were.
 - **An accepted replace leaves what its report says**, from version 3 on. A FIX venue counts totals, so a fill that crosses a replace leaves less.
 
+## The second round of fields
+
+The auction, post-only, the self-trade group (7 bits) and the profile (6 bits) took the rest of the word's high half.
+
+A strategy's 64-bit tag had to reach the log, for exports, and no bits were left. But a new order's root ID only repeats its own. That word now holds the ID plus the tag, behind one flag, so no size changed.
+
+The simulated exchange's journal has no room for details, yet it must say why it cancelled an order. So a reason shares the byte of the report's type, and replicas read it in place.
+
+Accounts and tags go by a number, not a name. A name would have to be looked up where the strategy runs, and the venue's settings are not in the lane's log.
+
 ## Limits
 
-A field as wide as a stop price does not fit, and still needs the second table. Accounts and sets of tags are meant to go as numbers in a configured list, and are not built.
-Details cost the trail 134 bytes for each 108 of theirs. Restatements and busts have no type yet, since nothing reports them.
+A field as wide as a stop price does not fit, and still needs the second table. Details cost the trail 134 bytes for each 108 of theirs.

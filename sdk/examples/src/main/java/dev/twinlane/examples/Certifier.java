@@ -169,7 +169,7 @@ public final class Certifier implements Strategy {
         };
     if (done.get() < steps.length) {
       verdicts[step().ordinal()].set(ended && passed ? 1 : 0);
-    } else if (ended) {
+    } else if (ended && passed) {
       rounds.set((double) (done.get() + 1 - steps.length));
     }
     done.set(done.get() + 1);

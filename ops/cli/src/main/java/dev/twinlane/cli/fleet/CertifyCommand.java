@@ -141,6 +141,9 @@ public final class CertifyCommand extends RolloutCommand {
 
   private void tryOrders(ApiClient desk) throws IOException {
     for (String step : gauges(desk).keySet()) {
+      if (step.equals(ROUNDS)) {
+        continue;
+      }
       if (!await(() -> gauges(desk).getOrDefault(step, -1L) >= 0)) {
         throw new IOException(
             name
@@ -149,9 +152,8 @@ public final class CertifyCommand extends RolloutCommand {
                 + ". The market must be open, and "
                 + symbol
                 + " must have a price; see twinlane status");
-      } else if (!step.equals(ROUNDS)) {
-        judge(step, gauges(desk).getOrDefault(step, 0L) == 1);
       }
+      judge(step, gauges(desk).getOrDefault(step, 0L) == 1);
     }
   }
 
