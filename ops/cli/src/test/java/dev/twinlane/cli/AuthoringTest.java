@@ -85,6 +85,24 @@ class AuthoringTest {
   }
 
   @Test
+  void aStarGivesItsSizeToEverySymbolThatHasNoneOfItsOwn() throws IOException {
+    Files.writeString(
+        directory.resolve("sized.csv"), "time,symbol,price,size\n9:30,A,10,1\n9:30,B,50,1\n");
+
+    assertThat(hashWith("--tick-size *=0.01 --tick-size B=0.05 --lot-size *=10"))
+        .isEqualTo(
+            hashWith("--tick-size A=0.01 --tick-size B=0.05 --lot-size A=10 --lot-size B=10"))
+        .isNotEqualTo(hashWith("--tick-size B=0.05"));
+  }
+
+  private String hashWith(String sizes) {
+    String backtest =
+        "backtest --class dev.twinlane.examples.Twap --data DIR/sized.csv --out DIR/sized --jar ";
+    String printed = run(backtest + EXAMPLES + " " + sizes).succeeded();
+    return printed.lines().filter(line -> line.startsWith("Hash")).findAny().orElseThrow();
+  }
+
+  @Test
   void aReplayStopsAtAnyPosition() throws IOException {
     String replay = "replay " + NAMES.get(0) + " --cluster DIR/run --out DIR/part --to ";
     List<String> checkpoint = liveHashes(NAMES.get(0)).get(2);

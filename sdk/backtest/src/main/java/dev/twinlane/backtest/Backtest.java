@@ -172,6 +172,7 @@ public final class Backtest {
   private void queue(Report report) {
     Report copy = reports.add();
     copy.type = report.type;
+    copy.reason = report.reason;
     copy.timeNs = report.timeNs;
     copy.fillQuantity = report.fillQuantity;
     copy.fillPrice = report.fillPrice;

@@ -24,7 +24,6 @@ import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -47,6 +46,7 @@ import picocli.CommandLine.Option;
     sortOptions = false,
     description = "Runs a jar's strategy over a market data file, and writes its trades and P&L.")
 public final class BacktestCommand implements Callable<Integer> {
+  private static final String ALL_OTHERS = "*";
   private static final int SYMBOLS_SHOWN = 8;
 
   @Option(names = "--jar", required = true, paramLabel = "JAR", description = "The strategy's jar.")
@@ -73,13 +73,14 @@ public final class BacktestCommand implements Callable<Integer> {
   @Option(
       names = "--tick-size",
       paramLabel = "SYMBOL=X",
-      description = "The step between a symbol's prices (default: 0.0001).")
+      description =
+          "The step between a symbol's prices (default: 0.0001). * stands for all others.")
   Map<String, Double> tickSizes = new TreeMap<>();
 
   @Option(
       names = "--lot-size",
       paramLabel = "SYMBOL=N",
-      description = "The step between a symbol's quantities (default: 1).")
+      description = "The step between a symbol's quantities (default: 1). * stands for all others.")
   Map<String, Long> lotSizes = new TreeMap<>();
 
   @Option(
@@ -240,10 +241,9 @@ public final class BacktestCommand implements Callable<Integer> {
     List<String> names = symbols.isEmpty() ? market.symbols() : symbols;
     Map<String, Integer> numbers = new HashMap<>();
     market.symbols().forEach(name -> numbers.put(name, numbers.size()));
+    Stream<String> sized = Stream.concat(tickSizes.keySet().stream(), lotSizes.keySet().stream());
     for (String name :
-        Stream.of(names, tickSizes.keySet(), lotSizes.keySet())
-            .flatMap(Collection::stream)
-            .toList()) {
+        Stream.concat(names.stream(), sized.filter(name -> !name.equals(ALL_OTHERS))).toList()) {
       if (!numbers.containsKey(name)) {
         throw new BadInputException(dataFile + " has no ticks of " + name);
       }
@@ -252,8 +252,9 @@ public final class BacktestCommand implements Callable<Integer> {
   }
 
   private Instrument instrument(String name) {
-    long tickSize = tickSizes.containsKey(name) ? Prices.of(tickSizes.get(name)) : 1;
-    return new Instrument(name, tickSize, lotSizes.getOrDefault(name, 1L));
+    Double tickSize = tickSizes.getOrDefault(name, tickSizes.get(ALL_OTHERS));
+    long lotSize = lotSizes.getOrDefault(name, lotSizes.getOrDefault(ALL_OTHERS, 1L));
+    return new Instrument(name, tickSize == null ? 1 : Prices.of(tickSize), lotSize);
   }
 
   private void printSymbols(RecordedMarket market, int[] numbers) {

@@ -1,6 +1,7 @@
 package dev.twinlane.engine.orders;
 
 import dev.twinlane.engine.Region;
+import org.agrona.collections.Hashing;
 
 /**
  * A bounded list of rows, sorted by the ID in their first field. IDs arrive in order and mostly
@@ -13,9 +14,15 @@ public class SortedRows {
   private static final int SIZE = 1;
   private static final int ROWS = 2;
 
+  /** A search of so few rows costs no more than a guess. */
+  private static final int FEW = 8;
+
   private final Region words;
   private final int width;
   private final long capacity;
+
+  /** By a hash of the ID, the slot in which it was last found. A guess, and so not in the state. */
+  private int[] lastSlots = {};
 
   public SortedRows(Region words, int width) {
     this.words = words;
@@ -81,9 +88,10 @@ public class SortedRows {
   int firstAbove(long id) {
     int low = 0;
     int high = size();
+    long head = words.get(HEAD);
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (get(middle, ID) > id) {
+      if (idIn(wrap(head + middle)) > id) {
         high = middle;
       } else {
         low = middle + 1;
@@ -94,6 +102,23 @@ public class SortedRows {
 
   /** Returns the row that has {@code id}, or -1. */
   public int find(long id) {
+    int size = size();
+    if (size <= FEW) {
+      return search(id);
+    } else if (lastSlots.length < 2 * size) {
+      lastSlots = new int[4 * Integer.highestOneBit(size)];
+    }
+    int guess = Hashing.hash(id, lastSlots.length - 1);
+    long head = words.get(HEAD);
+    int row = (int) wrap(lastSlots[guess] + capacity - head);
+    if (row >= size || idIn(lastSlots[guess]) != id) {
+      row = search(id);
+      lastSlots[guess] = (int) wrap(head + Math.max(0, row));
+    }
+    return row;
+  }
+
+  private int search(long id) {
     int row = firstAbove(id) - 1;
     return row >= 0 && get(row, ID) == id ? row : -1;
   }
@@ -122,7 +147,14 @@ public class SortedRows {
   }
 
   private long start(int row) {
-    long slot = words.get(HEAD) + row;
-    return ROWS + (slot < capacity ? slot : slot - capacity) * width;
+    return ROWS + wrap(words.get(HEAD) + row) * width;
+  }
+
+  private long idIn(long slot) {
+    return words.get(ROWS + slot * width + ID);
+  }
+
+  private long wrap(long slot) {
+    return slot < capacity ? slot : slot - capacity;
   }
 }
