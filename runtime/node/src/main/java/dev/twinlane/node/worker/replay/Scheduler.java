@@ -27,7 +27,7 @@ final class Scheduler {
   private static final long LONG_TURN_NS = 150_000;
 
   /** Short turns are shared out only past this much, since their state must then change caches. */
-  private static final long EMITTER_HANDOVER_NS = 500_000;
+  private static final long EMITTER_HANDOVER_NS = 400_000;
 
   /** No order waits for a standby, so it is handed over only to keep the agent free. */
   private static final long STANDBY_HANDOVER_NS = 1_000_000;
@@ -60,6 +60,12 @@ final class Scheduler {
   private long poolTurnNs = TurnBatch.LONGEST_NS;
 
   private boolean runningOwn;
+
+  /**
+   * By priority, the predicted work of the batches on offer. In a burst, no one poll adds much,
+   * since most tasks still wait in the batches of earlier polls.
+   */
+  private final long[] offeredNs = new long[PRIORITIES.length];
 
   Scheduler(Replay replay) {
     this.replay = replay;
@@ -110,7 +116,7 @@ final class Scheduler {
     long handoverNs =
         stallNs + (priority == Priority.HIGH ? EMITTER_HANDOVER_NS : STANDBY_HANDOVER_NS);
     long longTurnNs = priority == Priority.HIGH ? stallNs + LONG_TURN_NS : handoverNs;
-    long offeredNs = 0;
+    long beforeNs = offeredNs[priority.ordinal()];
     TurnBatch open = null;
     for (ReplayTask task = tasks.poll(); task != null; task = tasks.poll()) {
       if (!task.isWaiting()) {
@@ -123,19 +129,24 @@ final class Scheduler {
         continue;
       }
       open = open == null ? batch() : open;
-      offeredNs += task.predictedNs();
       open.add(task, TurnBatch.LONGEST_NS);
       if (open.predictedNs() >= BATCH_NS) {
-        pool.offer(open.lasting(BATCH_LIMIT_NS), priority);
+        offer(open, priority);
         open = null;
       }
     }
     if (open != null) {
-      pool.offer(open.lasting(BATCH_LIMIT_NS), priority);
+      offer(open, priority);
     }
-    if (offeredNs > handoverNs) {
+    if (offeredNs[priority.ordinal()] > Math.max(handoverNs, beforeNs)) {
       pool.recruit(priority);
     }
+  }
+
+  private void offer(TurnBatch batch, Priority priority) {
+    batch.offeredAs = priority;
+    offeredNs[priority.ordinal()] += batch.predictedNs();
+    pool.offer(batch.lasting(BATCH_LIMIT_NS), priority);
   }
 
   private TurnBatch batch() {
@@ -143,6 +154,10 @@ final class Scheduler {
   }
 
   private void onEnded(TurnBatch batch) {
+    if (batch.offeredAs != null) {
+      offeredNs[batch.offeredAs.ordinal()] -= batch.predictedNs();
+      batch.offeredAs = null;
+    }
     if (!runningOwn) {
       stallNs += Math.max(0, batch.stalledNs() - stallNs) / 4;
       long restedNs = replay.environment.nowNs() - batch.endedNs();

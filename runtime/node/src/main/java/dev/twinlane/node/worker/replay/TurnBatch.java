@@ -1,5 +1,9 @@
 package dev.twinlane.node.worker.replay;
 
+import dev.twinlane.io.JobPool.Priority;
+
+import org.jspecify.annotations.Nullable;
+
 import dev.twinlane.engine.BacklogReader;
 import dev.twinlane.engine.Prefetcher;
 import dev.twinlane.io.Job;
@@ -36,6 +40,9 @@ final class TurnBatch implements Job {
 
   /** The thread's processor time less the clock's, when both were last read. */
   private long cpuOffsetNs;
+
+  /** Its priority, while any thread may take it. */
+  @Nullable Priority offeredAs;
 
   /** {@code ended} gets it back, empty. */
   TurnBatch(Replay replay, Consumer<TurnBatch> ended) {
@@ -122,9 +129,9 @@ final class TurnBatch implements Job {
       tasks.get(i).endTurn(nowNs);
     }
     tasks.clear();
-    predictedNs = 0;
     longestStepNs = 0;
     ended.accept(this);
+    predictedNs = 0;
     stalledNs = 0;
     replay.owner.afterTurns();
   }
