@@ -71,6 +71,8 @@ public enum Rule {
   EXACT_PARAMETERS(3),
   /** An intent that only one of two differing replicas made, or sent, is cancelled in both. */
   ONE_SIDED_INTENTS_END(3),
+  /** Its worker logs what the replica cost on each day. */
+  PEAK_LOADS_LOGGED(3),
   ;
 
   private final int since;

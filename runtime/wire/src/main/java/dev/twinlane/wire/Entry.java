@@ -37,6 +37,7 @@ public sealed interface Entry
         Entry.EndHalts,
         Entry.FeedGap,
         FeedSilence,
+        PeakLoad,
         ReportsLate,
         LimitEntry,
         Entry.Grant,

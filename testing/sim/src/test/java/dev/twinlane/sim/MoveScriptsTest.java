@@ -52,6 +52,22 @@ class MoveScriptsTest {
     assertThat(first(script).worker()).isEqualTo(2);
   }
 
+  @Test
+  void daysPeakLoadOutlastsANightsMoveAndBlackout() {
+    Script script = script(1);
+    assertThat(first(script).peakLoadNs()).isZero();
+    script.finish();
+    script.runMs(1000);
+    long peakNs = first(script).peakLoadNs();
+    assertThat(peakNs).isPositive();
+
+    script.command(new Entry.Move(0, 2));
+    script.runUntil(() -> script.count("entry Moved") == 1);
+    script.powerOff(300, NORTH_LOG, SOUTH_LOG, NORTH_WORKER, SOUTH_WORKER, NORTH_NEW, SOUTH_NEW);
+    script.runMs(3000);
+    assertThat(first(script).peakLoadNs()).isEqualTo(peakNs);
+  }
+
   @Seeds
   void moveWaitsForBothNewWorkersAndCanBeCalledOff(long seed) {
     Script script = script(seed);

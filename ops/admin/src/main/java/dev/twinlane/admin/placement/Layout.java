@@ -38,7 +38,8 @@ public record Layout(int lanes, List<Pair> pairs, List<Tenant> tenants) {
    * A strategy.
    *
    * @param movingTo the worker that it is moving to, or 0
-   * @param load the cores that the busier of its replicas has lately needed
+   * @param load the cores that the busier of its replicas has lately needed, or at the last day's
+   *     peak if that is more
    * @param slow whether a replica needs more than a core
    */
   public record Tenant(
@@ -85,7 +86,7 @@ public record Layout(int lanes, List<Pair> pairs, List<Tenant> tenants) {
                 s.worker(),
                 s.movingTo(),
                 s.stateBytes(),
-                replica == null ? 0 : replica.loadNs() / 1e9,
+                Math.max(s.peakLoadNs(), replica == null ? 0 : replica.loadNs()) / 1e9,
                 replica != null && replica.overloaded()));
       }
     }

@@ -222,7 +222,8 @@ class AlertsTest {
         false,
         "",
         List.of(),
-        false);
+        false,
+        0);
   }
 
   private static MemberStatus member(String role, Trouble... troubles) {

@@ -385,7 +385,8 @@ class HealthTest {
         false,
         suspended,
         List.of(),
-        stopped.equals("paused"));
+        stopped.equals("paused"),
+        0);
   }
 
   private LaneStatus lane(

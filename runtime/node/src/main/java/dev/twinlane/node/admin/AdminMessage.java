@@ -377,6 +377,7 @@ public sealed interface AdminMessage {
    * @param stopped "halted", "paused" or "retired" if an operator has stopped it, or empty
    * @param suspended why it may not trade, or empty
    * @param halts all that stand, the oldest first
+   * @param peakLoadNs how long its code ran a second at the peak of the last closed day, or 0
    */
   record StrategyStatus(
       int strategy,
@@ -398,7 +399,8 @@ public sealed interface AdminMessage {
       boolean reduceOnly,
       String suspended,
       List<Entry.Halt> halts,
-      boolean paused) {
+      boolean paused,
+      long peakLoadNs) {
     /** Returns who halted it and why, or nothing. */
     public String halt() {
       return Entry.Halt.describe(halts);
@@ -429,7 +431,8 @@ public sealed interface AdminMessage {
           reduceOnly,
           suspended,
           halts,
-          paused);
+          paused,
+          peakLoadNs);
     }
   }
 

@@ -133,7 +133,8 @@ final class LaneReport {
         hosted.reduceOnly,
         suspension,
         hosted.hold.halt(),
-        hosted.changes.paused());
+        hosted.changes.paused(),
+        hosted.peakLoadNs());
   }
 
   private static AdminMessage.Twins twins(

@@ -116,6 +116,7 @@ final class ReplicaSlot {
   /** A halt that holds here and is not in the log yet. */
   Entry.@Nullable Halt latch;
 
+  final DaysPeak daysPeak = new DaysPeak();
   final Setback setback = new Setback();
   final SecondRuns secondRuns = new SecondRuns();
   final DenialNotes denialNotes = new DenialNotes();

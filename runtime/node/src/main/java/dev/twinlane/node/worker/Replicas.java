@@ -381,6 +381,7 @@ final class Replicas implements Agent {
     if (!replica.damage().isEmpty()) {
       return;
     }
+    slot.daysPeak.look(replica, slot.cost.load(), means.proposer());
     slot.hashes.add(position, hash);
     compareWithAgreed(slot);
     slot.proposeUsage();

@@ -12,6 +12,7 @@ import dev.twinlane.wire.EntryKinds;
 import dev.twinlane.wire.FeedSilence;
 import dev.twinlane.wire.Input;
 import dev.twinlane.wire.LimitEntry;
+import dev.twinlane.wire.PeakLoad;
 import dev.twinlane.wire.Records;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Sequences;
@@ -432,6 +433,8 @@ public final class LaneState {
       change(order.strategy(), hosted -> hosted.trustAlone(order.site(), position));
     } else if (entry instanceof Entry.LoneStateCopied news) {
       change(news.strategy(), hosted -> hosted.mishaps = hosted.mishaps.withLoneStateCopied());
+    } else if (entry instanceof PeakLoad peak) {
+      change(peak.strategy(), hosted -> hosted.note(peak));
     } else if (entry instanceof Entry.Abandon order) {
       change(order.strategy(), hosted -> hosted.agreement = hosted.agreement.abandoned());
     } else if (entry instanceof Entry.Move move) {

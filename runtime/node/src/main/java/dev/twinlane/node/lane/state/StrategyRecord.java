@@ -9,6 +9,7 @@ import dev.twinlane.node.link.Control;
 import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.PeakLoad;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -41,6 +42,8 @@ public final class StrategyRecord {
   /** The last order to adopt a replica. It is under way while the agreement says so. */
   private Optional<Alone> adoption = Optional.empty();
 
+  private Optional<PeakLoad> peak = Optional.empty();
+
   private final List<Replaced> replaced = new ArrayList<>();
 
   /** A jar or data set that is no longer in force from a position on. Older snapshots need it. */
@@ -63,7 +66,8 @@ public final class StrategyRecord {
       @Since(2) Optional<Alone> alone,
       @Since(2) List<Replaced> replaced,
       @Since(2) boolean reduceOnly,
-      @Since(4) Optional<Alone> adoption) {}
+      @Since(4) Optional<Alone> adoption,
+      @Since(4) Optional<PeakLoad> peak) {}
 
   StrategyRecord(Entry.Deploy deploy, long deployedAt) {
     deployment = deploy.deployment();
@@ -84,6 +88,7 @@ public final class StrategyRecord {
     held.addAll(saved.held());
     alone = saved.alone();
     adoption = saved.adoption();
+    peak = saved.peak();
 
     replaced.addAll(saved.replaced());
     reduceOnly = saved.reduceOnly();
@@ -103,7 +108,8 @@ public final class StrategyRecord {
         alone,
         List.copyOf(replaced),
         reduceOnly,
-        adoption);
+        adoption,
+        peak);
   }
 
   /** Returns the deployment in force, or that of a change that is pending. */
@@ -191,6 +197,15 @@ public final class StrategyRecord {
       memoryBytes = Replica.memoryBytes(current());
       deploymentBytes = Math.max(deployment.toBytes().length, current().toBytes().length);
     }
+  }
+
+  /** Returns the load of its last trading day's busiest seconds, or 0. See {@link PeakLoad}. */
+  public long peakLoadNs() {
+    return peak.isPresent() ? peak.get().loadNs() : 0;
+  }
+
+  void note(PeakLoad news) {
+    peak = Optional.of(peak.orElse(news).orOutdoneBy(news));
   }
 
   /** Returns the worker that hosts it at each site. */

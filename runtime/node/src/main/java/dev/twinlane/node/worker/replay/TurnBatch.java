@@ -1,15 +1,13 @@
 package dev.twinlane.node.worker.replay;
 
-import dev.twinlane.io.JobPool.Priority;
-
-import org.jspecify.annotations.Nullable;
-
 import dev.twinlane.engine.BacklogReader;
 import dev.twinlane.engine.Prefetcher;
 import dev.twinlane.io.Job;
+import dev.twinlane.io.JobPool.Priority;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A turn for each of a few tasks, on one thread. They share the cost of a hand-over, and their
