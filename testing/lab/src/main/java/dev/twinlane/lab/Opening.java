@@ -1,4 +1,7 @@
 package dev.twinlane.lab;
+import dev.twinlane.admin.fleet.GroupStanding;
+import dev.twinlane.wire.RiskGroup;
+import dev.twinlane.wire.LimitEntry;
 
 import dev.twinlane.admin.client.Operator;
 import dev.twinlane.admin.client.Survey;
@@ -40,6 +43,7 @@ record Opening(Workload workload, Operator operator, Console console) {
           return readiness.missing(survey);
         };
     await(patience, notReady);
+    limitGroups();
     // Some links make home a bad place to trade from, so the wait for it is not insisted on.
     long giveUpNs = System.nanoTime() + HOMECOMING_NS;
     await(
@@ -49,6 +53,21 @@ record Opening(Workload workload, Operator operator, Console console) {
                 ? notReady.apply(survey)
                 : "lanes and emitters are moving home");
     console.print("Every strategy is ready at both sites. The market opens.");
+  }
+
+  private void limitGroups() throws IOException, InterruptedException {
+    List<RiskGroup> groups = workload.scenario().groups();
+    if (groups.isEmpty()) {
+      return;
+    }
+    operator.command(LimitEntry.Policy.LANE, List.of(new LimitEntry.Policy(1, groups, "lab")), START_PATIENCE);
+    await(START_PATIENCE, survey -> {
+      try {
+        return GroupStanding.read(operator, survey, PATIENCE).anyObstacle().map(what -> "a group's limit waits for " + what).orElse("");
+      } catch (IOException silent) {
+        return String.valueOf(silent.getMessage());
+      }
+    });
   }
 
   private Readiness readiness() {

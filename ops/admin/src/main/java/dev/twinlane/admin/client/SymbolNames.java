@@ -24,13 +24,18 @@ public final class SymbolNames {
   private final boolean digitsMayBeAName;
 
   public SymbolNames(@Nullable ClusterConfig config) {
-    this(config, false);
+    this(config, List.of(), false);
   }
 
-  private SymbolNames(@Nullable ClusterConfig config, boolean namesAreElsewhere) {
+  /** Knows a market's symbols, and nothing else of it. */
+  public static SymbolNames of(List<String> listed) {
+    return new SymbolNames(null, listed, false);
+  }
+
+  private SymbolNames(@Nullable ClusterConfig config, List<String> otherwise, boolean namesAreElsewhere) {
     venue = config == null ? null : Venue.of(config).orElse(null);
-    listed = venue == null ? List.of() : venue.symbols();
-    count = venue == null ? Ticks.MAX_SYMBOLS : listed.size();
+    listed = venue == null ? otherwise : venue.symbols();
+    count = venue == null && listed.isEmpty() ? Ticks.MAX_SYMBOLS : listed.size();
     for (int number = 0; number < listed.size(); number++) {
       numbers.putIfAbsent(listed.get(number), number);
     }
@@ -42,7 +47,7 @@ public final class SymbolNames {
     try {
       return new SymbolNames(config);
     } catch (BadInputException elsewhere) {
-      return new SymbolNames(null, true);
+      return new SymbolNames(null, List.of(), true);
     }
   }
 

@@ -56,6 +56,11 @@ public record GroupSpec(
     return limit == 0 ? null : limit;
   }
 
+  /** Returns the group that it states, or throws {@link BadInputException}. */
+  public RiskGroup resolve(SymbolNames symbols) {
+    return over(blank(), List.of(), symbols);
+  }
+
   /** Returns a group of this name that has no members and no limits. */
   RiskGroup blank() {
     return new RiskGroup(

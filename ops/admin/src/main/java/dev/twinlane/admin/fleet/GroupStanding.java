@@ -154,7 +154,7 @@ public final class GroupStanding {
   }
 
   /** Likewise for all limits of all groups. */
-  Optional<String> anyObstacle() {
+  public Optional<String> anyObstacle() {
     return obstacleToAll()
         .or(
             () ->

@@ -17,7 +17,7 @@ import dev.twinlane.wire.Report;
  * cost nothing, and valuing takes about a hundredth of the time at most.
  */
 public final class ShareCheck {
-  private static final int MOST_NARROW_SYMBOLS = 32;
+  private static final int MOST_NARROW_SYMBOLS = 64;
   private static final long KEPT_NS_PER_SYMBOL = 1_000;
 
   // The memory starts with the kept sum of each measure of value.

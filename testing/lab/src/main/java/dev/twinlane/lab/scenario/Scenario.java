@@ -1,4 +1,5 @@
 package dev.twinlane.lab.scenario;
+import dev.twinlane.wire.RiskGroup;
 
 import dev.twinlane.admin.toml.ClusterTable;
 import dev.twinlane.exchange.ExchangeConfig;
@@ -30,6 +31,7 @@ public record Scenario(
     Venue venue,
     List<String> symbols,
     List<StrategyGroup> strategies,
+    List<RiskGroup> groups,
     List<PlannedFault> faults) {
 
   /**
@@ -166,7 +168,7 @@ public record Scenario(
       }
     }
     return new Scenario(
-        name, seed, durationNs, measure, shape, links, venue, symbols, strategies, faults);
+        name, seed, durationNs, measure, shape, links, venue, symbols, strategies, groups, faults);
   }
 
   /** Reads and checks a file and all that it names, or throws {@link BadInputException}. */

@@ -1,4 +1,9 @@
 package dev.twinlane.lab.scenario;
+import dev.twinlane.wire.LimitEntry;
+import dev.twinlane.admin.client.SymbolNames;
+import dev.twinlane.node.lane.limits.PolicyCheck;
+import dev.twinlane.wire.RiskGroup;
+import dev.twinlane.admin.fleet.FleetFile;
 
 import static dev.twinlane.admin.toml.Section.MAX_NS;
 import static dev.twinlane.admin.toml.Section.SECOND_NS;
@@ -46,7 +51,7 @@ final class ScenarioReader {
 
   private static Scenario read(Section top, Path file, Reading reading) {
     top.allow(
-        "name,seed,duration,days,night,measure,cluster,links,market,exchange,strategies,faults"
+        "name,seed,duration,days,night,measure,cluster,links,market,exchange,strategies,groups,faults"
             .split(","));
     String name = top.has("name") ? top.text("name") : String.valueOf(file.getFileName());
     long seed = top.has("seed") ? top.whole("seed", Long.MIN_VALUE, Long.MAX_VALUE) : 1;
@@ -97,10 +102,17 @@ final class ScenarioReader {
             links,
             venue,
             ticks.symbols(),
-            groups,
+            groups, riskGroups(top, ticks.symbols()),
             faults);
     StrategyReader.checkStarts(top, scenario);
     return scenario;
+  }
+
+  private static List<RiskGroup> riskGroups(Section top, List<String> symbols) {
+    SymbolNames names = SymbolNames.of(symbols);
+    List<RiskGroup> groups = top.tables("groups").stream().map(table -> FleetFile.group(table).resolve(names)).toList();
+    top.check("groups", () -> PolicyCheck.check(new LimitEntry.Policy(1, groups, "")));
+    return groups;
   }
 
   private static Scenario.Days days(Section top, long durationNs) {
