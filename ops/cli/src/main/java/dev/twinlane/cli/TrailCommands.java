@@ -166,7 +166,8 @@ final class TrailCommands {
     @Parameters(
         arity = "0..1",
         paramLabel = "WHAT",
-        description = "orders, fills, or the venue's own updates (default: ${DEFAULT-VALUE}).")
+        description =
+            "orders, fills, denials, or the venue's own updates (default: ${DEFAULT-VALUE}).")
     String what = "orders";
 
     @Option(
@@ -316,7 +317,7 @@ final class TrailCommands {
     }
 
     private Filter filter() {
-      return Filter.parse(what, strategies, outcome, day, from, to).since(since);
+      return Filter.ofExport(what, strategies, outcome, day, from, to).since(since);
     }
 
     private void save(Response.Body csv) throws IOException {

@@ -62,6 +62,7 @@ class GroupsTest extends DashboardRig {
     asRita("restrict firm S0,S1 --undo").succeeded();
     cluster.run("rollback maker-2").succeeded();
     showsAStopAndEndsIt();
+    cluster.await("export denials --strategy maker-10", ",RESTRICTED,");
 
     cluster.powerOff("south.log");
     assertThat(asRita("set-group firm --max-gross 1").succeeded())

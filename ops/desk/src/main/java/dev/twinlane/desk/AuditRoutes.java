@@ -60,7 +60,7 @@ public record AuditRoutes(Desk desk) {
 
   private Response export(Request request) throws IOException {
     Filter filter =
-        Filter.parse(
+        Filter.ofExport(
                 request.text("what"),
                 request.text("strategy"),
                 request.text("outcome"),

@@ -1,12 +1,12 @@
 package dev.twinlane.lab;
-import dev.twinlane.admin.fleet.GroupStanding;
-import dev.twinlane.wire.RiskGroup;
-import dev.twinlane.wire.LimitEntry;
 
 import dev.twinlane.admin.client.Operator;
 import dev.twinlane.admin.client.Survey;
+import dev.twinlane.admin.fleet.GroupStanding;
 import dev.twinlane.lab.scenario.Workload;
 import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.LimitEntry;
+import dev.twinlane.wire.RiskGroup;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -60,14 +60,20 @@ record Opening(Workload workload, Operator operator, Console console) {
     if (groups.isEmpty()) {
       return;
     }
-    operator.command(LimitEntry.Policy.LANE, List.of(new LimitEntry.Policy(1, groups, "lab")), START_PATIENCE);
-    await(START_PATIENCE, survey -> {
-      try {
-        return GroupStanding.read(operator, survey, PATIENCE).anyObstacle().map(what -> "a group's limit waits for " + what).orElse("");
-      } catch (IOException silent) {
-        return String.valueOf(silent.getMessage());
-      }
-    });
+    operator.command(
+        LimitEntry.Policy.LANE, List.of(new LimitEntry.Policy(1, groups, "lab")), START_PATIENCE);
+    await(
+        START_PATIENCE,
+        survey -> {
+          try {
+            return GroupStanding.read(operator, survey, PATIENCE)
+                .anyObstacle()
+                .map(what -> "a group's limit waits for " + what)
+                .orElse("");
+          } catch (IOException silent) {
+            return String.valueOf(silent.getMessage());
+          }
+        });
   }
 
   private Readiness readiness() {

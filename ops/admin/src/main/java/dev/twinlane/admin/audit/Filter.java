@@ -71,8 +71,29 @@ public record Filter(
     return new Filter(types, strategies, time("since", time), toNs, tradingDay, true);
   }
 
+  /** Like {@link #parse}, for an export, which can also be of denials. */
+  public static Filter ofExport(
+      String what, String strategies, String outcome, String day, String from, String to) {
+    if (!what.equals(DenialCounts.LABEL)) {
+      return parse(what, strategies, outcome, day, from, to);
+    } else if (!outcome.isEmpty()) {
+      throw new BadInputException("denials have no outcome");
+    }
+    Filter times = parse(Table.FILLS.label(), strategies, "", day, from, to);
+    return new Filter(
+        List.of(), times.strategies, times.fromNs, times.toNs, times.tradingDay, false);
+  }
+
+  /** Denials are no reports, and so of no type. */
+  boolean isOfDenials() {
+    return types.isEmpty();
+  }
+
   /** Returns its table. Only a stream of events may have several. */
   public Table table() {
+    if (isOfDenials()) {
+      throw new BadInputException("denials cannot be followed");
+    }
     if (types.stream().map(Table::of).distinct().count() > 1) {
       throw new BadInputException("an export is of one kind: orders, fills or updates");
     }

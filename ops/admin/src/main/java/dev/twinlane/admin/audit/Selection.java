@@ -2,6 +2,7 @@ package dev.twinlane.admin.audit;
 
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.trail.Trail;
+import dev.twinlane.wire.AuditEntry;
 import dev.twinlane.wire.Records;
 import dev.twinlane.wire.Report;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The orders or the fills that a {@link Filter} selects: lane by lane, in the order in which they
@@ -30,7 +32,7 @@ public final class Selection {
 
   private final List<LaneReader> lanes;
   private final Filter filter;
-  private final Table table;
+  private final List<String> columns;
   private final boolean partial;
   private final long untilNs;
 
@@ -40,7 +42,7 @@ public final class Selection {
 
     this.lanes = lanes;
     this.filter = filter;
-    table = filter.table();
+    columns = filter.isOfDenials() ? DenialCounts.COLUMNS : filter.table().columns();
     untilNs =
         chosen().stream()
             .mapToLong(lane -> lane.reported.beforeNs())
@@ -56,7 +58,7 @@ public final class Selection {
   }
 
   public List<String> columns() {
-    return table.columns();
+    return columns;
   }
 
   /** Says what no site holds. Damage that only reading the rows finds is added then. */
@@ -112,8 +114,51 @@ public final class Selection {
   public void writeCsv(OutputStream out) throws IOException {
     CsvWriter csv = new CsvWriter(out);
     csv.write(columns().toArray());
-    read(row -> csv.write(row.cells()));
+    if (filter.isOfDenials()) {
+      writeDenials(csv);
+    } else {
+      read(row -> csv.write(row.cells()));
+    }
     csv.flush();
+  }
+
+  private void writeDenials(CsvWriter csv) throws IOException {
+    for (LaneReader lane : chosen()) {
+      Trail.Query times = query(lane, List.of(), false);
+      long endNs = partial ? times.toNs() : Math.min(times.toNs(), untilNs);
+      DenialCounts counts = new DenialCounts();
+      lane.read(
+          LaneReader.REGISTERS,
+          (timeNs, buffer, record) -> {
+            if (Records.entry(buffer, record) instanceof AuditEntry.Denied denied) {
+              counts.scout(denied);
+            }
+          });
+      lane.read(
+          LaneReader.REGISTERS,
+          (timeNs, buffer, record) -> {
+            if (Records.entry(buffer, record) instanceof AuditEntry.Denied denied) {
+              String name = lane.index.register(denied.strategy()).name(denied.strategy());
+              Map<String, Long> news = counts.news(denied);
+              if (timeNs >= times.fromNs()
+                  && timeNs < endNs
+                  && (filter.strategies().isEmpty() || filter.strategies().contains(name))) {
+                for (Map.Entry<String, Long> cause : news.entrySet()) {
+                  csv.write(
+                      new @Nullable Object[] {
+                        name,
+                        lane.lane,
+                        Records.position(buffer, record),
+                        Spelling.time(timeNs),
+                        cause.getKey(),
+                        cause.getValue()
+                      });
+                }
+              }
+            }
+          });
+    }
+    requireWhole();
   }
 
   /** Passes on each row. */

@@ -39,7 +39,10 @@ public enum Table {
     return Stream.of(values())
         .filter(table -> table.label().equals(label.strip()))
         .findAny()
-        .orElseThrow(() -> new BadInputException("the exports are orders, fills and updates"));
+        .orElseThrow(
+            () ->
+                new BadInputException(
+                    "the exports are orders, fills and updates, and denials, which cannot be followed"));
   }
 
   static Table of(Report.Type type) {

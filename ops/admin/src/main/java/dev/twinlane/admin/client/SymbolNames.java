@@ -32,7 +32,8 @@ public final class SymbolNames {
     return new SymbolNames(null, listed, false);
   }
 
-  private SymbolNames(@Nullable ClusterConfig config, List<String> otherwise, boolean namesAreElsewhere) {
+  private SymbolNames(
+      @Nullable ClusterConfig config, List<String> otherwise, boolean namesAreElsewhere) {
     venue = config == null ? null : Venue.of(config).orElse(null);
     listed = venue == null ? otherwise : venue.symbols();
     count = venue == null && listed.isEmpty() ? Ticks.MAX_SYMBOLS : listed.size();

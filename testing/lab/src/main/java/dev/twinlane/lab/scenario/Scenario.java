@@ -1,5 +1,4 @@
 package dev.twinlane.lab.scenario;
-import dev.twinlane.wire.RiskGroup;
 
 import dev.twinlane.admin.toml.ClusterTable;
 import dev.twinlane.exchange.ExchangeConfig;
@@ -8,6 +7,7 @@ import dev.twinlane.io.Names;
 import dev.twinlane.market.MarketConfig;
 import dev.twinlane.market.Reading;
 import dev.twinlane.server.ClusterConfig;
+import dev.twinlane.wire.RiskGroup;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Topology;

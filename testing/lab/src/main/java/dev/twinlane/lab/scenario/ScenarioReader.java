@@ -1,13 +1,10 @@
 package dev.twinlane.lab.scenario;
-import dev.twinlane.wire.LimitEntry;
-import dev.twinlane.admin.client.SymbolNames;
-import dev.twinlane.node.lane.limits.PolicyCheck;
-import dev.twinlane.wire.RiskGroup;
-import dev.twinlane.admin.fleet.FleetFile;
 
 import static dev.twinlane.admin.toml.Section.MAX_NS;
 import static dev.twinlane.admin.toml.Section.SECOND_NS;
 
+import dev.twinlane.admin.client.SymbolNames;
+import dev.twinlane.admin.fleet.FleetFile;
 import dev.twinlane.admin.toml.ClusterTable;
 import dev.twinlane.admin.toml.Listings;
 import dev.twinlane.admin.toml.Section;
@@ -15,7 +12,10 @@ import dev.twinlane.market.FileOptions;
 import dev.twinlane.market.Market;
 import dev.twinlane.market.MarketConfig;
 import dev.twinlane.market.Reading;
+import dev.twinlane.node.lane.limits.PolicyCheck;
 import dev.twinlane.wire.Instrument;
+import dev.twinlane.wire.LimitEntry;
+import dev.twinlane.wire.RiskGroup;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Ticks;
@@ -102,7 +102,8 @@ final class ScenarioReader {
             links,
             venue,
             ticks.symbols(),
-            groups, riskGroups(top, ticks.symbols()),
+            groups,
+            riskGroups(top, ticks.symbols()),
             faults);
     StrategyReader.checkStarts(top, scenario);
     return scenario;
@@ -110,7 +111,8 @@ final class ScenarioReader {
 
   private static List<RiskGroup> riskGroups(Section top, List<String> symbols) {
     SymbolNames names = SymbolNames.of(symbols);
-    List<RiskGroup> groups = top.tables("groups").stream().map(table -> FleetFile.group(table).resolve(names)).toList();
+    List<RiskGroup> groups =
+        top.tables("groups").stream().map(table -> FleetFile.group(table).resolve(names)).toList();
     top.check("groups", () -> PolicyCheck.check(new LimitEntry.Policy(1, groups, "")));
     return groups;
   }
