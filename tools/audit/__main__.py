@@ -13,7 +13,7 @@ from pathlib import Path
 
 from . import runner
 from .drawn import drawn
-from .operated import across, maintained, operated, rebuilt
+from .operated import across, grouped, maintained, operated, rebuilt
 from .scenario import Scenario
 from .stories import late_reports, sick_leaders, storm, takeovers
 from .sweep import swept, untimed
@@ -76,6 +76,8 @@ def _parser() -> argparse.ArgumentParser:
     add("--seeds", type=lambda text: _pair("..", text), metavar="A..B", help="random scenarios")
     add("--operated", type=lambda text: _pair("..", text), metavar="A..B",
         help="random scenarios in which operators give commands")  # fmt: skip
+    add("--grouped", type=lambda text: _pair("..", text), metavar="A..B",
+        help="random scenarios in which strategies press on their groups' limits")  # fmt: skip
     add("--storms", type=lambda text: _pair("..", text), metavar="A..B",
         help="random scenarios whose faults strike the sockets of a FIX venue")  # fmt: skip
     add("--takeovers", action="store_true", help="each way to lose the holder of a FIX login")
@@ -139,6 +141,9 @@ def _chosen(options: argparse.Namespace) -> list[Scenario]:
     if options.operated:
         first, last = options.operated
         scenarios += [operated(s, {}, SHORT_TICKS_PER_SECOND) for s in range(first, last + 1)]
+    if options.grouped:
+        first, last = options.grouped
+        scenarios += [grouped(seed, STORM_TICKS_PER_SECOND) for seed in range(first, last + 1)]
     if options.seeds:
         first, last = options.seeds
         scenarios += [drawn(seed, {}, PEAK_TICKS_PER_SECOND) for seed in range(first, last + 1)]

@@ -2,10 +2,11 @@
 
 from __future__ import annotations
 
+from collections import Counter
 from collections.abc import Callable, Iterator
 
-from . import availability, books, changes, days, fates, halts, limits, logins, reductions
-from . import safety, sweep, timing, trail
+from . import availability, books, changes, days, fates, firm, halts, limits, logins, reductions
+from . import safety, stream, sweep, timing, trail
 from .faults import SITES
 from .operators import READS
 from .record import Record, seconds
@@ -55,6 +56,8 @@ CHECKS: dict[str, tuple[Callable[[Record], Iterator[str]], ...]] = {
         limits.within_position,
         limits.only_resume_resets_a_runaway,
     ),
+    "groups": (firm.no_group_passes_a_limit, firm.restricted_symbols_only_close),
+    "self-trade": (firm.firm_never_meets_itself,),
     "reduce-only": (reductions.answers_are_true, reductions.only_positions_shrink),
     "days": (days.each_day_in_turn, days.no_order_outlives_its_day),
     "trail": (
@@ -63,6 +66,7 @@ CHECKS: dict[str, tuple[Callable[[Record], Iterator[str]], ...]] = {
         trail.polls_miss_nothing,
         trail.explanations_agree,
     ),
+    "stream": (stream.has_the_venues_fills, stream.has_each_outcome_once),
     "actions": (trail.actions_are_recorded,),
     "failover": (timing.trades_through_faults, timing.ready_means_a_site_can_be_lost),
     "resume": (timing.trades_again,),
@@ -110,7 +114,9 @@ def hazards(record: Record) -> dict[str, int]:
     tested = [intent for intent in own if intent["kind"] != "cancel"]
     latches = {(i["strategy"], i["price"]) for i in tested if i["quantity"] == "1"}
     seats = {(strategy, worker) for (strategy, _), worker in record.holders.items()}
+    pressed = Counter(kind for _, kind, part in firm.uses(record) if part > 0.8)
     return {
+        **{f"orders near a group's {kind} limit": count for kind, count in pressed.items()},
         "commands confirmed": given.count(0),
         "commands unconfirmed": given.count(1),
         "commands refused": given.count(2),
@@ -129,6 +135,7 @@ def hazards(record: Record) -> dict[str, int]:
         "polls of fills that named their end": sum(
             bool(answer.body.get("until")) for answer in record.answers
         ),
+        "events streamed": len(record.streamed or ()),
         "explanations": len(record.trail.stories),
         "strategies moved": len(seats) - len(record.workers),
         "replicas that fell behind alone": record.fell_behind,

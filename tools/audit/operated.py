@@ -8,7 +8,7 @@ import zlib
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import replace
 
-from . import limits
+from . import firm, limits
 from .changes import PROBE_NOTIONAL
 from .drawn import LOGS, draw_calendar, draw_faults
 from .faults import SITES, Fault, members
@@ -17,6 +17,7 @@ from .scenario import Scenario, Table, under_load
 
 WORKERS = 2
 PROBES = 4
+GLUTTONS = 6
 ROGUE = f"{limits.ROGUE}-late"
 # Faults and commands end this long before the close. The last halts are lifted in that time.
 CALM_END_S = 12.0
@@ -50,6 +51,50 @@ def operated(seed: int, cluster: Table, peak_ticks_per_second: int) -> Scenario:
         under_load(name, seed, duration, WORKERS, faults, settings, peak_ticks_per_second, days)
     )
     return replace(scenario, shifts=draw_shifts(rng, scenario, logs))
+
+
+def grouped(seed: int, peak_ticks_per_second: int) -> Scenario:
+    """Gluttons press on their groups' limits, while one operator changes those and one moves them."""
+    rng = random.Random(f"grouped {seed}")
+    duration, first = 36, 6
+    faults = [
+        replace(fault, start=fault.start + first, end=fault.end + first)
+        for fault in draw_faults(rng, WORKERS, LOGS[:1], duration - CALM_END_S - first)
+    ]
+    settings = {"lanes": rng.choice([2, 4]), "failure_timeout": rng.choice(["100ms", "200ms"])}
+    name = f"grouped-{seed}"
+    scenario = under_load(name, seed, duration, WORKERS, faults, settings, peak_ticks_per_second)
+    risk, others = [Step(0, ("found",), insist=True)], []
+    for at in range(first, duration, 4):
+        shares = f"{firm.SYMBOL}={rng.choice([200, 400, 600, firm.MAX_POSITION])}"
+        risk.append(Step(at, ("set-group", firm.POSITION_GROUP, "--max-position", shares)))
+        undo = rng.choice([(), ("--undo",)])
+        risk.append(Step(at + 2, ("restrict", firm.POSITION_GROUP, "S1", *undo)))
+        member = f"{firm.GLUTTON}-{rng.randrange(GLUTTONS)}"
+        others.append(Step(at + rng.random(), ("move", member, str(rng.randint(1, WORKERS)))))
+    return replace(scenario, shifts=[risk, others])
+
+
+def firm_file() -> str:
+    """The groups come in one file with their members, which they must bind from the first order."""
+    tables = [
+        f"""[[strategies]]
+name = "{firm.GLUTTON}-{n}"
+jar = "{PROBE_JAR}"
+class = "{firm.GLUTTON}"
+symbols = ["S0", "S1", "S2"]
+home = "{SITES[n % 2]}"
+parameters = {{ turn_ms = {700 + 450 * n} }}
+"""
+        for n in range(GLUTTONS)
+    ]
+    position = f"max_position = {{ {firm.SYMBOL} = {firm.MAX_POSITION} }}"
+    groups = {firm.POSITION_GROUP: ("*", position)}
+    groups |= {k: (ends, f"max_{k} = {firm.MAX_VALUE[k]}") for k, ends in firm.VALUED.items()}
+    for name, (ends, limit) in groups.items():
+        names = [f"{firm.GLUTTON}-{end}" for end in ends]
+        tables.append(f'[[groups]]\nname = "{name}"\nstrategies = {names}\n{limit}\n')
+    return "\n".join(tables)
 
 
 def across(seed: int, peak_ticks_per_second: int) -> Scenario:

@@ -21,6 +21,7 @@ COMMANDS = "commands.jsonl"
 PROBE_JAR = "probe.jar"
 # The same classes under another hash, so that deploying it must move a jar.
 LATE_JAR = "late.jar"
+FIRM_FILE = "firm.toml"
 EXPORT = "export-{}.csv"
 DEPLOYING = "Deploying "
 OPENING = "The market opens."
@@ -159,6 +160,8 @@ def _run(
 ) -> tuple[int, str]:
     if words[0] == "apply":
         words = _fleet_file(words, directory.with_name(f"{directory.name}-{author}.toml"))
+    elif words[0] == "found":
+        words = ("apply", FIRM_FILE, "--yes")
     signatures = {
         "status": (),
         "export": ("--out", f"{directory.name}/{EXPORT.format(author)}"),

@@ -16,7 +16,7 @@ from . import wire
 from .faults import ALLOWANCE_S, Fault, merged
 from .inquiry import FILLS, FINAL, STORY
 from .operators import COMMANDS, EXPORT, OPENED, Command
-from .watcher import ANSWERS, LOOKS, Answer, Look
+from .watcher import ANSWERS, LOOKS, STREAMED, Answer, Look
 
 Row = dict[str, str]
 
@@ -137,6 +137,8 @@ class Record:
     fix: bool = False
     logins: list[Row] = field(default_factory=list)
     writes: list[wire.Write] = field(default_factory=list)
+    # The events that a reader of the stream got, if there was one.
+    streamed: list[Row] | None = None
 
     @cached_property
     def written(self) -> dict[str, list[wire.Write]]:
@@ -226,6 +228,7 @@ def read(directory: Path, grace: float) -> Record:
     holds = _HOLD.findall(printed)
     intents, fix = rows("intents"), run.get("fix", False)
     answers = [Answer(**json.loads(line)) for line in _lines(directory / ANSWERS)]
+    stream = directory / STREAMED
     return Record(
         seconds(run["duration_ns"]),
         faults,
@@ -265,6 +268,7 @@ def read(directory: Path, grace: float) -> Record:
         fix,
         rows("logins") if fix else [],
         _writes(directory) if fix else [],
+        [*map(json.loads, _lines(stream))] if stream.exists() else None,
     )
 
 

@@ -15,7 +15,7 @@ from pathlib import Path
 from statistics import median
 
 from .. import shares
-from . import checker, inquiry, operators, record, watcher
+from . import checker, inquiry, operated, operators, record, watcher
 from .operators import TWINLANE
 from .scenario import Scenario
 
@@ -56,6 +56,7 @@ def prepare(scenarios: Sequence[Scenario], out: Path) -> None:
     out.mkdir(parents=True, exist_ok=True)
     if any(scenario.shifts for scenario in scenarios):
         operators.build_probe(out)
+        (out / operators.FIRM_FILE).write_text(operated.firm_file(), encoding="utf-8")
 
 
 def run_all(scenarios: Sequence[Scenario], out: Path, jobs: int | None, keep: bool) -> list[Result]:

@@ -7,7 +7,7 @@ import math
 from collections import defaultdict
 from collections.abc import Iterator
 
-from . import changes, days, halts, logins, reductions
+from . import changes, days, firm, halts, logins, reductions
 from .faults import ALLOWANCE_S, KILLS, SITES, STOP_ERROR_S, STOP_LIMIT_S
 from .faults import Fault, Phase, merged, phases
 from .record import Record, Row, seconds
@@ -206,7 +206,9 @@ def due(record: Record, start: float, end: float) -> set[str]:
     return {
         strategy
         for strategy, held in logins.holdups(record).items()
-        if not any(since < end and end - until < ORDER_GAP_S for since, until in held)
+        # A group may leave a member no room for as long as the others use it.
+        if not strategy.startswith(firm.GLUTTON)
+        and not any(since < end and end - until < ORDER_GAP_S for since, until in held)
         and not any(
             since < end and start < until
             for since, until in (

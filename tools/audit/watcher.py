@@ -9,9 +9,10 @@ import http.client
 import io
 import itertools
 import json
+import random
 import subprocess
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict, dataclass
 from pathlib import Path
@@ -21,11 +22,14 @@ from .operators import await_open
 
 LOOKS = "looks.jsonl"
 ANSWERS = "answers.jsonl"
+STREAMED = "stream.jsonl"
 BOOKS = ("positions", "open-orders", "exposure", "status")
 POLLED = "export/fills"
 EVERY_S = 0.25
 POLL_EVERY_S = 0.5
 PATIENCE_S = 1.0
+# The reader of the stream hangs up within this time, at any event.
+STAY_S = 3.0
 # A desk shares the fate of its site, and a silent one says nothing false.
 SILENCE = (OSError, http.client.HTTPException, ValueError, KeyError)
 
@@ -59,15 +63,17 @@ def watch(lab: subprocess.Popen[bytes], directory: Path, books: bool) -> None:
     desks = json.loads((directory / "cluster.json").read_bytes())["desks"]
     basic = base64.b64encode((directory / "credentials").read_bytes().strip()).decode()
 
-    def fetch(desk: str, route: str) -> tuple[http.client.HTTPResponse, bytes]:
+    @contextlib.contextmanager
+    def ask(desk: str, route: str) -> Iterator[http.client.HTTPResponse]:
         host, port = desks[desk]["host"], desks[desk]["listen"]["port"]
-        connection = http.client.HTTPConnection(host, port, PATIENCE_S)
-        try:
+        with contextlib.closing(http.client.HTTPConnection(host, port, PATIENCE_S)) as connection:
             connection.request("GET", route, headers={"Authorization": f"Basic {basic}"})
-            response = connection.getresponse()
+            with connection.getresponse() as response:
+                yield response
+
+    def fetch(desk: str, route: str) -> tuple[http.client.HTTPResponse, bytes]:
+        with ask(desk, route) as response:
             return response, response.read()
-        finally:
-            connection.close()
 
     def get(desk: str, route: str) -> Any:
         return json.loads(fetch(desk, route)[1])
@@ -118,11 +124,43 @@ def watch(lab: subprocess.Popen[bytes], directory: Path, books: bool) -> None:
             time.sleep(POLL_EVERY_S)
         return answers
 
-    with ThreadPoolExecutor(2 * len(desks) + 1) as pool:
-        polls = pool.submit(poll_fills)
+    def read_stream() -> list[str]:
+        """Resumes at the other desk from the last whole event, as a risk system would."""
+        rows, cursor = [], ""
+        for desk in itertools.cycle(desks if books else ()):
+            if lab.poll() is not None:
+                break
+            leave = time.monotonic() + random.uniform(0, STAY_S)
+            route = "/api/stream" + (cursor and f"?after={cursor}")
+            with contextlib.suppress(*SILENCE), ask(desk, route) as response:
+                for event in _events(response):
+                    if event["event"] != "alive":
+                        heard = {"event": event["event"], "read": time.monotonic() - opened}
+                        rows.append(json.dumps(json.loads(event["data"]) | heard) + "\n")
+                    cursor = event.get("id", cursor)
+                    if time.monotonic() > leave:
+                        break
+            time.sleep(0.02)
+        return rows
+
+    with ThreadPoolExecutor(2 * len(desks) + 2) as pool:
+        polls, streamed = pool.submit(poll_fills), pool.submit(read_stream)
         looks, answers = pool.map(follow, desks), pool.map(take_stock, desks)
         _write(directory / LOOKS, sorted(itertools.chain(*looks), key=lambda look: look.time))
         _write(directory / ANSWERS, itertools.chain(*answers, polls.result()))
+        if books:
+            (directory / STREAMED).write_text("".join(streamed.result()), encoding="utf-8")
+
+
+def _events(lines: Iterable[bytes]) -> Iterator[dict[str, str]]:
+    fields: dict[str, str] = {}
+    for line in lines:
+        if line == b"\n":
+            yield fields
+            fields = {}
+        else:
+            name, _, value = line.decode().rstrip("\n").partition(": ")
+            fields[name] = value
 
 
 def _write(path: Path, items: Iterable[Look | Answer]) -> None:

@@ -1,0 +1,115 @@
+"""Each planted breach of a group's limit, of self-trade prevention or of the stream is caught."""
+
+from __future__ import annotations
+
+import unittest
+from collections.abc import Sequence
+
+from . import firm, stream
+from .operators import Command
+from .record import PRICE_UNIT, Record, Row
+from .test_checker import SECOND
+
+
+def traded(*orders: tuple[int, str, int, float], commands: Sequence[Command] = ()) -> Record:
+    """One order a second: its glutton, symbol, shares bought and price. They all rest."""
+    record = Record(20, [], {}, [], [], [], [], [], commands=list(commands))
+    for second, (member, symbol, shares, price) in enumerate(orders, 1):
+        time, quantity = str(second * SECOND), str(abs(shares))
+        row = {"time_ns": time, "strategy": f"Glutton-{member}", "symbol": symbol}
+        row["order_id"] = str(second)
+        record.book.append(row | {"bought": "0", "leaves": quantity})
+        record.exchange.append(row | {
+            "event": "order", "kind": "new", "result": "accepted", "cause_time_ns": time,
+            "side": "buy" if shares > 0 else "sell", "quantity": quantity,
+            "price": str(round(price * PRICE_UNIT)),
+        })  # fmt: skip
+    return record
+
+
+def end(record: Record, index: int, bought: int) -> Record:
+    """Fills or cancels an order as soon as it has come."""
+    record.book.insert(index + 1, record.book[index] | {"bought": str(bought), "leaves": "0"})
+    return record
+
+
+def passed(record: Record) -> set[str]:
+    return {breach.split()[8] for breach in firm.no_group_passes_a_limit(record)}
+
+
+class GroupTest(unittest.TestCase):
+    def test_working_orders_count_as_filled_and_a_short_makes_no_room(self) -> None:
+        self.assertEqual(set(), passed(traded((0, "S0", 1000, 1), (4, "S0", 500, 1))))
+        over = ((0, "S0", 1000, 1), (1, "S0", -900, 2), (4, "S0", 501, 1))
+        self.assertEqual({"position"}, passed(traded(*over)))
+        self.assertEqual({"position"}, passed(end(traded(*over), 0, bought=1000)))
+        self.assertEqual(set(), passed(end(traded(*over), 0, bought=0)))
+
+    def test_gross_adds_both_sides_and_net_offsets_only_within_a_member(self) -> None:
+        self.assertEqual({"gross"}, passed(traded((0, "S1", 1600, 100), (1, "S2", -1600, 100))))
+        for buyer, sold, limits in ((3, -900, set()), (4, -900, {"net"}), (3, 0, {"net"})):
+            record = traded((3, "S1", -900, 100), (buyer, "S2", 1600, 100))
+            self.assertEqual(limits, passed(end(record, 0, bought=sold)))
+
+    def test_a_lower_limit_binds_once_it_is_confirmed(self) -> None:
+        words = ("set-group", "shares", "--max-position", "S0=200")
+        for answered, code, limits in ((0.2, 0, {"position"}), (0.2, 1, set()), (2, 0, set())):
+            lowering = Command("op", words, 0, answered, code, "")
+            self.assertEqual(limits, passed(traded((0, "S0", 300, 1), commands=[lowering])))
+
+    def test_a_restricted_symbol_may_only_be_closed(self) -> None:
+        restriction = Command("op", ("restrict", "shares", "S1"), 1.1, 1.2, 0, "")
+        for shares, breach in ((-100, False), (-101, True), (1, True)):
+            record = traded((0, "S1", 100, 1), (0, "S1", shares, 1), commands=[restriction])
+            self.assertEqual(breach, any(firm.restricted_symbols_only_close(end(record, 0, 100))))
+
+    def test_no_two_of_the_firms_orders_rest_crossed(self) -> None:
+        def meets(price: float, cancelled: bool = False, replaced_at: float = 0) -> bool:
+            record = traded((0, "S0", 5, 10), (1, "S0", -5, price), (2, "S1", 5, 1))
+            if replaced_at:
+                terms = {"kind": "replace", "price": str(round(replaced_at * PRICE_UNIT))}
+                record.exchange.insert(2, record.exchange[1] | terms | {"order_id": "r"})
+                record.book.insert(2, record.book[1])
+            return any(firm.firm_never_meets_itself(end(record, 1, 0) if cancelled else record))
+
+        self.assertFalse(meets(10.01))
+        self.assertTrue(meets(10))
+        self.assertFalse(meets(10, cancelled=True))
+        self.assertTrue(meets(10.01, replaced_at=9.99))
+
+
+class StreamTest(unittest.TestCase):
+    def test_a_fill_that_is_missed_repeated_or_changed_is_caught(self) -> None:
+        record = end(traded((0, "S0", -5, 1)), 0, bought=-5)
+        fill = record.exchange[0] | {"event": "fills"}
+        bust = fill | {"quantity": "-5"}
+        record.book.append(record.book[-1] | {"bought": "5"})
+        read: list[Row]
+        for read, breach in (
+            ([fill, bust], False),
+            ([], True),
+            ([fill], True),
+            ([bust, fill], True),
+            ([fill, bust, bust], True),
+            ([fill | {"quantity": "4"}, bust], True),
+            ([fill, bust, fill | {"order_id": "x"}], True),
+        ):
+            record.streamed = read
+            self.assertEqual(breach, any(stream.has_the_venues_fills(record)), read)
+
+    def test_a_correction_at_a_fix_venue_needs_both_its_halves_once(self) -> None:
+        record = end(traded((0, "S0", 6, 1)), 0, bought=6)
+        record.fix = True
+        record.book.append(record.book[-1] | {"bought": "-2"})
+        fill = record.exchange[0] | {"event": "fills"}
+        bust = fill | {"quantity": "-6", "kind": "bust", "reason": "correction"}
+        anew = fill | {"quantity": "4"}
+        for read in ([bust, anew], [bust], [anew], [bust, bust, anew], [bust, anew, anew]):
+            record.streamed = [fill, *read]
+            self.assertEqual(read != [bust, anew], any(stream.has_the_venues_fills(record)))
+
+    def test_an_outcome_that_is_missed_repeated_or_changed_is_caught(self) -> None:
+        record = traded((0, "S0", 5, 1))
+        for outcomes in (["accepted"], [], ["accepted"] * 2, ["accepted", "cancelled-unsent"]):
+            record.streamed = [{"event": "orders", "order_id": "1", "outcome": o} for o in outcomes]
+            self.assertEqual(outcomes != ["accepted"], any(stream.has_each_outcome_once(record)))
