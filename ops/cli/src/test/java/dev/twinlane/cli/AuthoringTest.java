@@ -270,4 +270,23 @@ class AuthoringTest {
         .map(line -> List.of(line.split(",", -1)))
         .toList();
   }
+
+  @Test
+  void aBacktestBooksEveryKindOfOrderThroughBustsAndCorrections() throws IOException {
+    StringBuilder ticks = new StringBuilder("time,symbol,price,size\n");
+    for (int second = 10; second < 60; second++) {
+      ticks.append("9:30:").append(second).append(",A,10,500\n");
+    }
+    Files.writeString(directory.resolve("flat.csv"), ticks);
+
+    assertThat(
+            run("backtest --class dev.twinlane.examples.Certifier --param repeat=true --param pace=5ms --surprise-ratio 0.5 --data DIR/flat.csv --out DIR/flat --jar "
+                    + EXAMPLES)
+                .succeeded())
+        .doesNotContain("PAUSED");
+    List<String> trades = Files.readAllLines(directory.resolve("flat/trades.csv"));
+    assertThat(trades).hasSizeGreaterThan(50).anyMatch(row -> row.contains(",buy,-1,"));
+    String position = trades.get(trades.size() - 1).split(",", -1)[5];
+    assertThat(directory.resolve("flat/pnl.csv")).content().contains("A," + position + ",");
+  }
 }
