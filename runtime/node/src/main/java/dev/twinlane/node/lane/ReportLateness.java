@@ -12,8 +12,9 @@ final class ReportLateness {
 
   private long latestNs;
 
-  ReportLateness(Appender appender) {
+  ReportLateness(Appender appender, boolean hasReplicas) {
     this.appender = appender;
+    told = hasReplicas ? null : ReportsLate.OVER;
   }
 
   /**

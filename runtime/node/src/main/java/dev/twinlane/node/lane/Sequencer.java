@@ -94,7 +94,7 @@ final class Sequencer {
     this.reports = new Reports(inputs, Math.max(64, window / 16));
     early = new EarlyReports(settings.readyLagNs());
     watch = new FeedWatch(settings.readyLagNs());
-    lateness = new ReportLateness(appender);
+    lateness = new ReportLateness(appender, !state.strategies().isEmpty());
     backlogClockNs = settings.readyLagNs();
     version = state.versionToLead();
     session = state.session;
