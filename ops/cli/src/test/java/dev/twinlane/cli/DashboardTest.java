@@ -30,6 +30,7 @@ class DashboardTest extends DashboardRig {
 
     showsAHealthyCluster();
     sortsAndFilters();
+    showsFillsAsTheyCome();
     saysWhenItsViewIsOldOrCannotBeDrawn();
     nobodyElseCanChangeAnything();
     haltsOneStrategyForAReasonThatStaysText();
@@ -64,6 +65,16 @@ class DashboardTest extends DashboardRig {
     assertThat(page.locator("#charts canvas")).hasCount(2);
     assertThat(button("Total P&L")).isVisible();
     assertThat(page.locator("#timeline time").first()).containsText("UTC");
+  }
+
+  private void showsFillsAsTheyCome() {
+    button("Fills").click();
+    Locator newest = page.locator("#fills tbody tr").first();
+    assertThat(newest).containsText(Pattern.compile("fillS\\d+(buy|sell)\\d"));
+    assertThat(newest).not().hasText(newest.textContent());
+    String order = newest.locator("td").nth(8).textContent();
+    assertThat(cluster.run("export fills --partial").succeeded()).contains(order);
+    button("Close view").click();
   }
 
   private void sortsAndFilters() {

@@ -2,8 +2,10 @@ package dev.twinlane.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.admin.client.Credentials;
 import dev.twinlane.admin.client.Operator;
 import dev.twinlane.admin.client.StrategyClient;
+import dev.twinlane.desk.client.ApiClients;
 import dev.twinlane.io.Versions;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
@@ -14,6 +16,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.agrona.CloseHelper;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,6 +31,12 @@ class DeskTest {
   private static final int COPIES = 140;
 
   @TempDir Path directory;
+  private StreamReaders readers;
+
+  @AfterEach
+  void stopReading() {
+    CloseHelper.close(readers);
+  }
 
   @Test
   void usersWatchAndSteerAClusterThroughEitherDeskOrNone() throws Exception {
@@ -51,6 +61,9 @@ class DeskTest {
       as(ann, "open-market --operator eve").succeeded();
       cluster.awaitStatus("(141 from north, 0 from south), 141 with");
       cluster.await("positions maker", "\nmaker ");
+      readers = new StreamReaders(vic);
+      as(vic, "export fills --follow --after AAAA").refused("the cursor is malformed");
+      assertThat(get(vic, "/healthz")).isEqualTo("{\"ok\":true}");
 
       assertThat(as(vic, "status --json").succeeded())
           .contains("\"replicas\" : 141", "idle-140", "\"alarms\" : [");
@@ -100,6 +113,8 @@ class DeskTest {
           .contains(" accepted ", "The last 3 of ");
       assertThat(as(vic, "cancelled idle-1 --json").succeeded()).contains("\"total\" : 0");
       as(vic, "orders --recent --limit 0").refused("from 1 to 10000");
+      assertThat(get(vic, "/metrics"))
+          .containsPattern("twinlane_strategy_fills_total\\{strategy=\"maker\"} [1-9]");
       cluster.run("user revoke ann").succeeded();
       as(ann, "snapshot south").refused("refused the credentials");
 
@@ -127,6 +142,7 @@ class DeskTest {
               "eve via ann open-market done",
               "dee via ann deploy done")
           .doesNotContain(" vic halt");
+      readers.assertMatch(cluster.run("export fills --partial").out());
     }
   }
 
@@ -138,6 +154,13 @@ class DeskTest {
         cluster.run("user add " + name + " --role " + role).succeeded());
     Files.copy(directory.resolve("cluster.json"), home.resolve("cluster.json"));
     return home;
+  }
+
+  private static String get(Path user, String path) throws IOException {
+    try (ApiClients api =
+        new ApiClients(user, Credentials.read(user.resolve("credentials")), System.err)) {
+      return api.best().ask(path, null, Duration.ofSeconds(30)).text();
+    }
   }
 
   private static Outcome as(Path user, String line) {

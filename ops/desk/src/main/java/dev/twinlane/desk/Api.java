@@ -34,6 +34,7 @@ final class Api {
 
     routes.addAll(new AuditRoutes(desk).routes());
     routes.addAll(new StreamRoutes(desk).routes());
+    routes.addAll(new LatestFills(desk).routes());
     routes.addAll(new AccessRoutes(desk).routes());
     return routes;
   }

@@ -1,6 +1,7 @@
 package dev.twinlane.desk;
 
 import dev.twinlane.admin.client.Basis;
+import dev.twinlane.admin.client.Survey;
 import dev.twinlane.admin.fleet.Fleet;
 import dev.twinlane.admin.fleet.GroupSpec;
 import dev.twinlane.admin.fleet.GroupStanding;
@@ -8,6 +9,7 @@ import dev.twinlane.api.Prices;
 import dev.twinlane.api.Side;
 import dev.twinlane.desk.http.Reply;
 import dev.twinlane.desk.http.Route;
+import dev.twinlane.desk.monitor.Trading;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.node.lane.limits.GroupBook;
 import dev.twinlane.node.lane.state.Stake;
@@ -75,31 +77,16 @@ public record GroupRoutes(Desk desk) {
     List<String> notes = new ArrayList<>();
     for (GroupBook book : standing.books()) {
       RiskGroup group = book.group();
-      int members = book.members().size();
-      bounds(group)
+      uses(standing, book)
           .forEach(
-              (measure, limit) -> {
-                long used = book.used(measure);
-                listing.add(
-                    group.name(),
-                    members,
-                    label(measure),
-                    amount(measure, used),
-                    amount(measure, limit),
-                    state(
-                        standing.obstacle(book, measure, limit),
-                        used > limit ? "over" : "in force"));
-              });
-      if (group.maxDayLoss() != 0) {
-        long loss = Math.max(0, group.lossStop().baseline(book.day()) - book.dayPnl());
-        listing.add(
-            group.name(),
-            members,
-            "day loss",
-            loss / Prices.UNIT,
-            group.maxDayLoss(),
-            state(standing.obstacleToAll(), group.lossStop().stopped() ? "stopped" : "in force"));
-      }
+              use ->
+                  listing.add(
+                      use.group(),
+                      use.strategies(),
+                      use.limit(),
+                      use.used(),
+                      use.max(),
+                      use.state()));
       GroupSpec spec = GroupSpec.of(group, desk.symbols());
       if (!spec.restricted().isEmpty()) {
         notes.add(
@@ -131,6 +118,52 @@ public record GroupRoutes(Desk desk) {
             "seen",
             standing.shown().positions()),
         notes.toArray(String[]::new));
+  }
+
+  /** Returns the use of every limit, or nothing unless all of it is known. */
+  List<Trading.LimitUse> uses(Survey survey, Duration timeout) {
+    try {
+      GroupStanding standing = GroupStanding.read(desk.operator(), survey, timeout);
+      return standing.gaps().isEmpty()
+          ? standing.books().stream().flatMap(book -> uses(standing, book).stream()).toList()
+          : List.of();
+    } catch (IOException outOfReach) {
+      return List.of();
+    }
+  }
+
+  private List<Trading.LimitUse> uses(GroupStanding standing, GroupBook book) {
+    List<Trading.LimitUse> uses = new ArrayList<>();
+    RiskGroup group = book.group();
+    int members = book.members().size();
+    bounds(group)
+        .forEach(
+            (measure, limit) -> {
+              long used = book.used(measure);
+              uses.add(
+                  new Trading.LimitUse(
+                      group.name(),
+                      members,
+                      label(measure),
+                      amount(measure, used),
+                      amount(measure, limit),
+                      state(
+                          standing.obstacle(book, measure, limit),
+                          used > limit ? "over" : "in force")));
+            });
+    if (group.maxDayLoss() != 0) {
+      long loss = Math.max(0, group.lossStop().baseline(book.day()) - book.dayPnl());
+      uses.add(
+          new Trading.LimitUse(
+              group.name(),
+              members,
+              "day loss",
+              loss / Prices.UNIT,
+              group.maxDayLoss(),
+              state(
+                  standing.obstacleToAll(), group.lossStop().stopped() ? "stopped" : "in force")));
+    }
+    return uses;
   }
 
   private String selfTradeNote(GroupStanding standing) {

@@ -1,5 +1,6 @@
 package dev.twinlane.desk;
 
+import dev.twinlane.admin.client.Appraisal;
 import dev.twinlane.admin.health.AlertKind;
 import dev.twinlane.admin.health.Health.StrategyHealth;
 import dev.twinlane.desk.http.Reply;
@@ -12,7 +13,9 @@ import dev.twinlane.desk.monitor.LatencySeries;
 import dev.twinlane.desk.monitor.Metrics;
 import dev.twinlane.desk.monitor.Monitor;
 import dev.twinlane.desk.monitor.Timeline;
+import dev.twinlane.desk.monitor.Trading;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -20,6 +23,7 @@ import java.util.List;
 record MonitorRoutes(Desk desk) {
 
   private static final int MAX_EVENTS = 5000;
+  private static final Duration PATIENCE = Duration.ofMillis(700);
 
   record Events(List<Timeline.Item> events) {}
 
@@ -82,6 +86,11 @@ record MonitorRoutes(Desk desk) {
   private Response metrics(Request request) throws IOException {
     Monitor monitor = desk.monitor();
     View view = desk.views().latest();
-    return Response.of(Metrics.CONTENT_TYPE, Metrics.text(monitor, view.survey(), view.health()));
+    Trading trading =
+        new Trading(
+            Appraisal.gather(desk.operator(), view.survey(), PATIENCE),
+            new GroupRoutes(desk).uses(view.survey(), PATIENCE));
+    return Response.of(
+        Metrics.CONTENT_TYPE, Metrics.text(monitor, view.survey(), view.health(), trading));
   }
 }

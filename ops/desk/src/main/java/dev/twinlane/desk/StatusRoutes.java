@@ -15,6 +15,7 @@ import dev.twinlane.io.Site;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -35,6 +36,7 @@ public record StatusRoutes(Desk desk) {
   List<Route> routes() {
     return List.of(
         Route.report("/api/status", this::status, "fresh"),
+        Route.get(Route.HEALTH, this::health),
         Route.get("/api/reach", this::reach),
         Route.get("/api/now", this::now, "seen", "seconds"));
   }
@@ -56,6 +58,12 @@ public record StatusRoutes(Desk desk) {
     Duration time = Duration.ofSeconds(request.number("seconds", 0, 2L * Timeouts.MAX_SECONDS, 30));
     List<Long> seen = request.flag("seen") ? Basis.now(desk.operator()).positions() : List.of();
     return Response.json(new Now(seen, Deadline.after(time)));
+  }
+
+  private Response health(Request request) throws IOException {
+    return desk.views().latest().survey().isLed(desk.config().topology().lanes())
+        ? Response.json(Map.of("ok", true))
+        : Response.problem(503, "a lane has no leader in reach of this desk");
   }
 
   private Response reach(Request request) throws IOException {

@@ -77,7 +77,9 @@ class AccessTest {
     assertThat(desk.routes())
         .map(Route::path)
         .contains("/", "/web/{file}", "/api/status", "/api/halt");
-    for (Route route : desk.routes()) {
+    assertThat(send(null, "GET", Route.HEALTH, "").body()).contains("no leader in reach");
+    for (Route route :
+        desk.routes().stream().filter(one -> !one.path().equals("/healthz")).toList()) {
       for (Credentials credentials : wrong) {
         HttpResponse<String> answer = send(credentials, route.method(), path(route), "{}");
 

@@ -42,6 +42,7 @@ final class LaneStream {
   private long firstDeployedAt = Long.MAX_VALUE;
   private int lineage;
   private boolean started;
+  private boolean reached;
   private long reachedNs;
   private long withinLogNs;
   private long lookAtNs;
@@ -68,7 +69,7 @@ final class LaneStream {
       lookAtNs = nowNs;
     }
     LiveLane.Window window = live.window();
-    boolean reached = window.next() > 0 && led.test(index.lane);
+    reached = window.next() > 0 && led.test(index.lane);
     if (reached && place.position == 0) {
       place.position = window.next();
       cancellationsFrom = place.position;
@@ -83,6 +84,10 @@ final class LaneStream {
           "the cursor is beyond the log: it names position %d of lane %d, which ends at %d"
               .formatted(place.position, index.lane, live.logEnd() - 1));
     }
+  }
+
+  boolean isReached() {
+    return reached;
   }
 
   /** Reads a bounded part, and returns whether it got any further. */

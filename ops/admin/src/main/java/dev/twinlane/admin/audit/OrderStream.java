@@ -70,6 +70,11 @@ public final class OrderStream implements AutoCloseable {
     return cursor.places.stream().allMatch(place -> place.position > 0);
   }
 
+  /** Returns whether every lane has a log node and a leader in reach. */
+  public boolean reachesAll() {
+    return lanes.stream().allMatch(LaneStream::isReached);
+  }
+
   /** Returns the place behind the last row, also while that row is being taken. */
   public String cursor() {
     return cursor.text();

@@ -149,7 +149,7 @@ final class StrategyDiagnosis {
     if (!status.suspended().isEmpty()) {
       return new Wait(false, Health.SUSPENDED + status.suspended());
     }
-    boolean flowing = status.emission().flowing();
+    boolean flowing = status.emission().flowing() && !status.emission().expiring();
     Map.Entry<String, LaneStatus> log = survey.leader(lane).orElse(null);
     if (log == null) {
       return Wait.held(false, "lane " + lane + " has no leader");
@@ -172,6 +172,9 @@ final class StrategyDiagnosis {
     }
     if (running.lacks(emitter, lane, status)) {
       return Wait.held(flowing, obstacle(emitter, status, lane));
+    }
+    if (status.emission().expiring()) {
+      return Wait.held(false, "all its intents for over a second have been cancelled unsent");
     }
     return new Wait(
         false,

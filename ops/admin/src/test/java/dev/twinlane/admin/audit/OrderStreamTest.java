@@ -76,6 +76,7 @@ class OrderStreamTest extends AuditFixture {
         down.add(Site.NORTH);
       }
     }
+    lane.settle();
     assertThat(live.from(OrderIds.position(OrderIds.parse(ids.get(200)).id()))).isNull();
     assertThat(reader.read().rows.stream().map(row -> row.get(0)).toList())
         .isEqualTo(ids.stream().flatMap(id -> Stream.of(id, id)).toList());

@@ -223,6 +223,7 @@ class AlertsTest {
         "",
         List.of(),
         false,
+        0,
         0);
   }
 

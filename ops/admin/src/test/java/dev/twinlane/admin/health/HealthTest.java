@@ -331,6 +331,14 @@ class HealthTest {
   }
 
   @Test
+  void strategyWhoseIntentsAllExpireIsNotTradingThoughNothingIsInItsWayNow() {
+    Emission expiring = new Emission(0, "", true, "", false, true);
+    lanes.put("south.log/0", lane("leader", 9, "", strategy(0, true, true, "", "", expiring)));
+
+    assertOnly(StrategyState.WAITING, Map.of());
+  }
+
+  @Test
   void callsNoReplicaUnreadyOnlyBecauseItsWorkerDidNotAnswer() {
     lanes.put("south.log/0", lane("leader", 9, "", strategy(true, true, "")));
     Survey survey = new Survey(lanes, Map.of(), null, Map.of("south.worker1/0", "it timed out"));
@@ -364,6 +372,16 @@ class HealthTest {
 
   private static StrategyStatus strategy(
       int number, boolean trading, boolean standbyReady, String stopped, String suspended) {
+    return strategy(number, trading, standbyReady, stopped, suspended, Emission.NONE);
+  }
+
+  private static StrategyStatus strategy(
+      int number,
+      boolean trading,
+      boolean standbyReady,
+      String stopped,
+      String suspended,
+      Emission emission) {
     Twins twins = new Twins(standbyReady ? 0 : -1, Hashes.UNCHECKED, 0);
     return new StrategyStatus(
         number,
@@ -377,7 +395,7 @@ class HealthTest {
         4,
         trading,
         standbyReady,
-        Emission.NONE,
+        emission,
         twins,
         Mishaps.NONE,
         0,
@@ -386,6 +404,7 @@ class HealthTest {
         suspended,
         List.of(),
         stopped.equals("paused"),
+        0,
         0);
   }
 

@@ -44,6 +44,8 @@ import org.eclipse.jetty.util.Promise;
 public final class Dispatcher extends Handler.Abstract {
   static final int MAX_WAITING = 1024;
   private static final int MAX_UNDELIVERED = 32;
+  private static final Users.User PROBE =
+      new Users.User("probe", Users.Role.VIEWER, "0".repeat(64));
   private static final long READMIT_NS = 1_000_000_000L;
 
   private static final Map<String, String> GUARDS =
@@ -167,7 +169,7 @@ public final class Dispatcher extends Handler.Abstract {
 
     void admit() throws IOException {
       String path = Objects.requireNonNullElse(request.getHttpURI().getDecodedPath(), "");
-      Users.User user = admission.user(request).orElse(null);
+      Users.User user = path.equals(Route.HEALTH) ? PROBE : admission.user(request).orElse(null);
       boolean post = request.getMethod().equals(Route.POST);
       if (user == null) {
         turnAway(path);

@@ -27,6 +27,10 @@ public record Route(
   public static final String GET = "GET";
   public static final String POST = "POST";
   public static final String UPLOADS = "/api/uploads/";
+
+  /** The one route that needs no credentials. */
+  public static final String HEALTH = "/healthz";
+
   public static final String BYTES = "application/octet-stream";
   public static final int MAX_JSON_BYTES = 64 << 10;
 

@@ -3,6 +3,8 @@ package dev.twinlane.desk.monitor;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.admin.health.AlertKind;
 import dev.twinlane.admin.health.Health;
+import dev.twinlane.api.Prices;
+import dev.twinlane.engine.orders.Valuation;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.MemberStatus;
@@ -34,14 +36,50 @@ public final class Metrics {
     this.health = health;
   }
 
-  public static byte[] text(Monitor monitor, Survey survey, Health health) throws IOException {
+  public static byte[] text(Monitor monitor, Survey survey, Health health, Trading trading)
+      throws IOException {
     Metrics metrics = new Metrics(survey, health);
     metrics.addAlerts(monitor.alerts());
     metrics.addNodes(monitor);
     metrics.addMembers();
     metrics.addWorkers(monitor.readings());
     metrics.addLanesAndStrategies();
+    metrics.addTrading(trading);
     return metrics.out.text();
+  }
+
+  private void addTrading(Trading trading) {
+    Map<Labels, Valuation> books = new HashMap<>();
+    Map<Labels, Double> gauges = new HashMap<>();
+    for (Health.StrategyHealth one : health.strategies()) {
+      Valuation valuation = trading.valuations().get(one.number());
+      if (valuation != null) {
+        Labels labels = strategy(one.name());
+        books.put(labels, valuation);
+        valuation
+            .gauges()
+            .forEach(gauge -> gauges.put(labels.add("name", gauge.name()), gauge.value()));
+      }
+    }
+    out.gauge(
+        "strategy_pnl",
+        "Its whole profit, before fees.",
+        books,
+        v -> (v.realizedPnl() + v.unrealizedPnl()) / Prices.UNIT);
+    out.gauge(
+        "strategy_day_pnl", "Its profit since the open.", books, v -> v.dayPnl() / Prices.UNIT);
+    out.gauge(
+        "strategy_gross_value",
+        "What its long and short positions are worth together.",
+        books,
+        v -> (v.longValue() + v.shortValue()) / Prices.UNIT);
+    out.gauge(
+        "strategy_open_orders", "Its orders that have not ended.", books, Valuation::openOrders);
+    out.gauge("strategy_gauge", "A gauge that its code sets.", gauges, value -> value);
+
+    var limits = by(trading.limits(), use -> Labels.of("group", use.group(), "limit", use.limit()));
+    out.gauge("group_limit", "A limit over a group of strategies.", limits, Trading.LimitUse::max);
+    out.gauge("group_limit_used", "How much of it is used.", limits, Trading.LimitUse::used);
   }
 
   private void addAlerts(Monitor.Alerts alerts) {
@@ -179,6 +217,7 @@ public final class Metrics {
         "Intents that were cancelled unsent.",
         logged,
         StrategyStatus::cancelledUnsent);
+    out.counter("strategy_fills", "Its fills.", logged, StrategyStatus::fills);
     out.counter(
         "strategy_hash_mismatches",
         "Rebuilds because its replicas differed.",

@@ -1,7 +1,7 @@
 // The views that open over the page: one strategy, and the whole firm's exposure.
 import { Component, h } from "./preact.js";
 import { endReduceOnly, halt, lift, pause, reduceOnly, resume } from "./actions.js";
-import { capital, profit } from "./format.js";
+import { capital, preciseClock, profit, whole } from "./format.js";
 import { eventList } from "./lists.js";
 import { Live, count, money, price, shares, table, text, time } from "./listing.js";
 import { actionButton, badge, line, note } from "./parts.js";
@@ -47,6 +47,18 @@ const EXPOSURE = [
   price("Mark", "mark"),
   money("Net value", "netValue"),
   count("Strategies", "strategies"),
+];
+const FILLS = [
+  time("Time", "time"),
+  text("Strategy", "strategy"),
+  text("Kind", "kind"),
+  SYMBOL,
+  SIDE,
+  count("Shares", "quantity"),
+  PRICE,
+  text("Account", "account"),
+  text("Order", "order_id"),
+  text("Execution", "execution_id"),
 ];
 const UNHEDGED = [
   time("Made", "created"),
@@ -174,6 +186,18 @@ export function strategyDetails(strategy, board, problem, confirm, onClose) {
         live("/api/gauges?", ({ gauges, gaps }) => table(GAUGES, gauges, gaps, "It has none.")),
       ),
     ),
+  );
+}
+
+export function fillDetails(problem, onClose) {
+  const show = ({ since, total, fills, gaps }) => [
+    note(`${whole(total)} since ${preciseClock(Date.parse(since))}.`),
+    table(FILLS, fills, gaps, "None has come yet."),
+  ];
+  return h(
+    Sheet,
+    { title: "Live fills", problem, onClose },
+    part("fills", "The newest first", h(Live, { path: "/api/fills", everyMs: 250, show })),
   );
 }
 

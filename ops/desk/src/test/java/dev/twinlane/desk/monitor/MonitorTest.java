@@ -129,8 +129,12 @@ class MonitorTest {
   void metricsHoldTheAlertsAndEveryOrder() throws IOException {
     read(1, 400, 2400, 2400, 59_000_000);
     look();
-    assertThat(new String(Metrics.text(monitor, silence, health), StandardCharsets.UTF_8))
+    Trading trading =
+        new Trading(
+            Map.of(), List.of(new Trading.LimitUse("firm", 2, "gross", 70, 100, "in force")));
+    assertThat(new String(Metrics.text(monitor, silence, health, trading), StandardCharsets.UTF_8))
         .contains(
+            "twinlane_group_limit_used{group=\"firm\",limit=\"gross\"} 70.0",
             "twinlane_alert_start_time_seconds{name=\"LaneWithoutLeader\",subject=\"lane 0\"} 0.0",
             "twinlane_site_can_be_lost{site=\"north\"} 0.0",
             "_bucket{lane=\"0\",node=\"north.worker1\",le=\"0.002\"} 1\n",

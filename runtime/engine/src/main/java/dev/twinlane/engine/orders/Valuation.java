@@ -2,6 +2,8 @@ package dev.twinlane.engine.orders;
 
 import dev.twinlane.engine.Replica;
 import dev.twinlane.engine.SubscribedSymbols;
+import dev.twinlane.engine.insight.Gauges;
+import java.util.List;
 
 /**
  * One strategy's positions, summed over its symbols and marked at the price of each one's last
@@ -13,6 +15,7 @@ import dev.twinlane.engine.SubscribedSymbols;
  * @param dayPnl how much the whole profit has grown since the trading day opened
  * @param unpriced how many positions have no live mark: those that have had no tick are valued at
  *     their cost, and those that get no more at their last
+ * @param gauges the strategy's own, which a monitor reads with the rest
  */
 public record Valuation(
     int strategy,
@@ -23,7 +26,8 @@ public record Valuation(
     double realizedPnl,
     double unrealizedPnl,
     double dayPnl,
-    int unpriced) {
+    int unpriced,
+    List<Gauges.Reading> gauges) {
   static boolean isFrozen(Replica replica, int symbol) {
     return replica.deployment().retired()
         || !replica.subscription().isSubscribed(symbol)
@@ -55,6 +59,7 @@ public record Valuation(
         unrealizedPnl += value - (double) positions.cost(symbol);
       }
     }
+
     return new Valuation(
         replica.strategy(),
         replica.openOrderCount(),
@@ -64,6 +69,7 @@ public record Valuation(
         realizedPnl,
         unrealizedPnl,
         dayPnl,
-        unpriced);
+        unpriced,
+        replica.gauges().readings());
   }
 }

@@ -400,7 +400,8 @@ public sealed interface AdminMessage {
       String suspended,
       List<Entry.Halt> halts,
       boolean paused,
-      long peakLoadNs) {
+      long peakLoadNs,
+      long fills) {
     /** Returns who halted it and why, or nothing. */
     public String halt() {
       return Entry.Halt.describe(halts);
@@ -432,7 +433,8 @@ public sealed interface AdminMessage {
           suspended,
           halts,
           paused,
-          peakLoadNs);
+          peakLoadNs,
+          fills);
     }
   }
 

@@ -9,8 +9,14 @@ package dev.twinlane.node.admin;
  *     delayed them so far
  * @param away why it does not emit from home, or empty
  * @param feedSilent whether the log has the feed as silent, so that its ordinary orders are denied
+ * @param expiring whether all its outcomes for over a second have been cancellations
  */
 public record Emission(
-    long delayNs, String obstacle, boolean flowing, String away, boolean feedSilent) {
-  public static final Emission NONE = new Emission(-1, "", false, "", false);
+    long delayNs,
+    String obstacle,
+    boolean flowing,
+    String away,
+    boolean feedSilent,
+    boolean expiring) {
+  public static final Emission NONE = new Emission(-1, "", false, "", false, false);
 }

@@ -47,7 +47,8 @@ record EmissionReport(LaneState state, WorkerHealth seats, long nowNs) {
         obstacle(hosted),
         flowing,
         right.holder() == 0 || right.site() == hosted.deployment.home() ? "" : away(hosted),
-        state.feedSilentSinceNs != 0);
+        state.feedSilentSinceNs != 0,
+        hosted.expiries.goOn(state.timeNs));
   }
 
   private String obstacle(StrategyRecord hosted) {

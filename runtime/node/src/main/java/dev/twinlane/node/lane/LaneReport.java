@@ -112,7 +112,7 @@ final class LaneReport {
     Emission emission =
         present
             ? new EmissionReport(state, seats, nowNs).of(hosted, flowing)
-            : new Emission(-1, "the log node is catching up", flowing, "", false);
+            : new Emission(-1, "the log node is catching up", flowing, "", false, false);
     return new AdminMessage.StrategyStatus(
         deployment.strategy(),
         deployment.name(),
@@ -134,7 +134,8 @@ final class LaneReport {
         suspension,
         hosted.hold.halt(),
         hosted.changes.paused(),
-        hosted.peakLoadNs());
+        hosted.peakLoadNs(),
+        hosted.fills);
   }
 
   private static AdminMessage.Twins twins(

@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A log node's own state for one lane: a pure function of the committed log. */
 public final class LaneState {
+  /** The former release cannot read a summary that has the count. */
+  private static final int FILLS_COUNTED_SINCE = 3;
+
   private static final Codec<Summary> CODEC = Codec.of(Summary.class);
 
   private static final Site[] SITES = Site.values();
@@ -312,6 +315,11 @@ public final class LaneState {
       return;
     }
 
+    if (report.type == Report.Type.FILL && version() >= FILLS_COUNTED_SINCE) {
+      hosted.fills++;
+    } else if (fromExchange && report.type.isOutcome()) {
+      hosted.expiries.onTaken();
+    }
     if (fromExchange && report.epoch > hosted.right.epoch()) {
       halt(
           "history is lost: the exchange knows the epoch "
@@ -324,6 +332,9 @@ public final class LaneState {
         hosted.right = hosted.right.withCancelled(report.order.id, intents, report.sequence);
         hosted.mishaps =
             hosted.mishaps.withCancellation(position, timeNs, intents, report.order.causeTimeNs);
+        if (report.unsent() != Report.Unsent.HALTED) {
+          hosted.expiries.onCancelled(timeNs);
+        }
       }
       listener.onCancelled(hosted, report.order.id);
     }

@@ -29,6 +29,11 @@ public final class StrategyRecord {
   public Agreement agreement = Agreement.NONE;
   public Mishaps mishaps = Mishaps.NONE;
   public boolean reduceOnly;
+
+  /** How many fills were logged under version 3 or later. */
+  public long fills;
+
+  public final Expiries expiries = new Expiries();
   private Placement hosting;
   private long memoryBytes;
   private int deploymentBytes;
@@ -67,7 +72,8 @@ public final class StrategyRecord {
       @Since(2) List<Replaced> replaced,
       @Since(2) boolean reduceOnly,
       @Since(4) Optional<Alone> adoption,
-      @Since(4) Optional<PeakLoad> peak) {}
+      @Since(4) Optional<PeakLoad> peak,
+      @Since(4) long fills) {}
 
   StrategyRecord(Entry.Deploy deploy, long deployedAt) {
     deployment = deploy.deployment();
@@ -89,6 +95,7 @@ public final class StrategyRecord {
     alone = saved.alone();
     adoption = saved.adoption();
     peak = saved.peak();
+    fills = saved.fills();
 
     replaced.addAll(saved.replaced());
     reduceOnly = saved.reduceOnly();
@@ -109,7 +116,8 @@ public final class StrategyRecord {
         List.copyOf(replaced),
         reduceOnly,
         adoption,
-        peak);
+        peak,
+        fills);
   }
 
   /** Returns the deployment in force, or that of a change that is pending. */

@@ -1,0 +1,92 @@
+"""Keeps each strategy's positions from Twinlane's stream of fills, through any failover and its own restarts.
+
+python3 positions.py CREDENTIALS_FILE STATE_FILE DESK_URL...
+"""
+
+import base64
+import http.client
+import itertools
+import json
+import sys
+import time
+import urllib.error
+import urllib.request
+from collections.abc import Iterator
+from dataclasses import asdict, dataclass, field
+from decimal import Decimal
+from pathlib import Path
+from typing import Any
+
+SILENCE_SECONDS = 3
+
+
+@dataclass(frozen=True)
+class Event:
+    name: str
+    cursor: str
+    data: dict[str, Any]
+
+
+@dataclass
+class State:
+    """The cursor is saved with what it led to, so that each fill counts once."""
+
+    cursor: str = ""
+    positions: dict[str, dict[str, int]] = field(default_factory=dict)
+
+
+def read(desk: str, credentials: bytes, cursor: str) -> Iterator[Event]:
+    """Yields the whole events of one connection."""
+    request = urllib.request.Request(f"{desk}/api/stream?what=fills")
+    request.add_header("Authorization", "Basic " + base64.b64encode(credentials).decode())
+    if cursor:
+        request.add_header("Last-Event-ID", cursor)
+    fields: dict[str, str] = {}
+    with urllib.request.urlopen(request, timeout=SILENCE_SECONDS) as lines:
+        for line in lines:
+            if line == b"\n":
+                yield Event(fields["event"], fields.get("id", ""), json.loads(fields["data"], parse_float=Decimal))
+                fields = {}
+            elif line.endswith(b"\n"):
+                key, _, value = line.decode().rstrip("\n").partition(": ")
+                fields[key] = value
+
+
+def follow(desks: list[str], credentials: bytes, cursor: str) -> Iterator[Event]:
+    """Yields events for good, and turns to the next desk whenever one fails."""
+    for desk in itertools.cycle(desks):
+        try:
+            for event in read(desk, credentials, cursor):
+                if event.name != "stopped":
+                    cursor = event.cursor
+                    yield event
+                elif event.data["retry"]:
+                    raise ConnectionError(event.data["error"])
+                else:
+                    sys.exit(event.data["error"])
+        except (OSError, http.client.HTTPException) as failure:
+            if isinstance(failure, urllib.error.HTTPError) and failure.code < 500:
+                sys.exit(json.load(failure)["error"])
+            print(f"{desk}: {failure}", file=sys.stderr)
+        time.sleep(0.2)
+
+
+def main(credentials: Path, saved: Path, desks: list[str]) -> None:
+    state = State(**json.loads(saved.read_text())) if saved.exists() else State()
+    for event in follow(desks, credentials.read_text("utf-8-sig").strip().encode(), state.cursor):
+        state.cursor = event.cursor
+        if event.name == "fills":
+            fill = event.data
+            held = state.positions.setdefault(fill["strategy"], {})
+            sign = 1 if fill["side"] == "buy" else -1
+            held[fill["symbol"]] = held.get(fill["symbol"], 0) + sign * fill["quantity"]
+        elif event.name == "alive":
+            draft = saved.with_name(saved.name + ".part")
+            draft.write_text(json.dumps(asdict(state)))
+            draft.replace(saved)
+
+
+if __name__ == "__main__":
+    if len(sys.argv) < 4:
+        sys.exit(__doc__)
+    main(Path(sys.argv[1]), Path(sys.argv[2]), sys.argv[3:])
