@@ -157,8 +157,9 @@ class DeskTest {
   }
 
   private static String get(Path user, String path) throws IOException {
-    try (ApiClients api =
-        new ApiClients(user, Credentials.read(user.resolve("credentials")), System.err)) {
+    PrintStream alarms = System.err;
+ try (ApiClients api =
+        new ApiClients(user, Credentials.read(user.resolve("credentials")), alarms)) {
       return api.best().ask(path, null, Duration.ofSeconds(30)).text();
     }
   }
