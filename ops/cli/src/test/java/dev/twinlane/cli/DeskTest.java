@@ -10,6 +10,7 @@ import dev.twinlane.io.Versions;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -158,7 +159,7 @@ class DeskTest {
 
   private static String get(Path user, String path) throws IOException {
     PrintStream alarms = System.err;
- try (ApiClients api =
+    try (ApiClients api =
         new ApiClients(user, Credentials.read(user.resolve("credentials")), alarms)) {
       return api.best().ask(path, null, Duration.ofSeconds(30)).text();
     }
