@@ -37,6 +37,17 @@ public final class Backlog {
    */
   public static final class Blocks {
     private final ArrayDeque<Block> spare = new ArrayDeque<>();
+    private int reserved;
+
+    /**
+     * Makes blocks for so many entries now. Made in the first burst, they would fill the nursery and
+     * then all be copied, in the longest pause of the day.
+     */
+    public void reserve(int entries) {
+      for (; reserved < entries; reserved += BLOCK_WORDS / ENTRY_WORDS) {
+        spare.addLast(new Block());
+      }
+    }
 
     private Block take() {
       return spare.isEmpty() ? new Block() : spare.pop();

@@ -17,6 +17,9 @@ final class StreamGroup implements StreamInbox.Reader {
 
   private static final int SLICE_RECORDS = 1024;
 
+  /** Room is made ahead for this many entries of each member, up to the budget. */
+  private static final int RESERVED_ENTRIES = 8192;
+
   private final Replay replay;
   private final StreamInbox inbox;
   private final int budgetEntries;
@@ -79,6 +82,7 @@ final class StreamGroup implements StreamInbox.Reader {
   }
 
   void add(List<ReplayTask> joining) {
+    replay.blocks.reserve(Math.min(budgetEntries, (tasks.size() + joining.size()) * RESERVED_ENTRIES));
     regroup(Stream.concat(tasks.stream(), joining.stream()).toList());
   }
 
