@@ -40,8 +40,8 @@ public final class Backlog {
     private int reserved;
 
     /**
-     * Makes blocks for so many entries now. Made in the first burst, they would fill the nursery and
-     * then all be copied, in the longest pause of the day.
+     * Makes blocks for so many entries now. Made in the first burst, they would fill the nursery
+     * and then all be copied, in the longest pause of the day.
      */
     public void reserve(int entries) {
       for (; reserved < entries; reserved += BLOCK_WORDS / ENTRY_WORDS) {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
+import org.agrona.concurrent.BusySpinIdleStrategy;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +45,9 @@ final class PoolThreads {
    */
   static synchronized List<PoolThreads> ofProcess() {
     if (ofProcess == null) {
+      // Until Agrona has spun once, its queues are compiled without their branch for a race. The
+      // first race, in the first burst, would discard the compiled code of all that polls them.
+      BusySpinIdleStrategy.INSTANCE.idle();
       PoolThreads urgent = new PoolThreads("pool", () -> {}, Priority.HIGH);
       PoolThreads rest =
           new PoolThreads("low pool", Affinity::giveWayOnThisThread, Priority.NORMAL, Priority.LOW);

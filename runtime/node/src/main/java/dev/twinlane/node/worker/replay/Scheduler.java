@@ -29,8 +29,8 @@ final class Scheduler {
   /** Short turns are shared out only past this much, since their state must then change caches. */
   private static final long EMITTER_HANDOVER_NS = 400_000;
 
-  /** No order waits for a standby, so it is handed over only to keep the agent free. */
-  private static final long STANDBY_HANDOVER_NS = 1_000_000;
+  /** No order waits for a standby, so its short turns keep their cache through most bursts. */
+  private static final long STANDBY_HANDOVER_NS = 4_000_000;
 
   /** The agent goes back to its links after this long. */
   private static final long OWN_SHARE_NS = 150_000;
@@ -115,7 +115,7 @@ final class Scheduler {
   private void start(ArrayDeque<ReplayTask> tasks, Priority priority) {
     long handoverNs =
         stallNs + (priority == Priority.HIGH ? EMITTER_HANDOVER_NS : STANDBY_HANDOVER_NS);
-    long longTurnNs = priority == Priority.HIGH ? stallNs + LONG_TURN_NS : handoverNs;
+    long longTurnNs = stallNs + (priority == Priority.HIGH ? LONG_TURN_NS : TurnBatch.LONGEST_NS);
     long beforeNs = offeredNs[priority.ordinal()];
     TurnBatch open = null;
     for (ReplayTask task = tasks.poll(); task != null; task = tasks.poll()) {

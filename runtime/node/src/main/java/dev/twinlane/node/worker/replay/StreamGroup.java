@@ -82,7 +82,8 @@ final class StreamGroup implements StreamInbox.Reader {
   }
 
   void add(List<ReplayTask> joining) {
-    replay.blocks.reserve(Math.min(budgetEntries, (tasks.size() + joining.size()) * RESERVED_ENTRIES));
+    replay.blocks.reserve(
+        Math.min(budgetEntries, (tasks.size() + joining.size()) * RESERVED_ENTRIES));
     regroup(Stream.concat(tasks.stream(), joining.stream()).toList());
   }
 
