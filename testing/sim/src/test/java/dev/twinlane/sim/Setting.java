@@ -44,6 +44,7 @@ final class Setting {
   /** How many of the last strategies the script deploys itself, if at all. */
   int leftOut;
 
+  int subscribed = SYMBOLS;
   long ticksPerSecond = 300;
   int days = 1;
   long nightNs;
@@ -114,7 +115,7 @@ final class Setting {
         StrategyCode.hash(Strategies.jar()),
         KINDS.get(strategy),
         new TreeMap<>(Map.of("orders_per_second", "0:50", "model_bytes", "16384")),
-        IntStream.range(0, SYMBOLS).toArray(),
+        IntStream.range(0, subscribed).toArray(),
         32 << 10,
         new Deployment.Limits(maxAgeNs, 1_000_000, 100_000_000, 64, 256).with(guards));
   }

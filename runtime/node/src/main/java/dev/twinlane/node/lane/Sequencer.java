@@ -173,7 +173,7 @@ final class Sequencer {
     }
     appender.addLeavingOpen(entry);
     if (entry instanceof Entry.Change change) {
-      binder.behind(change).ifPresent(appender::addLeavingOpen);
+      binder.behind(change).forEach(appender::addLeavingOpen);
       symbols.add(change.deployment().subscribed());
     } else if (entry instanceof Entry.ReduceOnly order) {
       reduceAll = order.standingForAll(reduceAll);

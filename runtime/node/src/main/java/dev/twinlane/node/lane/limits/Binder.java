@@ -1,4 +1,8 @@
 package dev.twinlane.node.lane.limits;
+import java.util.stream.Collectors;
+import java.util.Arrays;
+import java.util.BitSet;
+import dev.twinlane.wire.Measures;
 
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.Stake;
@@ -63,13 +67,23 @@ public final class Binder {
   }
 
   /** Likewise for a change, which may add symbols. */
-  public Optional<LimitEntry.Binding> behind(Entry.Change change) {
-    if (!change.action().revises()) {
-      return Optional.empty();
-    }
+  public List<LimitEntry> behind(Entry.Change change) {
     Deployment next = change.deployment();
+    StrategyRecord hosted = state.find(next.strategy());
+    if (hosted == null || !change.action().revises()) {
+      return List.of();
+    }
     deployments.put(next.strategy(), next);
-    return membership.limits(next.name()) ? Optional.of(bind(next, false)) : Optional.empty();
+    if (!membership.limits(next.name())) {
+      return List.of();
+    }
+    // A change that failed may have named a symbol before, whose share the replica then ignored.
+    BitSet before = new BitSet();
+    Arrays.stream(hosted.current().subscribed()).forEach(before::set);
+    Map<Integer, Long> zeros = state.stakes.of(hosted).shares().keySet().stream()
+        .filter(measure -> Measures.isPosition(measure) && !before.get(Measures.symbolId(measure)))
+        .collect(Collectors.toMap(measure -> measure, any -> 0L));
+    return zeros.isEmpty() ? List.of(bind(next, false)) : List.of(bind(next, false), new LimitEntry.Share(next.strategy(), zeros));
   }
 
   /** Logs a policy, unless it has one as new. */
