@@ -1,12 +1,12 @@
 package dev.twinlane.sim;
-import dev.twinlane.engine.sandbox.StrategyCode;
-import dev.twinlane.api.Side;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.twinlane.api.Denial;
 import dev.twinlane.api.Prices;
+import dev.twinlane.api.Side;
+import dev.twinlane.engine.sandbox.StrategyCode;
 import dev.twinlane.fakes.World;
 import dev.twinlane.io.Names;
 import dev.twinlane.node.lane.limits.GroupBook;
@@ -107,20 +107,36 @@ class GroupScriptsTest {
 
   @Test
   void aSymbolThatAFailedChangeNamedGetsItsShareWhenItIsAddedAfterAll() {
-    Setting setting = Setting.northTrades(1);
+    Setting setting = new Setting(1);
     setting.subscribed = 3;
     Script script = new Script(setting);
-    set(script, new RiskGroup("own", List.of("juggler-0"), 0, 0, Map.of(3, 100_000L), 0, List.of(), RiskGroup.SelfTrade.UNSAID, RiskGroup.LossStop.NONE));
+    set(
+        script,
+        new RiskGroup(
+            "own",
+            List.of("juggler-0"),
+            0,
+            0,
+            Map.of(3, 100_000L),
+            0,
+            List.of(),
+            RiskGroup.SelfTrade.UNSAID,
+            RiskGroup.LossStop.NONE));
     Deployment wider = script.change(draft -> draft.subscribe(3)).deployment();
     byte[] jar = {1};
-    Deployment failing = wider.with(draft -> {
-      draft.jarHash = StrategyCode.hash(jar);
-      draft.parameters.put(Juggler.BUG, "upgrade");
-    });
-    script.submit(new Entry.Change(Entry.Change.Action.REVISE, failing, 1, "kim"), new Operator.Files(List.of(jar), List.of()));
+    Deployment failing =
+        wider.with(
+            draft -> {
+              draft.jarHash = StrategyCode.hash(jar);
+              draft.parameters.put(Juggler.BUG, "upgrade");
+            });
+    script.submit(
+        new Entry.Change(Entry.Change.Action.REVISE, failing, 1, "kim"),
+        new Operator.Files(List.of(jar), List.of()));
     script.runMs(1000);
     assertThat(script.count("change failed")).isOne();
-    script.submit(new Entry.Change(Entry.Change.Action.RESUME, wider, 2, "kim"), Operator.Files.NONE);
+    script.submit(
+        new Entry.Change(Entry.Change.Action.RESUME, wider, 2, "kim"), Operator.Files.NONE);
 
     await(script, books -> books.get(0).used(Measures.position(3, Side.BUY)) > 0);
   }

@@ -1,8 +1,4 @@
 package dev.twinlane.node.lane.limits;
-import java.util.stream.Collectors;
-import java.util.Arrays;
-import java.util.BitSet;
-import dev.twinlane.wire.Measures;
 
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.Stake;
@@ -10,10 +6,14 @@ import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.LimitEntry;
+import dev.twinlane.wire.Measures;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /** Logs all that a lane's leader does for groups, for one term. */
 public final class Binder {
@@ -80,10 +80,14 @@ public final class Binder {
     // A change that failed may have named a symbol before, whose share the replica then ignored.
     BitSet before = new BitSet();
     Arrays.stream(hosted.current().subscribed()).forEach(before::set);
-    Map<Integer, Long> zeros = state.stakes.of(hosted).shares().keySet().stream()
-        .filter(measure -> Measures.isPosition(measure) && !before.get(Measures.symbolId(measure)))
-        .collect(Collectors.toMap(measure -> measure, any -> 0L));
-    return zeros.isEmpty() ? List.of(bind(next, false)) : List.of(bind(next, false), new LimitEntry.Share(next.strategy(), zeros));
+    Map<Integer, Long> zeros =
+        state.stakes.of(hosted).shares().keySet().stream()
+            .filter(
+                measure -> Measures.isPosition(measure) && !before.get(Measures.symbolId(measure)))
+            .collect(Collectors.toMap(measure -> measure, any -> 0L));
+    return zeros.isEmpty()
+        ? List.of(bind(next, false))
+        : List.of(bind(next, false), new LimitEntry.Share(next.strategy(), zeros));
   }
 
   /** Logs a policy, unless it has one as new. */
