@@ -7,7 +7,9 @@ import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.Arrays;
 import java.util.List;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * A strategy's own state and timers, as a data set from which it starts in another cluster. The
@@ -25,6 +27,8 @@ public final class SavedState {
   /** It lacks the word for the open. Logs of earlier releases name such data sets. */
   private static final long FIRST_FORMAT = 0x31_5641_534c_54L;
 
+  private static final int PIECE_WORDS = 2048;
+
   private SavedState() {}
 
   /** Returns whether a replica has state to save, which it lacks if it faulted at its start. */
@@ -36,10 +40,7 @@ public final class SavedState {
     DataOutputStream out = new DataOutputStream(new BufferedOutputStream(to, 1 << 20));
     Region timers = replica.ledger().timers.words();
     Region state = stateOf(replica);
-    long used = state.length();
-    while (used > 0 && state.get(used - 1) == 0) {
-      used--;
-    }
+    long used = usedWords(replica, state);
     out.writeLong(Long.reverseBytes(FORMAT));
     out.writeLong(Long.reverseBytes(markWithSizes(replica.deployment())));
     out.writeLong(Long.reverseBytes(heardOpenNs(replica)));
@@ -48,6 +49,24 @@ public final class SavedState {
       out.writeLong(Long.reverseBytes(word));
     }
     out.flush();
+  }
+
+  /** Most of a state is often unused, so zeros are passed over in whole pieces first. */
+  private static long usedWords(Replica replica, Region state) {
+    byte[] zeros = new byte[PIECE_WORDS * Long.BYTES];
+    UnsafeBuffer piece = new UnsafeBuffer(new byte[zeros.length]);
+    long start = Ledger.headBytes(replica.deployment());
+    long used = state.length();
+    for (; used >= PIECE_WORDS; used -= PIECE_WORDS) {
+      replica.memory().copyTo(start + (used - PIECE_WORDS) * Long.BYTES, piece, zeros.length);
+      if (!Arrays.equals(piece.byteArray(), zeros)) {
+        break;
+      }
+    }
+    while (used > 0 && state.get(used - 1) == 0) {
+      used--;
+    }
+    return used;
   }
 
   /** Fills a blank replica. Throws {@link IllegalStateException} if the state is another's. */

@@ -129,7 +129,9 @@ final class EmitterChoice {
       StrategyRecord hosted, WorkerHealth.Seat holder, WorkerHealth.Seat twin, long nowNs) {
     long maxAgeNs = hosted.current().limits().maxAgeNs();
     long twinNs = twin.recentCostNs(hosted.strategy()) + twin.gapNs(nowNs);
+    // A replica that has only just been loaded has no delay yet, which is not a long one.
     return holder.tooLateFor(hosted)
+        && holder.measured(hosted.strategy(), nowNs)
         && holder.costNs(hosted.strategy()) - 2 * settings.readyLagNs() > maxAgeNs
         && twinNs < maxAgeNs;
   }
