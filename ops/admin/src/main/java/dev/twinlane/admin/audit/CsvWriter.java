@@ -22,12 +22,26 @@ public final class CsvWriter {
   /** Only whole rows are ever passed on. */
   public void write(@Nullable Object[] cells) throws IOException {
     for (int i = 0; i < cells.length; i++) {
-      CSV.print(cells[i] instanceof String words ? Cells.text(words) : cells[i], text, i == 0);
+      if (cells[i] instanceof String words && !isPlain(words)) {
+        CSV.print(Cells.text(words), text, true);
+      } else if (cells[i] != null) {
+        text.append(cells[i]);
+      }
+      text.append(i < cells.length - 1 ? ',' : '\n');
     }
-    CSV.println(text);
     if (text.length() >= FLUSH_CHARS) {
       flush();
     }
+  }
+
+  /** Nearly every cell needs no quotes, and the library would take half the time to say so. */
+  private static boolean isPlain(String words) {
+    for (int i = 0; i < words.length(); i++) {
+      if (words.charAt(i) <= ',') {
+        return false;
+      }
+    }
+    return !words.isEmpty() && Character.isLetterOrDigit(words.charAt(0));
   }
 
   public void flush() throws IOException {

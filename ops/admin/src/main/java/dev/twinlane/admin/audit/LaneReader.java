@@ -26,6 +26,7 @@ final class LaneReader {
   private Optional<String> doubt;
 
   private final List<Trail> trails;
+ private final ReadAhead ahead = new ReadAhead();
   final long end;
   final Reported reported;
 
@@ -94,7 +95,7 @@ final class LaneReader {
     long resume = end + 1;
     for (Trail trail : List.copyOf(trails)) {
       try {
-        TrailMessage.Part part = trail.part(query);
+        TrailMessage.Part part = ahead.part(trail, query);
         if (part.step().held()) {
           return part;
         }

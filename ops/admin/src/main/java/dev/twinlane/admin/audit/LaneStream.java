@@ -32,6 +32,7 @@ final class LaneStream {
   private final Trail.Query wanted;
   private final LaneIndex index;
   private final Repeats repeats = new Repeats();
+ private final ReadAhead ahead = new ReadAhead();
 
   /** The index has all entries before this position. */
   private long indexedTo = 1;
@@ -246,7 +247,7 @@ final class LaneStream {
     for (Trail trail : live.trails()) {
       TrailMessage.Part part;
       try {
-        part = trail.part(query);
+        part = ahead.part(trail, query);
       } catch (IOException e) {
         failure = e;
         continue;

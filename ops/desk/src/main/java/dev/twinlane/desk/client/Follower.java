@@ -124,7 +124,7 @@ public final class Follower {
   private @Nullable Object[] cells(String data, String id) throws IOException {
     @Nullable Object[] cells = new @Nullable Object[columns.size() + 1];
     cells[columns.size()] = id;
-    try (JsonParser row = json.createParser(data)) {
+    try (JsonParser row = json.createParser(data.getBytes(StandardCharsets.UTF_8))) {
       row.nextToken();
       for (String name; (name = row.nextFieldName()) != null; ) {
         Integer column = columns.get(name);
