@@ -22,7 +22,7 @@ import org.agrona.MutableDirectBuffer;
  */
 public final class StoredTrail implements Trail {
   /** A step's reports stop near this size, so that sending them holds up no lane for long. */
-  private static final int STEP_BYTES = 48 << 10;
+  private static final int STEP_BYTES = 192 << 10;
 
   private static final int STEP_VOLUMES = 64;
 

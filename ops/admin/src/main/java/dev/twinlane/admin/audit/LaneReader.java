@@ -26,7 +26,7 @@ final class LaneReader {
   private Optional<String> doubt;
 
   private final List<Trail> trails;
- private final ReadAhead ahead = new ReadAhead();
+  private final ReadAhead ahead = new ReadAhead();
   final long end;
   final Reported reported;
 

@@ -32,7 +32,7 @@ final class LaneStream {
   private final Trail.Query wanted;
   private final LaneIndex index;
   private final Repeats repeats = new Repeats();
- private final ReadAhead ahead = new ReadAhead();
+  private final ReadAhead ahead = new ReadAhead();
 
   /** The index has all entries before this position. */
   private long indexedTo = 1;

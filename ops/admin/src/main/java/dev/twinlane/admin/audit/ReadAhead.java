@@ -1,16 +1,17 @@
 package dev.twinlane.admin.audit;
 
-import java.io.InterruptedIOException;
-import java.util.concurrent.Future;
 import dev.twinlane.host.Failures;
-import java.util.Objects;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.ExecutionException;
-import org.jspecify.annotations.Nullable;
 import dev.twinlane.trail.Trail;
-import java.util.concurrent.Executors;
-import java.io.IOException;
 import dev.twinlane.trail.TrailMessage;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
 /** Has a log node read the next part of its trail while one thread works on the last. */
 final class ReadAhead {
   private static final ExecutorService THREADS =
@@ -32,7 +33,9 @@ final class ReadAhead {
         asked != null && asked.trail.equals(trail) && asked.query.equals(query)
             ? await(asked.answer)
             : trail.part(query);
-    if (trail instanceof RemoteTrail && part.step().held() && part.step().next() <= part.step().end()) {
+    if (trail instanceof RemoteTrail
+        && part.step().held()
+        && part.step().next() <= part.step().end()) {
       Trail.Query next = query.at(part.step().next());
       ahead = new Asked(trail, next, THREADS.submit(() -> trail.part(next)));
     }
