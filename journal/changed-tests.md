@@ -411,6 +411,7 @@ The first checks of a FIX run were wrong in six ways, each found by a run and me
 | The venue's waits for a core are taken off | Yes. F5 is about the write. | **Slightly weaker than F5.** The waits are measured, and only the venue's and the shaper's count, so a starved gateway is not excused. But they are an upper bound from looks 200 ms apart, the two are added, and small waits count too, unlike in the check of the status. |
 
 So no FIX run shows F5 to better than 100 ms and these allowances. None of the six touches the checks of F1 to F3.
+The audit's were [made strict](strict-fix-checks.md) later.
 
 The change to the rule for deleting, and others of that time, were read by a model that wrote none of them.
 
@@ -427,3 +428,18 @@ The change to the rule for deleting, and others of that time, were read by a mod
 | `ContainmentTest` expects the runtime's cancel, and `ExposureTest` follows the new rules for hedges | Yes. They had pinned Z2, Z8 and NY13. | Stricter |
 | `ReplayTest` allows a replica 15,000 bytes, not 10,000 | No, but it now holds missed reports. | Looser, for state that was added on purpose |
 | `DayScriptsTest` expects a jar that has run to stay, and only a data set to go | Yes. It had pinned Z11. | Yes, but the mutant `JAR_GOES_TOO_SOON` has another edit, since nothing catches its old one. |
+
+## With busts, groups and the stream
+
+From the diffs, by a model that wrote none of these changes.
+
+| Change | Old test wrong? | New one as strict? |
+|---|---|---|
+| `DashboardEventsTest` gave way to a case in `MonitorTest` | Yes. The function that it ran is gone. | Stricter for the choice of events: its case and eight more. It no longer runs in a browser. |
+| `LateReportsTest` takes ages from real replicas, and `HealthTest` lost its sum | Yes. The survey no longer supplies that age. | Stricter |
+| Its case of an outage allows a low age once the books have the last order | Yes. A restarted exchange publishes what it had held back. | Yes. The books must lack that order at first and have it in the end, over twice the time. |
+| `OrdersTest` no longer expects a correction to stop the login | Yes. It is booked now, and `TradesTest` has the case. | Yes |
+| `SessionTest` expects a later ResendRequest to be answered in place | No, but the design changed. | Yes for F1: an order is written again only under its own number, and the venue must consume it once. |
+| Two of its cases read an alarm, not the login's status | Yes. The login is back before the status is read. | The same words are required, but no longer of the status. |
+| `FixClusterTest` expects a silent data login to be `CONNECTING` | Yes. Such a connection is now given up. | Yes. The feed must still count as silent. |
+| `SuspendedStrategyTest` also forbids a listed sale | Yes. It had allowed a bug. | Stricter |
