@@ -48,7 +48,7 @@ public record Fleet(Roster roster, Basis seen, String who) {
   /** Compares the cluster with the groups of a target that has no strategies. */
   public Plan planGroups(Target target) throws IOException {
     GroupChange change = groupsAlone(target);
-    List<String> lines = change.lines();
+    List<String> lines = change.pending();
     int pending = lines.size();
     lines.addAll(change.misses(roster.names()));
     return Plan.of(List.of(), List.of(), lines, pending, roster.shown());
@@ -94,8 +94,8 @@ public record Fleet(Roster roster, Basis seen, String who) {
     int groups = 0;
     if (target.groups != null) {
       GroupChange change = GroupChange.toward(roster, target);
-      groups = change.lines().size();
-      lines.addAll(change.lines());
+      groups = change.pending().size();
+      lines.addAll(change.pending());
       lines.addAll(
           change.misses(
               Stream.concat(roster.names().stream(), target.strategies.stream().map(Spec::name))
