@@ -99,6 +99,7 @@ class GroupsTest extends DashboardRig {
     awaitText("#groups", "losers has reached its limit on the day's loss");
     cluster.await("show loser", "GROUP_LOSS");
     awaitText("#alerts", "losers");
+    awaitText("#trading", "1 reduce-only");
     asRita("set-group losers --max-day-loss 900000000").succeeded();
     awaitText("#groups tr:has-text('losers')", "900,000,000");
     button("Resume group losers").click();

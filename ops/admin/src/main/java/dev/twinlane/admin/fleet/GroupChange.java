@@ -138,11 +138,16 @@ final class GroupChange {
         .toList();
   }
 
-  /** Returns the {@link #lines}, or else one for an earlier change that is still to be waited for. */
+  /**
+   * Returns the {@link #lines}, or else one for an earlier change that is still to be waited for.
+   */
   List<String> pending() {
     List<String> lines = lines();
     if (lines.isEmpty()) {
-      before.anyObstacle().ifPresent(what -> lines.add("~ groups: a limit is not in force yet, and waits for " + what));
+      before
+          .anyObstacle()
+          .ifPresent(
+              what -> lines.add("~ groups: a limit is not in force yet, and waits for " + what));
     }
     return lines;
   }

@@ -138,6 +138,8 @@ final class StrategyDiagnosis {
     String detail = risk.halt().isEmpty() ? waiting.words : "a halt is on its way " + risk.halt();
     if (waiting.stops) {
       return new Verdict(StrategyState.WAITING, detail);
+    } else if (status.groupStopped()) {
+      return new Verdict(StrategyState.REDUCE_ONLY, "its group is stopped for its loss");
     } else if (status.reduceOnly()) {
       return new Verdict(StrategyState.REDUCE_ONLY, detail);
     }

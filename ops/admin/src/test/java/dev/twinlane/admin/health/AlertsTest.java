@@ -224,7 +224,8 @@ class AlertsTest {
         List.of(),
         false,
         0,
-        0);
+        0,
+        false);
   }
 
   private static MemberStatus member(String role, Trouble... troubles) {

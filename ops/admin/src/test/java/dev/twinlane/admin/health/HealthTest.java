@@ -405,7 +405,8 @@ class HealthTest {
         List.of(),
         stopped.equals("paused"),
         0,
-        0);
+        0,
+        false);
   }
 
   private LaneStatus lane(

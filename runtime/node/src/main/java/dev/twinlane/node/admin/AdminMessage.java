@@ -401,7 +401,8 @@ public sealed interface AdminMessage {
       List<Entry.Halt> halts,
       boolean paused,
       long peakLoadNs,
-      long fills) {
+      long fills,
+      boolean groupStopped) {
     /** Returns who halted it and why, or nothing. */
     public String halt() {
       return Entry.Halt.describe(halts);
@@ -434,7 +435,8 @@ public sealed interface AdminMessage {
           halts,
           paused,
           peakLoadNs,
-          fills);
+          fills,
+          groupStopped);
     }
   }
 

@@ -135,7 +135,8 @@ final class LaneReport {
         hosted.hold.halt(),
         hosted.changes.paused(),
         hosted.peakLoadNs(),
-        hosted.fills);
+        hosted.fills,
+        state.stakes.isStopped(hosted));
   }
 
   private static AdminMessage.Twins twins(

@@ -42,6 +42,11 @@ public final class Stakes {
     return policy.groups().stream().collect(Collectors.toMap(RiskGroup::name, RiskGroup::lossStop));
   }
 
+  /** Returns whether one of a running strategy's groups is stopped for its loss. */
+  public boolean isStopped(StrategyRecord hosted) {
+    return of(hosted).stopped() && !hosted.current().retired();
+  }
+
   public List<Stake> changedAfter(long position) {
     return List.copyOf(byChange.tailMap(position, false).values());
   }
