@@ -164,6 +164,12 @@ groups:
         annotations:
           summary: "{{ $labels.subject }}: Mend the lane that has no leader, is halted or is behind."
           runbook: docs/runbook.md#reportsunlogged
+      - alert: CalendarEnding
+        expr: min without (instance, name) (twinlane_alert_start_time_seconds{name="CalendarEnding"})
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.subject }}: List the coming holidays, and move the last date."
+          runbook: docs/runbook.md#calendarending
       - alert: MemberRecovering
         expr: min without (instance, name) (twinlane_alert_start_time_seconds{name="MemberRecovering"})
         labels: {severity: warning}

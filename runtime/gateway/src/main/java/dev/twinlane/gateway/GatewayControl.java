@@ -63,6 +63,7 @@ public sealed interface GatewayControl {
    *     new order goes out
    * @param overdue the oldest requests that the venue should have answered by now
    * @param held the strategies that can send nothing until the venue answers, or a login is back
+   * @param calendarEndsNs when the calendar's last date ends, or 0 if there is none
    */
   @Tag(20)
   record Status(
@@ -80,7 +81,8 @@ public sealed interface GatewayControl {
       int keptReports,
       List<LoginStatus> logins,
       List<Overdue> overdue,
-      List<Integer> held)
+      List<Integer> held,
+      long calendarEndsNs)
       implements GatewayControl {}
 
   /** How far a login is. */

@@ -132,6 +132,31 @@ class SessionTest {
   }
 
   @Test
+  void aSlowWayToTheVenueIsAvoidedAndThenGivenUp() {
+    rig.market().answering = true;
+    rig.grant(1, Site.NORTH);
+    rig.world.network().delay("south.log", Rig.VENUE, 350 * MS, 0);
+    for (int i = 0; i < 40; i++) {
+      rig.save(Order.Kind.NEW, "", 100);
+      rig.world.runFor(20 * MS);
+    }
+    rig.lane.save(1, Order.Kind.NEW, 0, 100, rig.timeNs(), 50 * MS);
+    rig.world.runFor(20 * MS);
+    assertThat(rig.session("B").heard("D")).hasSize(1);
+    rig.await(() -> rig.login("A").holder().equals("north"));
+  }
+
+  @Test
+  void aVenueThatIsSlowToReportMovesNoOrderToAnotherLogin() {
+    rig.grant(1, Site.NORTH);
+    rig.place(Order.Kind.NEW, "", 100);
+    rig.world.runFor(300 * MS);
+    rig.lane.save(1, Order.Kind.NEW, 0, 100, rig.timeNs(), 50 * MS);
+    rig.world.runFor(20 * MS);
+    assertThat(venue.heard("D")).hasSize(2);
+  }
+
+  @Test
   void aPasswordThatARejectQuotesReachesNoReport() {
     rig.place(Order.Kind.NEW, "", 100);
     rig.send("A", "3", "45=" + venue.heard("D").get(0).number() + "|58=554=" + Rig.PASSWORD + "|");

@@ -82,6 +82,18 @@ class ThrottleTest {
   }
 
   @Test
+  void aHolderThatHearsOfTwoWindowsAtOnceKeepsTheRate() {
+    Rig rig = limited("A");
+    rig.world.network().hiccup("north.log", "south.log", 400 * MS);
+    rig.world.network().hiccup("witness", "south.log", 400 * MS);
+    save(rig, 2, RATE * 3 / 2, Order.NEVER_EXPIRES);
+    rig.await(() -> rig.market().consumed.size() > RATE);
+    List<FakeFixMessage> orders = rig.market().consumed;
+    assertThat(orders.get(RATE).timeNs(52) - orders.get(0).timeNs(52))
+        .isGreaterThanOrEqualTo(SECOND);
+  }
+
+  @Test
   void aSecondLoginTakesWhatTheFirstHasNoRoomFor() {
     Rig rig = limited("A", "B");
     save(rig, 0, RATE * 3 / 2, 300 * MS);

@@ -37,6 +37,7 @@ public enum AlertKind {
   LOGIN_DOWN(Severity.WARNING, 5, "Check the venue, and the way to it from both sites."),
   REPORTS_UNLOGGED(
       Severity.WARNING, 0, "Mend the lane that has no leader, is halted or is behind."),
+  CALENDAR_ENDING(Severity.WARNING, 0, "List the coming holidays, and move the last date."),
   MEMBER_RECOVERING(Severity.WARNING, 5, "Let it catch up, and stop no other member."),
   LOG_DAMAGED(Severity.WARNING, 0, "Let it fetch a sound copy, then replace the disk."),
   DISK_STALLED(Severity.WARNING, 2, "Put the node in maintenance, and check its disk."),

@@ -8,10 +8,12 @@ import dev.twinlane.wire.Topology;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** What a {@link Survey} says of the gateway. A cluster that has none has nothing amiss there. */
 public final class GatewayHealth {
+  private static final int CALENDAR_WARNING_DAYS = 14;
   private static final String LEADERLESS = "the gateway has no leader";
 
   /**
@@ -102,6 +104,13 @@ public final class GatewayHealth {
           "a lane has yet to log %d reports, and new orders stop at %d"
               .formatted(status.keptReports(), GatewayControl.MOST_KEPT_REPORTS);
       alerts.add(Alert.of(AlertKind.REPORTS_UNLOGGED, "gateway", text));
+    }
+    long daysLeft = TimeUnit.NANOSECONDS.toDays(status.calendarEndsNs() - status.timeNs());
+    if (status.calendarEndsNs() > 0 && daysLeft < CALENDAR_WARNING_DAYS) {
+      String text =
+          "the calendar lists %d more days, and the market stays closed after them"
+              .formatted(Math.max(0, daysLeft));
+      alerts.add(Alert.of(AlertKind.CALENDAR_ENDING, "gateway", text));
     }
     for (GatewayControl.Overdue request : status.overdue()) {
       String strategy =

@@ -39,6 +39,7 @@ class HealthTest {
   private boolean hasInputs = true;
   private long ticks;
   private int keptReports;
+  private long calendarEndsNs;
 
   @Test
   void readyWhenAllTradeWithStandbysThoughTheWitnessIsDown() throws IOException {
@@ -82,6 +83,17 @@ class HealthTest {
         .contains("waiting  maker: not trading: the gateway has no leader");
   }
 
+  @Test
+  void aCalendarThatEndsSoonRaisesAnAlert() {
+    lanes.put("south.log/0", lane("leader", 9, "", strategy(true, true, "")));
+    calendarEndsNs = 86_400_000_000_000L;
+    assertThat(throughGateway(LoginStage.OPEN, LoginStage.OPEN))
+        .anyMatch(line -> line.startsWith("ALERT    CalendarEnding"));
+    calendarEndsNs *= 15;
+    assertThat(throughGateway(LoginStage.IDLE, LoginStage.OPEN))
+        .noneMatch(line -> line.contains("CalendarEnding") || line.contains("LoginDown"));
+  }
+
   private List<String> throughGateway(
       LoginStage orders, LoginStage data, GatewayControl.Overdue... overdue) {
     List<GatewayControl.LoginStatus> logins =
@@ -104,7 +116,8 @@ class HealthTest {
             keptReports,
             logins,
             List.of(overdue),
-            List.of());
+            List.of(),
+            calendarEndsNs);
     Survey survey = new Survey(lanes, Map.of(), null, Map.of(), Map.of("south.log/1", status));
     return StatusText.lines(Health.of(ONE_LANE.withGateway(), survey));
   }

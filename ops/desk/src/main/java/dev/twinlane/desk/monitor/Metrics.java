@@ -42,6 +42,7 @@ public final class Metrics {
     metrics.addAlerts(monitor.alerts());
     metrics.addNodes(monitor);
     metrics.addMembers();
+    metrics.addGateway();
     metrics.addWorkers(monitor.readings());
     metrics.addLanesAndStrategies();
     metrics.addTrading(trading);
@@ -144,6 +145,22 @@ public final class Metrics {
             List.copyOf(monitor.releases().entrySet()),
             node -> Labels.of("node", node.getKey(), "release", node.getValue())),
         node -> 1);
+  }
+
+  private void addGateway() {
+    var logins = by(health.logins(), login -> Labels.of("login", login.name(), "use", login.use()));
+    out.gauge("login_open", "Whether a login is open.", logins, l -> bit(l.stage().equals("open")));
+    out.gauge("login_unanswered", "Its requests that have no answer.", logins, l -> l.unanswered());
+    out.gauge("login_next_outgoing", "Our next sequence number.", logins, l -> l.nextOutgoing());
+    out.gauge("login_next_incoming", "The venue's next number.", logins, l -> l.nextIncoming());
+    var gateway = by(survey.gateway().stream().toList(), any -> Labels.EMPTY);
+    out.gauge(
+        "gateway_resting_orders", "What rests at the venue.", gateway, g -> g.restingOrders());
+    out.gauge(
+        "gateway_kept_reports",
+        "The reports that a lane has yet to log.",
+        gateway,
+        g -> g.keptReports());
   }
 
   private void addMembers() {

@@ -129,7 +129,8 @@ public final class OperatorLinks implements LinkHandler {
                     new GatewayControl.Overdue(
                         one.clientOrderId(), one.strategy(), one.login(), one.sentNs()))
             .toList(),
-        state.heldStrategies());
+        state.heldStrategies(),
+        venue.session().calendar().exists() ? venue.session().calendar().listedUntilNs() : 0);
   }
 
   private GatewayControl.LoginStatus status(Login login) {

@@ -132,6 +132,8 @@ final class DataConnection extends Connection implements MarketData.TickSink {
       giveUpAtNs = nowNs + PATIENCE_NS;
       proposeRun();
       means.proposer().propose(new Input.TicksMissed(id));
+      // In a quiet market, only the echo can show that it has caught up.
+      say(Outgoing.Word.TEST_REQUEST, "behind");
     } else if (!late) {
       giveUpAtNs = Long.MAX_VALUE;
       if (behind) {

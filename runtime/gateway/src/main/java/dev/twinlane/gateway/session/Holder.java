@@ -114,10 +114,10 @@ public final class Holder {
     Holding data = state.feed().holding();
     if (slot.connection != null
         && login.holding().isOpen()
-        && login.isSilent(state.timeNs())
+        && (login.isSilent(state.timeNs()) || login.isSlow(state.timeNs()))
         && data.isOpen()
         && data.isAt(site.other())) {
-      slot.connection.end(Connection.Cause.BROKEN, "the venue does not answer");
+      slot.connection.end(Connection.Cause.BROKEN, "the venue does not answer in time");
     }
   }
 

@@ -8,6 +8,9 @@ final class Lateness {
   /** Half of the usual age limit. */
   private static final long LATE_NS = 250_000_000L;
 
+  /** Telling every quote anew takes time, so it must not happen at each wobble around the limit. */
+  private static final long CAUGHT_UP_NS = 100_000_000L;
+
   /** What no new connection has mended within this time is the usual delay from then on. */
   private static final long RESIGNED_NS = 10 * Connection.SECOND_NS;
 
@@ -22,7 +25,7 @@ final class Lateness {
   boolean isLate(long delayNs, long nowNs) {
     long usualNs = leastNs + (nowNs - leastAtNs) / DRIFT;
     lateSinceNs = late ? lateSinceNs : nowNs;
-    late = delayNs - usualNs > LATE_NS;
+    late = delayNs - usualNs > (late ? CAUGHT_UP_NS : LATE_NS);
     if (delayNs <= usualNs || nowNs - lateSinceNs > RESIGNED_NS) {
       leastNs = delayNs;
       leastAtNs = nowNs;

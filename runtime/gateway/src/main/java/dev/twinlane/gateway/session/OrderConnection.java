@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.agrona.collections.LongArrayQueue;
 
 /**
  * One connection of an order login. It writes only what the log has numbered for it, in that order,
@@ -33,6 +34,7 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
   private final ArrayDeque<Outgoing> numbered = new ArrayDeque<>();
   private Arrivals<Arrival> arrivals = new Arrivals<>(1, this);
   private final WrittenRequests written = new WrittenRequests();
+  private final LongArrayQueue requestTimesNs = new LongArrayQueue();
   private long resetNs;
   private long logonNumber;
   private Stage stage = Stage.AWAITING_CUT;
@@ -149,6 +151,9 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
       return true;
     }
     Order intent = request.intent();
+    if (isAtItsRate()) {
+      return false;
+    }
     withdrawing = isTooOld(intent);
     if (withdrawing) {
       means.proposer().propose(new Input.Withdraw(id, intent.strategy, request.number()));
@@ -177,6 +182,7 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
       FixWriter encoded = encode(message);
       byte[] bytes = write(encoded, message.number());
       if (message instanceof Outgoing.Request request) {
+        requestTimesNs.addLong(means.environment().nowNs());
         transcript.onSent(request.id(), request.number(), bytes);
         written.add(
             new Written(request.number(), encoded, request.intent(), means.clock().timeNs()));
@@ -226,6 +232,16 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
     return MsgTypes.begin(MsgTypes.SEQUENCE_RESET)
         .add(Tags.POSS_DUP_FLAG, 'Y')
         .add(Tags.ORIG_SENDING_TIME, FixValues.timestampText(firstSentNs));
+  }
+
+  /** Requests that were numbered in two windows bunch up behind a slow commit. */
+  private boolean isAtItsRate() {
+    long nowNs = means.environment().nowNs();
+    while (!requestTimesNs.isEmpty() && nowNs - requestTimesNs.peekLong() > SECOND_NS) {
+      requestTimesNs.pollLong();
+    }
+    int rate = means.venue().session().rate();
+    return rate > 0 && requestTimesNs.size() >= rate;
   }
 
   private boolean isTooOld(Order intent) {

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 /** All that the gateway knows, as of one position of its log. */
 public final class GatewayState {
   /**
-   * New orders avoid a login whose holder or venue has been silent for this long, if another is
-   * open.
+   * New orders avoid a login whose holder has been silent for this long, or whose way to the venue
+   * takes as long, if another is open.
    */
   private static final long LIVELY_NS = 100_000_000L;
 
@@ -423,7 +423,7 @@ public final class GatewayState {
     } else if (news instanceof Input.Resend resend) {
       login.resend(resend);
     } else if (news instanceof Input.Echoed) {
-      login.onAnswered();
+      login.onEchoed(timeNs);
     } else if (news instanceof Input.Throttled) {
       login.throttle.onExceeded(timeNs);
     } else if (news instanceof Input.Withdraw withdraw) {
@@ -464,7 +464,7 @@ public final class GatewayState {
     for (Login login : logins.values()) {
       if (login.holding().isOpen() && !login.isSilent(timeNs)) {
         long holderSilentNs = timeNs - tenure(login.holding().holder().orElseThrow()).heardNs();
-        if (Math.max(holderSilentNs, login.silentNs(timeNs)) > LIVELY_NS) {
+        if (Math.max(holderSilentNs, login.delayNs(timeNs)) > LIVELY_NS) {
           silent = silent == null ? login : silent;
         } else if (login.throttle.hasRoom(urgent)) {
           return login;

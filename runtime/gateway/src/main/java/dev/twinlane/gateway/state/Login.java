@@ -12,6 +12,9 @@ public final class Login {
   private static final long NONE = 0;
   private static final long QUIET_NS = 500_000_000L;
   private static final long SILENT_NS = 1_000_000_000L;
+  private static final long DOUBT_NS = 50_000_000L;
+  private static final long SLOW_NS = 400_000_000L;
+  private static final long ECHO_LOST_NS = 2_000_000_000L;
   private static final long DELAY_REMEMBERED_NS = 10_000_000_000L;
 
   /** By their numbers. */
@@ -50,7 +53,7 @@ public final class Login {
 
   private long openedNs;
   private long readUpToNs;
-  private long testedNs;
+  private Probe probe = Probe.NONE;
 
   /** When it first asked for an answer since the venue last gave one, or 0. */
   private long askedNs;
@@ -80,7 +83,7 @@ public final class Login {
       long queriedBelow,
       long openedNs,
       long readUpToNs,
-      long testedNs,
+      Probe probe,
       long askedNs,
       long numberedNs,
       long restartedNs,
@@ -108,7 +111,7 @@ public final class Login {
     queriedBelow = saved.queriedBelow;
     openedNs = saved.openedNs;
     readUpToNs = saved.readUpToNs;
-    testedNs = saved.testedNs;
+    probe = saved.probe;
     askedNs = saved.askedNs;
     numberedNs = saved.numberedNs;
     restartedNs = saved.restartedNs;
@@ -131,7 +134,7 @@ public final class Login {
         queriedBelow,
         openedNs,
         readUpToNs,
-        testedNs,
+        probe,
         askedNs,
         numberedNs,
         restartedNs,
@@ -305,6 +308,7 @@ public final class Login {
     numberedNs = Math.max(numberedNs, timeNs);
     unused = false;
     onAnswered();
+    probe = Probe.NONE;
     holding = holding.at(Holding.Stage.OPEN);
     return dead;
   }
@@ -348,7 +352,24 @@ public final class Login {
     askedNs = askedNs == 0 ? timeNs : askedNs;
   }
 
-  void onAnswered() {
+  void onEchoed(long timeNs) {
+    probe = probe.echoed(timeNs);
+    onAnswered();
+  }
+
+  /** Returns how long the way to the venue and back seems to take. */
+  long delayNs(long timeNs) {
+    boolean probed = timeNs - probe.echoedNs() <= 2 * QUIET_NS;
+    return Math.max(
+        Math.max(probe.roundTripNs(), probe.waitedNs(timeNs)), probed ? 0 : silentNs(timeNs));
+  }
+
+  /** Returns whether two echoes in a row have been too slow for the usual age limit. */
+  public boolean isSlow(long timeNs) {
+    return Math.min(probe.roundTripNs(), probe.waitedNs(timeNs)) > SLOW_NS;
+  }
+
+  private void onAnswered() {
     askedNs = 0;
   }
 
@@ -366,9 +387,14 @@ public final class Login {
     if (liveOrders == 0) {
       onReadUpTo(timeNs);
     }
-    long sureNs = askedNs == 0 ? readUpToNs : Math.min(readUpToNs, askedNs);
-    if (holding.isOpen() && timeNs - Math.max(sureNs, testedNs) > QUIET_NS) {
-      testedNs = timeNs;
+    boolean doubtful =
+        timeNs - readUpToNs > QUIET_NS
+            || Math.max(silentNs(timeNs), probe.roundTripNs()) > DOUBT_NS
+            || unansweredBefore(timeNs - DOUBT_NS).findAny().isPresent();
+    if (holding.isOpen()
+        && doubtful
+        && timeNs - probe.sentNs() > (probe.awaited() ? ECHO_LOST_NS : QUIET_NS)) {
+      probe = probe.sent(timeNs);
       onAsked(timeNs);
       say(Outgoing.Word.TEST_REQUEST, "quiet");
     }

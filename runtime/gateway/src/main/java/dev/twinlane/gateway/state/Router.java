@@ -185,7 +185,9 @@ final class Router {
     Order intent = OrderBytes.read(bytes);
     boolean bygone = intent.causeTimeNs < state.feed().dayEndedNs();
     if (!intent.linked) {
-      long ageNs = state.timeNs() - intent.causeTimeNs;
+      // The head of a long queue is nearly too old, and would waste its number on a withdrawal.
+      long marginNs = Math.min(account.queue.waitedNs(state.timeNs()), intent.maxAgeNs) / 5;
+      long ageNs = state.timeNs() - intent.causeTimeNs + marginNs;
       account.lastWasLate = !bygone && Order.tooOldToSend(ageNs, intent.maxAgeNs);
       if (account.lastWasLate) {
         effects.onAnswer(new VenueMessage.TooLate(account.strategy, account.epoch, intent.id));
