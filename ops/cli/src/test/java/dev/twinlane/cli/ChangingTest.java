@@ -125,7 +125,7 @@ class ChangingTest {
     String changed =
         run("export --strategy sound")
             .lines()
-            .filter(row -> row.matches(".*,1,\\w{64},1"))
+            .filter(row -> row.matches(".*,1,\\w{64},1,.*"))
             .findFirst()
             .orElseThrow();
     assertThat(run("explain " + changed.substring(0, 20)))
