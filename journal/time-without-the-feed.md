@@ -39,7 +39,7 @@ Keeping the memory in the leader failed: the lead often moves when both sites st
 | Gap | Cause | Now |
 |---|---|---|
 | 0.5 to 0.9 s | A site counts as deaf after 0.5 s, so the lead moved just as the silence was due, and the new leader counted from zero. | It counts from when its own site last heard the feed, or from the log's last word of the feed if that is later. |
-| 0.3 to 0.5 s | No silence is due, but orders counted as stopped after 0.25 s without a tick. | The flow of orders is judged as of the start of the gap, for up to 1 s. By then the silence is logged, unless no node hears the venue. |
+| 0.3 to 0.5 s | No silence is due, but orders counted as stopped after 0.25 s without a tick. | For 1.5 s after one gap, the flow of orders is judged as of the start of the next. Doing so for every gap was tried first, and told of a plain outage 0.25 s later, which `DelayedOrStoppedTest` caught. |
 | Around 0.5 s | Long and short gaps in turn began and ended silences. | A second silence within 2 s lasts until 1 s has passed with no gap of 0.25 s. |
 
 Letting a follower count the log's standstill was rejected by reading: a follower that was cut off would begin its term with a false silence.

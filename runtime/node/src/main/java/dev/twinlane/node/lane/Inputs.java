@@ -4,6 +4,7 @@ import dev.twinlane.io.Agent;
 import dev.twinlane.node.lane.feed.RecentFeed;
 import dev.twinlane.node.lane.feed.TickFilter;
 import dev.twinlane.node.venue.Source;
+import dev.twinlane.wire.FeedSilence;
 import dev.twinlane.wire.Input;
 import java.util.function.Function;
 
@@ -13,8 +14,13 @@ import java.util.function.Function;
 public final class Inputs implements Agent {
   final TickFilter filter = new TickFilter();
 
+  /** A gap in the feed from about this length on shows in the status. */
+  private static final long GAP_NS = FeedSilence.AFTER_NS * 2 / 5;
+
   private final Source[] sources;
   private final RecentFeed recent;
+  private boolean feedInGap;
+  private long burstyUntilNs;
 
   public Inputs(Function<Input, Source> open, RecentFeed recent) {
     this.sources = Input.ALL.stream().map(open).toArray(Source[]::new);
@@ -43,6 +49,14 @@ public final class Inputs implements Agent {
     return source(Input.FEED).unheardNs(nowNs);
   }
 
+  /**
+   * Returns how long the present gap has lasted if the feed is coming in bursts, and otherwise 0.
+   * Such a gap only delays orders, until it is logged as a silence or should have been.
+   */
+  long gapBetweenBurstsNs(long nowNs) {
+    return nowNs < burstyUntilNs ? feedUnheardNs(nowNs) : 0;
+  }
+
   boolean venueHasOneCopy(long nowNs) {
     Source reports = source(Input.REPORTS);
     return reports.identity(nowNs) != null && reports.hasOneCopy();
@@ -59,6 +73,11 @@ public final class Inputs implements Agent {
 
   @Override
   public long poll(long nowNs) {
+    boolean inGap = feedUnheardNs(nowNs) >= GAP_NS;
+    if (feedInGap && !inGap) {
+      burstyUntilNs = nowNs + 3 * FeedSilence.AFTER_NS;
+    }
+    feedInGap = inGap;
     long deadlineNs = Long.MAX_VALUE;
     for (Source source : sources) {
       deadlineNs = Math.min(deadlineNs, source.poll(nowNs));

@@ -11,7 +11,6 @@ import dev.twinlane.node.lane.state.GrantState;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.wire.Deployment;
-import dev.twinlane.wire.FeedSilence;
 import dev.twinlane.wire.Input;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,9 +35,7 @@ final class LaneReport {
     WorkerHealth seats = traffic.seats;
     // The renewals are of the present, so they say nothing of a state that is behind.
     boolean present = log.serving() && caughtUp;
-    // A gap in the feed only delays orders until it is logged as a silence, or should have been.
-    long unheardNs = inputs.feedUnheardNs(nowNs);
-    long flowAtNs = unheardNs < 2 * FeedSilence.AFTER_NS ? nowNs - unheardNs : nowNs;
+    long flowAtNs = nowNs - inputs.gapBetweenBurstsNs(nowNs);
     // Strategies only ever join at the end of the list.
     List<StrategyRecord> all = state.strategies();
     int from = Math.min(get.from(), all.size());
