@@ -41,6 +41,14 @@ public final class SetUpObjects {
         }
       };
 
+  private static final ClassValue<Field[]> OF_OBJECTS =
+      new ClassValue<>() {
+        @Override
+        protected Field[] computeValue(Class<?> type) {
+          return fields(type, false).toArray(Field[]::new);
+        }
+      };
+
   private static final int HEADER_BYTES = 16;
   private static final int REFERENCE_BYTES = 4;
   private static final Map<Class<?>, Integer> NOT_FOUR_BYTES =
@@ -70,7 +78,9 @@ public final class SetUpObjects {
     SetUpObjects objects = new SetUpObjects();
     objects.seen.add(strategy);
     objects.bytes = HEADER_BYTES;
-    fields(strategy.getClass(), false).forEach(field -> objects.follow(field, strategy));
+    for (Field field : OF_OBJECTS.get(strategy.getClass())) {
+      objects.follow(field, strategy);
+    }
     if (strategy.getClass().getClassLoader() instanceof JarLoader jar) {
       jar.classesOfOneStrategy().stream()
           .flatMap(type -> fields(type, true).stream())
@@ -137,7 +147,9 @@ public final class SetUpObjects {
       bytes += (long) Array.getLength(value) * width(type.getComponentType());
       addElements(value);
     } else if (type.getClassLoader() instanceof JarLoader) {
-      fields(type, false).forEach(field -> addField(field, value));
+      for (Field field : OF_OBJECTS.get(type)) {
+        addField(field, value);
+      }
     } else if (value instanceof List<?> list) {
       bytes += (long) REFERENCE_BYTES * list.size();
       list.forEach(this::find);
@@ -150,13 +162,21 @@ public final class SetUpObjects {
 
   private void addElements(Object array) {
     if (array instanceof Object[] elements) {
-      Arrays.stream(elements).forEach(this::find);
+      for (Object element : elements) {
+        find(element);
+      }
     } else if (array instanceof long[] longs) {
-      Arrays.stream(longs).forEach(this::mix);
+      for (long value : longs) {
+        mix(value);
+      }
     } else if (array instanceof double[] doubles) {
-      Arrays.stream(doubles).forEach(value -> mix(Double.doubleToLongBits(value)));
+      for (double value : doubles) {
+        mix(Double.doubleToLongBits(value));
+      }
     } else if (array instanceof int[] ints) {
-      Arrays.stream(ints).forEach(this::mix);
+      for (int value : ints) {
+        mix(value);
+      }
     } else {
       // It hashes the elements of an array of any type.
       mix(Arrays.deepHashCode(new Object[] {array}));
