@@ -92,6 +92,9 @@ public final class Host implements AutoCloseable {
    * Like {@link #background}, but on this host's own core if it has one, where waking is quickest.
    */
   public Background urgentBackground(String name) {
+    if (spinner != null) {
+      spinner.share();
+    }
     return start(name, config.endpoint());
   }
 
@@ -149,9 +152,9 @@ public final class Host implements AutoCloseable {
       if (config.listen() != null) {
         network.bind(config.listen());
       }
+      spinner = config.spin() ? new Spinner() : null;
       Agent agent = maker.make(this);
       OwnCores.moveTo(config.endpoint());
-      spinner = config.spin() ? new Spinner() : null;
       long dueNs = 0;
       while (isRunning()) {
         dueNs = round(agent, dueNs);
@@ -164,7 +167,6 @@ public final class Host implements AutoCloseable {
   }
 
   /** Returns when the next round is due. */
-  @SuppressWarnings("ThreadPriorityCheck")
   private long round(Agent agent, long dueNs) {
     long startNs = nowNs();
     if (dueNs <= startNs) {
@@ -172,7 +174,6 @@ public final class Host implements AutoCloseable {
     } else if (spinner != null && urgent) {
       while (loop.runNow() == 0 && !woken && nowNs() < dueNs) {
         spinner.idle();
-        Thread.yield(); // to a background thread that shares the core
       }
       spinner.stop();
     } else {

@@ -16,7 +16,9 @@ public final class Spinner {
 
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
   private final AtomicLong spunNs = new AtomicLong();
-  private long lastCpuNs = WORKING;
+  private long startCpuNs = WORKING;
+  private long lookedNs;
+  private boolean sharesCore;
 
   /** Makes the calling thread's. */
   public Spinner() {
@@ -29,24 +31,37 @@ public final class Spinner {
     return spun == null ? 0 : spun.get();
   }
 
+  /** Has it give way to a thread that shares its core. */
+  void share() {
+    sharesCore = true;
+  }
+
   /**
    * Idles for a microsecond or two, and leaves the core's other hardware thread its units. Call it
    * after each look that found no work.
    */
+  @SuppressWarnings("ThreadPriorityCheck")
   public void idle() {
-    // CPU time, since another thread may have had the core since the last look.
-    long cpuNs = threads.getCurrentThreadCpuTime();
-    if (lastCpuNs != WORKING) {
-      spunNs.setRelease(spunNs.getPlain() + cpuNs - lastCpuNs);
+    if (startCpuNs == WORKING) {
+      // CPU time, since another thread may have the core for some of the wait.
+      startCpuNs = threads.getCurrentThreadCpuTime();
     }
-    lastCpuNs = cpuNs;
     for (int i = 0; i < PAUSES; i++) {
       Thread.onSpinWait();
     }
+    if (sharesCore) {
+      Thread.yield();
+    }
+    lookedNs = System.nanoTime();
   }
 
-  /** Ends a wait. Its last pause counts as work, with the look that found some. */
+  /** Ends a wait. The look that ended it counts as work. */
   public void stop() {
-    lastCpuNs = WORKING;
+    if (startCpuNs != WORKING) {
+      long workedNs = System.nanoTime() - lookedNs;
+      long waitedNs = threads.getCurrentThreadCpuTime() - startCpuNs - workedNs;
+      spunNs.setRelease(spunNs.getPlain() + Math.max(0, waitedNs));
+      startCpuNs = WORKING;
+    }
   }
 }
