@@ -2,6 +2,7 @@ package dev.twinlane.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.twinlane.log.Limits;
 import dev.twinlane.wire.Settings;
@@ -10,11 +11,27 @@ import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** A full collection outlasts a lease, so every emitter that depends on the node moves. */
 class NodeJvmTest {
   private static final int LANES = 2;
   private static final int SLABS = LANES * Settings.DEFAULTS.logMemoryBytes() / Limits.SLAB_BYTES;
+  private static final Topology TOPOLOGY =
+      new Topology(1, 1, Topology.crossedLanes(LANES), Settings.DEFAULTS);
+
+  @Test
+  @Timeout(120)
+  void membersOfTheLogCollectWhileTheyRun() throws Exception {
+    assumeTrue(NodeJvm.hasShenandoah());
+    for (String member : List.of("north.log", "witness")) {
+      ProcessBuilder node = allocator(member, 0, 0, 300);
+      node.command().add(1, "-Xlog:gc");
+      assertThat(String.join("\n", output(node)))
+          .contains("Concurrent marking")
+          .doesNotContain("Pause Young", "Pause Full", "Pause Degenerated");
+    }
+  }
 
   @Test
   void shortLivedBuffersCauseNoFullCollectionAtALogNode() throws Exception {
@@ -35,14 +52,22 @@ class NodeJvmTest {
     assertThat(collections("north.worker1", 1000, 128 << 10, 0)).contains("MarkSweepCompact: 0");
   }
 
+  /** Counts them on a JDK that has no concurrent collector. */
   private static List<String> collections(String name, int kept, int keptBytes, int buffers)
       throws Exception {
-    Topology topology = new Topology(1, 1, Topology.crossedLanes(LANES), Settings.DEFAULTS);
-    Process node =
-        NodeJvm.process(
-                topology, name, Allocator.class, List.of("" + kept, "" + keptBytes, "" + buffers))
-            .redirectErrorStream(true)
-            .start();
+    ProcessBuilder node = allocator(name, kept, keptBytes, buffers);
+    node.command().removeAll(NodeJvm.collector(TOPOLOGY, name, true));
+    node.command().addAll(1, NodeJvm.collector(TOPOLOGY, name, false));
+    return output(node);
+  }
+
+  private static ProcessBuilder allocator(String name, int kept, int keptBytes, int buffers) {
+    return NodeJvm.process(
+        TOPOLOGY, name, Allocator.class, List.of("" + kept, "" + keptBytes, "" + buffers));
+  }
+
+  private static List<String> output(ProcessBuilder command) throws Exception {
+    Process node = command.redirectErrorStream(true).start();
     List<String> lines = node.inputReader(UTF_8).lines().toList();
     assertThat(node.waitFor()).as("%s", lines).isZero();
     return lines;
@@ -55,12 +80,18 @@ class NodeJvmTest {
 
     private Allocator() {}
 
-    public static void main(String[] arguments) {
+    public static void main(String[] arguments) throws InterruptedException {
       while (kept.size() < Integer.parseInt(arguments[0])) {
         kept.add(new byte[Integer.parseInt(arguments[1])]);
       }
       for (int i = Integer.parseInt(arguments[2]); i > 0; i--) {
         buffer = new byte[(256 << 10) << (i % 4)];
+      }
+      // A concurrent collection may not have begun yet.
+      while (buffer.length > 0
+          && ManagementFactory.getGarbageCollectorMXBeans().stream()
+              .allMatch(one -> one.getCollectionCount() < 2)) {
+        Thread.sleep(10);
       }
       ManagementFactory.getGarbageCollectorMXBeans()
           .forEach(one -> System.out.println(one.getName() + ": " + one.getCollectionCount()));
