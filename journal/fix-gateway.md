@@ -88,9 +88,9 @@ A member in maintenance still takes a login that stays free for 3 s, since tradi
 After a venue had lost its numbers and its reports, about 80 orders rested in the books for ever, and the close failed. To end an order whenever a change is refused as "unknown order" was ruled out,
 since that refusal can overtake the order's last fill, which would then pause the strategy. Only the gateway's own cancel ends an order so, and a new incoming number sends one for each order.
 
-## Falling behind: two open misses of P9
+## Falling behind: two misses of P9
 
-Runs on real processes showed both, with safety held. `FallingBehindTest` reproduces each with the gateway and stand-ins for the lane and its workers. Neither is fixed.
+Runs on real processes showed both, with safety held. `FallingBehindTest` reproduces each with the gateway and stand-ins for the lane and its workers. [Both were then fixed](fix-sessions.md).
 
 **QUEUE.** One market maker kept a delay of about 430 ms with no fault left, while the other strategies had 20 ms. The guess was rule 3: a change waits for the answer to its order's last request.
 That mechanism is real. With a round trip of 20 ms to the venue, 14 of 300 replaces of one order expire when they come every 18 ms, the first after about 200.
