@@ -45,6 +45,9 @@ public final class LogDirectories {
   /** The number of the gateway's log, which is no lane's. The witness keeps it among the others. */
   private final Set<Integer> gatewayLogs = new HashSet<>();
 
+  /** The log nodes' directories that hold the gateway's log, each with its number. */
+  final Map<Path, Integer> gateways = new TreeMap<>();
+
   /** By lane, one data directory and one archive, where there is any. */
   final Map<Integer, Path> data = new TreeMap<>();
 
@@ -202,6 +205,9 @@ public final class LogDirectories {
     searched.add(directory);
     if (directory.toRealPath().endsWith(ClusterConfig.GATEWAY_DIRECTORY)) {
       gatewayLogs.addAll(here);
+      for (int log : here) {
+        gateways.put(directory.toRealPath(), log);
+      }
       return;
     }
     Matcher named = LANE_DIRECTORY.matcher(String.valueOf(directory.getFileName()));

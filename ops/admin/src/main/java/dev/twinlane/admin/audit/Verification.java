@@ -1,5 +1,6 @@
 package dev.twinlane.admin.audit;
 
+import dev.twinlane.host.ReadOnlyDisk;
 import dev.twinlane.io.Disk;
 import dev.twinlane.log.store.Inspection;
 import dev.twinlane.node.lane.feed.WitnessBatches;
@@ -53,6 +54,10 @@ public record Verification(String verdict, List<Lane> lanes, List<Inspection.Fla
             (lane, at) ->
                 flaws.add(
                     Inspection.Flaw.gap(at.toString(), "it holds no record of lane " + lane)));
+    for (Map.Entry<Path, Integer> copy : directories.gateways.entrySet()) {
+      Inspection.run(
+          List.of(new ReadOnlyDisk(copy.getKey())), copy.getValue(), batch -> {}, flaws::add);
+    }
     for (Path lost : directories.lostDirectories()) {
       flaws.add(Inspection.Flaw.gap(lost.toString(), "it is gone, and the node has that lane"));
     }

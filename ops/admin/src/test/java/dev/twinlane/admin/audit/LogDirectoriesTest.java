@@ -11,7 +11,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class LogDirectoriesTest {
   @Test
-  void theGatewaysLogIsNoLaneEvenAtTheWitness(@TempDir Path data) throws IOException {
+  void theGatewaysLogIsVerifiedButIsNoLaneEvenAtTheWitness(@TempDir Path data) throws IOException {
     for (String name :
         List.of("north.log/lane0/lane0", "north.log/gateway/lane1", "witness/main/lane1")) {
       Path file = data.resolve(name + "-1-at1-after0-base.log1");
@@ -19,5 +19,9 @@ class LogDirectoriesTest {
       Files.createFile(file);
     }
     assertThat(new LogDirectories(List.of(data)).lanes()).containsOnlyKeys(0);
+    Files.writeString(
+        data.resolve("north.log/gateway/lane1-1-at1-after0-base.log1"), "x".repeat(9000));
+    assertThat(Verification.of(new LogDirectories(List.of(data))).flaws())
+        .anyMatch(flaw -> flaw.file().contains("lane1-1-at1"));
   }
 }
