@@ -254,13 +254,10 @@ public record FleetRoutes(Desk desk) {
   private Uploader uploader(Request request, List<Integer> lanes) throws IOException {
     Duration timeout =
         Timeouts.of((int) request.number("timeoutSeconds", 0, Timeouts.MAX_SECONDS, 0), 30);
-    // One survey for each block of a large data set would hold it up.
-    Survey survey =
-        (request.number("offset", 0, Long.MAX_VALUE, 0) == 0
-                ? desk.views().fresh()
-                : desk.views().latest())
-            .survey();
+    // A survey for each file or block would hold it up. Only leaving a site out needs a fresh one.
     boolean oneSite = request.flag("oneSite");
+    boolean chooses = oneSite && request.number("offset", 0, Long.MAX_VALUE, 0) == 0;
+    Survey survey = (chooses ? desk.views().fresh() : desk.views().latest()).survey();
     try {
       return new Uploader(desk.operator(), survey, lanes, oneSite, timeout);
     } catch (IOException outOfReach) {
