@@ -28,8 +28,9 @@ A fill's wait runs from its time at the exchange to the command's output, so it 
 | The stream, a cache of dates, and the desk with its optimizing compiler | 128 | 8.5, 23, 54 | 12.9 and 11.2 s | 6.0 and 3.9 s |
 | Reading ahead, and plain cells written without the CSV library | 124 | 8.6, 27, 129 | 11.4 and 9.4 s | 3.9 and 2.3 s |
 | Parts of 192 KB in place of 48 | 56 | 7.2, 17, 40 | 5.4 and 6.0 s | 2.8 s, and 5.2 s at a desk that had served nothing |
+| The same, beside a second reader that never reads | 89 | 8.2, 25, 204 | 6.6 and 5.0 s | 5.3 and 2.8 s |
 
-The wrong guess was that the export waited for the desk's CPU. Halving that gained little, since the time went into 2,200 round trips. The last row's gain cannot be told apart from its lower load.
+The wrong guess was that the export waited for the desk's CPU. Halving that gained little, since the time went into 2,200 round trips. The gain of larger parts cannot be told apart from the lower load, nor the last row's p99 from the noise.
 A larger part holds a lane's thread longer while it is sent, which was not timed. Catching up through `--follow` ran at 73,000 to 110,000 rows a second, with 7 to 9 µs of CPU time a row at both the desk and the command.
 
 **Not shown.** One attempt at 110,000 orders a second overloaded that machine: its reader got 31,000 fills a second, 0.8 s late at the median. So 20 ms at 100,000 a second is unproven, and the cost a row leaves little room.
