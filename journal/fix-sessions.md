@@ -43,3 +43,17 @@ That run was not repeated after the two changes.
 
 Neither has an entry of its own. An open or close is the operator's entry, which is harmless twice. The claim of a login names the last reset, and the state counts from 1 if its numbers are older.
 A site that cannot tell the day dials with the numbers that it has, learns the time from the Logon, and dials again.
+
+## The loss of a site
+
+One lab run, on a machine of 32 cores at a load of about 60: 40 strategies, 20,000 ticks and 1,000 orders a second, and South killed while it held the busy login. Every promise held, as the lab judges a FIX venue.
+The median order took 60 ms in that run, so more strategies had a request under way than on a quiet machine, and the times are only a rough guide.
+
+| | Aim | Measured |
+|---|---|---|
+| 19 strategies that went on at the second login | 150 ms after the kill | 162 to 166 ms |
+| The login at the other site, after the venue freed it at 2.7 s | | 0.37 s |
+| 12 strategies that waited for it | 1 s after it was freed | 0.7 to 1.5 s |
+
+The other nine sent no new order in the 4 s that were left. 3,042 intents expired, which is about all of those 3 s, so even the first 19 cannot have gone on for long.
+The likely cause is that a change to an order on the lost login holds up all that its strategy sends after it.
