@@ -59,6 +59,9 @@ The leader logs `ReportsLate` before any entry that would take a replica's time 
 The replica keeps that time in its state, so snapshots have it. Its age is the exchange's clock less `Replica.reportedNs`, and the desk adds nothing of its survey. A new leader states what it knows in any case,
 and a replica keeps the later of the two times, so the lane's own state needs no copy. A replica with a closed market and no order awaits nothing. `LateReportsTest` and, through a real desk, `SilentWorkerTest` guard it.
 
+A replica with no log time yet counted as current, as befits one that was just deployed. But one that is rebuilt from an old deployment looks the same, and the audit saw two such pass for flat.
+Its age is now unknown unless the lane's leader has no time either. Listings then take the twin's books, or name the gap. That audit run was not repeated.
+
 ## Left
 
 An intent that is cancelled unsent bears its emitter's time, and can be logged after an export has passed it. Exports from files name no end.

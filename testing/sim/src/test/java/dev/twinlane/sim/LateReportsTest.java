@@ -9,6 +9,7 @@ import dev.twinlane.admin.client.Survey;
 import dev.twinlane.engine.orders.Outbox;
 import dev.twinlane.io.Names;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.wire.Settings;
 import java.util.List;
 
 /** A lane knows how late the exchange's reports are, though its feed and its log time keep up. */
@@ -99,6 +100,17 @@ class LateReportsTest {
     script.runMs(500);
 
     assertThat(ageNs(script, survey(script))).isGreaterThan(3 * SECOND_NS);
+  }
+
+  @Seeds
+  void replicaThatIsRebuiltFromItsDeploymentIsNotCurrentBeforeItHasReplayed(long seed) {
+    Survey survey = survey(new Script(Setting.northTrades(seed)));
+    long timeNs = survey.lane(0).orElseThrow().timeNs();
+    var age = new AdminMessage.Age(0, 0, timeNs);
+
+    assertThat(age.hasReached(timeNs)).isFalse();
+    assertThat(Aged.of("books", age, survey, 0).gaps(Settings.DEFAULTS, "one"))
+        .containsExactly("no replica in reach has caught up with one");
   }
 
   private static long ageNs(Script script, Survey survey) {

@@ -13,10 +13,20 @@ public record Aged<T>(T value, long ageNs) {
   /** An answer that is older than this, beyond what a ready replica may lag, is not current. */
   private static final long OLD_NS = 1_000_000_000L;
 
+  private static final long UNKNOWN_NS = Long.MAX_VALUE / 2;
+
   /** Dates an answer from a lane. The survey must be from before the question. */
   public static <T> Aged<T> of(T value, AdminMessage.Age age, Survey survey, int lane) {
-    return new Aged<>(
-        value, age.ns(survey.lane(lane).map(AdminMessage.LaneStatus::timeNs).orElse(0L)));
+    long laneTimeNs = survey.lane(lane).map(AdminMessage.LaneStatus::timeNs).orElse(0L);
+    if (age.reachedNs() != 0) {
+      return new Aged<>(value, age.ns(laneTimeNs));
+    }
+    // It stands at its deployment, which may be long ago unless the lane has no time yet either.
+    return new Aged<>(value, survey.hasLeader(lane) && laneTimeNs == 0 ? 0 : UNKNOWN_NS);
+  }
+
+  public boolean isDated() {
+    return ageNs < UNKNOWN_NS;
   }
 
   public static <T> Aged<T> fresher(Aged<T> one, Aged<T> other) {
@@ -29,6 +39,9 @@ public record Aged<T>(T value, long ageNs) {
 
   /** Returns what a reader must be told if this is the freshest answer of some strategies. */
   public List<String> gaps(Settings settings, String strategies) {
+    if (!isDated()) {
+      return List.of("no replica in reach has caught up with " + strategies);
+    }
     return isOld(settings)
         ? List.of(
             String.format(

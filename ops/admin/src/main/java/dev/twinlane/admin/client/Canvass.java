@@ -133,6 +133,9 @@ final class Canvass<T, K> {
     for (int i = 0; i < page.items.size(); i++) {
       T item = page.items.get(i);
       Aged<T> aged = Aged.of(item, page.ages.get(i), survey, Names.laneOf(worker));
+      if (!aged.isDated()) {
+        continue;
+      }
       found.merge(
           question.strategy.applyAsInt(item),
           new Found<>(new Aged<>(keep.apply(aged, worker), aged.ageNs()), nowNs),

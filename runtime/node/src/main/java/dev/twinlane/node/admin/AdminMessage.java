@@ -132,11 +132,11 @@ public sealed interface AdminMessage {
   record Age(long reachedNs, long reportedNs, long clockNs) {
     /** A worker that has never heard the exchange cannot tell, so the lane's time counts too. */
     public long ns(long laneTimeNs) {
-      return reachedNs == 0 ? 0 : Math.max(0, Math.max(clockNs, laneTimeNs) - reportedNs);
+      return Math.max(0, Math.max(clockNs, laneTimeNs) - reportedNs);
     }
 
     public boolean hasReached(long laneTimeNs) {
-      return reachedNs == 0 || reachedNs >= laneTimeNs;
+      return reachedNs >= laneTimeNs;
     }
   }
 
