@@ -38,6 +38,11 @@ The machine's load was between 5 and 150 on 32 cores. No run lost, repeated or r
 | FIX `grouped-5` | T6 | A worker that was rebuilding two strategies from their deployment listed them as flat, with no gap and an age of 0.6 s. |
 | A throttle of 60 at QuickFIX's `executor`, by hand | F8 | One second had 107 messages, by their own SendingTime. |
 
+The throttle's bursts, and the breaches of T2 and P9 beside late reports, were still there at the last run. The others were fixed, and each scenario but `grouped-5` then passed once.
+
+Five runs failed P7, P9 or the time to resume while their processes waited for a core for about half the time or more: `random-2006`, `random-2033`, and at a FIX venue `grouped-6` and `grouped-5` twice.
+No limit was changed for them.
+
 ## New checks that were wrong at first
 
 Their author corrected each after its first run, and before it was committed.
