@@ -61,6 +61,10 @@ so it may name classes and figures that have since changed. [The manual](../READ
 - [The gateway to a FIX venue is a replicated state machine that numbers every message](fix-gateway.md)
 - [The FIX test venue, and reading market data](fix-test-venue.md)
 - [The gateway at venues that it was not built against](second-fix-engine.md)
+- [Queues, late data, the clock, resends, the throttle and the calendar](fix-sessions.md)
+- [Busts, and fills that follow their order's end](busts-and-late-fills.md)
+- [Dialects, raw messages and certification](dialects.md)
+- [The simulator trades at a FIX venue](fix-in-the-simulator.md)
 
 ## Speed
 

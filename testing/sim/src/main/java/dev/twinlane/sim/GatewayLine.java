@@ -154,9 +154,7 @@ final class GatewayLine implements VenueLine {
 
   private void onStatus(Member member, GatewayControl.Status status) {
     statuses.put(member.endpoint, status);
-    if (status.current()
-        && (latest == null
-            || status.member().commitPosition() >= latest.member().commitPosition())) {
+    if (status.current() && (latest == null || status.timeNs() >= latest.timeNs())) {
       latest = status;
       seenOpenNs = status.open() ? status.timeNs() : seenOpenNs;
     }

@@ -52,7 +52,7 @@ public record Survey(
   public Optional<GatewayControl.Status> gateway() {
     return gateways.values().stream()
         .filter(GatewayControl.Status::current)
-        .max(Comparator.comparingLong(status -> status.member().commitPosition()));
+        .max(Comparator.comparingLong(GatewayControl.Status::timeNs));
   }
 
   /**

@@ -1,0 +1,23 @@
+# The time of a restore and of a busy backtest
+
+Each figure is one run on a shared machine of 32 cores, at a load of 7 to 60. The shares are from profiles.
+
+## Restoring 416 small strategies
+
+| After | Time |
+|---|---|
+| No change | 89 s |
+| The optimizing compiler, and passing over the unused end of a state in pieces | 66 s |
+| No survey for each upload | 35 s |
+
+Three quarters of the CPU time looked for the last used word of each 8 MB state, and checked a line's sum for every word. Removing that gained less than it promised, since the rest was waiting: the desk surveyed all 416 strategies before each upload of 208 bytes.
+
+Uploading four files at once was written and dropped unmeasured, since a log node takes one data set at a time.
+
+The aim of a fifth is missed. What is left is reading each snapshot three times, on one thread.
+
+## A backtest of 9.3 million ticks and 8.1 million replaces
+
+It took 27 s, and 25 s once an open order was found by a checked guess. The binary search among 600 orders fell from 22% of the samples to 8%.
+
+The aim of a fifth is missed by far. A replace reads and writes some hundred words of the books, and each read checks its line's sum, which is a third of the time. Two ways are untried: reading a row under one check, and checking a backtest's memory once at its end.
