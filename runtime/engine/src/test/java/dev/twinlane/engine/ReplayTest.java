@@ -212,12 +212,9 @@ class ReplayTest {
   }
 
   @Property(seed = "10", tries = 40)
-  void replicaThatRestsIsSparedClockEntriesAndAlwaysCatchesUpToTheSameState(@ForAll long seed) {
+  void replicaThatRestsAlwaysCatchesUpToTheSameState(@ForAll long seed) {
     Random random = new Random(seed);
     TestLog log = record(random, new Trace());
-    for (int i = 0; i < 200; i++) {
-      log.entry(new Entry.Clock(log.timeNs + i / 2, 0, 0));
-    }
     int strategy = random.nextInt(STRATEGIES);
     Trace expected = new Trace();
     Replica wakeful = startAll().get(strategy);
@@ -229,11 +226,9 @@ class ReplayTest {
     RecordRouter router = new RecordRouter(List.of(backlog));
     Prefetcher prefetcher = new Prefetcher();
 
-    int spared = 0;
     for (byte[] record : log.records) {
       replayer.apply(new UnsafeBuffer(record), 0);
       router.deal(new UnsafeBuffer(record), 0, Long.MAX_VALUE);
-      spared += router.clockPosition() == router.position() && backlog.rests() ? 1 : 0;
       reader.refill();
       reader.replay(Integer.MAX_VALUE, prefetcher);
       reader.recycle();
@@ -244,7 +239,25 @@ class ReplayTest {
       }
     }
     assertThat(actual.lines).isEqualTo(expected.lines);
-    assertThat(spared).isGreaterThan(20);
+  }
+
+  @Test
+  void replicaThatRestsGetsOnlyTheClockEntryAtWhichItsTimerIsDue() {
+    Rig rig = new Rig();
+    rig.tick(context -> context.setTimer(2, 1_000_150));
+    rig.clock(1_000_000);
+    Backlog backlog = new Backlog(rig.replica, new Backlog.Blocks(), () -> {});
+    BacklogReader reader = new BacklogReader(rig.replica, backlog, rig);
+    RecordRouter router = new RecordRouter(List.of(backlog));
+    reader.rest();
+
+    for (int i = 1; i <= 150; i++) {
+      router.deal(rig.log.entry(new Entry.Clock(1_000_000 + i, 0, 0)), 0, Long.MAX_VALUE);
+    }
+    reader.refill();
+
+    assertThat(reader.replay(Integer.MAX_VALUE, new Prefetcher())).isOne();
+    assertThat(rig.heard).containsExactly("timer 2");
   }
 
   @Property(seed = "5", tries = 40)
