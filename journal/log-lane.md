@@ -67,3 +67,28 @@ A batch that waits 4 ms has the witness fed, and a late feed has ticks packed fo
 | Emitters moved | 0, 0, 46 | 98, 276, 133 |
 
 The log's stages and busy time fell, and the whole way did not: the workers were saturated, and replay made most of the tail. More emitters moved.
+
+## The hold by itself
+
+A later commit, which also has cheaper deliveries, against the same with no hold in `Appender.flushUnlessSyncing`. The method is the same, with the states of 2 GB cut to 256 MB. Every run passed the checker.
+
+| | No hold | Hold |
+|---|---|---|
+| Seconds that the host withheld | 49, 48, 9.4 | 29, 35, 0.7 |
+| Busy cores of the four log lanes | 2.58, 2.67, 2.60 | 2.22, 2.17, 2.17 |
+| A leader's busy share | 0.75, 0.77, 0.72 | 0.65, 0.63, 0.61 |
+| The four medians from the feed to the commit, summed, µs | 3,209, 3,127, 2,585 | 3,162, 3,541, 2,289 |
+| p50, ms | 5.9, 5.4, 3.9 | 5.5, 6.2, 3.3 |
+| p99, ms | 17, 13, 9.3 | 15, 20, 7.1 |
+| Emitters moved | 0, 0, 0 | 0, 198, 0 |
+
+The hold saves a sixth of the lanes' time, and is kept for that. The host withheld too much for these runs to show a gain in latency. Over both series, emitters moved in four runs of six with the hold and in one of six
+without. Whether the hold causes that is not known. By subtraction, the passes and the packer together save about 0.2 cores. Neither was timed alone in a cluster.
+
+## Left
+
+- A leader still takes about 305 ns for a tick on this machine, down from 360 to 405. The aim was 100. I expected more of the passes, but most of the time is paid for each frame, in TLS and the kernel.
+- Standbys' streams are still sent by the lane's thread. They were 14% of a leader's time, and moving them needs links that another thread owns.
+- A follower's next write still waits for the lane's thread. A lane still moves when both sites are overloaded.
+- Nothing was done for a site's death at the peak. In the simulator the longest wait is 43 to 49 ms, and p99 is then 11.5 ms.
+- The sweep for P9, on two seeds, holds in 1,017 of 1,024 runs. The rest are [the four known cases](choosing-the-emitter.md), whose p99 is now 17.4 to 21.6 ms, where 18.3 to 19.8 was recorded.
