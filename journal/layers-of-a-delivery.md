@@ -1,7 +1,7 @@
 # The layers of a delivery
 
 **Problem.** A delivery cost an emitter 300 ns, against a roofline of 27 to 42: 16 for the strategy's code, and one overlapped fetch from main memory. The aim was 120 ns. **It is missed.**
-One thread alone got there, but a whole cluster's workers gained only about an eighth.
+One thread alone takes about 110 ns in its best passes, and 119 to 258 at the median on a busy machine. But a whole cluster's workers gained only about an eighth.
 
 ## One thread
 
@@ -44,7 +44,10 @@ Only the last pair was undisturbed. In it a delivery cost one emitter about 400 
 
 On family 26, two profiles of the cluster an hour apart show no gain at all: replay took 42% of an emitter's thread before, and 47% after. They were not taken in turn.
 The wait for hinted words rose from 32 to 48 ns a delivery, with half as many fetches. So the guess that layers limit a delivery, and not memory, holds for one thread but perhaps not for sixteen on one machine.
-Address translation and the shared cache are the suspects, and neither was measured. Next, check that all state has huge pages, and run sixteen copies of the one-thread benchmark at once.
+Address translation and the shared cache are the suspects. Next, run sixteen copies of the one-thread benchmark at once.
+
+Only about half of that benchmark's state had huge pages, probably because the C library stops asking for them once it has freed a block of that size. Asking with `madvise` made it nearly nine tenths.
+In three pairs the medians were 174, 250 and 177 ns with that, and 168, 258 and 167 without, so it was not kept. It was not tried in a cluster. Aligning the blocks too took 1 MB more for each.
 
 ## The cold open
 
