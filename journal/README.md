@@ -79,6 +79,9 @@ so it may name classes and figures that have since changed. [The manual](../READ
 - [Ten times the strategies](headroom.md)
 - [Bottlenecks on many machines](many-machines.md)
 - [Figures of the first release](release-1-figures.md)
+- [The layers of a delivery](layers-of-a-delivery.md)
+- [One batch for each sync, cheaper passes over ticks, and packing on another thread](log-lane.md)
+- [The time of a restore and of a busy backtest](restore-and-backtest-speed.md)
 
 ## Operating
 
@@ -105,6 +108,8 @@ so it may name classes and figures that have since changed. [The manual](../READ
 - [Starting again from a copy](backup.md)
 - [One file for a cluster](cluster-file.md)
 - [Starting and stopping a node](node-processes.md)
+- [Limits over groups, and self-trade prevention](group-limits.md)
+- [A stream of orders and fills](stream-of-fills.md)
 
 ## Authors, and the simulated exchange
 
@@ -136,6 +141,7 @@ so it may name classes and figures that have since changed. [The manual](../READ
 - [Switches that are off by default](switches.md)
 - [What the fixes since 0.2.0 cost](cost-of-the-fixes.md)
 - [Tests that were changed](changed-tests.md)
+- [Judging a FIX run as strictly as its promises](strict-fix-checks.md)
 
 ## Bugs
 

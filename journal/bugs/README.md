@@ -254,3 +254,5 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [Z18, NR2: backtests gave wrong figures without a word](z18-backtests-with-wrong-figures.md)
 - [Z22: a sick leader made its successor wait](z22-a-sick-leader-lengthened-leases.md)
 - [A move copied state that no twin had checked](a-move-copied-unchecked-state.md)
+- [An intent that only one of two differing replicas made](one-sided-intents.md)
+- [What an event or a status is about](status-by-outcomes.md)
