@@ -57,3 +57,18 @@ The median order took 60 ms in that run, so more strategies had a request under 
 
 The other nine sent no new order in the 4 s that were left. 3,042 intents expired, which is about all of those 3 s, so even the first 19 cannot have gone on for long.
 The likely cause is that a change to an order on the lost login holds up all that its strategy sends after it.
+
+## The price, which is still high
+
+A tenth of `open.toml` at the FIX test venue, 8 s calm and 10 s at 200,000 ticks a second, in turn on a quiet machine of 32 cores. All runs passed, with nothing expired.
+
+| | `83a2ecc1` | `cfc51f8c` |
+|---|---|---|
+| Tick to order, p50, ms | 92.3, 23.0, 17.4 | 13.8, 17.8, 11.6 |
+| p99 | 183, 91, 89 | **245, 232, 147** |
+| Withheld by the host, s | 11.8, 0.6, 0.2 | 2.3, 0.1, 0.3 |
+
+Ticks are now read in place, and the test venue writes them as text. Much else lies between the two commits, and neither change was timed alone. **The tail is worse, and the cause is not known.**
+The gateway's thread was 57 to 75% busy, and has not been profiled.
+
+The whole of `open.toml` is not carried. In one run, cut short before its check, the venue sent about 940,000 of the 2,000,000 ticks a second, that thread was 80% busy, and one login changed sites for being slow.

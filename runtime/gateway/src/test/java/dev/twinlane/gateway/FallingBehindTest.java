@@ -23,6 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Queues and late ticks, which must not let intents expire beside an open order login. */
 class FallingBehindTest {
@@ -123,6 +124,20 @@ class FallingBehindTest {
     rig.world.network().cut(Rig.VENUE, Names.logNode(Site.NORTH));
     rig.world.runFor(SECOND);
     assertThat(orderOnTheLatestTick()).isEqualTo(Report.Type.ACCEPTED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "LATEVENUE: a new emitter waits for late reports, and its intents expire",
+      withExceptions = AssertionError.class)
+  void aNewEmitterTradesThoughTheVenuesReportsAreLate() {
+    rig.market().answering = false;
+    String first = rig.place(Order.Kind.NEW, "", 100);
+    rig.grant(0, Site.NORTH);
+    rig.lane.save(0, Order.Kind.NEW, 0, 100, rig.timeNs(), MAX_AGE_NS);
+    rig.world.runFor(SECOND);
+    rig.send("A", "8", "11=" + first + "|150=0|14=0|151=100|");
+    assertThat(rig.market().consumed).hasSize(2);
   }
 
   private void delayVenue() {
