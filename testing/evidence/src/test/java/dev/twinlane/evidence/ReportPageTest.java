@@ -83,6 +83,9 @@ class ReportPageTest {
   @Test
   void evidenceThatCannotBeReadLeavesAPageThatSaysSoAndNoOldPlot() throws Exception {
     Files.writeString(directory.resolve("stages.csv"), "cause_time_ns,feed_ns\n1,1\n");
+    for (MeterTable table : MeterTable.values()) {
+      table.writerIn(directory).close();
+    }
     s.judge(directory);
     assertThat(ReportFiles.NAMES).allMatch(name -> Files.exists(directory.resolve(name)));
     assertThat(directory.toFile().list()).containsExactlyInAnyOrderElementsOf(Evidence.files());
