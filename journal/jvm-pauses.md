@@ -80,7 +80,7 @@ amount of garbage. The simulated exchange keeps its old collector, so that figur
 
 ## Results
 
-`python3 -m tools.speed.pauses FILE.toml DIR` gives these figures.
+These figures come from the JVM's safepoint log.
 
 `big-snapshots`, cut to 24 s with the snapshots starting at 12 s, ran three times each in turn on an idle machine, with new seeds: `08f20363` (Serial) against
 `95cc493e`. Shenandoah was made to collect every 3 s, far more often than it would.
