@@ -171,7 +171,13 @@ class FixClusterTest {
     cluster.run("open-market").succeeded();
     cluster.await("export fills", ",maker,");
     assertThat(Outcome.of("doctor south.log --cluster DIR/nodes/south.log", directory).out())
-        .containsPattern("OK +venue +broker at .* answers, without TLS");
+        .containsPattern("OK +venue +broker at .* answers, without TLS")
+        .containsPattern("WARN +venue +broker has no self_trade_tag");
+    assertThat(cluster.run("set-group all --strategies maker --self-trade deny").err())
+        .contains("cannot deny self-trades", "no self_trade_tag");
+    assertThat(cluster.run("groups").succeeded())
+        .contains("NO SELF-TRADE IS PREVENTED")
+        .doesNotContain("to deny");
     assertThat(cluster.run("settle unheard-of --rejected").err()).contains("no unanswered request");
     cluster.run("login restart ORDERS1").succeeded();
     cluster.awaitStatus("1 of 1 known strategies trading");

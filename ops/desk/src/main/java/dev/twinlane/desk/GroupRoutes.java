@@ -167,7 +167,7 @@ public record GroupRoutes(Desk desk) {
   }
 
   private String selfTradeNote(GroupStanding standing) {
-    if (desk.config().venues().stream().anyMatch(venue -> venue.orders().selfTradeTag() == 0)) {
+    if (!desk.config().venuesGetSelfTradeMarks()) {
       return "NO SELF-TRADE IS PREVENTED, since the venue has no self_trade_tag in cluster.toml.";
     }
     return standing.preventsSelfTrade()

@@ -149,6 +149,11 @@ public record ClusterConfig(
     return venues.stream().findFirst().map(venue -> new GatewayVenue(topology, venue));
   }
 
+  /** Returns false if a venue has no field for the mark by which it would prevent self-trades. */
+  public boolean venuesGetSelfTradeMarks() {
+    return venues.stream().allMatch(venue -> venue.orders().selfTradeTag() != 0);
+  }
+
   /** Returns the venues that a process connects to, each at the address that it dials. */
   public List<FixSettings> venuesOf(String process) {
     if (!isGateway(topology, Names.endpoint(process, topology.gatewayLog()))) {

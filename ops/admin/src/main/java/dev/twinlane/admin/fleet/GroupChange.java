@@ -51,7 +51,7 @@ final class GroupChange {
           target.stoppedGroups().contains(spec.name())
               ? RiskGroup.LossStop.STOPPED
               : change.next.getOrDefault(spec.name(), spec.blank()).lossStop();
-      change.next.put(spec.name(), spec.over(spec.blank().with(stop), List.of(), roster.symbols));
+      change.put(spec, spec.blank().with(stop), List.of());
     }
     if (!listed.containsAll(target.stoppedGroups())) {
       throw new BadInputException("stoppedGroups names a group that is not listed");
@@ -70,7 +70,7 @@ final class GroupChange {
         spec.strategies().isEmpty()
             ? change.before.book(spec.name()).group()
             : change.next.getOrDefault(spec.name(), spec.blank());
-    change.next.put(spec.name(), spec.over(base, unrestricted, roster.symbols));
+    change.put(spec, base, unrestricted);
     return change.checked();
   }
 
@@ -84,6 +84,21 @@ final class GroupChange {
           book.group().with(new RiskGroup.LossStop(false, book.day(), Math.min(0, book.dayPnl()))));
     }
     return change;
+  }
+
+  /** Only a stated "deny" is refused, so that a group that has one can still be restricted. */
+  private void put(GroupSpec spec, RiskGroup base, List<String> unrestricted) {
+    RiskGroup group = spec.over(base, unrestricted, roster.symbols);
+    if (!spec.selfTrade().isEmpty()
+        && group.selfTrade() == RiskGroup.SelfTrade.DENY
+        && !roster.operator.config().venuesGetSelfTradeMarks()) {
+      throw Difference.refusal(
+          spec.where(),
+          "group "
+              + spec.name()
+              + " cannot deny self-trades, since the venue has no self_trade_tag in cluster.toml");
+    }
+    next.put(spec.name(), group);
   }
 
   private GroupChange checked() {

@@ -35,6 +35,11 @@ final class VenueCheck implements ByteStream.Handler {
               ? Finding.ok(
                   SUBJECT, place + " answers, " + (venue.tls() ? "with" : "without") + " TLS")
               : Finding.warn(SUBJECT, place + ": " + failure));
+      if (venue.orders().selfTradeTag() == 0) {
+        findings.add(
+            Finding.warn(
+                SUBJECT, venue.name() + " has no self_trade_tag, so no self-trade is prevented"));
+      }
       try {
         PasswordFile.read(directory, venue);
       } catch (BadInputException e) {
