@@ -108,7 +108,9 @@ class ChangingTest {
     assertThat(run("set-positions looper 2=0@0 --only"))
         .contains("S1 -300, cost")
         .doesNotContain("S2");
-    cluster.run("set-positions looper 1=600@6.25 --split").refused("no split turns -300 shares");
+    Outcome noSplit = cluster.run("set-positions looper 1=600@6.25 --split");
+    noSplit.refused("no split turns -300 shares");
+    assertThat(noSplit.err()).doesNotContain("Exception");
     assertThat(run("set-positions looper 1=-600@6.25 --split")).contains("S1 -600, cost -3750.00");
     run("set-positions looper 1=-300@12.5 --split");
     assertThat(run("show looper")).contains("position value 20000000");

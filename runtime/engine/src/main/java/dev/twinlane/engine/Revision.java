@@ -37,6 +37,7 @@ final class Revision {
   /** The new replica, or the old one until there is another. */
   private Replica made;
 
+  private boolean booking;
   private String step = "declare";
   private Optional<Throwable> bug = Optional.empty();
 
@@ -136,7 +137,9 @@ final class Revision {
             made.ledger().carry(old.deployment().carried(), next.carried());
           } else if (setsPositions()) {
             step = "setting positions";
+            booking = true;
             made.ledger().setStartOfDay(next.carried(), action);
+            booking = false;
           }
           step = hook;
           if (!started) {
@@ -189,14 +192,20 @@ final class Revision {
   Replica.Rehearsal discard() {
     Replica.Rehearsal outcome =
         new Replica.Rehearsal(
-            bug.map(thrown -> step + " " + Runner.describe(thrown))
-                .orElseGet(this::unusedParameters),
+            bug.map(this::describe).orElseGet(this::unusedParameters),
             former.fate(made.state()),
             setsPositions() ? made.holdings() : List.of(),
             !sharesMemory(),
             erased());
     release();
     return outcome;
+  }
+
+  /** The books refuse an operator's input, so their exception's class would only mislead. */
+  private String describe(Throwable thrown) {
+    return booking && thrown.getMessage() != null
+        ? thrown.getMessage()
+        : step + " " + Runner.describe(thrown);
   }
 
   /** Returns the positions, as they were, that it changes without naming them. */
