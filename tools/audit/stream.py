@@ -39,6 +39,8 @@ def has_the_venues_fills(record: Record) -> Iterator[str]:
             taken_back[key] = bought
         else:
             read[key].append(taken_back.pop(key, 0) + bought)
+    for order in (order for order in taken_back if len(made[order]) <= len(read[order])):
+        yield f"the stream ends with half a correction of {order[0]} that the venue did not make"
     until = _due_until(record)
     for order in sorted(made.keys() | read.keys()):
         due = max(len(read[order]), sum(time < until for time, _ in made[order]))

@@ -107,6 +107,8 @@ class StreamTest(unittest.TestCase):
         for read in ([bust, anew], [bust], [anew], [bust, bust, anew], [bust, anew, anew]):
             record.streamed = [fill, *read]
             self.assertEqual(read != [bust, anew], any(stream.has_the_venues_fills(record)))
+        record.streamed = [fill, bust, anew, bust]
+        self.assertTrue(any(stream.has_the_venues_fills(record)))
 
     def test_an_outcome_that_is_missed_repeated_or_changed_is_caught(self) -> None:
         record = traded((0, "S0", 5, 1))

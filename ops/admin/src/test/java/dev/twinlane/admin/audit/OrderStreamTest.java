@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.twinlane.fakes.FakeDisk;
+import dev.twinlane.fakes.World;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Disk;
 import dev.twinlane.io.Site;
@@ -76,10 +77,14 @@ class OrderStreamTest extends AuditFixture {
         down.add(Site.NORTH);
       }
     }
-    lane.settle();
     assertThat(live.from(OrderIds.position(OrderIds.parse(ids.get(200)).id()))).isNull();
-    assertThat(reader.read().rows.stream().map(row -> row.get(0)).toList())
-        .isEqualTo(ids.stream().flatMap(id -> Stream.of(id, id)).toList());
+    List<String> all = ids.stream().flatMap(id -> Stream.of(id, id)).toList();
+    // The nodes stand still during a read, and South has yet to hear of the last fill's commit.
+    assertThat(lane.log(Site.SOUTH).commitPosition())
+        .isEqualTo(lane.log(Site.NORTH).commitPosition() - 1);
+    assertThat(reader.read().ids()).isEqualTo(all.subList(0, all.size() - 1));
+    lane.world.runFor(50 * World.MILLISECOND_NS);
+    assertThat(reader.read().ids()).as("with no further record to prompt it").isEqualTo(all);
 
     down.add(Site.SOUTH);
     assertThatThrownBy(reader::read).isInstanceOf(IOException.class).hasMessageContaining("reach");
@@ -136,6 +141,10 @@ class OrderStreamTest extends AuditFixture {
       var cluster =
           new OrderStream.Cluster(ScriptedLane.CLUSTER, List.of(live), any -> "S", any -> true);
       stream = new OrderStream(cluster, after, ALL, () -> {});
+    }
+
+    List<Object> ids() {
+      return rows.stream().map(row -> row.get(0)).toList();
     }
 
     Reader read() throws IOException {
