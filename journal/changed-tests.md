@@ -437,9 +437,35 @@ From the diffs, by a model that wrote none of these changes.
 |---|---|---|
 | `DashboardEventsTest` gave way to a case in `MonitorTest` | Yes. The function that it ran is gone. | Stricter for the choice of events: its case and eight more. It no longer runs in a browser. |
 | `LateReportsTest` takes ages from real replicas, and `HealthTest` lost its sum | Yes. The survey no longer supplies that age. | Stricter |
-| Its case of an outage allows a low age once the books have the last order | Yes. A restarted exchange publishes what it had held back. | Yes. The books must lack that order at first and have it in the end, over twice the time. |
+| Its case of an outage allows a low age once the books have the last order (`47d2cb2d`) | Yes. A restarted exchange publishes what it had held back. | Yes for T6. The books must lack that order at first and have it in the end, over twice the time. The order is from 100 ms before the outage, so the reports of those 100 ms are not judged. |
 | `OrdersTest` no longer expects a correction to stop the login | Yes. It is booked now, and `TradesTest` has the case. | Yes |
 | `SessionTest` expects a later ResendRequest to be answered in place | No, but the design changed. | Yes for F1: an order is written again only under its own number, and the venue must consume it once. |
 | Two of its cases read an alarm, not the login's status | Yes. The login is back before the status is read. | The same words are required, but no longer of the status. |
 | `FixClusterTest` expects a silent data login to be `CONNECTING` | Yes. Such a connection is now given up. | Yes. The feed must still count as silent. |
 | `SuspendedStrategyTest` also forbids a listed sale | Yes. It had allowed a bug. | Stricter |
+| `StreamsTest` allows one read for each 8 workers, not 64 | No, but [the design changed](log-lane.md). | Looser on purpose, in cost only. The count is exact, and each worker must still get exactly its records. |
+| `AccessTest` lets `/healthz` answer without credentials | Yes. That is its purpose. | Yes. It exempts that one path by name. |
+| `NodeJvmTest` counts full collections under the fallback collector | Yes. The default changed. | Yes. A new case forbids full pauses under the default, with less load. |
+| `BooksAfterChangesTest` books its split as one; `MemoryTest`, `OrderTest` and `ChangingTest` follow new sizes and columns | Yes | Yes |
+| The gateway's `FakeLane` takes a bust, a correction or a late fill for an order that is not open | Yes | Yes. A late fill's order must have ended, and each trade still counts in the sums. |
+| `ReplayTest` no longer counts spared clock entries on random logs | Yes. A drawn replica need not rest. | Stricter: a scripted one must get exactly 1 of 150. |
+| Four gateway mutants expect "no progress" from the simulator, not a broken promise | Yes. No seed had run the gateway, so the old words were a guess. | They show a stall and no more. The same seed must hold unmutated. |
+| `GATEWAY_LEADS_IN_MAINTENANCE` may fail either half of its test | Yes | Yes. Both halves assert the same condition. |
+
+These were changed after they failed. Their reviewer made the four tightenings, which nobody else has reviewed.
+
+| Change | Old test wrong? | New one as strict? |
+|---|---|---|
+| `OrderStreamTest` lets the log settle before its last read | Yes. The nodes stand still during a read. With North down, South's commit position was one behind, so the reader rightly had 599 of 600 rows. Nothing was skipped or repeated. | Yes, and stricter since: it asserts that cause and those 599 rows, and then needs the last within 50 ms, with no further record. |
+| The simulator counts an intent that the gateway refuses as taken | Yes. Its later legs go on, as after any rejection. | That change is. **But the excuse was too wide:** any cancel or replace could be refused, even of an order that rests. A gateway that was made to refuse a third of all cancels passed 6 seeds. Now the log must not show that order as resting, and seed 1 catches it. Seeds 1 to 180 hold. |
+| A FIX seed's small disks have at least 4 MB, not 300 KB | In part. It found a real limit: an eighth of the disk must hold the gateway's summary. | **Looser, and left so.** The workload was changed and the product was not. The least is now 2 MB, with which seeds 1 to 180 hold. Such disks still seldom fill by themselves, so that case is well tested only without a gateway. |
+| The verdict at the `executor` expects each cancel to be rejected | Yes. That engine refuses them all. | Yes. A cancel may have no other outcome, and a rejected new order is still a breach. It does not show that the cancel reached the engine. |
+| The audit adds the two halves of a correction in the stream | Yes. The FIX venue records their net. | **Not at first:** a repeated bust at an order's end was dropped unjudged. It is now a breach. Two halves that are wrong by the same amount still pass, and this check compares no prices. |
+
+[The five loose FIX checks](strict-fix-checks.md) were read again, and not run.
+
+| Check | As strict as the promise? |
+|---|---|
+| A login's return | Nearly. The Logon is timed, and no excuse for it outlasts the 5 s. But a change is excused if its strategy has any order resting on the lost login, even another one. Any fault of the venue excuses all for 7 s. |
+| A paused venue; the pause's length; the venue's waits for a core | Yes. All three excuses are gone, and the tap times the write. F5 keeps 100 ms, and one write on each login after a stop of the gateway. |
+| A listing | Yes. It needs one true moment of each login, within the stated age. |

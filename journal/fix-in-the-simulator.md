@@ -19,7 +19,7 @@ The venue's numbers and books live on a machine that no fault reaches. A crash o
 - **A wrong clock stuck.** A member that started with its wall clock days ahead carried that time into the log for good. A monotonic clock that drifted or stood still left a member up to seconds ahead. [The gateway's clock](fix-sessions.md) was redesigned.
   Its first new form opened a day in 1970 if no Logon had come yet, and let two wrong clocks outvote the venue. Seeds found both.
 - **The view of the gateway was chosen by its commit position,** which a member that has just woken knows before it has applied anything. It is now chosen by the time of its state.
-- **Small disks stayed full.** The gateway's summary has 40 to 220 KB, and a disk of 700 KB keeps a reserve of 88 KB, so nothing could be trimmed. A real disk of 4 GB keeps 512 MB. This was taken as a fault of the seed's sizes, and a FIX seed's small disks have 4 MB or more.
+- **Small disks stayed full.** The gateway's summary has 40 to 220 KB, and a disk of 700 KB keeps a reserve of 88 KB, so nothing could be trimmed. A real disk of 4 GB keeps 512 MB. This was taken as a fault of the seed's sizes, and a FIX seed's small disks have 2 MB or more.
   So those disks seldom fill by themselves. The faults that fill a disk still apply.
 
 One check was wrong. It did not count an order as taken that the gateway itself had refused, so it misjudged that order's later legs.

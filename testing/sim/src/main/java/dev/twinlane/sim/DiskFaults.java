@@ -23,7 +23,7 @@ final class DiskFaults {
   private static final long UPLOADS_BYTES = 4 << 20;
 
   /** An eighth of a disk is its reserve, which must hold the gateway's summary of 200 KB or so. */
-  private static final long GATEWAYS_DISK_BYTES = 4 << 20;
+  private static final long GATEWAYS_DISK_BYTES = 2 << 20;
 
   private final LongSupplier endNs;
   private final Stage stage;

@@ -57,6 +57,8 @@ public final class LogFacts {
   private final ShareLogCheck shares;
   private final GroupCheck groups;
   private final Report report = new Report();
+  private final Set<List<Long>> resting = new HashSet<>();
+  private final Set<List<Long>> rejectedWhileResting = new HashSet<>();
   private long lastOpenNs;
   private IntConsumer moved = strategy -> {};
 
@@ -193,11 +195,33 @@ public final class LogFacts {
       checkDay(lane, report.sequence, position);
       reductions.logged(position, report);
       groups.logged(report);
+      if (hasGateway) {
+        followResting();
+      }
     } else if (report.epoch != epochs[report.order.strategy]) {
       events.log(endpoint, "cancellation void after a grant", "at", position);
     } else {
       cancellations.add(List.of((long) report.order.strategy, report.order.id));
     }
+  }
+
+  private void followResting() {
+    Order order = report.order;
+    List<Long> root = List.of((long) order.strategy, order.rootId);
+    if (report.type == Report.Type.REJECTED) {
+      if (resting.contains(root)) {
+        rejectedWhileResting.add(List.of((long) order.strategy, order.id));
+      }
+    } else if (report.leavesQuantity == 0) {
+      resting.remove(root);
+    } else if (report.type == Report.Type.ACCEPTED) {
+      resting.add(root);
+    }
+  }
+
+  /** Returns whether the log showed a change's order as resting when it rejected that change. */
+  boolean wasRejectedWhileResting(Order change) {
+    return rejectedWhileResting.contains(List.of((long) change.strategy, change.id));
   }
 
   public void readEntry(int lane, String endpoint, long position, Entry entry) {

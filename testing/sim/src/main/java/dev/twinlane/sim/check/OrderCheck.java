@@ -127,7 +127,8 @@ public final class OrderCheck implements Observer {
 
   /** The gateway itself refuses an order of a day that is over, and a change to a finished one. */
   private boolean gatewayMayRefuse(Order order) {
-    return hasGateway && (order.kind != Order.Kind.NEW || order.causeTimeNs < facts.lastOpenNs());
+    boolean finished = order.kind != Order.Kind.NEW && !facts.wasRejectedWhileResting(order);
+    return hasGateway && (finished || order.causeTimeNs < facts.lastOpenNs());
   }
 
   /**
