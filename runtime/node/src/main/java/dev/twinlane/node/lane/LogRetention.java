@@ -149,12 +149,18 @@ final class LogRetention {
     return absent(hosted, Site.NORTH) && absent(hosted, Site.SOUTH);
   }
 
-  /** Returns the lowest position that this site must keep for a strategy. */
+  /**
+   * Returns the lowest position that this site must keep for a strategy. A suspended one gets no
+   * newer trusted snapshot, so its worker here also keeps the start that it has.
+   */
   private long keptFor(LaneState state, StrategyRecord hosted) {
-    return isGivenUp(hosted)
-        ? LastStarts.NONE
-        : LastStarts.keepFrom(
-            state, hosted, copies.position(hosted.strategy()), log.oldestPosition());
+    if (isGivenUp(hosted)) {
+      return LastStarts.NONE;
+    }
+    long oldest = log.oldestPosition();
+    long kept = LastStarts.keepFrom(state, hosted, copies.position(hosted.strategy()), oldest);
+    long own = hosted.restorableFrom(here);
+    return hosted.agreement.suspended().isEmpty() || own < oldest ? kept : Math.min(kept, own);
   }
 
   /** Returns whether a retired strategy runs nowhere, and no snapshot of it can be continued. */
