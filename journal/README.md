@@ -82,6 +82,9 @@ so it may name classes and figures that have since changed. [The manual](../READ
 - [The layers of a delivery](layers-of-a-delivery.md)
 - [One batch for each sync, cheaper passes over ticks, and packing on another thread](log-lane.md)
 - [The time of a restore and of a busy backtest](restore-and-backtest-speed.md)
+- [The trail's deletions stalled the log](appending-to-the-trail.md)
+- [Judging by busy time and by cause](busy-time-and-causes.md)
+- [A concurrent collector for the log, and a serial one for workers](choosing-the-collector.md)
 
 ## Operating
 
