@@ -184,7 +184,7 @@ final class LocalCluster implements AutoCloseable {
   void signal(String node, String signal) throws IOException, InterruptedException {
     String command = "kill -" + signal + " " + nodes.get(node).pid();
     if (new ProcessBuilder("sh", "-c", command).start().waitFor() != 0) {
-      throw new IOException(command + " failed");
+      throw new IOException(node + " has ended, and said: " + Files.readString(output(node)));
     }
   }
 
