@@ -24,6 +24,9 @@ public class SortedRows {
   /** By a hash of the ID, the slot in which it was last found. A guess, and so not in the state. */
   private int[] lastSlots = {};
 
+  private long knownSize = -1;
+  private long knownHead = -1;
+
   public SortedRows(Region words, int width) {
     this.words = words;
     this.width = width;
@@ -35,7 +38,23 @@ public class SortedRows {
   }
 
   public int size() {
-    return (int) words.get(SIZE);
+    knownSize = words.getKnown(SIZE, knownSize);
+    return (int) knownSize;
+  }
+
+  private void setSize(long size) {
+    words.set(SIZE, size);
+    knownSize = size;
+  }
+
+  private long head() {
+    knownHead = words.getKnown(HEAD, knownHead);
+    return knownHead;
+  }
+
+  private void setHead(long head) {
+    words.set(HEAD, head);
+    knownHead = head;
   }
 
   public boolean isFull() {
@@ -43,8 +62,8 @@ public class SortedRows {
   }
 
   void clear() {
-    words.set(HEAD, 0);
-    words.set(SIZE, 0);
+    setHead(0);
+    setSize(0);
   }
 
   int room() {
@@ -65,7 +84,7 @@ public class SortedRows {
     if (isFull()) {
       throw new IllegalStateException("a risk check let a table overflow");
     }
-    words.set(SIZE, row + 1);
+    setSize(row + 1);
     set(row, ID, id);
     return row;
   }
@@ -88,7 +107,7 @@ public class SortedRows {
   int firstAbove(long id) {
     int low = 0;
     int high = size();
-    long head = words.get(HEAD);
+    long head = head();
     while (low < high) {
       int middle = (low + high) >>> 1;
       if (idIn(wrap(head + middle)) > id) {
@@ -109,7 +128,7 @@ public class SortedRows {
       lastSlots = new int[4 * Integer.highestOneBit(size)];
     }
     int guess = Hashing.hash(id, lastSlots.length - 1);
-    long head = words.get(HEAD);
+    long head = head();
     int row = (int) wrap(lastSlots[guess] + capacity - head);
     if (row >= size || idIn(lastSlots[guess]) != id) {
       row = search(id);
@@ -129,13 +148,13 @@ public class SortedRows {
       for (int to = row; to > 0; to--) {
         copy(to - 1, to);
       }
-      words.set(HEAD, (words.get(HEAD) + 1) % capacity);
+      setHead((head() + 1) % capacity);
     } else {
       for (int to = row; to < last; to++) {
         copy(to + 1, to);
       }
     }
-    words.set(SIZE, last);
+    setSize(last);
   }
 
   private void copy(int fromRow, int toRow) {
@@ -147,7 +166,7 @@ public class SortedRows {
   }
 
   private long start(int row) {
-    return ROWS + wrap(words.get(HEAD) + row) * width;
+    return ROWS + wrap(head() + row) * width;
   }
 
   private long idIn(long slot) {
