@@ -145,6 +145,7 @@ so it may name classes and figures that have since changed. [The manual](../READ
 - [What the fixes since 0.2.0 cost](cost-of-the-fixes.md)
 - [Tests that were changed](changed-tests.md)
 - [Judging a FIX run as strictly as its promises](strict-fix-checks.md)
+- [Checking groups and the stream](checking-groups-and-the-stream.md)
 
 ## Bugs
 

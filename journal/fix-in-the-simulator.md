@@ -27,3 +27,6 @@ One check was wrong. It did not count an order as taken that the gateway itself 
 ## Mutants
 
 With the usual faults and three simple ones, 50 seeds missed a counter that goes back and an answer that is taken for lost. Those need a venue that loses its numbers, and answers that are still owed when the next holder has logged on. Both are faults now.
+
+Of the gateway's 23 mutants at the time, seeds caught 14, and three more failed a seed by a stop of all progress. Six were missed in 50 to 150 seeds: `FIRST_CUT`, `HEARTBEAT_BEFORE_CUT`, `GATEWAY_NO_EPOCH_CHECK`, `REPORT_OUT_OF_TURN`, `HALT_NOT_TOLD` and `GATEWAY_LEADS_IN_MAINTENANCE`.
+A fault and a check were then added for the first and the third, and not tried against them.

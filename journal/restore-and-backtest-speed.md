@@ -21,3 +21,10 @@ The aim of a fifth is missed. What is left is reading each snapshot three times,
 It took 27 s, and 25 s once an open order was found by a checked guess. The binary search among 600 orders fell from 22% of the samples to 8%.
 
 The aim of a fifth is missed by far. A replace reads and writes some hundred words of the books, and each read checks its line's sum, which is a third of the time. Two ways are untried: reading a row under one check, and checking a backtest's memory once at its end.
+
+## Scanning open orders in a backlog
+
+After all three members of the log had been down for 6 s, market makers took 10.1 and 11.2 s to trade again on four cores, which failed the audit. In a backlog all their orders are pending, so they scan them on nearly every tick.
+Each field that they read checked the line of the table's size and head again. Those two are now checked only when they differ from their last known value. Four runs then took 6.3 to 8.8 s, of which the restart is about 4.
+
+The log's new collector was a wrong guess: with the serial one, four runs beside those took 6.4 to 8.2 s.

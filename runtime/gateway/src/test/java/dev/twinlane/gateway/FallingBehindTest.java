@@ -140,6 +140,24 @@ class FallingBehindTest {
     assertThat(rig.market().consumed).hasSize(2);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "SLOWLOGIN: a busy strategy stays on a slow login, and its intents expire",
+      withExceptions = AssertionError.class)
+  void aBusyStrategyLosesNoIntentToASlowLoginBesideASoundOne() {
+    Rig two = Rig.scripted("A", "B");
+    two.market().answering = true;
+    two.world.network().slowOneWay(Names.logNode(Site.SOUTH), Rig.VENUE, 700 * MS);
+    for (int sent = 0; sent < 200; sent++) {
+      two.lane.save(0, Order.Kind.NEW, 0, 100, two.timeNs(), MAX_AGE_NS);
+      two.world.runFor(20 * MS);
+      if (two.lane.strategy(0).released) {
+        two.grant(0, Site.SOUTH);
+      }
+    }
+    assertThat(two.lane.outcomes.values()).containsOnly(Report.Type.ACCEPTED);
+  }
+
   private void delayVenue() {
     for (Site site : Site.values()) {
       rig.world.network().delay(Names.logNode(site), Rig.VENUE, 10 * MS, 0);
