@@ -9,8 +9,9 @@ import shutil
 import subprocess
 from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor, as_completed
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor, as_completed
 from dataclasses import asdict, dataclass, field
+from multiprocessing import get_context
 from pathlib import Path
 from statistics import median
 
@@ -118,7 +119,9 @@ def _run(scenario: Scenario, out: Path, keep: bool) -> Result:
     if (directory / LAB_MARKER).exists():
         shutil.rmtree(directory)
     failures = play(scenario, out)
-    result = judge(directory, scenario.grace)
+    # Threads would judge one at a time, and hold up the watchers of the runs that go on.
+    with ProcessPoolExecutor(1, get_context("spawn")) as apart:
+        result = apart.submit(judge, directory, scenario.grace).result()
     result.breaches |= failures
     result.kind = _kind(scenario)
     if not (result.breaches or keep):

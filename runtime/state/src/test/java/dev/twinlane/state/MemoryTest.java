@@ -196,6 +196,19 @@ final class MemoryTest {
   }
 
   @Test
+  void aKnownWordIsCheckedOnceItDiffers() {
+    Memory memory = new Memory(Lines.CONTENT_BYTES);
+    memory.putLong(8, 6);
+    assertThat(memory.getKnown(8, 6)).isEqualTo(6);
+    assertThat(memory.getKnown(8, 5)).isEqualTo(6);
+    assertThat(memory.damage()).isEmpty();
+
+    flip(memory, 8, 1);
+    memory.getKnown(8, 6);
+    assertThat(memory.damage()).contains("flipped");
+  }
+
+  @Test
   void scanFindsDamageThatNothingHasRead() {
     Memory memory = new Memory(200_000);
     flip(memory, 150_000, 3);
