@@ -28,3 +28,8 @@ After all three members of the log had been down for 6 s, market makers took 10.
 Each field that they read checked the line of the table's size and head again. Those two are now checked only when they differ from their last known value. Four runs then took 6.3 to 8.8 s, of which the restart is about 4.
 
 The log's new collector was a wrong guess: with the serial one, four runs beside those took 6.4 to 8.2 s.
+
+That was not enough. In the next whole audit, one of the two scenarios took 11.8 s. Any word of a table that was lately checked is now spared while it keeps its value, and the first compiler finds a word's line with one narrow product. Six runs took 5.5 to 7.8 s.
+The two changes were not timed apart, and the limit is 10 s.
+
+The same audit's reader of the stream fell behind, at 1,000 to 2,000 events a second. The readers and judges of eight runs shared one Python process. Each run now has its own, and that scenario's reader kept up. No limit was changed.

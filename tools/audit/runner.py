@@ -68,7 +68,8 @@ def run_all(scenarios: Sequence[Scenario], out: Path, jobs: int | None, keep: bo
         for cores in sorted({scenario.cores for scenario in scenarios}):
             pool = shares.pool(cores, jobs)
             try:
-                runs = [pool.submit(_run, s, out, keep) for s in scenarios if s.cores == cores]
+                alike = [scenario for scenario in scenarios if scenario.cores == cores]
+                runs = [pool.submit(_run_apart, scenario, out, keep) for scenario in alike]
                 for done in as_completed(runs):
                     results.append(done.result())
                     print(json.dumps(asdict(results[-1])), file=file, flush=True)
@@ -114,14 +115,18 @@ def play(scenario: Scenario, out: Path, cluster: Path | None = None) -> dict[str
     return failures
 
 
+def _run_apart(scenario: Scenario, out: Path, keep: bool) -> Result:
+    """In one process, the readers and the judges of all runs would have to share one core."""
+    with ProcessPoolExecutor(1, get_context("spawn")) as apart:
+        return apart.submit(_run, scenario, out, keep).result()
+
+
 def _run(scenario: Scenario, out: Path, keep: bool) -> Result:
     directory = out / scenario.name
     if (directory / LAB_MARKER).exists():
         shutil.rmtree(directory)
     failures = play(scenario, out)
-    # Threads would judge one at a time, and hold up the watchers of the runs that go on.
-    with ProcessPoolExecutor(1, get_context("spawn")) as apart:
-        result = apart.submit(judge, directory, scenario.grace).result()
+    result = judge(directory, scenario.grace)
     result.breaches |= failures
     result.kind = _kind(scenario)
     if not (result.breaches or keep):

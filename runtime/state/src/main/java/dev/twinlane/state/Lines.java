@@ -22,6 +22,11 @@ public final class Lines {
   /** 2^64 / 56, rounded up. */
   private static final long PER_LINE = 0x0492492492492493L;
 
+  /** A seventh of 2^32, rounded up. It divides the words below {@link #NARROW_BYTES} exactly. */
+  private static final long SEVENTH = 613_566_757;
+
+  private static final long NARROW_BYTES = 1L << 33;
+
   // One for each word of a line. They are odd, so multiplying by one loses no bit.
   private static final int W0 = 0x5bd1e995;
   private static final int W1 = 0x7feb352d;
@@ -46,7 +51,14 @@ public final class Lines {
   }
 
   static long place(long offset) {
-    return offset + Math.multiplyHigh(offset, PER_LINE) * Long.BYTES;
+    return offset + line(offset) * Long.BYTES;
+  }
+
+  /** Only the optimizing compiler makes one instruction of a wide product. */
+  private static long line(long offset) {
+    return offset < NARROW_BYTES
+        ? ((offset >>> 3) * SEVENTH) >>> 32
+        : Math.multiplyHigh(offset, PER_LINE);
   }
 
   /** Returns the storage, which the static methods take so that an access follows no pointer. */

@@ -17,6 +17,8 @@ public class SortedRows {
   /** A search of so few rows costs no more than a guess. */
   private static final int FEW = 8;
 
+  private static final int KNOWN = 1024;
+
   private final Region words;
   private final int width;
   private final long capacity;
@@ -24,6 +26,10 @@ public class SortedRows {
   /** By a hash of the ID, the slot in which it was last found. A guess, and so not in the state. */
   private int[] lastSlots = {};
 
+  /** Words that were lately checked, and their values. Strategies scan their orders very often. */
+  private int[] knownWords = {};
+
+  private long[] knownValues = {};
   private long knownSize = -1;
   private long knownHead = -1;
 
@@ -71,11 +77,30 @@ public class SortedRows {
   }
 
   public long get(int row, int field) {
-    return words.get(start(row) + field);
+    int word = (int) start(row) + field;
+    if (knownWords.length == 0) {
+      if (knownSize <= FEW) {
+        return words.get(word);
+      }
+      knownValues = new long[KNOWN];
+      knownWords = new int[KNOWN];
+    }
+    int at = word & (KNOWN - 1);
+    long value = knownWords[at] == word ? words.getKnown(word, knownValues[at]) : words.get(word);
+    knownValues[at] = value;
+    knownWords[at] = word;
+    return value;
+  }
+
+  private void write(long word, long value) {
+    words.set(word, value);
+    if (knownWords.length > 0) {
+      knownWords[(int) word & (KNOWN - 1)] = 0;
+    }
   }
 
   public void set(int row, int field, long value) {
-    words.set(start(row) + field, value);
+    write(start(row) + field, value);
   }
 
   /** Adds a row whose ID is the highest so far. The caller sets every other field. */
@@ -161,7 +186,7 @@ public class SortedRows {
     long from = start(fromRow);
     long to = start(toRow);
     for (int field = 0; field < width; field++) {
-      words.set(to + field, words.get(from + field));
+      write(to + field, words.get(from + field));
     }
   }
 
