@@ -29,7 +29,7 @@ Each field that they read checked the line of the table's size and head again. T
 
 The log's new collector was a wrong guess: with the serial one, four runs beside those took 6.4 to 8.2 s.
 
-That was not enough. In the next whole audit, one of the two scenarios took 11.8 s. Any word of a table that was lately checked is now spared while it keeps its value, and the first compiler finds a word's line with one narrow product. Six runs took 5.5 to 7.8 s.
+That was not enough. In the next whole audit, one of the two scenarios took 11.8 s. Any word of the open orders that was lately checked is now spared while it keeps its value, and the first compiler finds a word's line with one narrow product. Six runs took 5.5 to 7.8 s.
 The two changes were not timed apart, and the limit is 10 s.
 
 The same audit's reader of the stream fell behind, at 1,000 to 2,000 events a second. The readers and judges of eight runs shared one Python process. Each run now has its own, and that scenario's reader kept up. No limit was changed.

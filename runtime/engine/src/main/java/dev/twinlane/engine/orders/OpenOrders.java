@@ -36,6 +36,7 @@ public final class OpenOrders {
 
   public OpenOrders(Region words, Positions positions) {
     this.rows = new SortedRows(words, WIDTH);
+    rows.expectScans();
     this.positions = positions;
   }
 

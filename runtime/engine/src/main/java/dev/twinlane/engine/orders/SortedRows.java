@@ -39,6 +39,14 @@ public class SortedRows {
     this.capacity = (words.length() - ROWS) / width;
   }
 
+  /** Makes repeated reads cheaper, at 12 KB of heap. A small table does without. */
+  void expectScans() {
+    if (words.length() >= KNOWN) {
+      knownValues = new long[KNOWN];
+      knownWords = new int[KNOWN];
+    }
+  }
+
   public static long words(int capacity, int width) {
     return ROWS + (long) capacity * width;
   }
@@ -79,11 +87,7 @@ public class SortedRows {
   public long get(int row, int field) {
     int word = (int) start(row) + field;
     if (knownWords.length == 0) {
-      if (knownSize <= FEW) {
-        return words.get(word);
-      }
-      knownValues = new long[KNOWN];
-      knownWords = new int[KNOWN];
+      return words.get(word);
     }
     int at = word & (KNOWN - 1);
     long value = knownWords[at] == word ? words.getKnown(word, knownValues[at]) : words.get(word);
