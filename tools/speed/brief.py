@@ -3,7 +3,8 @@
 python3 PATH/brief.py [FILE.toml [CALM_SECONDS PEAK_SECONDS]]
 
 Run it from the root of the checkout to be timed, which may be of an older release. With the two times, the scenario ends
-after that much of its first two rates. The default is scenarios/open.toml 8 15. The evidence stays in runs/brief.
+after that much of its first two rates, and its faults come two thirds into the second. The default is scenarios/open.toml 8 15.
+The evidence stays in runs/brief.
 """
 
 import json
@@ -23,6 +24,7 @@ def cut(text: str, calm: int, peak: int) -> str:
     rates = re.findall(r"(?m)^ *\{ from = .*ticks_per_second.*\n", text)
     text = text.replace("".join(rates), rates[0] + re.sub(r'from = "\w+"', f'from = "{calm}s"', rates[1]))
     text = re.sub(r"(?m)^duration = .*", f'duration = "{calm + peak}s"', text)
+    text = re.sub(r"(?m)^at = .*", f'at = "{calm + 2 * peak // 3}s"', text)
     return re.sub(r"(?m)^measure = .*", f'measure = {{ from = "{calm}s", to = "{calm + peak}s" }}', text)
 
 
@@ -55,6 +57,9 @@ def describe(report: dict[str, Any]) -> None:
         f"expired {report['cancelled_unsent']} moves {report['emitter_moves']['count']}",
         *(f"{key} {report[key]['p50']:.0f}/{report[key]['p99']:.0f}" for key in ("sync_us", "log_sync_us", "shaper_error_us")),
     )
+    if report.get("failover_wait_us"):
+        parts = (f"{key} {waits[key]['p50'] or 0:.6g}/{waits[key]['p99'] or 0:.6g}" for key in ("outside_faults", "during_faults"))
+        print(f"failover {report['failover_wait_us']:.6g}", *parts)
     stages = (report["stages_us"] or {}).items()
     print("stages p50/tail:", *(f"{name} {stage['p50']:.0f}/{stage['tail_mean']:.0f}" for name, stage in stages))
     for row in (report.get("slow_orders") or [])[:4]:
