@@ -1,6 +1,5 @@
 package dev.twinlane.engine;
 
-import dev.twinlane.io.Knob;
 import dev.twinlane.api.LongArray;
 import dev.twinlane.api.Prefetch;
 import dev.twinlane.state.Touches;
@@ -25,7 +24,7 @@ public final class Prefetcher implements Prefetch {
 
   /** Returns whether another tick's hints would probably fit. */
   public boolean hasRoom() {
-    return touches.count() < Knob.TOUCHES.or(CAPACITY / 2);
+    return touches.count() < CAPACITY / 2;
   }
 
   public void fetch() {

@@ -1,6 +1,5 @@
 package dev.twinlane.host;
 
-import dev.twinlane.io.Knob;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.Collections;
@@ -47,7 +46,7 @@ public final class Spinner {
       // CPU time, since another thread may have the core for some of the wait.
       startCpuNs = threads.getCurrentThreadCpuTime();
     }
-    for (int i = 0; i < Knob.PAUSES.or(PAUSES); i++) {
+    for (int i = 0; i < PAUSES; i++) {
       Thread.onSpinWait();
     }
     if (sharesCore) {

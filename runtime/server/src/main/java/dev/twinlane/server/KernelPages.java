@@ -7,7 +7,6 @@ import dev.twinlane.state.PageSupply;
 /** Supplies pages by {@code madvise}. A kernel before 5.14 refuses, and pages come when touched. */
 final class KernelPages extends PageSupply {
   private static final int DONT_NEED = 4;
-  private static final int HUGE_PAGES = 14;
   private static final int POPULATE_WRITE = 23;
 
   /** A call holds the process's memory map, so each does little. It is a multiple of any page. */
@@ -18,14 +17,6 @@ final class KernelPages extends PageSupply {
   }
 
   private final long pageBytes = getpagesize();
-
-  /** The C library stops asking for them once it has freed a block of the same size. */
-  @Override
-  protected void preferHugePages(long address, long bytes) {
-    if (Boolean.getBoolean("huge")) {
-      advise((address + STEP_BYTES - 1) & -STEP_BYTES, (address + bytes) & -STEP_BYTES, HUGE_PAGES);
-    }
-  }
 
   @Override
   protected void populate(long address, long bytes) {

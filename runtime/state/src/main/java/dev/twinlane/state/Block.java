@@ -65,9 +65,6 @@ public final class Block {
               UnsafeApi.freeMemory(address);
               MemoryBudget.give(budgetBytes);
             });
-    if (budgetBytes > 0) {
-      PageSupply.installed().preferHugePages(start, bytes);
-    }
     PageSupply.installed().populate(start, zeroedBytes);
     // In pieces, because a collection cannot start while any thread is inside the call.
     for (long at = 0; at < zeroedBytes; at += PIECE_BYTES) {

@@ -26,9 +26,6 @@ public abstract class PageSupply {
     return installed;
   }
 
-  /** Asks for huge pages within a range that will be read at random. It may do nothing. */
-  protected void preferHugePages(long address, long bytes) {}
-
   /** Makes a range resident, and changes no byte of it. It may do nothing. */
   protected abstract void populate(long address, long bytes);
 

@@ -1,6 +1,5 @@
 package dev.twinlane.node.lane;
 
-import dev.twinlane.io.Knob;
 import dev.twinlane.log.ReplicatedLog;
 import dev.twinlane.node.lane.limits.Binder;
 import dev.twinlane.wire.Entry;
@@ -136,8 +135,8 @@ public final class Appender implements Binder.Output {
    */
   long flushUnlessSyncing(long nowNs) {
     // A leader that has no room may be about to hand over, and would lose the batch.
-    if (Knob.HOLD.or(0) >= 0 && entries > 0 && log.syncing() && log.hasRoom() && nowNs < flushByNs) {
-      flushByNs = Math.min(flushByNs, nowNs + Knob.HOLD.or(LONGEST_HOLD_NS));
+    if (entries > 0 && log.syncing() && log.hasRoom() && nowNs < flushByNs) {
+      flushByNs = Math.min(flushByNs, nowNs + LONGEST_HOLD_NS);
     } else {
       flush();
     }

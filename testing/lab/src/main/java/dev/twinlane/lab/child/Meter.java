@@ -1,6 +1,5 @@
 package dev.twinlane.lab.child;
 
-import dev.twinlane.io.Knob;
 import com.sun.management.OperatingSystemMXBean;
 import dev.twinlane.evidence.Disturbance;
 import dev.twinlane.host.OwnCores;
@@ -71,9 +70,8 @@ public final class Meter {
         Files.newBufferedWriter(file, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
       long fromNs = System.nanoTime();
       for (long i = 0; i < MOST_READINGS; i++) {
-        LockSupport.parkNanos(EVERY_NS - System.nanoTime() % EVERY_NS);
+        LockSupport.parkNanos(EVERY_NS);
         long toNs = System.nanoTime();
-        Knob.turn(toNs / EVERY_NS);
         writeBusy(out, fromNs + SEPARATOR + toNs + SEPARATOR, system.getProcessCpuTime());
         for (Noted one = noted.poll(); one != null; one = noted.poll()) {
           out.append(one.fromNs + SEPARATOR + one.toNs + SEPARATOR + one.kind + "\n");

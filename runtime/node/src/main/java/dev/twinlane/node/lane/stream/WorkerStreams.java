@@ -1,6 +1,5 @@
 package dev.twinlane.node.lane.stream;
 
-import dev.twinlane.io.Knob;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.MalformedException;
@@ -68,13 +67,10 @@ public final class WorkerStreams implements LinkHandler {
       }
       if (!each.emits(state, site, nowNs)) {
         standby = standby == null || each.turnNs < standby.turnNs ? each : standby;
-      } else if (each.turnNs > nowNs) {
-        dueNs = Math.min(dueNs, each.turnNs);
       } else if (frameAtNs > nowNs) {
         dueNs = Math.min(dueNs, frameAtNs);
       } else {
         dueNs = serve(each, state) ? nowNs : dueNs;
-        each.turnNs = nowNs + Knob.EMITTER_GAP.or(0);
         frameAtNs += frameNs;
         first = (i + 1) % count;
       }
@@ -82,7 +78,7 @@ public final class WorkerStreams implements LinkHandler {
     if (standby == null || nowNs < standby.turnNs) {
       return standby == null ? dueNs : Math.min(dueNs, standby.turnNs);
     }
-    long gapNs = Math.max(Knob.STANDBY_GAP.or(STANDBY_GAP_NS), count * STANDBY_FRAME_NS);
+    long gapNs = Math.max(STANDBY_GAP_NS, count * STANDBY_FRAME_NS);
     standby.turnNs = serve(standby, state) ? nowNs : nowNs + gapNs;
     return nowNs;
   }

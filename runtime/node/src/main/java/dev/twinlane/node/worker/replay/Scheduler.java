@@ -1,6 +1,5 @@
 package dev.twinlane.node.worker.replay;
 
-import dev.twinlane.io.Knob;
 import dev.twinlane.io.JobPool;
 import dev.twinlane.io.JobPool.Priority;
 import java.util.ArrayDeque;
@@ -115,8 +114,8 @@ final class Scheduler {
 
   private void start(ArrayDeque<ReplayTask> tasks, Priority priority) {
     long handoverNs =
-        stallNs + (priority == Priority.HIGH ? Knob.HANDOVER.or(EMITTER_HANDOVER_NS) : STANDBY_HANDOVER_NS);
-    long longTurnNs = stallNs + (priority == Priority.HIGH ? Knob.LONG_TURN.or(LONG_TURN_NS) : TurnBatch.LONGEST_NS);
+        stallNs + (priority == Priority.HIGH ? EMITTER_HANDOVER_NS : STANDBY_HANDOVER_NS);
+    long longTurnNs = stallNs + (priority == Priority.HIGH ? LONG_TURN_NS : TurnBatch.LONGEST_NS);
     long beforeNs = offeredNs[priority.ordinal()];
     TurnBatch open = null;
     for (ReplayTask task = tasks.poll(); task != null; task = tasks.poll()) {
@@ -131,7 +130,7 @@ final class Scheduler {
       }
       open = open == null ? batch() : open;
       open.add(task, TurnBatch.LONGEST_NS);
-      if (open.predictedNs() >= Knob.BATCH.or(BATCH_NS)) {
+      if (open.predictedNs() >= BATCH_NS) {
         offer(open, priority);
         open = null;
       }
