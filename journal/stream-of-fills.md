@@ -37,3 +37,16 @@ A larger part holds a lane's thread longer while it is sent, which was not timed
 The open was not timed with a reader on. `tools/speed/stream.py` is written to measure both.
 
 **Tests.** `OrderStreamTest`, `DeskTest`, `DashboardTest`.
+
+## On a machine of its own
+
+`tools/speed/stream.py` at `70a36002`, on 32 AMD EPYC threads (family 25), one run each. The first two rows have a stalled reader beside the timed one, and no checker.
+
+| Fills a second | A fill's wait, p50 / p99 / longest, ms | Export, s for a million orders | CPU seconds withheld |
+|---|---|---|---|
+| 131,000 | 17 / 73 / 97 | 4.3 | 8.0 |
+| 60,000 | 14 / 62 / 98 | 5.3 | 0.5 |
+| 3,600, in `open.toml` | 13 / 28 / 88 | | 0.8 |
+
+The rate of 100,000 is met. The 20 ms are met only at the median, and the export misses its 3.4 s. Each piece of output counts with its oldest row's wait, so the waits err on the long side.
+Tick to order had a p50 and p99 of 3.27 and 4.8 ms with the reader, and 3.21 and 5.3 without, with 19.8 s withheld. Both runs passed.
