@@ -56,6 +56,7 @@
         <include>cluster.toml</include>
         <include>THIRD-PARTY.md</include>
         <include>prometheus/**</include>
+        <include>publishers/*.py</include>
         <include>readers/*.py</include>
         <include>systemd/**</include>
       </includes>

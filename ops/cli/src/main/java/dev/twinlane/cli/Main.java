@@ -115,6 +115,7 @@ public final class Main {
                 new GroupCommands.SetGroup(out),
                 new GroupCommands.Restrict(out),
                 new GroupCommands.Resume(out))
+            .section("Send signals", new SignalCommands.Send(out), new SignalCommands.Show(out))
             .section(
                 "Deploy and change strategies",
                 new ApplyCommand(out),

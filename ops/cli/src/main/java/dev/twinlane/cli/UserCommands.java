@@ -12,7 +12,9 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -42,16 +44,24 @@ final class UserCommands {
               names = "--role",
               required = true,
               paramLabel = "ROLE",
-              description = "viewer, risk or operator.")
-          Users.Role role)
+              description = "viewer, risk, operator or publisher.")
+          Users.Role role,
+      @Option(
+              names = "--strategies",
+              split = ",",
+              paramLabel = "PATTERN",
+              description = "Those to which a publisher may send signals, such as 'book-*'.")
+          @Nullable List<String> patterns)
       throws IOException {
+    List<String> strategies =
+        patterns == null ? List.of() : patterns.stream().map(String::strip).toList();
     Credentials credentials = Users.draw(name);
     change(
         cluster.directory,
         author,
         "user add",
-        name + " --role " + role.label(),
-        users -> users.with(credentials, role));
+        name + " --role " + describe(role, strategies),
+        users -> users.with(credentials, role, strategies));
     out.println(credentials.text());
     return 0;
   }
@@ -73,9 +83,13 @@ final class UserCommands {
     TextTable table = new TextTable("user", "role");
     Users.read(cluster.directory)
         .users()
-        .forEach(user -> table.add(user.name(), user.role().label()));
+        .forEach(user -> table.add(user.name(), describe(user.role(), user.strategies())));
     table.lines().forEach(out::println);
     return 0;
+  }
+
+  private static String describe(Users.Role role, List<String> strategies) {
+    return role.label() + (strategies.isEmpty() ? "" : " to " + String.join(",", strategies));
   }
 
   /** Two commands at once take turns, or one could bring back whom the other revokes. */

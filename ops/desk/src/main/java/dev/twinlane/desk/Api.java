@@ -30,6 +30,7 @@ final class Api {
     routes.addAll(new FleetRoutes(desk).routes());
 
     routes.addAll(new GroupRoutes(desk).routes());
+    routes.addAll(new SignalRoutes(desk).routes());
     routes.addAll(new MonitorRoutes(desk).routes());
 
     routes.addAll(new AuditRoutes(desk).routes());

@@ -71,6 +71,12 @@ public final class StatusPoller implements AutoCloseable {
         .anyMatch(lane -> !survey.hasLeader(lane.member().lane()));
   }
 
+  /** Returns the last view however old, for a caller that must not wait for a silent node. */
+  View last() {
+    View view = latest;
+    return view == null ? latest() : view;
+  }
+
   View view(boolean fresh) {
     return fresh ? fresh() : latest();
   }

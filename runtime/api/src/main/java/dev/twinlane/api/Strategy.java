@@ -76,6 +76,12 @@ public interface Strategy {
    */
   default void prefetch(Tick tick, Prefetch prefetch) {}
 
+  /**
+   * A publisher sent values. Each signal comes once, in the order of the log, even before {@link
+   * #onOpen} and while the strategy is paused or halted. A faulted strategy misses it.
+   */
+  default void onSignal(Context context, Signal signal) {}
+
   /** A timer set with {@link Context#setTimer} is due. */
   default void onTimer(Context context, int timer) {}
 

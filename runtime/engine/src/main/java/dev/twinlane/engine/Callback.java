@@ -2,6 +2,7 @@ package dev.twinlane.engine;
 
 import dev.twinlane.api.Context;
 import dev.twinlane.api.OrderEvent;
+import dev.twinlane.api.Signal;
 import dev.twinlane.api.Strategy;
 import dev.twinlane.api.Tick;
 
@@ -14,6 +15,7 @@ public record Callback<T>(String name, Call<T> call) {
       new Callback<>("onFeedSilent", (s, c, unused) -> s.onFeedSilent(c));
   static final Callback<Long> FEED_BACK =
       new Callback<>("onFeedBack", (s, c, unused) -> s.onFeedBack(c));
+  static final Callback<Signal> SIGNAL = new Callback<>("onSignal", Strategy::onSignal);
   static final Callback<Long> FEED_GAP = new Callback<>("onFeedGap", Strategy::onFeedGap);
 
   /** Timer numbers are small, so boxing them makes no garbage. */

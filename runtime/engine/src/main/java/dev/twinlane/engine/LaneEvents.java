@@ -1,6 +1,7 @@
 package dev.twinlane.engine;
 
 import dev.twinlane.api.OrderEvent;
+import dev.twinlane.api.Signal;
 import dev.twinlane.engine.ReplicaFields.Field;
 import dev.twinlane.engine.orders.MissedReports;
 import dev.twinlane.engine.orders.OrderDesk;
@@ -12,6 +13,7 @@ import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.ReportsLate;
 import dev.twinlane.wire.Sequences;
+import dev.twinlane.wire.SignalEntry;
 
 /**
  * Applies to one replica what is neither a tick nor a report: the clock, the trading day, the
@@ -91,6 +93,8 @@ final class LaneEvents {
         ledger.restraints.isReduceOnly() && fields.follows(Rule.ONLY_HEDGES_PASS);
     if (entry instanceof Entry.Grant) {
       replica.bookkeeper().grant();
+    } else if (entry instanceof SignalEntry.Signal signal) {
+      tell(signal);
     } else if (entry instanceof Entry.Change change) {
       replica.apply(change);
     } else if (entry instanceof ChangeEntry.WoundUp end) {
@@ -137,6 +141,24 @@ final class LaneEvents {
     }
     if (!checkedHedges) {
       ledger.hedgeCheck.renewAllowance();
+    }
+  }
+
+  /**
+   * Unlike a tick, a signal is not made good by the next. So code that only waits for prices, or to
+   * hear of missed reports, gets it all the same.
+   */
+  private void tell(SignalEntry.Signal signal) {
+    runner
+        .cursor()
+        .causedBy(
+            Order.Cause.COMMAND, runner.isFeedSilent() ? runner.timeNs() : runner.knownMarketNs());
+    if (runner.mayHaveMissedNews) {
+      tellNews();
+    }
+    if (!runner.isFaulted()) {
+      runner.call(
+          Callback.SIGNAL, new Signal(signal.number(), signal.publisher(), signal.values()));
     }
   }
 

@@ -7,6 +7,8 @@ import dev.twinlane.wire.FeedSilence;
 import dev.twinlane.wire.LimitEntry;
 import dev.twinlane.wire.Records;
 import dev.twinlane.wire.Report;
+import dev.twinlane.wire.SignalBatch;
+import dev.twinlane.wire.SignalEntry;
 import dev.twinlane.wire.Ticks;
 import java.util.List;
 import java.util.Map;
@@ -110,9 +112,17 @@ public final class LocalLane {
     replayer.applyTick(timeNs, firstWord, size);
   }
 
+  /** Appends a signal, or throws as a cluster would refuse it. */
+  public void appendSignal(long number, String publisher, Map<String, String> values) {
+    SignalBatch batch =
+        new SignalBatch(replica.strategy(), publisher, publisher, number, List.of(values));
+    batch.check();
+    append(batch.entry(0, number - 1));
+  }
+
   public void append(Entry entry) {
-    if (entry instanceof LimitEntry) {
-      // Only these grow with the symbols.
+    if (entry instanceof LimitEntry || entry instanceof SignalEntry) {
+      // Only these can be large.
       record.wrap(new byte[Math.max(record.capacity(), BODY + Entry.CODEC.toBytes(entry).length)]);
     }
     apply(Entry.CODEC.encode(entry, record, BODY));

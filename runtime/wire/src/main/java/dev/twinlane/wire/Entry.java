@@ -40,6 +40,7 @@ public sealed interface Entry
         PeakLoad,
         ReportsLate,
         LimitEntry,
+        SignalEntry,
         Entry.Grant,
         Entry.Halt,
         Entry.Handover,

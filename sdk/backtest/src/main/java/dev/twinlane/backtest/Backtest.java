@@ -6,6 +6,7 @@ import dev.twinlane.engine.Replica;
 import dev.twinlane.exchange.LocalExchange;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.market.RecordedMarket;
+import dev.twinlane.market.SignalFile;
 import dev.twinlane.output.TableWriter;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Instrument;
@@ -40,6 +41,8 @@ public final class Backtest {
   private final Transit orders = new Transit();
   private final Transit reports = new Transit();
   private final Int2ObjectHashMap<Instrument> instruments = new Int2ObjectHashMap<>();
+  private final List<SignalFile.Timed> signals;
+  private int signalsSent;
   private long nowNs;
   private int day;
   private int lapses;
@@ -49,7 +52,9 @@ public final class Backtest {
       Replica replica,
       long latencyNs,
       double surpriseRatio,
+      List<SignalFile.Timed> signals,
       Blotter blotter) {
+    this.signals = signals;
     this.market = market;
     this.replica = replica;
     this.latencyNs = latencyNs;
@@ -81,10 +86,23 @@ public final class Backtest {
       double surpriseRatio,
       Path directory)
       throws IOException {
+    return run(market, replica, latencyNs, outage, surpriseRatio, List.of(), directory);
+  }
+
+  /** Likewise with signals, in order of time. Each comes behind the ticks of its own time. */
+  public static List<String> run(
+      RecordedMarket market,
+      Replica replica,
+      long latencyNs,
+      FeedOutage outage,
+      double surpriseRatio,
+      List<SignalFile.Timed> signals,
+      Path directory)
+      throws IOException {
     try (Blotter blotter = new Blotter(market, directory);
         TableWriter log = new TableWriter(directory.resolve("log.csv"), List.of("time", "text"))) {
       replica.log().follow(line -> log.row(Instant.EPOCH.plusNanos(line.timeNs()), line.text()));
-      new Backtest(market, replica, latencyNs, surpriseRatio, blotter).play(outage);
+      new Backtest(market, replica, latencyNs, surpriseRatio, signals, blotter).play(outage);
       replica
           .hiddenState()
           .ifPresent(
@@ -139,8 +157,17 @@ public final class Backtest {
         || (order.price % instrument.tickSize() == 0 && order.quantity % instrument.lotSize() == 0);
   }
 
-  /** Fires the timers and lands the orders that are due by {@code timeNs}, in order of time. */
   private void advanceTo(long timeNs) {
+    while (signalsSent < signals.size() && signals.get(signalsSent).timeNs() < timeNs) {
+      SignalFile.Timed signal = signals.get(signalsSent);
+      passTime(signal.timeNs());
+      lane.appendSignal(++signalsSent, "backtest", signal.values());
+    }
+    passTime(timeNs);
+  }
+
+  /** Fires the timers and lands the orders that are due by {@code timeNs}, in order of time. */
+  private void passTime(long timeNs) {
     while (timeNs >= nowNs) {
       long arrivalNs = orders.isEmpty() ? Long.MAX_VALUE : orders.peek().timeNs;
       long limitNs = Math.min(timeNs, arrivalNs);

@@ -31,6 +31,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -68,6 +69,7 @@ public final class Harness implements AutoCloseable {
   private int day;
   private boolean open;
   private long nowNs;
+  private long signals;
   private long dayEndedNs;
   private boolean siteLost;
 
@@ -115,6 +117,15 @@ public final class Harness implements AutoCloseable {
   public Harness loseFeed() {
     advance(Duration.ofNanos(FeedSilence.AFTER_NS));
     lane.setFeedSilent(true, nowNs);
+    return settle();
+  }
+
+  /** Publishes one signal. Each value is sent as its text. */
+  public Harness signal(Map<String, ?> values) {
+    Map<String, String> texts = new TreeMap<>();
+    values.forEach((key, value) -> texts.put(key, value.toString()));
+    lane.appendSignal(signals + 1, "harness", texts);
+    signals++;
     return settle();
   }
 

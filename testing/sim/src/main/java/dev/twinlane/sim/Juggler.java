@@ -8,6 +8,7 @@ import dev.twinlane.api.OrderEvent;
 import dev.twinlane.api.Prices;
 import dev.twinlane.api.Setup;
 import dev.twinlane.api.Side;
+import dev.twinlane.api.Signal;
 import dev.twinlane.api.Strategy;
 import dev.twinlane.api.Tick;
 import dev.twinlane.api.Ticket;
@@ -103,6 +104,13 @@ public final class Juggler implements Strategy {
     (draw(0, 4) == 0 ? ticket.mustSend() : ticket).send();
     machine.run();
     fail("tick");
+  }
+
+  @Override
+  public void onSignal(Context context, Signal signal) {
+    if (draw(signal.number(), 3) == 0 && context.isMarketOpen() && context.lastPrice(0) > 0) {
+      context.buy(0, 10, context.lastPrice(0));
+    }
   }
 
   @Override

@@ -85,6 +85,10 @@ final class Trial {
     }
     stage.operator.openMarket();
     nemesis.start();
+    Dice signalling = new Dice(new SplittableRandom(~plan.exchange().seed()));
+    if (signalling.oneIn(3)) {
+      Publisher.start(stage, signalling, plan.faultsNs());
+    }
     for (Deployment late : plan.deployments().subList(early, plan.deployments().size())) {
       world.after(lateness.random().nextLong(plan.faultsNs()), () -> claimAndDeploy(stage, late));
     }
@@ -104,6 +108,7 @@ final class Trial {
     await(stage, "settled", progress::settled);
     stage.checks.orders().checkCancellations();
     groups.ifPresent(GroupFaults::judge);
+    stage.checks.facts().signals().requireConfirmedAreLogged();
     if (plan.topology().settings().archiveRetentionMs() == Settings.DEFAULTS.archiveRetentionMs()) {
       stage.lanes().forEach(lane -> lane.readBack(world));
     }

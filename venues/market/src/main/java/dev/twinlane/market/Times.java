@@ -54,10 +54,18 @@ final class Times {
   private boolean absolute;
 
   Times(Layout layout, FileOptions options) {
+    this(
+        layout.of(Column.TIME),
+        layout.of(Column.DATE),
+        Stream.of(Column.MS, Column.US, Column.NS).mapToInt(layout::of).toArray(),
+        options);
+  }
+
+  Times(int timeCell, int dateCell, int[] fractionCells, FileOptions options) {
     format = options.timeFormat();
-    timeCell = layout.of(Column.TIME);
-    dateCell = layout.of(Column.DATE);
-    fractionCells = Stream.of(Column.MS, Column.US, Column.NS).mapToInt(layout::of).toArray();
+    this.timeCell = timeCell;
+    this.dateCell = dateCell;
+    this.fractionCells = fractionCells;
     excel = format.equals("excel");
     mayBeClock = !excel && !options.firstReading();
     unitNs = excel ? DAY_NS : UNITS.contains(format) ? UNITS_NS[UNITS.indexOf(format)] : 0;

@@ -12,6 +12,7 @@ import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Report;
+import dev.twinlane.wire.SignalEntry;
 import dev.twinlane.wire.Ticks;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -75,7 +76,7 @@ final class Explainer {
         outcome == null ? null : outcome.timeNs - outcome.order.causeTimeNs,
         own == null ? null : terms(own.order),
         new Explanation.Cause(
-            own == null ? null : Spelling.word(own.order.cause),
+            own == null ? null : kindOfCause(own.order),
             own == null ? null : Spelling.time(own.order.causeTimeNs),
             cause == null ? null : view.of(position, cause.body())),
         outcome == null ? null : emitter(outcome.epoch),
@@ -111,6 +112,14 @@ final class Explainer {
     }
   }
 
+  /** An order has no room to tell a signal from a command, but the entry does. */
+  private String kindOfCause(Order order) {
+    boolean signal =
+        dossier.cause != null
+            && dossier.cause.body()[0] == Entry.CODEC.tagOf(SignalEntry.Signal.class);
+    return signal ? "signal" : Spelling.word(order.cause);
+  }
+
   private boolean couldCause(byte[] body) {
     UnsafeBuffer buffer = new UnsafeBuffer(body);
     if (body[0] == Report.TAG) {
@@ -120,6 +129,9 @@ final class Explainer {
       return version == null || Arrays.stream(version.symbols()).anyMatch(s -> s == symbol);
     }
     Entry entry = Entry.CODEC.fromBytes(body);
+    if (entry instanceof SignalEntry) {
+      return entry instanceof SignalEntry.Signal signal && signal.strategy() == id.strategy();
+    }
     return !(entry instanceof Entry.Lease
         || entry instanceof Entry.LeaseLimit
         || entry instanceof Entry.Checkpoint

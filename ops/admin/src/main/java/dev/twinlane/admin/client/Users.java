@@ -1,6 +1,9 @@
 package dev.twinlane.admin.client;
 
+import com.fasterxml.jackson.annotation.JacksonInject;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.OptBoolean;
 import dev.twinlane.host.WholeFiles;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.server.Json;
@@ -19,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.commons.io.FilenameUtils;
 
 /**
  * Who may use the desks, as {@code users.json} has it. Nobody chooses a secret: each is 160 random
@@ -32,24 +36,55 @@ public record Users(List<User> users) {
   private static final Pattern NAME = Pattern.compile("[\\p{L}\\p{N}][\\p{L}\\p{N}._@-]{0,63}");
   private static final int SECRET_BYTES = 20;
 
-  /** What a user may do: look, also set limits and stop trading, or do anything. */
+  /**
+   * What a user may do: look, also set limits and stop trading, do anything, or only publish
+   * signals.
+   */
   public enum Role {
     @JsonProperty("viewer")
     VIEWER,
     @JsonProperty("risk")
     RISK,
     @JsonProperty("operator")
-    OPERATOR;
+    OPERATOR,
+    @JsonProperty("publisher")
+    PUBLISHER;
 
     public String label() {
       return name().toLowerCase(Locale.ROOT);
     }
   }
 
-  /** One user. {@code sha256} is the secret's, in hex. */
-  public record User(String name, Role role, String sha256) {
+  /**
+   * One user. {@code sha256} is the secret's, in hex. {@code strategies} are a publisher's names or
+   * patterns.
+   */
+  public record User(String name, Role role, String sha256, List<String> strategies) {
+    public User(String name, Role role, String sha256) {
+      this(name, role, sha256, List.of());
+    }
+
+    /** The file lacks the key for other roles, so that an earlier release can read it. */
+    @Override
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    @JacksonInject(value = "no venues", useInput = OptBoolean.TRUE)
+    public List<String> strategies() {
+      return strategies;
+    }
+
+    public boolean mayPublishTo(String strategy) {
+      return role == Role.OPERATOR
+          || strategies.stream()
+              .anyMatch(pattern -> FilenameUtils.wildcardMatch(strategy, pattern));
+    }
+
     public User {
       Objects.requireNonNull(role);
+      strategies = List.copyOf(strategies);
+      if (strategies.isEmpty() == (role == Role.PUBLISHER)
+          || strategies.stream().anyMatch(String::isBlank)) {
+        throw new BadInputException("a publisher needs --strategies, and no other role takes them");
+      }
       if (!NAME.matcher(name).matches()) {
         throw new BadInputException(
             "a user's name is up to 64 letters, digits and . _ @ -, and starts with a letter or digit");
@@ -97,7 +132,11 @@ public record Users(List<User> users) {
   }
 
   public Users with(Credentials credentials, Role role) {
-    User added = new User(credentials.name(), role, hash(credentials.secret()));
+    return with(credentials, role, List.of());
+  }
+
+  public Users with(Credentials credentials, Role role, List<String> strategies) {
+    User added = new User(credentials.name(), role, hash(credentials.secret()), strategies);
     return new Users(Stream.concat(users.stream(), Stream.of(added)).toList());
   }
 

@@ -18,11 +18,13 @@ import dev.twinlane.io.BadInputException;
 import dev.twinlane.market.FileOptions;
 import dev.twinlane.market.MarketFile;
 import dev.twinlane.market.RecordedMarket;
+import dev.twinlane.market.SignalFile;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Instrument;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -110,6 +112,12 @@ public final class BacktestCommand implements Callable<Integer> {
       description =
           "The share of fills that are busted or corrected, and of orders that are restated.")
   double surpriseRatio;
+
+  @Option(
+      names = "--signals",
+      paramLabel = "FILE",
+      description = "Signals to play, as CSV: a time, and a column for each key.")
+  @Nullable Path signalFile;
 
   @Mixin Terms terms = new Terms();
 
@@ -208,7 +216,8 @@ public final class BacktestCommand implements Callable<Integer> {
     }
     replica.checkParameters();
     printSymbols(market, deployment.symbols());
-    Backtest.run(market, replica, latencyUs * 1000, outage, surpriseRatio, directory)
+    Backtest.run(
+            market, replica, latencyUs * 1000, outage, surpriseRatio, signals(market), directory)
         .forEach(out::println);
     double runSeconds = (double) (System.nanoTime() - readNs) / 1e9;
     out.println("Files   trades.csv, pnl.csv, pnl.svg and log.csv in " + directory);
@@ -222,6 +231,34 @@ public final class BacktestCommand implements Callable<Integer> {
         runSeconds,
         (double) market.tickCount() / runSeconds);
     return 0;
+  }
+
+  private List<SignalFile.Timed> signals(RecordedMarket market) {
+    if (signalFile == null) {
+      return List.of();
+    }
+    List<SignalFile.Timed> all =
+        SignalFile.read(
+            signalFile, new FileOptions(Map.of(), timeFormat, timeZone, "", 0, 0, List.of()));
+    long firstNs = market.openTimeNs();
+    long lastNs = firstNs + market.timeNs(market.tickCount() - 1);
+    List<SignalFile.Timed> played = all.stream().filter(one -> one.timeNs() <= lastNs).toList();
+    if (played.isEmpty() || all.get(all.size() - 1).timeNs() < firstNs - TimeUnit.DAYS.toNanos(7)) {
+      throw new BadInputException(
+          "%s: its signals begin at %s, but the ticks run from %s to %s; give both files dates or neither, and check --time-zone"
+              .formatted(
+                  signalFile,
+                  Instant.EPOCH.plusNanos(all.get(0).timeNs()),
+                  Instant.EPOCH.plusNanos(firstNs),
+                  Instant.EPOCH.plusNanos(lastNs)));
+    }
+    out.printf(
+        Locale.ROOT,
+        "Signals %,d, of which %,d come before the first tick; %,d after the last are left out%n",
+        played.size(),
+        played.stream().filter(one -> one.timeNs() < firstNs).count(),
+        all.size() - played.size());
+    return played;
   }
 
   private FeedOutage outage() {

@@ -38,8 +38,8 @@ import org.eclipse.jetty.util.Promise;
 
 /**
  * Takes each HTTP request of an admitted user to the {@link Router}. Reads, exports, streams,
- * actions and halts each have their own threads, so no number of the others can keep a halt
- * waiting.
+ * actions, signals and halts each have their own threads, so no number of the others can keep a
+ * halt waiting.
  */
 public final class Dispatcher extends Handler.Abstract {
   static final int MAX_WAITING = 1024;
@@ -78,6 +78,7 @@ public final class Dispatcher extends Handler.Abstract {
   private final ExecutorService exports = threads(8, 0);
   private final ExecutorService streams = threads(32, 0);
   private final ExecutorService actions = threads(64, MAX_WAITING);
+  private final ExecutorService signals = threads(64, MAX_WAITING);
   private final ExecutorService halts = Executors.newCachedThreadPool();
 
   /** A body is copied several times on its way to the nodes. */
@@ -114,7 +115,7 @@ public final class Dispatcher extends Handler.Abstract {
 
   @Override
   protected void doStop() {
-    List.of(reads, exports, streams, actions, halts).forEach(ExecutorService::shutdownNow);
+    List.of(reads, exports, streams, actions, signals, halts).forEach(ExecutorService::shutdownNow);
   }
 
   private static ExecutorService threads(int most, int queued) {
@@ -237,6 +238,7 @@ public final class Dispatcher extends Handler.Abstract {
             case EXPORT -> exports;
             case STREAM -> streams;
             case ACTION, UPLOAD -> actions;
+            case SIGNAL -> signals;
             case URGENT -> halts;
           };
       Content.Source.asByteArrayAsync(

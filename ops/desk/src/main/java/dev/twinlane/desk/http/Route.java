@@ -28,6 +28,9 @@ public record Route(
   public static final String POST = "POST";
   public static final String UPLOADS = "/api/uploads/";
 
+  /** The one action of a publisher. */
+  public static final String SIGNAL = "/api/signal";
+
   /** The one route that needs no credentials. */
   public static final String HEALTH = "/healthz";
 
@@ -56,7 +59,9 @@ public record Route(
      */
     URGENT,
     /** It brings bytes that change nothing until an action names them, and is not recorded. */
-    UPLOAD
+    UPLOAD,
+    /** It is too frequent to record, and the log names its user. */
+    SIGNAL
   }
 
   /** Answers a request. */
@@ -129,6 +134,16 @@ public record Route(
   /** Makes a route under {@link #UPLOADS}, for operators, whose body is raw bytes. */
   public static Route upload(String name, int maxBytes, Handler handler, String... keys) {
     return new Route(POST, UPLOADS + name, List.of(keys), Kind.UPLOAD, maxBytes, handler);
+  }
+
+  public static Route signal(int maxBytes, Reporter action) {
+    return new Route(
+        POST,
+        SIGNAL,
+        List.of(Reply.FORMAT),
+        Kind.SIGNAL,
+        maxBytes,
+        request -> action.report(request).as(Reply.Format.of(request)));
   }
 
   public Route asExport() {

@@ -27,6 +27,9 @@ public final class Router {
           "/api/pause",
           Route.UPLOADS + "plan");
 
+  /** A command asks for the reach to choose a desk. */
+  private static final Set<String> PUBLISHER_PATHS = Set.of(Route.SIGNAL, "/api/reach", "/api/me");
+
   private final List<Route> routes;
   private final ActionLog actions;
   private final Consumer<Throwable> onBug;
@@ -99,7 +102,9 @@ public final class Router {
             .filter(route -> route.method().equals(method))
             .findFirst()
             .orElseThrow(() -> new Refusal(405, path + " takes " + here.get(0).method()));
-    if (!method.equals(Route.GET) && user.role() == Users.Role.VIEWER) {
+    if (user.role() == Users.Role.PUBLISHER && !PUBLISHER_PATHS.contains(path)) {
+      throw new Refusal(403, user.name() + " is a publisher, and can only send signals");
+    } else if (!method.equals(Route.GET) && user.role() == Users.Role.VIEWER) {
       throw new Refusal(403, user.name() + " is a viewer, and can change nothing");
     } else if (!method.equals(Route.GET)
         && user.role() == Users.Role.RISK

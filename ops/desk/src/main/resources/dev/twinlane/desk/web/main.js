@@ -18,6 +18,7 @@ import { exposureDetails, fillDetails, strategyDetails } from "./details.js";
 import { duration, plain } from "./format.js";
 import { groups } from "./groups.js";
 import { Timeline, alertList } from "./lists.js";
+import { Signals } from "./signals.js";
 import { actionButton, badge, otherDesks } from "./parts.js";
 import { lanes, sites } from "./sites.js";
 import { StrategyTable } from "./strategies.js";
@@ -131,6 +132,7 @@ function panels(board, stale, confirm) {
     summary(board, points, stale),
     h(Cancelled, { board, confirm }),
     groups(board, confirm),
+    h(Signals, { path: "/api/signals" }),
     h(
       "div",
       { class: "columns" },

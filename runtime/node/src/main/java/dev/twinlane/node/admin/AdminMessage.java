@@ -14,6 +14,8 @@ import dev.twinlane.state.snapshot.Snapshots;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.RiskGroup;
+import dev.twinlane.wire.SignalBatch;
+import dev.twinlane.wire.SignalEntry;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -530,4 +532,22 @@ public sealed interface AdminMessage {
 
   @Tag(96)
   record Version(int version) implements AdminMessage {}
+
+  /**
+   * Asks a leader to log signals. If their strategy is known to be {@code faulted}, it only
+   * confirms a repeat.
+   */
+  @Tag(105)
+  record Publish(SignalBatch batch, boolean faulted) implements AdminMessage {}
+
+  /** The batch is committed, and its last signal has the number {@code through}. */
+  @Tag(106)
+  record Signalled(long through) implements AdminMessage {}
+
+  /** Asks a log node for each strategy's last batch of signals. */
+  @Tag(107)
+  record GetSignals() implements AdminMessage {}
+
+  @Tag(108)
+  record Signals(List<SignalEntry.Published> latest) implements AdminMessage {}
 }

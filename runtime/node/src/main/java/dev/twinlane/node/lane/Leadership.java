@@ -40,6 +40,7 @@ final class Leadership {
   private final SiteReturn siteReturn;
   private final Mover mover;
   private final HaltAppender halts;
+  private final SignalAppender signals;
 
   /** By site and strategy, the last snapshots whose unanswered intents this term has logged. */
   private final Map<Map.Entry<Site, Integer>, Entry.SnapshotsHeld> named = new HashMap<>();
@@ -74,6 +75,7 @@ final class Leadership {
     granter = new Granter(state, choice, leases, appender, settings, grantEvents);
     siteReturn = new SiteReturn(log, state, appender, here, settings);
     halts = new HaltAppender(state, appender);
+    signals = new SignalAppender(state, appender);
     mover = new Mover(state, seats, appender, settings);
   }
 
@@ -152,6 +154,10 @@ final class Leadership {
     return sequencer.binder;
   }
 
+  SignalAppender signals() {
+    return signals;
+  }
+
   Leases leases() {
     return leases;
   }
@@ -200,6 +206,7 @@ final class Leadership {
     if (commander != null && state.position >= commandPosition) {
       answer(verdict);
     }
+    signals.poll();
     siteReturn.poll(nowNs);
     mover.poll(nowNs);
     sequencer.poll(nowNs);
@@ -212,6 +219,7 @@ final class Leadership {
 
   void end() {
     sequencer.stop();
+    signals.end();
     grantEvents.tell();
     answer(new AdminMessage.Answer("the lane changed leaders before the command committed", true));
   }

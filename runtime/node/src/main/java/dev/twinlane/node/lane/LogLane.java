@@ -292,6 +292,10 @@ public final class LogLane implements Agent {
               : hosted.describe());
     } else if (request instanceof AdminMessage.GetVersion) {
       AdminMessage.CODEC.send(link, new AdminMessage.Version(state.versionToLead()));
+    } else if (request instanceof AdminMessage.GetSignals) {
+      AdminMessage.CODEC.send(link, new AdminMessage.Signals(state.signals.lastOfEachStrategy()));
+    } else if (request instanceof AdminMessage.Publish publish) {
+      onPublish(link, publish);
     } else if (request instanceof AdminMessage.GetRoom) {
       AdminMessage.CODEC.send(link, new LaneRoom(state).taken());
     } else if (request instanceof AdminMessage.GetClaims get) {
@@ -323,6 +327,15 @@ public final class LogLane implements Agent {
       throw new BadInputException("a log node does not take that request");
     } else {
       onCommand(link, command);
+    }
+  }
+
+  private void onPublish(Link link, AdminMessage.Publish publish) {
+    if (leadership == null || !leadership.current()) {
+      String why = "lane " + lane + " is not led from " + site.label();
+      AdminMessage.CODEC.send(link, new AdminMessage.Answer(why, true));
+    } else {
+      leadership.signals().publish(publish, link);
     }
   }
 

@@ -55,6 +55,7 @@ public final class LogFacts {
   private final HaltCheck halts;
   private final LimitCheck limits;
   private final ShareLogCheck shares;
+  private final SignalCheck signals = new SignalCheck();
   private final GroupCheck groups;
   private final Report report = new Report();
   private final Set<List<Long>> resting = new HashSet<>();
@@ -110,6 +111,10 @@ public final class LogFacts {
 
   public HaltCheck halts() {
     return halts;
+  }
+
+  public SignalCheck signals() {
+    return signals;
   }
 
   public GroupCheck groups() {
@@ -241,6 +246,7 @@ public final class LogFacts {
     halts.logged(lane, position, entry);
     reductions.logged(lane, position, entry);
     shares.logged(lane, position, entry);
+    signals.logged(position, entry);
     groups.logged(position, entry);
     if (entry instanceof ChangeEntry.Outcome outcome) {
       changes.logged(outcome);

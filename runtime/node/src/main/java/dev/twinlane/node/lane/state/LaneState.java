@@ -16,6 +16,7 @@ import dev.twinlane.wire.PeakLoad;
 import dev.twinlane.wire.Records;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Sequences;
+import dev.twinlane.wire.SignalEntry;
 import dev.twinlane.wire.Ticks;
 import java.util.ArrayList;
 import java.util.List;
@@ -80,7 +81,8 @@ public final class LaneState {
       @Since(4) List<Long> cursors,
       @Since(4) long feedSilentSinceNs,
       @Since(4) List<String> changedJars,
-      @Since(4) Stakes.Saved stakes) {}
+      @Since(4) Stakes.Saved stakes,
+      @Since(4) SignalSources.Saved signals) {}
 
   private final Listener listener;
   private final Report report = new Report();
@@ -90,6 +92,7 @@ public final class LaneState {
   public final Absences absences = new Absences();
   public final Decisions decisions = new Decisions();
   public final Stakes stakes = new Stakes();
+  public final SignalSources signals = new SignalSources();
 
   /** The workers that take no further strategies. */
   public final Set<Integer> retired = new TreeSet<>();
@@ -156,6 +159,7 @@ public final class LaneState {
       absences.maintenance.addAll(saved.maintenance());
       decisions.load(saved.decisions());
       stakes.load(saved.stakes());
+      signals.load(saved.signals());
       retired.addAll(saved.retired());
       changedJars.addAll(saved.changedJars());
       saved.claims().forEach(this::apply);
@@ -203,7 +207,8 @@ public final class LaneState {
             cursors.save(),
             feedSilentSinceNs,
             List.copyOf(changedJars),
-            stakes.save());
+            stakes.save(),
+            signals.save());
     return () -> CODEC.toBytes(summary);
   }
 
@@ -349,6 +354,8 @@ public final class LaneState {
       adopt(next);
     } else if (entry instanceof LimitEntry limit) {
       stakes.apply(limit, this);
+    } else if (entry instanceof SignalEntry.Published batch) {
+      signals.apply(batch);
     } else if (entry instanceof Entry.Commanded command) {
       decisions.remember(command);
     } else if (entry instanceof Entry.LeaseLimit limit) {

@@ -1,0 +1,32 @@
+package dev.twinlane.admin.client;
+
+import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.wire.SignalBatch;
+import dev.twinlane.wire.SignalEntry;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+
+/** Publishes signals, and reads what was published. */
+public record SignalClient(Operator operator, Duration timeout) {
+  /** Returns the number of the batch's last signal, once that is committed. */
+  public long publish(int lane, SignalBatch batch, boolean faulted) throws IOException {
+    batch.check();
+    return operator
+        .askBoth(
+            lane, new AdminMessage.Publish(batch, faulted), AdminMessage.Signalled.class, timeout)
+        .through();
+  }
+
+  /** Returns the last batch of each of a lane's strategies that has had one. */
+  public List<SignalEntry.Published> latest(String logEndpoint) throws IOException {
+    return operator
+        .insist(
+            List.of(logEndpoint),
+            new AdminMessage.GetSignals(),
+            AdminMessage.Signals.class,
+            timeout,
+            Duration.ZERO)
+        .latest();
+  }
+}
