@@ -43,7 +43,10 @@ import java.util.function.Function;
 /** Records as JSON: indented when written, and strictly checked when read. */
 public final class Json {
   private static final String WHOLE_DISK = "whole disk";
-  private static final String NO_VENUES = "no venues";
+
+  /** Names the value to inject for a list that a file may lack. */
+  public static final String EMPTY_LIST = "empty list";
+
   private static final String NO_GATEWAY = "no gateway";
 
   private static final JsonMapper MAPPER =
@@ -59,7 +62,7 @@ public final class Json {
               new InjectableValues.Std()
                   .addValue(WHOLE_DISK, Settings.WHOLE_DISK)
                   .addValue(NO_GATEWAY, false)
-                  .addValue(NO_VENUES, List.of()))
+                  .addValue(EMPTY_LIST, List.of()))
           .enable(SerializationFeature.INDENT_OUTPUT)
           .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
           .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
@@ -92,7 +95,7 @@ public final class Json {
 
   /** Likewise. */
   interface AddedConfig {
-    @JacksonInject(value = NO_VENUES, useInput = OptBoolean.TRUE)
+    @JacksonInject(value = EMPTY_LIST, useInput = OptBoolean.TRUE)
     List<FixSettings> venues();
   }
 

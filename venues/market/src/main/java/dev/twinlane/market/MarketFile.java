@@ -98,7 +98,7 @@ public final class MarketFile {
         .orElse(null);
   }
 
-  private static InputStream open(Path file) throws IOException {
+  static InputStream open(Path file) throws IOException {
     // The stream of Files.newInputStream seeks, which a pipe refuses.
     InputStream raw = new BufferedInputStream(new FileInputStream(file.toFile()), BUFFER_BYTES);
     try {
@@ -137,7 +137,7 @@ public final class MarketFile {
         format == null, "this is " + format + "; use a CSV file, plain or gzipped");
   }
 
-  private static Reader text(InputStream in) throws IOException {
+  static Reader text(InputStream in) throws IOException {
     refuseOtherFormats(in);
     BOMInputStream text =
         BOMInputStream.builder()

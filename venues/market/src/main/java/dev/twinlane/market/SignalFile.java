@@ -45,8 +45,8 @@ public final class SignalFile {
 
   /** Returns the signals in order of time. Throws {@link BadInputException} naming the place. */
   public static List<Timed> read(Path file, FileOptions options) {
-    try (InputStream in = Files.newInputStream(file)) {
-      return read(new BufferedReader(new java.io.InputStreamReader(in, "UTF-8")), options);
+    try (InputStream in = MarketFile.open(file)) {
+      return read(new BufferedReader(MarketFile.text(in)), options);
     } catch (MalformedException | BadInputException e) {
       throw new BadInputException(file + ": " + e.getMessage());
     } catch (IOException e) {

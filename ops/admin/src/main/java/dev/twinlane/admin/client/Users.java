@@ -67,7 +67,7 @@ public record Users(List<User> users) {
     /** The file lacks the key for other roles, so that an earlier release can read it. */
     @Override
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
-    @JacksonInject(value = "no venues", useInput = OptBoolean.TRUE)
+    @JacksonInject(value = Json.EMPTY_LIST, useInput = OptBoolean.TRUE)
     public List<String> strategies() {
       return strategies;
     }
