@@ -81,7 +81,12 @@ class SignalsTest extends DashboardRig {
   }
 
   private void tradesAndExplains() throws IOException, InterruptedException {
+    Files.writeString(directory.resolve("fleet.toml"), cluster.run("fleet").succeeded());
+    cluster.run("set book --param slice=70").succeeded();
     research("signal book S3=137").succeeded();
+    cluster.run("rollback book").succeeded();
+    cluster.run("apply DIR/fleet.toml --yes").succeeded();
+    assertThat(cluster.run("inspect book state --name targets").succeeded()).contains(" 137");
     cluster.await("positions book", " 137 ");
     cluster.await("export orders --strategy book", "S3");
     List<String> rows = cluster.run("export orders --strategy book").out().lines().toList();

@@ -1,0 +1,42 @@
+# Signals
+
+**Problem.** A research process could push targets only as parameters. In a user's trial each push took 33 to 100 ms and needed the operator's role, `rollback` bought an old target again, and `apply` sold the book.
+
+## The key against repeats
+
+Only the last of these was built. The others were rejected by reasoning.
+
+| Option | Why not |
+|---|---|
+| A command with an ID | A lane takes one command at a time, so publishers would keep operators waiting. It remembers 1,024 IDs: under 3 s at 400 batches a second. |
+| A random key for each batch, kept for a while | Memory grows with the rate, and a retry after the window counts twice. |
+| A mark for each source, with all below it called repeats | A publisher that starts again from 1 is told that its new signals are logged, and they are not. |
+| **The last sequence of each source, with a digest** | Chosen. Only an exact copy of the last batch is confirmed again. Anything older, or different, is refused. The price is one batch under way for each source. |
+
+The leader checks, so replicas keep nothing and no rule of replay changes. A batch names one strategy, since only one lane can commit it whole.
+Each signal is an entry of its own, so an order's ID names it. An order's two bits for the kind of cause are used up, so only `explain`, which reads the entry, says `signal`.
+
+## Strategies that cannot hear
+
+A strategy that waits for its first prices hears no other event. It gets signals all the same, or a target sent right after `deploy` would be lost.
+A fault is known only to replicas, so the desk passes on what it last saw, and the leader then refuses all but repeats. Signals in between are logged and missed, which their numbers show.
+Keeping them, as reports are kept, would need up to 256 KiB for each in every replica's memory.
+
+A wrong guess: a strategy first counted as faulted only if both replicas said so. `SignalsTest` showed that the twin behind a dead log node looks sound for ever. The replica that is furthest now decides.
+
+## Figures
+
+The script is `testing/signal-load/go.sh` in the commit "Add a script that times signals". Four threads of the Python example publish to one strategy on a fixed schedule, with all eight processes on one machine.
+Times count from when a batch was due. On a shared 32-core machine, with a load average of 22 to 41 from other work, until the confirmation:
+
+| Signals a second | In a batch | p50, ms | p99, ms |
+|---|---|---|---|
+| 10,000, from a cold start | 25 | 5.3 | 331 |
+| 10,000 | 25 | 4.4 | 40 |
+| 10,000 | 25 | 4.0 | 6.7 |
+| 10,000 | 25 | 66.7 | 843 |
+| 100,000 | 500 | 9.4 | 34 |
+
+The strategy counted exactly the 680,000 that were sent, and `replay` gave all 162 logged hashes. The cause of the bad fourth run was not found.
+
+**Tests.** `SignalsTest` (real processes and a browser), `SignalScriptsTest` with a planted repeat and loss, one simulated seed in three, `SignalSourcesTest`, `SignalTest`, `SignalFileTest` and `BacktestSignalsTest`.
