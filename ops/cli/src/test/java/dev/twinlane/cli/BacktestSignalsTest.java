@@ -26,6 +26,8 @@ class BacktestSignalsTest {
         .hasSize(3)
         .anyMatch(row -> row.matches("(?i).*14:30:12.10.*buy.*70.*"))
         .anyMatch(row -> row.matches("(?i).*14:30:20.60.*sell.*70.*"));
+    assertThat(backtest("2024-01-31 14:30:12,\"1,200\"\n").succeeded())
+        .contains("WARNING '1,200' under 'XYZ'");
     backtest("14:30:12,70\n").refused("give both files dates or neither");
   }
 

@@ -1,5 +1,6 @@
 package dev.twinlane.market;
 
+import dev.twinlane.api.Signal;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.wire.SignalEntry;
@@ -15,12 +16,16 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** Reads a table of signals: a column of times, and one for each key. Empty cells are left out. */
 public final class SignalFile {
   private static final String SEPARATORS = ",;\t|";
+  private static final Pattern LIKE_A_NUMBER =
+      Pattern.compile("(?=.*\\d)[-+−\\d.,'()%\\p{Sc}\\p{Z}]+");
   private static final int MAX_TITLE_LINES = 50;
   private static final Set<String> TIME_HEADINGS = Set.of("time", "timestamp", "datetime");
 
@@ -56,6 +61,22 @@ public final class SignalFile {
                   ? ": there is no such file"
                   : ": cannot be read: " + e.getMessage()));
     }
+  }
+
+  /** Warns of the first value that may be meant as a number, such as 1,200, but is none. */
+  public static Optional<String> doubt(List<Timed> signals) {
+    for (Timed one : signals) {
+      Signal signal = new Signal(0, "", one.values());
+      for (int i = 0; i < signal.keyCount(); i++) {
+        String key = signal.key(i);
+        if (LIKE_A_NUMBER.matcher(signal.text(key, "")).matches() && !signal.isDecimal(key)) {
+          return Optional.of(
+              "%s under %s reaches the strategy as text; write a number like -1200.5"
+                  .formatted(Row.quote(signal.text(key, "")), Row.quote(key)));
+        }
+      }
+    }
+    return Optional.empty();
   }
 
   private static List<Timed> read(BufferedReader text, FileOptions options) throws IOException {

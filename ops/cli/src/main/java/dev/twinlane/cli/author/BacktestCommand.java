@@ -258,6 +258,7 @@ public final class BacktestCommand implements Callable<Integer> {
         played.size(),
         played.stream().filter(one -> one.timeNs() < firstNs).count(),
         all.size() - played.size());
+    SignalFile.doubt(played).ifPresent(doubt -> out.println("WARNING " + doubt));
     return played;
   }
 
