@@ -39,4 +39,17 @@ Times count from when a batch was due. On a shared 32-core machine, with a load 
 
 The strategy counted exactly the 680,000 that were sent, and `replay` gave all 162 logged hashes. The cause of the bad fourth run was not found.
 
+A second cluster, with a load average near 12, also timed the order that a signal causes until the exchange accepted it. These runs followed each other, and the count was exact again:
+
+| Signals a second | Confirmed, p50 and p99, ms | At the exchange, p50 and p99, ms |
+|---|---|---|
+| 10,000, the first 8 s | 7.8, 333 | 4.3, 330 |
+| 10,000, the next 10 s | 6.3, 99 | 3.2, 99 |
+| 10,000, the next 10 s | 4.2, 18.5 | 1.9, 10.8 |
+| 10,000, the next 10 s | 4.7, 9.0 | 2.1, 6.3 |
+| 100,000, for 3 s | 8.6, 13.5 | 6.6, 12.9 |
+
+So the goal of 10 ms is met at the median in seven runs of eight, but at p99 in only two. Cold code is the likely cause in the first 20 s, as nothing warms this path; it was not profiled.
+No run had a quiet machine, or more than 500 ticks a second.
+
 **Tests.** `SignalsTest` (real processes and a browser), `SignalScriptsTest` with a planted repeat and loss, one simulated seed in three, `SignalSourcesTest`, `SignalTest`, `SignalFileTest` and `BacktestSignalsTest`.
