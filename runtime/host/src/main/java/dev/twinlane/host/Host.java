@@ -36,6 +36,7 @@ public final class Host implements AutoCloseable {
   private final ManualIoEventLoop loop;
   private final TlsNetwork network;
   private final SocketStreams streams;
+  private final DatagramSockets datagrams;
   private final ArrayList<BackgroundThread> backgrounds = new ArrayList<>();
   private final ConcurrentLinkedQueue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean running = new AtomicBoolean(true);
@@ -60,7 +61,9 @@ public final class Host implements AutoCloseable {
           }
         };
     network = new TlsNetwork(this, config, loop);
-    streams = new SocketStreams(this, loop, new Sockets());
+    Sockets outside = new Sockets();
+    streams = new SocketStreams(this, loop, outside);
+    datagrams = new DatagramSockets(this, loop, outside);
   }
 
   public static Host start(HostConfig config, AgentMaker maker) {
@@ -125,6 +128,10 @@ public final class Host implements AutoCloseable {
     running.set(false);
     wake();
     Threads.join(thread, CLOSE_WAIT_MS);
+  }
+
+  DatagramSockets datagrams() {
+    return datagrams;
   }
 
   void setUrgent(boolean value) {
@@ -212,6 +219,7 @@ public final class Host implements AutoCloseable {
   private void release() {
     network.close();
     streams.close();
+    datagrams.close();
     if (pool != null) {
       pool.close();
     }

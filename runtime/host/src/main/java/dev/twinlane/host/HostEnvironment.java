@@ -3,11 +3,13 @@ package dev.twinlane.host;
 import dev.twinlane.io.About;
 import dev.twinlane.io.Background;
 import dev.twinlane.io.ByteStream;
+import dev.twinlane.io.Datagrams;
 import dev.twinlane.io.Disk;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Event;
 import dev.twinlane.io.JobPool;
 import dev.twinlane.io.Network;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.time.Instant;
@@ -65,6 +67,12 @@ public final class HostEnvironment implements Environment {
   @Override
   public ByteStream openStream(ByteStream.Target target, ByteStream.Handler handler) {
     return host.openStream(target, handler);
+  }
+
+  @Override
+  public Datagrams openDatagrams(
+      Datagrams.Place at, String networkInterface, Datagrams.Handler handler) throws IOException {
+    return host.datagrams().open(at, networkInterface, handler);
   }
 
   @Override

@@ -9,10 +9,14 @@ import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollDatagramChannel;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.DatagramChannel;
+import io.netty.channel.socket.SocketProtocolFamily;
+import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.ResourceLeakDetector;
@@ -59,6 +63,15 @@ final class Sockets {
 
   Channel newConnection() {
     return configure(Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel());
+  }
+
+  DatagramChannel newDatagramSocket() {
+    DatagramChannel channel =
+        Epoll.isAvailable()
+            ? new EpollDatagramChannel(SocketProtocolFamily.INET)
+            : new NioDatagramChannel(SocketProtocolFamily.INET);
+    channel.config().setAllocator(allocator);
+    return channel;
   }
 
   Channel configure(Channel channel) {

@@ -1,5 +1,6 @@
 package dev.twinlane.io;
 
+import java.io.IOException;
 import java.util.random.RandomGenerator;
 
 /** All that an {@link Agent} may touch. Real hosts and the simulator each implement it. */
@@ -19,6 +20,13 @@ public interface Environment {
 
   /** Starts to connect to something outside the cluster. The handler hears how that ends. */
   ByteStream openStream(ByteStream.Target target, ByteStream.Handler handler);
+
+  /**
+   * Opens a UDP socket for as long as the agent lives. Port 0 is any free one. If the address is a
+   * multicast group's, it is joined on the interface of that name.
+   */
+  Datagrams openDatagrams(Datagrams.Place at, String networkInterface, Datagrams.Handler handler)
+      throws IOException;
 
   /** Returns this agent's directory on the node's data disk. */
   Disk disk();

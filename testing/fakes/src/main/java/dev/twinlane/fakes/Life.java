@@ -3,6 +3,7 @@ package dev.twinlane.fakes;
 import dev.twinlane.io.About;
 import dev.twinlane.io.Background;
 import dev.twinlane.io.ByteStream;
+import dev.twinlane.io.Datagrams;
 import dev.twinlane.io.Disk;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Job;
@@ -33,6 +34,7 @@ final class Life implements Environment, Network {
   private final List<FakeLink> links = new ArrayList<>();
   private final List<FakeBackground> backgrounds = new ArrayList<>();
   private final ArrayDeque<Job> finished = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> arrivals = new ArrayDeque<>();
   private final Runnable wakeUp = this::wakeUp;
   private final FakeNode.Code round = this::round;
   private @Nullable FakeJobPool pool;
@@ -63,6 +65,12 @@ final class Life implements Environment, Network {
   @Override
   public ByteStream openStream(ByteStream.Target target, ByteStream.Handler handler) {
     return FakeStreams.open(this, target, handler);
+  }
+
+  @Override
+  public Datagrams openDatagrams(
+      Datagrams.Place at, String networkInterface, Datagrams.Handler handler) {
+    return world.datagrams().open(this, at, handler);
   }
 
   @Override
@@ -174,6 +182,12 @@ final class Life implements Environment, Network {
     return alive && !node.paused();
   }
 
+  /** Hands a datagram to the agent in its next round. */
+  void deliver(Runnable arrival) {
+    arrivals.add(arrival);
+    poke();
+  }
+
   void finish(Job job) {
     finished.add(job);
     poke();
@@ -250,6 +264,9 @@ final class Life implements Environment, Network {
     int first = count == 0 ? 0 : world.random().nextInt(count);
     for (int i = 0; i < count; i++) {
       due |= links.get((first + i) % count).deliver();
+    }
+    while (running() && !arrivals.isEmpty()) {
+      arrivals.remove().run();
     }
     while (running() && !finished.isEmpty()) {
       finished.remove().done();

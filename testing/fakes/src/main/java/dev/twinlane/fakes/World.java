@@ -33,6 +33,7 @@ public final class World {
   private final Map<String, FakeNode> nodes = new LinkedHashMap<>();
   private final SplittableRandom random;
   private final FakeNetwork network;
+  private final FakeDatagrams datagrams = new FakeDatagrams(this);
   private Observer observer = new Observer() {};
   private boolean tolerant;
   private long spentNs;
@@ -51,6 +52,10 @@ public final class World {
 
   public RandomGenerator random() {
     return random;
+  }
+
+  public FakeDatagrams datagrams() {
+    return datagrams;
   }
 
   public FakeNetwork network() {

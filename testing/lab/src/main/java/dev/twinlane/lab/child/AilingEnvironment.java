@@ -3,12 +3,14 @@ package dev.twinlane.lab.child;
 import dev.twinlane.io.About;
 import dev.twinlane.io.Background;
 import dev.twinlane.io.ByteStream;
+import dev.twinlane.io.Datagrams;
 import dev.twinlane.io.Disk;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Event;
 import dev.twinlane.io.JobPool;
 import dev.twinlane.io.Milestone;
 import dev.twinlane.io.Network;
+import java.io.IOException;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
@@ -53,6 +55,12 @@ final class AilingEnvironment implements Environment {
   @Override
   public ByteStream openStream(ByteStream.Target target, ByteStream.Handler handler) {
     return real.openStream(target, handler);
+  }
+
+  @Override
+  public Datagrams openDatagrams(
+      Datagrams.Place at, String networkInterface, Datagrams.Handler handler) throws IOException {
+    return real.openDatagrams(at, networkInterface, handler);
   }
 
   @Override

@@ -1,0 +1,109 @@
+package dev.twinlane.host;
+
+import dev.twinlane.io.Datagrams;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.netty.channel.FixedRecvByteBufAllocator;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.DatagramChannel;
+import io.netty.channel.socket.DatagramPacket;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** One host's UDP sockets. Only the host's thread touches it. */
+final class DatagramSockets {
+  /** The system grants at most its own limit, which on Linux is net.core.rmem_max. */
+  private static final int RECEIVE_BYTES = 32 << 20;
+
+  private static final int READS_PER_ROUND = 64;
+
+  private final Host host;
+  private final EventLoop loop;
+  private final Sockets sockets;
+  private final List<DatagramChannel> channels = new ArrayList<>();
+
+  DatagramSockets(Host host, EventLoop loop, Sockets sockets) {
+    this.host = host;
+    this.loop = loop;
+    this.sockets = sockets;
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  Datagrams open(Datagrams.Place at, String networkInterface, Datagrams.Handler handler)
+      throws IOException {
+    InetSocketAddress address = address(at);
+    boolean group = address.getAddress().isMulticastAddress();
+    NetworkInterface card = group ? NetworkInterface.getByName(networkInterface) : null;
+    if (group && card == null) {
+      throw new IOException("cannot join " + at + ": no interface is named " + networkInterface);
+    }
+    DatagramChannel channel = sockets.newDatagramSocket();
+    channel
+        .config()
+        .setReuseAddress(group)
+        .setReceiveBufferSize(RECEIVE_BYTES)
+        .setRecvByteBufAllocator(
+            new FixedRecvByteBufAllocator(Datagrams.MAX_BYTES).maxMessagesPerRead(READS_PER_ROUND));
+    channel.pipeline().addLast(new Reader(handler));
+    loop.register(channel);
+    // Bound to the wildcard, it would get every group on this port that any process has joined.
+    Throwable failure = channel.bind(address).cause();
+    if (failure == null && group) {
+      failure = channel.joinGroup(address, card).cause();
+    }
+    if (failure != null) {
+      channel.close();
+      throw new IOException("cannot listen at " + at + ": " + Sockets.reason(failure), failure);
+    }
+    channels.add(channel);
+    return (to, buffer, offset, length) -> {
+      if (channel.isWritable()) {
+        byte[] bytes = new byte[length];
+        buffer.getBytes(offset, bytes);
+        channel.writeAndFlush(new DatagramPacket(Unpooled.wrappedBuffer(bytes), address(to)));
+      }
+    };
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  void close() {
+    channels.forEach(DatagramChannel::close);
+  }
+
+  private static InetSocketAddress address(Datagrams.Place place) {
+    return new InetSocketAddress(place.address(), place.port());
+  }
+
+  private final class Reader extends SimpleChannelInboundHandler<DatagramPacket> {
+    private final Datagrams.Handler handler;
+    private final byte[] bytes = new byte[Datagrams.MAX_BYTES];
+    private final DirectBuffer view = new UnsafeBuffer(bytes);
+
+    Reader(Datagrams.Handler handler) {
+      this.handler = handler;
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, DatagramPacket packet) {
+      int length = packet.content().readableBytes();
+      packet.content().readBytes(bytes, 0, length);
+      if (host.isRunning()) {
+        handler.onDatagram(view, 0, length);
+      }
+    }
+
+    /** An error of the socket is one more way to lose a datagram. */
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      if (!(cause instanceof IOException)) {
+        host.fail(cause);
+      }
+    }
+  }
+}
