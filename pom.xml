@@ -22,6 +22,7 @@
     <module>runtime/trail</module>
     <module>runtime/adapter</module>
     <module>runtime/gateway</module>
+    <module>runtime/feed</module>
     <module>runtime/state</module>
     <module>runtime/engine</module>
     <module>runtime/node</module>

@@ -11,6 +11,11 @@
   <description>Runs scenarios on real processes.</description>
   <dependencies>
     <dependency>
+      <groupId>com.paritytrading.nassau</groupId>
+      <artifactId>nassau-core</artifactId>
+      <version>1.0.0</version>
+    </dependency>
+    <dependency>
       <groupId>dev.twinlane</groupId>
       <artifactId>twinlane-desk</artifactId>
       <version>${project.version}</version>

@@ -38,7 +38,8 @@ class ModulesTest {
           state, io
           wire, api io
           output, io
-          market, api io wire
+          feed, api io wire
+          market, api io wire feed
           exchange, api io wire market server
           fixvenue, api io wire market server exchange output
           engine, api io wire state
@@ -46,10 +47,10 @@ class ModulesTest {
           trail, api io wire log
           adapter, api
           gateway, api io wire log adapter
-          node, api io wire state engine log trail adapter gateway
-          server, api io wire state engine log trail adapter gateway node host
-          admin, api io wire state engine log trail adapter gateway node host server
-          desk, api io wire state engine log trail adapter gateway node host server admin
+          node, api io wire state engine log trail adapter gateway feed
+          server, api io wire state engine log trail adapter gateway feed node host
+          admin, api io wire state engine log trail adapter gateway feed node host server
+          desk, api io wire state engine log trail adapter gateway feed node host server admin
           replay, api io wire state engine log output
           backtest, api io wire state engine output market exchange
           """)
@@ -79,7 +80,7 @@ class ModulesTest {
   void protocolLogicReachesTheWorldOnlyThroughItsEnvironment() {
     noClasses()
         .that()
-        .resideInAnyPackage(packages("log node wire gateway"))
+        .resideInAnyPackage(packages("log node wire gateway feed"))
         .and()
         .doNotHaveSimpleName("WorkerHooks") // the simulator overrides its use of the clock
         .should()

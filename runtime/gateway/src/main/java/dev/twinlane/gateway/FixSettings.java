@@ -14,7 +14,8 @@ import java.util.stream.Stream;
  * @param name what operators call the venue
  * @param target the venue's CompID
  * @param logins our CompIDs for orders
- * @param dataLogins our CompIDs for market data, of which one is in use at a time
+ * @param dataLogins our CompIDs for market data, of which one is in use at a time, or none with a
+ *     feed
  * @param symbols by their numbers, so the list may only grow
  * @param trustedPem with TLS, the certificates that vouch for the venue, or empty for the JDK's
  */
@@ -44,11 +45,9 @@ public record FixSettings(
     check(
         heartbeatSeconds >= 1 && heartbeatSeconds <= MAX_HEARTBEAT_SECONDS,
         "a venue's heartbeat is from 1s to " + MAX_HEARTBEAT_SECONDS + "s");
-    for (List<String> ofOneKind : List.of(logins, dataLogins)) {
-      check(
-          !ofOneKind.isEmpty() && ofOneKind.size() <= MAX_LOGINS,
-          "a venue needs from 1 to " + MAX_LOGINS + " logins, and likewise for data");
-    }
+    check(
+        !logins.isEmpty() && Math.max(logins.size(), dataLogins.size()) <= MAX_LOGINS,
+        "a venue needs from 1 to " + MAX_LOGINS + " logins, and at most as many for data");
     check(
         !symbols.isEmpty() && symbols.size() <= Ticks.MAX_SYMBOLS,
         "a venue needs from 1 to " + Ticks.MAX_SYMBOLS + " symbols");

@@ -61,7 +61,7 @@ public final class Gateway implements Agent {
             usualLeader);
     oldFills = new OldFills(environment, replica.proposer());
     workers = new WorkerLinks(replica, clock, venue.orders());
-    feed = new FeedServer(replica, topology.settings());
+    feed = new FeedServer(replica, topology);
     reports = new ReportServer(replica, topology);
     operators = new OperatorLinks(replica, holder, clock, venue);
 

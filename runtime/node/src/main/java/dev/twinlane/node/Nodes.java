@@ -1,5 +1,7 @@
 package dev.twinlane.node;
 
+import dev.twinlane.feed.FeedHandler;
+import dev.twinlane.feed.FeedSettings;
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.gateway.Gateway;
 import dev.twinlane.gateway.Passwords;
@@ -20,6 +22,7 @@ import dev.twinlane.node.venue.LinkedVenue;
 import dev.twinlane.node.venue.Venue;
 import dev.twinlane.node.worker.WorkerLane;
 import dev.twinlane.node.worker.WorkerLoad;
+import dev.twinlane.wire.Input;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Topology;
 import java.util.ArrayList;
@@ -46,7 +49,12 @@ public final class Nodes {
     String venue = topology.venueEndpoint(site);
     Inputs inputs =
         new Inputs(
-            input -> new LinkedSource(environment, venue, input.service(), topology.settings()),
+            input ->
+                new LinkedSource(
+                    environment,
+                    input == Input.FEED ? topology.feedEndpoint(site) : venue,
+                    input.service(),
+                    topology.settings()),
             recent);
     return new LogLane(environment, topology, logConfig(topology), site, lane, inputs, hooks);
   }
@@ -81,6 +89,12 @@ public final class Nodes {
       FixSettings venue,
       Passwords passwords) {
     return new Gateway(environment, topology, logConfig(topology), site, venue, passwords);
+  }
+
+  /** Makes a site's feed handler, at {@link Topology#feedEndpoint}. */
+  public static Agent feedHandler(
+      Environment environment, Topology topology, Site site, FeedSettings feed) {
+    return new FeedHandler(environment, topology, site, feed);
   }
 
   /** Makes the witness, at {@code witness}. */

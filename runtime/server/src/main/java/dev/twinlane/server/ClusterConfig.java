@@ -1,6 +1,7 @@
 package dev.twinlane.server;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.twinlane.feed.FeedSettings;
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.host.Address;
 import dev.twinlane.io.BadInputException;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param revoked the serials of certificates that were replaced
  * @param desks by name. They are clients of the nodes, and no part of the topology
  * @param venues the one that the gateway trades at, if the topology has a gateway
+ * @param feeds the one that the feed handlers read, if the topology has them
  */
 public record ClusterConfig(
     int version,
@@ -40,7 +42,8 @@ public record ClusterConfig(
     @Nullable JsonNode exchange,
     List<String> revoked,
     Map<String, DeskConfig> desks,
-    List<FixSettings> venues) {
+    List<FixSettings> venues,
+    List<FeedSettings> feeds) {
   public static final int VERSION = 1;
   public static final String GATEWAY_DIRECTORY = "gateway";
 
@@ -118,6 +121,11 @@ public record ClusterConfig(
     exchange = exchange == null || exchange.isNull() ? null : exchange;
     revoked = List.copyOf(revoked);
     venues = List.copyOf(venues);
+    feeds = List.copyOf(feeds);
+    check(feeds.size() == (topology.hasFeed() ? 1 : 0), "feed handlers read one feed");
+    check(
+        venues.stream().allMatch(venue -> venue.dataLogins().isEmpty() == topology.hasFeed()),
+        "ticks come either from a venue's logins for data or from a feed");
     check(
         topology.hasGateway() ? venues.size() == 1 && exchange == null : venues.isEmpty(),
         "a cluster has a gateway with one venue, or else an exchange");
@@ -132,16 +140,17 @@ public record ClusterConfig(
       Map<String, Node> nodes,
       Map<String, Endpoint> endpoints,
       @Nullable JsonNode exchange) {
-    this(version, topology, nodes, endpoints, exchange, List.of(), Map.of(), List.of());
+    this(version, topology, nodes, endpoints, exchange, List.of(), Map.of(), List.of(), List.of());
   }
 
   public ClusterConfig withRevoked(List<String> serials) {
-    return new ClusterConfig(version, topology, nodes, endpoints, exchange, serials, desks, venues);
+    return new ClusterConfig(
+        version, topology, nodes, endpoints, exchange, serials, desks, venues, feeds);
   }
 
   public ClusterConfig withDesks(Map<String, DeskConfig> newDesks) {
     return new ClusterConfig(
-        version, topology, nodes, endpoints, exchange, revoked, newDesks, venues);
+        version, topology, nodes, endpoints, exchange, revoked, newDesks, venues, feeds);
   }
 
   /** Returns the operator's way to the gateway, if there is one. */
@@ -195,12 +204,22 @@ public record ClusterConfig(
     return names;
   }
 
-  /** Returns a node's {@link #laneEndpointsOf}, and then its member of the gateway, if any. */
+  /**
+   * Returns a node's {@link #laneEndpointsOf}, and then any member of the gateway and any feed
+   * handler.
+   */
   public static List<String> endpointsOf(Topology topology, String node) {
-    Stream<String> gateway =
-        Stream.of(Names.endpoint(node, topology.gatewayLog()))
-            .filter(endpoint -> isGateway(topology, endpoint));
-    return Stream.concat(laneEndpointsOf(topology, node).stream(), gateway).toList();
+    Stream<String> others =
+        IntStream.range(topology.lanes(), topology.logEndpoints())
+            .mapToObj(number -> Names.endpoint(node, number))
+            .filter(endpoint -> isGateway(topology, endpoint) || isFeedHandler(topology, endpoint));
+    return Stream.concat(laneEndpointsOf(topology, node).stream(), others).toList();
+  }
+
+  /** Returns whether an endpoint is a feed handler, which is no lane and has no log. */
+  public static boolean isFeedHandler(Topology topology, String endpoint) {
+    return topology.hasFeed()
+        && Stream.of(Site.values()).map(topology::feedEndpoint).anyMatch(endpoint::equals);
   }
 
   /** Returns whether an endpoint is a member of the gateway, which is no lane. */
@@ -209,7 +228,9 @@ public record ClusterConfig(
         && Stream.of(Site.values()).map(topology::gatewayEndpoint).anyMatch(endpoint::equals);
   }
 
-  /** Returns a node's endpoints but for the gateway's, in the order of their lanes. */
+  /**
+   * Returns a node's endpoints but for the gateway's and the feed's, in the order of their lanes.
+   */
   public static List<String> laneEndpointsOf(Topology topology, String node) {
     Site site = Names.siteOf(node).orElse(null);
     if (site == null) {
@@ -297,6 +318,8 @@ public record ClusterConfig(
   String directoryName(String endpoint) {
     if (isGateway(topology, endpoint)) {
       return GATEWAY_DIRECTORY;
+    } else if (isFeedHandler(topology, endpoint)) {
+      return "feed";
     }
     int slash = endpoint.indexOf('/');
     return slash < 0 ? "main" : "lane" + endpoint.substring(slash + 1);

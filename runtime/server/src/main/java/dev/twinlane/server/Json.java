@@ -23,6 +23,7 @@ import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
+import dev.twinlane.feed.FeedSettings;
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.host.Failures;
 import dev.twinlane.io.BadInputException;
@@ -45,6 +46,8 @@ public final class Json {
   private static final String WHOLE_DISK = "whole disk";
   private static final String NO_VENUES = "no venues";
   private static final String NO_GATEWAY = "no gateway";
+  private static final String NO_FEEDS = "no feeds";
+  private static final String NO_FEED_HANDLER = "no feed handler";
 
   private static final JsonMapper MAPPER =
       JsonMapper.builder()
@@ -59,6 +62,8 @@ public final class Json {
               new InjectableValues.Std()
                   .addValue(WHOLE_DISK, Settings.WHOLE_DISK)
                   .addValue(NO_GATEWAY, false)
+                  .addValue(NO_FEED_HANDLER, false)
+                  .addValue(NO_FEEDS, List.of())
                   .addValue(NO_VENUES, List.of()))
           .enable(SerializationFeature.INDENT_OUTPUT)
           .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
@@ -88,12 +93,18 @@ public final class Json {
   interface AddedTopology {
     @JacksonInject(value = NO_GATEWAY, useInput = OptBoolean.TRUE)
     boolean hasGateway();
+
+    @JacksonInject(value = NO_FEED_HANDLER, useInput = OptBoolean.TRUE)
+    boolean hasFeed();
   }
 
   /** Likewise. */
   interface AddedConfig {
     @JacksonInject(value = NO_VENUES, useInput = OptBoolean.TRUE)
     List<FixSettings> venues();
+
+    @JacksonInject(value = NO_FEEDS, useInput = OptBoolean.TRUE)
+    List<FeedSettings> feeds();
   }
 
   private Json() {}

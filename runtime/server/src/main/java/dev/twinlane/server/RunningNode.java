@@ -114,6 +114,8 @@ final class RunningNode implements Closeable {
     int worker = Names.workerOf(node);
     if (ClusterConfig.isGateway(topology, Names.endpoint(node, lane))) {
       return Nodes.gateway(environment, topology, site, config.venuesOf(node).get(0), passwords);
+    } else if (ClusterConfig.isFeedHandler(topology, Names.endpoint(node, lane))) {
+      return Nodes.feedHandler(environment, topology, site, config.feeds().get(0));
     } else if (worker == 0) {
       String endpoint = Names.endpoint(node, lane);
       List<Disk> disks =

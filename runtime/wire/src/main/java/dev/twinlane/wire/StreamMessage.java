@@ -88,4 +88,18 @@ public sealed interface StreamMessage {
   /** Tells a gateway at which sites a lane's log node is in maintenance. */
   @Tag(24)
   record Maintenance(int lane, List<Site> sites) implements StreamMessage {}
+
+  /** No item has a number from {@code from} up to but excluding {@code to}, so none is lost. */
+  @Tag(115)
+  record Skip(long from, long to) implements StreamMessage {}
+
+  /** A feed handler asks the venue's feed for the {@link Hours} of a day that has opened. */
+  @Tag(116)
+  record AskHours(int day) implements StreamMessage {}
+
+  /** When a trading day opened and closed. {@code closeNs} is {@link #OPEN} until it has. */
+  @Tag(117)
+  record Hours(int day, long openNs, long closeNs) implements StreamMessage {
+    public static final long OPEN = Long.MAX_VALUE;
+  }
 }

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
  * @param preferredLeaders for each lane, the site that leads it when all is well
  * @param logNodesPerSite how many log nodes share the lanes at each site
  * @param hasGateway whether orders go through a gateway, and not to the simulated exchange
+ * @param hasFeed whether ticks come from a feed handler at each site, and not from the venue
  */
 public record Topology(
     int clusterId,
@@ -20,7 +21,8 @@ public record Topology(
     List<Site> preferredLeaders,
     Settings settings,
     int logNodesPerSite,
-    boolean hasGateway) {
+    boolean hasGateway,
+    boolean hasFeed) {
   /** Makes a topology that trades at the simulated exchange. */
   public Topology(
       int clusterId,
@@ -28,7 +30,7 @@ public record Topology(
       List<Site> preferredLeaders,
       Settings settings,
       int logNodesPerSite) {
-    this(clusterId, workersPerSite, preferredLeaders, settings, logNodesPerSite, false);
+    this(clusterId, workersPerSite, preferredLeaders, settings, logNodesPerSite, false, false);
   }
 
   /** Makes a topology with one log node a site. */
@@ -43,7 +45,25 @@ public record Topology(
 
   public Topology withGateway() {
     return new Topology(
-        clusterId, workersPerSite, preferredLeaders, settings, logNodesPerSite, true);
+        clusterId, workersPerSite, preferredLeaders, settings, logNodesPerSite, true, hasFeed);
+  }
+
+  public Topology withFeed() {
+    return new Topology(
+        clusterId, workersPerSite, preferredLeaders, settings, logNodesPerSite, hasGateway, true);
+  }
+
+  /**
+   * Returns how many endpoints a site's log nodes have: the lanes, any gateway and any feed
+   * handler.
+   */
+  public int logEndpoints() {
+    return lanes() + (hasGateway ? 1 : 0) + (hasFeed ? 1 : 0);
+  }
+
+  /** Returns the endpoint at which a site reads its ticks. */
+  public String feedEndpoint(Site site) {
+    return hasFeed ? logNodes().endpoint(site, logEndpoints() - 1) : venueEndpoint(site);
   }
 
   /** Returns the number of the gateway's log, which follows those of the lanes. */
@@ -56,7 +76,7 @@ public record Topology(
     return logNodes().endpoint(site, gatewayLog());
   }
 
-  /** Returns the endpoint at which a site sends its orders, and reads ticks and reports. */
+  /** Returns the endpoint at which a site sends its orders, and reads their reports. */
   public String venueEndpoint(Site site) {
     return hasGateway ? gatewayEndpoint(site) : Names.EXCHANGE;
   }

@@ -5,6 +5,7 @@ import dev.twinlane.evidence.Fault;
 import dev.twinlane.evidence.Reach;
 import dev.twinlane.evidence.Run;
 import dev.twinlane.exchange.ExchangeControl;
+import dev.twinlane.feed.FeedHandler;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.MemberStatus;
@@ -95,6 +96,11 @@ final class Settling {
     }
     if (!status.halt().isEmpty()) {
       return "lane " + lane + " is halted: " + status.halt();
+    }
+    if (topology.hasFeed()
+        && exchange.closed()
+        && status.nextFeedSequence() <= FeedHandler.closeSequence(exchange.day())) {
+      return "lane " + lane + " has not had the close from a feed handler";
     }
     if (status.nextFeedSequence() < exchange.nextFeedSequence()
         || status.nextReportSequence() < reports) {

@@ -3,6 +3,7 @@ package dev.twinlane.exchange;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.MalformedException;
+import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.StreamMessage;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,6 +68,8 @@ final class Subscribers implements LinkHandler {
       subscriber.until = subscribe.until();
     } else if (message instanceof StreamMessage.Credit credit) {
       subscriber.until = Math.max(subscriber.until, credit.until());
+    } else if (message instanceof StreamMessage.AskHours ask) {
+      tellHours(link, ask.day());
     } else if (message instanceof StreamMessage.Ping) {
       link.send(buffer, offset, length);
     } else {
@@ -77,6 +80,18 @@ final class Subscribers implements LinkHandler {
   @Override
   public void onClose(Link link) {
     all.removeIf(subscriber -> subscriber.link.equals(link));
+  }
+
+  /** A day that is no longer kept shows as one that closed as it opened. */
+  private void tellHours(Link link, int number) {
+    long published = heartbeat.get().next();
+    if (number >= 1 && number <= Sequences.MAX_DAYS && Sequences.first(number) < published) {
+      Day day = history.dayOf(Math.max(Sequences.first(number), history.firstKept()));
+      long closeNs = published > day.closeSequence() ? day.closeNs() : StreamMessage.Hours.OPEN;
+      StreamMessage.CODEC.send(
+          link,
+          new StreamMessage.Hours(number, day.openNs, day.number == number ? closeNs : day.openNs));
+    }
   }
 
   private Subscriber find(Link link) {

@@ -1,6 +1,7 @@
 package dev.twinlane.market;
 
 import dev.twinlane.api.Side;
+import dev.twinlane.feed.book.TopOfBook;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.wire.Ticks;
 import java.util.Iterator;

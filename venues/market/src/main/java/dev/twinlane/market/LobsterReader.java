@@ -1,6 +1,8 @@
 package dev.twinlane.market;
 
 import dev.twinlane.api.Side;
+import dev.twinlane.feed.book.Books;
+import dev.twinlane.feed.book.TopOfBook;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.wire.Ticks;
 import java.math.BigDecimal;

@@ -1,6 +1,7 @@
 package dev.twinlane.market;
 
 import de.siegmar.fastcsv.reader.CsvParseException;
+import dev.twinlane.feed.book.Books;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.MalformedException;
 import java.io.BufferedInputStream;

@@ -1,6 +1,8 @@
 package dev.twinlane.market;
 
 import dev.twinlane.api.TickKind;
+import dev.twinlane.feed.book.TickSink;
+import dev.twinlane.feed.book.TopOfBook;
 import dev.twinlane.io.MalformedException;
 import java.text.Normalizer;
 import java.text.Normalizer.Form;

@@ -1,6 +1,7 @@
 package dev.twinlane.market;
 
 import dev.twinlane.api.TickKind;
+import dev.twinlane.feed.book.TickSink;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.wire.Ticks;
 import java.time.Instant;

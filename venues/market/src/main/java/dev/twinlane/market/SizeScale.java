@@ -1,5 +1,6 @@
 package dev.twinlane.market;
 
+import dev.twinlane.feed.book.TickSink;
 import dev.twinlane.wire.Ticks;
 import java.math.BigDecimal;
 import java.math.MathContext;

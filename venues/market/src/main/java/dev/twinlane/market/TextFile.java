@@ -1,5 +1,6 @@
 package dev.twinlane.market;
 
+import dev.twinlane.feed.book.Books;
 import dev.twinlane.io.MalformedException;
 import java.io.BufferedReader;
 import java.io.IOException;

@@ -1,5 +1,6 @@
 package dev.twinlane.market;
 
+import dev.twinlane.feed.book.TickSink;
 import dev.twinlane.io.MalformedException;
 import java.math.BigDecimal;
 import java.util.HashMap;

@@ -2,6 +2,7 @@ package dev.twinlane.market;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.feed.book.ItchWriter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

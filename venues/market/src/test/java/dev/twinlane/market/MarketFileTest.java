@@ -3,6 +3,7 @@ package dev.twinlane.market;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.twinlane.feed.book.ItchWriter;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.wire.Ticks;
 import java.io.ByteArrayOutputStream;

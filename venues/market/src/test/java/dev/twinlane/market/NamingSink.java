@@ -1,6 +1,7 @@
 package dev.twinlane.market;
 
 import dev.twinlane.api.TickKind;
+import dev.twinlane.feed.book.TickSink;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -2,6 +2,8 @@ package dev.twinlane.market;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.feed.book.Books;
+import dev.twinlane.feed.book.TickSink;
 import dev.twinlane.io.MalformedException;
 import java.io.IOException;
 import java.io.StringReader;

@@ -3,6 +3,8 @@ package dev.twinlane.market;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.api.TickKind;
+import dev.twinlane.feed.book.Books;
+import dev.twinlane.feed.book.ItchWriter;
 import dev.twinlane.io.MalformedException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;

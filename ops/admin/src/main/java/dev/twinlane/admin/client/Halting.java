@@ -85,7 +85,7 @@ final class Halting {
     List<String> endpoints = new ArrayList<>();
     for (String endpoint : config.endpoints().keySet()) {
       String node = Names.nodeOf(endpoint);
-      if (Names.siteOf(node).isEmpty() || ClusterConfig.isGateway(config.topology(), endpoint)) {
+      if (Names.siteOf(node).isEmpty() || Names.laneOf(endpoint) >= config.topology().lanes()) {
         continue;
       }
       if (inReach.test(node)) {

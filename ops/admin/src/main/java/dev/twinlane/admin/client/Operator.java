@@ -1,6 +1,7 @@
 package dev.twinlane.admin.client;
 
 import dev.twinlane.engine.sandbox.StrategyCode;
+import dev.twinlane.feed.FeedControl;
 import dev.twinlane.gateway.GatewayControl;
 import dev.twinlane.host.Console;
 import dev.twinlane.host.Identity;
@@ -108,6 +109,10 @@ public final class Operator implements AutoCloseable {
   Calls.Call start(String endpoint, AdminMessage request, Duration timeout) {
     return calls.start(
         endpoint, AdminMessage.SERVICE, AdminMessage.CODEC.toBytes(request), timeout);
+  }
+
+  Calls.Call start(String endpoint, FeedControl request, Duration timeout) {
+    return calls.start(endpoint, FeedControl.SERVICE, FeedControl.CODEC.toBytes(request), timeout);
   }
 
   Calls.Call start(String endpoint, GatewayControl request, Duration timeout) {
@@ -276,7 +281,10 @@ public final class Operator implements AutoCloseable {
     if (node.equals(Names.EXCHANGE) || Names.workerOf(node) > 0) {
       throw new BadInputException("only a log node or the witness can be vouched for, not " + node);
     }
-    List<String> endpoints = ClusterConfig.endpointsOf(config().topology(), node);
+    List<String> endpoints =
+        ClusterConfig.endpointsOf(config().topology(), node).stream()
+            .filter(endpoint -> !ClusterConfig.isFeedHandler(config().topology(), endpoint))
+            .toList();
     if (endpoints.stream().allMatch(this::serves)) {
       return false;
     }

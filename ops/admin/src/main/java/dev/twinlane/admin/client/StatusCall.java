@@ -1,6 +1,8 @@
 package dev.twinlane.admin.client;
 
+import dev.twinlane.feed.FeedControl;
 import dev.twinlane.gateway.GatewayControl;
+import dev.twinlane.io.Codec;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.AdminMessage.LaneStatus;
 import dev.twinlane.node.admin.AdminMessage.WorkerStatus;
@@ -19,12 +21,8 @@ import org.jspecify.annotations.Nullable;
 final class StatusCall {
   private static final int STRATEGIES_A_PART = 64;
 
-  /** A status or that of a member of the gateway, or else why there is none. */
-  record Result(
-      @Nullable AdminMessage status, GatewayControl.@Nullable Status gateway, String failure) {
-    Result(@Nullable AdminMessage status, String failure) {
-      this(status, null, failure);
-    }
+  /** A status, of whichever kind the endpoint has, or else why there is none. */
+  record Result(@Nullable Object status, String failure) {
 
     boolean answered() {
       return status != null || gateway != null;
@@ -50,22 +48,24 @@ final class StatusCall {
       Operator operator, String endpoint, boolean withPositions, Duration timeout) {
     StatusCall call = new StatusCall(operator, endpoint, withPositions, timeout);
     if (ClusterConfig.isGateway(operator.config().topology(), endpoint)) {
-      call.askGateway();
+      call.awaitWhole(
+          operator.start(endpoint, new GatewayControl.GetStatus(), timeout), GatewayControl.CODEC);
+    } else if (ClusterConfig.isFeedHandler(operator.config().topology(), endpoint)) {
+      call.awaitWhole(
+          operator.start(endpoint, new FeedControl.GetStatus(), timeout), FeedControl.CODEC);
     } else {
       call.ask(0);
     }
     return call.result;
   }
 
-  private void askGateway() {
-    Calls.Call call = operator.start(endpoint, new GatewayControl.GetStatus(), timeout);
-    var unused = call.ended().thenRun(() -> takeGateway(call));
+  private void awaitWhole(Calls.Call call, Codec<?> codec) {
+    var unused = call.ended().thenRun(() -> takeWhole(call, codec));
   }
 
-  private void takeGateway(Calls.Call call) {
+  private void takeWhole(Calls.Call call, Codec<?> codec) {
     try {
-      result.complete(
-          new Result(null, (GatewayControl.Status) call.await(GatewayControl.CODEC), ""));
+      result.complete(new Result(call.await(codec), ""));
     } catch (IOException | RuntimeException e) {
       result.complete(new Result(null, String.valueOf(e.getMessage())));
     }

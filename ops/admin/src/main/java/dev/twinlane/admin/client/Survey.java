@@ -1,5 +1,6 @@
 package dev.twinlane.admin.client;
 
+import dev.twinlane.feed.FeedControl;
 import dev.twinlane.gateway.GatewayControl;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
@@ -30,13 +31,15 @@ import org.jspecify.annotations.Nullable;
  * @param workers by endpoint, such as {@code north.worker1/0}
  * @param unreachable by endpoint, why it did not answer
  * @param gateways by endpoint, the gateway's members
+ * @param feeds by endpoint, the feed handlers
  */
 public record Survey(
     Map<String, LaneStatus> lanes,
     Map<String, WorkerStatus> workers,
     @Nullable WitnessStatus witness,
     Map<String, String> unreachable,
-    Map<String, GatewayControl.Status> gateways) {
+    Map<String, GatewayControl.Status> gateways,
+    Map<String, FeedControl.Status> feeds) {
   private static final long LATE_SECONDS = 2;
 
   /** Makes the survey of a cluster that has no gateway. */
@@ -45,7 +48,7 @@ public record Survey(
       Map<String, WorkerStatus> workers,
       @Nullable WitnessStatus witness,
       Map<String, String> unreachable) {
-    this(lanes, workers, witness, unreachable, Map.of());
+    this(lanes, workers, witness, unreachable, Map.of(), Map.of());
   }
 
   /** Returns the most advanced view of the gateway, if a member is in touch with a leader. */

@@ -1,11 +1,11 @@
 package dev.twinlane.admin.client;
 
+import dev.twinlane.feed.FeedControl;
 import dev.twinlane.gateway.GatewayControl;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.MemberStatus;
 import dev.twinlane.log.Trouble;
-import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.AdminMessage.LaneStatus;
 import dev.twinlane.node.admin.AdminMessage.WitnessStatus;
 import dev.twinlane.node.admin.AdminMessage.WorkerStatus;
@@ -63,19 +63,22 @@ public final class Surveyor {
     Map<String, WorkerStatus> workers = new TreeMap<>();
     Map<String, String> unreachable = new TreeMap<>();
     Map<String, GatewayControl.Status> gateways = new TreeMap<>();
+    Map<String, FeedControl.Status> feeds = new TreeMap<>();
     WitnessStatus witness = null;
     for (String endpoint : calls.keySet()) {
       CompletableFuture<StatusCall.Result> call = calls.get(endpoint);
       StatusCall.Result result = call.getNow(MISSED);
-      AdminMessage answer = result.status();
+      Object answer = result.status();
       if (answer instanceof LaneStatus lane) {
         lanes.put(endpoint, lane);
       } else if (answer instanceof WorkerStatus worker) {
         workers.put(endpoint, worker);
       } else if (answer instanceof WitnessStatus status) {
         witness = status;
-      } else if (result.gateway() != null) {
-        gateways.put(endpoint, result.gateway());
+      } else if (answer instanceof GatewayControl.Status gateway) {
+        gateways.put(endpoint, gateway);
+      } else if (answer instanceof FeedControl.Status feed) {
+        feeds.put(endpoint, feed);
       } else {
         unreachable.put(endpoint, answer == null ? result.failure() : "it answered " + answer);
       }
@@ -85,7 +88,7 @@ public final class Surveyor {
         doubts.remove(endpoint);
       }
     }
-    return new Survey(lanes, workers, witness, unreachable, gateways);
+    return new Survey(lanes, workers, witness, unreachable, gateways, feeds);
   }
 
   /**
@@ -131,7 +134,7 @@ public final class Surveyor {
     long leaseNs = operator.config().topology().settings().leaseNs();
     Set<String> missed = new HashSet<>();
     for (CompletableFuture<StatusCall.Result> call : calls.values()) {
-      AdminMessage status = call.getNow(MISSED).status();
+      Object status = call.getNow(MISSED).status();
       members(status)
           .flatMap(member -> member.troubles().stream())
           .filter(trouble -> trouble.kind() == Trouble.Kind.OUT_OF_TOUCH)
@@ -150,7 +153,7 @@ public final class Surveyor {
                     || missed.contains(Names.nodeOf(call.getKey())));
   }
 
-  private static Stream<MemberStatus> members(@Nullable AdminMessage status) {
+  private static Stream<MemberStatus> members(@Nullable Object status) {
     if (status instanceof WitnessStatus witness) {
       return witness.lanes().stream();
     }

@@ -35,6 +35,9 @@ public enum AlertKind {
   SITES_SPLIT(Severity.WARNING, 0, "Mend the link between the sites, and leave the witness alone."),
   EXCHANGE_UNHEARD(Severity.WARNING, 2, "Check the exchange, and the way to it from that site."),
   LOGIN_DOWN(Severity.WARNING, 5, "Check the venue, and the way to it from both sites."),
+  FEED_LINE_SILENT(Severity.WARNING, 2, "Check the way from the feed to that site."),
+  FEED_BEHIND(Severity.WARNING, 2, "Check the re-request server, and the link between the sites."),
+  FEED_BOOKS_PARTIAL(Severity.WARNING, 0, "Decide whether strategies may trade on such quotes."),
   REPORTS_UNLOGGED(
       Severity.WARNING, 0, "Mend the lane that has no leader, is halted or is behind."),
   CALENDAR_ENDING(Severity.WARNING, 0, "List the coming holidays, and move the last date."),

@@ -65,7 +65,7 @@ public final class GatewayHealth {
     } else if (!anyOpen(false)
         && status.logins().stream().anyMatch(GatewayHealth::isWantedForOrders)) {
       return "no login for orders is open";
-    } else if (status.open() && !anyOpen(true)) {
+    } else if (status.open() && lacksData()) {
       return "no login for market data is open";
     }
     if (status.keptReports() >= GatewayControl.MOST_KEPT_REPORTS) {
@@ -86,7 +86,7 @@ public final class GatewayHealth {
     List<Alert> alerts = new ArrayList<>();
     for (LoginStatus login : status.logins()) {
       // One login for data is enough, and none is needed while the market is closed.
-      boolean needed = isWantedForOrders(login) || (status.open() && !anyOpen(true));
+      boolean needed = isWantedForOrders(login) || (status.open() && lacksData());
       if (login.stage() == LoginStage.STOPPED) {
         alerts.add(Alert.of(AlertKind.LOGIN_STOPPED, login.name(), login.problem()));
       } else if (needed && login.stage() != LoginStage.OPEN) {
@@ -127,6 +127,10 @@ public final class GatewayHealth {
 
   private static boolean isWantedForOrders(LoginStatus login) {
     return !login.forData() && login.stage() != LoginStage.IDLE;
+  }
+
+  private boolean lacksData() {
+    return statuses().stream().anyMatch(LoginStatus::forData) && !anyOpen(true);
   }
 
   private boolean anyOpen(boolean forData) {

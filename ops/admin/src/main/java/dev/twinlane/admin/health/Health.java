@@ -2,6 +2,7 @@ package dev.twinlane.admin.health;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.twinlane.admin.client.Survey;
+import dev.twinlane.feed.FeedControl;
 import dev.twinlane.io.Names;
 import dev.twinlane.log.MemberStatus;
 import dev.twinlane.node.admin.AdminMessage.LaneStatus;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * @param maintenance the nodes that are in maintenance
  * @param retired the workers that take no further strategies
  * @param logins at the venue, if the cluster has a gateway and that has a leader
+ * @param feeds by endpoint, the feed handlers that answer
  * @param members by node, each lane's place in the log
  */
 public record Health(
@@ -47,6 +49,7 @@ public record Health(
     List<Integer> retired,
     List<StrategyHealth> strategies,
     List<GatewayHealth.Login> logins,
+    Map<String, FeedControl.Status> feeds,
     Map<String, List<MemberStatus>> members,
     Map<String, WorkerHealth> workers,
     Map<String, String> unreachable,
@@ -162,6 +165,7 @@ public record Health(
     alerts.addAll(slow);
     GatewayHealth gateway = new GatewayHealth(topology, survey);
     alerts.addAll(gateway.alerts(strategies));
+    alerts.addAll(FeedAlerts.of(survey.feeds()));
     alerts.addAll(StrategyAlerts.of(topology.lanes(), survey, strategies, slow));
     Map<String, WorkerHealth> workers = new TreeMap<>();
     Set<Integer> ended =
@@ -186,6 +190,7 @@ public record Health(
         List.copyOf(retired),
         strategies,
         gateway.logins(),
+        survey.feeds(),
         members,
         workers,
         survey.unreachable(),

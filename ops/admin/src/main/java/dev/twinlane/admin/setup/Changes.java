@@ -29,6 +29,10 @@ final class Changes {
     this.after = file.config();
     exchangeBefore = HostedVenue.of(before).orElse(null);
     exchangeAfter = HostedVenue.of(after).orElse(null);
+    file.top.require(
+        before.feeds().size() == after.feeds().size(),
+        "feed",
+        "whether a cluster has a [feed]" + FIXED);
     VenueTable.checkChange(file.top, before.venues(), after.venues());
     checkShape(before.topology(), after.topology());
     file.top
@@ -66,6 +70,7 @@ final class Changes {
             ? !Objects.equals(exchangeBefore, exchangeAfter)
             : settingsDiffer)
         || !before.venuesOf(node).equals(after.venuesOf(node))
+        || (!before.venuesOf(node).isEmpty() && !before.feeds().equals(after.feeds()))
         || !before.node(node).equals(after.node(node))
         || !first(before, node).equals(first(after, node));
   }

@@ -3,6 +3,7 @@ package dev.twinlane.admin.setup;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.twinlane.admin.toml.ClusterTable;
 import dev.twinlane.admin.toml.Section;
+import dev.twinlane.feed.FeedSettings;
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.host.Address;
 import dev.twinlane.io.BadInputException;
@@ -62,6 +63,7 @@ public final class ClusterToml {
         "witness",
         "exchange",
         "venues",
+        "feed",
         "nodes");
     Path data = directory(top, "data");
     Path archive = directory(top, "archive");
@@ -80,7 +82,9 @@ public final class ClusterToml {
             clusterId,
             count("workers", MAX_WORKERS, ""),
             count("logs", table.lanes(), ", one for each lane"));
-    topology = venues.isEmpty() ? lanes : lanes.withGateway();
+    List<FeedSettings> feeds = FeedTable.read(top, venues);
+    Topology trading = venues.isEmpty() ? lanes : lanes.withGateway();
+    topology = feeds.isEmpty() ? trading : trading.withFeed();
     List<String> names = ClusterConfig.nodeNames(topology);
     for (String name : top.table("nodes").keys()) {
       top.table("nodes")
@@ -109,7 +113,8 @@ public final class ClusterToml {
             exchange(markets, earlierVenue),
             List.of(),
             desks,
-            venues);
+            venues,
+            feeds);
   }
 
   public ClusterConfig config() {
@@ -250,7 +255,7 @@ public final class ClusterToml {
       return basePort + (endpoint.equals(Names.WITNESS) ? 1 : 0);
     }
     int row = 2 * Names.workerOf(Names.nodeOf(endpoint)) + site.ordinal();
-    int rowPorts = topology.lanes() + (topology.hasGateway() ? 1 : 0);
+    int rowPorts = topology.logEndpoints();
     return basePort + 2 + row * rowPorts + Names.laneOf(endpoint);
   }
 

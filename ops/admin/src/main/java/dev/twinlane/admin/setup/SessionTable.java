@@ -43,8 +43,12 @@ final class SessionTable {
     return tags.at(key, () -> new SessionRules.Field(Integer.parseInt(key), value));
   }
 
+  static ZoneId zone(Section table) {
+    return parse(table, "zone", table.text("zone"), ZoneId::of, "America/New_York");
+  }
+
   private static TradingCalendar calendar(Section table) {
-    ZoneId zone = parse(table, "zone", table.text("zone"), ZoneId::of, "America/New_York");
+    ZoneId zone = zone(table);
     List<DayOfWeek> days = days(table, "days", DAYS.subList(0, 5));
     LocalTime open = time(table, "open");
     LocalTime close = time(table, "close");

@@ -73,7 +73,9 @@ final class VenueTable {
             tls,
             checked(table, "target", table.text("target")),
             names(table, "logins", FixSettings.MAX_LOGINS, logins),
-            names(table, "data_logins", FixSettings.MAX_LOGINS, logins),
+            top.has("feed")
+                ? List.of()
+                : names(table, "data_logins", FixSettings.MAX_LOGINS, logins),
             (int) (heartbeatNs / SECOND_NS),
             instruments(table),
             table.has("trust") ? certificates(table) : "",

@@ -118,7 +118,8 @@ class HealthTest {
             List.of(overdue),
             List.of(),
             calendarEndsNs);
-    Survey survey = new Survey(lanes, Map.of(), null, Map.of(), Map.of("south.log/1", status));
+    Survey survey =
+        new Survey(lanes, Map.of(), null, Map.of(), Map.of("south.log/1", status), Map.of());
     return StatusText.lines(Health.of(ONE_LANE.withGateway(), survey));
   }
 

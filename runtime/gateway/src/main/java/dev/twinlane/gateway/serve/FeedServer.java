@@ -5,9 +5,9 @@ import dev.twinlane.gateway.state.Feed;
 import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.io.Link;
 import dev.twinlane.wire.Sequences;
-import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.StreamMessage;
 import dev.twinlane.wire.Ticks;
+import dev.twinlane.wire.Topology;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -22,10 +22,15 @@ public final class FeedServer extends StreamServer {
   private static final int RUN_OVERHEAD_BYTES = 80;
 
   private final TreeMap<Long, DirectBuffer> runs = new TreeMap<>();
+
+  /** Whether it has no ticks, and gives a feed handler only the days and the time. */
+  private final boolean onlyDays;
+
   private long bytes;
 
-  public FeedServer(Replica replica, Settings settings) {
-    super(replica, settings);
+  public FeedServer(Replica replica, Topology topology) {
+    super(replica, topology.settings());
+    onlyDays = topology.hasFeed();
   }
 
   public void onTicks(byte[] encoded) {
@@ -39,22 +44,23 @@ public final class FeedServer extends StreamServer {
   }
 
   @Override
-  long published(GatewayState state) {
-    return state.feed().next();
+  protected long published() {
+    return replica.state().feed().next();
   }
 
   @Override
   long timeNs(GatewayState state) {
-    return state.feed().timeNs(state.timeNs());
+    return onlyDays ? state.timeNs() : state.feed().timeNs(state.timeNs());
   }
 
   @Override
-  long endOf(int day, GatewayState state) {
-    return state.feed().day(day).closeSequence() + 1;
+  protected long endOf(int day) {
+    return replica.state().feed().day(day).closeSequence() + 1;
   }
 
   @Override
-  long send(Link link, long sequence, GatewayState state) {
+  protected long send(Link link, long sequence) {
+    GatewayState state = replica.state();
     Feed.Day day = state.feed().day(Sequences.day(sequence));
     boolean opens = Sequences.number(sequence) == 0;
     if (opens || sequence == day.closeSequence()) {
@@ -67,9 +73,24 @@ public final class FeedServer extends StreamServer {
       link.send(run.getValue(), 0, run.getValue().capacity());
       return Ticks.nextSequence(run.getValue(), 0);
     }
-    long kept = Objects.requireNonNullElse(runs.ceilingKey(sequence), published(state));
+    long kept = Objects.requireNonNullElse(runs.ceilingKey(sequence), published());
     long end = Math.min(kept, day.closeSequence());
     StreamMessage.CODEC.send(link, new StreamMessage.Gap(sequence, end));
     return end;
+  }
+
+  @Override
+  protected void onOther(Link link, StreamMessage message) {
+    Feed feed = replica.state().feed();
+    if (!(message instanceof StreamMessage.AskHours ask)) {
+      super.onOther(link, message);
+    } else if (ask.day() >= 1 && ask.day() <= feed.today()) {
+      Feed.Day day = feed.day(ask.day());
+      boolean open = ask.day() == feed.today() && feed.isOpen();
+      StreamMessage.CODEC.send(
+          link,
+          new StreamMessage.Hours(
+              ask.day(), day.openNs(), open ? StreamMessage.Hours.OPEN : day.closeNs()));
+    }
   }
 }

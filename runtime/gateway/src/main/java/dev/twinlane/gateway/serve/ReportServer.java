@@ -38,7 +38,7 @@ public final class ReportServer extends StreamServer {
   }
 
   @Override
-  void onOther(StreamMessage message) {
+  protected void onOther(Link link, StreamMessage message) {
     if (message instanceof StreamMessage.Maintenance news) {
       inMaintenance = sharesProcess(news.lane()) ? news.sites() : inMaintenance;
       return;
@@ -46,7 +46,7 @@ public final class ReportServer extends StreamServer {
     if (!(message instanceof StreamMessage.Logged news)
         || news.lane() < 0
         || news.lane() >= logged.length) {
-      super.onOther(message);
+      super.onOther(link, message);
       return;
     }
     logged[news.lane()] = Math.max(logged[news.lane()], news.next());
@@ -59,8 +59,8 @@ public final class ReportServer extends StreamServer {
   }
 
   @Override
-  long published(GatewayState state) {
-    return state.reports().next();
+  protected long published() {
+    return replica.state().reports().next();
   }
 
   @Override
@@ -69,18 +69,19 @@ public final class ReportServer extends StreamServer {
   }
 
   @Override
-  long endOf(int day, GatewayState state) {
-    return state.reports().endOf(day);
+  protected long endOf(int day) {
+    return replica.state().reports().endOf(day);
   }
 
   @Override
-  long send(Link link, long sequence, GatewayState state) {
+  protected long send(Link link, long sequence) {
+    GatewayState state = replica.state();
     byte[] report = state.reports().report(sequence);
     if (report != null) {
       link.send(new UnsafeBuffer(report), 0, report.length);
       return sequence + 1;
     }
-    long end = Math.min(state.reports().firstKept(), endOf(Sequences.day(sequence), state));
+    long end = Math.min(state.reports().firstKept(), endOf(Sequences.day(sequence)));
     StreamMessage.CODEC.send(link, new StreamMessage.Gap(sequence, end));
     return end;
   }

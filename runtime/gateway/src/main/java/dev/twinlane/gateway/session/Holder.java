@@ -89,7 +89,7 @@ public final class Holder {
       offerGapNs = FIRST_OFFER_NS;
       offerAtNs = inMaintenance.contains(site) ? nowNs : nowNs + offerGapNs;
     }
-    dataSlot.poll(state, state.feed().isOpen(), nowNs);
+    dataSlot.poll(state, state.feed().isOpen() && !means.venue().dataLogins().isEmpty(), nowNs);
     for (Login login : state.logins()) {
       Slot slot = orderSlots.get(login.name());
       if (slot != null) {

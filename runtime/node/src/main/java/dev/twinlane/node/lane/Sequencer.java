@@ -417,6 +417,8 @@ final class Sequencer {
       StreamMessage message = StreamMessage.CODEC.decode(buffer, offset, length);
       if (message instanceof StreamMessage.Gap gap) {
         take(gap);
+      } else if (message instanceof StreamMessage.Skip skip) {
+        next = skip.from() <= next ? Math.max(next, skip.to()) : next;
       } else if (message instanceof StreamMessage.Session news && news.sequence() == next) {
         endSilenceAt(news.timeNs());
         if (news.timeNs() - clockNs > CLOCK_INTERVAL_NS) {

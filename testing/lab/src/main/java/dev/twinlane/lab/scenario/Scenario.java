@@ -51,7 +51,7 @@ public record Scenario(
   /**
    * The {@code [cluster]} table. {@code crossed} has each lane led from the other site, and {@code
    * ownCores} lets a heavy run give threads cores of their own. With a {@code gateway}, the
-   * exchange is a FIX venue.
+   * exchange is a FIX venue. With a {@code feed}, ticks come as ITCH over MoldUDP64.
    */
   public record Cluster(
       int workersPerSite,
@@ -61,12 +61,14 @@ public record Scenario(
       boolean ownCores,
       int workerCores,
       Settings settings,
-      boolean gateway) {
+      boolean gateway,
+      boolean feed) {
     public Topology topology(int clusterId) {
       Topology direct =
           new ClusterTable(lanes, crossed, settings)
               .topology(clusterId, workersPerSite, logNodesPerSite);
-      return gateway ? direct.withGateway() : direct;
+      Topology trading = gateway ? direct.withGateway() : direct;
+      return feed ? trading.withFeed() : trading;
     }
 
     /** Returns the names of all nodes, with the exchange even if it is a FIX venue. */
@@ -160,7 +162,8 @@ public record Scenario(
             false,
             0,
             real.settings(),
-            real.hasGateway());
+            real.hasGateway(),
+            real.hasFeed());
     for (PlannedFault fault : faults) {
       if (shape.nodes().stream().noneMatch(fault.effect()::hits)) {
         throw new BadInputException(

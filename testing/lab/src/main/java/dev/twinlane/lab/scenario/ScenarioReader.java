@@ -60,12 +60,17 @@ final class ScenarioReader {
     Scenario.Days days = days(top, durationNs);
     Scenario.Links links = links(top.table("links"));
     Section exchange =
-        top.table("exchange").allow("report_delay", "reject_ratio", "surprise_ratio", "protocol");
+        top.table("exchange")
+            .allow("report_delay", "reject_ratio", "surprise_ratio", "protocol", "feed");
     boolean fix =
         exchange.has("protocol")
             && exchange.choice("protocol", List.of("direct", "fix")).equals("fix");
     top.require(!fix || days.count() == 1, "days", "the lab's FIX venue plays one day");
-    Scenario.Cluster cluster = cluster(top.table("cluster"), links, fix);
+    boolean feed =
+        exchange.has("feed")
+            && exchange.choice("feed", List.of("venue", "moldudp64")).equals("moldudp64");
+    top.require(!feed || days.count() == 1, "days", "the lab's MoldUDP64 feed plays one day");
+    Scenario.Cluster cluster = cluster(top.table("cluster"), links, fix, feed);
 
     Section market = top.table("market");
     MarketConfig unlisted = market.has("file") ? recorded(market, reading) : generated(market);
@@ -137,7 +142,8 @@ final class ScenarioReader {
     return new Scenario.Window(fromNs, toNs);
   }
 
-  private static Scenario.Cluster cluster(Section cluster, Scenario.Links links, boolean fix) {
+  private static Scenario.Cluster cluster(
+      Section cluster, Scenario.Links links, boolean fix, boolean feed) {
     Settings usual = Settings.DEFAULTS.withFailureTimeoutMs(usualTimeoutMs(links));
     ClusterTable table =
         ClusterTable.read(
@@ -150,7 +156,8 @@ final class ScenarioReader {
         cluster.flag("own_cores", Scenario.CORES_TO_SPARE),
         cluster.count("worker_cores", 0, Long.SIZE, 0),
         table.settings(),
-        fix);
+        fix,
+        feed);
   }
 
   /** Returns what an operator would set: the default, unless the cores or the links need more. */

@@ -1,15 +1,20 @@
-package dev.twinlane.market;
+package dev.twinlane.feed.book;
+
+import java.nio.ByteBuffer;
 
 /**
- * The orders in a file's books, by ID. With millions of them, each cache line fetched is most of
- * the cost. But IDs mostly count up and most orders end young, so a new order takes the slot that
- * its ID's low bits name, in a ring that stays in the cache. Only one that is still there when its
- * slot is needed again moves on to a hash table.
+ * The orders in the books, by ID. With millions of them, each cache line fetched is most of the
+ * cost. But IDs mostly count up and most orders end young, so a new order takes the slot that its
+ * ID's low bits name, in a ring that stays in the cache. Only one that is still there when its slot
+ * is needed again moves on to a hash table.
  */
 final class LiveOrders {
   static final int NONE = -1;
+  static final int SAVED_BYTES = Long.BYTES + 3 * Integer.BYTES;
 
   private static final int RING_SLOTS = 1 << 16;
+  private static final int SAVE_STRIDE = 1024;
+  private static final int SAVE_RUN = 16;
   private static final int WIDTH = 3;
   private static final int TERMS = 1;
   private static final int SIZE = 2;
@@ -89,6 +94,26 @@ final class LiveOrders {
     for (int slot = 0; slot < slots(); slot++) {
       while (size(slot) != 0 && ladder(slot) == ladder && price(slot) == price) {
         reduce(slot, size(slot));
+      }
+    }
+  }
+
+  /**
+   * Writes each order's ID, ladder, price and size, the last two in 32 bits as ITCH has them. It
+   * strides, since orders in the table's own order would all collide in a table that is still
+   * small.
+   */
+  void save(ByteBuffer out) {
+    for (int start = 0; start < SAVE_STRIDE; start += SAVE_RUN) {
+      for (int run = start; run < slots(); run += SAVE_STRIDE) {
+        for (int slot = run; slot < run + SAVE_RUN; slot++) {
+          if (size(slot) != 0) {
+            out.putLong(id(slot))
+                .putInt(ladder(slot))
+                .putInt((int) price(slot))
+                .putInt((int) size(slot));
+          }
+        }
       }
     }
   }

@@ -1,77 +1,90 @@
-package dev.twinlane.market;
+package dev.twinlane.feed.book;
 
+import dev.twinlane.feed.mold.RecentMessages;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 
-/** Builds an ITCH 5.0 file, field by field as the specification lists them. */
-final class ItchWriter {
+/**
+ * Writes ITCH 5.0 messages for tests and the lab, each behind its length, field by field as the
+ * specification lists them.
+ */
+public final class ItchWriter {
   private final ByteArrayOutputStream file = new ByteArrayOutputStream();
   private final ByteBuffer message = ByteBuffer.allocate(300);
-  long timeNs = 1000;
+  public long timeNs = 1000;
 
-  ItchWriter add(long id, char side, int shares, String symbol, int price) {
+  public ItchWriter add(long id, char side, int shares, String symbol, int price) {
     start('A').putLong(id).put((byte) side).putInt(shares).put(pad(symbol)).putInt(price);
     return end();
   }
 
-  ItchWriter addAttributed(long id, char side, int shares, String symbol, int price) {
+  public ItchWriter addAttributed(long id, char side, int shares, String symbol, int price) {
     start('F').putLong(id).put((byte) side).putInt(shares).put(pad(symbol)).putInt(price).putInt(0);
     return end();
   }
 
-  ItchWriter execute(long id, int shares) {
+  public ItchWriter execute(long id, int shares) {
     start('E').putLong(id).putInt(shares).putLong(1);
     return end();
   }
 
-  ItchWriter executeAt(long id, int shares, char printable, int price) {
+  public ItchWriter executeAt(long id, int shares, char printable, int price) {
     start('C').putLong(id).putInt(shares).putLong(1).put((byte) printable).putInt(price);
     return end();
   }
 
-  ItchWriter cancel(long id, int shares) {
+  public ItchWriter cancel(long id, int shares) {
     start('X').putLong(id).putInt(shares);
     return end();
   }
 
-  ItchWriter delete(long id) {
+  public ItchWriter delete(long id) {
     start('D').putLong(id);
     return end();
   }
 
-  ItchWriter replace(long id, long newId, int shares, int price) {
+  public ItchWriter replace(long id, long newId, int shares, int price) {
     start('U').putLong(id).putLong(newId).putInt(shares).putInt(price);
     return end();
   }
 
-  ItchWriter hiddenTrade(int shares, String symbol, int price) {
+  public ItchWriter hiddenTrade(int shares, String symbol, int price) {
     start('P').putLong(0).put((byte) 'B').putInt(shares).put(pad(symbol)).putInt(price).putLong(1);
     return end();
   }
 
-  ItchWriter cross(long shares, String symbol, int price) {
+  public ItchWriter cross(long shares, String symbol, int price) {
     start('Q').putLong(shares).put(pad(symbol)).putInt(price).putLong(1).put((byte) 'O');
     return end();
   }
 
-  ItchWriter tradingAction(String symbol, char state) {
+  public ItchWriter tradingAction(String symbol, char state) {
     start('H').put(pad(symbol)).put((byte) state).put((byte) ' ').putInt(0x54312020);
     return end();
   }
 
-  ItchWriter operationalHalt(String symbol, char market, char action) {
+  public ItchWriter operationalHalt(String symbol, char market, char action) {
     start('h').put(pad(symbol)).put((byte) market).put((byte) action);
     return end();
   }
 
-  ItchWriter other(char type, int length) {
+  public ItchWriter other(char type, int length) {
     start(type).put(new byte[length - message.position()]);
     return end();
   }
 
-  byte[] bytes() {
+  public byte[] bytes() {
     return file.toByteArray();
+  }
+
+  /** Moves the messages written so far into a store. */
+  public void drainTo(RecentMessages store) {
+    ByteBuffer all = ByteBuffer.wrap(bytes());
+    file.reset();
+    for (int at = 0; at < all.limit(); at += Short.BYTES + all.getChar(at)) {
+      store.add(all.array(), at, Short.BYTES + all.getChar(at));
+    }
   }
 
   private ByteBuffer start(char type) {
@@ -87,6 +100,7 @@ final class ItchWriter {
   }
 
   private static byte[] pad(String symbol) {
-    return String.format("%-8s", symbol).getBytes(StandardCharsets.US_ASCII);
+    return (symbol + " ".repeat(ItchDecoder.SYMBOL_BYTES - symbol.length()))
+        .getBytes(StandardCharsets.US_ASCII);
   }
 }

@@ -1,24 +1,23 @@
-package dev.twinlane.market;
+package dev.twinlane.feed.book;
 
 import dev.twinlane.api.Side;
 import dev.twinlane.api.TickKind;
 import dev.twinlane.io.MalformedException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/**
- * Rebuilds each symbol's order book from a file's events, and turns changes at the top to ticks.
- */
-final class Books {
+/** Rebuilds each symbol's order book from its events, and turns changes at the top to ticks. */
+public final class Books {
   /** One symbol's two sides. */
-  record Book(TopOfBook top, Ladder bids, Ladder asks) {
-    int symbol() {
+  public record Book(TopOfBook top, Ladder bids, Ladder asks) {
+    public int symbol() {
       return top.symbol;
     }
 
-    Ladder ladder(Side side) {
+    public Ladder ladder(Side side) {
       return side == Side.BUY ? bids : asks;
     }
   }
@@ -33,26 +32,26 @@ final class Books {
   private final LiveOrders orders = new LiveOrders();
   private long timeNs;
 
-  Books(TickSink sink) {
+  public Books(TickSink sink) {
     this.sink = sink;
   }
 
-  TickSink sink() {
+  public TickSink sink() {
     return sink;
   }
 
   /** Returns whether the file was one of orders, as ITCH and LOBSTER are. */
-  boolean isUsed() {
+  public boolean isUsed() {
     return !books.isEmpty();
   }
 
   /** Sets the time of the events that follow. */
-  void advanceTo(long newTimeNs) {
+  public void advanceTo(long newTimeNs) {
     MalformedException.check(newTimeNs >= timeNs, "the time goes backwards");
     timeNs = newTimeNs;
   }
 
-  Book book(String symbol) {
+  public Book book(String symbol) {
     return books.computeIfAbsent(symbol, name -> newBook(sink.number(name)));
   }
 
@@ -68,8 +67,11 @@ final class Books {
     return ladder;
   }
 
-  void add(long id, Ladder ladder, long price, long size) {
+  public void add(long id, Ladder ladder, long price, long size) {
     MalformedException.check(price > 0 && size > 0, "an order has no price or no size");
+    if (ladder.symbol == TickSink.UNLISTED) {
+      return;
+    }
     if (!orders.add(id, ladder.number, price, size)) {
       throw new MalformedException("order " + id + " is added twice");
     }
@@ -77,15 +79,17 @@ final class Books {
     publish(ladder);
   }
 
-  /** Takes shares off an order. Here and below, an order from before the file began is ignored. */
-  void cancel(long id, long size) {
+  /**
+   * Takes shares off an order. Here and below, an order from before the events began is ignored.
+   */
+  public void cancel(long id, long size) {
     int slot = orders.find(id);
     if (slot != LiveOrders.NONE) {
       cancel(id, slot, size);
     }
   }
 
-  void delete(long id) {
+  public void delete(long id) {
     int slot = orders.find(id);
     if (slot != LiveOrders.NONE) {
       cancel(id, slot, orders.size(slot));
@@ -93,18 +97,24 @@ final class Books {
   }
 
   /** Swaps an order for a new one on the same side, with no tick for the moment in between. */
-  void replace(long id, long newId, long price, long size) {
+  public void replace(long id, long newId, long price, long size) {
     int slot = orders.find(id);
     if (slot != LiveOrders.NONE) {
       Ladder ladder = ladders.get(orders.ladder(slot));
       ladder.change(orders.price(slot), -orders.size(slot));
       orders.reduce(slot, orders.size(slot));
-      add(newId, ladder, price, size);
+      try {
+        add(newId, ladder, price, size);
+      } catch (MalformedException e) {
+        // A live feed goes on, so what is shown must still follow from the orders.
+        publish(ladder);
+        throw e;
+      }
     }
   }
 
   /** Trades shares of an order at {@code price}, or at its own price if that is 0. */
-  void execute(long id, long price, long size) {
+  public void execute(long id, long price, long size) {
     int slot = orders.find(id);
     if (slot != LiveOrders.NONE) {
       trade(ladders.get(orders.ladder(slot)).symbol, price == 0 ? orders.price(slot) : price, size);
@@ -112,7 +122,7 @@ final class Books {
     }
   }
 
-  void trade(int symbol, long price, long size) {
+  public void trade(int symbol, long price, long size) {
     MalformedException.check(price > 0 && size > 0, "a trade has no price or no size");
     sink.onTick(timeNs, symbol, TickKind.TRADE, price, (double) size);
   }
@@ -121,7 +131,7 @@ final class Books {
    * Forgets the orders better than {@code price}, and those at it too if {@code inclusive}. Returns
    * how many levels they made.
    */
-  int dropThrough(Ladder ladder, long price, boolean inclusive) {
+  public int dropThrough(Ladder ladder, long price, boolean inclusive) {
     int levels = 0;
     for (; ladder.reaches(price, inclusive); levels++) {
       long best = ladder.bestPrice();
@@ -132,8 +142,38 @@ final class Books {
     return levels;
   }
 
-  int liveOrders() {
+  public int liveOrders() {
     return orders.count();
+  }
+
+  /**
+   * Returns the halts of the first {@code symbols} books, which hold all orders, and the orders.
+   */
+  public byte[] save(int symbols, boolean withOrders) {
+    ByteBuffer out =
+        ByteBuffer.allocate(symbols + (withOrders ? orders.count() * LiveOrders.SAVED_BYTES : 0));
+    for (int i = 0; i < symbols; i++) {
+      out.put((byte) tops.get(2 * i).halts);
+    }
+    if (withOrders) {
+      orders.save(out);
+    }
+    return out.array();
+  }
+
+  /** Takes what {@link #save} gave, into empty books that were made in the same order. */
+  public void restore(int symbols, byte[] saved) {
+    ByteBuffer in = ByteBuffer.wrap(saved);
+    for (int i = 0; i < symbols; i++) {
+      tops.get(2 * i).halts = in.get();
+    }
+    while (in.hasRemaining()) {
+      add(
+          in.getLong(),
+          ladders.get(in.getInt()),
+          Integer.toUnsignedLong(in.getInt()),
+          Integer.toUnsignedLong(in.getInt()));
+    }
   }
 
   private void cancel(long id, int slot, long size) {

@@ -1,11 +1,14 @@
-package dev.twinlane.market;
+package dev.twinlane.feed.book;
 
 import dev.twinlane.api.TickKind;
 
-/** Receives the ticks that a reader finds in a file, in order of time. */
-interface TickSink {
+/** Receives the ticks of a file or a feed, in order of time. */
+public interface TickSink {
   /** The size of a tick whose file has no column for it. */
   double UNLIMITED = Double.POSITIVE_INFINITY;
+
+  /** The number of a symbol for which no book is to be kept. */
+  int UNLISTED = -1;
 
   /** Takes a symbol that the file names for the first time, and returns its number. */
   int number(String symbol);

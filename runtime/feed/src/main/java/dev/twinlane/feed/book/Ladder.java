@@ -1,4 +1,4 @@
-package dev.twinlane.market;
+package dev.twinlane.feed.book;
 
 import dev.twinlane.api.TickKind;
 import java.util.Arrays;
@@ -7,7 +7,7 @@ import java.util.Arrays;
  * The price levels of one side of one symbol. Only the best is needed at once. Changes to the
  * others are made in batches, so that their array is fetched into the cache once for many.
  */
-final class Ladder {
+public final class Ladder {
   private static final int WIDTH = 2;
   private static final int STRIDE = 16 * WIDTH;
 

@@ -1,28 +1,30 @@
-package dev.twinlane.market;
+package dev.twinlane.feed.book;
 
 import dev.twinlane.api.TickKind;
 
 /** One symbol's best bid and ask. It gives a tick for each change that a trader could act on. */
-final class TopOfBook {
+public final class TopOfBook {
   /** Why trading has stopped. Each cause is lifted separately. */
-  enum Halt {
+  public enum Halt {
     REGULATORY,
     OPERATIONAL
   }
 
-  final int symbol;
+  public final int symbol;
   private final TickSink sink;
   private final Quote bid = new Quote(TickKind.BID);
   private final Quote ask = new Quote(TickKind.ASK);
-  private int halts;
 
-  TopOfBook(int symbol, TickSink sink) {
+  /** One bit for each {@link Halt}. */
+  int halts;
+
+  public TopOfBook(int symbol, TickSink sink) {
     this.symbol = symbol;
     this.sink = sink;
   }
 
   /** Sets one side. With no price or no size, it is empty. */
-  void set(long timeNs, TickKind kind, long price, double size) {
+  public void set(long timeNs, TickKind kind, long price, double size) {
     Quote quote = kind == TickKind.BID ? bid : ask;
     boolean empty = price == 0 || size == 0;
     quote.price = empty ? 0 : price;
@@ -31,7 +33,7 @@ final class TopOfBook {
   }
 
   /** Sets both sides. The one that moves away goes first, so they are not crossed in between. */
-  void set(long timeNs, long bidPrice, double bidSize, long askPrice, double askSize) {
+  public void set(long timeNs, long bidPrice, double bidSize, long askPrice, double askSize) {
     if (askPrice > ask.price) {
       set(timeNs, TickKind.ASK, askPrice, askSize);
       set(timeNs, TickKind.BID, bidPrice, bidSize);
@@ -42,19 +44,19 @@ final class TopOfBook {
   }
 
   /** Nobody can trade on a halted symbol's quotes, so both sides show as empty until it resumes. */
-  void setHalted(long timeNs, Halt cause, boolean halted) {
+  public void setHalted(long timeNs, Halt cause, boolean halted) {
     int bit = 1 << cause.ordinal();
     halts = halted ? halts | bit : halts & ~bit;
     show(timeNs, bid);
     show(timeNs, ask);
   }
 
-  boolean isEmpty() {
+  public boolean isEmpty() {
     return bid.price == 0 && ask.price == 0;
   }
 
   /** Has the next quote of each side give a tick, even if it is the same as the last. */
-  void lapse() {
+  public void lapse() {
     bid.lapsed = true;
     ask.lapsed = true;
   }

@@ -1,0 +1,84 @@
+package dev.twinlane.admin.setup;
+
+import dev.twinlane.admin.toml.Section;
+import dev.twinlane.feed.FeedSettings;
+import dev.twinlane.gateway.FixSettings;
+import dev.twinlane.io.Datagrams;
+import dev.twinlane.io.Site;
+import dev.twinlane.wire.Instrument;
+import io.netty.util.NetUtil;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Reads {@code [feed]}. */
+final class FeedTable {
+  private static final int MOST_ADDRESSES = 4;
+  private static final ZoneId USUAL_ZONE = ZoneId.of("America/New_York");
+  private static final Pattern ADDRESS = Pattern.compile("([\\d.]+):(\\d{1,5})");
+
+  private FeedTable() {}
+
+  /** Returns the feed of a file, if it has one. */
+  static List<FeedSettings> read(Section top, List<FixSettings> venues) {
+    if (!top.has("feed")) {
+      return List.of();
+    }
+    top.require(
+        !venues.isEmpty(), "feed", "a [feed] needs a [venues.NAME], whose symbols it follows");
+    Section table = top.table("feed").allow("kind", "zone", "north", "south");
+    table.choice("kind", List.of("moldudp64"));
+    ZoneId zone = table.has("zone") ? SessionTable.zone(table) : USUAL_ZONE;
+    List<String> symbols = venues.get(0).symbols().stream().map(Instrument::name).toList();
+    FeedSettings.Access north = access(table, Site.NORTH);
+    FeedSettings.Access south = access(table, Site.SOUTH);
+    Section venue = top.table("venues").table(venues.get(0).name());
+    return List.of(venue.at("symbols", () -> new FeedSettings(zone, symbols, north, south)));
+  }
+
+  private static FeedSettings.Access access(Section feed, Site site) {
+    Section table = feed.table(site.label()).allow("lines", "interface", "rerequest");
+    List<Datagrams.Place> lines = places(table, "lines");
+    table.require(
+        !lines.isEmpty(),
+        "lines",
+        "[feed." + site.label() + "] needs lines: the addresses at which lines A and B arrive");
+    boolean joins = lines.stream().anyMatch(FeedTable::isGroup);
+    table.require(
+        !joins || table.has("interface"),
+        "lines",
+        "a multicast group needs interface: the name of the network interface to join it on");
+    List<Datagrams.Place> servers = places(table, "rerequest");
+    table.require(
+        servers.stream().noneMatch(FeedTable::isGroup),
+        "rerequest",
+        "a re-request server cannot be a multicast group");
+    return new FeedSettings.Access(lines, joins ? table.text("interface") : "", servers);
+  }
+
+  private static List<Datagrams.Place> places(Section table, String key) {
+    List<Datagrams.Place> places = new ArrayList<>();
+    for (String text : table.texts(key)) {
+      Matcher parts = ADDRESS.matcher(text);
+      int port = parts.matches() ? Integer.parseInt(parts.group(2)) : 0;
+      table.require(
+          port >= 1 && port <= ClusterToml.MAX_PORT && NetUtil.isValidIpV4Address(parts.group(1)),
+          key,
+          Section.quote(text) + " is not an IPv4 address and a port, such as 233.252.0.1:26400");
+      Datagrams.Place place = new Datagrams.Place(parts.group(1), port);
+      table.require(!places.contains(place), key, place + " is listed twice");
+      places.add(place);
+      table.require(
+          places.size() <= MOST_ADDRESSES,
+          key,
+          key + " takes at most " + MOST_ADDRESSES + " addresses");
+    }
+    return places;
+  }
+
+  private static boolean isGroup(Datagrams.Place place) {
+    return NetUtil.createInetAddressFromIpAddressString(place.address()).isMulticastAddress();
+  }
+}

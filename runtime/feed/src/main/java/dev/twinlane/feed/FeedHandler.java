@@ -1,0 +1,102 @@
+package dev.twinlane.feed;
+
+import dev.twinlane.feed.mold.MoldReceiver;
+import dev.twinlane.io.Agent;
+import dev.twinlane.io.Environment;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import dev.twinlane.wire.Sequences;
+import dev.twinlane.wire.StreamMessage;
+import dev.twinlane.wire.Topology;
+
+/**
+ * One site's feed handler. Datagrams pass from the {@link Lines} through the {@link MoldReceiver}
+ * and the {@link Ticker} onto the {@link Tape}, from which the {@link TickServer} serves the lanes.
+ * It stores nothing: after a restart it replays the session, or takes the books of its {@link
+ * Twin}.
+ */
+public final class FeedHandler implements Agent {
+  private static final long CLOSE_NUMBER = 1L << 47;
+
+  private final Environment environment;
+  private final long mostBehindNs;
+  private final Ticker ticker;
+  private final MoldReceiver receiver;
+  private final Lines lines;
+  private final Twin twin;
+  private final TwinService twinService;
+  private final Repairs repairs;
+  private final VenueDays days;
+  private final TickServer server;
+
+  public FeedHandler(Environment environment, Topology topology, Site site, FeedSettings settings) {
+    this(environment, topology, site, settings, 1 << 19);
+  }
+
+  /** It keeps the last {@code kept} messages, and twice as many ticks. */
+  FeedHandler(
+      Environment environment, Topology topology, Site site, FeedSettings settings, int kept) {
+    this.environment = environment;
+    mostBehindNs = topology.settings().failureTimeoutNs() / 2;
+    Tape tape = new Tape(2 * kept);
+    ticker = new Ticker(environment, settings, tape);
+    receiver = new MoldReceiver(kept, ticker);
+    lines = new Lines(environment, settings.at(site), receiver, ticker);
+    twin =
+        new Twin(
+            environment,
+            topology.feedEndpoint(site.other()),
+            settings.fingerprint(),
+            receiver,
+            ticker);
+    twinService = new TwinService(settings.fingerprint(), receiver, ticker);
+    repairs = new Repairs(environment, lines, receiver, ticker, twin);
+    days = new VenueDays(environment, topology.venueEndpoint(site));
+    server = new TickServer(topology.settings(), tape, days);
+    environment.network().listen(StreamMessage.FEED, Names::isLogNode, server);
+    environment.network().listen(TwinMessage.SERVICE, Names::isLogNode, twinService);
+    environment
+        .network()
+        .listen(
+            FeedControl.SERVICE,
+            Names::mayOperate,
+            (link, buffer, offset, length) -> FeedControl.CODEC.send(link, status()));
+  }
+
+  /** Returns the feed's sequence number for a day's close. */
+  public static long closeSequence(int day) {
+    return Sequences.first(day) + CLOSE_NUMBER;
+  }
+
+  @Override
+  public long poll(long nowNs) {
+    long dueNs = Math.min(lines.poll(nowNs), repairs.poll(nowNs));
+    boolean alive = lines.areAlive(nowNs) && !ticker.hidesLoss();
+    server.update(
+        alive && !isBehind(nowNs) && !twin.hasJustGivenBooks(nowNs),
+        alive && receiver.missing() == 0,
+        ticker.timeNs());
+    dueNs = Math.min(dueNs, Math.min(server.poll(nowNs), days.poll(nowNs)));
+    return Math.min(dueNs, Math.min(twin.poll(nowNs), twinService.poll(nowNs)));
+  }
+
+  public FeedControl.Status status() {
+    return new FeedControl.Status(
+        FeedControl.printable(receiver.session()),
+        days.isOpen(),
+        server.isCurrent(),
+        receiver.next(),
+        receiver.missing(),
+        isBehind(environment.nowNs()),
+        ticker.state().booksFrom() == 1,
+        repairs.requests(),
+        repairs.lost(),
+        ticker.malformed(),
+        lines.strayPackets(),
+        lines.status(environment.nowNs()));
+  }
+
+  private boolean isBehind(long nowNs) {
+    return repairs.behindNs(nowNs) >= mostBehindNs;
+  }
+}

@@ -1,0 +1,48 @@
+package dev.twinlane.feed;
+
+import dev.twinlane.feed.book.ItchDecoder;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.io.Datagrams;
+import dev.twinlane.io.Site;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * A feed of ITCH 5.0 over MoldUDP64.
+ *
+ * @param timeZone from whose midnight the messages count their time
+ * @param symbols the venue's, by number
+ */
+public record FeedSettings(ZoneId timeZone, List<String> symbols, Access north, Access south) {
+  /**
+   * How one site gets the feed.
+   *
+   * @param lines where line A arrives, and then any other
+   * @param networkInterface on which groups are joined, or empty if no line is one
+   * @param rerequest the servers that repeat lost messages
+   */
+  public record Access(
+      List<Datagrams.Place> lines, String networkInterface, List<Datagrams.Place> rerequest) {}
+
+  public FeedSettings {
+    for (String symbol : symbols) {
+      if (symbol.length() > ItchDecoder.SYMBOL_BYTES
+          || !symbol.chars().allMatch(c -> c >= ' ' && c <= '~')) {
+        throw new BadInputException(
+            "the symbol "
+                + symbol
+                + " cannot be in an ITCH feed, where it has at most 8 ASCII characters");
+      }
+    }
+  }
+
+  public Access at(Site site) {
+    return site == Site.NORTH ? north : south;
+  }
+
+  /** Returns a hash of all that ticks depend on, besides the messages. */
+  int fingerprint() {
+    return Objects.hash(timeZone.getId(), symbols);
+  }
+}

@@ -1,0 +1,153 @@
+package dev.twinlane.feed;
+
+import dev.twinlane.feed.mold.MoldPacket;
+import dev.twinlane.feed.mold.MoldReceiver;
+import dev.twinlane.io.Agent;
+import dev.twinlane.io.Datagrams;
+import dev.twinlane.io.Environment;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** A site's sockets to the feed. It decides which session is the present one. */
+final class Lines implements Agent {
+  /** A quiet feed sends a heartbeat each second, and one may be lost. */
+  static final long SILENT_NS = 2_500_000_000L;
+
+  private static final long REOPEN_NS = 1_000_000_000;
+  private static final Datagrams.Place ANY_PORT = new Datagrams.Place("0.0.0.0", 0);
+  private static final Datagrams.Place LOOPBACK_PORT = new Datagrams.Place("127.0.0.1", 0);
+
+  private final Environment environment;
+  private final FeedSettings.Access access;
+  private final MoldReceiver receiver;
+  private final Ticker ticker;
+  private final List<Line> lines;
+  private final Line answers;
+  private final ByteBuffer request = ByteBuffer.allocate(MoldPacket.HEADER_BYTES);
+  private final Set<String> formerSessions = new HashSet<>();
+  private long openAtNs;
+  private long heardNs;
+  private int server;
+  private long strayPackets;
+
+  Lines(Environment environment, FeedSettings.Access access, MoldReceiver receiver, Ticker ticker) {
+    this.environment = environment;
+    this.access = access;
+    this.receiver = receiver;
+    this.ticker = ticker;
+    lines = access.lines().stream().map(place -> new Line(place, true)).toList();
+    boolean local =
+        access.rerequest().stream().allMatch(place -> place.address().startsWith("127."));
+    answers = new Line(local ? LOOPBACK_PORT : ANY_PORT, false);
+  }
+
+  boolean areAlive(long nowNs) {
+    return heardNs != 0 && nowNs - heardNs < SILENT_NS;
+  }
+
+  long strayPackets() {
+    return strayPackets;
+  }
+
+  List<FeedControl.Line> status(long nowNs) {
+    return lines.stream()
+        .map(
+            line ->
+                new FeedControl.Line(
+                    line.place.toString(),
+                    line.heardNs != 0 && nowNs - line.heardNs < SILENT_NS,
+                    line.packets,
+                    line.problem))
+        .toList();
+  }
+
+  /** Asks a re-request server, if there is one: the next in turn if the last gave no answer. */
+  void request(long from, int count, boolean again) {
+    if (answers.socket != null && !access.rerequest().isEmpty()) {
+      server = (server + (again ? 1 : 0)) % access.rerequest().size();
+      MoldPacket.start(request, receiver.session(), from, count);
+      answers.socket.send(
+          access.rerequest().get(server), new UnsafeBuffer(request), 0, MoldPacket.HEADER_BYTES);
+    }
+  }
+
+  @Override
+  public long poll(long nowNs) {
+    if (nowNs >= openAtNs) {
+      openAtNs = nowNs + REOPEN_NS;
+      lines.forEach(Line::open);
+      answers.open();
+    }
+    return openAtNs;
+  }
+
+  /** Returns whether it has moved to the session, as it does once the present one is over. */
+  private boolean begin(String session) {
+    boolean whole =
+        receiver.session().isEmpty() || (receiver.hasEnded() && receiver.missing() == 0);
+    if (formerSessions.contains(session) || (!whole && areAlive(environment.nowNs()))) {
+      return false;
+    }
+    if (receiver.hasEnded()) {
+      // Its end is announced for a while yet.
+      formerSessions.add(receiver.session());
+    }
+    environment.note("the feed's session is now " + FeedControl.printable(session));
+    if (!receiver.session().isEmpty()) {
+      ticker.onNewSession(!whole);
+    }
+    receiver.moveTo(session, 1);
+    return true;
+  }
+
+  private final class Line implements Datagrams.Handler {
+    private final Datagrams.Place place;
+    private final boolean live;
+    private @Nullable Datagrams socket;
+    private String problem = "";
+    private long heardNs;
+    private long packets;
+
+    Line(Datagrams.Place place, boolean live) {
+      this.place = place;
+      this.live = live;
+    }
+
+    void open() {
+      try {
+        if (socket == null) {
+          socket = environment.openDatagrams(place, access.networkInterface(), this);
+          problem = "";
+        }
+      } catch (IOException e) {
+        if (problem.isEmpty()) {
+          environment.alarm("the feed handler " + e.getMessage());
+        }
+        problem = String.valueOf(e.getMessage());
+      }
+    }
+
+    @Override
+    public void onDatagram(DirectBuffer buffer, int offset, int length) {
+      MoldReceiver.Verdict verdict = receiver.take(buffer, offset, length);
+      if (verdict == MoldReceiver.Verdict.OF_ANOTHER_SESSION
+          && live
+          && begin(receiver.offeredSession())) {
+        verdict = receiver.take(buffer, offset, length);
+      }
+      if (verdict != MoldReceiver.Verdict.OF_THIS_SESSION) {
+        strayPackets++;
+      } else if (live) {
+        packets++;
+        heardNs = environment.nowNs();
+        Lines.this.heardNs = heardNs;
+      }
+    }
+  }
+}

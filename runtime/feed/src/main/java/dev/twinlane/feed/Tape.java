@@ -1,0 +1,143 @@
+package dev.twinlane.feed;
+
+import dev.twinlane.io.Link;
+import dev.twinlane.wire.Ticks;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * The latest ticks, by number. Numbers rise by one within a <em>stretch</em> and leap between two.
+ * They know nothing of trading days.
+ */
+final class Tape {
+  private static final int WORDS = 3;
+  private static final int MOST_STRETCHES = 1024;
+
+  /**
+   * Ticks with consecutive numbers.
+   *
+   * @param place how many ticks were added before its first
+   * @param lostUntilNs ticks before it may be missing up to this time, which is 0 if none is
+   */
+  private record Stretch(long number, long place, long lostUntilNs) {}
+
+  /** Where the ticks go on, and up to what time some before that are missing, or 0. */
+  record Onward(long number, long lostUntilNs) {}
+
+  /** For each tick its time, its first word and its size. */
+  private final long[] words;
+
+  private final int capacity;
+  private final List<Stretch> stretches = new ArrayList<>();
+  private final UnsafeBuffer run = new UnsafeBuffer(new byte[Ticks.at(0, Ticks.MAX_COUNT)]);
+  private long added;
+  private long next;
+  private long lastNs;
+
+  Tape(int capacity) {
+    this.capacity = capacity;
+    words = new long[WORDS * capacity];
+  }
+
+  long next() {
+    return next;
+  }
+
+  /** Returns the time of the latest tick or loss. */
+  long lastNs() {
+    return lastNs;
+  }
+
+  boolean startsAfter(long number) {
+    return stretches.isEmpty() || number < stretches.get(0).number;
+  }
+
+  void add(long timeNs, long firstWord, long size) {
+    int at = at(added++);
+    words[at] = timeNs;
+    words[at + 1] = firstWord;
+    words[at + 2] = size;
+    lastNs = timeNs;
+    next++;
+  }
+
+  void leapTo(long number, long lostUntilNs) {
+    if (stretches.size() == MOST_STRETCHES) {
+      restartAt(number, Math.max(lastNs, lostUntilNs));
+      return;
+    }
+    stretches.add(new Stretch(number, added, lostUntilNs));
+    next = number;
+    lastNs = Math.max(lastNs, lostUntilNs);
+  }
+
+  /** Forgets all ticks, which count as lost up to {@code timeNs}. */
+  void restartAt(long number, long timeNs) {
+    stretches.clear();
+    leapTo(number, timeNs);
+  }
+
+  /** Finds the first tick, kept or to come, that is neither below a number nor before a time. */
+  Onward find(long number, long fromNs) {
+    long lostUntilNs = 0;
+    for (int i = 0; i < stretches.size(); i++) {
+      Stretch stretch = stretches.get(i);
+      if (number < stretch.number) {
+        lostUntilNs = Math.max(lostUntilNs, stretch.lostUntilNs);
+      }
+      long place = stretch.place + Math.max(0, number - stretch.number);
+      if (place < Math.min(endOf(i), added - capacity)) {
+        place = added - capacity;
+        lostUntilNs = Math.max(lostUntilNs, words[at(place)]);
+      }
+      while (place < endOf(i) && words[at(place)] < fromNs) {
+        place++;
+      }
+      if (place < endOf(i) || i == stretches.size() - 1) {
+        return new Onward(stretch.number + place - stretch.place, lostUntilNs);
+      }
+    }
+    return new Onward(number, 0);
+  }
+
+  /**
+   * Sends a run that starts at a tick which {@link #find} gave, and returns how many it holds.
+   *
+   * @param sequence the number that the first has in the feed
+   */
+  int send(Link link, long number, long sequence, long beforeNs) {
+    if (number >= next) {
+      return 0;
+    }
+    int i = stretches.size() - 1;
+    while (stretches.get(i).number > number) {
+      i--;
+    }
+    long place = stretches.get(i).place + number - stretches.get(i).number;
+    long most = Math.min(Ticks.MAX_COUNT, endOf(i) - place);
+    long baseNs = words[at(place)];
+    long limitNs = Math.min(beforeNs, baseNs + Ticks.MAX_SPAN_NS + 1);
+    int count = 0;
+    for (; count < most && words[at(place + count)] < limitNs; count++) {
+      int at = at(place + count);
+      run.putLong(Ticks.at(0, count), words[at + 1]);
+      run.putLong(
+          Ticks.at(0, count) + Long.BYTES,
+          Ticks.secondWord(words[at + 2], (int) (words[at] - baseNs), count));
+    }
+    if (count > 0) {
+      Ticks.putHeader(run, 0, baseNs, sequence, count);
+      link.send(run, 0, Ticks.at(0, count));
+    }
+    return count;
+  }
+
+  private long endOf(int stretch) {
+    return stretch + 1 < stretches.size() ? stretches.get(stretch + 1).place : added;
+  }
+
+  private int at(long place) {
+    return WORDS * ((int) place & (capacity - 1));
+  }
+}

@@ -1,0 +1,126 @@
+package dev.twinlane.feed;
+
+import dev.twinlane.io.Link;
+import dev.twinlane.wire.Sequences;
+import dev.twinlane.wire.Settings;
+import dev.twinlane.wire.StreamMessage;
+import dev.twinlane.wire.StreamService;
+
+/**
+ * Serves the tape to a site's lanes, cut into the venue's days. A day's open and close have fixed
+ * numbers, and a tick's number in the day follows from its number on the tape.
+ */
+final class TickServer extends StreamService {
+  /**
+   * The number in its day of a tick that leapt to the time of the open. 26 days lie either side.
+   */
+  private static final long AT_OPEN = 1L << 46;
+
+  /** A quiet feed is taken to have sent all that is this much older than the venue's clock. */
+  private static final long QUIET_LAG_NS = 50_000_000;
+
+  /** How long after the close a feed that is not in step may yet bring the day's last ticks. */
+  private static final long CLOSE_WAIT_NS = 3_000_000_000L;
+
+  private final Tape tape;
+  private final VenueDays days;
+  private boolean healthy;
+
+  /** No tick before this time is still to come. */
+  private long throughNs;
+
+  TickServer(Settings settings, Tape tape, VenueDays days) {
+    super(settings);
+    this.tape = tape;
+    this.days = days;
+  }
+
+  /** {@code complete} says that the feed lives, and that nothing is known to be missing. */
+  void update(boolean nowHealthy, boolean complete, long messageNs) {
+    healthy = nowHealthy;
+    throughNs = Math.max(throughNs, Math.max(messageNs, complete ? quietNs() : 0));
+  }
+
+  /** No feed is expected while the market is closed. */
+  @Override
+  protected boolean isCurrent() {
+    return days.isKnown() && (healthy || !days.isOpen());
+  }
+
+  @Override
+  protected StreamMessage.Heartbeat heartbeat() {
+    return new StreamMessage.Heartbeat(
+        days.source(),
+        StreamMessage.Life.UNKNOWN,
+        days.isOpen() ? throughNs : quietNs(),
+        published(),
+        false);
+  }
+
+  @Override
+  protected long published() {
+    StreamMessage.Hours today = days.today();
+    if (today == null) {
+      return 0;
+    } else if (!days.isOpen()) {
+      return endOf(today.day());
+    }
+    return tape.lastNs() < today.openNs()
+        ? Sequences.first(today.day()) + 1
+        : tape.next() + shift(today);
+  }
+
+  @Override
+  protected long endOf(int day) {
+    return FeedHandler.closeSequence(day) + 1;
+  }
+
+  @Override
+  protected long send(Link link, long sequence) {
+    StreamMessage.Hours day = days.hours(Sequences.day(sequence));
+    if (day == null) {
+      return sequence;
+    }
+    long close = FeedHandler.closeSequence(day.day());
+    boolean opens = Sequences.number(sequence) == 0;
+    if (opens || sequence == close) {
+      StreamMessage.CODEC.send(
+          link, new StreamMessage.Session(sequence, opens ? day.openNs() : day.closeNs(), opens));
+      return sequence + 1;
+    }
+    long number = sequence - shift(day);
+    Tape.Onward onward = tape.find(number, day.openNs());
+    if (onward.number() > number) {
+      // A lane that has had ticks which this tape never had may lack those that followed them.
+      boolean unknown = Sequences.number(sequence) > 1 && tape.startsAfter(number);
+      return pass(
+          link,
+          sequence,
+          Math.min(close, onward.number() + shift(day)),
+          unknown || onward.lostUntilNs() >= day.openNs());
+    }
+    int sent = tape.send(link, number, sequence, day.closeNs());
+    boolean whole = throughNs >= day.closeNs();
+    if (sent == 0 && (whole || days.timeNs() - CLOSE_WAIT_NS >= day.closeNs())) {
+      return pass(link, sequence, close, !whole);
+    }
+    return sequence + sent;
+  }
+
+  private long quietNs() {
+    return Math.max(0, days.timeNs() - QUIET_LAG_NS);
+  }
+
+  /** Nobody knows how many ticks a loss holds, so it is told as a gap of one. */
+  private static long pass(Link link, long from, long to, boolean lost) {
+    StreamMessage.CODEC.send(link, new StreamMessage.Skip(from, lost ? to - 1 : to));
+    if (lost) {
+      StreamMessage.CODEC.send(link, new StreamMessage.Gap(to - 1, to));
+    }
+    return to;
+  }
+
+  private static long shift(StreamMessage.Hours day) {
+    return Sequences.first(day.day()) + AT_OPEN - day.openNs() / Ticker.NS_PER_NUMBER;
+  }
+}

@@ -1,0 +1,146 @@
+package dev.twinlane.feed;
+
+import dev.twinlane.feed.mold.MoldReceiver;
+import dev.twinlane.io.Agent;
+import dev.twinlane.io.Datagrams;
+import dev.twinlane.io.Dialer;
+import dev.twinlane.io.Environment;
+import dev.twinlane.io.Link;
+import dev.twinlane.io.LinkHandler;
+import dev.twinlane.io.MalformedException;
+import java.nio.ByteBuffer;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The other site's handler, as this one sees it. If the two have come to number their ticks
+ * differently, the later numbering wins, since lanes cannot go back. The better books win too.
+ */
+final class Twin implements LinkHandler, Agent {
+  private static final long SILENT_NS = 500_000_000;
+
+  /** Both leap at the same message, but not at the same moment. */
+  private static final int STANDINGS_TO_DISAGREE = 40;
+
+  private final Environment environment;
+  private final int fingerprint;
+  private final MoldReceiver receiver;
+  private final Ticker ticker;
+  private final Dialer dialer;
+  private TwinMessage.@Nullable Standing standing;
+  private int disagreements;
+  private boolean differsInSettings;
+  private boolean fetching;
+  private @Nullable ByteBuffer books;
+  private long joinedNs;
+
+  Twin(
+      Environment environment,
+      String endpoint,
+      int fingerprint,
+      MoldReceiver receiver,
+      Ticker ticker) {
+    this.environment = environment;
+    this.fingerprint = fingerprint;
+    this.receiver = receiver;
+    this.ticker = ticker;
+    dialer = new Dialer(environment, endpoint, TwinMessage.SERVICE, this);
+  }
+
+  boolean isHeard(long nowNs) {
+    return standing != null && nowNs - dialer.heardNs() < SILENT_NS;
+  }
+
+  /** Returns whether it has got past the message that this handler lacks. */
+  boolean isAhead(long nowNs) {
+    return standing != null
+        && isHeard(nowNs)
+        && standing.session().equals(receiver.session())
+        && standing.next() > receiver.next();
+  }
+
+  /** Returns whether lanes may still need ticks from before the books came, which only it has. */
+  boolean hasJustGivenBooks(long nowNs) {
+    return joinedNs != 0 && nowNs - joinedNs < SILENT_NS && isHeard(nowNs);
+  }
+
+  void ask(long from, int count) {
+    TwinMessage.CODEC.send(dialer.link(), new TwinMessage.AskMessages(from, count));
+  }
+
+  @Override
+  public long poll(long nowNs) {
+    return dialer.poll(nowNs);
+  }
+
+  @Override
+  public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
+    TwinMessage message = TwinMessage.CODEC.decode(buffer, offset, length);
+    if (message instanceof TwinMessage.Standing told) {
+      if (told.fingerprint() == fingerprint) {
+        standing = told;
+        compare(told);
+      } else if (!differsInSettings) {
+        differsInSettings = true;
+        environment.alarm("the other site's feed has other symbols or another time zone");
+      }
+    } else if (message instanceof TwinMessage.Messages repeated) {
+      MalformedException.check(
+          repeated.packet().length <= Datagrams.MAX_BYTES, "a packet is too long");
+      receiver.take(new UnsafeBuffer(repeated.packet()), 0, repeated.packet().length);
+    } else if (message instanceof TwinMessage.BooksPart part) {
+      take(part);
+    }
+  }
+
+  @Override
+  public void onClose(Link link) {
+    standing = null;
+    fetching = false;
+    books = null;
+    differsInSettings = false;
+  }
+
+  private void compare(TwinMessage.Standing twin) {
+    if (receiver.session().isEmpty() && !twin.session().isEmpty()) {
+      receiver.moveTo(twin.session(), 1);
+    }
+    boolean sameSession = twin.session().equals(receiver.session());
+    if (sameSession) {
+      receiver.onPublished(twin.next());
+    }
+    Ticker.State ours = ticker.state();
+    Ticker.State theirs = twin.ticker();
+    disagreements = theirs.lineage() > ours.lineage() ? disagreements + 1 : 0;
+    boolean outOfReach = sameSession && twin.oldest() > receiver.next();
+    if (fetching) {
+      return;
+    } else if (disagreements >= STANDINGS_TO_DISAGREE
+        && sameSession
+        && !outOfReach
+        && ours.booksFrom() < theirs.booksFrom()) {
+      ticker.leapPast(theirs);
+      environment.note("the other site lost messages that this one has, and will take its books");
+    } else if (disagreements >= STANDINGS_TO_DISAGREE || (outOfReach && disagreements == 0)) {
+      fetching = true;
+      TwinMessage.CODEC.send(dialer.link(), new TwinMessage.AskBooks());
+    }
+  }
+
+  private void take(TwinMessage.BooksPart part) {
+    ByteBuffer all = books != null ? books : ByteBuffer.allocate(part.totalBytes());
+    books = all.put(part.bytes());
+    if (all.hasRemaining()) {
+      TwinMessage.CODEC.send(dialer.link(), new TwinMessage.AskBooks());
+      return;
+    }
+    books = null;
+    fetching = false;
+    disagreements = 0;
+    joinedNs = environment.nowNs();
+    ticker.restore(part.standing().ticker(), all.array());
+    receiver.moveTo(part.standing().session(), part.standing().next());
+    environment.note("took the other site's books, as of message " + part.standing().next());
+  }
+}

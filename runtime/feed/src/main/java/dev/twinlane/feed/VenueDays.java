@@ -1,0 +1,85 @@
+package dev.twinlane.feed;
+
+import dev.twinlane.io.Agent;
+import dev.twinlane.io.Dialer;
+import dev.twinlane.io.Environment;
+import dev.twinlane.io.Link;
+import dev.twinlane.io.LinkHandler;
+import dev.twinlane.wire.Sequences;
+import dev.twinlane.wire.StreamMessage;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The trading days and the clock of the gateway or the simulated exchange. A lane needs its ticks
+ * and its reports in the same days, so the feed has none of its own.
+ */
+final class VenueDays implements LinkHandler, Agent {
+  private final Dialer dialer;
+  private final TreeMap<Integer, StreamMessage.Hours> days = new TreeMap<>();
+  private StreamMessage.@Nullable Heartbeat last;
+  private StreamMessage.@Nullable Hours today;
+  private int wanted;
+
+  VenueDays(Environment environment, String endpoint) {
+    dialer = new Dialer(environment, endpoint, StreamMessage.FEED, this);
+  }
+
+  /** Returns whether it has heard what day it is. */
+  boolean isKnown() {
+    return last != null && (today != null || last.next() == 0);
+  }
+
+  StreamMessage.Source source() {
+    return Objects.requireNonNull(last).source();
+  }
+
+  long timeNs() {
+    return last == null ? 0 : last.timeNs();
+  }
+
+  /** Returns the day that opened last. */
+  StreamMessage.@Nullable Hours today() {
+    return today;
+  }
+
+  boolean isOpen() {
+    return today != null && today.closeNs() == StreamMessage.Hours.OPEN;
+  }
+
+  /** Returns a day's hours, or null while it asks for them. */
+  StreamMessage.@Nullable Hours hours(int day) {
+    StreamMessage.Hours known = days.get(day);
+    if (known == null || (known.closeNs() == StreamMessage.Hours.OPEN && day < days.lastKey())) {
+      wanted = day;
+      return null;
+    }
+    return known;
+  }
+
+  @Override
+  public long poll(long nowNs) {
+    return dialer.poll(nowNs);
+  }
+
+  @Override
+  public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
+    StreamMessage message = StreamMessage.CODEC.decode(buffer, offset, length);
+    if (message instanceof StreamMessage.Heartbeat heartbeat) {
+      last = heartbeat;
+      if (heartbeat.next() > 0) {
+        StreamMessage.CODEC.send(
+            link, new StreamMessage.AskHours(Sequences.day(heartbeat.next() - 1)));
+      }
+      if (wanted != 0) {
+        StreamMessage.CODEC.send(link, new StreamMessage.AskHours(wanted));
+        wanted = 0;
+      }
+    } else if (message instanceof StreamMessage.Hours hours) {
+      days.put(hours.day(), hours);
+      today = days.get(days.lastKey());
+    }
+  }
+}

@@ -1,0 +1,143 @@
+package dev.twinlane.feed.book;
+
+import dev.twinlane.api.Side;
+import dev.twinlane.io.MalformedException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/** Applies Nasdaq TotalView-ITCH 5.0 messages to books. */
+public final class ItchDecoder {
+  public static final long DAY_NS = TimeUnit.DAYS.toNanos(1);
+  public static final int SYMBOL_BYTES = 8;
+
+  /** By type. A table, since a switch would cost a mispredicted branch for most messages. */
+  private static final int[] LENGTHS = IntStream.range(0, 256).map(ItchDecoder::lengthOf).toArray();
+
+  private final Books books;
+  private final boolean skipsHalts;
+  private final LongUnaryOperator clock;
+  private final Long2ObjectHashMap<Books.Book> bySymbol = new Long2ObjectHashMap<>();
+  private ByteBuffer buffer = ByteBuffer.allocate(0);
+
+  /** Where the message in hand starts. */
+  private int message;
+
+  /** {@code clock} turns a message's time since midnight into that of its ticks. */
+  public ItchDecoder(Books books, boolean skipsHalts, LongUnaryOperator clock) {
+    this.books = books;
+    this.skipsHalts = skipsHalts;
+    this.clock = clock;
+  }
+
+  /** Applies the message at {@code offset}, or throws {@link MalformedException}. */
+  public void decode(ByteBuffer bytes, int offset, int length) {
+    buffer = bytes;
+    message = offset;
+    char type = (char) (buffer.get(message) & 0xff);
+    int expected = LENGTHS[type];
+    if (expected == 0 || (skipsHalts && (type == 'H' || type == 'h'))) {
+      MalformedException.check(type > ' ' && type <= '~', "the type is not a letter");
+      return;
+    }
+    if (length != expected) {
+      throw new MalformedException(
+          "type " + type + " has " + expected + " bytes in ITCH 5.0, not " + length);
+    }
+    long sinceMidnightNs = buffer.getLong(message + 3) & 0xffff_ffff_ffffL;
+    MalformedException.check(sinceMidnightNs < DAY_NS, "the time is past midnight");
+    long timeNs = clock.applyAsLong(sinceMidnightNs);
+    books.advanceTo(timeNs);
+    long id = buffer.getLong(message + 11);
+    switch (type) {
+      case 'A', 'F' -> books.add(id, book(24).ladder(side(19)), number(32), number(20));
+      case 'E' -> books.execute(id, 0, number(19));
+      case 'C' -> onExecutionAtPrice(id);
+      case 'X' -> books.cancel(id, number(19));
+      case 'D' -> books.delete(id);
+      case 'U' -> books.replace(id, buffer.getLong(message + 19), number(31), number(27));
+      case 'P' -> books.trade(book(24).symbol(), number(32), number(20));
+      case 'H' -> onTradingAction(timeNs);
+      case 'h' -> onOperationalHalt(timeNs);
+      default -> onCross();
+    }
+  }
+
+  /**
+   * Returns the length of a message that moves the book, trades or halts, or 0 for any other type.
+   */
+  private static int lengthOf(int type) {
+    return switch (type) {
+      case 'D' -> 19;
+      case 'h' -> 21;
+      case 'X' -> 23;
+      case 'H' -> 25;
+      case 'E' -> 31;
+      case 'U' -> 35;
+      case 'A', 'C' -> 36;
+      case 'F', 'Q' -> 40;
+      case 'P' -> 44;
+      default -> 0;
+    };
+  }
+
+  private void onExecutionAtPrice(long id) {
+    byte printable = buffer.get(message + 31);
+    MalformedException.check(
+        printable == 'Y' || printable == 'N', "the printable flag is neither Y nor N");
+    if (printable == 'Y') {
+      books.execute(id, number(32), number(19));
+    } else {
+      // Not printable: these shares appear again in a cross, and would count twice.
+      books.cancel(id, number(19));
+    }
+  }
+
+  /** Halted, paused and quotation only all mean that nothing trades. */
+  private void onTradingAction(long timeNs) {
+    byte state = buffer.get(message + 19);
+    MalformedException.check("HPQT".indexOf(state) >= 0, "the trading state is not H, P, Q or T");
+    book(11).top().setHalted(timeNs, TopOfBook.Halt.REGULATORY, state != 'T');
+  }
+
+  /** It names one of three markets, of which Q is Nasdaq itself. */
+  private void onOperationalHalt(long timeNs) {
+    byte action = buffer.get(message + 20);
+    MalformedException.check(action == 'H' || action == 'T', "the halt action is neither H nor T");
+    if (buffer.get(message + 19) == 'Q') {
+      book(11).top().setHalted(timeNs, TopOfBook.Halt.OPERATIONAL, action == 'H');
+    }
+  }
+
+  private void onCross() {
+    long shares = buffer.getLong(message + 11);
+    if (shares != 0) {
+      books.trade(book(19).symbol(), number(27), shares);
+    }
+  }
+
+  private long number(int at) {
+    return Integer.toUnsignedLong(buffer.getInt(message + at));
+  }
+
+  private Side side(int at) {
+    byte side = buffer.get(message + at);
+    MalformedException.check(side == 'B' || side == 'S', "the side is neither B nor S");
+    return side == 'B' ? Side.BUY : Side.SELL;
+  }
+
+  private Books.Book book(int at) {
+    Books.Book book = bySymbol.get(buffer.getLong(message + at));
+    if (book == null) {
+      String symbol =
+          new String(buffer.array(), message + at, SYMBOL_BYTES, StandardCharsets.US_ASCII).strip();
+      MalformedException.check(symbol.matches("[ -~]+"), "the symbol is not printable text");
+      book = books.book(symbol);
+      bySymbol.put(buffer.getLong(message + at), book);
+    }
+    return book;
+  }
+}

@@ -1,0 +1,153 @@
+package dev.twinlane.feed.mold;
+
+import dev.twinlane.io.Datagrams;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.agrona.DirectBuffer;
+
+/**
+ * Passes on each message of one session once and in order, from whichever packet brings it first.
+ * Packets beyond a gap wait until it is filled or given up.
+ */
+public final class MoldReceiver {
+  /** Takes a message, valid only during the call. */
+  public interface Listener {
+    void onMessage(ByteBuffer packet, int offset, int length);
+  }
+
+  /** What became of a packet. */
+  public enum Verdict {
+    OF_THIS_SESSION,
+    OF_ANOTHER_SESSION,
+    MALFORMED
+  }
+
+  /** Past this, a packet is dropped, and asked for again in its turn. */
+  private static final long MOST_WAITING_BYTES = 16 << 20;
+
+  private static final int PACKET_OVERHEAD_BYTES = 96;
+
+  private final Listener listener;
+  private final RecentMessages recent;
+  private final ByteBuffer packet = ByteBuffer.allocate(Datagrams.MAX_BYTES);
+  private final TreeMap<Long, byte[]> waiting = new TreeMap<>();
+  private long waitingBytes;
+  private String session = "";
+  private byte[] sessionBytes = new byte[0];
+  private long published = 1;
+  private boolean ended;
+
+  public MoldReceiver(int keptMessages, Listener listener) {
+    this.listener = listener;
+    recent = new RecentMessages(keptMessages);
+  }
+
+  /** Returns the session's name with its padding, or an empty text before the first. */
+  public String session() {
+    return session;
+  }
+
+  public long next() {
+    return recent.next();
+  }
+
+  public long oldestKept() {
+    return recent.oldest();
+  }
+
+  /** Returns how many messages are known to exist from {@link #next} on. */
+  public long missing() {
+    return published - next();
+  }
+
+  public boolean hasEnded() {
+    return ended;
+  }
+
+  /** Goes on from a message of this or another session. */
+  public void moveTo(String newSession, long number) {
+    if (!newSession.equals(session)) {
+      session = newSession;
+      sessionBytes = newSession.getBytes(StandardCharsets.ISO_8859_1);
+      waiting.clear();
+      waitingBytes = 0;
+      published = number;
+      ended = false;
+    }
+    onPublished(number);
+    recent.restartAt(number);
+    drain();
+  }
+
+  /** Notes that all messages below a number exist. */
+  public void onPublished(long number) {
+    published = Math.max(published, number);
+  }
+
+  /** Returns the number at which the present gap ends. */
+  public long gapEnd() {
+    return waiting.isEmpty() ? published : waiting.firstKey();
+  }
+
+  public Verdict take(DirectBuffer buffer, int offset, int length) {
+    buffer.getBytes(offset, packet.clear().limit(length).array(), 0, length);
+    if (!MoldPacket.isWhole(packet)) {
+      return Verdict.MALFORMED;
+    } else if (!Arrays.equals(
+        packet.array(), 0, MoldPacket.SESSION_BYTES, sessionBytes, 0, sessionBytes.length)) {
+      return Verdict.OF_ANOTHER_SESSION;
+    }
+    long number = MoldPacket.number(packet);
+    ended |= MoldPacket.endsSession(packet);
+    onPublished(number + MoldPacket.messages(packet));
+    if (number <= next()) {
+      deliver(packet);
+      drain();
+    } else if (MoldPacket.messages(packet) > 0 && waitingBytes < MOST_WAITING_BYTES) {
+      byte[] known = waiting.get(number);
+      if (known == null || known.length < length) {
+        waiting.put(number, Arrays.copyOf(packet.array(), length));
+        waitingBytes += known == null ? length + PACKET_OVERHEAD_BYTES : length - known.length;
+      }
+    }
+    return Verdict.OF_THIS_SESSION;
+  }
+
+  /** Returns the session of the packet that was just taken. */
+  public String offeredSession() {
+    return MoldPacket.session(packet);
+  }
+
+  /**
+   * Returns a packet with the first of the messages asked for, or with none if they are not kept.
+   */
+  public byte[] repeat(long from, int most) {
+    int count = recent.copy(MoldPacket.start(packet, session, from, 0), from, most);
+    packet.putShort(MoldPacket.COUNT_AT, (short) count);
+    return Arrays.copyOf(packet.array(), packet.position());
+  }
+
+  private void drain() {
+    while (!waiting.isEmpty() && waiting.firstKey() <= next()) {
+      byte[] bytes = Objects.requireNonNull(waiting.pollFirstEntry()).getValue();
+      waitingBytes -= bytes.length + PACKET_OVERHEAD_BYTES;
+      deliver(ByteBuffer.wrap(bytes));
+    }
+  }
+
+  private void deliver(ByteBuffer whole) {
+    long end = MoldPacket.number(whole) + MoldPacket.messages(whole);
+    int at = MoldPacket.HEADER_BYTES;
+    for (long number = MoldPacket.number(whole); next() < end; number++) {
+      int length = whole.getChar(at);
+      if (number == next()) {
+        recent.add(whole.array(), at, Short.BYTES + length);
+        listener.onMessage(whole, at + Short.BYTES, length);
+      }
+      at += Short.BYTES + length;
+    }
+  }
+}

@@ -1,0 +1,5 @@
+/** The feed handler, which each site runs for its lanes. */
+@NullMarked
+package dev.twinlane.feed;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,123 @@
+package dev.twinlane.wire;
+
+import dev.twinlane.io.Link;
+import dev.twinlane.io.LinkHandler;
+import dev.twinlane.io.MalformedException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.agrona.DirectBuffer;
+
+/**
+ * Serves a stream to a site's lanes. It is silent unless it is current, so that the lanes of a site
+ * that is cut off are led from the other.
+ */
+public abstract class StreamService implements LinkHandler {
+  private static final int FRAMES_PER_TURN = 512;
+  private static final long BACKED_UP_BYTES = 4 << 20;
+
+  private final long heartbeatGapNs;
+  private final Map<Link, Subscriber> subscribers = new LinkedHashMap<>();
+  private long heartbeatAtNs;
+
+  private static final class Subscriber {
+    boolean greeted;
+    long next;
+    long until;
+  }
+
+  protected StreamService(Settings settings) {
+    heartbeatGapNs = settings.failureTimeoutNs() / 10;
+  }
+
+  /** Returns the number of the next item to be published. */
+  protected abstract long published();
+
+  protected abstract boolean isCurrent();
+
+  protected abstract StreamMessage.Heartbeat heartbeat();
+
+  /** Returns the number after the last item of a day that is over. */
+  protected abstract long endOf(int day);
+
+  /**
+   * Sends the item with a number, perhaps with others, and returns the number after them, or the
+   * same number if it must wait.
+   */
+  protected abstract long send(Link link, long sequence);
+
+  /** Hears what only one of the streams takes. */
+  protected void onOther(Link link, StreamMessage message) {
+    throw new MalformedException("a subscriber may only subscribe, give credit and ping");
+  }
+
+  @Override
+  public final void onOpen(Link link) {
+    subscribers.put(link, new Subscriber());
+  }
+
+  @Override
+  public final void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
+    Subscriber subscriber = Objects.requireNonNull(subscribers.get(link));
+    StreamMessage message = StreamMessage.CODEC.decode(buffer, offset, length);
+    if (message instanceof StreamMessage.Subscribe subscribe) {
+      MalformedException.check(subscribe.from() >= 0, "a subscription starts below 0");
+      subscriber.next = subscribe.from();
+      subscriber.until = subscribe.until();
+    } else if (message instanceof StreamMessage.Credit credit) {
+      subscriber.until = Math.max(subscriber.until, credit.until());
+    } else if (!(message instanceof StreamMessage.Ping)) {
+      onOther(link, message);
+    } else if (isCurrent()) {
+      link.send(buffer, offset, length);
+    }
+  }
+
+  @Override
+  public final void onClose(Link link) {
+    subscribers.remove(link);
+  }
+
+  /** Returns when it next has something to send. */
+  public final long poll(long nowNs) {
+    if (!isCurrent()) {
+      return Long.MAX_VALUE;
+    }
+    boolean due = nowNs >= heartbeatAtNs;
+    heartbeatAtNs = due ? nowNs + heartbeatGapNs : heartbeatAtNs;
+    boolean more = false;
+    for (Map.Entry<Link, Subscriber> entry : subscribers.entrySet()) {
+      Link link = entry.getKey();
+      Subscriber subscriber = entry.getValue();
+      if (link.backlogBytes() < BACKED_UP_BYTES) {
+        more |= subscriber.greeted && serve(link, subscriber);
+        if (due || !subscriber.greeted) {
+          subscriber.greeted = true;
+          StreamMessage.CODEC.send(link, heartbeat());
+        }
+      }
+    }
+    return more ? nowNs : heartbeatAtNs;
+  }
+
+  /** Returns whether more is wanted. */
+  private boolean serve(Link link, Subscriber subscriber) {
+    long published = published();
+    for (int frames = 0; frames < FRAMES_PER_TURN; frames++) {
+      int day = Sequences.day(subscriber.next);
+      if (subscriber.next >= Math.min(subscriber.until, published)) {
+        return false;
+      } else if (day < Sequences.day(published) && subscriber.next >= endOf(day)) {
+        StreamMessage.CODEC.send(link, new StreamMessage.DayEnd(endOf(day)));
+        subscriber.until = 0;
+      } else {
+        long from = subscriber.next;
+        subscriber.next = send(link, from);
+        if (subscriber.next == from) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,112 @@
+package dev.twinlane.lab.feed;
+
+import dev.twinlane.exchange.ExchangeConfig;
+import dev.twinlane.feed.FeedSettings;
+import dev.twinlane.feed.mold.RecentMessages;
+import dev.twinlane.io.Site;
+import dev.twinlane.lab.faults.Timeline;
+import dev.twinlane.lab.scenario.Scenario;
+import dev.twinlane.market.Market;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Publishes the exchange's market as ITCH over MoldUDP64, on a thread of the lab. Its datagrams do
+ * not pass the shaper: it holds each back for the link's delay itself, and no fault of a link
+ * touches them.
+ */
+public final class MoldFeed implements AutoCloseable {
+  private static final int KEPT_MESSAGES = 1 << 20;
+  private static final int TICKS_PER_TURN = 400;
+  private static final long TURN_NS = 50_000;
+
+  /** The messages below {@code end} left the exchange at a {@link System#nanoTime}. */
+  private record Batch(long sentNs, long end) {}
+
+  private record Day(ItchMarket market, Timeline timeline) {}
+
+  private final RecentMessages messages = new RecentMessages(KEPT_MESSAGES);
+  private final List<Way> ways = new ArrayList<>();
+  private final Market market;
+  private final long durationNs;
+  private volatile @Nullable Day day;
+  private volatile boolean running = true;
+
+  /** Starts to send heartbeats. */
+  public MoldFeed(
+      Scenario scenario, ExchangeConfig exchange, FeedSettings settings, Consumer<String> onFailure)
+      throws IOException {
+    market = exchange.loadMarket();
+    durationNs = exchange.durationNs();
+    for (Site site : Site.values()) {
+      long roundTripNs =
+          site == Site.NORTH
+              ? scenario.links().northExchangeNs()
+              : scenario.links().southExchangeNs();
+      ways.add(
+          new Way(
+              new MoldSite(settings.at(site), "LAB", messages, scenario.seed() + site.ordinal()),
+              (roundTripNs + 1) / 2));
+    }
+    Thread thread = new Thread(() -> run(onFailure), "feed");
+    thread.setDaemon(true);
+    thread.start();
+  }
+
+  /** Starts the day's ticks, given the exchange's time of the open. */
+  public void open(long openNs, Timeline timeline) {
+    day = new Day(new ItchMarket(market, openNs), timeline);
+  }
+
+  @Override
+  public void close() {
+    running = false;
+  }
+
+  private void run(Consumer<String> onFailure) {
+    try {
+      while (running) {
+        long before = messages.next();
+        Day open = day;
+        if (open != null) {
+          open.market.tell(Math.min(open.timeline.nowNs(), durationNs), TICKS_PER_TURN, messages);
+        }
+        for (Way way : ways) {
+          way.send(new Batch(System.nanoTime(), messages.next()));
+        }
+        if (messages.next() - before < TICKS_PER_TURN / 2) {
+          LockSupport.parkNanos(TURN_NS);
+        }
+      }
+    } catch (IOException | RuntimeException e) {
+      onFailure.accept("the lab's feed stopped: " + e.getMessage());
+    } finally {
+      ways.forEach(way -> way.site.close());
+    }
+  }
+
+  private static final class Way {
+    private final MoldSite site;
+    private final long delayNs;
+    private final ArrayDeque<Batch> underWay = new ArrayDeque<>();
+    private long arrived = 1;
+
+    Way(MoldSite site, long delayNs) {
+      this.site = site;
+      this.delayNs = delayNs;
+    }
+
+    void send(Batch latest) throws IOException {
+      underWay.add(latest);
+      while (!underWay.isEmpty() && latest.sentNs - underWay.getFirst().sentNs >= delayNs) {
+        arrived = underWay.remove().end;
+      }
+      site.sendBelow(arrived);
+    }
+  }
+}
