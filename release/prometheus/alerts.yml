@@ -158,6 +158,24 @@ groups:
         annotations:
           summary: "{{ $labels.subject }}: Check the venue, and the way to it from both sites."
           runbook: docs/runbook.md#logindown
+      - alert: FeedLineSilent
+        expr: min without (instance, name) (twinlane_alert_start_time_seconds{name="FeedLineSilent"})
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.subject }}: Check the way from the feed to that site."
+          runbook: docs/runbook.md#feedlinesilent
+      - alert: FeedBehind
+        expr: min without (instance, name) (twinlane_alert_start_time_seconds{name="FeedBehind"})
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.subject }}: Check the re-request server, and the link between the sites."
+          runbook: docs/runbook.md#feedbehind
+      - alert: FeedBooksPartial
+        expr: min without (instance, name) (twinlane_alert_start_time_seconds{name="FeedBooksPartial"})
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.subject }}: Decide whether strategies may trade on such quotes."
+          runbook: docs/runbook.md#feedbookspartial
       - alert: ReportsUnlogged
         expr: min without (instance, name) (twinlane_alert_start_time_seconds{name="ReportsUnlogged"})
         labels: {severity: warning}

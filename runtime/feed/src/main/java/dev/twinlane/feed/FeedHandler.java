@@ -16,6 +16,7 @@ import dev.twinlane.wire.Topology;
  * Twin}.
  */
 public final class FeedHandler implements Agent {
+  static final int KEPT_MESSAGES = 1 << 19;
   private static final long CLOSE_NUMBER = 1L << 47;
 
   private final Environment environment;
@@ -30,7 +31,7 @@ public final class FeedHandler implements Agent {
   private final TickServer server;
 
   public FeedHandler(Environment environment, Topology topology, Site site, FeedSettings settings) {
-    this(environment, topology, site, settings, 1 << 19);
+    this(environment, topology, site, settings, KEPT_MESSAGES);
   }
 
   /** It keeps the last {@code kept} messages, and twice as many ticks. */
@@ -76,6 +77,11 @@ public final class FeedHandler implements Agent {
         alive && !isBehind(nowNs) && !twin.hasJustGivenBooks(nowNs),
         alive && receiver.missing() == 0,
         ticker.timeNs());
+    long stranded = server.strandedAt();
+    if (stranded != 0) {
+      environment.note("a lane is past this handler's numbers, so they leap");
+      ticker.leapPast(stranded, 0);
+    }
     dueNs = Math.min(dueNs, Math.min(server.poll(nowNs), days.poll(nowNs)));
     return Math.min(dueNs, Math.min(twin.poll(nowNs), twinService.poll(nowNs)));
   }

@@ -22,12 +22,18 @@ final class TickServer extends StreamService {
   /** How long after the close a feed that is not in step may yet bring the day's last ticks. */
   private static final long CLOSE_WAIT_NS = 3_000_000_000L;
 
+  /** A lane that the other site led is never this far ahead, in the same numbering. */
+  private static final long STRANDED_AFTER_NS = 500_000_000;
+
   private final Tape tape;
   private final VenueDays days;
   private boolean healthy;
 
   /** No tick before this time is still to come. */
   private long throughNs;
+
+  /** What {@link #throughNs} was when a lane was first seen ahead of the tape, or 0. */
+  private long aheadSinceNs;
 
   TickServer(Settings settings, Tape tape, VenueDays days) {
     super(settings);
@@ -39,6 +45,24 @@ final class TickServer extends StreamService {
   void update(boolean nowHealthy, boolean complete, long messageNs) {
     healthy = nowHealthy;
     throughNs = Math.max(throughNs, Math.max(messageNs, complete ? quietNs() : 0));
+  }
+
+  /**
+   * Returns the number at which a lane waits in vain, or 0. That happens if it followed a leap that
+   * every handler has since forgotten.
+   */
+  long strandedAt() {
+    StreamMessage.Hours today = days.today();
+    long wanted = furthestWanted();
+    if (today == null
+        || !healthy
+        || wanted <= Math.max(published(), tape.next() + shift(today))
+        || wanted >= FeedHandler.closeSequence(today.day())) {
+      aheadSinceNs = 0;
+      return 0;
+    }
+    aheadSinceNs = aheadSinceNs == 0 ? throughNs : aheadSinceNs;
+    return throughNs - aheadSinceNs < STRANDED_AFTER_NS ? 0 : wanted - shift(today);
   }
 
   /** No feed is expected while the market is closed. */

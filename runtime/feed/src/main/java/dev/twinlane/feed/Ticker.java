@@ -113,10 +113,10 @@ final class Ticker implements MoldReceiver.Listener, TickSink {
     due = Leap.LOSS;
   }
 
-  /** Keeps the books, but goes on above every number that the twin may have used. */
-  void leapPast(State twin) {
-    long latestNs = Math.max(timeNs, twin.timeNs);
-    leap(Math.max(twin.nextTick + 1, latestNs / NS_PER_NUMBER), latestNs);
+  /** Keeps the books, but goes on above a numbering that has got so far by a time. */
+  void leapPast(long number, long atNs) {
+    long latestNs = Math.max(timeNs, atNs);
+    leap(Math.max(number + 1, latestNs / NS_PER_NUMBER), latestNs);
   }
 
   @Override

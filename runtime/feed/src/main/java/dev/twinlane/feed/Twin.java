@@ -120,7 +120,7 @@ final class Twin implements LinkHandler, Agent {
         && sameSession
         && !outOfReach
         && ours.booksFrom() < theirs.booksFrom()) {
-      ticker.leapPast(theirs);
+      ticker.leapPast(theirs.nextTick(), theirs.timeNs());
       environment.note("the other site lost messages that this one has, and will take its books");
     } else if (disagreements >= STANDINGS_TO_DISAGREE || (outOfReach && disagreements == 0)) {
       fetching = true;

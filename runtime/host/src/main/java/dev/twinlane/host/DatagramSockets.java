@@ -18,8 +18,6 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** One host's UDP sockets. Only the host's thread touches it. */
 final class DatagramSockets {
-  /** The system grants at most its own limit, which on Linux is net.core.rmem_max. */
-  private static final int RECEIVE_BYTES = 32 << 20;
 
   private static final int READS_PER_ROUND = 64;
 
@@ -47,7 +45,7 @@ final class DatagramSockets {
     channel
         .config()
         .setReuseAddress(group)
-        .setReceiveBufferSize(RECEIVE_BYTES)
+        .setReceiveBufferSize(Datagrams.RECEIVE_BYTES)
         .setRecvByteBufAllocator(
             new FixedRecvByteBufAllocator(Datagrams.MAX_BYTES).maxMessagesPerRead(READS_PER_ROUND));
     channel.pipeline().addLast(new Reader(handler));

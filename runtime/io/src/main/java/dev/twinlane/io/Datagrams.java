@@ -6,6 +6,9 @@ import org.agrona.DirectBuffer;
 public interface Datagrams {
   int MAX_BYTES = 65_507;
 
+  /** The buffer that a socket asks for. Linux grants at most net.core.rmem_max. */
+  int RECEIVE_BYTES = 32 << 20;
+
   /** Sends one datagram now, or drops it. */
   void send(Place to, DirectBuffer buffer, int offset, int length);
 

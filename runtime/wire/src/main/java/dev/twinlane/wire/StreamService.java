@@ -78,6 +78,15 @@ public abstract class StreamService implements LinkHandler {
     subscribers.remove(link);
   }
 
+  /** Returns the highest number that a subscriber waits for, or 0. */
+  protected final long furthestWanted() {
+    long furthest = 0;
+    for (Subscriber subscriber : subscribers.values()) {
+      furthest = Math.max(furthest, subscriber.next);
+    }
+    return furthest;
+  }
+
   /** Returns when it next has something to send. */
   public final long poll(long nowNs) {
     if (!isCurrent()) {

@@ -257,7 +257,8 @@ final class Operator implements Agent {
         workers,
         (AdminMessage.WitnessStatus) statuses.get(Names.WITNESS),
         unreachable,
-        new TreeMap<>(venue.gateways()));
+        new TreeMap<>(venue.gateways()),
+        Map.of());
   }
 
   ExchangeControl.@Nullable Status exchangeStatus() {

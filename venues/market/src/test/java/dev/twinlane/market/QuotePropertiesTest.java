@@ -13,9 +13,7 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
@@ -54,30 +52,6 @@ class QuotePropertiesTest {
       assertThat(read(text.toString())).allMatch(tick -> tick.matches("\\d+ .+ [1-9]\\d* [^-].*"));
     } catch (MalformedException e) {
       assertThat(e.getMessage()).matches("line \\d+: [ -~]+");
-    }
-  }
-
-  @Property(seed = "5", tries = 20)
-  void liveOrdersAgreeWithAMap(@ForAll long seed) {
-    Random random = new Random(seed);
-    LiveOrders orders = new LiveOrders();
-    Map<Long, Long> prices = new HashMap<>();
-    for (int step = 1; step <= 20_000; step++) {
-      long id = random.nextLong(4000) << (seed & 31);
-      long price = random.nextLong(1, 20);
-      int slot = orders.find(id);
-      assertThat(slot == LiveOrders.NONE ? null : (Long) orders.price(slot))
-          .isEqualTo(prices.get(id));
-      if (step % 500 == 0) {
-        orders.removeAll(1, price);
-        prices.values().removeIf(other -> other == price);
-      } else if (orders.add(id, 1, price, 5)) {
-        prices.put(id, price);
-      } else {
-        orders.reduce(slot, 5);
-        prices.remove(id);
-      }
-      assertThat(orders.count()).isEqualTo(prices.size());
     }
   }
 

@@ -2,7 +2,6 @@ package dev.twinlane.market;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.twinlane.api.TickKind;
 import dev.twinlane.feed.book.Books;
 import dev.twinlane.feed.book.ItchWriter;
 import dev.twinlane.io.MalformedException;
@@ -13,9 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
-import java.util.TreeMap;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
@@ -42,22 +39,6 @@ class ReaderPropertiesTest {
       assertThat(readLobster(damage(day.lobsterBytes(), random))).noneMatch(t -> t.contains(" -"));
     } catch (MalformedException e) {
       assertThat(e.getMessage()).matches("line \\d+: [ -~]+");
-    }
-  }
-
-  @Property(seed = "6", tries = 30)
-  void aDeepLadderAgreesWithASortedMap(@ForAll long seed) {
-    Random random = new Random(seed);
-    Ladder ladder = new Ladder(0, TickKind.ASK, 0);
-    TreeMap<Long, Long> sizes = new TreeMap<>();
-    for (int step = 0; step < 2000 || !sizes.isEmpty(); step++) {
-      long price = step < 2000 ? random.nextLong(1, 200) : sizes.firstKey();
-      long held = sizes.getOrDefault(price, 0L);
-      long change = step >= 2000 || (held > 0 && random.nextBoolean()) ? -held : 1 + step % 7;
-      ladder.change(price, change);
-      sizes.compute(price, (key, size) -> held + change == 0 ? null : held + change);
-      assertThat(Map.entry(ladder.bestPrice(), ladder.bestSize()))
-          .isEqualTo(sizes.isEmpty() ? Map.entry(0L, 0L) : sizes.firstEntry());
     }
   }
 

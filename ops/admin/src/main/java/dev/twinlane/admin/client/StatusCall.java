@@ -25,7 +25,7 @@ final class StatusCall {
   record Result(@Nullable Object status, String failure) {
 
     boolean answered() {
-      return status != null || gateway != null;
+      return status != null;
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.twinlane.admin.health;
 
 import dev.twinlane.admin.health.Health.StrategyHealth;
+import dev.twinlane.feed.FeedControl;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.MemberStatus;
@@ -65,6 +66,7 @@ public final class StatusText {
       lines.add("witness  " + health.witness().text());
     }
     addLogins(health, lines);
+    addFeeds(health, lines);
     addMembers(health, lines);
     addWorkers(health, lines);
     return lines;
@@ -138,6 +140,32 @@ public final class StatusText {
               login.nextIncoming(),
               login.unanswered()));
     }
+  }
+
+  private static void addFeeds(Health health, List<String> lines) {
+    String row = "%-18s %-10s %-7s %-6s %12s %10s %10s";
+    if (!health.feeds().isEmpty()) {
+      lines.addAll(
+          List.of(
+              "",
+              format(row, "feed", "session", "serving", "lines", "messages", "requests", "lost")));
+    }
+    health
+        .feeds()
+        .forEach(
+            (endpoint, feed) ->
+                lines.add(
+                    format(
+                        row,
+                        Names.nodeOf(endpoint),
+                        feed.session(),
+                        feed.serving() ? "yes" : "no",
+                        feed.lines().stream().filter(FeedControl.Line::heard).count()
+                            + " of "
+                            + feed.lines().size(),
+                        feed.nextMessage() - 1,
+                        feed.requests(),
+                        feed.lostMessages())));
   }
 
   private static void addMembers(Health health, List<String> lines) {

@@ -43,7 +43,44 @@ class VenueTableTest {
       report_tags = ["30"]
       """;
 
+  private static final String FEED =
+      """
+      [feed]
+      kind = "moldudp64"
+      north = { lines = ["233.252.0.1:26400", "233.252.0.2:26400"], interface = "eth1" }
+      south = { lines = ["192.0.2.7:26400"], rerequest = ["192.0.2.1:26401"] }
+      """;
+
   @TempDir Path directory;
+
+  @Test
+  void feedTakesThePlaceOfTheDataLogins() throws IOException {
+    ClusterConfig config = apply(TOML + FEED).config();
+
+    assertThat(config.venues().get(0).dataLogins()).isEmpty();
+    assertThat(config.feeds().get(0).symbols()).containsExactly("AAA", "7203");
+    assertThat(config.endpoints()).containsKeys("north.log/3", "south.log/3");
+    assertThat(ClusterFiles.read(directory.resolve("prod"))).isEqualTo(config);
+    assertThat(apply(TOML + FEED.replace("eth1", "eth2")).toRestart())
+        .containsExactly("north.log", "south.log");
+    assertThatThrownBy(() -> apply(TOML)).hasMessageContaining("[feed] cannot change");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          , interface = "eth1"|''|23: a multicast group needs interface
+          0.2:26400|0.1:26400|23: 233.252.0.1:26400 is listed twice
+          192.0.2.7:26400|feed.example:1|24: "feed.example:1" is not an IPv4 address and a port
+          192.0.2.1|233.252.0.9|24: a re-request server cannot be a multicast group
+          AAA|LONGER.THAN8|14: the symbol LONGER.THAN8 cannot be in an ITCH feed
+          """)
+  void mistakeInTheFeedIsRefusedAtItsLine(String right, String wrong, String error) {
+    assertThatThrownBy(() -> apply((TOML + FEED).replace(right, wrong)))
+        .hasMessageContaining(error);
+  }
 
   @Test
   void venueTakesThePlaceOfTheExchangeNode() throws IOException {

@@ -72,6 +72,7 @@ public final class DoctorCommand implements Callable<Integer> {
             .forEach(peer -> report(LinkCheck.of(config, name, peer, echo)));
       }
       VenueCheck.of(cluster.directory, config, name, identity).forEach(this::report);
+      FeedCheck.of(config, name).forEach(this::report);
     } catch (BadInputException | UncheckedIOException e) {
       report(Finding.fail(CertificateCheck.SUBJECT, Failures.reason(e)));
     }

@@ -1,0 +1,200 @@
+package dev.twinlane.feed;
+
+import dev.twinlane.fakes.FakeEndpoint;
+import dev.twinlane.fakes.World;
+import dev.twinlane.feed.book.ItchDecoder;
+import dev.twinlane.feed.mold.MoldPacket;
+import dev.twinlane.feed.mold.RecentMessages;
+import dev.twinlane.io.Agent;
+import dev.twinlane.io.Datagrams;
+import dev.twinlane.io.Environment;
+import dev.twinlane.io.Link;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import dev.twinlane.wire.Sequences;
+import dev.twinlane.wire.Settings;
+import dev.twinlane.wire.StreamMessage;
+import dev.twinlane.wire.StreamService;
+import dev.twinlane.wire.Topology;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Two handlers in a fake world, each with a lane, and a feed and a venue that a test directs. */
+final class Rig {
+  static final long MS = World.MILLISECOND_NS;
+  static final Topology TOPOLOGY =
+      new Topology(7, 1, List.of(Site.SOUTH), Settings.DEFAULTS).withFeed();
+  static final Datagrams.Place A = new Datagrams.Place("233.252.0.1", 1);
+  static final Datagrams.Place B = new Datagrams.Place("233.252.0.2", 1);
+  static final Datagrams.Place SERVER = new Datagrams.Place("192.0.2.1", 2);
+  static final FeedSettings.Access ACCESS =
+      new FeedSettings.Access(List.of(A, B), "eth0", List.of(SERVER));
+  private static final Datagrams.Place ASKERS = new Datagrams.Place("0.0.0.0", 0);
+
+  final World world;
+  final OrderFlow flow;
+  String session = "MONDAY    ";
+  RecentMessages messages = new RecentMessages(1 << 17);
+  List<Datagrams.Place> lines = ACCESS.lines();
+  boolean repeats = true;
+  int perStep = 4;
+  private final Map<Site, FakeEndpoint<FeedHandler>> handlers = new TreeMap<>();
+  private final Map<Site, FakeEndpoint<Lane>> lanes = new TreeMap<>();
+  private final List<StreamMessage.Hours> days = new ArrayList<>();
+  private final Venue venue;
+
+  Rig(long seed) {
+    world = new World(seed);
+    flow = new OrderFlow(seed, List.of("AAA", "OTHER", "BBB"), 60);
+    FeedSettings settings = new FeedSettings(ZoneOffset.UTC, List.of("AAA", "BBB"), ACCESS, ACCESS);
+    FakeEndpoint<Venue> exchange = world.start(Names.EXCHANGE, Venue::new);
+    for (Site site : Site.values()) {
+      String endpoint = TOPOLOGY.feedEndpoint(site);
+      handlers.put(
+          site, world.start(endpoint, own -> new FeedHandler(own, TOPOLOGY, site, settings, 2048)));
+      // On a node of its own, so that it outlives its handler.
+      lanes.put(
+          site,
+          world.start(Names.endpoint(Names.logNode(site, 2), 0), own -> new Lane(own, endpoint)));
+    }
+    world.runFor(MS);
+    venue = exchange.agent();
+    run(200);
+  }
+
+  Lane lane(Site site) {
+    return Objects.requireNonNull(lanes.get(site)).agent();
+  }
+
+  FeedControl.Status status(Site site) {
+    return Objects.requireNonNull(handlers.get(site)).agent().status();
+  }
+
+  void run(long ms) {
+    world.runFor(ms * MS);
+  }
+
+  long timeNs() {
+    return venue.environment.wallClockNs();
+  }
+
+  void open() {
+    days.add(new StreamMessage.Hours(days.size() + 1, timeNs(), StreamMessage.Hours.OPEN));
+  }
+
+  void close() {
+    StreamMessage.Hours today = days.remove(days.size() - 1);
+    days.add(new StreamMessage.Hours(today.day(), today.openNs(), timeNs()));
+    run(200);
+  }
+
+  /** Sends a packet with no message on line A. */
+  void sendHeader(String ofSession, long number, int count) {
+    venue.send(
+        A,
+        MoldPacket.start(ByteBuffer.allocate(MoldPacket.HEADER_BYTES), ofSession, number, count));
+  }
+
+  private final class Venue implements Agent {
+    private final Environment environment;
+    private final Datagrams socket;
+    private final Calendar calendar;
+    private long stepAtNs;
+
+    Venue(Environment environment) throws IOException {
+      this.environment = environment;
+      socket = environment.openDatagrams(SERVER, "", this::onRequest);
+      calendar = new Calendar(environment, days);
+      environment.network().listen(StreamMessage.FEED, any -> true, calendar);
+    }
+
+    @Override
+    public long poll(long nowNs) {
+      if (nowNs >= stepAtNs) {
+        stepAtNs = nowNs + 2 * MS;
+        long first = messages.next();
+        flow.writer.timeNs = environment.wallClockNs() % ItchDecoder.DAY_NS;
+        for (int i = 0; i < perStep; i++) {
+          flow.writeOne();
+        }
+        flow.writer.drainTo(messages);
+        lines.forEach(line -> send(line, packet(first, 100)));
+      }
+      return Math.min(stepAtNs, calendar.poll(nowNs));
+    }
+
+    private void onRequest(DirectBuffer buffer, int offset, int length) {
+      if (repeats && length == MoldPacket.HEADER_BYTES) {
+        send(
+            ASKERS,
+            packet(
+                buffer.getLong(offset + MoldPacket.NUMBER_AT, ByteOrder.BIG_ENDIAN),
+                buffer.getChar(offset + MoldPacket.COUNT_AT, ByteOrder.BIG_ENDIAN)));
+      }
+    }
+
+    private ByteBuffer packet(long from, int most) {
+      ByteBuffer packet = MoldPacket.start(ByteBuffer.allocate(1400), session, from, 0);
+      return packet.putShort(MoldPacket.COUNT_AT, (short) messages.copy(packet, from, most));
+    }
+
+    private void send(Datagrams.Place to, ByteBuffer packet) {
+      socket.send(to, new UnsafeBuffer(packet), 0, packet.position());
+    }
+  }
+
+  private static final class Calendar extends StreamService {
+    private final Environment environment;
+    private final List<StreamMessage.Hours> days;
+
+    Calendar(Environment environment, List<StreamMessage.Hours> days) {
+      super(Settings.DEFAULTS);
+      this.environment = environment;
+      this.days = days;
+    }
+
+    @Override
+    protected long published() {
+      return days.isEmpty() ? 0 : endOf(days.size());
+    }
+
+    @Override
+    protected boolean isCurrent() {
+      return true;
+    }
+
+    @Override
+    protected StreamMessage.Heartbeat heartbeat() {
+      return new StreamMessage.Heartbeat(
+          new StreamMessage.Source(1),
+          StreamMessage.Life.UNKNOWN,
+          environment.wallClockNs(),
+          published(),
+          false);
+    }
+
+    @Override
+    protected long endOf(int day) {
+      return Sequences.first(day) + 1;
+    }
+
+    @Override
+    protected long send(Link link, long sequence) {
+      throw new AssertionError("a handler subscribes to nothing");
+    }
+
+    @Override
+    protected void onOther(Link link, StreamMessage message) {
+      StreamMessage.CODEC.send(link, days.get(((StreamMessage.AskHours) message).day() - 1));
+    }
+  }
+}

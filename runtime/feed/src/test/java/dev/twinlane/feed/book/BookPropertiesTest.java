@@ -1,0 +1,53 @@
+package dev.twinlane.feed.book;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.api.TickKind;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+class BookPropertiesTest {
+  @Property(seed = "5", tries = 20)
+  void liveOrdersAgreeWithAMap(@ForAll long seed) {
+    Random random = new Random(seed);
+    LiveOrders orders = new LiveOrders();
+    Map<Long, Long> prices = new HashMap<>();
+    for (int step = 1; step <= 20_000; step++) {
+      long id = random.nextLong(4000) << (seed & 31);
+      long price = random.nextLong(1, 20);
+      int slot = orders.find(id);
+      assertThat(slot == LiveOrders.NONE ? null : (Long) orders.price(slot))
+          .isEqualTo(prices.get(id));
+      if (step % 500 == 0) {
+        orders.removeAll(1, price);
+        prices.values().removeIf(other -> other == price);
+      } else if (orders.add(id, 1, price, 5)) {
+        prices.put(id, price);
+      } else {
+        orders.reduce(slot, 5);
+        prices.remove(id);
+      }
+      assertThat(orders.count()).isEqualTo(prices.size());
+    }
+  }
+
+  @Property(seed = "6", tries = 30)
+  void aDeepLadderAgreesWithASortedMap(@ForAll long seed) {
+    Random random = new Random(seed);
+    Ladder ladder = new Ladder(0, TickKind.ASK, 0);
+    TreeMap<Long, Long> sizes = new TreeMap<>();
+    for (int step = 0; step < 2000 || !sizes.isEmpty(); step++) {
+      long price = step < 2000 ? random.nextLong(1, 200) : sizes.firstKey();
+      long held = sizes.getOrDefault(price, 0L);
+      long change = step >= 2000 || (held > 0 && random.nextBoolean()) ? -held : 1 + step % 7;
+      ladder.change(price, change);
+      sizes.compute(price, (key, size) -> held + change == 0 ? null : held + change);
+      assertThat(Map.entry(ladder.bestPrice(), ladder.bestSize()))
+          .isEqualTo(sizes.isEmpty() ? Map.entry(0L, 0L) : sizes.firstEntry());
+    }
+  }
+}
