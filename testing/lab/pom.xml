@@ -13,7 +13,6 @@
     <dependency>
       <groupId>com.paritytrading.nassau</groupId>
       <artifactId>nassau-core</artifactId>
-      <version>1.0.0</version>
     </dependency>
     <dependency>
       <groupId>dev.twinlane</groupId>

@@ -28,6 +28,7 @@ final class Lane implements Agent, LinkHandler {
   long timeNs;
   private final Environment environment;
   private long next;
+  private boolean echoed;
 
   Lane(Environment environment, String handler) {
     this.environment = environment;
@@ -39,6 +40,12 @@ final class Lane implements Agent, LinkHandler {
         .filter(entry -> entry.getValue().timeNs < endNs)
         .findFirst()
         .orElseThrow();
+  }
+
+  /** Pings, and returns whether an echo has come, and so all that was sent before it. */
+  boolean hasEcho() {
+    StreamMessage.CODEC.send(dialer.link(), new StreamMessage.Ping(0));
+    return echoed;
   }
 
   long unheardNs() {
@@ -76,6 +83,8 @@ final class Lane implements Agent, LinkHandler {
     StreamMessage message = StreamMessage.CODEC.decode(buffer, offset, length);
     if (message instanceof StreamMessage.Heartbeat heartbeat && heartbeat.next() <= next) {
       timeNs = heartbeat.timeNs();
+    } else if (message instanceof StreamMessage.Ping) {
+      echoed = true;
     } else if (message instanceof StreamMessage.Skip skip) {
       next = skip.to();
     } else if (message instanceof StreamMessage.Gap gap) {

@@ -152,7 +152,7 @@ final class Rig {
     }
   }
 
-  private static final class Calendar extends StreamService {
+  static final class Calendar extends StreamService {
     private final Environment environment;
     private final List<StreamMessage.Hours> days;
 

@@ -1,5 +1,6 @@
 package dev.twinlane.wire;
 
+import dev.twinlane.io.Agent;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.MalformedException;
@@ -12,7 +13,7 @@ import org.agrona.DirectBuffer;
  * Serves a stream to a site's lanes. It is silent unless it is current, so that the lanes of a site
  * that is cut off are led from the other.
  */
-public abstract class StreamService implements LinkHandler {
+public abstract class StreamService implements LinkHandler, Agent {
   private static final int FRAMES_PER_TURN = 512;
   private static final long BACKED_UP_BYTES = 4 << 20;
 
@@ -88,6 +89,7 @@ public abstract class StreamService implements LinkHandler {
   }
 
   /** Returns when it next has something to send. */
+  @Override
   public final long poll(long nowNs) {
     if (!isCurrent()) {
       return Long.MAX_VALUE;

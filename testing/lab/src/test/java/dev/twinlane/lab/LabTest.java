@@ -97,6 +97,21 @@ class LabTest {
   }
 
   @Test
+  void everyPromiseHoldsOnAnItchFeedThroughTheLossOfNorth() throws IOException {
+    Path out = directory.resolve("out");
+    Path file =
+        scenario(
+            "[exchange]\nfeed = 'moldudp64'\n[[faults]]\nat = '1s'\ndo = 'kill'\ntarget = 'north'\nfor = '2s'\n");
+
+    int exitCode = Lab.run(file, out, false, console);
+
+    assertThat(exitCode).as(output.toString(StandardCharsets.UTF_8)).isZero();
+    assertThat(Files.readAllLines(out.resolve("exchange.csv")))
+        .anyMatch(
+            row -> row.matches("\\d+,order,market-maker-\\d,\\d+,south,.*,tick,\\d+,accepted"));
+  }
+
+  @Test
   void withTwoLogNodesASiteOneChoiceSettlesASplit() throws IOException {
     Path out = directory.resolve("out");
     String text =
