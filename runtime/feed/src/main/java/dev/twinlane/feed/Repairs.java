@@ -71,7 +71,8 @@ final class Repairs implements Agent {
     if (nowNs < askAtNs) {
       return askAtNs;
     } else if (attempts >= MOST_ATTEMPTS && !twin.isAhead(nowNs) && lines.areAlive(nowNs)) {
-      giveUp(receiver.gapEnd());
+      // If each gap had a wait of its own, steady loss would put it ever further behind.
+      giveUp(receiver.lastGapEnd());
       return nowNs;
     }
     int count = (int) Math.min(receiver.gapEnd() - stuckAt, MoldPacket.END_OF_SESSION - 1);

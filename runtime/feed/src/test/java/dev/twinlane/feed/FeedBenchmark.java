@@ -61,6 +61,7 @@ public final class FeedBenchmark implements Link {
     Tape tape = new Tape(2 * FeedHandler.KEPT_MESSAGES);
     MoldReceiver receiver =
         new MoldReceiver(FeedHandler.KEPT_MESSAGES, new Ticker(environment, settings, tape));
+    receiver.moveTo(SESSION, 1);
     long next = 0;
     long ticks = 0;
     long startNs = System.nanoTime();

@@ -194,6 +194,19 @@ class FeedHandlerTest {
   }
 
   @Test
+  void manyGapsShareOneWait() {
+    rig.repeats = false;
+    for (int gap = 0; gap < 20; gap++) {
+      blackOut(4);
+      rig.run(20);
+    }
+    rig.run(1000);
+
+    assertThat(rig.status(NORTH).missing()).isZero();
+    closeAndExpect("open", "gap", "close");
+  }
+
+  @Test
   void executionsGoByReferenceAndABadMessageIsPassedOver() {
     rig.perStep = 0;
     rig.flow

@@ -52,7 +52,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A handler on real sockets, against Nassau's servers. Each line loses packets, and both some. */
 class NassauTest {
-  private static final long PATIENCE_SECONDS = 60;
+  private static final long PATIENCE_SECONDS = 30;
   private static final String HANDLER = Rig.TOPOLOGY.feedEndpoint(Site.NORTH);
   private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
 

@@ -114,7 +114,6 @@ final class Rig {
       this.environment = environment;
       socket = environment.openDatagrams(SERVER, "", this::onRequest);
       calendar = new Calendar(environment, days);
-      environment.network().listen(StreamMessage.FEED, any -> true, calendar);
     }
 
     @Override
@@ -160,6 +159,7 @@ final class Rig {
       super(Settings.DEFAULTS);
       this.environment = environment;
       this.days = days;
+      environment.network().listen(StreamMessage.FEED, any -> true, this);
     }
 
     @Override

@@ -4,6 +4,7 @@ import dev.twinlane.io.Datagrams;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.agrona.DirectBuffer;
@@ -90,6 +91,17 @@ public final class MoldReceiver {
   /** Returns the number at which the present gap ends. */
   public long gapEnd() {
     return waiting.isEmpty() ? published : waiting.firstKey();
+  }
+
+  /** Returns the number from which no message is missing. */
+  public long lastGapEnd() {
+    long start = next();
+    long end = next();
+    for (Map.Entry<Long, byte[]> one : waiting.entrySet()) {
+      start = one.getKey() > end ? one.getKey() : start;
+      end = Math.max(end, one.getKey() + MoldPacket.messages(ByteBuffer.wrap(one.getValue())));
+    }
+    return end < published ? published : start;
   }
 
   public Verdict take(DirectBuffer buffer, int offset, int length) {
