@@ -190,7 +190,9 @@ public final class Books {
   }
 
   private void publish(Ladder ladder) {
-    tops.get(ladder.number)
-        .set(timeNs, ladder.kind, ladder.bestPrice(), (double) ladder.bestSize());
+    if (ladder.takeBestMoved()) {
+      tops.get(ladder.number)
+          .set(timeNs, ladder.kind, ladder.bestPrice(), (double) ladder.bestSize());
+    }
   }
 }
