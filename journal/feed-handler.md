@@ -1,0 +1,48 @@
+# The feed handler
+
+## The problem
+
+FIX market data goes through the gateway's log, so each tick costs a commit: at 200,000 ticks a second the median order took 27 to 41 ms ([cost of the fixes](cost-of-the-fixes.md)).
+An exchange's own feed needs no commit if both sites make the same numbered ticks from it. They must, since a new leader goes on from the log's cursor, and a batch only names its ticks to the other site.
+
+## Numbering ticks
+
+All of these were weighed on paper, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| A multiple of the message's number | About one message in six gives a tick, and a run needs consecutive numbers. |
+| A count that jumps to eight times the message's number every ten seconds | It exists so that a restarted handler can join. But that handler needs its twin's books anyway, and the count can come with them. A new session would also send the numbers back. |
+| **A count that leaps to the next message's time, over 32 ns,** at a session's start and after a loss | |
+
+Time rises across sessions and days, so one rule covers all three. The price is that a gap's width means nothing, so a loss is told as a `Skip` and a gap of one.
+
+The number of the last leap is a handler's *lineage*. Twins tell each other theirs every 5 ms. If they differ for 40 tellings, the later one wins, because a lane's cursor cannot go back.
+If the loser has the older books, it leaps past the winner instead, which then takes those books. So a site that lost messages in a split does not spoil the other's books.
+
+## Days
+
+ITCH's system events could open and close the day, but a lane needs ticks and reports in the same numbered days, and the gateway owns those. So the handler asks the venue's endpoint for each day's `Hours`,
+and cuts its ticks by their times. The open and the close have fixed numbers. A site that hears of the close late may serve a few more ticks than the other, which is harmless, since the log says what happened.
+A quiet feed's time is the venue's less 50 ms, and not the wall clock's, which only picks the date.
+
+## After a loss
+
+Keeping the books would show an order whose delete was lost as the best price all day, perhaps crossed. Emptying them shows only orders that exist. They are emptied, halts are kept, and an alert stays up.
+
+## Nassau
+
+The plan was to take the framing from Nassau. Its client owns a `DatagramChannel`, which the fakes cannot replace. It also checks no session and drops what lies beyond a gap, and its constants are private to its package.
+So `MoldPacket` reads the 20-byte header, and Nassau is the independent peer: the lab and `NassauTest` publish with its servers.
+
+## What failed
+
+- **A lane starved once both handlers had forgotten a leap.** Four of the first 400 seeds showed it: handlers gave up a gap, restarted, and then got the whole session, which put their numbers below the lane's cursor.
+  A lane that stays ahead of a healthy handler for 0.5 s now makes it leap. 1,200 seeds then held.
+- **Each gap had its own second of patience.** On real processes, with no re-request server, one site dead and every seventh packet lost, the other fell 30 s behind in 35 s. The seeds missed it because they all end by
+  restoring the server. All known gaps are now given up together.
+- The seeded test first demanded the same last tick at both sites. It now compares up to the close, for the reason under Days.
+- The benchmark first showed 100 million messages a second and no ticks: it had named no session.
+
+## Speed
+
