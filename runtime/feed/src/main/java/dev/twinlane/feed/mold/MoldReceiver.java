@@ -156,7 +156,7 @@ public final class MoldReceiver {
     for (long number = MoldPacket.number(whole); next() < end; number++) {
       int length = whole.getChar(at);
       if (number == next()) {
-        recent.add(whole.array(), at, Short.BYTES + length);
+        recent.add(whole.array(), whole.arrayOffset() + at, Short.BYTES + length);
         listener.onMessage(whole, at + Short.BYTES, length);
       }
       at += Short.BYTES + length;
