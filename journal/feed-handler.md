@@ -46,3 +46,13 @@ So `MoldPacket` reads the 20-byte header, and Nassau is the independent peer: th
 
 ## Speed
 
+`FeedBenchmark` times one thread from packets of both lines to encoded runs of ticks, without sockets or TLS. It plays 20 million generated messages, from a new seed each run, under the nodes' options for traps and inlining.
+The two versions ran alternately on an idle AMD EPYC, three runs each with three rounds a run. The host withheld 0.02 to 1.84 s a run. Figures are million messages a second: the median, and the range.
+
+| | 500 symbols, up to 100,000 orders | 8,000 symbols, up to 2,000,000 orders |
+|---|---|---|
+| As it is | 5.76 (4.88 to 6.20) | 3.33 (2.85 to 4.39) |
+| Leaving a book's top alone unless its best level moved | 4.72 (4.36 to 6.58) | 2.76 (2.71 to 3.15) |
+
+The guess was that the top's two cache lines cost much. Skipping them was slower, so that change was reverted.
+The goal of 5 million is met for 500 symbols, and missed for a whole market. The cost of the sockets has not been measured.

@@ -190,9 +190,7 @@ public final class Books {
   }
 
   private void publish(Ladder ladder) {
-    if (ladder.takeBestMoved()) {
-      tops.get(ladder.number)
-          .set(timeNs, ladder.kind, ladder.bestPrice(), (double) ladder.bestSize());
-    }
+    tops.get(ladder.number)
+        .set(timeNs, ladder.kind, ladder.bestPrice(), (double) ladder.bestSize());
   }
 }

@@ -28,20 +28,12 @@ public final class Ladder {
   private int deferredEnd;
   private long bestKey;
   private long bestSize;
-  private boolean bestMoved;
 
   Ladder(int symbol, TickKind kind, int number) {
     this.symbol = symbol;
     this.kind = kind;
     this.number = number;
     sign = kind == TickKind.BID ? 1 : -1;
-  }
-
-  /** Returns whether the best level may have changed since the last call. */
-  boolean takeBestMoved() {
-    boolean moved = bestMoved;
-    bestMoved = false;
-    return moved;
   }
 
   long bestPrice() {
@@ -60,7 +52,6 @@ public final class Ladder {
   /** Adds to the size at a price, or takes from it. A level lasts while it has a size. */
   void change(long price, long size) {
     long key = sign * price;
-    bestMoved |= bestSize == 0 || key >= bestKey;
     if (bestSize == 0 || key > bestKey) {
       if (bestSize != 0) {
         defer(bestKey, bestSize);
