@@ -41,6 +41,7 @@ So `MoldPacket` reads the 20-byte header, and Nassau is the independent peer: th
   A lane that stays ahead of a healthy handler for 0.5 s now makes it leap. 1,200 seeds then held.
 - **Each gap had its own second of patience.** On real processes, with no re-request server, one site dead and every seventh packet lost, the other fell 30 s behind in 35 s. The seeds missed it because they all end by
   restoring the server. All known gaps are now given up together.
+- **The twin was asked again at every answer of the re-request server.** After a pause of 3 s at 60,000 ticks a second, its answers overflowed the link's 64 MiB. One request is now under way at a time.
 - The seeded test first demanded the same last tick at both sites. It now compares up to the close, for the reason under Days.
 - The benchmark first showed 100 million messages a second and no ticks: it had named no session.
 

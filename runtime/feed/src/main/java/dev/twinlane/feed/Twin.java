@@ -31,6 +31,7 @@ final class Twin implements LinkHandler, Agent {
   private TwinMessage.@Nullable Standing standing;
   private int disagreements;
   private boolean differsInSettings;
+  private boolean asking;
   private boolean fetching;
   private @Nullable ByteBuffer books;
   private long joinedNs;
@@ -65,8 +66,12 @@ final class Twin implements LinkHandler, Agent {
     return joinedNs != 0 && nowNs - joinedNs < SILENT_NS && isHeard(nowNs);
   }
 
+  /** Asks unless an answer is under way, since one holds as much as 45 of a re-request server. */
   void ask(long from, int count) {
-    TwinMessage.CODEC.send(dialer.link(), new TwinMessage.AskMessages(from, count));
+    if (!asking) {
+      asking = true;
+      TwinMessage.CODEC.send(dialer.link(), new TwinMessage.AskMessages(from, count));
+    }
   }
 
   @Override
@@ -86,6 +91,7 @@ final class Twin implements LinkHandler, Agent {
         environment.alarm("the other site's feed has other symbols or another time zone");
       }
     } else if (message instanceof TwinMessage.Messages repeated) {
+      asking = false;
       MalformedException.check(
           repeated.packet().length <= Datagrams.MAX_BYTES, "a packet is too long");
       receiver.take(new UnsafeBuffer(repeated.packet()), 0, repeated.packet().length);
@@ -97,6 +103,7 @@ final class Twin implements LinkHandler, Agent {
   @Override
   public void onClose(Link link) {
     standing = null;
+    asking = false;
     fetching = false;
     books = null;
     differsInSettings = false;

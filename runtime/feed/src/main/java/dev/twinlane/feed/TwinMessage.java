@@ -19,7 +19,7 @@ sealed interface TwinMessage {
   @Tag(2)
   record AskMessages(long from, int count) implements TwinMessage {}
 
-  /** A MoldUDP64 packet. */
+  /** A MoldUDP64 packet, or no bytes if it lacks the first message asked for. */
   @Tag(3)
   record Messages(byte[] packet) implements TwinMessage {}
 

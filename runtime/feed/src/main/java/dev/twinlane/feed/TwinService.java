@@ -52,10 +52,10 @@ final class TwinService implements LinkHandler, Agent {
   public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
     TwinMessage message = TwinMessage.CODEC.decode(buffer, offset, length);
     if (message instanceof TwinMessage.AskMessages ask) {
-      if (ask.from() >= receiver.oldestKept() && ask.from() < receiver.next()) {
-        TwinMessage.CODEC.send(
-            link, new TwinMessage.Messages(receiver.repeat(ask.from(), ask.count())));
-      }
+      boolean kept = ask.from() >= receiver.oldestKept() && ask.from() < receiver.next();
+      TwinMessage.CODEC.send(
+          link,
+          new TwinMessage.Messages(kept ? receiver.repeat(ask.from(), ask.count()) : new byte[0]));
     } else if (message instanceof TwinMessage.AskBooks) {
       Copy sent = copy != null ? copy : new Copy(standing(), ByteBuffer.wrap(ticker.saveBooks()));
       byte[] part = new byte[Math.min(PART_BYTES, sent.books.remaining())];

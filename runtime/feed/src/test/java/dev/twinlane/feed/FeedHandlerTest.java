@@ -5,6 +5,7 @@ import static dev.twinlane.io.Site.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.api.TickKind;
+import dev.twinlane.fakes.Observer;
 import dev.twinlane.feed.book.Books;
 import dev.twinlane.feed.book.ItchDecoder;
 import dev.twinlane.feed.book.TickSink;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -204,6 +206,25 @@ class FeedHandlerTest {
 
     assertThat(rig.status(NORTH).missing()).isZero();
     closeAndExpect("open", "gap", "close");
+  }
+
+  @Test
+  void aFarTwinIsNotAskedAgainAtEachAnswerOfANearServer() {
+    rig.world.network().delay("north.log", "south.log", 30 * Rig.MS, 0);
+    List<TwinMessage> sent = new ArrayList<>();
+    rig.world.observe(
+        new Observer() {
+          @Override
+          public void onSend(Route route, DirectBuffer buffer, int offset, int length) {
+            if (route.service().equals(TwinMessage.SERVICE)) {
+              sent.add(TwinMessage.CODEC.decode(buffer, offset, length));
+            }
+          }
+        });
+    blackOut(300);
+    rig.run(100);
+
+    assertThat(sent).filteredOn(TwinMessage.AskMessages.class::isInstance).hasSize(2);
   }
 
   @Test
