@@ -22,6 +22,7 @@
     <module>runtime/trail</module>
     <module>runtime/adapter</module>
     <module>runtime/gateway</module>
+    <module>runtime/feed</module>
     <module>runtime/state</module>
     <module>runtime/engine</module>
     <module>runtime/node</module>
@@ -56,6 +57,11 @@
 
   <dependencyManagement>
     <dependencies>
+      <dependency>
+        <groupId>com.paritytrading.nassau</groupId>
+        <artifactId>nassau-core</artifactId>
+        <version>1.0.0</version>
+      </dependency>
       <dependency>
         <groupId>io.netty</groupId>
         <artifactId>netty-bom</artifactId>

@@ -23,6 +23,7 @@ import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
+import dev.twinlane.feed.FeedSettings;
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.host.Failures;
 import dev.twinlane.io.BadInputException;
@@ -48,6 +49,7 @@ public final class Json {
   public static final String EMPTY_LIST = "empty list";
 
   private static final String NO_GATEWAY = "no gateway";
+  private static final String NO_FEED_HANDLER = "no feed handler";
 
   private static final JsonMapper MAPPER =
       JsonMapper.builder()
@@ -62,6 +64,7 @@ public final class Json {
               new InjectableValues.Std()
                   .addValue(WHOLE_DISK, Settings.WHOLE_DISK)
                   .addValue(NO_GATEWAY, false)
+                  .addValue(NO_FEED_HANDLER, false)
                   .addValue(EMPTY_LIST, List.of()))
           .enable(SerializationFeature.INDENT_OUTPUT)
           .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
@@ -91,12 +94,18 @@ public final class Json {
   interface AddedTopology {
     @JacksonInject(value = NO_GATEWAY, useInput = OptBoolean.TRUE)
     boolean hasGateway();
+
+    @JacksonInject(value = NO_FEED_HANDLER, useInput = OptBoolean.TRUE)
+    boolean hasFeed();
   }
 
   /** Likewise. */
   interface AddedConfig {
     @JacksonInject(value = EMPTY_LIST, useInput = OptBoolean.TRUE)
     List<FixSettings> venues();
+
+    @JacksonInject(value = EMPTY_LIST, useInput = OptBoolean.TRUE)
+    List<FeedSettings> feeds();
   }
 
   private Json() {}
