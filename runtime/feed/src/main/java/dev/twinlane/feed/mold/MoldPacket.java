@@ -29,7 +29,8 @@ public final class MoldPacket {
   }
 
   static String session(ByteBuffer packet) {
-    return new String(packet.array(), 0, SESSION_BYTES, StandardCharsets.ISO_8859_1);
+    return new String(
+        packet.array(), packet.arrayOffset(), SESSION_BYTES, StandardCharsets.ISO_8859_1);
   }
 
   static long number(ByteBuffer packet) {
