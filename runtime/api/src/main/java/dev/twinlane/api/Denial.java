@@ -38,7 +38,7 @@ public enum Denial {
   OPEN_ORDERS,
   /** Too many requests await their outcome. */
   OUTBOX_FULL,
-  /** One tick, report or clock entry can cause 256 requests at most. */
+  /** One tick, report or clock entry can cause 4,096 requests at most. */
   EVENT_FULL,
   /** The order to cancel or replace is not open. */
   UNKNOWN_ORDER,

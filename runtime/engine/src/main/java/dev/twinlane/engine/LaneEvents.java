@@ -10,7 +10,6 @@ import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.FeedSilence;
 import dev.twinlane.wire.LimitEntry;
 import dev.twinlane.wire.Order;
-import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.ReportsLate;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.SignalEntry;
@@ -180,14 +179,14 @@ final class LaneEvents {
 
   /** Has the orders that are open now cancelled, from the next clock entry on. */
   void cancelOrders() {
-    fields.raise(Field.CANCEL_BELOW_ID, OrderIds.of(runner.cursor().position, 0));
+    fields.raise(Field.CANCEL_BELOW_ID, fields.firstIdAt(runner.cursor().position));
     hasChores = true;
   }
 
   /** Nobody looks after a faulted strategy's orders, even those that this entry has caused. */
   void cancelIfFaulted() {
     if (runner.isFaulted() && fields.follows(Rule.FAULT_CANCELS_AND_KEEPS_REPORTS)) {
-      fields.set(Field.CANCEL_BELOW_ID, OrderIds.of(runner.cursor().position + 1, 0));
+      fields.set(Field.CANCEL_BELOW_ID, fields.firstIdAt(runner.cursor().position + 1));
       hasChores = true;
     }
   }
@@ -263,7 +262,7 @@ final class LaneEvents {
    */
   private boolean tellMissedReports() {
     MissedReports missed = ledger.missed;
-    long lastId = OrderIds.of(runner.cursor().position, REQUESTS_IN_CATCHING_UP - 1);
+    long lastId = fields.firstIdAt(runner.cursor().position) + REQUESTS_IN_CATCHING_UP - 1;
     while (!runner.isFaulted() && !runner.isWaiting() && !missed.isEmpty()) {
       if (fields.get(Field.LAST_SAVED_ID) >= lastId
           || ledger.restraints.isPaused()

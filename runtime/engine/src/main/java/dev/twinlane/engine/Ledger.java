@@ -15,6 +15,7 @@ import dev.twinlane.engine.orders.Positions;
 import dev.twinlane.engine.orders.RecentFills;
 import dev.twinlane.engine.orders.ShareCheck;
 import dev.twinlane.engine.orders.Shares;
+import dev.twinlane.engine.orders.SortedRows;
 import dev.twinlane.state.Memory;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
@@ -77,7 +78,8 @@ public final class Ledger {
     prices = new MarketPrices(take(symbols), quotes, priceTimes, positions, fields);
     intents =
         new Intents(take(Intents.words(limits.outboxIntents())), deployment.strategy(), fields);
-    orders = new OpenOrders(take(OpenOrders.words(limits.openOrders())), positions);
+    orders =
+        new OpenOrders(take(OpenOrders.words(limits.openOrders())), limits.openOrders(), positions);
     groupTable = new GroupTable(legs, orders, fields);
     restraints = new Restraints(fields);
     hedgeCheck = new HedgeCheck(this);
@@ -85,6 +87,11 @@ public final class Ledger {
     shareCheck = new ShareCheck(this, takeFromTail(ShareCheck.WORDS));
     demand = new Demand(this);
     subscription.parameterUse.refuseLateReadsWhile(() -> fields.follows(Rule.EXACT_PARAMETERS));
+  }
+
+  /** Lets the present event make so many more writes. */
+  public void excuseWrites(int count) {
+    memory.excuseWrites(count);
   }
 
   public Groups groups() {
@@ -124,13 +131,29 @@ public final class Ledger {
   }
 
   /**
-   * Fills a zeroed ledger from one with the same limits and no other symbols, which must lie in the
+   * Fills a zeroed ledger from one with no more room and no other symbols, which must lie in the
    * memory that this one is filled from.
    */
   void copyFrom(Ledger other) {
-    for (int i = 0; i < regions.size(); i++) {
-      regions.get(i).copyColumn(0, 1, other.regions.get(i), 0, 1);
+    Set<Region> grown = new HashSet<>();
+    for (int i = 0; i < tables().size(); i++) {
+      SortedRows table = tables().get(i);
+      SortedRows old = other.tables().get(i);
+      if (table.words.length() != old.words.length()) {
+        table.copyFrom(old);
+        grown.add(table.words);
+      }
     }
+    for (int i = 0; i < regions.size(); i++) {
+      if (!grown.contains(regions.get(i))) {
+        regions.get(i).copyColumn(0, 1, other.regions.get(i), 0, 1);
+      }
+    }
+  }
+
+  /** Their sizes follow from the room for orders. */
+  private List<SortedRows> tables() {
+    return List.of(intents.rows, orders.rows, groupTable.rows, missed.rows, recentFills.rows);
   }
 
   /** Follows a version of the rules from here on, unless it follows a later one. */

@@ -1,5 +1,6 @@
 package dev.twinlane.engine;
 
+import dev.twinlane.wire.OrderIds;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -171,5 +172,12 @@ public final class ReplicaFields {
       view.putLong(words.get(first + i));
     }
     return new String(bytes, StandardCharsets.UTF_8).trim();
+  }
+
+  /** Returns the ID of the first intent that the entry at a position causes. */
+  public long firstIdAt(long position) {
+    return follows(Rule.MANY_REQUESTS_AT_ONCE)
+        ? OrderIds.of(position, 0)
+        : OrderIds.former(position, 0);
   }
 }

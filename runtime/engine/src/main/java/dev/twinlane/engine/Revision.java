@@ -84,6 +84,7 @@ final class Revision {
   private boolean tryInPlace() {
     if (next.stateBytes() != old.deployment().stateBytes()
         || next.symbols().length != old.deployment().symbols().length
+        || Ledger.tailBytes(next) != Ledger.tailBytes(old.deployment())
         || Ledger.headBytes(next) != Ledger.headBytes(old.deployment())) {
       return false;
     }

@@ -59,6 +59,8 @@ public enum Rule {
   EXACT_BOOKS(2),
   /** With no fresh price, what is not being closed yet can be closed, if need be by its cost. */
   CLOSING_WITHOUT_PRICES(2),
+  /** One entry may cause thousands of requests, for which order IDs have room. */
+  MANY_REQUESTS_AT_ONCE(3),
   /** The time of each symbol's last price is part of the state. */
   PRICE_TIMES(3),
   /** A fault cancels the open orders, and reports are kept until the strategy can hear them. */

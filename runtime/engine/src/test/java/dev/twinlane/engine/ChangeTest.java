@@ -431,7 +431,7 @@ class ChangeTest implements Replayer.Listener {
     intents.clear();
     change(Action.CANCEL_ORDERS, draft -> {});
     apply(new Entry.Clock(4_000, 0, 0));
-    assertThat(intents).hasSize(OrderIds.MAX_ORDINALS);
+    assertThat(intents).hasSize(OrderIds.FORMER_ORDINALS);
     replayer.apply(log.report(Report.Type.REJECTED, intents.get(0), 0, 0, 10), 0);
     apply(new Entry.Clock(4_500, 0, 0));
 

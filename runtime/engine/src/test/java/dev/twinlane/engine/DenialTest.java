@@ -8,6 +8,7 @@ import dev.twinlane.api.Receipt;
 import dev.twinlane.api.Side;
 import dev.twinlane.api.Strategy;
 import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Guards;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Report;
@@ -108,8 +109,11 @@ class DenialTest {
 
   @Test
   void oneEntryCausesNoMoreIntentsThanItHasOrdinals() {
-    Rig roomy = new Rig();
-    assertThat(repeatUntilDenied(roomy, Denial.EVENT_FULL, c -> c.buy(0, 1, 5))).isEqualTo(256);
+    Rig roomy =
+        new Rig(
+            Deployment.Limits.DEFAULTS.withRoomFor(16_384),
+            Guards.DEFAULTS.withBand(Guards.MOST_BPS).withRates(5000, 1));
+    assertThat(repeatUntilDenied(roomy, Denial.EVENT_FULL, c -> c.buy(0, 1, 5))).isEqualTo(4096);
     assertThat(roomy.buy(1).id).isEqualTo(OrderIds.of(roomy.log.position, 0));
   }
 

@@ -51,7 +51,12 @@ public record Deployment(
     @Since(2) Instruments instruments,
     @Since(3) int series,
     @Since(4) long maxPositionValue) {
+  /** The cluster version from which a running strategy can get more room for orders. */
+  public static final int ROOM_GROWS_SINCE = 3;
+
   private static final Codec<Deployment> CODEC = Codec.of(Deployment.class);
+  private static final long LIGHT_STATE_BYTES = 8 << 20;
+  private static final int LIGHT_SYMBOLS = 16;
 
   public Deployment {
     if (!instruments.isEmpty() && instruments.size() != symbols.length) {
@@ -162,9 +167,9 @@ public record Deployment(
         || home != before.home
         || series != before.series) {
       problem = "its number, name, lane, home and order IDs are fixed";
-    } else if (limits.openOrders != before.limits.openOrders
-        || limits.outboxIntents != before.limits.outboxIntents) {
-      problem = "its room for open orders and intents is fixed";
+    } else if (limits.openOrders < before.limits.openOrders
+        || limits.outboxIntents < before.limits.outboxIntents) {
+      problem = "its room for " + before.limits.openOrders + " open orders can only grow";
     } else if (symbols.length < before.symbols.length
         || !Arrays.equals(Arrays.copyOf(symbols, before.symbols.length), before.symbols)) {
       problem = "its symbols must keep their order";
@@ -193,6 +198,16 @@ public record Deployment(
     return chosen
         ? this
         : with(draft -> draft.maxPositionValue = limits.guards.usualPositionValue());
+  }
+
+  /**
+   * Gives a new deployment the usual room for orders. That takes about 4 MB, which thousands of
+   * light strategies could not afford, so one with little state and few symbols keeps what it has.
+   */
+  public Deployment withUsualRoom() {
+    return stateBytes < LIGHT_STATE_BYTES && symbols.length < LIGHT_SYMBOLS
+        ? this
+        : with(draft -> draft.limits = limits.withRoomFor(Limits.USUAL_OPEN_ORDERS));
   }
 
   public Deployment withWorker(int other) {
@@ -257,6 +272,8 @@ public record Deployment(
       long steps,
       Guards guards) {
     public static final long USUAL_STEPS = 250_000;
+    public static final int USUAL_OPEN_ORDERS = 16_384;
+    public static final int MOST_OPEN_ORDERS = 65_536;
 
     public static final Limits DEFAULTS =
         new Limits(500_000_000, 1_000_000, 100_000_000, 1024, 1024);
@@ -271,6 +288,12 @@ public record Deployment(
           outboxIntents,
           USUAL_STEPS,
           Guards.DEFAULTS);
+    }
+
+    /** The outbox grows with the open orders, so that half of them can be changed at once. */
+    public Limits withRoomFor(int orders) {
+      int intents = orders == openOrders ? outboxIntents : Math.max(outboxIntents, orders / 2);
+      return new Limits(maxAgeNs, maxOrderQuantity, maxPosition, orders, intents, steps, guards);
     }
 
     public Limits with(Guards other) {

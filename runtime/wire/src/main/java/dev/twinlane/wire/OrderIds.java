@@ -11,7 +11,7 @@ import java.security.SecureRandom;
  * that is founded anew, on emptied disks, repeats lanes, numbers and positions, but not that.
  */
 public final class OrderIds {
-  public static final int MAX_ORDINALS = 256;
+  public static final int MAX_ORDINALS = 4096;
   public static final int MAX_LANES = 62;
   public static final int MAX_STRATEGIES = 62 * 62 * 62;
   public static final int CLUSTER_IDS = 62 * 62 * 62 * 62 * 62;
@@ -21,6 +21,11 @@ public final class OrderIds {
       "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz";
 
   private static final int LENGTH = 20;
+
+  /** Rules before version 3 allowed this many ordinals, in IDs that lie below {@link #LEAST}. */
+  public static final int FORMER_ORDINALS = 256;
+
+  private static final long LEAST = 1L << 60;
 
   private OrderIds() {}
 
@@ -32,15 +37,20 @@ public final class OrderIds {
   }
 
   public static long of(long position, int ordinal) {
-    return position * MAX_ORDINALS + ordinal;
+    return LEAST + position * MAX_ORDINALS + ordinal;
+  }
+
+  /** Returns an ID as rules before version 3 made it. */
+  public static long former(long position, int ordinal) {
+    return position * FORMER_ORDINALS + ordinal;
   }
 
   public static long position(long id) {
-    return id / MAX_ORDINALS;
+    return id < LEAST ? id / FORMER_ORDINALS : (id - LEAST) / MAX_ORDINALS;
   }
 
   public static int ordinal(long id) {
-    return (int) (id % MAX_ORDINALS);
+    return (int) (id < LEAST ? id % FORMER_ORDINALS : id % MAX_ORDINALS);
   }
 
   /** Returns the 20-character client order ID that a venue sees. */

@@ -15,7 +15,7 @@ import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.LongRange;
 
 class OrderIdsTest {
-  private static final long MAX_POSITION = Long.MAX_VALUE / OrderIds.MAX_ORDINALS - 1;
+  private static final long MAX_POSITION = 1_900_000_000_000_000L;
 
   @Property(seed = "1")
   void anIdGivesBackItsPartsAndGrowsInLogOrder(

@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -439,6 +440,7 @@ public final class Harness implements AutoCloseable {
 
     private long maxQuantity = Deployment.Limits.DEFAULTS.maxOrderQuantity();
     private long maxPositionValue;
+    private UnaryOperator<Deployment> room = Deployment::withUsualRoom;
     private Guards guards = Guards.DEFAULTS;
     private long maxSteps = Deployment.Limits.DEFAULTS.steps();
 
@@ -492,6 +494,11 @@ public final class Harness implements AutoCloseable {
       return this;
     }
 
+    public Builder maxOpenOrders(int orders) {
+      room = first -> first.with(draft -> draft.limits = draft.limits.withRoomFor(orders));
+      return this;
+    }
+
     public Builder maxQuantity(long shares) {
       maxQuantity = shares;
       return this;
@@ -528,22 +535,23 @@ public final class Harness implements AutoCloseable {
     private Deployment deployment() {
       Deployment.Limits usual = Deployment.Limits.DEFAULTS;
       List<Instrument> instruments = List.copyOf(symbols.values());
-      return LocalLane.deployment(
-              type.getName(),
-              parameters,
-              IntStream.range(0, symbols.size()).toArray(),
-              stateBytes,
-              new Deployment.Limits(
-                  usual.maxAgeNs(),
-                  maxQuantity,
-                  maxPosition,
-                  usual.openOrders(),
-                  usual.outboxIntents(),
-                  maxSteps,
-                  guards))
-          .with(draft -> draft.describeSymbols(symbol -> Optional.of(instruments.get(symbol))))
-          .with(draft -> draft.maxPositionValue = maxPositionValue)
-          .withUsualPositionLimit();
+      return room.apply(
+          LocalLane.deployment(
+                  type.getName(),
+                  parameters,
+                  IntStream.range(0, symbols.size()).toArray(),
+                  stateBytes,
+                  new Deployment.Limits(
+                      usual.maxAgeNs(),
+                      maxQuantity,
+                      maxPosition,
+                      usual.openOrders(),
+                      usual.outboxIntents(),
+                      maxSteps,
+                      guards))
+              .with(draft -> draft.describeSymbols(symbol -> Optional.of(instruments.get(symbol))))
+              .with(draft -> draft.maxPositionValue = maxPositionValue)
+              .withUsualPositionLimit());
     }
   }
 }

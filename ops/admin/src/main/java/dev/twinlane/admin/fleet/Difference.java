@@ -104,6 +104,11 @@ record Difference(
         // An earlier release deployed it, which set no such limit.
         first = first.with(draft -> draft.maxPositionValue = 0);
       }
+      if (!spec.limits().containsKey(Limit.MAX_OPEN_ORDERS.key())
+          && first.limits().equals(running.withUsualRoom().limits())) {
+        // Likewise, with less room for orders.
+        first = first.with(draft -> draft.limits = running.limits());
+      }
       if (running.retired()) {
         throw new BadInputException(Spec.RETIRED);
       } else if (now.changes() > 0 && !first.isSameAs(running.withWorker(worker))) {

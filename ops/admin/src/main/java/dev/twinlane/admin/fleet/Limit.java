@@ -24,7 +24,8 @@ public enum Limit {
   PRICE_BAND_BPS(Guards.MOST_BPS, 1),
   MAX_ORDER_RATE(Guards.MOST_A_SECOND, 1),
   RUNAWAY_DENIALS(Guards.MOST_A_SECOND, 1),
-  MAX_POSITION_VALUE(2 * Guards.MOST_NOTIONAL, 1);
+  MAX_POSITION_VALUE(2 * Guards.MOST_NOTIONAL, 1),
+  MAX_OPEN_ORDERS(Limits.MOST_OPEN_ORDERS, 1);
 
   public static final long USUAL_STATE_MB = 8;
 
@@ -71,19 +72,26 @@ public enum Limit {
           draft.stateBytes = next.applyAsLong(STATE_MB);
           draft.limits =
               new Limits(
-                  next.applyAsLong(MAX_AGE_MS),
-                  next.applyAsLong(MAX_QUANTITY),
-                  next.applyAsLong(MAX_POSITION),
-                  old.limits().openOrders(),
-                  old.limits().outboxIntents(),
-                  next.applyAsLong(MAX_STEPS),
-                  new Guards(
-                      next.applyAsLong(MAX_NOTIONAL),
-                      next.applyAsLong(PRICE_BAND_BPS),
-                      next.applyAsLong(MAX_ORDER_RATE),
-                      next.applyAsLong(RUNAWAY_DENIALS)));
+                      next.applyAsLong(MAX_AGE_MS),
+                      next.applyAsLong(MAX_QUANTITY),
+                      next.applyAsLong(MAX_POSITION),
+                      old.limits().openOrders(),
+                      old.limits().outboxIntents(),
+                      next.applyAsLong(MAX_STEPS),
+                      new Guards(
+                          next.applyAsLong(MAX_NOTIONAL),
+                          next.applyAsLong(PRICE_BAND_BPS),
+                          next.applyAsLong(MAX_ORDER_RATE),
+                          next.applyAsLong(RUNAWAY_DENIALS)))
+                  .withRoomFor((int) next.applyAsLong(MAX_OPEN_ORDERS));
           draft.maxPositionValue = next.applyAsLong(MAX_POSITION_VALUE);
         });
+  }
+
+  /** Completes a new deployment with the usual limits that depend on its other terms. */
+  public static Deployment complete(Map<String, Long> given, Deployment first) {
+    boolean roomGiven = given.containsKey(MAX_OPEN_ORDERS.key());
+    return (roomGiven ? first : first.withUsualRoom()).withUsualPositionLimit();
   }
 
   private long choose(@Nullable Long given, Map<String, Long> shown, Deployment old) {
@@ -103,6 +111,7 @@ public enum Limit {
       case MAX_QUANTITY -> limits.maxOrderQuantity();
       case MAX_POSITION -> limits.maxPosition();
       case MAX_POSITION_VALUE -> deployment.maxPositionValue();
+      case MAX_OPEN_ORDERS -> limits.openOrders();
       case MAX_STEPS -> limits.steps();
       case MAX_NOTIONAL -> limits.guards().maxNotional();
       case PRICE_BAND_BPS -> limits.guards().priceBandBps();

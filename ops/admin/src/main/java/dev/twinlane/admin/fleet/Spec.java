@@ -166,7 +166,7 @@ public record Spec(
             Deployment.Limits.DEFAULTS);
     Deployment first = edit(blank, names);
     return origin == null
-        ? names.describe(first.withUsualPositionLimit(), blank)
+        ? names.describe(Limit.complete(limits, first), blank)
         : first.with(draft -> origin.applyTo(draft, first.symbols()));
   }
 

@@ -87,7 +87,7 @@ public final class StrategyText {
     Deployment.Limits limits = deployment.limits();
     return String.format(
         Locale.ROOT,
-        "state %d bytes, age %d ms, quantity %d, position %d, steps %d, notional %d, band %d bps, rate %d/s, runaway %d/s, position value %s",
+        "state %d bytes, age %d ms, quantity %d, position %d, steps %d, notional %d, band %d bps, rate %d/s, runaway %d/s, position value %s, open orders %d",
         deployment.stateBytes(),
         limits.maxAgeNs() / 1_000_000,
         limits.maxOrderQuantity(),
@@ -97,7 +97,8 @@ public final class StrategyText {
         limits.guards().priceBandBps(),
         limits.guards().ordersPerSecond(),
         limits.guards().runawayDenials(),
-        deployment.maxPositionValue() == 0 ? "any" : Long.toString(deployment.maxPositionValue()));
+        deployment.maxPositionValue() == 0 ? "any" : Long.toString(deployment.maxPositionValue()),
+        limits.openOrders());
   }
 
   static List<String> holdings(List<Holding> holdings, SymbolNames symbols) {

@@ -197,15 +197,16 @@ public final class BacktestCommand implements Callable<Integer> {
     long readNs = System.nanoTime();
     market.notes().forEach(out::println);
     Deployment deployment =
-        Limit.apply(
+        Limit.complete(
                 limits,
-                LocalLane.deployment(
-                    code.getClass().getName(),
-                    terms.parameters,
-                    inNamedOrder(market),
-                    Limit.USUAL_STATE_MB << 20,
-                    Deployment.Limits.DEFAULTS))
-            .withUsualPositionLimit()
+                Limit.apply(
+                    limits,
+                    LocalLane.deployment(
+                        code.getClass().getName(),
+                        terms.parameters,
+                        inNamedOrder(market),
+                        Limit.USUAL_STATE_MB << 20,
+                        Deployment.Limits.DEFAULTS)))
             .with(
                 draft ->
                     draft.describeSymbols(

@@ -48,6 +48,13 @@ public final class Terms {
   @Nullable Long maxPositionValue;
 
   @Option(
+      names = "--max-open-orders",
+      paramLabel = "N",
+      description =
+          "Its room for open orders, which can only grow (at first 16384, or 1024 with under 8 MB of state and under 16 symbols).")
+  @Nullable Long maxOpenOrders;
+
+  @Option(
       names = "--max-notional",
       paramLabel = "N",
       description = "The most that one order may be worth (at first 10000000).")
@@ -87,6 +94,7 @@ public final class Terms {
     put(given, Limit.MAX_QUANTITY, maxQuantity);
     put(given, Limit.MAX_POSITION, maxPosition);
     put(given, Limit.MAX_POSITION_VALUE, maxPositionValue);
+    put(given, Limit.MAX_OPEN_ORDERS, maxOpenOrders);
     put(given, Limit.MAX_STEPS, maxSteps);
     put(given, Limit.MAX_NOTIONAL, maxNotional);
     put(given, Limit.PRICE_BAND_BPS, priceBandBps);

@@ -40,7 +40,7 @@ public final class GroupTable implements Groups {
   private static final long NAMED = 1L << 41;
   private static final long ONE_OPEN = 1L << 42;
 
-  private final SortedRows rows;
+  public final SortedRows rows;
   private final OpenOrders orders;
   private final OpenOrders.Row order;
   private final ReplicaFields fields;

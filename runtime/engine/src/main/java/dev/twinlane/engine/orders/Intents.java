@@ -15,7 +15,7 @@ public final class Intents implements Outbox {
   private static final int CODES = 6;
   private static final int WIDTH = 7;
 
-  private final SortedRows rows;
+  public final SortedRows rows;
   private final int strategy;
   private final ReplicaFields fields;
 

@@ -42,7 +42,7 @@ public final class MissedReports {
           Callback.BUST,
           Callback.RESTATED);
 
-  private final SortedRows rows;
+  public final SortedRows rows;
   private final OrderUpdate oldest = new OrderUpdate();
 
   public MissedReports(Region words) {

@@ -29,19 +29,27 @@ public final class OpenOrders {
 
   private static final long FOR_OPEN = 1L << 33;
 
+  /** One ring is quicker to scan. Stored snapshots of this size have one, so it cannot be less. */
+  private static final int MOST_IN_ONE_RING = 1024;
+
   private static final Side[] SIDES = Side.values();
 
-  private final SortedRows rows;
+  public final SortedRows rows;
   private final Positions positions;
 
-  public OpenOrders(Region words, Positions positions) {
-    this.rows = new SortedRows(words, WIDTH);
+  public OpenOrders(Region words, int capacity, Positions positions) {
+    this.rows =
+        capacity > MOST_IN_ONE_RING
+            ? new TieredRows(words, WIDTH, capacity)
+            : new SortedRows(words, WIDTH);
     rows.expectScans();
     this.positions = positions;
   }
 
   public static long words(int capacity) {
-    return SortedRows.words(capacity, WIDTH);
+    return capacity > MOST_IN_ONE_RING
+        ? TieredRows.words(capacity, WIDTH)
+        : SortedRows.words(capacity, WIDTH);
   }
 
   public int size() {

@@ -29,6 +29,9 @@ public final class OrderDesk implements Ticket, Receipt {
     boolean shortSale;
   }
 
+  /** An event's budget of writes allows for a few hundred requests. Each further one adds this. */
+  private static final int WRITES_OF_A_REQUEST = 48;
+
   private final Runner runner;
   private final Ledger ledger;
   private final RiskLimits risk;
@@ -414,6 +417,9 @@ public final class OrderDesk implements Ticket, Receipt {
     intent.cause = cursor.cause;
     intent.causeTimeNs = cursor.causeTimeNs;
     intent.maxAgeNs = neverExpires ? Order.NEVER_EXPIRES : maxAgeNs;
+    if (OrderIds.ordinal(intent.id) >= OrderIds.FORMER_ORDINALS) {
+      ledger.excuseWrites(WRITES_OF_A_REQUEST);
+    }
     ledger.intents.add(intent);
     runner.countIntent();
   }
@@ -421,7 +427,7 @@ public final class OrderDesk implements Ticket, Receipt {
   /** Ordinals run on through all the callbacks that one entry causes. */
   private long nextId() {
     long afterLast = ledger.fields.get(ReplicaFields.Field.LAST_SAVED_ID) + 1;
-    return Math.max(afterLast, OrderIds.of(runner.cursor().position, 0));
+    return Math.max(afterLast, ledger.fields.firstIdAt(runner.cursor().position));
   }
 
   private Denial roomInEvent(Order.Kind kind, int count) {

@@ -21,10 +21,11 @@ public interface Outbox {
   default List<Long> causes(long after, long last) {
     List<Long> causes = new ArrayList<>();
     Order intent = new Order();
-    for (long cause = after; next(OrderIds.of(cause + 1, 0) - 1, intent); causes.add(cause)) {
-      cause = OrderIds.position(intent.id);
-      if (cause > last) {
-        break;
+    long latest = after;
+    for (long id = 0; next(id, intent) && OrderIds.position(intent.id) <= last; id = intent.id) {
+      if (OrderIds.position(intent.id) > latest) {
+        latest = OrderIds.position(intent.id);
+        causes.add(latest);
       }
     }
     return causes;

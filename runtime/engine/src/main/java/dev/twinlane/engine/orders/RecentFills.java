@@ -17,7 +17,7 @@ public final class RecentFills {
   private static final int COST_BEFORE = 5;
   private static final int WIDTH = 6;
 
-  private final SortedRows rows;
+  public final SortedRows rows;
   private final CostBasis basis = new CostBasis();
 
   public RecentFills(Region words) {

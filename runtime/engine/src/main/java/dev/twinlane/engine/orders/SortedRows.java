@@ -19,7 +19,7 @@ public class SortedRows {
 
   private static final int KNOWN = 1024;
 
-  private final Region words;
+  public final Region words;
   private final int width;
   private final long capacity;
 
@@ -34,9 +34,13 @@ public class SortedRows {
   private long knownHead = -1;
 
   public SortedRows(Region words, int width) {
+    this(words, width, (words.length() - ROWS) / width);
+  }
+
+  SortedRows(Region words, int width, long capacity) {
     this.words = words;
     this.width = width;
-    this.capacity = (words.length() - ROWS) / width;
+    this.capacity = capacity;
   }
 
   /** Makes repeated reads cheaper, at 12 KB of heap. A small table does without. */
@@ -136,10 +140,9 @@ public class SortedRows {
   int firstAbove(long id) {
     int low = 0;
     int high = size();
-    long head = head();
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (idIn(wrap(head + middle)) > id) {
+      if (idIn(slot(middle)) > id) {
         high = middle;
       } else {
         low = middle + 1;
@@ -166,27 +169,48 @@ public class SortedRows {
     return row;
   }
 
-  private int search(long id) {
+  final int search(long id) {
     int row = firstAbove(id) - 1;
     return row >= 0 && get(row, ID) == id ? row : -1;
   }
 
   public void remove(int row) {
     int last = size() - 1;
-    if (row < last - row) {
-      for (int to = row; to > 0; to--) {
-        copy(to - 1, to);
-      }
-      setHead((head() + 1) % capacity);
-    } else {
-      for (int to = row; to < last; to++) {
-        copy(to + 1, to);
-      }
-    }
+    closeGap(row, last);
     setSize(last);
   }
 
-  private void copy(int fromRow, int toRow) {
+  /** Takes over the rows of a smaller table. This one must be empty. */
+  public void copyFrom(SortedRows other) {
+    for (int row = 0; row < other.size(); row++) {
+      append(other.get(row, ID));
+      for (int field = ID + 1; field < width; field++) {
+        set(row, field, other.get(row, field));
+      }
+    }
+  }
+
+  void closeGap(int row, int last) {
+    if (closeGapWithin(0, row, last)) {
+      setHead((head() + 1) % capacity);
+    }
+  }
+
+  /** Moves the shorter side over a row. Returns whether that left the first slot free. */
+  final boolean closeGapWithin(int first, int row, int last) {
+    if (row - first < last - row) {
+      for (int to = row; to > first; to--) {
+        copy(to - 1, to);
+      }
+      return true;
+    }
+    for (int to = row; to < last; to++) {
+      copy(to + 1, to);
+    }
+    return false;
+  }
+
+  final void copy(int fromRow, int toRow) {
     long from = start(fromRow);
     long to = start(toRow);
     for (int field = 0; field < width; field++) {
@@ -195,7 +219,11 @@ public class SortedRows {
   }
 
   private long start(int row) {
-    return ROWS + wrap(head() + row) * width;
+    return ROWS + slot(row) * width;
+  }
+
+  long slot(int row) {
+    return wrap(head() + row);
   }
 
   private long idIn(long slot) {

@@ -115,26 +115,29 @@ public record Workload(Scenario scenario, List<Deployment> deployments, Map<Stri
     }
     parameters.putAll(group.parameters());
     Deployment.Limits usual = Deployment.Limits.DEFAULTS;
-    return new Deployment(
-            strategy,
-            group.label() + "-" + strategy,
-            seat.lane(),
-            seat.home(),
-            seat.worker(),
-            draft.jarHash,
-            group.className(),
-            parameters,
-            draft.symbols,
-            draft.stateBytes(),
-            new Deployment.Limits(
-                group.maxAgeNs(),
-                usual.maxOrderQuantity(),
-                usual.maxPosition(),
-                usual.openOrders(),
-                usual.outboxIntents(),
-                usual.steps() + group.workNs(),
-                group.guards()))
-        .withUsualPositionLimit();
+    Deployment deployment =
+        new Deployment(
+                strategy,
+                group.label() + "-" + strategy,
+                seat.lane(),
+                seat.home(),
+                seat.worker(),
+                draft.jarHash,
+                group.className(),
+                parameters,
+                draft.symbols,
+                draft.stateBytes(),
+                new Deployment.Limits(
+                    group.maxAgeNs(),
+                    usual.maxOrderQuantity(),
+                    usual.maxPosition(),
+                    usual.openOrders(),
+                    usual.outboxIntents(),
+                    usual.steps() + group.workNs(),
+                    group.guards()))
+            .withUsualPositionLimit();
+    // The examples keep only a few hundred orders open.
+    return group.jar() == null ? deployment : deployment.withUsualRoom();
   }
 
   /** Returns one example strategy's share of the order rate. Users' jars set their own pace. */

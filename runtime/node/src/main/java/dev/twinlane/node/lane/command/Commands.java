@@ -193,6 +193,10 @@ public final class Commands {
     require(!change.operator().isBlank(), "a change needs its operator's name");
     checkOperator(change.operator());
     next.checkFollows(hosted.current());
+    require(
+        next.limits().openOrders() == hosted.current().limits().openOrders()
+            || state.versionToLead() >= Deployment.ROOM_GROWS_SINCE,
+        "more room for orders needs the cluster's new version; run cluster finalize first");
     room.change(hosted, next);
     if (change.action().revises()) {
       check(next);
