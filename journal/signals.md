@@ -13,16 +13,19 @@ Only the last of these was built. The others were rejected by reasoning.
 | A mark for each source, with all below it called repeats | A publisher that starts again from 1 is told that its new signals are logged, and they are not. |
 | **The last sequence of each source, with a digest** | Chosen. Only an exact copy of the last batch is confirmed again. Anything older, or different, is refused. The price is one batch under way for each source. |
 
-The leader checks, so replicas keep nothing and no rule of replay changes. A batch names one strategy, since only one lane can commit it whole.
-Each signal is an entry of its own, so an order's ID names it. An order's two bits for the kind of cause are used up, so only `explain`, which reads the entry, says `signal`.
+The leader checks, so replicas keep no keys. A batch names one strategy, since only one lane can commit it whole.
+Each signal is an entry of its own, so an order's ID names it. An order's two bits for the kind of cause were used up, so `signal` takes a third from the top of the symbol's word.
 
 ## Strategies that cannot hear
 
 A strategy that waits for its first prices hears no other event. It gets signals all the same, or a target sent right after `deploy` would be lost.
-A fault is known only to replicas, so the desk passes on what it last saw, and the leader then refuses all but repeats. Signals in between are logged and missed, which their numbers show.
-Keeping them, as reports are kept, would need up to 256 KiB for each in every replica's memory.
+A fault is known only to replicas.
 
-A wrong guess: a strategy first counted as faulted only if both replicas said so. `SignalsTest` showed that the twin behind a dead log node looks sound for ever. The replica that is furthest now decides.
+| Option | Result |
+|---|---|
+| The desk passes on the fault that it last saw, and the leader refuses | Built first, and wrong. Signals between the fault and the desk's next look, about a second's worth, were confirmed and never heard. So were one on which the code threw, and those just behind a retirement. |
+| Keep missed signals, as reports are kept | Not built. A second at 10,000 signals needs about 1 MB in every replica, any bound still loses some, and targets that are hours old would trade at `resume`. |
+| **Confirm only on a replica's word** | Chosen. Each replica keeps its last 64 runs of missed numbers, in 1 KB of hashed memory. The desk asks the emitter's worker after the commit. Publishers wait for one more round trip and for a strategy that lags; the signal's own way is as long as before. |
 
 ## Figures
 

@@ -19,7 +19,15 @@ DESK_SECONDS = 2
 
 
 class RefusedError(Exception):
-    """The request changed nothing, and sending it again as it is will not help."""
+    """Sending the request again as it is will not help."""
+
+
+class MissedError(RefusedError):
+    """The strategy could not hear the signals at these indexes of the batch. It heard the rest."""
+
+    def __init__(self, reason: str, indexes: list[int]) -> None:
+        super().__init__(reason)
+        self.indexes = indexes
 
 
 def connection(url: str) -> http.client.HTTPConnection:
@@ -39,7 +47,7 @@ class Publisher:
         self.sequence = 0
 
     def publish(self, strategy: str, signals: Sequence[Values]) -> int:
-        """Tries until the batch is logged, and returns the number of its last signal."""
+        """Tries until the batch is heard, and returns the number of its last signal."""
         self.sequence += 1
         key = {"source": self.source, "sequence": self.sequence}
         batch = {"strategy": strategy, "signals": signals, "timeoutSeconds": DESK_SECONDS}
@@ -52,6 +60,9 @@ class Publisher:
                 answer = json.load(response)
                 if response.status == 200:
                     return int(answer["last"])
+                if "missed" in answer:
+                    indexes = [number - answer["first"] for number in answer["missed"]]
+                    raise MissedError(answer["error"], indexes)
                 if response.status < 500:
                     raise RefusedError(answer["error"])
                 raise ConnectionError(answer["error"])
@@ -64,7 +75,7 @@ class Publisher:
 
 def main(credentials: Path, strategy: str, desks: list[str]) -> None:
     publisher = Publisher(credentials.read_text("utf-8-sig").strip(), desks)
-    for number, line in enumerate(sys.stdin, 1):
+    for number, line in enumerate(sys.stdin.buffer, 1):
         try:
             if line.strip():
                 print(publisher.publish(strategy, [json.loads(line)]), flush=True)

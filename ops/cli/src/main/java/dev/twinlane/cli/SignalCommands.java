@@ -22,7 +22,7 @@ final class SignalCommands {
 
   private SignalCommands() {}
 
-  @Command(name = "signal", description = "Logs a signal for a strategy.")
+  @Command(name = "signal", description = "Sends a strategy a signal, and waits until it is heard.")
   static final class Send extends DeskCommand {
     @Parameters(index = "0", paramLabel = "NAME", description = "The strategy.")
     String strategy = "";

@@ -28,11 +28,17 @@ class BacktestSignalsTest {
         .anyMatch(row -> row.matches("(?i).*14:30:20.60.*sell.*70.*"));
     assertThat(backtest("2024-01-31 14:30:12,\"1,200\"\n").succeeded())
         .contains("WARNING '1,200' under 'XYZ'");
+    assertThat(backtest("time,xyz\n", "2024-01-31 14:30:12,70\n").succeeded())
+        .contains("Keys    xyz", "WARNING the heading 'xyz' names none");
     backtest("14:30:12,70\n").refused("give both files dates or neither");
   }
 
   private Outcome backtest(String rows) throws IOException {
-    Files.writeString(directory.resolve("signals.csv"), "time,XYZ\n" + rows);
+    return backtest("time,XYZ\n", rows);
+  }
+
+  private Outcome backtest(String headings, String rows) throws IOException {
+    Files.writeString(directory.resolve("signals.csv"), headings + rows);
     return Outcome.of(
         "backtest --class dev.twinlane.examples.TargetBook --data DIR/quotes.csv --signals DIR/signals.csv --out DIR/out --jar "
             + Outcome.ROOT.resolve("sdk/examples/target/twinlane-examples.jar"),

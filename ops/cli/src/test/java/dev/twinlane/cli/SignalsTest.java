@@ -45,19 +45,23 @@ class SignalsTest extends DashboardRig {
         .succeeded();
     for (int copy = 0; copy < 2; copy++) {
       assertThat(research("signal adder n=1000 --source m --sequence 5").succeeded())
-          .contains("logged signal 1");
+          .contains("heard signal 1");
     }
     refusesMistakes();
     tradesAndExplains();
     outlastsADeskAndALeader();
 
-    research("signal adder n=many").succeeded();
+    // The desk has no time to see the fault between these two.
+    assertThat(research("signal adder n=many").err()).contains("adder missed signal 202");
+    assertThat(research("signal adder n=7 --source m --sequence 6").err())
+        .contains("adder missed signal 203");
     cluster.await("show adder", "n of signal 202 must be a whole number");
-    cluster.await("strategies", "faulted");
-    research("signal adder n=1").refused("adder is faulted");
     cluster.run("resume adder").succeeded();
-    cluster.await("signal adder n=1 --source m --sequence 1", "logged signal 203");
-    cluster.await("inspect adder log", "203 signals add up to 21101.");
+    assertThat(research("signal adder n=7 --source m --sequence 6").err())
+        .contains("adder missed signal 203");
+    assertThat(research("signal adder n=1 --source m --sequence 7").succeeded())
+        .contains("heard signal 204");
+    cluster.await("inspect adder log", "204 signals add up to 21101.");
     cluster.run("retire adder").succeeded();
     research("signal adder n=1").refused("adder is retired");
   }
@@ -90,6 +94,7 @@ class SignalsTest extends DashboardRig {
     cluster.await("positions book", " 137 ");
     cluster.await("export orders --strategy book", "S3");
     List<String> rows = cluster.run("export orders --strategy book").out().lines().toList();
+    assertThat(rows.get(1)).contains(",signal,");
     int column = List.of(rows.get(0).split(",", -1)).indexOf("order_id");
     assertThat(cluster.run("explain " + rows.get(1).split(",", -1)[column]).succeeded())
         .contains("signal", "publisher=research", "S3=137");

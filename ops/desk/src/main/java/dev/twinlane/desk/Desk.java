@@ -7,6 +7,7 @@ import dev.twinlane.admin.audit.OrderStream;
 import dev.twinlane.admin.client.Operator;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.admin.client.SymbolNames;
+import dev.twinlane.admin.health.Health;
 import dev.twinlane.desk.http.ActionLog;
 import dev.twinlane.desk.http.Router;
 import dev.twinlane.desk.monitor.Monitor;
@@ -106,6 +107,14 @@ public final class Desk implements AutoCloseable {
   public Monitor monitor() {
     telemetry.awaitFirst();
     return monitor;
+  }
+
+  /** Finds a strategy. Only for a name that is new does it wait for a fresh look. */
+  Health.StrategyHealth whereabouts(String strategy) throws IOException {
+    View last = views.last();
+    boolean known =
+        last.health().strategies().stream().anyMatch(one -> one.name().equals(strategy));
+    return (known ? last : views.fresh()).strategy(strategy, config().topology());
   }
 
   /** Returns what the nodes say now. It does not wait for those that are known to be silent. */

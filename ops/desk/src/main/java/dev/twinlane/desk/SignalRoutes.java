@@ -1,13 +1,15 @@
 package dev.twinlane.desk;
 
+import dev.twinlane.admin.client.ReplicaClient;
 import dev.twinlane.admin.client.SignalClient;
 import dev.twinlane.admin.health.Health;
-import dev.twinlane.admin.health.StrategyState;
 import dev.twinlane.desk.http.Refusal;
 import dev.twinlane.desk.http.Reply;
 import dev.twinlane.desk.http.Request;
+import dev.twinlane.desk.http.Response;
 import dev.twinlane.desk.http.Route;
 import dev.twinlane.io.BadInputException;
+import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.server.Json;
 import dev.twinlane.wire.SignalBatch;
 import dev.twinlane.wire.SignalEntry;
@@ -35,7 +37,10 @@ public record SignalRoutes(Desk desk) {
       int timeoutSeconds) {}
 
   /** The numbers that the strategy sees. A repeat gets the same. */
-  record Logged(long first, long last) {}
+  record Heard(long first, long last) {}
+
+  /** Of a logged batch, the strategy has heard all but those whose numbers are {@code missed}. */
+  record Unheard(String error, long first, long last, List<Long> missed) {}
 
   List<Route> routes() {
     return List.of(
@@ -43,7 +48,7 @@ public record SignalRoutes(Desk desk) {
         Route.report("/api/signals", request -> latest()));
   }
 
-  private Reply publish(Request request) throws IOException {
+  private Response publish(Request request) throws IOException {
     Batch given = Json.parse(request.body(), Batch.class);
     String user = request.user().name();
     if (given.strategy.isBlank()) {
@@ -54,40 +59,49 @@ public record SignalRoutes(Desk desk) {
           user + " may send signals only to " + String.join(", ", request.user().strategies()));
     }
     Duration timeout = Timeouts.of(given.timeoutSeconds, USUAL_TIMEOUT_SECONDS);
-    View view = viewOf(given.strategy);
-    Health.StrategyHealth strategy = view.strategy(given.strategy, desk.config().topology());
+    long startNs = System.nanoTime();
+    Health.StrategyHealth strategy = desk.whereabouts(given.strategy);
     var batch =
         new SignalBatch(strategy.number(), user, given.source, given.sequence, given.signals);
-    long last =
-        new SignalClient(desk.operator(), timeout)
-            .publish(strategy.lane(), batch, isFaulted(view, strategy));
+    long last = new SignalClient(desk.operator(), timeout).publish(strategy.lane(), batch);
     long first = last - given.signals.size() + 1;
-    String text =
-        given.strategy
-            + ": logged "
-            + (first == last ? "signal " : "signals " + first + " to ")
-            + last;
-    return new Reply(new Logged(first, last), () -> List.of(text), true);
+    List<Long> missed =
+        missed(strategy, first, last, timeout.minusNanos(System.nanoTime() - startNs));
+    if (missed.isEmpty()) {
+      String text = given.strategy + " heard " + numbers(first, last);
+      return new Reply(new Heard(first, last), () -> List.of(text), true).to(request);
+    }
+    String why =
+        "%s missed %s for good, since it was faulted or retired, or threw on a signal. To send any again, use a new sequence"
+            .formatted(given.strategy, describe(missed));
+    return Response.of(
+        409, Response.JSON, Json.compact(new Unheard(why, first, last, missed)), false);
   }
 
-  /** Only a refusal waits for a fresh look at the cluster. */
-  private View viewOf(String name) {
-    View last = desk.views().last();
-    boolean takesSignals =
-        last.health().strategies().stream()
-            .anyMatch(one -> one.name().equals(name) && !isFaulted(last, one));
-    return takesSignals ? last : desk.views().fresh();
+  private List<Long> missed(Health.StrategyHealth strategy, long first, long last, Duration timeout)
+      throws IOException {
+    String doubt =
+        "it is not known whether %s heard %s, which the log holds"
+            .formatted(strategy.name(), numbers(first, last));
+    try {
+      return new ReplicaClient(desk.operator(), () -> desk.whereabouts(strategy.name()), timeout)
+          .ask(
+              new AdminMessage.GetMissed(strategy.number(), first, last), AdminMessage.Missed.class)
+          .numbers()
+          .orElseThrow(() -> new Refusal(410, doubt + ": it has had too many faults since"));
+    } catch (IOException silent) {
+      throw new IOException(doubt + ": " + silent.getMessage(), silent);
+    }
   }
 
-  /** The replica that is furthest has the word. The other may be cut off, or fail to load. */
-  private static boolean isFaulted(View view, Health.StrategyHealth strategy) {
-    return strategy.risk().restraints().contains(StrategyState.FAULTED.label())
-        && view.survey().workers().values().stream()
-            .flatMap(worker -> worker.replicas().stream())
-            .filter(replica -> replica.strategy() == strategy.number())
-            .max(Comparator.comparingLong(replica -> replica.position()))
-            .filter(replica -> !replica.problem().isEmpty())
-            .isPresent();
+  private static String describe(List<Long> missed) {
+    long first = missed.get(0);
+    long last = missed.get(missed.size() - 1);
+    return last - first < missed.size() ? numbers(first, last) : "signals " + missed;
+  }
+
+  private static String numbers(long first, long last) {
+    return first == last ? "signal " + last : "signals " + first + " to " + last;
   }
 
   private Reply latest() {

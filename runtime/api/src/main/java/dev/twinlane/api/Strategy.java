@@ -78,7 +78,8 @@ public interface Strategy {
 
   /**
    * A publisher sent values. Each signal comes once, in the order of the log, even before {@link
-   * #onOpen} and while the strategy is paused or halted. A faulted strategy misses it.
+   * #onOpen} and while the strategy is paused or halted. A faulted strategy misses it, and its
+   * publisher is told so.
    */
   default void onSignal(Context context, Signal signal) {}
 

@@ -151,7 +151,7 @@ final class LaneEvents {
     runner
         .cursor()
         .causedBy(
-            Order.Cause.COMMAND, runner.isFeedSilent() ? runner.timeNs() : runner.knownMarketNs());
+            Order.Cause.SIGNAL, runner.isFeedSilent() ? runner.timeNs() : runner.knownMarketNs());
     if (runner.mayHaveMissedNews) {
       tellNews();
     }
@@ -159,6 +159,7 @@ final class LaneEvents {
       runner.call(
           Callback.SIGNAL, new Signal(signal.number(), signal.publisher(), signal.values()));
     }
+    ledger.signals.add(signal.number(), !runner.isFaulted() && !replica.deployment().retired());
   }
 
   private void bind(LimitEntry.Binding binding) {

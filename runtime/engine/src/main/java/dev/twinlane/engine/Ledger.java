@@ -15,6 +15,7 @@ import dev.twinlane.engine.orders.Positions;
 import dev.twinlane.engine.orders.RecentFills;
 import dev.twinlane.engine.orders.ShareCheck;
 import dev.twinlane.engine.orders.Shares;
+import dev.twinlane.engine.orders.SignalTally;
 import dev.twinlane.engine.orders.SortedRows;
 import dev.twinlane.state.Memory;
 import dev.twinlane.wire.Deployment;
@@ -51,6 +52,7 @@ public final class Ledger {
   public final Shares shares;
   public final ShareCheck shareCheck;
   public final Demand demand;
+  public final SignalTally signals;
 
   private final List<Region> regions = new ArrayList<>();
   private final Groups formerGroups;
@@ -85,6 +87,8 @@ public final class Ledger {
     hedgeCheck = new HedgeCheck(this);
     shares = new Shares(takeFromTail(Shares.words(symbols)), subscription);
     shareCheck = new ShareCheck(this, takeFromTail(ShareCheck.WORDS));
+    signals =
+        new SignalTally(takeFromTail(SignalTally.COUNT_WORDS), takeFromTail(SignalTally.RUN_WORDS));
     demand = new Demand(this);
     subscription.parameterUse.refuseLateReadsWhile(() -> fields.follows(Rule.EXACT_PARAMETERS));
   }
@@ -115,7 +119,9 @@ public final class Ledger {
             + MissedReports.words(deployment.limits())
             + RecentFills.words(deployment.limits().openOrders())
             + Shares.words(symbols)
-            + ShareCheck.WORDS);
+            + ShareCheck.WORDS
+            + SignalTally.COUNT_WORDS
+            + SignalTally.RUN_WORDS);
   }
 
   static long headBytes(Deployment deployment) {

@@ -26,7 +26,18 @@ class ValuationTest {
     assertThat(Valuation.of(rig.replica))
         .isEqualTo(
             new Valuation(
-                Rig.STRATEGY, 1, 50, 72_000, 20_500, 4_000, 12_000 - 500, 15_500, 0, List.of()));
+                Rig.STRATEGY,
+                1,
+                50,
+                72_000,
+                20_500,
+                4_000,
+                12_000 - 500,
+                15_500,
+                0,
+                0,
+                0,
+                List.of()));
   }
 
   @Test
@@ -34,7 +45,7 @@ class ValuationTest {
     trade(Side.BUY, 1, 10, 2_000);
 
     assertThat(Valuation.of(rig.replica))
-        .isEqualTo(new Valuation(Rig.STRATEGY, 0, 10, 20_000, 0, 0, 0, 0, 1, List.of()));
+        .isEqualTo(new Valuation(Rig.STRATEGY, 0, 10, 20_000, 0, 0, 0, 0, 1, 0, 0, List.of()));
   }
 
   @Test

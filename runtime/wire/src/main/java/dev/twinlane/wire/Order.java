@@ -40,13 +40,19 @@ public final class Order {
     TICK,
     REPORT,
     TIMER,
-    COMMAND
+    COMMAND,
+    SIGNAL,
+    /** An operator gave the order, or had the strategy flattened. */
+    MANUAL
   }
 
   /** Allows for the time from the emitter's check to the socket, and for jitter on the way. */
   private static final long AGE_MARGIN_NS = 5_000_000L;
 
-  // The word of codes has the symbol in its low half. Every bit of the high half is in use.
+  // The word of codes has the symbol in its low bits. Every bit of the high half is in use, so the
+  // cause's third bit lies below that.
+  private static final int THIRD_CAUSE_BIT = 31;
+  private static final long SYMBOL = (1L << THIRD_CAUSE_BIT) - 1;
   private static final int KIND_SHIFT = 32;
   private static final int AUCTION_SHIFT = 34;
   private static final long SHORT_SALE = 1L << 36;
@@ -63,7 +69,10 @@ public final class Order {
 
   /** The codes that a venue is told, and so must give back. */
   private static final long TERMS =
-      ((1L << CAUSE_SHIFT) - 1) | (long) Ticket.MAX_PROFILE << PROFILE_SHIFT | IMMEDIATE;
+      SYMBOL
+          | ((1L << CAUSE_SHIFT) - (1L << KIND_SHIFT))
+          | (long) Ticket.MAX_PROFILE << PROFILE_SHIFT
+          | IMMEDIATE;
 
   private static final Kind[] KINDS = Kind.values();
   private static final Auction[] AUCTIONS = Auction.values();
@@ -142,7 +151,7 @@ public final class Order {
 
   /** Returns all its small fields as one word, which the wire, the seal and the outbox share. */
   public long codes() {
-    return Integer.toUnsignedLong(symbol)
+    return (symbol & SYMBOL)
         | (long) kind.ordinal() << KIND_SHIFT
         | (shortSale ? SHORT_SALE : 0)
         | (fillOrKill ? FILL_OR_KILL : 0)
@@ -152,7 +161,8 @@ public final class Order {
         | (long) side.ordinal() << SIDE_SHIFT
         | (long) selfTradeGroup << SELF_TRADE_GROUP_SHIFT
         | (long) profile << PROFILE_SHIFT
-        | (long) cause.ordinal() << CAUSE_SHIFT
+        | (long) (cause.ordinal() & 3) << CAUSE_SHIFT
+        | (long) (cause.ordinal() >> 2) << THIRD_CAUSE_BIT
         | (linked ? LINKED : 0)
         | (immediate ? IMMEDIATE : 0)
         | (long) failedChanges << FAILED_CHANGES_SHIFT;
@@ -168,7 +178,7 @@ public final class Order {
     rootId = tagged ? id : rootWord;
     tag = rootWord - rootId;
     MalformedException.check(tagged == (tag != 0), "an order has an unknown code");
-    symbol = (int) codes;
+    symbol = (int) (codes & SYMBOL);
     kind = choice(KINDS, (int) (codes >>> KIND_SHIFT) & 3);
     auction = choice(AUCTIONS, (int) (codes >>> AUCTION_SHIFT) & 3);
     postOnly = (codes & POST_ONLY) != 0;
@@ -176,7 +186,9 @@ public final class Order {
     fillOrKill = (codes & FILL_OR_KILL) != 0;
     side = SIDES[(int) (codes >>> SIDE_SHIFT) & 1];
     selfTradeGroup = (int) (codes >>> SELF_TRADE_GROUP_SHIFT) & MAX_SELF_TRADE_GROUP;
-    cause = CAUSES[(int) (codes >>> CAUSE_SHIFT) & 3];
+    cause =
+        choice(
+            CAUSES, (int) (((codes >>> CAUSE_SHIFT) & 3) | ((codes >>> THIRD_CAUSE_BIT) & 1) << 2));
     profile = (int) (codes >>> PROFILE_SHIFT) & Ticket.MAX_PROFILE;
     linked = (codes & LINKED) != 0;
     immediate = (codes & IMMEDIATE) != 0;

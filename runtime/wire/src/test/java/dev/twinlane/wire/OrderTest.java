@@ -160,7 +160,7 @@ class OrderTest {
     order.id = random.nextLong();
     order.rootId = random.nextLong();
     order.kind = pick(Order.Kind.values(), random);
-    order.symbol = random.nextInt();
+    order.symbol = random.nextInt(Integer.MAX_VALUE);
     order.side = pick(Side.values(), random);
     order.quantity = random.nextLong();
     order.price = random.nextLong();

@@ -76,7 +76,7 @@ final class ChangeFaults {
       case 2 ->
           upgrade(
               strategy,
-              dice.pick(List.of("tick", "timer", "upgrade")),
+              dice.pick(List.of("tick", "timer", "signal", "upgrade")),
               later(durationNs, () -> upgrade(strategy, "", done)));
       case 3 ->
           upgrade(

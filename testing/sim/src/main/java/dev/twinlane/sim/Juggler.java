@@ -12,6 +12,7 @@ import dev.twinlane.api.Signal;
 import dev.twinlane.api.Strategy;
 import dev.twinlane.api.Tick;
 import dev.twinlane.api.Ticket;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,10 +35,20 @@ public final class Juggler implements Strategy {
   @SuppressWarnings("NullAway.Init") // declare runs first
   private Cell random;
 
+  @SuppressWarnings("NullAway.Init")
+  private Cell lastSignal;
+
   private @Nullable DataSet noise;
   private String bug = "";
   private boolean hasty;
   private Runnable machine = () -> {};
+  private Consumer<String> listener = id -> {};
+
+  /** Tells the simulator of each signal that it has heard to the end. */
+  public Juggler afterEachSignal(Consumer<String> heard) {
+    listener = heard;
+    return this;
+  }
 
   /** Lets the simulator strike in the middle of a callback. */
   public Juggler afterEachOrder(Runnable blow) {
@@ -48,6 +59,7 @@ public final class Juggler implements Strategy {
   @Override
   public void declare(Setup setup) {
     random = setup.cell("random");
+    lastSignal = setup.cell("last signal");
     noise = setup.hasData(NOISE) ? setup.data(NOISE) : null;
     bug = setup.parameters().text(BUG, "");
     hasty = setup.parameters().flag(HASTY, false);
@@ -108,9 +120,15 @@ public final class Juggler implements Strategy {
 
   @Override
   public void onSignal(Context context, Signal signal) {
+    if (signal.number() <= lastSignal.get()) {
+      throw new IllegalStateException("signal " + signal.number() + " came twice or late");
+    }
+    lastSignal.set(signal.number());
     if (draw(signal.number(), 3) == 0 && context.isMarketOpen() && context.lastPrice(0) > 0) {
       context.buy(0, 10, context.lastPrice(0));
     }
+    fail("signal");
+    listener.accept(signal.text("id", ""));
   }
 
   @Override

@@ -55,9 +55,7 @@ final class Publisher {
           delayNs,
           () ->
               stage.operator.askApart(
-                  endpoint,
-                  new AdminMessage.Publish(batch, false),
-                  reply -> onReply(site, batch, reply)));
+                  endpoint, new AdminMessage.Publish(batch), reply -> onReply(site, batch, reply)));
     }
   }
 
@@ -66,6 +64,7 @@ final class Publisher {
       stage.checks.facts().signals().onConfirmed(batch, done.through());
       stage.events.count(
           batch.sequence() == sequence ? "signals confirmed" : "signals confirmed again");
+      askWhatWasMissed(site, batch, done.through());
       if (dice.oneIn(3)) {
         sendAfter(dice.anyScale(World.MILLISECOND_NS, World.SECOND_NS), site, batch);
       }
@@ -76,5 +75,21 @@ final class Publisher {
       // Even a refusal passes: the strategy may not be deployed yet.
       sendAfter(RETRY_NS, site, batch);
     }
+  }
+
+  private void askWhatWasMissed(Site site, SignalBatch batch, long last) {
+    String worker = Names.worker(site, stage.checks.facts().host(batch.strategy()));
+    stage.operator.askApart(
+        Names.endpoint(worker, strategy.lane()),
+        new AdminMessage.GetMissed(batch.strategy(), last - batch.signals().size() + 1, last),
+        reply -> {
+          if (reply instanceof AdminMessage.Missed answer) {
+            List<Long> missed = answer.numbers().orElseThrow();
+            stage.checks.facts().signals().onAnswered(batch, last, missed);
+            stage.events.count(missed.isEmpty() ? "signals heard" : "signals missed");
+          } else if (stage.world.nowNs() < endNs) {
+            stage.world.after(RETRY_NS, () -> askWhatWasMissed(site.other(), batch, last));
+          }
+        });
   }
 }

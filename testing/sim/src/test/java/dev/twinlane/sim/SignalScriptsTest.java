@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.twinlane.fakes.World;
 import dev.twinlane.sim.check.LogFacts;
+import dev.twinlane.wire.Draft;
+import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.SignalBatch;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +31,28 @@ class SignalScriptsTest {
     script.stage.checks.facts().signals().requireConfirmedAreLogged();
   }
 
+  @Seeds
+  void aPublisherLearnsWhichSignalsAFaultOrARetirementCost(long seed) {
+    Script script = start(seed, 10);
+    for (String bug : List.of("signal", "tick")) {
+      script.submit(
+          script.change(draft -> draft.parameters.put(Juggler.BUG, bug)), Operator.Files.NONE);
+      awaitMore(script, "signals missed");
+      Entry.Change mended = script.change(draft -> draft.parameters.remove(Juggler.BUG));
+      script.submit(
+          new Entry.Change(Entry.Change.Action.RESUME, mended.deployment(), mended.number(), "kim"),
+          Operator.Files.NONE);
+      script.runMs(1500);
+    }
+    script.submit(script.change(Draft::retire), Operator.Files.NONE);
+    awaitMore(script, "signals heard");
+  }
+
+  private static void awaitMore(Script script, String event) {
+    long before = script.count(event);
+    script.runUntil(() -> script.count(event) > before);
+  }
+
   @Test
   void aPlantedRepeatAndAPlantedLossAreCaught() {
     Script script = start(1, 2);
@@ -38,6 +62,10 @@ class SignalScriptsTest {
     assertThatThrownBy(
             () -> facts.readEntry(0, "north.log/0", Long.MAX_VALUE, batch(first).entry(0, 0)))
         .hasMessageContaining("logged twice");
+    assertThatThrownBy(() -> facts.signals().onAnswered(batch("never sent"), 1, List.of()))
+        .hasMessageContaining("never heard");
+    assertThatThrownBy(() -> facts.signals().onAnswered(batch(first), 1, List.of(1L)))
+        .hasMessageContaining("said to be missed");
     facts.signals().onConfirmed(batch("never sent"), 1);
     assertThatThrownBy(facts.signals()::requireConfirmedAreLogged)
         .hasMessageContaining("is not in the log")

@@ -10,6 +10,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,7 +19,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Reads a table of signals: a column of times, and one for each key. Empty cells are left out. */
@@ -77,6 +80,34 @@ public final class SignalFile {
       }
     }
     return Optional.empty();
+  }
+
+  /** Warns of headings that name no symbol, in a table that is otherwise headed by symbols. */
+  public static Optional<String> doubtHeadings(List<Timed> signals, Collection<String> symbols) {
+    Set<String> keys = keys(signals);
+    Set<String> spellings = symbols.stream().map(SignalFile::letters).collect(Collectors.toSet());
+    boolean bySymbol = keys.stream().map(SignalFile::letters).anyMatch(spellings::contains);
+    symbols.forEach(keys::remove);
+    return keys.stream()
+        .filter(any -> bySymbol)
+        .findFirst()
+        .map(
+            key ->
+                "the heading %s names none of the strategy's symbols, and reaches it as a key%s"
+                    .formatted(
+                        Row.quote(key),
+                        keys.size() > 1 ? "; so do " + (keys.size() - 1) + " more" : ""));
+  }
+
+  /** Returns the headings under which there are values, sorted. */
+  public static Set<String> keys(List<Timed> signals) {
+    Set<String> keys = new TreeSet<>();
+    signals.forEach(one -> keys.addAll(one.values().keySet()));
+    return keys;
+  }
+
+  private static String letters(String name) {
+    return name.replaceAll("[^\\p{L}\\p{N}]", "").toLowerCase(Locale.ROOT);
   }
 
   private static List<Timed> read(BufferedReader text, FileOptions options) throws IOException {

@@ -76,7 +76,7 @@ final class Explainer {
         outcome == null ? null : outcome.timeNs - outcome.order.causeTimeNs,
         own == null ? null : terms(own.order),
         new Explanation.Cause(
-            own == null ? null : kindOfCause(own.order),
+            own == null ? null : Spelling.word(own.order.cause),
             own == null ? null : Spelling.time(own.order.causeTimeNs),
             cause == null ? null : view.of(position, cause.body())),
         outcome == null ? null : emitter(outcome.epoch),
@@ -110,14 +110,6 @@ final class Explainer {
       throw new UnknownOrderException(
           id.text(), String.join("; ", parts), position > dossier.end());
     }
-  }
-
-  /** An order has no room to tell a signal from a command, but the entry does. */
-  private String kindOfCause(Order order) {
-    boolean signal =
-        dossier.cause != null
-            && dossier.cause.body()[0] == Entry.CODEC.tagOf(SignalEntry.Signal.class);
-    return signal ? "signal" : Spelling.word(order.cause);
   }
 
   private boolean couldCause(byte[] body) {

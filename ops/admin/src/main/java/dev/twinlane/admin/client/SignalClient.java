@@ -10,11 +10,10 @@ import java.util.List;
 /** Publishes signals, and reads what was published. */
 public record SignalClient(Operator operator, Duration timeout) {
   /** Returns the number of the batch's last signal, once that is committed. */
-  public long publish(int lane, SignalBatch batch, boolean faulted) throws IOException {
+  public long publish(int lane, SignalBatch batch) throws IOException {
     batch.check();
     return operator
-        .askBoth(
-            lane, new AdminMessage.Publish(batch, faulted), AdminMessage.Signalled.class, timeout)
+        .askBoth(lane, new AdminMessage.Publish(batch), AdminMessage.Signalled.class, timeout)
         .through();
   }
 

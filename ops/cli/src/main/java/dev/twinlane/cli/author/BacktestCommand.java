@@ -48,6 +48,7 @@ import picocli.CommandLine.Option;
     sortOptions = false,
     description = "Runs a jar's strategy over a market data file, and writes its trades and P&L.")
 public final class BacktestCommand implements Callable<Integer> {
+  private static final int KEYS_SHOWN = 8;
   private static final String ALL_OTHERS = "*";
   private static final int SYMBOLS_SHOWN = 8;
 
@@ -218,7 +219,13 @@ public final class BacktestCommand implements Callable<Integer> {
     replica.checkParameters();
     printSymbols(market, deployment.symbols());
     Backtest.run(
-            market, replica, latencyUs * 1000, outage, surpriseRatio, signals(market), directory)
+            market,
+            replica,
+            latencyUs * 1000,
+            outage,
+            surpriseRatio,
+            signals(market, replica),
+            directory)
         .forEach(out::println);
     double runSeconds = (double) (System.nanoTime() - readNs) / 1e9;
     out.println("Files   trades.csv, pnl.csv, pnl.svg and log.csv in " + directory);
@@ -234,7 +241,7 @@ public final class BacktestCommand implements Callable<Integer> {
     return 0;
   }
 
-  private List<SignalFile.Timed> signals(RecordedMarket market) {
+  private List<SignalFile.Timed> signals(RecordedMarket market, Replica replica) {
     if (signalFile == null) {
       return List.of();
     }
@@ -259,6 +266,16 @@ public final class BacktestCommand implements Callable<Integer> {
         played.size(),
         played.stream().filter(one -> one.timeNs() < firstNs).count(),
         all.size() - played.size());
+    List<String> keys = List.copyOf(SignalFile.keys(played));
+    out.println(
+        "Keys    "
+            + String.join(", ", keys.subList(0, Math.min(keys.size(), KEYS_SHOWN)))
+            + (keys.size() > KEYS_SHOWN ? " and " + (keys.size() - KEYS_SHOWN) + " more" : ""));
+    List<String> symbols =
+        IntStream.range(0, replica.subscription().symbolCount())
+            .mapToObj(replica.subscription()::symbolName)
+            .toList();
+    SignalFile.doubtHeadings(played, symbols).ifPresent(doubt -> out.println("WARNING " + doubt));
     SignalFile.doubt(played).ifPresent(doubt -> out.println("WARNING " + doubt));
     return played;
   }

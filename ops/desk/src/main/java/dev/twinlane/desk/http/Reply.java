@@ -49,6 +49,11 @@ public record Reply(Object value, Supplier<? extends Iterable<String>> lines, bo
     return new Reply(new Message(text), () -> List.of(text), true);
   }
 
+  /** Answers in the format that the request asks for. */
+  public Response to(Request request) throws IOException {
+    return as(Format.of(request));
+  }
+
   public Response as(Format format) throws IOException {
     return format == Format.TEXT
         ? Response.ofAnySize("text/plain; charset=utf-8", this::writeLines, good)

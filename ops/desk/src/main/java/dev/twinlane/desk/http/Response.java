@@ -1,5 +1,6 @@
 package dev.twinlane.desk.http;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.twinlane.server.Json;
 import java.io.ByteArrayOutputStream;
@@ -34,10 +35,11 @@ public record Response(
   }
 
   /**
-   * The body of every answer but a 200.
+   * The body of every answer but a 200. A route may add keys.
    *
    * @param notStarted whether the desk failed before it began an action, which another may do
    */
+  @JsonIgnoreProperties(ignoreUnknown = true)
   public record Problem(
       String error, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean notStarted) {}
 

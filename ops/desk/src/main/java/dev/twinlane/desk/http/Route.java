@@ -87,12 +87,7 @@ public record Route(
   public static Route report(String path, Reporter reporter, String... keys) {
     List<String> all = Stream.concat(Stream.of(keys), Stream.of(Reply.FORMAT)).toList();
     return new Route(
-        GET,
-        path,
-        all,
-        Kind.READ,
-        MAX_JSON_BYTES,
-        request -> reporter.report(request).as(Reply.Format.of(request)));
+        GET, path, all, Kind.READ, MAX_JSON_BYTES, request -> reporter.report(request).to(request));
   }
 
   /** Makes an action whose body is a record. A key that is left out is empty, 0 or false. */
@@ -116,7 +111,7 @@ public record Route(
             Optional.ofNullable(request.values().get(Deadline.KEY))
                 .ifPresent(Deadline::requireForm);
           }
-          return action.run(given, request.author()).as(Reply.Format.of(request));
+          return action.run(given, request.author()).to(request);
         });
   }
 
@@ -128,7 +123,7 @@ public record Route(
         ACTION_KEYS,
         Kind.URGENT,
         MAX_JSON_BYTES,
-        request -> action.report(request).as(Reply.Format.of(request)));
+        request -> action.report(request).to(request));
   }
 
   /** Makes a route under {@link #UPLOADS}, for operators, whose body is raw bytes. */
@@ -136,14 +131,8 @@ public record Route(
     return new Route(POST, UPLOADS + name, List.of(keys), Kind.UPLOAD, maxBytes, handler);
   }
 
-  public static Route signal(int maxBytes, Reporter action) {
-    return new Route(
-        POST,
-        SIGNAL,
-        List.of(Reply.FORMAT),
-        Kind.SIGNAL,
-        maxBytes,
-        request -> action.report(request).as(Reply.Format.of(request)));
+  public static Route signal(int maxBytes, Handler action) {
+    return new Route(POST, SIGNAL, List.of(Reply.FORMAT), Kind.SIGNAL, maxBytes, action);
   }
 
   public Route asExport() {

@@ -76,6 +76,13 @@ public final class Metrics {
         v -> (v.longValue() + v.shortValue()) / Prices.UNIT);
     out.gauge(
         "strategy_open_orders", "Its orders that have not ended.", books, Valuation::openOrders);
+    out.counter(
+        "strategy_signals_heard", "Signals that it has heard.", books, Valuation::signalsHeard);
+    out.counter(
+        "strategy_signals_missed",
+        "Signals that it missed, as their publishers were told.",
+        books,
+        Valuation::signalsMissed);
     out.gauge("strategy_gauge", "A gauge that its code sets.", gauges, value -> value);
 
     var limits = by(trading.limits(), use -> Labels.of("group", use.group(), "limit", use.limit()));

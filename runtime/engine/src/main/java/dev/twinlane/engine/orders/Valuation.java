@@ -27,6 +27,8 @@ public record Valuation(
     double unrealizedPnl,
     double dayPnl,
     int unpriced,
+    long signalsHeard,
+    long signalsMissed,
     List<Gauges.Reading> gauges) {
   static boolean isFrozen(Replica replica, int symbol) {
     return replica.deployment().retired()
@@ -70,6 +72,8 @@ public record Valuation(
         unrealizedPnl,
         dayPnl,
         unpriced,
+        replica.ledger().signals.heard(),
+        replica.ledger().signals.missed(),
         replica.gauges().readings());
   }
 }

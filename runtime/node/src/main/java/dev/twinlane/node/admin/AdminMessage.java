@@ -533,12 +533,9 @@ public sealed interface AdminMessage {
   @Tag(96)
   record Version(int version) implements AdminMessage {}
 
-  /**
-   * Asks a leader to log signals. If their strategy is known to be {@code faulted}, it only
-   * confirms a repeat.
-   */
+  /** Asks a leader to log signals. */
   @Tag(105)
-  record Publish(SignalBatch batch, boolean faulted) implements AdminMessage {}
+  record Publish(SignalBatch batch) implements AdminMessage {}
 
   /** The batch is committed, and its last signal has the number {@code through}. */
   @Tag(106)
@@ -550,4 +547,18 @@ public sealed interface AdminMessage {
 
   @Tag(108)
   record Signals(List<SignalEntry.Published> latest) implements AdminMessage {}
+
+  /** Asks a worker which of a batch's signals their strategy has {@link Missed}. */
+  @Tag(109)
+  record GetMissed(int strategy, long first, long last) implements AdminMessage {
+    public GetMissed {
+      if (first < 1 || last < first || last - first >= SignalEntry.MAX_BATCH_SIGNALS) {
+        throw new BadInputException("no batch has the signals " + first + " to " + last);
+      }
+    }
+  }
+
+  /** Its replica has passed them all. {@code numbers} is absent if it no longer remembers. */
+  @Tag(110)
+  record Missed(Optional<List<Long>> numbers) implements AdminMessage {}
 }

@@ -51,7 +51,7 @@ final class SignalAppender {
     long next = appender.lastPosition() + 1;
     AdminMessage answer;
     try {
-      answer = log(request.batch(), request.faulted());
+      answer = log(request.batch());
     } catch (BadInputException refused) {
       answer = new AdminMessage.Answer(String.valueOf(refused.getMessage()), false);
     }
@@ -72,7 +72,7 @@ final class SignalAppender {
     waiting.clear();
   }
 
-  private AdminMessage.Signalled log(SignalBatch batch, boolean faulted) {
+  private AdminMessage.Signalled log(SignalBatch batch) {
     batch.check();
     if (appended == null) {
       appended = state.signals.copy();
@@ -105,7 +105,7 @@ final class SignalAppender {
               + SignalSources.MOST_OF_A_PUBLISHER
               + " sources within an hour; keep to one and raise its sequence");
     }
-    requireAddressee(batch.strategy(), faulted);
+    requireAddressee(batch.strategy());
     long before = appended.count(batch.strategy());
     int count = batch.signals().size();
     for (int i = 0; i < count; i++) {
@@ -126,7 +126,7 @@ final class SignalAppender {
     return new AdminMessage.Signalled(end.through());
   }
 
-  private void requireAddressee(int strategy, boolean faulted) {
+  private void requireAddressee(int strategy) {
     StrategyRecord hosted = state.find(strategy);
     if (state.versionToLead() < SignalEntry.SINCE) {
       throw new BadInputException(
@@ -135,10 +135,6 @@ final class SignalAppender {
       throw new BadInputException("no such strategy in this lane");
     } else if (hosted.current().retired()) {
       throw new BadInputException(hosted.deployment.name() + " is retired, and takes no signals");
-    } else if (faulted) {
-      throw new BadInputException(
-          hosted.deployment.name()
-              + " is faulted, and takes no signals until it is resumed or upgraded");
     }
   }
 

@@ -38,6 +38,7 @@ public final class WorkerLane implements Agent {
   private final Dialer control;
   private final Emitter.Means means;
   private final Replicas replicas;
+  private final Questions questions;
   private final Renewer renewer;
   private final Confirmation confirmation = new Confirmation();
   private final Pauses pauses;
@@ -63,6 +64,7 @@ public final class WorkerLane implements Agent {
     means =
         new Emitter.Means(environment, venue, new Lease(environment, venue), new Proposer(control));
     replicas = new Replicas(topology, seat, hooks, means);
+    questions = new Questions(replicas);
     renewer = new Renewer(seat, means, load, settings);
     pauses = new Pauses(means, control);
     halts = new WorkerHalts(means, replicas);
@@ -94,6 +96,8 @@ public final class WorkerLane implements Agent {
           replicas.faultTraces(),
           replicas::exchangeTimeNs,
           answer);
+    } else if (request instanceof AdminMessage.GetMissed get) {
+      questions.ask(get, means.environment().nowNs(), answer);
     } else if (request instanceof AdminMessage.ReadBack) {
       replicas.snapshots().readBack();
       answer.accept(AdminMessage.Answer.DONE);
@@ -131,6 +135,7 @@ public final class WorkerLane implements Agent {
       watch.poll(replicas.slots(), nowNs);
     }
     deadlineNs = Math.min(deadlineNs, replicas.poll(nowNs));
+    questions.poll(nowNs);
     if (nowNs >= renewAtNs) {
       renewAtNs = nowNs + (replicas.slots().isEmpty() ? EMPTY_RENEWAL_NS : settings.renewalNs());
       renewer.ask(replicas.slots(), nowNs);

@@ -218,14 +218,16 @@ public final class ReplicaCheck {
 
   private Strategy withHeap(Strategy code, String endpoint) {
     return code instanceof Juggler juggler
-        ? juggler.afterEachOrder(
-            () -> {
-              if (heapsToFill.remove(endpoint)) {
-                events.count("heap ran out in a callback");
-                damages.heapRanOut(endpoint);
-                throw new OutOfMemoryError("Java heap space");
-              }
-            })
+        ? juggler
+            .afterEachSignal(facts.signals()::onHeard)
+            .afterEachOrder(
+                () -> {
+                  if (heapsToFill.remove(endpoint)) {
+                    events.count("heap ran out in a callback");
+                    damages.heapRanOut(endpoint);
+                    throw new OutOfMemoryError("Java heap space");
+                  }
+                })
         : code;
   }
 
