@@ -6,6 +6,7 @@ import dev.twinlane.io.Environment;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.Site;
+import dev.twinlane.wire.CancelScope;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Submission;
 import dev.twinlane.wire.VenueMessage;
@@ -51,7 +52,11 @@ final class FakeWorker implements Agent, LinkHandler {
   }
 
   void cancelAll(int strategy) {
-    VenueMessage.CODEC.send(dialer.link(), new VenueMessage.CancelAll(strategy));
+    cancel(strategy, CancelScope.ALL);
+  }
+
+  void cancel(int strategy, CancelScope scope) {
+    VenueMessage.CODEC.send(dialer.link(), new VenueMessage.CancelAll(strategy, scope));
   }
 
   void halt(int strategy) {

@@ -10,6 +10,7 @@ import dev.twinlane.fakes.fix.FakeFixMessage;
 import dev.twinlane.fakes.fix.FakeFixSession;
 import dev.twinlane.gateway.GatewayControl.LoginStage;
 import dev.twinlane.io.Site;
+import dev.twinlane.wire.CancelScope;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Sequences;
@@ -258,6 +259,21 @@ class OrdersTest {
     report(id, "150=0|14=0|151=100|");
     assertThat(rig.lane.strategy(0).released).isTrue();
     assertThat(rig.market().consumed).hasSize(1);
+  }
+
+  @Test
+  void pullingQuotesLeavesHedgesAndTheEpoch() {
+    rig.resting();
+    String quote = FakeLane.text(rig.lane.save(0, Order.Kind.NEW, 0, 70, rig.timeNs(), SECOND));
+    rig.world.runFor(20 * MS);
+    report(quote, "150=0|14=0|151=70|");
+    Objects.requireNonNull(rig.workers.get(Site.NORTH))
+        .call(worker -> worker.cancel(0, CancelScope.QUOTES));
+    rig.world.runFor(20 * MS);
+
+    assertThat(rig.market().consumed).hasSize(3);
+    assertThat(last().get(41)).isEqualTo(quote);
+    assertThat(rig.lane.strategy(0).released).isFalse();
   }
 
   @Test

@@ -53,9 +53,9 @@ public sealed interface VenueMessage {
   @Tag(24)
   record Halted(int strategy) implements VenueMessage {}
 
-  /** Cancels all of a strategy's resting orders. It needs no epoch. */
+  /** Cancels all of a strategy's resting orders within a scope. It needs no epoch. */
   @Tag(20)
-  record CancelAll(int strategy) implements VenueMessage {}
+  record CancelAll(int strategy, CancelScope scope) implements VenueMessage {}
 
   /** Asks for an {@link Echo}. {@code sentNs} is on the sender's clock. */
   @Tag(18)

@@ -78,6 +78,7 @@ final class Tap implements Observer {
   int subscriptions;
 
   private final List<Predicate<Frame>> traps = new ArrayList<>();
+  private Consumer<Frame> watcher = frame -> {};
   private final World world;
   private final Checks checks;
   private boolean malformedExpected;
@@ -98,6 +99,11 @@ final class Tap implements Observer {
           return fits;
         });
     world.runUntil(traps::isEmpty, Script.PATIENCE_NS);
+  }
+
+  /** Shows every frame from now on. */
+  void watch(Consumer<Frame> next) {
+    watcher = next;
   }
 
   void expectMalformedFrames() {
@@ -152,6 +158,7 @@ final class Tap implements Observer {
   }
 
   private void see(Frame frame) {
+    watcher.accept(frame);
     if (frame.isOrder()) {
       Submission submission = new Submission();
       submission.read(frame.buffer, frame.offset, frame.length);

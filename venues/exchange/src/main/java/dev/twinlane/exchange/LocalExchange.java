@@ -2,6 +2,7 @@ package dev.twinlane.exchange;
 
 import dev.twinlane.exchange.journal.Event;
 import dev.twinlane.market.MarketConfig;
+import dev.twinlane.wire.CancelScope;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Ticks;
@@ -59,7 +60,7 @@ public final class LocalExchange {
   /** Cancels a strategy's resting orders. */
   public void cancelAll(long timeNs, int strategy) {
     nowNs = timeNs;
-    matcher.onCancelAll(ledger.account(strategy));
+    matcher.onCancelAll(ledger.account(strategy), CancelScope.ALL);
   }
 
   /** No order fills on the quotes so far. */

@@ -5,6 +5,7 @@ import dev.twinlane.api.Side;
 import dev.twinlane.api.TickKind;
 import dev.twinlane.exchange.journal.Event;
 import dev.twinlane.market.Dice;
+import dev.twinlane.wire.CancelScope;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Ticks;
@@ -116,8 +117,9 @@ final class Matcher {
   }
 
   /** Cancels a strategy's resting orders, oldest first. */
-  void onCancelAll(Account account) {
+  void onCancelAll(Account account, CancelScope scope) {
     account.resting.values().stream()
+        .filter(order -> scope.covers(order.root))
         .sorted(Comparator.comparingLong(order -> order.root.id))
         .toList()
         .forEach(this::cancel);

@@ -10,6 +10,7 @@ import dev.twinlane.io.Codec;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.MalformedException;
+import dev.twinlane.wire.CancelScope;
 import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Submission;
 import dev.twinlane.wire.VenueMessage;
@@ -66,10 +67,10 @@ public final class WorkerLinks implements LinkHandler {
       onFence(link, fence);
     } else if (message instanceof VenueMessage.CancelAll all) {
       checkStrategy(link, all.strategy());
-      haltsDue.add(new Input.Halt(all.strategy(), true));
+      haltsDue.add(new Input.Halt(all.strategy(), all.scope()));
     } else if (message instanceof VenueMessage.Halted halted) {
       checkStrategy(link, halted.strategy());
-      haltsDue.add(new Input.Halt(halted.strategy(), false));
+      haltsDue.add(new Input.Halt(halted.strategy(), CancelScope.NONE));
     } else if (message instanceof VenueMessage.Login login) {
       checkRange(login.clusterId(), OrderIds.CLUSTER_IDS, "a login's cluster is out of range");
       checkRange(login.lane(), OrderIds.MAX_LANES, "a login's lane is out of range");

@@ -2,6 +2,7 @@ package dev.twinlane.gateway.state;
 
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Tag;
+import dev.twinlane.wire.CancelScope;
 import java.util.List;
 import java.util.Optional;
 
@@ -51,7 +52,7 @@ public sealed interface Input {
 
   /** Gives back a strategy's queue, and perhaps cancels its resting orders. */
   @Tag(12)
-  record Halt(int strategy, boolean cancelOrders) implements Input {}
+  record Halt(int strategy, CancelScope cancels) implements Input {}
 
   /** A member has found on its disk a fill that a bust is waiting for. */
   @Tag(19)

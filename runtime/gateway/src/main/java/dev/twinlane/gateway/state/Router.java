@@ -1,6 +1,7 @@
 package dev.twinlane.gateway.state;
 
 import dev.twinlane.api.Reason;
+import dev.twinlane.wire.CancelScope;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.VenueMessage;
@@ -80,15 +81,18 @@ final class Router {
     advance(account);
   }
 
-  /** What is queued would go out after the halt, so it goes back to the emitter. */
+  /**
+   * What is queued would go out after the halt, so it goes back to the emitter. A strategy that is
+   * only late keeps its queue: the quotes there are too old to go out, and the hedges must.
+   */
   void halt(Input.Halt halt) {
     Account account = book.account(halt.strategy());
-    if (!account.queue.isEmpty()) {
+    if (!account.queue.isEmpty() && halt.cancels() != CancelScope.QUOTES) {
       revoke(account);
     }
-    if (halt.cancelOrders()) {
-      account.orders.values().forEach(this::doom);
-    }
+    account.orders.values().stream()
+        .filter(order -> halt.cancels().covers(order.root))
+        .forEach(this::doom);
   }
 
   void doom(LiveOrder order) {

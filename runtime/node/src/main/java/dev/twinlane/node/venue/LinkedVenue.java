@@ -7,6 +7,7 @@ import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Milestone;
+import dev.twinlane.wire.CancelScope;
 import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Submission;
@@ -87,8 +88,8 @@ public final class LinkedVenue implements Venue, LinkHandler {
   }
 
   @Override
-  public void cancelAll(int strategy) {
-    VenueMessage.CODEC.send(dialer.link(), new VenueMessage.CancelAll(strategy));
+  public void cancelAll(int strategy, CancelScope scope) {
+    VenueMessage.CODEC.send(dialer.link(), new VenueMessage.CancelAll(strategy, scope));
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.twinlane.node.venue;
 
 import dev.twinlane.io.Agent;
+import dev.twinlane.wire.CancelScope;
 import dev.twinlane.wire.Submission;
 import dev.twinlane.wire.VenueMessage;
 import java.util.function.Consumer;
@@ -35,8 +36,8 @@ public interface Venue extends Agent {
 
   void send(Submission submission);
 
-  /** Cancels all of a strategy's resting orders, whoever holds its epoch. */
-  void cancelAll(int strategy);
+  /** Cancels all of a strategy's resting orders within a scope, whoever holds its epoch. */
+  void cancelAll(int strategy, CancelScope scope);
 
   /** Has a venue that queues orders give back those of a strategy, by revoking its epoch. */
   default void onHalted(int strategy) {}

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class EmissionRight {
   private final ReplicaSlot slot;
   private final Emitter.Means means;
-  private final SuspensionCancels suspensionCancels;
+  final UnattendedOrders unattended;
   private @Nullable Emitter emitter;
   private boolean repeatDue;
   private boolean haltTold;
@@ -21,7 +21,7 @@ final class EmissionRight {
   EmissionRight(ReplicaSlot slot, Emitter.Means means) {
     this.slot = slot;
     this.means = means;
-    suspensionCancels = new SuspensionCancels(means);
+    unattended = new UnattendedOrders(slot, means);
   }
 
   /** Returns whether the log names this worker's present exchange connection as the holder. */
@@ -56,7 +56,7 @@ final class EmissionRight {
         release();
       }
       spentEpoch = standing.epoch();
-      suspensionCancels.look(standing);
+      unattended.look(means.environment().nowNs());
     }
     repeatCancellations();
     tellHalt();
@@ -93,7 +93,6 @@ final class EmissionRight {
 
   /** Proposes again whatever the log does not show yet. */
   void repeatProposals() {
-    suspensionCancels.look(slot.standing);
     tellHalt();
     repeatDue = emitter != null;
     repeatCancellations();

@@ -9,6 +9,7 @@ import dev.twinlane.node.worker.replay.ReplayTask;
 import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.FeedSilence;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Optional;
@@ -330,6 +331,17 @@ final class ReplicaSlot {
 
   boolean lent() {
     return state == State.LENT;
+  }
+
+  /**
+   * Returns whether the replica is so far behind a time of the venue's that its quotes would expire
+   * unsent. Log time itself stands still for a while when the feed is lost, which is no lateness.
+   */
+  boolean isTooLate(long venueNs) {
+    long reachedNs = task == null ? 0 : task.timeNs();
+    long lagNs = reachedNs == 0 ? 0 : venueNs - reachedNs;
+    return lagNs > FeedSilence.AFTER_NS
+        && lagNs > Objects.requireNonNull(replica).deployment().limits().maxAgeNs();
   }
 
   /** Returns its meter, which knows how far replay has come. */

@@ -6,6 +6,7 @@ import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.AdminMessage.HaltStage;
 import dev.twinlane.node.admin.PendingHalts;
 import dev.twinlane.node.venue.Venue;
+import dev.twinlane.wire.CancelScope;
 import dev.twinlane.wire.Entry.Halt;
 import java.util.List;
 import java.util.function.Consumer;
@@ -100,7 +101,7 @@ final class WorkerHalts {
   private boolean cancelResting(List<ReplicaSlot> slots) {
     Venue venue = means.venue();
     List<ReplicaSlot> halted = slots.stream().filter(ReplicaSlot::halted).toList();
-    halted.forEach(slot -> venue.cancelAll(slot.strategy()));
+    halted.forEach(slot -> venue.cancelAll(slot.strategy(), CancelScope.ALL));
     venue.flush();
     return venue.session() != 0 && !halted.isEmpty();
   }

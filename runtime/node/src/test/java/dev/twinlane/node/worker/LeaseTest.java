@@ -8,6 +8,7 @@ import dev.twinlane.node.link.Confirmation;
 import dev.twinlane.node.venue.RoundTrips;
 import dev.twinlane.node.venue.Venue;
 import dev.twinlane.node.venue.VenueClock;
+import dev.twinlane.wire.CancelScope;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Submission;
 import dev.twinlane.wire.VenueMessage;
@@ -158,7 +159,7 @@ class LeaseTest {
     public void send(Submission submission) {}
 
     @Override
-    public void cancelAll(int strategy) {}
+    public void cancelAll(int strategy, CancelScope scope) {}
 
     @Override
     public void flush() {}

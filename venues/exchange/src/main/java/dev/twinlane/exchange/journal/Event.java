@@ -2,6 +2,7 @@ package dev.twinlane.exchange.journal;
 
 import dev.twinlane.io.Link;
 import dev.twinlane.io.Site;
+import dev.twinlane.wire.CancelScope;
 import dev.twinlane.wire.Report;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -59,6 +60,9 @@ public final class Event {
 
   /** What {@code START} and {@code CLOCK} hold in place of an order. */
   public final long[] values = new long[5];
+
+  /** What a request to cancel orders covers. Only its effects are stored. */
+  public CancelScope cancels = CancelScope.NONE;
 
   /** Returns whether this is an intent that used up its client order ID. */
   public boolean usesOrderId() {

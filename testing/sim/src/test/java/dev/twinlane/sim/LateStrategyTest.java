@@ -1,0 +1,93 @@
+package dev.twinlane.sim;
+
+import static dev.twinlane.fakes.World.MILLISECOND_NS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.io.Site;
+import dev.twinlane.wire.CancelScope;
+import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Order;
+import dev.twinlane.wire.Report;
+import dev.twinlane.wire.VenueMessage;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Both replicas of a strategy need more time than there is. */
+class LateStrategyTest {
+  private static final int MAKER = 3;
+
+  @Seeds
+  void itsQuotesArePulledWithinASecondAndNobodyElses(long seed) {
+    Script script = script(seed);
+    assertThat(resting(script, MAKER)).anyMatch(CancelScope.QUOTES::covers);
+    List<Integer> pulled = new ArrayList<>();
+    script.tap.watch(frame -> pulledBy(frame).ifPresent(pulled::add));
+    slow(script, 100 * MILLISECOND_NS, Site.values());
+    script.runMs(1000);
+
+    assertThat(resting(script, MAKER)).noneMatch(CancelScope.QUOTES::covers);
+    assertThat(pulled).containsOnly(MAKER);
+    slow(script, 0, Site.values());
+    script.awaitHealth();
+    script.runUntil(() -> resting(script, MAKER).stream().anyMatch(CancelScope.QUOTES::covers));
+    script.finish();
+  }
+
+  @Seeds
+  void aLateTwinPullsNothingUntilItTakesOver(long seed) {
+    Script script = script(seed);
+    List<Integer> pulled = new ArrayList<>();
+    script.tap.watch(frame -> pulledBy(frame).ifPresent(pulled::add));
+    slow(script, 100 * MILLISECOND_NS, Site.SOUTH);
+    script.runMs(3000);
+    assertThat(pulled).isEmpty();
+    assertThat(resting(script, MAKER)).anyMatch(CancelScope.QUOTES::covers);
+
+    script.powerOff(3000, Script.NORTH_WORKER);
+    script.runMs(1000);
+    assertThat(resting(script, MAKER)).noneMatch(CancelScope.QUOTES::covers);
+    assertThat(pulled).containsOnly(MAKER);
+  }
+
+  private static Script script(long seed) {
+    Setting setting = Setting.northTrades(seed);
+    setting.timeoutMs = 40;
+    setting.maxAgeNs = Deployment.Limits.DEFAULTS.maxAgeNs();
+    return new Script(setting);
+  }
+
+  private static void slow(Script script, long entryNs, Site... sites) {
+    List.of(sites).forEach(site -> script.stage.checks.replicas().slow(site, MAKER, entryNs));
+  }
+
+  private static Optional<Integer> pulledBy(Tap.Frame frame) {
+    int tag = VenueMessage.CODEC.tagOf(VenueMessage.CancelAll.class);
+    return Optional.of(frame)
+        .filter(any -> frame.is(VenueMessage.SERVICE, tag))
+        .map(any -> VenueMessage.CODEC.decode(frame.buffer(), frame.offset(), frame.length()))
+        .map(message -> ((VenueMessage.CancelAll) message).strategy());
+  }
+
+  /** Returns the orders that rest at the exchange, by its reports. */
+  private static Collection<Order> resting(Script script, int strategy) {
+    Map<Long, Order> roots = new HashMap<>();
+    for (Tap.Heard heard : script.tap.reports) {
+      Report report = heard.report();
+      if (report.order.strategy != strategy
+          || report.type == Report.Type.CANCELLED_UNSENT
+          || report.type == Report.Type.REJECTED) {
+        continue;
+      }
+      if (report.leavesQuantity == 0) {
+        roots.remove(report.order.rootId);
+      } else if (report.type == Report.Type.ACCEPTED) {
+        roots.putIfAbsent(report.order.rootId, report.order);
+      }
+    }
+    return roots.values();
+  }
+}
