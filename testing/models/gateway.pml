@@ -27,13 +27,14 @@ mtype = { Fencing, Waiting, Live, Dead, Dialing, Heard, Filling, Filled, Echoed,
 
 /* The lane, which reads each report at once. takeover.pml covers replicas that lag. */
 byte outbox = ALL, high, cancelled, booked, decided;
+byte inherited, taken;    /* what the emitter was told with its FENCED: the intents without an outcome, and the highest taken */
 mtype emitter = Live;
 byte queue, oldQueue;     /* sent under the fenced epoch and not yet numbered; the same under older epochs */
 
 /* The gateway's replicated state, by login. */
 byte next[NL] = 2, known[NL] = 2;   /* the next number to give; all below `known` were consumed */
 byte current[NL], hole[NL], cut[NL] = NO_CUT, unanswered[NL], cursor[NL];
-bool open[NL] = true, revoked, held;
+bool open[NL] = true, revoked, held, voided;
 byte number[NI + 1];                /* of each unanswered intent */
 byte content[NL * NN];              /* number -> intent, or 0 for a session message */
 
@@ -52,6 +53,7 @@ byte faults, refused, refusing;     /* refusing: rejections by the gateway that 
 hidden byte a, n, m, x;
 
 #define LOWEST(s) (((s) & 2) -> 1 : (((s) & 4) -> 2 : 3))
+#define HIGHEST(s) (((s) & 8) -> 3 : (((s) & 4) -> 2 : (((s) & 2) -> 1 : 0)))
 #define TODO (outbox & ~(B(decided + 1) - 1))
 #define NEXT LOWEST(TODO)
 #define HEAD LOWEST(queue)
@@ -76,7 +78,7 @@ inline fence() {
 #ifdef M_NO_EPOCH_CHECK
   oldQueue = queue;
 #endif
-  queue = 0; revoked = false; emitter = Waiting
+  queue = 0; inherited = 0; taken = 0; revoked = false; voided = false; emitter = Waiting
 }
 
 /* Orders from a number on will never be consumed. They go back to the outbox by way of a new epoch. */
@@ -288,11 +290,19 @@ inline withdraw(l, i) {
   :: d_step { faults < FAULTS -> crash(l); expected[l] = 1; stored[l] = cursor[l] } \
   INTENTS(l)
 
-#ifdef M_FENCED_AT_ONCE
-#define MAY_REPORT_FENCED true
-#else
-#define MAY_REPORT_FENCED (!UNANSWERED && !refusing)
+inline reportFenced() {
+  emitter = Live; inherited = UNANSWERED | refusing; taken = high;
+#ifndef M_TAKEN_IS_ANSWERED
+  taken = (HIGHEST(inherited) > high -> HIGHEST(inherited) : high);
 #endif
+#ifdef M_NOTHING_INHERITED
+  inherited = 0;
+#endif
+#ifdef M_REFUSAL_NOT_INHERITED
+  inherited = UNANSWERED;
+#endif
+  skip
+}
 #ifdef M_EARLY_REFUSAL
 #define MAY_REFUSE true
 #else
@@ -307,13 +317,16 @@ active proctype world() {
   };
   do
   /* The emitter, with today's rules. */
-  :: d_step { emitter == Live && TODO && NEXT > high -> decided = NEXT; queue = (revoked -> 0 : queue | B(decided)) }
-  :: d_step { emitter == Live && TODO && (NEXT < high || !(MUST & B(NEXT))) -> decided = NEXT; cancel(decided) }
-  :: d_step { emitter == Live && revoked -> emitter = Fencing; decided = 0 }
+  :: d_step { emitter == Live && TODO && (inherited & B(NEXT)) -> decided = NEXT }
+  :: d_step { emitter == Live && TODO && !(inherited & B(NEXT)) && NEXT >= taken -> decided = NEXT; queue = (revoked -> 0 : queue | B(decided)) }
+  :: d_step { emitter == Live && TODO && !(inherited & B(NEXT)) && (NEXT < taken || !(MUST & B(NEXT))) -> decided = NEXT; cancel(decided) }
+  /* A cancellation that is void, because the grant ends before it is logged. */
+  :: d_step { emitter == Live && TODO && !(MUST & B(NEXT)) && faults < FAULTS -> faults++; decided = NEXT; voided = true }
+  :: d_step { emitter == Live && (revoked || voided) -> emitter = Fencing; decided = 0 }
   :: d_step { emitter != Fencing && faults < FAULTS -> faults++; emitter = Fencing; decided = 0 }
   /* The gateway's gate: a fence, its report, an order that is too late, and one that it refuses itself. */
   :: d_step { emitter == Fencing -> fence() }
-  :: d_step { emitter == Waiting && MAY_REPORT_FENCED -> emitter = Live }
+  :: d_step { emitter == Waiting -> reportFenced() }
   :: d_step { queue && !(MUST & B(HEAD)) -> a = HEAD; queue = queue & ~B(a); if :: emitter == Live -> cancel(a) :: else fi }
   /* A halt, or a wait of a second, gives the queue back. */
   :: d_step { queue && emitter == Live && faults < FAULTS -> faults++; queue = 0; revoked = true }

@@ -113,6 +113,6 @@ public sealed interface GatewayControl {
       long nextIncoming,
       int unanswered) {}
 
-  /** A request whose fate is unknown. It holds back its strategy. */
+  /** A request whose fate is unknown. */
   record Overdue(String clientOrderId, int strategy, String login, long sentNs) {}
 }

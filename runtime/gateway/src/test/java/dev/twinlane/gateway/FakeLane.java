@@ -50,7 +50,6 @@ final class FakeLane {
 
     long epoch;
     long fencedEpoch;
-    long lastTakenId;
 
     /** Whether the holder of the epoch has given it up. */
     boolean released = true;
@@ -142,7 +141,6 @@ final class FakeLane {
       Order held = strategy.outbox.get(report.order.id);
       assertThat(held).as("the intent %s in the outbox", text(report.order)).isNotNull();
       assertThat(held.sameTerms(report.order)).isTrue();
-      strategy.lastTakenId = Math.max(strategy.lastTakenId, held.id);
       settle(strategy, held, report.type);
     } else if (report.reason == Reason.AFTER_END) {
       assertThat(strategy.leaves).as("the open orders").doesNotContainKey(report.order.rootId);

@@ -1,5 +1,6 @@
 package dev.twinlane.gateway;
 
+import org.jspecify.annotations.Nullable;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.Dialer;
 import dev.twinlane.io.Environment;
@@ -31,6 +32,7 @@ final class FakeWorker implements Agent, LinkHandler {
     final FakeLane.Grant grant;
     boolean fenceSent;
     long decidedId;
+    VenueMessage.@Nullable Inherited inherited;
 
     Emitter(FakeLane.Grant grant) {
       this.grant = grant;
@@ -86,12 +88,15 @@ final class FakeWorker implements Agent, LinkHandler {
           new VenueMessage.Fence(
               grant.strategy(), grant.epoch(), FakeLane.SERIES, "maker-" + grant.strategy()));
     }
-    if (strategy.fencedEpoch < grant.epoch()) {
+    VenueMessage.Inherited inherited = emitter.inherited;
+    if (strategy.fencedEpoch < grant.epoch() || inherited == null) {
       return;
     }
     for (Order order : List.copyOf(strategy.outbox.tailMap(emitter.decidedId, false).values())) {
       emitter.decidedId = order.id;
-      if (order.id < strategy.lastTakenId) {
+      if (inherited.awaits(order)) {
+continue;
+} else if (inherited.overtakes(order)) {
         lane.cancelUnsent(grant, order.id);
         continue;
       }
@@ -117,6 +122,11 @@ final class FakeWorker implements Agent, LinkHandler {
       lane.cancelUnsent(new FakeLane.Grant(late.strategy(), late.epoch()), late.id());
     } else if (message instanceof VenueMessage.Revoked revoked) {
       lane.release(new FakeLane.Grant(revoked.strategy(), revoked.epoch()));
+    } else if (message instanceof VenueMessage.Inherited inherited) {
+      Emitter emitter = emitters.get(inherited.strategy());
+      if (emitter != null && emitter.grant.epoch() == inherited.epoch()) {
+        emitter.inherited = inherited;
+      }
     } else {
       echoed = true;
     }

@@ -127,9 +127,6 @@ class FallingBehindTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "LATEVENUE: a new emitter waits for late reports, and its intents expire",
-      withExceptions = AssertionError.class)
   void aNewEmitterTradesThoughTheVenuesReportsAreLate() {
     rig.market().answering = false;
     String first = rig.place(Order.Kind.NEW, "", 100);

@@ -170,7 +170,7 @@ class OrdersTest {
   }
 
   @Test
-  void anOrderOfUnknownFateIsNeverSentAgainAndHoldsOnlyItsStrategyUntilItIsSettled() {
+  void anOrderOfUnknownFateIsNeverSentAgainAndStaysInTheOutboxUntilItIsSettled() {
     String id = rig.place(Order.Kind.NEW, "", 100);
     assertThat(rig.command(new GatewayControl.Settle(id, false)))
         .isInstanceOf(GatewayControl.Refused.class);
@@ -184,11 +184,12 @@ class OrdersTest {
     assertThat(rig.status(Site.NORTH).overdue())
         .extracting(GatewayControl.Overdue::clientOrderId)
         .containsExactly(id);
-    assertThat(rig.lane.strategy(0).isFenced()).isFalse();
+    assertThat(rig.lane.strategy(0).outbox).hasSize(1);
+    assertThat(rig.lane.strategy(0).isFenced()).isTrue();
     assertThat(rig.lane.strategy(1).isFenced()).isTrue();
 
     rig.command(new GatewayControl.Settle(id, false));
-    rig.await(() -> rig.lane.strategy(0).isFenced());
+    rig.await(() -> rig.lane.strategy(0).outbox.isEmpty());
     assertThat(story).containsExactly("REJECTED NEW, leaves 0");
     assertThat(venue.heard("D")).hasSize(1);
     assertThat(venue.heard("H")).hasSize(1);

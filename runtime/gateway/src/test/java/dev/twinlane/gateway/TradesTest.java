@@ -1,5 +1,6 @@
 package dev.twinlane.gateway;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static dev.twinlane.gateway.Rig.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -60,6 +61,39 @@ class TradesTest {
             "FILL 20, leaves 80");
     assertThat(rig.lane.reports.get(2).fillPrice).isEqualTo(990_000);
     assertThat(rig.lane.reports.get(2).details.refersTo()).isEqualTo("E1");
+  }
+
+  /** Leaves 55 resting of an order that was replaced to 10, and returns the gateway's answer. */
+  private FakeFixMessage crossAReplaceWithABust() {
+    report("17=E1|150=F|32=45|31=99|14=45|151=55|");
+    String replace = rig.place(Order.Kind.REPLACE, id, 10);
+    report("17=E2|19=E1|150=H|14=0|151=55|");
+    rig.send("A", "8", "11=" + replace + "|41=" + id + "|150=5|14=0|151=55|");
+    assertThat(story).endsWith("ACCEPTED REPLACE, leaves 55");
+    assertThat(last().text()).contains("35=G|", "|41=" + replace, "|38=10|", "|44=100.01|");
+    return last();
+  }
+
+  @Test
+  void aReplaceThatABustHasCrossedIsTrimmedToWhatWasAsked() {
+    String trim = crossAReplaceWithABust().get(11);
+    rig.send("A", "8", "11=" + trim + "|150=5|14=0|151=10|");
+    rig.send("A", "8", "11=" + trim + "|17=E3|150=F|32=4|31=99|14=4|151=6|");
+    assertThat(story).endsWith("RESTATED NEW, leaves 10", "FILL 4, leaves 6");
+    assertThat(last().get(11)).isEqualTo(trim);
+
+    rig.place(Order.Kind.CANCEL, id, 0);
+    assertThat(last().get(41)).isEqualTo(trim);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"9,|39=0|", "8,|150=5|14=0|151=55|"})
+  void anOrderThatCannotBeTrimmedIsCancelledAndOnlyOnce(String type, String answer) {
+    rig.send("A", type, "11=" + crossAReplaceWithABust().get(11) + answer);
+    FakeFixMessage cancel = last();
+    assertThat(cancel.type()).isEqualTo("F");
+    rig.send("A", "9", "11=" + cancel.get(11) + "|39=0|");
+    assertThat(last()).isSameAs(cancel);
   }
 
   @Test

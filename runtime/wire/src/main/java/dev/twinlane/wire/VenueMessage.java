@@ -1,5 +1,6 @@
 package dev.twinlane.wire;
 
+import java.util.Arrays;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Tag;
 
@@ -36,6 +37,29 @@ public sealed interface VenueMessage {
   record LastTaken(int strategy, long epoch, long id) implements VenueMessage, Answer {}
 
   /**
+   * What earlier epochs had handed to a gateway when it reported this one's {@code FENCED}, which
+   * waits for no venue.
+   *
+   * @param lastTaken by {@linkplain VenueSymbols venue}, the highest ID
+   * @param unanswered the IDs whose outcomes are still to come, in order. If one of them turns out
+   *     not to be taken, this epoch is {@link Revoked}
+   */
+  @Tag(25)
+  @SuppressWarnings("ArrayRecordComponent")
+  record Inherited(int strategy, long epoch, long[] lastTaken, long[] unanswered)
+      implements VenueMessage, Answer {
+    public boolean awaits(Order order) {
+      return Arrays.binarySearch(unanswered, order.id) >= 0;
+    }
+
+    /** Returns whether an order would reach its venue behind a later one. */
+    public boolean overtakes(Order order) {
+      int venue = VenueSymbols.venueOf(order.symbol);
+      return venue < lastTaken.length && order.id < lastTaken[venue];
+    }
+  }
+
+  /**
    * Tells the sender of an order that it came past its age limit. Neither it nor its later legs
    * were taken. If this is lost, so is the connection, and the next grant settles them.
    */
@@ -44,7 +68,7 @@ public sealed interface VenueMessage {
 
   /**
    * Tells the holder of an epoch that a gateway takes nothing more under it. What is unanswered
-   * once the next grant's {@code FENCED} is read was never taken.
+   * once the next grant's {@code FENCED} is read was never taken, unless it is {@link Inherited}.
    */
   @Tag(23)
   record Revoked(int strategy, long epoch) implements VenueMessage, Answer {}

@@ -1,5 +1,6 @@
 package dev.twinlane.admin.health;
 
+import java.util.stream.Stream;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.gateway.GatewayControl;
 import dev.twinlane.gateway.GatewayControl.LoginStage;
@@ -71,11 +72,20 @@ public final class GatewayHealth {
     if (status.keptReports() >= GatewayControl.MOST_KEPT_REPORTS) {
       return "the gateway waits for a lane to log its reports";
     }
-    return status.overdue().stream()
+    if (!status.held().contains(strategy)) {
+      return "";
+    }
+    return delay(strategy).isEmpty() ? "it waits for an answer of the venue" : delay(strategy);
+  }
+
+  /** Returns what a strategy waits for in the gateway while its orders may pass, or nothing. */
+  String delay(int strategy) {
+    return Stream.ofNullable(status)
+        .flatMap(known -> known.overdue().stream())
         .filter(request -> request.strategy() == strategy)
         .map(request -> "the venue has not answered " + request.clientOrderId())
         .findFirst()
-        .orElse(status.held().contains(strategy) ? "it waits for an answer of the venue" : "");
+        .orElse("");
   }
 
   List<Alert> alerts(List<Health.StrategyHealth> strategies) {
@@ -119,7 +129,7 @@ public final class GatewayHealth {
               .map(Health.StrategyHealth::name)
               .findAny()
               .orElse("strategy " + request.strategy());
-      String text = "it was sent on " + request.login() + ", and holds back " + strategy;
+      String text = "it was sent on " + request.login() + " for " + strategy;
       alerts.add(Alert.of(AlertKind.ORDER_UNANSWERED, request.clientOrderId(), text));
     }
     return alerts;

@@ -178,6 +178,9 @@ final class StrategyDiagnosis {
     if (status.emission().expiring()) {
       return Wait.held(false, "all its intents for over a second have been cancelled unsent");
     }
+    if (standbyReady(status, lane) && !gateway.delay(status.strategy()).isEmpty()) {
+      return Wait.held(true, gateway.delay(status.strategy()));
+    }
     return new Wait(
         false,
         standbyReady(status, lane)

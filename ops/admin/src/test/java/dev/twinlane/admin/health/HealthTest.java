@@ -40,6 +40,7 @@ class HealthTest {
   private long ticks;
   private int keptReports;
   private long calendarEndsNs;
+  private List<Integer> held = List.of();
 
   @Test
   void readyWhenAllTradeWithStandbysThoughTheWitnessIsDown() throws IOException {
@@ -65,8 +66,12 @@ class HealthTest {
         .startsWith("READY");
     assertThat(throughGateway(LoginStage.OPEN, LoginStage.OPEN, stuck))
         .contains(
-            "ALERT    OrderUnanswered (critical) ID: it was sent on A, and holds back maker",
-            "waiting  maker: not trading: the venue has not answered ID");
+            "ALERT    OrderUnanswered (critical) ID: it was sent on A for maker",
+            "waiting  maker: delayed: the venue has not answered ID")
+        .anyMatch(line -> line.contains("1 of 1 known strategies trading"));
+    held = List.of(0);
+    assertThat(throughGateway(LoginStage.OPEN, LoginStage.OPEN, stuck))
+        .contains("waiting  maker: not trading: the venue has not answered ID");
     assertThat(throughGateway(LoginStage.STOPPED, LoginStage.OPEN))
         .contains(
             "ALERT    LoginStopped (critical) A: why",
@@ -116,8 +121,7 @@ class HealthTest {
             keptReports,
             logins,
             List.of(overdue),
-            List.of(),
-            calendarEndsNs);
+held, calendarEndsNs);
     Survey survey =
         new Survey(lanes, Map.of(), null, Map.of(), Map.of("south.log/1", status), Map.of());
     return StatusText.lines(Health.of(ONE_LANE.withGateway(), survey));

@@ -154,11 +154,11 @@ final class Answers {
    * comes soon.
    */
   private void onNothingToChange(LiveOrder order, Request request, Occasion at) {
-    if (!request.isOwn() || !order.rests()) {
+    if (!request.isOwn() || request.kind() != Order.Kind.CANCEL || !order.rests()) {
       reject(order, request, at);
       return;
     }
-    order.doomed = false;
+    order.leaveAlone();
     book.stopAwaiting(order, request);
     book.onVanished(order, state.timeNs());
   }
@@ -189,13 +189,19 @@ final class Answers {
 
   private void accept(LiveOrder order, Request request, long venueLeaves, Occasion at) {
     book.stopAwaiting(order, request);
-    if (request.isOwn()) {
-      trades.cancel(order, at);
-      return;
-    }
     Order intent = OrderBytes.read(request.intent());
     if (intent.kind != Order.Kind.NEW) {
       book.moveChain(order, request.id());
+    }
+    if (intent.kind == Order.Kind.REPLACE) {
+      order.price = intent.price;
+      // Its total may count a fill that the venue has taken back. One trim must mend that.
+      long wanted = request.isOwn() ? 0 : intent.quantity;
+      order.wantedLeaves = venueLeaves > intent.quantity ? wanted : LiveOrder.ANY;
+    }
+    if (request.isOwn()) {
+      trades.restate(order, order.rests() ? venueLeaves : 0, 0, at);
+      return;
     }
     if (intent.kind == Order.Kind.CANCEL) {
       order.setLeaves(0);
@@ -217,8 +223,10 @@ final class Answers {
     }
     if (!request.isOwn()) {
       outcome(Report.Type.REJECTED, order, request, at);
+    } else if (request.kind() == Order.Kind.REPLACE) {
+      order.wantedLeaves = 0;
     } else if (order.rests()) {
-      order.doomed = false;
+      order.leaveAlone();
       effects.onAlarm("the venue refused to cancel " + order.ids.get(0) + ", which may still rest");
     }
   }
@@ -280,7 +288,7 @@ final class Answers {
           + order.requests.get(0).id()
           + " first, which was sent before it for the same order";
     } else if (accepted) {
-      accept(order, request, request.isOwn() ? 0 : OrderBytes.read(request.intent()).quantity, at);
+      accept(order, request, OrderBytes.read(request.intent()).quantity, at);
     } else {
       reject(order, request, at);
     }

@@ -178,12 +178,9 @@ public final class GatewayState {
       }
     }
     for (Login login : logins.values()) {
-      boolean passes = login.holding().isOpen() && !login.isSilent(timeNs);
-      login
-          .unansweredBefore(timeNs - HELD_NS)
-          .map(awaited -> book.accountOf(awaited.order()))
-          .filter(account -> !passes || account.right != Account.Right.TRADING)
-          .forEach(account -> held.add(account.strategy));
+      if (!login.holding().isOpen() || login.isSilent(timeNs)) {
+        login.unansweredBefore(timeNs - HELD_NS).filter(one -> !one.request().isOwn()).forEach(one -> held.add(one.order().root.strategy));
+      }
     }
     return List.copyOf(held);
   }

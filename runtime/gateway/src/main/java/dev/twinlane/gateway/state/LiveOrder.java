@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** An order that has a number. */
 final class LiveOrder {
+  static final long ANY = Long.MAX_VALUE;
+
   /** Besides its first ID, so many of the latest find it. */
   private static final int RECENT_IDS = 3;
 
@@ -21,6 +23,12 @@ final class LiveOrder {
   String venueId = "";
   long filledQuantity;
   long leavesQuantity;
+  long price;
+
+  /**
+   * Once a bust has crossed a replace: what that replace was to leave resting, less the fills since.
+   */
+  long wantedLeaves = ANY;
 
   /** Whether the gateway is to cancel it on its own account, as soon as it can. */
   boolean doomed;
@@ -49,15 +57,17 @@ final class LiveOrder {
   /**
    * A request that has a number and no answer.
    *
-   * @param intent empty for a cancel of the gateway's own
+   * @param epoch {@link #OWN} if no strategy has asked for it
    */
   record Request(long number, String id, byte[] intent, long epoch, long sentNs) {
+    static final long OWN = 0;
+
     boolean isOwn() {
-      return intent.length == 0;
+      return epoch == OWN;
     }
 
     Order.Kind kind() {
-      return isOwn() ? Order.Kind.CANCEL : OrderBytes.read(intent).kind;
+      return OrderBytes.read(intent).kind;
     }
 
     long intentId() {
@@ -73,7 +83,7 @@ final class LiveOrder {
       String venueId,
       long filledQuantity,
       long leavesQuantity,
-      boolean doomed,
+ long price, long wantedLeaves,      boolean doomed,
       boolean ended,
       boolean recounted,
       long vanishedNs,
@@ -87,7 +97,7 @@ final class LiveOrder {
     this.login = login;
     ids.add(id);
     leavesQuantity = root.quantity;
-  }
+price = root.price;  }
 
   LiveOrder(Saved saved, Login login) {
     this.login = login;
@@ -97,7 +107,7 @@ final class LiveOrder {
     venueId = saved.venueId;
     filledQuantity = saved.filledQuantity;
     leavesQuantity = saved.leavesQuantity;
-    doomed = saved.doomed;
+price = saved.price; wantedLeaves = saved.wantedLeaves;    doomed = saved.doomed;
     ended = saved.ended;
     recounted = saved.recounted;
     vanishedNs = saved.vanishedNs;
@@ -114,7 +124,7 @@ final class LiveOrder {
         List.copyOf(ids),
         venueId,
         filledQuantity,
-        leavesQuantity,
+        leavesQuantity, price, wantedLeaves,
         doomed,
         ended,
         recounted,
@@ -126,6 +136,25 @@ final class LiveOrder {
 
   boolean rests() {
     return leavesQuantity > 0;
+  }
+
+  long allowedLeaves() {
+    return doomed ? 0 : wantedLeaves;
+  }
+
+  /** Returns whether more rests than should, and nothing that is on its way can change that. */
+  boolean needsOwnRequest() {
+    return leavesQuantity > allowedLeaves() && requests.isEmpty();
+  }
+
+  void onFill(long quantity) {
+    wantedLeaves -= wantedLeaves == ANY ? 0 : Math.min(quantity, wantedLeaves);
+  }
+
+  /** The gateway asks no more of an order that it could not cancel. */
+  void leaveAlone() {
+    doomed = false;
+    wantedLeaves = ANY;
   }
 
   void setLeaves(long quantity) {

@@ -20,8 +20,8 @@ public final class Login {
   /** By their numbers. */
   final TreeMap<Long, Awaited> unanswered = new TreeMap<>();
 
-  /** The orders that the gateway cancels as soon as this login is open and has room. */
-  final TreeSet<LiveOrder> doomed = new TreeSet<>(Comparator.comparing(order -> order.ids.get(0)));
+  /** The orders that the gateway cancels or trims as soon as this login is open and has room. */
+  final TreeSet<LiveOrder> ownRequestsDue = new TreeSet<>(Comparator.comparing(order -> order.ids.get(0)));
 
   final Throttle throttle;
   private final Effects effects;

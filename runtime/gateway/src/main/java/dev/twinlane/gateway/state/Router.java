@@ -1,5 +1,6 @@
 package dev.twinlane.gateway.state;
 
+import java.util.stream.Stream;
 import dev.twinlane.api.Reason;
 import dev.twinlane.wire.CancelScope;
 import dev.twinlane.wire.Order;
@@ -15,13 +16,12 @@ import java.util.TreeSet;
  * Takes strategies' fences and intents, and gives each intent a number, a refusal, or back.
  *
  * <p>An intent goes back to its emitter only if it never had a number or the venue can no longer
- * consume it. It does so by way of a new epoch, whose {@code FENCED} follows every earlier answer.
+ * consume it. It does so by way of a new epoch, whose holder is told which intents still await their answers.
  */
 final class Router {
   /** After this a queue goes back to its emitter, where halts and leases can reach it. */
   private static final long LONGEST_WAIT_NS = 1_000_000_000L;
 
-  private static final byte[] OWN_CANCEL = {};
   private static final Comparator<Account> WHOSE_TURN =
       Comparator.comparing((Account one) -> !one.queue.isUrgent())
           .thenComparingLong(one -> one.turn)
@@ -42,8 +42,8 @@ final class Router {
     book.accounts().stream().filter(Account::waits).forEach(one -> waiting.add(one.strategy));
     turns = book.accounts().stream().mapToLong(one -> one.turn).max().orElse(0);
     book.unfinished()
-        .filter(Router::isToBeCancelled)
-        .forEach(order -> order.login.doomed.add(order));
+        .filter(LiveOrder::needsOwnRequest)
+        .forEach(order -> order.login.ownRequestsDue.add(order));
   }
 
   long ownCancels() {
@@ -97,12 +97,12 @@ final class Router {
 
   void doom(LiveOrder order) {
     order.doomed = true;
-    cancelIfDoomed(order);
+    askIfDue(order);
   }
 
   /** Does what the end of an order's request has made possible. */
   void onSettled(LiveOrder order) {
-    cancelIfDoomed(order);
+    askIfDue(order);
     book.retireIfFinished(order);
     advance(book.accountOf(order));
   }
@@ -127,7 +127,7 @@ final class Router {
 
   /** Gives each queue that waits one intent's turn at a time, the urgent ones first. */
   void advanceAll() {
-    state.logins().forEach(this::cancelDoomed);
+    state.logins().forEach(this::sendOwnRequests);
     if (waiting.isEmpty()) {
       return;
     }
@@ -168,11 +168,14 @@ final class Router {
     // While no login is open the intents are best left with the emitter. At night it has none.
     boolean idle = !state.feed().isOpen() && !account.gaveBack;
     if (account.right == Account.Right.FENCING
-        && account.unanswered.isEmpty()
         && (idle || state.loginForNewOrders(true) != null)) {
       account.gaveBack = false;
       account.right = Account.Right.TRADING;
-      account.seenId = account.answeredId;
+      long[] open =
+          Stream.concat(account.unanswered.stream(), account.refusals.stream().map(Account.Refusal::id))
+              .mapToLong(id -> id).sorted().toArray();
+      account.seenId = Math.max(account.answeredId, open.length == 0 ? -1 : open[open.length - 1]);
+      effects.onAnswer(new VenueMessage.Inherited(account.strategy, account.epoch, new long[] {account.seenId}, open));
       Order named = new Order();
       named.strategy = account.strategy;
       state.reports().add(Report.Type.FENCED, named, account.epoch, 0, state.now(""));
@@ -270,37 +273,35 @@ final class Router {
     }
   }
 
-  private static boolean isToBeCancelled(LiveOrder order) {
-    return order.doomed && order.rests() && order.requests.isEmpty();
-  }
-
-  private void cancelIfDoomed(LiveOrder order) {
-    if (isToBeCancelled(order)) {
-      order.login.doomed.add(order);
-      cancelDoomed(order.login);
+  private void askIfDue(LiveOrder order) {
+    if (order.needsOwnRequest()) {
+      order.login.ownRequestsDue.add(order);
+      sendOwnRequests(order.login);
     }
   }
 
-  private void cancelDoomed(Login login) {
-    while (!login.doomed.isEmpty() && login.holding().isOpen() && login.throttle.hasRoom(true)) {
-      LiveOrder order = Objects.requireNonNull(login.doomed.pollFirst());
-      if (isToBeCancelled(order)) {
-        cancel(order);
+  private void sendOwnRequests(Login login) {
+    while (!login.ownRequestsDue.isEmpty() && login.holding().isOpen() && login.throttle.hasRoom(true)) {
+      LiveOrder order = Objects.requireNonNull(login.ownRequestsDue.pollFirst());
+      if (order.needsOwnRequest()) {
+        cancelOrTrim(order);
       }
     }
   }
 
-  private void cancel(LiveOrder order) {
-    Order cancel = new Order();
-    cancel.strategy = order.root.strategy;
-    cancel.kind = Order.Kind.CANCEL;
-    cancel.maxAgeNs = Order.NEVER_EXPIRES;
+  private void cancelOrTrim(LiveOrder order) {
+    Order own = new Order();
+    own.strategy = order.root.strategy;
+    own.kind = order.allowedLeaves() == 0 ? Order.Kind.CANCEL : Order.Kind.REPLACE;
+    own.quantity = order.allowedLeaves();
+    own.price = order.price;
+    own.maxAgeNs = Order.NEVER_EXPIRES;
     // It is shorter than any strategy's ID, and the time sets it apart from another log's.
     String id =
         "X"
             + Long.toString(state.timeNs() / 1_000_000, Character.MAX_RADIX)
             + Long.toString(ownCancels++, Character.MAX_RADIX);
-    send(order, id, cancel, OWN_CANCEL, 0);
+    send(order, id, own, OrderBytes.of(own), LiveOrder.Request.OWN);
   }
 
   private void send(LiveOrder order, String id, Order intent, byte[] bytes, long epoch) {

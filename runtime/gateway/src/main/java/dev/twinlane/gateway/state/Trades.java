@@ -89,6 +89,7 @@ final class Trades {
     }
     checkFills(order, news.filledQuantity() - news.lastQuantity());
     order.filledQuantity = news.filledQuantity();
+    order.onFill(news.lastQuantity());
     Occasion at = news.occasion().because(order.ended ? Reason.AFTER_END : Reason.NONE);
     setLeaves(order, news.leavesQuantity());
     report(Report.Type.FILL, order, remember(order, news), at);
@@ -169,12 +170,13 @@ final class Trades {
     }
   }
 
-  private void restate(LiveOrder order, long leaves, long price, Occasion at) {
+  void restate(LiveOrder order, long leaves, long price, Occasion at) {
     if (leaves == 0) {
       cancel(order, at);
       return;
     }
     setLeaves(order, leaves);
+    order.price = price == 0 ? order.price : price;
     if (!order.ended) {
       report(Report.Type.RESTATED, order, 0, price, at);
     }

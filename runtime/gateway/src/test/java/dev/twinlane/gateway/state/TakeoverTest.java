@@ -1,5 +1,6 @@
 package dev.twinlane.gateway.state;
 
+import java.util.ArrayDeque;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.api.Reason;
@@ -26,6 +27,7 @@ class TakeoverTest implements Effects {
 
   private final List<Outgoing> numbered = new ArrayList<>();
   private final List<VenueMessage.Answer> answers = new ArrayList<>();
+  private final ArrayDeque<VenueMessage.Inherited> inherited = new ArrayDeque<>();
   private GatewayState state = new GatewayState(new byte[0], this);
 
   /** The present connection of the login A, which is open. Its next number is 4. */
@@ -135,13 +137,29 @@ class TakeoverTest implements Effects {
   }
 
   @Test
-  void fencedWaitsForEveryEarlierAnswer() {
+  void aNewEpochIsToldAtOnceWhatAwaitsItsAnswer() {
+    submit(1, 1);
+    submit(1, 2);
+    accept(2);
+    apply(cancel(4, 3));
+    fence(2);
+    assertThat(reports()).endsWith(Report.Type.ACCEPTED, Report.Type.FENCED);
+    assertThat(inherited.getLast().unanswered()).as("inherited intents").containsExactly(1, 4);
+    assertThat(inherited.getLast().lastTaken()).containsExactly(4);
+  }
+
+  @Test
+  void anInheritedOrderThatDiesEndsTheEpochThatSkippedIt() {
     submit(1, 1);
     fence(2);
-    assertThat(reports()).as("reports before the answer").containsExactly(Report.Type.FENCED);
-    accept(1);
-    assertThat(reports())
-        .containsExactly(Report.Type.FENCED, Report.Type.ACCEPTED, Report.Type.FENCED);
+    submit(2, 2);
+    reconnect();
+    apply(new Input.Cut(connection, 4), test(connection), new Input.Opened(connection));
+    assertThat(answers).containsExactly(new VenueMessage.Revoked(0, 2));
+    fence(3);
+    submit(3, 1);
+    assertThat(inherited.getLast().unanswered()).isEmpty();
+    assertThat(unanswered()).isEqualTo(1);
   }
 
   @Test
@@ -306,7 +324,11 @@ class TakeoverTest implements Effects {
 
   @Override
   public void onAnswer(VenueMessage.Answer answer) {
-    answers.add(answer);
+    if (answer instanceof VenueMessage.Inherited latest) {
+inherited.add(latest);
+} else {
+answers.add(answer);
+}
   }
 
   @Override

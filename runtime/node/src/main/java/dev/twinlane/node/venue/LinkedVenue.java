@@ -73,6 +73,11 @@ public final class LinkedVenue implements Venue, LinkHandler {
   }
 
   @Override
+  public boolean isGateway() {
+    return toGateway;
+  }
+
+  @Override
   public void onAnswer(Consumer<VenueMessage.Answer> listener) {
     this.listener = listener;
   }

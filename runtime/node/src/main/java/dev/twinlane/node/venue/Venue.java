@@ -31,6 +31,11 @@ public interface Venue extends Agent {
   /** The strategy's orders that follow are of the {@code series} that its deployment names. */
   void fence(int strategy, long epoch, int series, String name);
 
+  /** Returns whether each {@code FENCED} comes with a {@link VenueMessage.Inherited}. */
+  default boolean isGateway() {
+    return false;
+  }
+
   /** Names who hears the direct answers to fences and to late orders. */
   void onAnswer(Consumer<VenueMessage.Answer> listener);
 

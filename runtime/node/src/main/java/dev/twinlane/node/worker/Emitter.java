@@ -1,5 +1,6 @@
 package dev.twinlane.node.worker;
 
+import org.jspecify.annotations.Nullable;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.engine.orders.Outbox;
 import dev.twinlane.io.Environment;
@@ -26,6 +27,8 @@ final class Emitter {
   /** What becomes of an intent. While one waits, so do all behind it. */
   private enum Step {
     SEND,
+    /** An earlier emitter has sent it, and its outcome is still to come. */
+    SKIP,
     CANCEL,
     /** It is a later leg, which the cancellation of the first covers. */
     CANCEL_WITH_FIRST,
@@ -43,6 +46,7 @@ final class Emitter {
   private final Report cancellation = new Report();
   private final Order oldest = new Order();
   private final Order reread = new Order();
+  private final Order leg = new Order();
   private final Cancellations cancellations = new Cancellations();
 
   private final long grantedNs;
@@ -57,6 +61,8 @@ final class Emitter {
 
   /** Whether it has started on that word, and has yet to read its {@code FENCED}. */
   private boolean resumed;
+
+  private VenueMessage.@Nullable Inherited inherited;
 
   /** Every intent up to this one was either sent or cancelled, and is never looked at again. */
   private long decidedId;
@@ -86,7 +92,7 @@ final class Emitter {
 
   /** Returns whether it knows which intents no earlier emitter got to the exchange. */
   boolean live() {
-    return replica.epoch() == epoch && (resumed || replica.fencedEpoch() == epoch);
+    return replica.epoch() == epoch && (resumed || replica.fencedEpoch() == epoch) && (inherited != null || !means.venue.isGateway());
   }
 
   /** Returns its epoch while it is live on the venue's word alone, and otherwise 0. */
@@ -101,6 +107,8 @@ final class Emitter {
     }
     if (answer instanceof VenueMessage.LastTaken last) {
       answeredId = last.id();
+    } else if (answer instanceof VenueMessage.Inherited earlier) {
+      inherited = earlier;
     } else if (answer instanceof VenueMessage.TooLate late) {
       tooLate.addLong(late.id());
     }
@@ -140,7 +148,7 @@ final class Emitter {
       switch (step) {
         case SEND -> send();
         case CANCEL -> proposeCancellation(order.id, whyCancelled(order, heldBelow));
-        case CANCEL_WITH_FIRST -> {}
+        case SKIP, CANCEL_WITH_FIRST -> {}
         case AWAIT_LIFTING -> {
           return true; // A new standing wakes the slot.
         }
@@ -148,7 +156,7 @@ final class Emitter {
           return false;
         }
       }
-      lastCancelled = step != Step.SEND;
+      lastCancelled = step != Step.SEND && step != Step.SKIP;
       decidedId = order.id;
       lastFirstId = order.linked ? lastFirstId : order.id;
     }
@@ -192,6 +200,8 @@ final class Emitter {
       return Step.AWAIT_LEASE;
     } else if (!means.venue.echoing()) {
       return Step.AWAIT_ECHO;
+    } else if (inherited != null && inherited.awaits(order)) {
+      return Step.SKIP;
     }
     boolean stoppable = order.kind != Order.Kind.CANCEL;
     boolean held = isHeld(order, heldBelow);
@@ -208,10 +218,17 @@ final class Emitter {
   /**
    * An earlier emitter cancels intent 1, sends intent 2, and loses its grant before the
    * cancellation is logged. That is then void, so intent 1 is still in the outbox here. Sending it
-   * now would put it behind intent 2, against P3.
+   * now would put it behind intent 2, against P3. Behind a gateway that counts for each venue, and for each leg.
    */
   private boolean overtaken(Order order) {
-    return order.id < replica.outbox().lastTakenId();
+    if (inherited == null) {
+      return order.id < replica.outbox().lastTakenId();
+    }
+    boolean overtaken = inherited.overtakes(order);
+    for (long id = order.id; replica.outbox().next(id, leg) && leg.linked; id = leg.id) {
+      overtaken |= inherited.overtakes(leg);
+    }
+    return overtaken;
   }
 
   /**
