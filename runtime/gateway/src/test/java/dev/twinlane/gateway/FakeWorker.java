@@ -1,6 +1,5 @@
 package dev.twinlane.gateway;
 
-import org.jspecify.annotations.Nullable;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.Dialer;
 import dev.twinlane.io.Environment;
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Emits by the rules of a real worker, but has no lease and never hears that it was replaced. It
@@ -95,8 +95,8 @@ final class FakeWorker implements Agent, LinkHandler {
     for (Order order : List.copyOf(strategy.outbox.tailMap(emitter.decidedId, false).values())) {
       emitter.decidedId = order.id;
       if (inherited.awaits(order)) {
-continue;
-} else if (inherited.overtakes(order)) {
+        continue;
+      } else if (inherited.overtakes(order)) {
         lane.cancelUnsent(grant, order.id);
         continue;
       }

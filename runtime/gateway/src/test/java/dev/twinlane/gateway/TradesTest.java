@@ -1,6 +1,5 @@
 package dev.twinlane.gateway;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static dev.twinlane.gateway.Rig.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +11,7 @@ import dev.twinlane.wire.Order;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Busts, corrections, restatements and repeats. */

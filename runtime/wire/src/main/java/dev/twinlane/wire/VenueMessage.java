@@ -1,8 +1,8 @@
 package dev.twinlane.wire;
 
-import java.util.Arrays;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Tag;
+import java.util.Arrays;
 
 /** An emitter's connection to the exchange. It also carries {@link Submission}s. */
 public sealed interface VenueMessage {

@@ -1,6 +1,5 @@
 package dev.twinlane.admin.health;
 
-import java.util.stream.Stream;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.gateway.GatewayControl;
 import dev.twinlane.gateway.GatewayControl.LoginStage;
@@ -10,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a {@link Survey} says of the gateway. A cluster that has none has nothing amiss there. */

@@ -121,7 +121,8 @@ class HealthTest {
             keptReports,
             logins,
             List.of(overdue),
-held, calendarEndsNs);
+            held,
+            calendarEndsNs);
     Survey survey =
         new Survey(lanes, Map.of(), null, Map.of(), Map.of("south.log/1", status), Map.of());
     return StatusText.lines(Health.of(ONE_LANE.withGateway(), survey));

@@ -51,6 +51,8 @@ public final class OperatorLinks implements LinkHandler {
           new GatewayControl.Refused(
               "neither the other site nor the venue has confirmed the time yet", true));
     } else if (request instanceof GatewayControl.Open open) {
+      // The leader's clock may not be set yet, and the day would open in 1970.
+      replica.proposer().propose(new Input.Reading(clock.readingNs(), clock.isSet()));
       command(link, new Input.OpenDay(open.day()));
     } else if (request instanceof GatewayControl.Close close) {
       command(link, new Input.CloseDay(close.day(), false));

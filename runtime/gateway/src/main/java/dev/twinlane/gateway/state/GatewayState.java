@@ -179,7 +179,10 @@ public final class GatewayState {
     }
     for (Login login : logins.values()) {
       if (!login.holding().isOpen() || login.isSilent(timeNs)) {
-        login.unansweredBefore(timeNs - HELD_NS).filter(one -> !one.request().isOwn()).forEach(one -> held.add(one.order().root.strategy));
+        login
+            .unansweredBefore(timeNs - HELD_NS)
+            .filter(one -> !one.request().isOwn())
+            .forEach(one -> held.add(one.order().root.strategy));
       }
     }
     return List.copyOf(held);

@@ -26,7 +26,8 @@ final class LiveOrder {
   long price;
 
   /**
-   * Once a bust has crossed a replace: what that replace was to leave resting, less the fills since.
+   * Once a bust has crossed a replace: what that replace was to leave resting, less the fills
+   * since.
    */
   long wantedLeaves = ANY;
 
@@ -83,7 +84,9 @@ final class LiveOrder {
       String venueId,
       long filledQuantity,
       long leavesQuantity,
- long price, long wantedLeaves,      boolean doomed,
+      long price,
+      long wantedLeaves,
+      boolean doomed,
       boolean ended,
       boolean recounted,
       long vanishedNs,
@@ -97,7 +100,8 @@ final class LiveOrder {
     this.login = login;
     ids.add(id);
     leavesQuantity = root.quantity;
-price = root.price;  }
+    price = root.price;
+  }
 
   LiveOrder(Saved saved, Login login) {
     this.login = login;
@@ -107,7 +111,9 @@ price = root.price;  }
     venueId = saved.venueId;
     filledQuantity = saved.filledQuantity;
     leavesQuantity = saved.leavesQuantity;
-price = saved.price; wantedLeaves = saved.wantedLeaves;    doomed = saved.doomed;
+    price = saved.price;
+    wantedLeaves = saved.wantedLeaves;
+    doomed = saved.doomed;
     ended = saved.ended;
     recounted = saved.recounted;
     vanishedNs = saved.vanishedNs;
@@ -124,7 +130,9 @@ price = saved.price; wantedLeaves = saved.wantedLeaves;    doomed = saved.doomed
         List.copyOf(ids),
         venueId,
         filledQuantity,
-        leavesQuantity, price, wantedLeaves,
+        leavesQuantity,
+        price,
+        wantedLeaves,
         doomed,
         ended,
         recounted,

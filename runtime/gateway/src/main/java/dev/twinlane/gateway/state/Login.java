@@ -21,7 +21,8 @@ public final class Login {
   final TreeMap<Long, Awaited> unanswered = new TreeMap<>();
 
   /** The orders that the gateway cancels or trims as soon as this login is open and has room. */
-  final TreeSet<LiveOrder> ownRequestsDue = new TreeSet<>(Comparator.comparing(order -> order.ids.get(0)));
+  final TreeSet<LiveOrder> ownRequestsDue =
+      new TreeSet<>(Comparator.comparing(order -> order.ids.get(0)));
 
   final Throttle throttle;
   private final Effects effects;

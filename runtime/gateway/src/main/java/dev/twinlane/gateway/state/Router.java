@@ -1,6 +1,5 @@
 package dev.twinlane.gateway.state;
 
-import java.util.stream.Stream;
 import dev.twinlane.api.Reason;
 import dev.twinlane.wire.CancelScope;
 import dev.twinlane.wire.Order;
@@ -11,12 +10,14 @@ import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * Takes strategies' fences and intents, and gives each intent a number, a refusal, or back.
  *
  * <p>An intent goes back to its emitter only if it never had a number or the venue can no longer
- * consume it. It does so by way of a new epoch, whose holder is told which intents still await their answers.
+ * consume it. It does so by way of a new epoch, whose holder is told which intents still await
+ * their answers.
  */
 final class Router {
   /** After this a queue goes back to its emitter, where halts and leases can reach it. */
@@ -167,15 +168,19 @@ final class Router {
     }
     // While no login is open the intents are best left with the emitter. At night it has none.
     boolean idle = !state.feed().isOpen() && !account.gaveBack;
-    if (account.right == Account.Right.FENCING
-        && (idle || state.loginForNewOrders(true) != null)) {
+    if (account.right == Account.Right.FENCING && (idle || state.loginForNewOrders(true) != null)) {
       account.gaveBack = false;
       account.right = Account.Right.TRADING;
       long[] open =
-          Stream.concat(account.unanswered.stream(), account.refusals.stream().map(Account.Refusal::id))
-              .mapToLong(id -> id).sorted().toArray();
+          Stream.concat(
+                  account.unanswered.stream(), account.refusals.stream().map(Account.Refusal::id))
+              .mapToLong(id -> id)
+              .sorted()
+              .toArray();
       account.seenId = Math.max(account.answeredId, open.length == 0 ? -1 : open[open.length - 1]);
-      effects.onAnswer(new VenueMessage.Inherited(account.strategy, account.epoch, new long[] {account.seenId}, open));
+      effects.onAnswer(
+          new VenueMessage.Inherited(
+              account.strategy, account.epoch, new long[] {account.seenId}, open));
       Order named = new Order();
       named.strategy = account.strategy;
       state.reports().add(Report.Type.FENCED, named, account.epoch, 0, state.now(""));
@@ -281,7 +286,9 @@ final class Router {
   }
 
   private void sendOwnRequests(Login login) {
-    while (!login.ownRequestsDue.isEmpty() && login.holding().isOpen() && login.throttle.hasRoom(true)) {
+    while (!login.ownRequestsDue.isEmpty()
+        && login.holding().isOpen()
+        && login.throttle.hasRoom(true)) {
       LiveOrder order = Objects.requireNonNull(login.ownRequestsDue.pollFirst());
       if (order.needsOwnRequest()) {
         cancelOrTrim(order);

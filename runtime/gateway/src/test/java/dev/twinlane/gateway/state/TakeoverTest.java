@@ -1,6 +1,5 @@
 package dev.twinlane.gateway.state;
 
-import java.util.ArrayDeque;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.api.Reason;
@@ -10,6 +9,7 @@ import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.VenueMessage;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -325,10 +325,10 @@ class TakeoverTest implements Effects {
   @Override
   public void onAnswer(VenueMessage.Answer answer) {
     if (answer instanceof VenueMessage.Inherited latest) {
-inherited.add(latest);
-} else {
-answers.add(answer);
-}
+      inherited.add(latest);
+    } else {
+      answers.add(answer);
+    }
   }
 
   @Override

@@ -1,6 +1,5 @@
 package dev.twinlane.node.worker;
 
-import org.jspecify.annotations.Nullable;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.engine.orders.Outbox;
 import dev.twinlane.io.Environment;
@@ -12,6 +11,7 @@ import dev.twinlane.wire.Staleness;
 import dev.twinlane.wire.Submission;
 import dev.twinlane.wire.VenueMessage;
 import org.agrona.collections.LongArrayQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends one strategy's intents under one grant. It never outlives the grant, the exchange
@@ -92,7 +92,9 @@ final class Emitter {
 
   /** Returns whether it knows which intents no earlier emitter got to the exchange. */
   boolean live() {
-    return replica.epoch() == epoch && (resumed || replica.fencedEpoch() == epoch) && (inherited != null || !means.venue.isGateway());
+    return replica.epoch() == epoch
+        && (resumed || replica.fencedEpoch() == epoch)
+        && (inherited != null || !means.venue.isGateway());
   }
 
   /** Returns its epoch while it is live on the venue's word alone, and otherwise 0. */
@@ -218,7 +220,8 @@ final class Emitter {
   /**
    * An earlier emitter cancels intent 1, sends intent 2, and loses its grant before the
    * cancellation is logged. That is then void, so intent 1 is still in the outbox here. Sending it
-   * now would put it behind intent 2, against P3. Behind a gateway that counts for each venue, and for each leg.
+   * now would put it behind intent 2, against P3. Behind a gateway that counts for each venue, and
+   * for each leg.
    */
   private boolean overtaken(Order order) {
     if (inherited == null) {
