@@ -1,14 +1,18 @@
 import dev.twinlane.api.Cell;
 import dev.twinlane.api.Context;
+import dev.twinlane.api.LongArray;
 import dev.twinlane.api.OldState;
 import dev.twinlane.api.Setup;
 import dev.twinlane.api.Side;
+import dev.twinlane.api.Signal;
 import dev.twinlane.api.Strategy;
 import dev.twinlane.api.Tick;
+import dev.twinlane.api.TickKind;
 
 /**
  * Shows its code, settings, state and day to the exchange, in sell orders that are priced never to
- * fill. {@code changes.py} reads them. It trades with market and immediate-or-cancel orders besides.
+ * fill. {@code changes.py} reads them. Others tally the ticks and signals that it has heard, for
+ * {@code inputs.py}. It trades with market and immediate-or-cancel orders besides.
  */
 public class Probe implements Strategy {
   private static final long EVERY_NS = 30_000_000;
@@ -17,6 +21,13 @@ public class Probe implements Strategy {
   private static final int MOST_RESTING = 4;
   private static final long CENTS_PER_CODE = 100_000_000;
   private static final long CENTS_PER_DAY = 1_000_000;
+  private static final long CENTS_PER_BAND = 1_000_000;
+  private static final long SIGNAL_BAND = 5;
+  private static final long FIRST_TICK_BAND = 10;
+  private static final long TICK_BANDS = 80;
+  private static final long MODULUS = 999_983;
+  // Each symbol has a tally, and the one after them all is of signals.
+  private static final int SIGNALS = 64;
 
   /** The same under another name, to upgrade to. */
   public static class Second extends Probe {
@@ -31,6 +42,9 @@ public class Probe implements Strategy {
   private Cell dueNs;
   private Cell workDueNs;
   private Cell noise;
+  private Cell breaks;
+  private LongArray counts;
+  private LongArray digests;
   private long settings;
   private long work;
 
@@ -45,6 +59,9 @@ public class Probe implements Strategy {
     dueNs = setup.cell("due");
     workDueNs = setup.cell("workDue");
     noise = setup.cell("noise");
+    breaks = setup.cell("breaks");
+    counts = setup.array("counts", SIGNALS + 1);
+    digests = setup.array("digests", SIGNALS + 1);
     long data = setup.hasData("mark") ? setup.data("mark").byteAt(0) : 0;
     settings = 100 * setup.parameters().whole("mark", 0) + data;
     work = setup.parameters().whole("work", 0);
@@ -52,16 +69,40 @@ public class Probe implements Strategy {
 
   @Override
   public void onUpgrade(Context context, OldState old) {
-    revisions.add(1);
+    onReconfigure(context);
   }
 
   @Override
   public void onReconfigure(Context context) {
     revisions.add(1);
+    for (int symbol = 0; symbol < context.symbolCount(); symbol++) {
+      if (!context.isSubscribed(symbol)) {
+        forget(symbol, symbol + 1);
+      }
+    }
+  }
+
+  @Override
+  public void onOpen(Context context) {
+    breaks.set(0);
+    forget(0, SIGNALS);
+  }
+
+  @Override
+  public void onFeedGap(Context context, long missedItems) {
+    breaks.add(1);
+    forget(0, SIGNALS);
+  }
+
+  @Override
+  public void onSignal(Context context, Signal signal) {
+    count(SIGNALS, signal.whole("value", 0));
   }
 
   @Override
   public void onTick(Context context, Tick tick) {
+    long kind = tick.kind() == TickKind.BID ? 0 : tick.kind() == TickKind.ASK ? 1 : 2;
+    count(tick.symbol(), kind + 3 * tick.price() + 7 * tick.size());
     if (context.timeNs() >= workDueNs.get()) {
       workDueNs.set(context.timeNs() + WORK_EVERY_NS);
       long mixed = noise.get() + tick.price();
@@ -96,6 +137,27 @@ public class Probe implements Strategy {
       context.marketOrder(Side.SELL, tick.symbol(), 100).send();
     } else if (stamps.get() % 4 == 2) {
       context.order(Side.BUY, tick.symbol(), 100, tick.price()).immediateOrCancel().send();
+    } else if (stamps.get() % 4 == 1) {
+      show(context, tick.symbol(), tick.symbol(), FIRST_TICK_BAND + breaks.get() % TICK_BANDS);
+    } else {
+      show(context, tick.symbol(), SIGNALS, SIGNAL_BAND);
     }
+  }
+
+  private void count(int tally, long number) {
+    counts.set(tally, counts.get(tally) + 1);
+    digests.set(tally, (31 * digests.get(tally) + number) % MODULUS);
+  }
+
+  private void forget(int from, int to) {
+    for (int tally = from; tally < to; tally++) {
+      counts.set(tally, 0);
+      digests.set(tally, 0);
+    }
+  }
+
+  private void show(Context context, int symbol, int tally, long band) {
+    long price = 100 * (CENTS_PER_BAND * band + digests.get(tally));
+    context.order(Side.SELL, symbol, 1 + counts.get(tally), price).immediateOrCancel().send();
   }
 }

@@ -13,7 +13,7 @@ from pathlib import Path
 
 from . import runner
 from .drawn import drawn
-from .operated import across, grouped, maintained, operated, rebuilt
+from .operated import across, grouped, maintained, operated, rebuilt, with_probes
 from .scenario import Scenario
 from .stories import late_reports, sick_leaders, storm, takeovers
 from .sweep import swept, untimed
@@ -39,7 +39,8 @@ QUICK_OPERATED = range(3, 7)
 SHORT_LEAST = {
     "intents with a healthy way": 20_000, "takeovers": 50, "whole listings amid faults": 100,
     "listings that admitted a gap": 20, "commands confirmed": 10, "changes logged": 3, "halts": 2,
-    "takeovers of the login": 1,
+    "takeovers of the login": 1, "signals confirmed": 2_000, "tallies of signals": 500,
+    "tallies of known ticks": 500, "runs with an ITCH feed": 1,
 }  # fmt: skip
 QUICK_LEAST = {
     "commands confirmed": 60, "changes logged": 20, "halts": 8,
@@ -83,6 +84,8 @@ def _parser() -> argparse.ArgumentParser:
     add("--takeovers", action="store_true", help="each way to lose the holder of a FIX login")
     add("--fix", action="store_true", help="play the chosen scenarios at a FIX venue")
     add("--surprises", action="store_true", help="let the venue bust, correct and restate")
+    add("--probed", action="store_true", help="add probes, which check ticks and signals")
+    add("--itch", action="store_true", help="the same, with the ticks through the feed handlers")
     add("--keep", action="store_true", help="keep the runs that pass, too")
     add("--only", metavar="GLOB", default="*", help="just the scenarios with such names")
     add("--shard", type=lambda text: _pair("/", text), metavar="I/N", default=(1, 1),
@@ -109,7 +112,8 @@ def _short() -> list[Scenario]:
     ticks = SHORT_TICKS_PER_SECOND
     scenarios = [operated(seed, slow, ticks) for seed in SHORT_OPERATED]
     scenarios += [s for s in systematic(slow, ticks) if s.name in SHORT_SET]
-    scenarios += [drawn(seed, slow, ticks) for seed in SHORT_SEEDS]
+    *plain, fed = (drawn(seed, slow, ticks) for seed in SHORT_SEEDS)
+    scenarios += [*plain, with_probes(fed).by_itch()]
     scenarios += [next(late_reports(slow))]
     scenarios += [s for s in takeovers(slow, STORM_TICKS_PER_SECOND) if s.name == SHORT_TAKEOVER]
     scenarios = [replace(s, grace=SHORT_GRACE_S) for s in scenarios] + [*untimed(slow, ticks // 5)]
@@ -157,9 +161,20 @@ def _chosen(options: argparse.Namespace) -> list[Scenario]:
         scenarios += [storm(s, cluster, STORM_TICKS_PER_SECOND) for s in range(first, last + 1)]
     if options.surprises:
         scenarios = [scenario.with_surprises() for scenario in scenarios]
+    if options.probed or options.itch:
+        scenarios = [s if s.probes() else with_probes(s) for s in scenarios]
+    if options.itch:
+        scenarios = [scenario.by_itch() for scenario in scenarios]
+    scenarios = [s.recorded() if _keeps_ticks(s) else s for s in scenarios]
     named = {s.name: s for s in scenarios if fnmatch.fnmatchcase(s.name, options.only)}
     index, shards = options.shard
     return list(named.values())[index - 1 :: shards]
+
+
+def _keeps_ticks(scenario: Scenario) -> bool:
+    """Whether probes get each tick as the market had it, which FIX market data does not promise."""
+    exchange = scenario.tables.get("exchange", {})
+    return bool(scenario.probes()) and ("feed" in exchange or "protocol" not in exchange)
 
 
 def _across(seed: int, out: Path, cluster: Path | None) -> int:

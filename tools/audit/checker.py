@@ -5,8 +5,8 @@ from __future__ import annotations
 from collections import Counter
 from collections.abc import Callable, Iterator
 
-from . import availability, books, changes, days, fates, firm, halts, limits, logins, reductions
-from . import safety, stream, sweep, timing, trail
+from . import availability, books, changes, days, fates, firm, halts, inputs, limits, logins
+from . import reductions, safety, stream, sweep, timing, trail
 from .faults import SITES
 from .operators import READS
 from .record import Record, seconds
@@ -32,6 +32,8 @@ CHECKS: dict[str, tuple[Callable[[Record], Iterator[str]], ...]] = {
         availability.outages_are_told,
     ),
     "F6": (logins.lost_logins_return,),
+    "ticks": (inputs.no_tick_is_lost,),
+    "signals": (inputs.repeats_get_one_answer, inputs.signals_count_once),
     "linked": (fates.legs_share_one_fate,),
     "late start": (fates.latecomers_wait_for_an_emitter,),
     "states": (changes.stopped_is_never_shown_trading,),
@@ -115,6 +117,7 @@ def hazards(record: Record) -> dict[str, int]:
     latches = {(i["strategy"], i["price"]) for i in tested if i["quantity"] == "1"}
     seats = {(strategy, worker) for (strategy, _), worker in record.holders.items()}
     pressed = Counter(kind for _, kind, part in firm.uses(record) if part > 0.8)
+    known = list(inputs.tallies(record, inputs.TICK_BANDS)) if record.ticks else []
     return {
         **{f"orders near a group's {kind} limit": count for kind, count in pressed.items()},
         "commands confirmed": given.count(0),
@@ -127,6 +130,12 @@ def hazards(record: Record) -> dict[str, int]:
             bool(halt.reason and halt.reached) and not halt.logged for halt in halted
         ),
         "probes' stamps": sum(int(i["price"]) >= changes.PRICE_PER_CODE for i in tested),
+        "signals confirmed": sum(len(batch.values) for batch in inputs.confirmed(record)),
+        "batches of signals unconfirmed": sum(attempt.code == 1 for attempt in record.signals),
+        "tallies of signals": sum(t.count > 0 for t in inputs.tallies(record, [inputs.SIGNAL_BAND])),
+        "tallies of known ticks": len(known),
+        "tallies after lost ticks": sum(tally.band != inputs.TICK_BANDS[0] for tally in known),
+        "runs with an ITCH feed": int(record.itch),
         "rogues' orders": sum(i["strategy"].startswith(limits.ROGUE) for i in tested),
         "runaways reset": sum(s.startswith(limits.ROGUE) and p != "100" for s, p in latches),
         "reductions logged": len(record.reductions),

@@ -20,6 +20,10 @@ def number(record: Record, intent: Row) -> int:
     return max(1, sum(int(row["position"]) <= int(intent["position"]) for row in opens))
 
 
+def open_ns(record: Record, intent: Row) -> int:
+    return int(_opens(record, intent["strategy"])[number(record, intent) - 1]["time_ns"])
+
+
 def end(record: Record, intent: Row) -> float:
     """When the day after an intent's own opened."""
     later = _opens(record, intent["strategy"])[number(record, intent) :]

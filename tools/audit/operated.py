@@ -47,7 +47,7 @@ def operated(seed: int, cluster: Table, peak_ticks_per_second: int) -> Scenario:
         **cluster,
     }
     name, days = f"operated-{seed}", draw_calendar(rng)
-    scenario = _with_probes(
+    scenario = with_probes(
         under_load(name, seed, duration, WORKERS, faults, settings, peak_ticks_per_second, days)
     )
     return replace(scenario, shifts=draw_shifts(rng, scenario, logs))
@@ -105,7 +105,7 @@ def across(seed: int, peak_ticks_per_second: int) -> Scenario:
         for n, targets in enumerate(cuts)
         for target in targets
     ]
-    scenario = _with_probes(
+    scenario = with_probes(
         under_load(f"across-{seed}", seed, 160, WORKERS, faults, {}, peak_ticks_per_second, (3, 1))
     )
 
@@ -156,7 +156,7 @@ def maintained(cluster: Table, peak_ticks_per_second: int) -> Iterator[Scenario]
         scenario = under_load(name, seed, 20, WORKERS, faults, settings, peak_ticks_per_second)
         end = Step(10, ("maintenance", "end", node), insist=True)
         steps = [Step(1, ("maintenance", "begin", node)), end]
-        yield replace(_with_probes(scenario), shifts=[steps])
+        yield replace(with_probes(scenario), shifts=[steps])
 
 
 def rebuilt(cluster: Table, peak_ticks_per_second: int) -> Iterator[Scenario]:
@@ -166,10 +166,10 @@ def rebuilt(cluster: Table, peak_ticks_per_second: int) -> Iterator[Scenario]:
         faults = [Fault("kill", f"{site}.worker1", 2), Fault(do, other, 16, 22)]
         seed = zlib.crc32(name.encode())
         scenario = under_load(name, seed, 24, WORKERS, faults, cluster, peak_ticks_per_second)
-        yield replace(_with_probes(scenario), shifts=[[Step(5, ("drain", "1"), insist=True)]])
+        yield replace(with_probes(scenario), shifts=[[Step(5, ("drain", "1"), insist=True)]])
 
 
-def _with_probes(scenario: Scenario) -> Scenario:
+def with_probes(scenario: Scenario) -> Scenario:
     probe = {"jar": PROBE_JAR, "class": "Probe", "count": PROBES // 2, "symbols": 3}
     probe["max_notional"] = PROBE_NOTIONAL
     slow = {**probe, "parameters": {"work": SLOW_WORK}}

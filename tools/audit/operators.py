@@ -195,15 +195,21 @@ parameters = {{ {parameters} }}
 def _post_halt(
     author: str, words: Sequence[str], credentials: str, cluster: Path
 ) -> tuple[int, str]:
-    """Asks one desk, which in a split reaches only its own side. Returns as a command would."""
-    desk = json.loads((cluster / "cluster.json").read_bytes())["desks"][words[-1]]
     strategy = "*" if "--all" in words else words[1]
     body = {"strategy": strategy, "cancelOrders": "--cancel-orders" in words, "reason": author}
+    return post(cluster, words[-1], "halt", body, credentials, PATIENCE_S)
+
+
+def post(
+    cluster: Path, name: str, route: str, body: object, credentials: str, patience: float
+) -> tuple[int, str]:
+    """Asks one desk, which in a split reaches only its own side. Returns as a command would."""
+    desk = json.loads((cluster / "cluster.json").read_bytes())["desks"][name]
     basic = base64.b64encode(credentials.encode()).decode()
     headers = {"Authorization": f"Basic {basic}", "Content-Type": "application/json"}
-    connection = http.client.HTTPConnection(desk["host"], desk["listen"]["port"], PATIENCE_S)
+    connection = http.client.HTTPConnection(desk["host"], desk["listen"]["port"], patience)
     try:
-        connection.request("POST", "/api/halt", json.dumps(body), headers)
+        connection.request("POST", f"/api/{route}", json.dumps(body), headers)
         response = connection.getresponse()
         return {2: 0, 4: 2}.get(response.status // 100, 1), response.read().decode()
     except (OSError, http.client.HTTPException) as error:

@@ -12,10 +12,11 @@ from functools import cached_property
 from pathlib import Path
 from typing import Any
 
-from . import wire
+from . import recording, wire
 from .faults import ALLOWANCE_S, Fault, merged
 from .inquiry import FILLS, FINAL, STORY
 from .operators import COMMANDS, EXPORT, OPENED, Command
+from .publishers import SIGNALS, Attempt
 from .watcher import ANSWERS, LOOKS, STREAMED, Answer, Look
 
 Row = dict[str, str]
@@ -139,6 +140,10 @@ class Record:
     writes: list[wire.Write] = field(default_factory=list)
     # The events that a reader of the stream got, if there was one.
     streamed: list[Row] | None = None
+    signals: list[Attempt] = field(default_factory=list)
+    # A day's ticks, if the audit wrote the market, and whether they came through the feed handlers.
+    ticks: list[recording.Tick] = field(default_factory=list)
+    itch: bool = False
 
     @cached_property
     def written(self) -> dict[str, list[wire.Write]]:
@@ -228,7 +233,7 @@ def read(directory: Path, grace: float) -> Record:
     holds = _HOLD.findall(printed)
     intents, fix = rows("intents"), run.get("fix", False)
     answers = [Answer(**json.loads(line)) for line in _lines(directory / ANSWERS)]
-    stream = directory / STREAMED
+    stream, market = directory / STREAMED, recording.file_of(directory)
     return Record(
         seconds(run["duration_ns"]),
         faults,
@@ -269,6 +274,9 @@ def read(directory: Path, grace: float) -> Record:
         rows("logins") if fix else [],
         _writes(directory) if fix else [],
         [*map(json.loads, _lines(stream))] if stream.exists() else None,
+        [Attempt(**json.loads(line)) for line in _lines(directory / SIGNALS)],
+        recording.read(market) if market.exists() else [],
+        any(answer.body.get("feeds") for answer in answers),
     )
 
 

@@ -16,7 +16,7 @@ from pathlib import Path
 from statistics import median
 
 from .. import shares
-from . import checker, inquiry, operated, operators, record, watcher
+from . import checker, inquiry, operated, operators, publishers, record, recording, watcher
 from .operators import TWINLANE
 from .scenario import Scenario
 
@@ -55,7 +55,7 @@ def prepare(scenarios: Sequence[Scenario], out: Path) -> None:
     # One build up front, so that no lab's time limit has to cover it.
     subprocess.run([TWINLANE, "--help"], stdout=subprocess.DEVNULL, check=True)
     out.mkdir(parents=True, exist_ok=True)
-    if any(scenario.shifts for scenario in scenarios):
+    if any(scenario.shifts or scenario.probes() for scenario in scenarios):
         operators.build_probe(out)
         (out / operators.FIRM_FILE).write_text(operated.firm_file(), encoding="utf-8")
 
@@ -84,6 +84,10 @@ def play(scenario: Scenario, out: Path, cluster: Path | None = None) -> dict[str
     directory = out / scenario.name
     source, output = out / f"{scenario.name}.toml", out / f"{scenario.name}.txt"
     source.write_text(scenario.toml(), encoding="utf-8")
+    if scenario.recording:
+        scenario.recording.write(recording.file_of(directory))
+    else:
+        recording.file_of(directory).unlink(missing_ok=True)
     how = ("audit", source, "--cluster", cluster) if cluster else ("run", source, "--keep")
     cluster = cluster or directory
     # Questions cost the nodes time, which must not show in a run that measures waits.
@@ -94,6 +98,7 @@ def play(scenario: Scenario, out: Path, cluster: Path | None = None) -> dict[str
         )
         if cluster == directory:
             pool.submit(watcher.watch, lab, directory, asks)
+            pool.submit(publishers.publish, scenario.probes(), scenario.duration, lab, directory)
         try:
             if scenario.shifts:
                 operators.operate(scenario.shifts, scenario.duration, lab, directory, cluster)
@@ -131,8 +136,8 @@ def _run(scenario: Scenario, out: Path, keep: bool) -> Result:
     result.kind = _kind(scenario)
     if not (result.breaches or keep):
         shutil.rmtree(directory)
-        for suffix in ("toml", "txt"):
-            (out / f"{scenario.name}.{suffix}").unlink()
+        for suffix in ("toml", "txt", "csv"):
+            (out / f"{scenario.name}.{suffix}").unlink(missing_ok=True)
     return result
 
 

@@ -11,6 +11,7 @@ from typing import Any
 
 from .faults import Fault
 from .operators import Step
+from .recording import Recording
 
 Table = Mapping[str, Any]
 
@@ -39,6 +40,7 @@ class Scenario:
     night: float = 0
     # What its lab is given, where several share a machine.
     cores: int = 8
+    recording: Recording | None = None
 
     def names(self) -> list[str]:
         labels = (g.get("kind") or g["class"] for g in self.strategies for _ in range(g["count"]))
@@ -55,6 +57,24 @@ class Scenario:
         """The venue busts, corrects and restates."""
         exchange = {**self.tables.get("exchange", {}), "surprise_ratio": 0.05}
         return replace(self, tables={**self.tables, "exchange": exchange})
+
+    def recorded(self) -> Scenario:
+        """Plays a market of the same shape from a file, by which the probes' ticks are judged."""
+        market = self.tables["market"]
+        day = (self.duration + self.grace - (self.days - 1) * self.night) / self.days
+        ticks = tuple(rate["ticks_per_second"] for rate in market["rates"])
+        orders = sum(rate["orders_per_second"] for rate in market["rates"]) // len(ticks)
+        recording = Recording(self.seed, day, market["symbols"], market.get("zipf", 1), ticks)
+        played = {"file": f"{self.name}.csv", "orders_per_second": orders}
+        return replace(self, tables={**self.tables, "market": played}, recording=recording)
+
+    def by_itch(self) -> Scenario:
+        """The ticks come through the feed handlers, which the lab feeds for one day."""
+        exchange = {**self.tables.get("exchange", {}), "feed": "moldudp64"}
+        return replace(self, tables={**self.tables, "exchange": exchange}, days=1)
+
+    def probes(self) -> list[str]:
+        return [name for name in self.names() if name.startswith("Probe")]
 
     def toml(self) -> str:
         top = {"name": self.name, "seed": self.seed, "duration": millis(self.duration + self.grace)}

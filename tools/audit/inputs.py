@@ -1,0 +1,148 @@
+"""The promises about ticks and signals, by what the probes' orders say that they have heard."""
+
+from __future__ import annotations
+
+import math
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import dataclass
+
+from . import changes, days
+from .faults import SITES
+from .operators import CLOCK_ERROR_S
+from .publishers import Attempt
+from .record import Record, Row, seconds
+from .recording import KINDS, Tick
+
+# As in Probe.java. A tally's price has a band and a digest, and its quantity is its count plus 1.
+MODULUS, FACTOR = 999_983, 31
+CENTS_PER_BAND = 1_000_000
+SIGNAL_BAND = 5
+TICK_BANDS = range(10, 90)
+
+
+@dataclass(frozen=True)
+class Tally:
+    intent: Row
+    band: int
+    count: int
+    digest: int
+
+    @property
+    def time(self) -> float:
+        return seconds(self.intent["cause_time_ns"])
+
+
+class Digests:
+    """Gives the digest of any stretch of some numbers."""
+
+    def __init__(self, numbers: Iterable[int]) -> None:
+        self._upto = [0]
+        for number in numbers:
+            self._upto.append((FACTOR * self._upto[-1] + number) % MODULUS)
+
+    def of(self, start: int, end: int) -> int:
+        return (self._upto[end] - self._upto[start] * pow(FACTOR, end - start, MODULUS)) % MODULUS
+
+
+def tallies(record: Record, bands: Sequence[int]) -> Iterator[Tally]:
+    for intent in record.intents:
+        band, digest = divmod(int(intent["price"]) // 100, CENTS_PER_BAND)
+        if intent["strategy"].startswith("Probe") and intent["kind"] == "new" and band in bands:
+            yield Tally(intent, band, int(intent["quantity"]) - 1, digest)
+
+
+def _batches(record: Record) -> list[list[Attempt]]:
+    by_key: dict[tuple[str, int], list[Attempt]] = defaultdict(list)
+    for attempt in record.signals:
+        by_key[attempt.source, attempt.sequence].append(attempt)
+    return list(by_key.values())
+
+
+def repeats_get_one_answer(record: Record) -> Iterator[str]:
+    retirements = [c for c in record.commands if c.words[0] == "retire" and c.code != 2]
+    for attempts in _batches(record):
+        said = f"batch {attempts[0].sequence} of {attempts[0].source}"
+        if len(told := {attempt.first for attempt in attempts if attempt.code != 1}) > 1:
+            yield f"{said} was told the numbers {sorted(told)}, where 0 is a refusal"
+        for refused in (attempt for attempt in attempts if attempt.code == 2):
+            if not any(c.words[1] == refused.strategy and c.start < refused.end for c in retirements):
+                yield f"{said} was refused: {refused.answer}"
+
+
+def confirmed(record: Record) -> list[Attempt]:
+    """Each batch's first confirmation, by its number."""
+    firsts = (next((a for a in attempts if a.code == 0), None) for attempts in _batches(record))
+    return sorted(filter(None, firsts), key=lambda attempt: attempt.first)
+
+
+def signals_count_once(record: Record) -> Iterator[str]:
+    """At each tick, a probe has heard all that were confirmed before it, in the order told."""
+    unsettled = [tries[0] for tries in _batches(record) if all(a.code == 1 for a in tries)]
+    for strategy in sorted({attempt.strategy for attempt in record.signals}):
+        batches = [attempt for attempt in confirmed(record) if attempt.strategy == strategy]
+        # A batch that the close left unanswered may lie anywhere from its start on.
+        until = min((a.start for a in unsettled if a.strategy == strategy), default=math.inf)
+        values: list[int] = []
+        for batch in batches:
+            if batch.first != len(values) + 1:
+                if batch.first <= len(values) or batch.end < until:
+                    yield f"{strategy} had signal {batch.first} confirmed next after {len(values)}"
+                break
+            values += batch.values
+        digests = Digests(values)
+        for tally in (t for t in tallies(record, [SIGNAL_BAND]) if t.intent["strategy"] == strategy):
+            said = f"{strategy} had heard {tally.count} signals at {tally.time:.2f} s"
+            early = (batch for batch in batches if batch.end + CLOCK_ERROR_S < tally.time)
+            if tally.count < (owed := max((b.first + len(b.values) - 1 for b in early), default=0)):
+                yield f"{said}, of {owed} confirmed"
+            elif tally.count > len(values):
+                yield from [f"{said}, and {len(values)} were sent"] * (until == math.inf)
+            elif tally.digest != digests.of(0, tally.count):
+                yield f"{said}, but not those that were confirmed"
+
+
+def as_number(tick: Tick) -> int:
+    return KINDS.index(tick.kind) + 3 * 100 * tick.cents + 7 * tick.size
+
+
+def no_tick_is_lost(record: Record) -> Iterator[str]:
+    """Each tally is of the market's last ticks in a symbol, since the last break that was told."""
+    market: dict[str, list[Tick]] = defaultdict(list)
+    counts: dict[tuple[str, int], int] = {}
+    for tick in record.ticks:
+        market[tick.symbol].append(tick)
+        counts[tick.symbol, 1000 * tick.time_us] = len(market[tick.symbol])
+    digests = {symbol: Digests(map(as_number, ticks)) for symbol, ticks in market.items()}
+    stretches: dict[tuple[str, str, int], tuple[int, int, int]] = {}
+    for tally in tallies(record, TICK_BANDS) if record.ticks else ():
+        strategy, symbol = tally.intent["strategy"], tally.intent["symbol"]
+        said = f"at {tally.time:.3f} s, {strategy}"
+        open_ns = days.open_ns(record, tally.intent)
+        end = counts.get((symbol, int(tally.intent["cause_time_ns"]) - open_ns), 0)
+        if (start := end - tally.count) < 0 or tally.digest != digests[symbol].of(start, end):
+            yield f"{said} had heard other ticks of {symbol} than the market's"
+            continue
+        band, began, reached = stretches.get((strategy, symbol, open_ns), (TICK_BANDS[0], 0, 0))
+        stretches[strategy, symbol, open_ns] = (tally.band, start, end)
+        if end <= reached or began != start < reached:
+            yield f"{said} had heard a tick of {symbol} twice"
+        elif tally.band != band:
+            yield from [f"{said} had been told of lost ticks"] * (not _may_lose(record, tally))
+        elif start != began:
+            missed = seconds(open_ns + 1000 * market[symbol][start - 1].time_us)
+            if not _may_begin(record, tally, missed):
+                yield f"{said} had missed the tick of {symbol} at {missed:.3f} s, untold"
+
+
+def _may_lose(record: Record, tally: Tally) -> bool:
+    """A feed handler that lives keeps the session's ticks, and so does the exchange."""
+    earlier = [fault for fault in record.faults if fault.start < tally.time]
+    return record.itch and all(any(f.stops(record.gateway(s)) for f in earlier) for s in SITES)
+
+
+def _may_begin(record: Record, tally: Tally, missed: float) -> bool:
+    """Whether a command that adds symbols may have taken effect only after a tick's time."""
+    delays = {"deploy": changes.START_LIMIT_S, "subscribe": CLOCK_ERROR_S, "apply": CLOCK_ERROR_S}
+    own = (c for c in record.commands if tally.intent["strategy"] in c.words and c.code != 2)
+    return any(c.code or missed < c.end + delays[c.words[0]] for c in own if c.words[0] in delays)
