@@ -107,8 +107,16 @@ final class ConfigureCommand implements Callable<Integer> {
       return desk.url() + (desk.usesTls() ? "" : " on " + desk.host());
     }
     List<String> endpoints = ClusterConfig.endpointsOf(config.topology(), node);
-    Address first = config.endpoint(endpoints.get(0)).dial();
-    return first + (endpoints.size() == 1 ? "" : "-" + (first.port() + endpoints.size() - 1));
+    List<Integer> ports = endpoints.stream().map(each -> config.endpoint(each).dial().port()).toList();
+    StringBuilder text = new StringBuilder(config.endpoint(endpoints.get(0)).dial().toString());
+    for (int i = 1; i < ports.size(); i++) {
+      if (ports.get(i) != ports.get(i - 1) + 1) {
+        text.append(',').append(ports.get(i));
+      } else if (i == ports.size() - 1 || ports.get(i + 1) != ports.get(i) + 1) {
+        text.append('-').append(ports.get(i));
+      }
+    }
+    return text.toString();
   }
 
   private static JsonNode readMarket(

@@ -52,7 +52,7 @@ public final class Gateway implements Agent {
     this.site = site;
     clock = new GatewayClock(environment);
     replica = new Replica(environment, topology, config, site, venue, new Events());
-    Site usualLeader = config.preferredLeaders().get(topology.gatewayLog());
+    Site usualLeader = config.preferredLeader(topology.gatewayLog());
     schedule = new Schedule(venue.session().calendar(), clock, replica.proposer());
     holder =
         new Holder(

@@ -1,5 +1,6 @@
 package dev.twinlane.gateway;
 
+import dev.twinlane.io.LogNodes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.fakes.FakeEndpoint;
@@ -67,15 +68,12 @@ final class Rig {
     LogConfig config =
         new LogConfig(
             7,
-            List.of(Site.SOUTH, Site.NORTH),
-            1,
-            40 * MS,
+            List.of(Site.SOUTH, Site.NORTH), new LogNodes(1, 1), 40 * MS,
             32 << 10,
             64 << 10,
             64 << 20,
             0,
-            1 << 20,
-            1);
+            1 << 20, List.of(Topology.GATEWAY_LOG));
     FixSettings settings =
         new FixSettings(
                 "broker",

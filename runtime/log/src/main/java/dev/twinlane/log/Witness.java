@@ -45,7 +45,7 @@ public final class Witness implements Agent {
       Limits limits = new Limits(config.failureTimeoutNs(), segmentBytes, memoryBytes, count);
       tieBreak = new TieBreak(environment, limits.timeoutNs, lanes);
       MemberRole seat = new WitnessSeat();
-      for (int lane = 0; lane < count; lane++) {
+      for (int lane : config.logs()) {
         LogStore store = new LogStore(environment, limits, lane, null);
         lanes.add(new Member(environment, config, lane, null, seat, store));
       }

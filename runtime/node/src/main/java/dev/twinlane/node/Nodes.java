@@ -126,13 +126,13 @@ public final class Nodes {
     return new LogConfig(
         topology.clusterId(),
         leaders,
-        topology.logNodesPerSite(),
+        topology.logNodes(),
         settings.failureTimeoutNs(),
         settings.segmentBytes(),
         settings.logMemoryBytes(),
         settings.witnessQuotaBytes(),
         settings.archiveRetentionMs(),
         settings.archiveLimitBytes(),
-        topology.lanes());
+        topology.hasGateway() ? List.of(topology.gatewayLog()) : List.of());
   }
 }

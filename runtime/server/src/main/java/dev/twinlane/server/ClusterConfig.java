@@ -101,6 +101,9 @@ public record ClusterConfig(
     check(
         topology.logNodesPerSite() >= 1 && topology.logNodesPerSite() <= topology.lanes(),
         "a site has at least one log node, and no more than there are lanes");
+    int foundingNodes = topology.logNodesPerSite() - topology.addedLanes().size();
+    check(foundingNodes >= 1 && foundingNodes <= topology.logNodes().foundingLanes()
+        && topology.addedLanes().stream().allMatch(lanes -> lanes >= 1 && lanes < topology.lanes()), "each log node has at least one lane");
     check(topology.workersPerSite() >= 1, "a cluster has at least one worker a site");
     check(
         topology.clusterId() >= 0 && topology.clusterId() < OrderIds.CLUSTER_IDS,
@@ -210,8 +213,8 @@ public record ClusterConfig(
    */
   public static List<String> endpointsOf(Topology topology, String node) {
     Stream<String> others =
-        IntStream.range(topology.lanes(), topology.logEndpoints())
-            .mapToObj(number -> Names.endpoint(node, number))
+        Names.siteOf(node).stream().flatMap(site -> Stream.of(topology.gatewayEndpoint(site), topology.feedEndpoint(site))).distinct()
+   .filter(endpoint -> Names.nodeOf(endpoint).equals(node))
             .filter(endpoint -> isGateway(topology, endpoint) || isFeedHandler(topology, endpoint));
     return Stream.concat(laneEndpointsOf(topology, node).stream(), others).toList();
   }

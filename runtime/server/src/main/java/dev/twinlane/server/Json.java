@@ -97,6 +97,9 @@ public final class Json {
 
     @JacksonInject(value = NO_FEED_HANDLER, useInput = OptBoolean.TRUE)
     boolean hasFeed();
+
+@JacksonInject(value = EMPTY_LIST, useInput = OptBoolean.TRUE)
+List<Integer> addedLanes();
   }
 
   /** Likewise. */

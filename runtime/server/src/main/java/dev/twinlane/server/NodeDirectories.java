@@ -30,7 +30,7 @@ import java.util.UUID;
 public final class NodeDirectories implements Closeable {
   private static final String OWNER_FILE = "owner";
   private static final String LANES_FILE = "lanes";
-  private static final String GATEWAY_FILE = "gateway-log";
+  
   private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
   private static final Path HOST_NAME = Path.of("/proc/sys/kernel/hostname");
   private static final Path MACHINE_ID = Path.of("/etc/machine-id");
@@ -68,7 +68,6 @@ public final class NodeDirectories implements Closeable {
       if (!isClaimed(data)) {
         mark(data);
       }
-      markGatewayLog(data);
       listLanes(data);
       claimArchiveAtStart();
       scratch = privateDirectory(node.scratch(), node.data().resolve(OWNER_FILE)).resolve(bootId());
@@ -96,12 +95,6 @@ public final class NodeDirectories implements Closeable {
     return SmallFiles.read(directory, LANES_FILE).stream()
         .flatMap(bytes -> new String(bytes, StandardCharsets.UTF_8).lines())
         .toList();
-  }
-
-  /** Returns the number of the gateway's log, if a node's directory says that there is one. */
-  public static Optional<Integer> gatewayLogOf(Disk directory) throws IOException {
-    return SmallFiles.read(directory, GATEWAY_FILE)
-        .map(bytes -> Integer.valueOf(new String(bytes, StandardCharsets.UTF_8)));
   }
 
   HostEnvironment.Disks disks(String endpoint) throws IOException {
@@ -170,7 +163,6 @@ public final class NodeDirectories implements Closeable {
       }
     }
     listLanes(disk);
-    markGatewayLog(disk);
     return disk;
   }
 
@@ -180,18 +172,6 @@ public final class NodeDirectories implements Closeable {
       if (!lanes.equals(lanesOf(directory))) {
         SmallFiles.write(
             directory, LANES_FILE, String.join("\n", lanes).getBytes(StandardCharsets.UTF_8));
-      }
-    } catch (IOException fullOrReadOnly) {
-      // The node does not need it, and the next start tries again.
-    }
-  }
-
-  /** The witness keeps that log among the lanes', and nothing else there tells them apart. */
-  private void markGatewayLog(Disk directory) {
-    try {
-      if (config.topology().hasGateway() && gatewayLogOf(directory).isEmpty()) {
-        String number = Integer.toString(config.topology().gatewayLog());
-        SmallFiles.write(directory, GATEWAY_FILE, number.getBytes(StandardCharsets.UTF_8));
       }
     } catch (IOException fullOrReadOnly) {
       // The node does not need it, and the next start tries again.

@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
  * @param logNodesPerSite how many log nodes share the lanes at each site
  * @param hasGateway whether orders go through a gateway, and not to the simulated exchange
  * @param hasFeed whether ticks come from a feed handler at each site, and not from the venue
+ * @param addedLanes see {@link LogNodes#added}
  */
 public record Topology(
     int clusterId,
@@ -22,7 +23,13 @@ public record Topology(
     Settings settings,
     int logNodesPerSite,
     boolean hasGateway,
-    boolean hasFeed) {
+    boolean hasFeed, List<Integer> addedLanes) {
+  /** The number of the gateway's log. No lane can have it, however many are added. */
+  public static final int GATEWAY_LOG = OrderIds.MAX_LANES;
+
+  private static final int FEED_HANDLER = GATEWAY_LOG + 1;
+
+
   /** Makes a topology that trades at the simulated exchange. */
   public Topology(
       int clusterId,
@@ -30,7 +37,7 @@ public record Topology(
       List<Site> preferredLeaders,
       Settings settings,
       int logNodesPerSite) {
-    this(clusterId, workersPerSite, preferredLeaders, settings, logNodesPerSite, false, false);
+    this(clusterId, workersPerSite, preferredLeaders, settings, logNodesPerSite, false, false, List.of());
   }
 
   /** Makes a topology with one log node a site. */
@@ -40,35 +47,31 @@ public record Topology(
   }
 
   public LogNodes logNodes() {
-    return new LogNodes(lanes(), logNodesPerSite);
+    return new LogNodes(lanes(), logNodesPerSite, addedLanes); }
+
+  /** Returns this shape, with the lanes of an earlier one left on their log nodes. */
+  public Topology grownFrom(Topology earlier) {
+    List<Integer> added = earlier.logNodes().grownTo(lanes(), logNodesPerSite).added();
+    return new Topology(clusterId, workersPerSite, preferredLeaders, settings, logNodesPerSite, hasGateway, hasFeed, added);
   }
 
   public Topology withGateway() {
     return new Topology(
-        clusterId, workersPerSite, preferredLeaders, settings, logNodesPerSite, true, hasFeed);
+        clusterId, workersPerSite, preferredLeaders, settings, logNodesPerSite, true, hasFeed, addedLanes);
   }
 
   public Topology withFeed() {
     return new Topology(
-        clusterId, workersPerSite, preferredLeaders, settings, logNodesPerSite, hasGateway, true);
-  }
-
-  /**
-   * Returns how many endpoints a site's log nodes have: the lanes, any gateway and any feed
-   * handler.
-   */
-  public int logEndpoints() {
-    return lanes() + (hasGateway ? 1 : 0) + (hasFeed ? 1 : 0);
+        clusterId, workersPerSite, preferredLeaders, settings, logNodesPerSite, hasGateway, true, addedLanes);
   }
 
   /** Returns the endpoint at which a site reads its ticks. */
   public String feedEndpoint(Site site) {
-    return hasFeed ? logNodes().endpoint(site, logEndpoints() - 1) : venueEndpoint(site);
+    return hasFeed ? logNodes().endpoint(site, FEED_HANDLER) : venueEndpoint(site);
   }
 
-  /** Returns the number of the gateway's log, which follows those of the lanes. */
-  public int gatewayLog() {
-    return lanes();
+  /** Returns the number of the gateway's log. */
+ public int gatewayLog() { return GATEWAY_LOG;
   }
 
   /** Returns the endpoint of a site's member of the gateway. */

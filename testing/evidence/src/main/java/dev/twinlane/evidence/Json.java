@@ -53,6 +53,9 @@ public final class Json {
       if (file.get("run") instanceof ObjectNode run && !run.has("fix")) {
         run.put("fix", false);
       }
+      if (file.at("/run/log_nodes") instanceof ObjectNode nodes && !nodes.has("added")) {
+        nodes.putArray("added");
+      }
       return MAPPER.treeToValue(file, RunFile.class).run();
     } catch (JacksonException e) {
       throw new BadInputException(RUN + ": " + e.getOriginalMessage().replace('\n', ' '));

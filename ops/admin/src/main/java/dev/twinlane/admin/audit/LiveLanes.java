@@ -26,15 +26,17 @@ public final class LiveLanes {
   private static final long WINDOWS_BYTES = 48 << 20;
 
   private final Operator operator;
-  private final List<LiveLane> lanes = new ArrayList<>();
+  private final Site nearest;
+private final List<LiveLane> lanes = new CopyOnWriteArrayList<>();
   private final List<Thread> readers = new CopyOnWriteArrayList<>();
   private final Set<LiveLane> followed = new HashSet<>();
   private volatile @Nullable Survey survey;
 
   public LiveLanes(Operator operator, Site nearest) {
     this.operator = operator;
-    Topology topology = operator.config().topology();
-    for (int lane = 0; lane < topology.lanes(); lane++) {
+    this.nearest = nearest; }
+
+private synchronized void addNewLanes() { Topology topology = operator.config().topology(); for (int lane = lanes.size(); lane < topology.lanes(); lane++) {
       List<LiveLane.Source> sources =
           List.of(
               new LogNode(topology.logNodes().endpoint(nearest, lane)),
@@ -44,12 +46,12 @@ public final class LiveLanes {
   }
 
   public void onSurvey(Survey latest) {
-    survey = latest;
+    survey = latest; addNewLanes();
   }
 
   /** Opens a stream for the calling thread. See {@link Cursor} for {@code after}. */
   public OrderStream open(String after, Filter filter, IntFunction<String> symbols) {
-    Thread reader = Thread.currentThread();
+    addNewLanes(); Thread reader = Thread.currentThread();
     OrderStream stream =
         new OrderStream(
             new OrderStream.Cluster(

@@ -1,5 +1,6 @@
 package dev.twinlane.admin.audit;
 
+import dev.twinlane.wire.Topology;
 import dev.twinlane.admin.client.SymbolNames;
 import dev.twinlane.host.ReadOnlyDisk;
 import dev.twinlane.io.BadInputException;
@@ -42,9 +43,6 @@ public final class LogDirectories {
   private final Set<Path> seen = new HashSet<>();
   private final Map<Path, Integer> bare = new TreeMap<>();
 
-  /** The number of the gateway's log, which is no lane's. The witness keeps it among the others. */
-  private final Set<Integer> gatewayLogs = new HashSet<>();
-
   /** The log nodes' directories that hold the gateway's log, each with its number. */
   final Map<Path, Integer> gateways = new TreeMap<>();
 
@@ -61,7 +59,8 @@ public final class LogDirectories {
       }
       search(root, MAX_DEPTH);
     }
-    Stream.of(lanes, data, archives).forEach(byLane -> byLane.keySet().removeAll(gatewayLogs));
+    // The witness keeps the gateway's log among the lanes'.
+Stream.of(lanes, data, archives).forEach(byLane -> byLane.remove(Topology.GATEWAY_LOG));
     if (lanes.isEmpty()) {
       throw new BadInputException("there is no log and no archive in " + roots);
     } else if (clusters.size() > 1) {
@@ -204,7 +203,6 @@ public final class LogDirectories {
     }
     searched.add(directory);
     if (directory.toRealPath().endsWith(ClusterConfig.GATEWAY_DIRECTORY)) {
-      gatewayLogs.addAll(here);
       for (int log : here) {
         gateways.put(directory.toRealPath(), log);
       }
@@ -233,7 +231,6 @@ public final class LogDirectories {
     Disk disk = new ReadOnlyDisk(directory, StandIns.needed(new ReadOnlyDisk(directory)));
     Path node = directory.toRealPath().resolve("..").normalize();
     OptionalInt owner = NodeDirectories.clusterOf(new ReadOnlyDisk(node));
-    NodeDirectories.gatewayLogOf(new ReadOnlyDisk(node)).ifPresent(gatewayLogs::add);
     for (int lane : itsLanes) {
       lanes.computeIfAbsent(lane, first -> new ArrayList<>()).add(disk);
       noteKind(directory, lane);

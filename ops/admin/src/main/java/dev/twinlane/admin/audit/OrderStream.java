@@ -22,12 +22,13 @@ public final class OrderStream implements AutoCloseable {
   /** What a stream reads. {@code led} says whether a lane has a leader in reach. */
   record Cluster(int id, List<LiveLane> lanes, IntFunction<String> symbols, IntPredicate led) {}
 
-  private final Cursor cursor;
+  private final Cluster cluster;
+private final Cursor cursor;
   private final List<LaneStream> lanes = new ArrayList<>();
   private final Runnable onClose;
 
   OrderStream(Cluster cluster, String after, Filter filter, Runnable onClose) {
-    this.onClose = onClose;
+    this.cluster = cluster; this.onClose = onClose;
     cursor = new Cursor(after, cluster.id, cluster.lanes.size());
     for (Cursor.Place place : cursor.places) {
       lanes.add(new LaneStream(cluster, lanes.size(), place, filter));
@@ -41,6 +42,9 @@ public final class OrderStream implements AutoCloseable {
    * @throws IOException if this desk cannot go on for now
    */
   public boolean poll(Selection.Rows rows, long nowNs) throws IOException {
+    if (cluster.lanes.size() > lanes.size()) {
+      throw new IOException("the cluster has gained lanes; go on from the last cursor");
+    }
     for (LaneStream lane : lanes) {
       lane.watch(nowNs);
     }

@@ -90,7 +90,7 @@ public final class Maintenance {
             .map(site -> new Entry.Maintenance(site, Names.workerOf(node), on, user))
             .orElse(Entry.Maintenance.ofWitness(on, user));
     Map<Integer, List<Entry>> byLane = new TreeMap<>();
-    Cover.lanes(topology, node).forEach(lane -> byLane.put(lane, List.of(order)));
+    look().lanes().forEach(lane -> byLane.put(lane, List.of(order)));
     return byLane;
   }
 

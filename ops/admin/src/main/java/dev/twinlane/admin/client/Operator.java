@@ -201,6 +201,9 @@ public final class Operator implements AutoCloseable {
 
   /** Reserves names and numbers. Returns each name's claim, which may be another operator's. */
   public List<Entry.Claim> claim(List<Entry.Claim> wishes, Duration timeout) throws IOException {
+    for (int lane : wishes.stream().map(Entry.Claim::lane).distinct().toList()) {
+      new LaneOpening(this, lane, timeout).run();
+    }
     command(Entry.Claim.LANE, List.copyOf(wishes), timeout);
     List<Entry.Claim> claims = claims(wishes.stream().map(Entry.Claim::name).toList(), timeout);
     List<Entry> copies =

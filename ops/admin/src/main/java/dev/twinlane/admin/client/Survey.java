@@ -95,12 +95,14 @@ public record Survey(
 
   /** A leader that is cut off keeps its role for a while, though the other site leads by then. */
   private boolean isBacked(MemberStatus leader) {
-    return Stream.ofNullable(witness)
-        .flatMap(status -> status.lanes().stream())
-        .filter(member -> member.lane() == leader.lane())
-        .findAny()
+    return atWitness(leader.lane())
         .map(member -> member.term() <= leader.term())
         .orElse(!leader.missesBothPeers());
+  }
+
+  /** Returns the witness's member of a log, if it has answered and has one. */
+  public Optional<MemberStatus> atWitness(int log) {
+    return Stream.ofNullable(witness).flatMap(status -> status.lanes().stream()).filter(member -> member.lane() == log).findAny();
   }
 
   private Stream<Map.Entry<String, LaneStatus>> views(int lane) {

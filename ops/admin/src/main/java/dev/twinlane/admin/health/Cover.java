@@ -28,10 +28,10 @@ import org.jspecify.annotations.Nullable;
  * the way, or nothing.
  */
 public record Cover(Topology topology, String node, Survey survey) {
-  /** Returns the lanes in which a node takes part. */
-  public static List<Integer> lanes(Topology topology, String node) {
+  /** Returns the lanes in which the node takes part. The witness joins a new one by restarting. */
+  public List<Integer> lanes() {
     return node.equals(Names.WITNESS)
-        ? IntStream.range(0, topology.lanes()).boxed().toList()
+        ? IntStream.range(0, topology.lanes()).filter(lane -> survey.witness() == null || survey.atWitness(lane).isPresent()).boxed().toList()
         : ClusterConfig.laneEndpointsOf(topology, node).stream().map(Names::laneOf).toList();
   }
 
@@ -41,7 +41,7 @@ public record Cover(Topology topology, String node, Survey survey) {
       Site other = Names.siteOf(node).orElseThrow().other();
       return ClusterConfig.laneEndpointsOf(topology, Names.worker(other, Names.workerOf(node)));
     }
-    return lanes(topology, node).stream()
+    return lanes().stream()
         .flatMap(
             lane -> Stream.of(Site.values()).map(site -> topology.logNodes().endpoint(site, lane)))
         .filter(endpoint -> !Names.nodeOf(endpoint).equals(node))
@@ -90,7 +90,7 @@ public record Cover(Topology topology, String node, Survey survey) {
     }
     checkGateway(node, matters, obstacles);
     RunningReplicas running = new RunningReplicas(survey);
-    for (int lane : lanes(topology, node)) {
+    for (int lane : lanes()) {
       Map<String, MemberStatus> others = new TreeMap<>();
       for (String member : members(lane)) {
         if (!member.equals(node)) {
@@ -135,7 +135,7 @@ public record Cover(Topology topology, String node, Survey survey) {
     List<String> obstacles = withoutIt();
     Site other = Names.siteOf(node).map(Site::other).orElse(null);
     if (other != null) {
-      for (int lane : lanes(topology, node)) {
+      for (int lane : lanes()) {
         if (Names.isLogNode(node)) {
           checkLeader(other, lane, obstacles);
         }
@@ -185,7 +185,7 @@ public record Cover(Topology topology, String node, Survey survey) {
   public List<String> notWhole() {
     List<String> obstacles = new ArrayList<>();
     checkGateway("", any -> true, obstacles);
-    for (int lane : lanes(topology, node)) {
+    for (int lane : lanes()) {
       members(lane).forEach(member -> checkMember(member, lane, any -> true, obstacles));
 
       LaneStatus view = view(lane, obstacles);
@@ -345,11 +345,10 @@ public record Cover(Topology topology, String node, Survey survey) {
     String endpoint = Names.endpoint(member, lane);
     MemberStatus status;
     if (member.equals(Names.WITNESS)) {
-      if (survey.witness() == null) {
-        obstacles.add(silence(member));
+      if (survey.atWitness(lane).isEmpty()) { obstacles.add(survey.witness() == null ? silence(member) : "the witness must be restarted to join lane " + lane);
         return Optional.empty();
       }
-      status = survey.witness().lanes().get(lane);
+      status = survey.atWitness(lane).orElseThrow();
     } else if (survey.gateways().containsKey(endpoint)) {
       status = survey.gateways().get(endpoint).member();
     } else {

@@ -59,7 +59,7 @@ final class Changes {
   }
 
   private boolean hasNews(String node) {
-    boolean settingsDiffer = !before.topology().settings().equals(after.topology().settings());
+    boolean settingsDiffer = !before.topology().settings().equals(after.topology().settings()) || !before.topology().preferredLeaders().equals(after.topology().preferredLeaders());
     if (Names.isDesk(node)) {
       return settingsDiffer
           || !before.venues().equals(after.venues())
@@ -77,34 +77,18 @@ final class Changes {
 
   private void checkShape(Topology was, Topology is) {
     Section cluster = file.top.table("cluster");
-    fixed(cluster, "lanes", was.lanes(), is.lanes());
+    // A node takes a peer for dead whose heartbeats and renewals are much rarer than its own.
+    long oldMs = was.settings().failureTimeoutMs();
+    long newMs = is.settings().failureTimeoutMs();
     cluster.require(
-        was.preferredLeaders().equals(is.preferredLeaders()), "leaders", "leaders" + FIXED);
-    // A lease is safe only while its holder and the leader agree on its length.
-    Settings old = was.settings();
-    fixed(
-        cluster,
+        newMs <= 2 * oldMs && oldMs <= 2 * newMs,
         "failure_timeout",
-        old.failureTimeoutMs() + "ms",
-        is.settings().failureTimeoutMs() + "ms");
-    fixed(
-        cluster,
-        "segment_size",
-        Section.Units.BYTES.show(old.segmentBytes()),
-        Section.Units.BYTES.show(is.settings().segmentBytes()));
+        "failure_timeout is " + oldMs + "ms, and can at most be doubled or halved for one round of restarts");
     Section north = file.top.table(Site.NORTH.label());
-    north.require(
-        was.logNodesPerSite() == is.logNodesPerSite(),
-        "logs",
-        "the number of log nodes" + FIXED + "; it is " + was.logNodesPerSite());
     north.require(
         was.workersPerSite() <= is.workersPerSite(),
         "workers",
         "workers can be added but not removed; each site has " + was.workersPerSite());
-  }
-
-  private static void fixed(Section table, String key, Object was, Object is) {
-    table.require(was.equals(is), key, key + fixedAt(was));
   }
 
   /** Returns what follows a key's name in the refusal of its change. */

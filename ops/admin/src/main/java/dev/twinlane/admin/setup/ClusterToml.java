@@ -45,13 +45,14 @@ public final class ClusterToml {
   final Section top;
   private final Topology topology;
   private final int basePort;
+private final Ports ports;
   private final Map<String, ClusterConfig.Node> nodes = new TreeMap<>();
   private final Map<String, ClusterConfig.Endpoint> endpoints = new TreeMap<>();
   private final Map<Address, String> taken = new HashMap<>();
   private final ClusterConfig config;
 
   /** Reads the file, or throws {@link BadInputException} with the line and the cause. */
-  public ClusterToml(Path file, int clusterId, Markets markets, @Nullable JsonNode earlierVenue) {
+  public ClusterToml(Path file, int clusterId, Markets markets, @Nullable ClusterConfig before) {
     top = Section.read(file, "cluster");
     top.allow(
         "data",
@@ -84,7 +85,9 @@ public final class ClusterToml {
             count("logs", table.lanes(), ", one for each lane"));
     List<FeedSettings> feeds = FeedTable.read(top, venues);
     Topology trading = venues.isEmpty() ? lanes : lanes.withGateway();
-    topology = feeds.isEmpty() ? trading : trading.withFeed();
+    Topology asNew = feeds.isEmpty() ? trading : trading.withFeed();
+    topology = before == null ? asNew : grown(before.topology(), asNew);
+    ports = new Ports(topology, basePort, before == null ? Map.of() : before.endpoints());
     List<String> names = ClusterConfig.nodeNames(topology);
     for (String name : top.table("nodes").keys()) {
       top.table("nodes")
@@ -110,7 +113,7 @@ public final class ClusterToml {
             topology,
             nodes,
             endpoints,
-            exchange(markets, earlierVenue),
+            exchange(markets, before == null ? null : before.exchange()),
             List.of(),
             desks,
             venues,
@@ -129,6 +132,18 @@ public final class ClusterToml {
   /** Returns a node's own table, which is empty if it has none. */
   Section own(String node) {
     return top.table("nodes").table(node);
+  }
+
+  private Topology grown(Topology was, Topology is) {
+    int lanes = is.lanes() - was.lanes();
+    int logNodes = is.logNodesPerSite() - was.logNodesPerSite();
+    Section cluster = top.table("cluster");
+    Section north = top.table(Site.NORTH.label());
+    cluster.require(lanes >= 0, "lanes", "lanes can be added but not removed; there are " + was.lanes());
+    north.require(logNodes >= 0, "logs", "log nodes can be added but not removed; each site has " + was.logNodesPerSite());
+    north.require(logNodes <= lanes, "logs", "a lane stays on its log node, so each new log node needs a new lane; raise lanes");
+    cluster.require(lanes == 0 || logNodes > 0, "lanes", "new lanes need a new log node; add a host to each site's logs, which may be one that is there already");
+    return is.grownFrom(was);
   }
 
   /** Refuses values that a scenario may use for a few seconds, but on which no cluster can live. */
@@ -204,10 +219,11 @@ public final class ClusterToml {
     String host = host(table, key, index < 0 ? table.text(key) : table.texts(key).get(index));
     String listen = own.has("listen") ? host(own, "listen", own.text("listen")) : host;
     List<String> all = ClusterConfig.endpointsOf(topology, name);
-    int port = own.count("port", 1, MAX_PORT, usualPort(all.get(0)));
+    int firstPort = own.count("port", 1, MAX_PORT, 0);
     Section portTable = own.has("port") ? own : top;
     String portKey = own.has("port") ? "port" : "base_port";
     for (String endpoint : all) {
+ int port = firstPort == 0 ? ports.of(endpoint) : ports.chosen(endpoint, firstPort + all.indexOf(endpoint));
       portTable.require(
           port <= MAX_PORT,
           portKey,
@@ -218,7 +234,7 @@ public final class ClusterToml {
         throw (own.has("port") ? own : own(Names.nodeOf(other)))
             .refusal("port", other + " and " + endpoint + " would both listen at " + dial);
       }
-      endpoints.put(endpoint, new ClusterConfig.Endpoint(new Address(listen, port++), dial));
+      endpoints.put(endpoint, new ClusterConfig.Endpoint(new Address(listen, port), dial));
     }
   }
 
@@ -246,17 +262,6 @@ public final class ClusterToml {
                 + " of letters, digits and inner hyphens with no final dot")
             .formatted(name, Section.quote(host)));
     return desk;
-  }
-
-  /** No two are alike, so any nodes can share a host, and adding workers moves none. */
-  private int usualPort(String endpoint) {
-    Site site = Names.siteOf(endpoint).orElse(null);
-    if (site == null) {
-      return basePort + (endpoint.equals(Names.WITNESS) ? 1 : 0);
-    }
-    int row = 2 * Names.workerOf(Names.nodeOf(endpoint)) + site.ordinal();
-    int rowPorts = topology.logEndpoints();
-    return basePort + 2 + row * rowPorts + Names.laneOf(endpoint);
   }
 
   private @Nullable JsonNode exchange(Markets markets, @Nullable JsonNode earlier) {

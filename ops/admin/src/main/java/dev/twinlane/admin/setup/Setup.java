@@ -70,7 +70,7 @@ public final class Setup {
             : null;
     int clusterId = before == null ? ClusterFiles.newClusterId() : before.topology().clusterId();
     ClusterToml toml =
-        new ClusterToml(file, clusterId, markets, before == null ? null : before.exchange());
+        new ClusterToml(file, clusterId, markets, before);
     renewed.stream().filter(name -> !Names.mayOperate(name)).forEach(toml.config()::node);
     if (before == null) {
       if (Files.exists(directory.resolve(NODES))) {

@@ -1,5 +1,6 @@
 package dev.twinlane.admin.setup;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -180,11 +181,11 @@ class SetupTest {
       delimiter = '|',
       textBlock =
           """
-          lanes = 4 | lanes = 6 | 5: lanes cannot change once a cluster is made; it is 4
-          lanes = 4 | lanes = 4~leaders = "home" | 6: leaders cannot change
-          100ms | 200ms | 6: failure_timeout cannot change once a cluster is made; it is 100ms
-          lanes = 4 | lanes = 4~segment_size = "1MB" | 6: segment_size cannot change
-          logs = [ | logs = ["a", | 8: the number of log nodes cannot change
+          lanes = 4 | lanes = 6 | 5: new lanes need a new log node
+          lanes = 4 | lanes = 3 | 5: lanes can be added but not removed; there are 4
+          100ms | 201ms | 6: failure_timeout is 100ms, and can at most be doubled or halved
+          100ms | 49ms | 6: failure_timeout is 100ms, and can at most be doubled or halved
+          logs = [ | logs = ["a", | 8: a lane stays on its log node
           7000 | 7001 | 3: exchange listens at port 7000
           "x" | "y" | 16: the exchange's host and data cannot change
           /srv/archive | /srv/other | 16: the exchange's archive cannot change
@@ -263,7 +264,33 @@ class SetupTest {
   }
 
   @Test
-  void eachNodeWaitsForTheMountsOfItsDataAndArchive() throws IOException {
+  void clusterGrowsInStepsAndNothingThatRunsMoves() throws IOException {
+    String moreLanes = TOML.replace("lanes = 4", "lanes = 7").replace("\"n2\"]", "\"n2\", \"n1\", \"n4\"]").replace("::2\"]", "::2\", \"s1\", \"s4\"]");
+    String moreWorkers = moreLanes.replace("[\"n3\"]", "[\"n3\", \"n3\"]").replace("[\"s1\"]", "[\"s1\", \"s1\"]");
+    String again = moreWorkers.replace("lanes = 7", "lanes = 8").replace("4\"]", "4\", \"s1\"]");
+    ClusterConfig config = apply(TOML).config();
+    for (String text : List.of(moreLanes, moreWorkers, again, again)) {
+      ClusterConfig next = apply(text).config();
+      assertThat(next.endpoints()).containsAllEntriesOf(config.endpoints());
+      assertThat(next.endpoints().values()).extracting(each -> each.dial().port()).doesNotHaveDuplicates();
+      config = next;
+    }
+    assertThat(IntStream.range(0, 8).map(config.topology().logNodes()::number)).containsExactly(1, 1, 2, 2, 3, 3, 4, 5);
+  }
+
+  @ParameterizedTest
+  @CsvSource(delimiter = '|', textBlock = """
+          100ms | 200ms
+          100ms | 50ms
+          lanes = 4 | lanes = 4;segment_size = "1MB"
+          lanes = 4 | lanes = 4;leaders = "home"
+          """)
+  void changeThatEveryNodeMustTakeAsksForTheirRestart(String was, String is) throws IOException {
+    apply(TOML);
+    assertThat(apply(TOML.replace(was, is.replace(';', '\n'))).toRestart()).contains("witness", "north.log", "south.log2", "south.worker1", "north.desk");
+  }
+
+  @Test void eachNodeWaitsForTheMountsOfItsDataAndArchive() throws IOException {
     apply(TOML);
     assertThat(Setup.nodeDirectory(cluster(), "north.log2").resolve("mounts.conf"))
         .hasContent(

@@ -59,7 +59,7 @@ class VenueTableTest {
 
     assertThat(config.venues().get(0).dataLogins()).isEmpty();
     assertThat(config.feeds().get(0).symbols()).containsExactly("AAA", "7203");
-    assertThat(config.endpoints()).containsKeys("north.log/3", "south.log/3");
+    assertThat(config.endpoints()).containsKeys("north.log/63", "south.log/63");
     assertThat(ClusterFiles.read(directory.resolve("prod"))).isEqualTo(config);
     assertThat(apply(TOML + FEED.replace("eth1", "eth2")).toRestart())
         .containsExactly("north.log", "south.log");
@@ -97,8 +97,8 @@ class VenueTableTest {
     assertThat(config.processes()).doesNotContain("exchange");
     assertThat(directory.resolve("prod/nodes").toFile().list())
         .containsExactlyInAnyOrderElementsOf(config.processes());
-    assertThat(config.endpoints()).containsKeys("north.log/2", "south.log/2");
-    assertThat(config.dataDirectory("north.log/2")).hasToString("/srv/data/north.log/gateway");
+    assertThat(config.endpoints()).containsKeys("north.log/62", "south.log/62");
+    assertThat(config.dataDirectory("north.log/62")).hasToString("/srv/data/north.log/gateway");
     assertThat(ClusterFiles.read(directory.resolve("prod"))).isEqualTo(config);
   }
 

@@ -1,5 +1,6 @@
 package dev.twinlane.gateway.serve;
 
+import dev.twinlane.wire.OrderIds;
 import dev.twinlane.gateway.log.Replica;
 import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.io.Link;
@@ -13,13 +14,15 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** Serves the reports, and hears how far each lane has logged them. */
 public final class ReportServer extends StreamServer {
-  private final long[] logged;
+  private final int neighbour;
+ private long[] logged;
   private boolean otherSiteGone;
   private List<Site> inMaintenance = List.of();
 
   public ReportServer(Replica replica, Topology topology) {
     super(replica, topology.settings());
     logged = new long[topology.lanes()];
+neighbour = topology.logNodes().foundingLanes() - 1;
   }
 
   /** Returns the number below which every lane has committed the reports. */
@@ -45,17 +48,18 @@ public final class ReportServer extends StreamServer {
     }
     if (!(message instanceof StreamMessage.Logged news)
         || news.lane() < 0
-        || news.lane() >= logged.length) {
-      super.onOther(link, message);
-      return;
+        || news.lane() >= OrderIds.MAX_LANES) { super.onOther(link, message); return; }
+    if (news.lane() >= logged.length) {
+      // The lane was added since this process started.
+      logged = Arrays.copyOf(logged, news.lane() + 1);
     }
     logged[news.lane()] = Math.max(logged[news.lane()], news.next());
     otherSiteGone = sharesProcess(news.lane()) ? news.otherSiteGone() : otherSiteGone;
   }
 
-  /** The last lane lives in the gateway's process, so what holds of its members holds of these. */
+  /** One lane lives in the gateway's process, so what holds of its members holds of these. */
   private boolean sharesProcess(int lane) {
-    return lane == logged.length - 1;
+    return lane == neighbour;
   }
 
   @Override

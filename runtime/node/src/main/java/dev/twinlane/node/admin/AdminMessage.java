@@ -533,6 +533,21 @@ public sealed interface AdminMessage {
   @Tag(96)
   record Version(int version) implements AdminMessage {}
 
+  /** Asks a log node for its lane's {@link StandingOrders}. */
+  @Tag(97)
+  record GetStandingOrders() implements AdminMessage {}
+
+  /**
+   * What a strategy would come under if it were deployed in a lane now.
+   *
+   * @param used whether the lane has ever had a strategy
+   * @param timeNs log time
+   * @param policy the number of the groups' policy
+   * @param commands encoded entries that would bring about the rest in another lane
+   */
+  @Tag(98)
+  record StandingOrders(boolean used, long timeNs, long policy, List<Entry.Halt> halts, List<byte[]> commands) implements AdminMessage {}
+
   /** Asks a leader to log signals. */
   @Tag(105)
   record Publish(SignalBatch batch) implements AdminMessage {}

@@ -106,8 +106,13 @@ final class Leases {
     if (appender.resting()) {
       return;
     }
-    Renewal renewal = seat.latest();
-    long lengthNs = lengthNs(seat, nowNs);
+    if (limitOfAllNs < settings.leaseNs()) {
+      if (!appender.hasRoom()) {
+        return;
+      }
+      logUsualLength();
+    }
+    Renewal renewal = seat.latest(); long lengthNs = lengthNs(seat, nowNs);
     if (lengthNs > limitNs(renewal.holder) && appender.hasRoom()) {
       logLimit(renewal.holder, withHeadroomNs(lengthNs));
     }
@@ -206,10 +211,7 @@ final class Leases {
 
   /** The next leader starts to wait no sooner than now, so a limit need only cover what is left. */
   private void endPeriod(long nowNs) {
-    if (limitOfAllNs > 0 && nowNs >= inheritedEndNs) {
-      limitOfAllNs = 0;
-      logLimit(0, 0);
-    }
+    if (limitOfAllNs > settings.leaseNs() && nowNs >= inheritedEndNs) { logUsualLength(); }
     if (!limitsNs.isEmpty()) {
       for (long holder : new TreeSet<>(limitsNs.keySet())) {
         long neededNs = Math.max(longestNs.get(holder), endsNs.get(holder) - nowNs);
@@ -227,6 +229,12 @@ final class Leases {
     }
     longestNs.clear();
     periodEndNs = nowNs + PERIOD_NS;
+  }
+
+  /** The next leader may have a shorter failure timeout, and must still wait for this long. */
+  private void logUsualLength() {
+    limitOfAllNs = settings.leaseNs();
+    logLimit(0, limitOfAllNs);
   }
 
   private long limitNs(long holder) {

@@ -512,7 +512,13 @@ final class Sequencer {
 
     @Override
     void onGap(long to) {
-      halt("the exchange cannot supply reports " + Sequences.range(next, to));
+      if (deployed || !state.strategies().isEmpty()) {
+        halt("the exchange cannot supply reports " + Sequences.range(next, to));
+      } else {
+        // They are from before the lane was added, and none can be its own.
+        next = to;
+        appender.add(new Entry.Clock(clockNs, feed.next, next));
+      }
     }
 
     /** Logs the reports that the feed has caught up with. */

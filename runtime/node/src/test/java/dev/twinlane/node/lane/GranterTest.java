@@ -291,7 +291,7 @@ class GranterTest {
     roundTripsMs.clear();
     runMs(4000);
     assertThat(lengthsMs.get(Site.NORTH)).isEqualTo(LEASE_MS);
-    assertThat(log.state.leaseLimits.longestNs()).isZero();
+    assertThat(log.state.leaseLimits.longestNs()).isEqualTo(LEASE_MS * MS);
     assertThat(grants()).containsExactly(TO_NORTH);
   }
 

@@ -1,5 +1,6 @@
 package dev.twinlane.node.lane.state;
 
+import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.io.About;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Since;
@@ -239,6 +240,14 @@ public final class LaneState {
     if (next.version() > rules.version()) {
       rules = next;
     }
+  }
+
+  public AdminMessage.StandingOrders standingOrders() {
+    List<Entry> commands = new ArrayList<>(absences.handovers);
+    absences.maintenance.stream().filter(order -> order.worker() > 0).forEach(commands::add);
+    retired.forEach(worker -> commands.add(new Entry.DrainWorker(worker, true)));
+    reduceAll.ifPresent(commands::add);
+    return new AdminMessage.StandingOrders(!strategies.isEmpty(), timeNs, stakes.policy.number(), halts.all().halt(), commands.stream().map(Entry.CODEC::toBytes).toList());
   }
 
   public List<StrategyRecord> strategies() {

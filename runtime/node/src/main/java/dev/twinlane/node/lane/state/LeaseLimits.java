@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** How long leases may be beyond the usual, by the log. See {@link Entry.LeaseLimit}. */
+/** How long leases may be, by the log. See {@link Entry.LeaseLimit}. */
 public final class LeaseLimits {
   private final Map<Long, Entry.LeaseLimit> byHolder = new TreeMap<>();
   private long ofAllNs;
@@ -20,7 +20,7 @@ public final class LeaseLimits {
     }
   }
 
-  /** Returns the limit that covers every holder. Only earlier releases raise it. */
+  /** Returns the limit that covers every holder, which is at least the leader's usual length. */
   public long ofAllNs() {
     return ofAllNs;
   }
