@@ -45,6 +45,7 @@ class Stage:
         self.directory = directory
         self.cluster = directory / "prod"
         self.children = Children(directory)
+        self.launcher = TWINLANE
         self.seen: set[str] = set()
         self.prometheus: Prometheus
 
@@ -80,7 +81,7 @@ class Stage:
         environment = {**os.environ, "JAVA_TOOL_OPTIONS": java_options} if java_options else None
         for node in nodes:
             self.say(f"start {node} {java_options}")
-            self.children.start(node, [TWINLANE, "node", "--cluster", str(self.files(node)), node], environment)
+            self.children.start(node, [self.launcher, "node", "--cluster", str(self.files(node)), node], environment)
 
     def kill(self, *nodes: str) -> None:
         self.say("kill " + " ".join(nodes))
@@ -89,6 +90,9 @@ class Stage:
     def power_off(self, node: str) -> None:
         self.kill(node)
         shutil.rmtree(self.place(node, "scratch"), ignore_errors=True)
+
+    def nodes(self) -> list[str]:
+        return sorted(folder.name for folder in self.cluster.glob("nodes/*"))
 
     def files(self, node: str) -> Path:
         return self.cluster / "nodes" / node
@@ -116,7 +120,7 @@ class Stage:
     def run(self, line: str, says: str = "", codes: tuple[int, ...] = (0,), quiet: bool = False) -> str:
         """Gives an operator's command, and checks its exit code and words."""
         cluster = [] if "--cluster" in line or line.startswith("log ") else ["--cluster", str(self.cluster)]
-        done = subprocess.run([TWINLANE, *shlex.split(line), *cluster], capture_output=True, text=True)
+        done = subprocess.run([self.launcher, *shlex.split(line), *cluster], capture_output=True, text=True)
         output = done.stdout + done.stderr
         self.say(f"$ twinlane {line}" + ("" if quiet else f"\n{output}"))
         if done.returncode not in codes or says not in output:
@@ -156,8 +160,8 @@ class Stage:
             print(text, file=transcript)
 
     def remove_scratch(self) -> None:
-        for node in NODES:
-            if not node.endswith(".desk") and self.files(node).exists():
+        for node in self.nodes():
+            if not node.endswith(".desk"):
                 shutil.rmtree(self.place(node, "scratch"), ignore_errors=True)
 
     def close(self) -> None:

@@ -6,7 +6,6 @@ import dev.twinlane.admin.client.Users;
 import dev.twinlane.admin.setup.ClusterToml;
 import dev.twinlane.admin.setup.Setup;
 import dev.twinlane.gateway.FixSettings;
-import dev.twinlane.host.Address;
 import dev.twinlane.host.Failures;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Names;
@@ -107,7 +106,8 @@ final class ConfigureCommand implements Callable<Integer> {
       return desk.url() + (desk.usesTls() ? "" : " on " + desk.host());
     }
     List<String> endpoints = ClusterConfig.endpointsOf(config.topology(), node);
-    List<Integer> ports = endpoints.stream().map(each -> config.endpoint(each).dial().port()).toList();
+    List<Integer> ports =
+        endpoints.stream().map(each -> config.endpoint(each).dial().port()).toList();
     StringBuilder text = new StringBuilder(config.endpoint(endpoints.get(0)).dial().toString());
     for (int i = 1; i < ports.size(); i++) {
       if (ports.get(i) != ports.get(i - 1) + 1) {

@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,6 +102,11 @@ public final class Desk implements AutoCloseable {
       symbols = SymbolNames.orNumbers(config());
     }
     return symbols;
+  }
+
+  /** Returns the releases that are known so far, without waiting for any node. */
+  Map<String, String> releases() {
+    return monitor.releases();
   }
 
   /** Returns the monitor, once it has had a round of telemetry. */

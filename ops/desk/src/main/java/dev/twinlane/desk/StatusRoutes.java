@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -30,8 +31,10 @@ public record StatusRoutes(Desk desk) {
   /** What ties an action to this moment: each lane's position if asked, and a {@link Deadline}. */
   public record Now(List<Long> seen, String startBy) {}
 
-  /** The cluster's health, and how long ago the nodes were asked. */
-  record Status(@JsonUnwrapped Health health, long ageMs) {}
+  /**
+   * The cluster's health, how long ago the nodes were asked, and the release that each last named.
+   */
+  record Status(@JsonUnwrapped Health health, long ageMs, Map<String, String> releases) {}
 
   List<Route> routes() {
     return List.of(
@@ -48,10 +51,24 @@ public record StatusRoutes(Desk desk) {
     String source =
         "Seen %s ms ago from %s."
             .formatted(ageMs, Names.isDesk(desk.name()) ? desk.name() : "here, with no desk");
+    Map<String, String> releases = desk.releases();
     return new Reply(
-        new Status(health, ageMs),
-        () -> Stream.concat(StatusText.lines(health).stream(), Stream.of("", source)).toList(),
+        new Status(health, ageMs, releases),
+        () ->
+            Stream.of(StatusText.lines(health), ifMixed(releases), List.of("", source))
+                .flatMap(List::stream)
+                .toList(),
         health.ready());
+  }
+
+  private static List<String> ifMixed(Map<String, String> releases) {
+    Map<String, String> nodes = new TreeMap<>();
+    releases.forEach((node, release) -> nodes.merge(release, node, (all, one) -> all + ", " + one));
+    return nodes.size() < 2
+        ? List.of()
+        : nodes.entrySet().stream()
+            .map(each -> "release  " + each.getKey() + ": " + each.getValue())
+            .toList();
   }
 
   private Response now(Request request) throws IOException {

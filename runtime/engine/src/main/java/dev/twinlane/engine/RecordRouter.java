@@ -1,5 +1,6 @@
 package dev.twinlane.engine;
 
+import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Records;
 import dev.twinlane.wire.ReplicaEntries;
 import dev.twinlane.wire.Ticks;
@@ -9,6 +10,8 @@ import org.agrona.collections.Int2ObjectHashMap;
 
 /** Deals one stream of {@link Records} out to the backlogs of the replicas that need each. */
 public final class RecordRouter {
+  private static final int RULES = Entry.CODEC.tagOf(Entry.Rules.class);
+
   private final Backlog[] backlogs;
   private final Subscribers subscribers;
   private final Int2ObjectHashMap<Backlog> byStrategy = new Int2ObjectHashMap<>();
@@ -76,6 +79,9 @@ public final class RecordRouter {
     if (tag == ReplicaEntries.CLOCK) {
       dealClock(records, record);
       return true;
+    } else if (tag == RULES) {
+      // Replicas read it later, and what follows it may be of a kind that this release lacks.
+      ((Entry.Rules) Records.entry(records, record)).requireKnown();
     }
     int addressee = ReplicaEntries.addressee(records, record);
     if (addressee == ReplicaEntries.ALL) {

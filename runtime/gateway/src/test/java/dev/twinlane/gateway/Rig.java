@@ -1,6 +1,5 @@
 package dev.twinlane.gateway;
 
-import dev.twinlane.io.LogNodes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.fakes.FakeEndpoint;
@@ -13,6 +12,7 @@ import dev.twinlane.io.Agent;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
+import dev.twinlane.io.LogNodes;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.LogConfig;
@@ -68,12 +68,15 @@ final class Rig {
     LogConfig config =
         new LogConfig(
             7,
-            List.of(Site.SOUTH, Site.NORTH), new LogNodes(1, 1), 40 * MS,
+            List.of(Site.SOUTH, Site.NORTH),
+            new LogNodes(1, 1),
+            40 * MS,
             32 << 10,
             64 << 10,
             64 << 20,
             0,
-            1 << 20, List.of(Topology.GATEWAY_LOG));
+            1 << 20,
+            List.of(Topology.GATEWAY_LOG));
     FixSettings settings =
         new FixSettings(
                 "broker",

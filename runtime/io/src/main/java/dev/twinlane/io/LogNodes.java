@@ -22,7 +22,8 @@ public record LogNodes(int lanes, int perSite, List<Integer> added) {
   public LogNodes grownTo(int allLanes, int allPerSite) {
     int newNodes = allPerSite - perSite;
     Stream<Integer> shares =
-        IntStream.rangeClosed(1, newNodes).mapToObj(n -> (allLanes - lanes + newNodes - n) / newNodes);
+        IntStream.rangeClosed(1, newNodes)
+            .mapToObj(n -> (allLanes - lanes + newNodes - n) / newNodes);
     return new LogNodes(allLanes, allPerSite, Stream.concat(added.stream(), shares).toList());
   }
 

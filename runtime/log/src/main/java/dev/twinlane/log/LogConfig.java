@@ -1,10 +1,10 @@
 package dev.twinlane.log;
 
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
 import dev.twinlane.io.LogNodes;
 import dev.twinlane.io.Site;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Settings of the replicated log.
@@ -25,7 +25,8 @@ public record LogConfig(
     int memoryBytes,
     long witnessQuotaBytes,
     long archiveRetentionMs,
-    long archiveLimitBytes, List<Integer> otherLogs) {
+    long archiveLimitBytes,
+    List<Integer> otherLogs) {
   /** Makes the settings of a cluster whose logs are all lanes. */
   public LogConfig(
       int clusterId,
@@ -39,12 +40,15 @@ public record LogConfig(
       long archiveLimitBytes) {
     this(
         clusterId,
-        preferredLeaders, new LogNodes(preferredLeaders.size(), logNodesPerSite), failureTimeoutNs,
+        preferredLeaders,
+        new LogNodes(preferredLeaders.size(), logNodesPerSite),
+        failureTimeoutNs,
         segmentBytes,
         memoryBytes,
         witnessQuotaBytes,
         archiveRetentionMs,
-        archiveLimitBytes, List.of());
+        archiveLimitBytes,
+        List.of());
   }
 
   public Site preferredLeader(int log) {
@@ -58,6 +62,7 @@ public record LogConfig(
 
   /** Returns how many logs the log node has that holds this one. */
   int logsOnNodeOf(int log) {
-    return (int) logs().stream().filter(other -> logNodes.number(other) == logNodes.number(log)).count();
+    return (int)
+        logs().stream().filter(other -> logNodes.number(other) == logNodes.number(log)).count();
   }
 }

@@ -102,8 +102,12 @@ public record ClusterConfig(
         topology.logNodesPerSite() >= 1 && topology.logNodesPerSite() <= topology.lanes(),
         "a site has at least one log node, and no more than there are lanes");
     int foundingNodes = topology.logNodesPerSite() - topology.addedLanes().size();
-    check(foundingNodes >= 1 && foundingNodes <= topology.logNodes().foundingLanes()
-        && topology.addedLanes().stream().allMatch(lanes -> lanes >= 1 && lanes < topology.lanes()), "each log node has at least one lane");
+    check(
+        foundingNodes >= 1
+            && foundingNodes <= topology.logNodes().foundingLanes()
+            && topology.addedLanes().stream()
+                .allMatch(lanes -> lanes >= 1 && lanes < topology.lanes()),
+        "each log node has at least one lane");
     check(topology.workersPerSite() >= 1, "a cluster has at least one worker a site");
     check(
         topology.clusterId() >= 0 && topology.clusterId() < OrderIds.CLUSTER_IDS,
@@ -213,8 +217,10 @@ public record ClusterConfig(
    */
   public static List<String> endpointsOf(Topology topology, String node) {
     Stream<String> others =
-        Names.siteOf(node).stream().flatMap(site -> Stream.of(topology.gatewayEndpoint(site), topology.feedEndpoint(site))).distinct()
-   .filter(endpoint -> Names.nodeOf(endpoint).equals(node))
+        Names.siteOf(node).stream()
+            .flatMap(site -> Stream.of(topology.gatewayEndpoint(site), topology.feedEndpoint(site)))
+            .distinct()
+            .filter(endpoint -> Names.nodeOf(endpoint).equals(node))
             .filter(endpoint -> isGateway(topology, endpoint) || isFeedHandler(topology, endpoint));
     return Stream.concat(laneEndpointsOf(topology, node).stream(), others).toList();
   }

@@ -98,8 +98,8 @@ public final class Json {
     @JacksonInject(value = NO_FEED_HANDLER, useInput = OptBoolean.TRUE)
     boolean hasFeed();
 
-@JacksonInject(value = EMPTY_LIST, useInput = OptBoolean.TRUE)
-List<Integer> addedLanes();
+    @JacksonInject(value = EMPTY_LIST, useInput = OptBoolean.TRUE)
+    List<Integer> addedLanes();
   }
 
   /** Likewise. */

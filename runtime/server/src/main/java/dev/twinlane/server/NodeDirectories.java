@@ -30,7 +30,7 @@ import java.util.UUID;
 public final class NodeDirectories implements Closeable {
   private static final String OWNER_FILE = "owner";
   private static final String LANES_FILE = "lanes";
-  
+
   private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
   private static final Path HOST_NAME = Path.of("/proc/sys/kernel/hostname");
   private static final Path MACHINE_ID = Path.of("/etc/machine-id");

@@ -23,12 +23,12 @@ public record Topology(
     Settings settings,
     int logNodesPerSite,
     boolean hasGateway,
-    boolean hasFeed, List<Integer> addedLanes) {
+    boolean hasFeed,
+    List<Integer> addedLanes) {
   /** The number of the gateway's log. No lane can have it, however many are added. */
   public static final int GATEWAY_LOG = OrderIds.MAX_LANES;
 
   private static final int FEED_HANDLER = GATEWAY_LOG + 1;
-
 
   /** Makes a topology that trades at the simulated exchange. */
   public Topology(
@@ -37,7 +37,15 @@ public record Topology(
       List<Site> preferredLeaders,
       Settings settings,
       int logNodesPerSite) {
-    this(clusterId, workersPerSite, preferredLeaders, settings, logNodesPerSite, false, false, List.of());
+    this(
+        clusterId,
+        workersPerSite,
+        preferredLeaders,
+        settings,
+        logNodesPerSite,
+        false,
+        false,
+        List.of());
   }
 
   /** Makes a topology with one log node a site. */
@@ -47,22 +55,45 @@ public record Topology(
   }
 
   public LogNodes logNodes() {
-    return new LogNodes(lanes(), logNodesPerSite, addedLanes); }
+    return new LogNodes(lanes(), logNodesPerSite, addedLanes);
+  }
 
   /** Returns this shape, with the lanes of an earlier one left on their log nodes. */
   public Topology grownFrom(Topology earlier) {
     List<Integer> added = earlier.logNodes().grownTo(lanes(), logNodesPerSite).added();
-    return new Topology(clusterId, workersPerSite, preferredLeaders, settings, logNodesPerSite, hasGateway, hasFeed, added);
+    return new Topology(
+        clusterId,
+        workersPerSite,
+        preferredLeaders,
+        settings,
+        logNodesPerSite,
+        hasGateway,
+        hasFeed,
+        added);
   }
 
   public Topology withGateway() {
     return new Topology(
-        clusterId, workersPerSite, preferredLeaders, settings, logNodesPerSite, true, hasFeed, addedLanes);
+        clusterId,
+        workersPerSite,
+        preferredLeaders,
+        settings,
+        logNodesPerSite,
+        true,
+        hasFeed,
+        addedLanes);
   }
 
   public Topology withFeed() {
     return new Topology(
-        clusterId, workersPerSite, preferredLeaders, settings, logNodesPerSite, hasGateway, true, addedLanes);
+        clusterId,
+        workersPerSite,
+        preferredLeaders,
+        settings,
+        logNodesPerSite,
+        hasGateway,
+        true,
+        addedLanes);
   }
 
   /** Returns the endpoint at which a site reads its ticks. */
@@ -71,7 +102,8 @@ public record Topology(
   }
 
   /** Returns the number of the gateway's log. */
- public int gatewayLog() { return GATEWAY_LOG;
+  public int gatewayLog() {
+    return GATEWAY_LOG;
   }
 
   /** Returns the endpoint of a site's member of the gateway. */

@@ -3,19 +3,14 @@ package dev.twinlane.sim;
 import dev.twinlane.fakes.FakeEndpoint;
 import dev.twinlane.fakes.FakeNode;
 import dev.twinlane.fakes.World;
-import dev.twinlane.gateway.Passwords;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
-import dev.twinlane.node.Nodes;
 import dev.twinlane.node.WorkerSeat;
-import dev.twinlane.node.lane.feed.RecentFeed;
-import dev.twinlane.node.worker.WorkerLoad;
 import dev.twinlane.sim.check.Checks;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Topology;
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,20 +21,27 @@ public final class Cluster {
   private final World world;
   private final Plan plan;
   private final List<FakeEndpoint<?>> endpoints = new ArrayList<>();
-  private final Map<Site, RecentFeed> feeds = new EnumMap<>(Site.class);
-  private final Map<String, WorkerLoad> loads = new HashMap<>();
+  private final Topology founding;
+  private final Build ownBuild = new Build.Own();
+
+  // By node, what it runs from its next start on, if that is not what the cluster began with.
+  private final Map<String, Topology> topologies = new HashMap<>();
+  private final Map<String, Build> builds = new HashMap<>();
+
   private final Map<List<String>, Long> delaysNs = new HashMap<>();
   private final List<FakeNode> nodes;
   private final List<String> adminEndpoints;
 
   /** {@code venue} makes the agent of the exchange's node. */
-  Cluster(World world, Plan plan, Checks checks, FakeEndpoint.Factory<Agent> venue) {
+  Cluster(
+      World world, Plan plan, Topology founding, Checks checks, FakeEndpoint.Factory<Agent> venue) {
+    this.founding = founding;
     this.world = world;
     this.plan = plan;
     Topology topology = plan.topology();
     FixPlan fix = plan.fix();
     start(Names.EXCHANGE, venue);
-    start(Names.WITNESS, env -> Nodes.witness(env, topology));
+    start(Names.WITNESS, env -> build(Names.WITNESS).witness(env, topology(Names.WITNESS)));
     for (Site site : Site.values()) {
       for (int lane = 0; lane < topology.lanes(); lane++) {
         startLane(site, lane, checks);
@@ -48,9 +50,8 @@ public final class Cluster {
     adminEndpoints = endpoints.stream().skip(1).map(FakeEndpoint::name).toList();
     if (fix != null) {
       for (Site site : Site.values()) {
-        start(
-            topology.gatewayEndpoint(site),
-            env -> Nodes.gateway(env, topology, site, fix.settings(), Passwords.NONE));
+        String name = topology.gatewayEndpoint(site);
+        start(name, env -> build(name).gateway(env, topology(name), site, fix));
       }
     }
     nodes = world.nodes().stream().filter(node -> !endpoints(node).isEmpty()).toList();
@@ -72,6 +73,29 @@ public final class Cluster {
   /** Returns every endpoint but the exchange and the gateway. */
   List<String> adminEndpoints() {
     return adminEndpoints;
+  }
+
+  /** Takes effect when the node next starts. */
+  void configure(String node, Topology topology) {
+    topologies.put(node, topology);
+  }
+
+  /** Takes effect when the node next starts. */
+  void install(String node, Build build) {
+    builds.put(node, build);
+  }
+
+  /** Returns whether an admin endpoint's node is configured to have it. */
+  boolean has(String endpoint) {
+    return endpoint.equals(Names.WITNESS) || Names.laneOf(endpoint) < topology(endpoint).lanes();
+  }
+
+  private Topology topology(String endpoint) {
+    return topologies.getOrDefault(Names.nodeOf(endpoint), founding);
+  }
+
+  private Build build(String endpoint) {
+    return builds.getOrDefault(Names.nodeOf(endpoint), ownBuild);
   }
 
   /** Returns a site's log node and workers. */
@@ -109,22 +133,32 @@ public final class Cluster {
   }
 
   private void startLane(Site site, int lane, Checks checks) {
-    Topology topology = plan.topology();
     String log = Names.endpoint(Names.logNode(site), lane);
-    // It starts with only the workers that have strategies. Any others join it.
+    startIfConfigured(
+        log,
+        env ->
+            build(log)
+                .logLane(
+                    env, withBusyWorkers(topology(log)), site, lane, checks.lane(lane).hooks(log)));
+    for (int worker = 1; worker <= plan.topology().workersPerSite(); worker++) {
+      WorkerSeat seat = new WorkerSeat(site, worker, lane);
+      String name = Names.endpoint(Names.worker(site, worker), lane);
+      startIfConfigured(
+          name,
+          env -> build(name).workerLane(env, topology(name), seat, checks.replicas().hooks(name)));
+    }
+  }
+
+  /** A log node starts with only the workers that have strategies. Any others join it. */
+  private Topology withBusyWorkers(Topology topology) {
     int known = plan.deployments().stream().mapToInt(Deployment::worker).max().orElse(1);
     Topology fewer =
         new Topology(topology.clusterId(), known, topology.preferredLeaders(), topology.settings());
-    Topology first = topology.hasGateway() ? fewer.withGateway() : fewer;
-    RecentFeed recent = feeds.computeIfAbsent(site, any -> new RecentFeed(topology.settings()));
-    start(log, env -> Nodes.logLane(env, first, site, lane, recent, checks.lane(lane).hooks(log)));
-    for (int worker = 1; worker <= topology.workersPerSite(); worker++) {
-      WorkerSeat seat = new WorkerSeat(site, worker, lane);
-      String name = Names.endpoint(Names.worker(site, worker), lane);
-      WorkerLoad load = loads.computeIfAbsent(Names.nodeOf(name), any -> new WorkerLoad());
-      start(
-          name, env -> Nodes.workerLane(env, topology, seat, load, checks.replicas().hooks(name)));
-    }
+    return topology.hasGateway() ? fewer.withGateway() : fewer;
+  }
+
+  private void startIfConfigured(String endpoint, FakeEndpoint.Factory<Agent> factory) {
+    start(endpoint, env -> has(endpoint) ? factory.create(env) : nowNs -> Long.MAX_VALUE);
   }
 
   private void start(String endpoint, FakeEndpoint.Factory<Agent> factory) {

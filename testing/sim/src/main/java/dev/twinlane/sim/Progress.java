@@ -28,7 +28,7 @@ final class Progress {
   String trading() {
     for (String endpoint : stage.cluster.adminEndpoints()) {
       AdminMessage status = stage.operator.statuses().get(endpoint);
-      if (status == null || !healthy(status)) {
+      if (stage.cluster.has(endpoint) && (status == null || !healthy(status))) {
         return endpoint + " is not healthy: " + status;
       }
     }

@@ -9,6 +9,7 @@ import dev.twinlane.market.Market;
 import dev.twinlane.sim.check.Checks;
 import dev.twinlane.sim.check.FixCheck;
 import dev.twinlane.sim.check.LogCheck;
+import dev.twinlane.wire.Topology;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,11 @@ final class Stage {
   private int timed;
 
   Stage(World world, Dice dice, Plan plan, Events events) {
+    this(world, dice, plan, plan.topology(), events);
+  }
+
+  /** The nodes start with {@code founding}, which may have fewer lanes than the plan. */
+  Stage(World world, Dice dice, Plan plan, Topology founding, Events events) {
     this.world = world;
     this.dice = dice;
     this.plan = plan;
@@ -46,6 +52,7 @@ final class Stage {
           new Cluster(
               world,
               plan,
+              founding,
               checks,
               env -> new Exchange(env, plan.exchange(), market, checks.orders()));
       operator = Operator.start(world, cluster.adminEndpoints());
@@ -54,7 +61,7 @@ final class Stage {
       FixVenueNode fix =
           new FixVenueNode(
               world, plan.exchange(), plan.fix(), new FixCheck(events, checks.orders()));
-      cluster = new Cluster(world, plan, checks, fix::start);
+      cluster = new Cluster(world, plan, founding, checks, fix::start);
       operator =
           Operator.start(
               world, cluster.adminEndpoints(), env -> new GatewayLine(env, plan, fix, events));

@@ -49,6 +49,7 @@ final class Script {
             world,
             new Dice(world.random()),
             setting.plan(),
+            setting.founding(),
             new Events(world, Boolean.getBoolean("trace") ? System.out : null));
     stage.cluster.levelSites();
     if (setting.sitesAlike) {

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The cluster and workload of a script. A test changes the fields that matter to it. */
 final class Setting {
@@ -38,6 +39,10 @@ final class Setting {
   /** Every strategy starts on worker 1, and the log nodes know of no other. */
   int workers = 1;
 
+  /** How many of the last lanes the nodes lack until the script configures them. */
+  int lanesToAdd;
+
+  @Nullable FixPlan fix;
   long timeoutMs = 100;
   long marketNs = 8 * SECOND_NS;
 
@@ -51,6 +56,7 @@ final class Setting {
   long journalKeptNs = ExchangeConfig.ENDLESS;
   long reportDelayNs;
   long feedKeptNs = ExchangeConfig.DEFAULT_FEED_KEPT_NS;
+  int segmentBytes = 32 << 10;
   int logMemoryBytes = 256 << 10;
   long witnessQuotaBytes = 64 << 20;
   long archiveRetentionMs = Settings.DEFAULTS.archiveRetentionMs();
@@ -70,11 +76,23 @@ final class Setting {
     return setting;
   }
 
+  /** Returns a setting whose day lasts until the script closes it. */
+  static Setting longDay(long seed, boolean atFixVenue) {
+    Setting setting = new Setting(seed);
+    setting.marketNs = 300 * SECOND_NS;
+    setting.sitesAlike = true;
+    setting.fix =
+        atFixVenue
+            ? new FixPlan(List.of("ORDERS1", "ORDERS2"), List.of("DATA1", "DATA2"), true, 0)
+            : null;
+    return setting;
+  }
+
   Plan plan() {
     Settings settings =
         new Settings(
             timeoutMs,
-            32 << 10,
+            segmentBytes,
             logMemoryBytes,
             witnessQuotaBytes,
             archiveRetentionMs,
@@ -101,7 +119,19 @@ final class Setting {
             days,
             nightNs,
             journalKeptNs);
-    return new Plan(new Topology(7, workers, leaders, settings), deployments, exchange, 0, null);
+    Plan plan =
+        new Plan(new Topology(7, workers, leaders, settings), deployments, exchange, 0, null);
+    return fix == null ? plan : plan.at(fix);
+  }
+
+  Topology founding() {
+    Topology first =
+        new Topology(
+            7,
+            workers,
+            leaders.subList(0, leaders.size() - lanesToAdd),
+            plan().topology().settings());
+    return fix == null ? first : first.withGateway();
   }
 
   private Deployment deployment(int strategy) {

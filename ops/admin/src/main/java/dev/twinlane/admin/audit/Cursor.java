@@ -72,11 +72,15 @@ public final class Cursor {
       throw malformed();
     } else if (given.get() != VERSION) {
       throw new BadInputException("the cursor is of a later release");
-    } else if (given.getInt() != clusterId ) { throw new BadInputException("the cursor is of another cluster"); } else if (given.capacity() > bytes.capacity()) {
-      throw new BadInputException("the cursor has more lanes than this desk's cluster.json; copy the newest to it");
+    } else if (given.getInt() != clusterId) {
+      throw new BadInputException("the cursor is of another cluster");
+    } else if (given.capacity() > bytes.capacity()) {
+      throw new BadInputException(
+          "the cursor has more lanes than this desk's cluster.json; copy the newest to it");
     }
     // A lane that was added since is read from its start.
-    for (Place place : places.subList(0, (given.capacity() - FIXED_BYTES) / LANE_BYTES)) { long both = given.getLong();
+    for (Place place : places.subList(0, (given.capacity() - FIXED_BYTES) / LANE_BYTES)) {
+      long both = given.getLong();
       place.position = both >>> ROW_BITS;
       place.rows = (int) both & ((1 << ROW_BITS) - 1);
       place.lineage = given.getInt();

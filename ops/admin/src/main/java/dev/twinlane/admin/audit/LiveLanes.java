@@ -8,7 +8,6 @@ import dev.twinlane.trail.TrailMessage;
 import dev.twinlane.wire.Topology;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -27,16 +26,19 @@ public final class LiveLanes {
 
   private final Operator operator;
   private final Site nearest;
-private final List<LiveLane> lanes = new CopyOnWriteArrayList<>();
+  private final List<LiveLane> lanes = new CopyOnWriteArrayList<>();
   private final List<Thread> readers = new CopyOnWriteArrayList<>();
   private final Set<LiveLane> followed = new HashSet<>();
   private volatile @Nullable Survey survey;
 
   public LiveLanes(Operator operator, Site nearest) {
     this.operator = operator;
-    this.nearest = nearest; }
+    this.nearest = nearest;
+  }
 
-private synchronized void addNewLanes() { Topology topology = operator.config().topology(); for (int lane = lanes.size(); lane < topology.lanes(); lane++) {
+  private synchronized void addNewLanes() {
+    Topology topology = operator.config().topology();
+    for (int lane = lanes.size(); lane < topology.lanes(); lane++) {
       List<LiveLane.Source> sources =
           List.of(
               new LogNode(topology.logNodes().endpoint(nearest, lane)),
@@ -46,12 +48,14 @@ private synchronized void addNewLanes() { Topology topology = operator.config().
   }
 
   public void onSurvey(Survey latest) {
-    survey = latest; addNewLanes();
+    survey = latest;
+    addNewLanes();
   }
 
   /** Opens a stream for the calling thread. See {@link Cursor} for {@code after}. */
   public OrderStream open(String after, Filter filter, IntFunction<String> symbols) {
-    addNewLanes(); Thread reader = Thread.currentThread();
+    addNewLanes();
+    Thread reader = Thread.currentThread();
     OrderStream stream =
         new OrderStream(
             new OrderStream.Cluster(

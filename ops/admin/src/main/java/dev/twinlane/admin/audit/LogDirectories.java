@@ -1,6 +1,5 @@
 package dev.twinlane.admin.audit;
 
-import dev.twinlane.wire.Topology;
 import dev.twinlane.admin.client.SymbolNames;
 import dev.twinlane.host.ReadOnlyDisk;
 import dev.twinlane.io.BadInputException;
@@ -11,6 +10,7 @@ import dev.twinlane.server.ClusterFiles;
 import dev.twinlane.server.NodeDirectories;
 import dev.twinlane.trail.StandIns;
 import dev.twinlane.trail.StoredTrail;
+import dev.twinlane.wire.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -60,7 +60,7 @@ public final class LogDirectories {
       search(root, MAX_DEPTH);
     }
     // The witness keeps the gateway's log among the lanes'.
-Stream.of(lanes, data, archives).forEach(byLane -> byLane.remove(Topology.GATEWAY_LOG));
+    Stream.of(lanes, data, archives).forEach(byLane -> byLane.remove(Topology.GATEWAY_LOG));
     if (lanes.isEmpty()) {
       throw new BadInputException("there is no log and no archive in " + roots);
     } else if (clusters.size() > 1) {

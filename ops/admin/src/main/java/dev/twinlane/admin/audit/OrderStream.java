@@ -23,12 +23,13 @@ public final class OrderStream implements AutoCloseable {
   record Cluster(int id, List<LiveLane> lanes, IntFunction<String> symbols, IntPredicate led) {}
 
   private final Cluster cluster;
-private final Cursor cursor;
+  private final Cursor cursor;
   private final List<LaneStream> lanes = new ArrayList<>();
   private final Runnable onClose;
 
   OrderStream(Cluster cluster, String after, Filter filter, Runnable onClose) {
-    this.cluster = cluster; this.onClose = onClose;
+    this.cluster = cluster;
+    this.onClose = onClose;
     cursor = new Cursor(after, cluster.id, cluster.lanes.size());
     for (Cursor.Place place : cursor.places) {
       lanes.add(new LaneStream(cluster, lanes.size(), place, filter));

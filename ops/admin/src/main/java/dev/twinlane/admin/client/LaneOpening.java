@@ -25,7 +25,8 @@ record LaneOpening(Operator operator, int lane, Duration timeout) {
     List<Entry> commands = model.commands().stream().map(Entry.CODEC::fromBytes).toList();
     operator.command(Map.of(lane, commands), seen, timeout);
     for (Entry.Halt halt : model.halts()) {
-      operator.askBoth(lane, new AdminMessage.Latch(halt, true), AdminMessage.Latched.class, timeout);
+      operator.askBoth(
+          lane, new AdminMessage.Latch(halt, true), AdminMessage.Latched.class, timeout);
     }
     long endNs = System.nanoTime() + timeout.toNanos();
     for (String lack = lack(model); !lack.isEmpty(); lack = lack(model)) {
@@ -48,6 +49,7 @@ record LaneOpening(Operator operator, int lane, Duration timeout) {
 
   private StandingOrders ordersIn(int asked) throws IOException {
     List<String> leader = List.of(operator.provenLeader(asked, timeout));
-    return operator.insist(leader, new AdminMessage.GetStandingOrders(), StandingOrders.class, timeout, timeout);
+    return operator.insist(
+        leader, new AdminMessage.GetStandingOrders(), StandingOrders.class, timeout, timeout);
   }
 }

@@ -102,7 +102,10 @@ public record Survey(
 
   /** Returns the witness's member of a log, if it has answered and has one. */
   public Optional<MemberStatus> atWitness(int log) {
-    return Stream.ofNullable(witness).flatMap(status -> status.lanes().stream()).filter(member -> member.lane() == log).findAny();
+    return Stream.ofNullable(witness)
+        .flatMap(status -> status.lanes().stream())
+        .filter(member -> member.lane() == log)
+        .findAny();
   }
 
   private Stream<Map.Entry<String, LaneStatus>> views(int lane) {

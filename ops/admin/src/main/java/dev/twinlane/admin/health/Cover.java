@@ -31,7 +31,10 @@ public record Cover(Topology topology, String node, Survey survey) {
   /** Returns the lanes in which the node takes part. The witness joins a new one by restarting. */
   public List<Integer> lanes() {
     return node.equals(Names.WITNESS)
-        ? IntStream.range(0, topology.lanes()).filter(lane -> survey.witness() == null || survey.atWitness(lane).isPresent()).boxed().toList()
+        ? IntStream.range(0, topology.lanes())
+            .filter(lane -> survey.witness() == null || survey.atWitness(lane).isPresent())
+            .boxed()
+            .toList()
         : ClusterConfig.laneEndpointsOf(topology, node).stream().map(Names::laneOf).toList();
   }
 
@@ -345,7 +348,11 @@ public record Cover(Topology topology, String node, Survey survey) {
     String endpoint = Names.endpoint(member, lane);
     MemberStatus status;
     if (member.equals(Names.WITNESS)) {
-      if (survey.atWitness(lane).isEmpty()) { obstacles.add(survey.witness() == null ? silence(member) : "the witness must be restarted to join lane " + lane);
+      if (survey.atWitness(lane).isEmpty()) {
+        obstacles.add(
+            survey.witness() == null
+                ? silence(member)
+                : "the witness must be restarted to join lane " + lane);
         return Optional.empty();
       }
       status = survey.atWitness(lane).orElseThrow();

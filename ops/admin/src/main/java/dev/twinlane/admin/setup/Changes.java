@@ -6,7 +6,6 @@ import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.server.ClusterConfig;
 import dev.twinlane.server.HostedVenue;
-import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Topology;
 import java.util.List;
 import java.util.Objects;
@@ -59,7 +58,9 @@ final class Changes {
   }
 
   private boolean hasNews(String node) {
-    boolean settingsDiffer = !before.topology().settings().equals(after.topology().settings()) || !before.topology().preferredLeaders().equals(after.topology().preferredLeaders());
+    boolean settingsDiffer =
+        !before.topology().settings().equals(after.topology().settings())
+            || !before.topology().preferredLeaders().equals(after.topology().preferredLeaders());
     if (Names.isDesk(node)) {
       return settingsDiffer
           || !before.venues().equals(after.venues())
@@ -83,7 +84,9 @@ final class Changes {
     cluster.require(
         newMs <= 2 * oldMs && oldMs <= 2 * newMs,
         "failure_timeout",
-        "failure_timeout is " + oldMs + "ms, and can at most be doubled or halved for one round of restarts");
+        "failure_timeout is "
+            + oldMs
+            + "ms, and can at most be doubled or halved for one round of restarts");
     Section north = file.top.table(Site.NORTH.label());
     north.require(
         was.workersPerSite() <= is.workersPerSite(),

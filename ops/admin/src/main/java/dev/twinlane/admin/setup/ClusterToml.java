@@ -45,7 +45,7 @@ public final class ClusterToml {
   final Section top;
   private final Topology topology;
   private final int basePort;
-private final Ports ports;
+  private final Ports ports;
   private final Map<String, ClusterConfig.Node> nodes = new TreeMap<>();
   private final Map<String, ClusterConfig.Endpoint> endpoints = new TreeMap<>();
   private final Map<Address, String> taken = new HashMap<>();
@@ -139,10 +139,20 @@ private final Ports ports;
     int logNodes = is.logNodesPerSite() - was.logNodesPerSite();
     Section cluster = top.table("cluster");
     Section north = top.table(Site.NORTH.label());
-    cluster.require(lanes >= 0, "lanes", "lanes can be added but not removed; there are " + was.lanes());
-    north.require(logNodes >= 0, "logs", "log nodes can be added but not removed; each site has " + was.logNodesPerSite());
-    north.require(logNodes <= lanes, "logs", "a lane stays on its log node, so each new log node needs a new lane; raise lanes");
-    cluster.require(lanes == 0 || logNodes > 0, "lanes", "new lanes need a new log node; add a host to each site's logs, which may be one that is there already");
+    cluster.require(
+        lanes >= 0, "lanes", "lanes can be added but not removed; there are " + was.lanes());
+    north.require(
+        logNodes >= 0,
+        "logs",
+        "log nodes can be added but not removed; each site has " + was.logNodesPerSite());
+    north.require(
+        logNodes <= lanes,
+        "logs",
+        "a lane stays on its log node, so each new log node needs a new lane; raise lanes");
+    cluster.require(
+        lanes == 0 || logNodes > 0,
+        "lanes",
+        "new lanes need a new log node; add a host to each site's logs, which may be one that is there already");
     return is.grownFrom(was);
   }
 
@@ -223,7 +233,10 @@ private final Ports ports;
     Section portTable = own.has("port") ? own : top;
     String portKey = own.has("port") ? "port" : "base_port";
     for (String endpoint : all) {
- int port = firstPort == 0 ? ports.of(endpoint) : ports.chosen(endpoint, firstPort + all.indexOf(endpoint));
+      int port =
+          firstPort == 0
+              ? ports.of(endpoint)
+              : ports.chosen(endpoint, firstPort + all.indexOf(endpoint));
       portTable.require(
           port <= MAX_PORT,
           portKey,

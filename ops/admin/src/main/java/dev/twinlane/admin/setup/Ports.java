@@ -53,17 +53,25 @@ final class Ports {
     int worker = Names.workerOf(Names.nodeOf(endpoint));
     int usual = rowStart(2 * worker + site.ordinal()) + columns.indexOf(Names.laneOf(endpoint));
     // Lanes that were added before this worker may have the ports of its row.
-    boolean taken = worker > 0 && lanes > foundingLanes && earlier.containsValue(usual) && earlier.getOrDefault(endpoint, 0) != usual;
+    boolean taken =
+        worker > 0
+            && lanes > foundingLanes
+            && earlier.containsValue(usual)
+            && earlier.getOrDefault(endpoint, 0) != usual;
     return taken ? spare(endpoint) : usual;
   }
 
   /** Likewise for a node that has. Behind a worker's chosen ports, another's may begin. */
   int chosen(String endpoint, int wish) {
-    return isOfAddedLane(endpoint) && !Names.isLogNode(Names.nodeOf(endpoint)) ? spare(endpoint) : wish;
+    return isOfAddedLane(endpoint) && !Names.isLogNode(Names.nodeOf(endpoint))
+        ? spare(endpoint)
+        : wish;
   }
 
   private boolean isOfAddedLane(String endpoint) {
-    return Names.siteOf(endpoint).isPresent() && Names.laneOf(endpoint) >= foundingLanes && Names.laneOf(endpoint) < lanes;
+    return Names.siteOf(endpoint).isPresent()
+        && Names.laneOf(endpoint) >= foundingLanes
+        && Names.laneOf(endpoint) < lanes;
   }
 
   private int spare(String endpoint) {

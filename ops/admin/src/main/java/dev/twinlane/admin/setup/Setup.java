@@ -69,8 +69,7 @@ public final class Setup {
             ? ClusterFiles.read(directory)
             : null;
     int clusterId = before == null ? ClusterFiles.newClusterId() : before.topology().clusterId();
-    ClusterToml toml =
-        new ClusterToml(file, clusterId, markets, before);
+    ClusterToml toml = new ClusterToml(file, clusterId, markets, before);
     renewed.stream().filter(name -> !Names.mayOperate(name)).forEach(toml.config()::node);
     if (before == null) {
       if (Files.exists(directory.resolve(NODES))) {

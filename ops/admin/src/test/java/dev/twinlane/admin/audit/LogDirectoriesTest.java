@@ -13,15 +13,15 @@ class LogDirectoriesTest {
   @Test
   void theGatewaysLogIsVerifiedButIsNoLaneEvenAtTheWitness(@TempDir Path data) throws IOException {
     for (String name :
-        List.of("north.log/lane0/lane0", "north.log/gateway/lane1", "witness/main/lane1")) {
+        List.of("north.log/lane0/lane0", "north.log/gateway/lane62", "witness/main/lane62")) {
       Path file = data.resolve(name + "-1-at1-after0-base.log1");
       Files.createDirectories(file.getParent());
       Files.createFile(file);
     }
     assertThat(new LogDirectories(List.of(data)).lanes()).containsOnlyKeys(0);
     Files.writeString(
-        data.resolve("north.log/gateway/lane1-1-at1-after0-base.log1"), "x".repeat(9000));
+        data.resolve("north.log/gateway/lane62-1-at1-after0-base.log1"), "x".repeat(9000));
     assertThat(Verification.of(new LogDirectories(List.of(data))).flaws())
-        .anyMatch(flaw -> flaw.file().contains("lane1-1-at1"));
+        .anyMatch(flaw -> flaw.file().contains("lane62-1-at1"));
   }
 }

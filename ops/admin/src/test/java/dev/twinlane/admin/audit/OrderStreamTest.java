@@ -91,6 +91,15 @@ class OrderStreamTest extends AuditFixture {
   }
 
   @Test
+  void cursorFromBeforeALaneWasAddedReadsThatFromItsStart() {
+    Cursor old = new Cursor("", ScriptedLane.CLUSTER, 1);
+    old.places.get(0).position = 77;
+    Cursor grown = new Cursor(old.text(), ScriptedLane.CLUSTER, 3);
+    assertThat(grown.places).extracting(place -> place.position).containsExactly(77L, 1L, 1L);
+    refuses(grown.text(), "more lanes");
+  }
+
+  @Test
   void cursorThatDoesNotFitIsRefused() throws IOException {
     trade(2);
     lane.settle();

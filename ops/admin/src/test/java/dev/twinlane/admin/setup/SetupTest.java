@@ -1,6 +1,5 @@
 package dev.twinlane.admin.setup;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -265,21 +265,31 @@ class SetupTest {
 
   @Test
   void clusterGrowsInStepsAndNothingThatRunsMoves() throws IOException {
-    String moreLanes = TOML.replace("lanes = 4", "lanes = 7").replace("\"n2\"]", "\"n2\", \"n1\", \"n4\"]").replace("::2\"]", "::2\", \"s1\", \"s4\"]");
-    String moreWorkers = moreLanes.replace("[\"n3\"]", "[\"n3\", \"n3\"]").replace("[\"s1\"]", "[\"s1\", \"s1\"]");
+    String moreLanes =
+        TOML.replace("lanes = 4", "lanes = 7")
+            .replace("\"n2\"]", "\"n2\", \"n1\", \"n4\"]")
+            .replace("::2\"]", "::2\", \"s1\", \"s4\"]");
+    String moreWorkers =
+        moreLanes.replace("[\"n3\"]", "[\"n3\", \"n3\"]").replace("[\"s1\"]", "[\"s1\", \"s1\"]");
     String again = moreWorkers.replace("lanes = 7", "lanes = 8").replace("4\"]", "4\", \"s1\"]");
     ClusterConfig config = apply(TOML).config();
     for (String text : List.of(moreLanes, moreWorkers, again, again)) {
       ClusterConfig next = apply(text).config();
       assertThat(next.endpoints()).containsAllEntriesOf(config.endpoints());
-      assertThat(next.endpoints().values()).extracting(each -> each.dial().port()).doesNotHaveDuplicates();
+      assertThat(next.endpoints().values())
+          .extracting(each -> each.dial().port())
+          .doesNotHaveDuplicates();
       config = next;
     }
-    assertThat(IntStream.range(0, 8).map(config.topology().logNodes()::number)).containsExactly(1, 1, 2, 2, 3, 3, 4, 5);
+    assertThat(IntStream.range(0, 8).map(config.topology().logNodes()::number))
+        .containsExactly(1, 1, 2, 2, 3, 3, 4, 5);
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
           100ms | 200ms
           100ms | 50ms
           lanes = 4 | lanes = 4;segment_size = "1MB"
@@ -287,10 +297,12 @@ class SetupTest {
           """)
   void changeThatEveryNodeMustTakeAsksForTheirRestart(String was, String is) throws IOException {
     apply(TOML);
-    assertThat(apply(TOML.replace(was, is.replace(';', '\n'))).toRestart()).contains("witness", "north.log", "south.log2", "south.worker1", "north.desk");
+    assertThat(apply(TOML.replace(was, is.replace(';', '\n'))).toRestart())
+        .contains("witness", "north.log", "south.log2", "south.worker1", "north.desk");
   }
 
-  @Test void eachNodeWaitsForTheMountsOfItsDataAndArchive() throws IOException {
+  @Test
+  void eachNodeWaitsForTheMountsOfItsDataAndArchive() throws IOException {
     apply(TOML);
     assertThat(Setup.nodeDirectory(cluster(), "north.log2").resolve("mounts.conf"))
         .hasContent(

@@ -139,7 +139,7 @@ public final class Monitor {
     return readings.all();
   }
 
-  synchronized Map<String, String> releases() {
+  public synchronized Map<String, String> releases() {
     Map<String, String> releases = readings.releases();
     releases.put(name, Versions.OWN.release());
     return releases;

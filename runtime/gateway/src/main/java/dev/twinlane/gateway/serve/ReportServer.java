@@ -1,10 +1,10 @@
 package dev.twinlane.gateway.serve;
 
-import dev.twinlane.wire.OrderIds;
 import dev.twinlane.gateway.log.Replica;
 import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.Site;
+import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.StreamMessage;
 import dev.twinlane.wire.Topology;
@@ -15,14 +15,14 @@ import org.agrona.concurrent.UnsafeBuffer;
 /** Serves the reports, and hears how far each lane has logged them. */
 public final class ReportServer extends StreamServer {
   private final int neighbour;
- private long[] logged;
+  private long[] logged;
   private boolean otherSiteGone;
   private List<Site> inMaintenance = List.of();
 
   public ReportServer(Replica replica, Topology topology) {
     super(replica, topology.settings());
     logged = new long[topology.lanes()];
-neighbour = topology.logNodes().foundingLanes() - 1;
+    neighbour = topology.logNodes().foundingLanes() - 1;
   }
 
   /** Returns the number below which every lane has committed the reports. */
@@ -48,7 +48,10 @@ neighbour = topology.logNodes().foundingLanes() - 1;
     }
     if (!(message instanceof StreamMessage.Logged news)
         || news.lane() < 0
-        || news.lane() >= OrderIds.MAX_LANES) { super.onOther(link, message); return; }
+        || news.lane() >= OrderIds.MAX_LANES) {
+      super.onOther(link, message);
+      return;
+    }
     if (news.lane() >= logged.length) {
       // The lane was added since this process started.
       logged = Arrays.copyOf(logged, news.lane() + 1);

@@ -546,7 +546,9 @@ public sealed interface AdminMessage {
    * @param commands encoded entries that would bring about the rest in another lane
    */
   @Tag(98)
-  record StandingOrders(boolean used, long timeNs, long policy, List<Entry.Halt> halts, List<byte[]> commands) implements AdminMessage {}
+  record StandingOrders(
+      boolean used, long timeNs, long policy, List<Entry.Halt> halts, List<byte[]> commands)
+      implements AdminMessage {}
 
   /** Asks a leader to log signals. */
   @Tag(105)

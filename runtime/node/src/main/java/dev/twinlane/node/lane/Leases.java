@@ -112,7 +112,8 @@ final class Leases {
       }
       logUsualLength();
     }
-    Renewal renewal = seat.latest(); long lengthNs = lengthNs(seat, nowNs);
+    Renewal renewal = seat.latest();
+    long lengthNs = lengthNs(seat, nowNs);
     if (lengthNs > limitNs(renewal.holder) && appender.hasRoom()) {
       logLimit(renewal.holder, withHeadroomNs(lengthNs));
     }
@@ -211,7 +212,9 @@ final class Leases {
 
   /** The next leader starts to wait no sooner than now, so a limit need only cover what is left. */
   private void endPeriod(long nowNs) {
-    if (limitOfAllNs > settings.leaseNs() && nowNs >= inheritedEndNs) { logUsualLength(); }
+    if (limitOfAllNs > settings.leaseNs() && nowNs >= inheritedEndNs) {
+      logUsualLength();
+    }
     if (!limitsNs.isEmpty()) {
       for (long holder : new TreeSet<>(limitsNs.keySet())) {
         long neededNs = Math.max(longestNs.get(holder), endsNs.get(holder) - nowNs);

@@ -290,7 +290,9 @@ public final class LogLane implements Agent {
           hosted == null
               ? new AdminMessage.Answer("it knows no such strategy", true)
               : hosted.describe());
-    } else if (request instanceof AdminMessage.GetStandingOrders) { AdminMessage.CODEC.send(link, state.standingOrders()); } else if (request instanceof AdminMessage.GetVersion) {
+    } else if (request instanceof AdminMessage.GetStandingOrders) {
+      AdminMessage.CODEC.send(link, state.standingOrders());
+    } else if (request instanceof AdminMessage.GetVersion) {
       AdminMessage.CODEC.send(link, new AdminMessage.Version(state.versionToLead()));
     } else if (request instanceof AdminMessage.GetSignals) {
       AdminMessage.CODEC.send(link, new AdminMessage.Signals(state.signals.lastOfEachStrategy()));

@@ -57,7 +57,10 @@ public final class LogCheck {
 
   /** Looks at a member between two of its rounds. */
   void inspect(String endpoint) {
-    Member member = Objects.requireNonNull(members.get(endpoint));
+    Member member = members.get(endpoint);
+    if (member == null) {
+      return; // Its node has yet to be given the lane.
+    }
     ReplicatedLog log = member.log;
     if (log.commitPosition() < member.commitPosition) {
       throw violation(endpoint, "lowered its commit position from", member.commitPosition);

@@ -34,7 +34,7 @@ public final class LogFacts {
   private final long[] nextReportSequences;
   private final long[] returns;
   private final long[] leasesNs;
-  private final long usualLeaseNs;
+  private final Set<Integer> foreignTags = new HashSet<>();
   private final long[] epochs;
   private final int[] hosts;
   private final int[] targets;
@@ -76,9 +76,9 @@ public final class LogFacts {
     nextFeedSequences = new long[positions.length];
     nextReportSequences = new long[positions.length];
     returns = new long[positions.length];
-    usualLeaseNs = plan.topology().settings().leaseNs();
+
     leasesNs = new long[positions.length];
-    Arrays.fill(leasesNs, usualLeaseNs);
+    Arrays.fill(leasesNs, plan.topology().settings().leaseNs());
     epochs = new long[plan.deployments().size()];
     hosts = plan.deployments().stream().mapToInt(Deployment::worker).toArray();
     targets = hosts.clone();
@@ -103,6 +103,11 @@ public final class LogFacts {
   /** Returns the longest that a lease which runs now in a lane may be, by its log. */
   public long leaseNs(int lane) {
     return leasesNs[lane];
+  }
+
+  /** Passes over a kind of entry that only a later release can read. */
+  public void expectTag(int tag) {
+    foreignTags.add(tag);
   }
 
   public ChangeCheck changes() {
@@ -189,7 +194,13 @@ public final class LogFacts {
           report.read(buffer, body, Records.bodyLength(buffer, record));
           readReport(lane, endpoint, position);
         }
-        default -> readEntry(lane, endpoint, position, Records.entry(buffer, record));
+        default -> {
+          if (foreignTags.contains(Records.tag(buffer, record))) {
+            events.count("entry of a later release");
+          } else {
+            readEntry(lane, endpoint, position, Records.entry(buffer, record));
+          }
+        }
       }
     }
   }
@@ -265,7 +276,7 @@ public final class LogFacts {
       events.log(endpoint, "lease limit", "at", position, limit);
       LeaseLimits limits = leaseLimits.computeIfAbsent(lane, unused -> new LeaseLimits());
       limits.apply(limit);
-      leasesNs[lane] = Math.max(usualLeaseNs, limits.longestNs());
+      leasesNs[lane] = limits.longestNs();
     } else if (entry instanceof Entry.SnapshotsHeld held) {
       snapshots.put(List.of(held.site(), held.worker(), held.strategy()), held);
       events.log(endpoint, "snapshot held", "at", position, held);

@@ -155,6 +155,7 @@ public final class OrderCheck implements Observer {
       throw violation("P7:", describe(order), "was written past its age limit");
     }
     take(intent);
+    waits.onArrived(intent.order, events.nowNs(), writtenNs);
     return Optional.of(intent.order);
   }
 

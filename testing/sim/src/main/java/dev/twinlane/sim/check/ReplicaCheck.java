@@ -236,6 +236,14 @@ public final class ReplicaCheck {
     return orders.followsMisleading(order) && replica.memory().getLong(lastWord(replica)) != 0;
   }
 
+  public void compareHash(String endpoint, int strategy, long position, long hash) {
+    Long other = hashes.putIfAbsent(List.of((long) strategy, position), hash);
+    if (other != null && other != hash) {
+      throw violation("P4:", endpoint, "has another hash for strategy", strategy, "at", position);
+    }
+    events.count("hashes compared", other == null ? 0 : 1);
+  }
+
   private static long lastWord(Replica replica) {
     return Ledger.tailOffset(replica.deployment()) - Long.BYTES;
   }
@@ -298,11 +306,7 @@ public final class ReplicaCheck {
     if (!replica.contradiction().isEmpty()) {
       contradictedAt.merge(strategy, position, Math::max);
     }
-    Long other = hashes.putIfAbsent(List.of((long) strategy, position), replica.hash());
-    if (other != null && other != replica.hash()) {
-      throw violation("P4:", endpoint, "has another hash for strategy", strategy, "at", position);
-    }
-    events.count("hashes compared", other == null ? 0 : 1);
+    compareHash(endpoint, strategy, position, replica.hash());
     if (plant != null && plant.position != 0 && isNew) {
       events.log(endpoint, "spoiled replica cured", "strategy", strategy, "at", position);
       plants.remove(plant);

@@ -1,12 +1,12 @@
 package dev.twinlane.node.lane.state;
 
-import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.io.About;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Since;
 import dev.twinlane.io.Site;
 import dev.twinlane.io.Versions;
 import dev.twinlane.log.Batch;
+import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.EntryKinds;
@@ -247,7 +247,12 @@ public final class LaneState {
     absences.maintenance.stream().filter(order -> order.worker() > 0).forEach(commands::add);
     retired.forEach(worker -> commands.add(new Entry.DrainWorker(worker, true)));
     reduceAll.ifPresent(commands::add);
-    return new AdminMessage.StandingOrders(!strategies.isEmpty(), timeNs, stakes.policy.number(), halts.all().halt(), commands.stream().map(Entry.CODEC::toBytes).toList());
+    return new AdminMessage.StandingOrders(
+        !strategies.isEmpty(),
+        timeNs,
+        stakes.policy.number(),
+        halts.all().halt(),
+        commands.stream().map(Entry.CODEC::toBytes).toList());
   }
 
   public List<StrategyRecord> strategies() {

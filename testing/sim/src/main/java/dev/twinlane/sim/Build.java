@@ -1,0 +1,58 @@
+package dev.twinlane.sim;
+
+import dev.twinlane.gateway.Passwords;
+import dev.twinlane.io.Agent;
+import dev.twinlane.io.Environment;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import dev.twinlane.node.LaneHooks;
+import dev.twinlane.node.Nodes;
+import dev.twinlane.node.WorkerHooks;
+import dev.twinlane.node.WorkerSeat;
+import dev.twinlane.node.lane.feed.RecentFeed;
+import dev.twinlane.node.worker.WorkerLoad;
+import dev.twinlane.wire.Topology;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Makes the agents of one release. */
+public interface Build {
+  Agent witness(Environment env, Topology topology);
+
+  Agent gateway(Environment env, Topology topology, Site site, FixPlan fix);
+
+  Agent logLane(Environment env, Topology topology, Site site, int lane, LaneHooks hooks);
+
+  Agent workerLane(Environment env, Topology topology, WorkerSeat seat, WorkerHooks hooks);
+
+  /** The release that this class was loaded with. */
+  final class Own implements Build {
+    private final Map<Site, RecentFeed> feeds = new EnumMap<>(Site.class);
+    private final Map<String, WorkerLoad> loads = new HashMap<>();
+
+    @Override
+    public Agent witness(Environment env, Topology topology) {
+      return Nodes.witness(env, topology);
+    }
+
+    @Override
+    public Agent gateway(Environment env, Topology topology, Site site, FixPlan fix) {
+      return Nodes.gateway(env, topology, site, fix.settings(), Passwords.NONE);
+    }
+
+    @Override
+    public Agent logLane(Environment env, Topology topology, Site site, int lane, LaneHooks hooks) {
+      RecentFeed recent = feeds.computeIfAbsent(site, any -> new RecentFeed(topology.settings()));
+      return Nodes.logLane(env, topology, site, lane, recent, hooks);
+    }
+
+    @Override
+    public Agent workerLane(
+        Environment env, Topology topology, WorkerSeat seat, WorkerHooks hooks) {
+      WorkerLoad load =
+          loads.computeIfAbsent(Names.worker(seat.site(), seat.worker()), any -> new WorkerLoad());
+      return Nodes.workerLane(env, topology, seat, load, hooks);
+    }
+  }
+}

@@ -1,0 +1,177 @@
+"""A cluster at a tenth of the reference load, for the drills that change it while it trades."""
+
+import csv
+import json
+import time
+from collections import Counter
+from collections.abc import Iterable
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+
+from .processes import Failure, free_ports, wait_for
+from .stage import Stage
+
+STRATEGIES = 40
+SYMBOLS = 800
+ORDERS_PER_SECOND = 300
+TICKS_PER_SECOND = 200_000
+FIX_TICKS_PER_SECOND = 20_000
+KINDS = ("MarketMaker", "Momentum", "PairsHedger", "MarketMaker")
+
+CLUSTER = """
+data = "{directory}/data"
+archive = "{directory}/archive"
+base_port = {port}
+cluster = {{ lanes = 2, failure_timeout = "{timeout_ms}ms", segment_size = "16MB", snapshot_interval = "10s" }}
+north = {{ logs = ["127.0.0.1"], workers = ["127.0.0.1"] }}
+south = {{ logs = ["127.0.0.1"], workers = ["127.0.0.1"] }}
+witness = {{ host = "127.0.0.1" }}
+"""
+
+EXCHANGE = 'exchange = { host = "127.0.0.1", market = "market.toml" }\n'
+
+MARKET = f"""
+duration = "10h"
+[market]
+symbols = {SYMBOLS}
+zipf = 1.0
+rates = [{{ from = "0s", ticks_per_second = {TICKS_PER_SECOND}, orders_per_second = {ORDERS_PER_SECOND} }}]
+[[strategies]]
+kind = "twap"
+"""
+
+VENUE = """
+[venues.broker]
+kind = "fix"
+host = "127.0.0.1"
+port = {port}
+target = "VENUE"
+logins = ["ORDERS1", "ORDERS2"]
+data_logins = ["DATA1", "DATA2"]
+heartbeat = "1s"
+symbols = {symbols}
+"""
+
+STRATEGY = """
+[[strategies]]
+name = "s{number}"
+jar = "{release}/examples/twinlane-examples.jar"
+class = "dev.twinlane.examples.{kind}"
+symbols = {symbols}
+home = "{home}"
+parameters = {{ orders_per_second = {rate} }}
+"""
+
+
+class Firm(Stage):
+    def __init__(self, directory: Path, release: Path) -> None:
+        super().__init__(directory)
+        self.release = release
+        self.launcher = str(release / "twinlane")
+        self.steps: list[tuple[datetime, str]] = []
+
+    def open(self, fix: bool, timeout_ms: int) -> None:
+        port = free_ports(31)
+        names = [f"S{symbol}" for symbol in range(SYMBOLS)]
+        toml = CLUSTER.format(directory=self.directory, port=port + 3, timeout_ms=timeout_ms)
+        toml += VENUE.format(port=port, symbols=names) if fix else EXCHANGE
+        fleet = "".join(
+            STRATEGY.format(
+                number=number,
+                release=self.release,
+                kind=KINDS[number % len(KINDS)],
+                symbols=names[number::STRATEGIES],
+                home="north" if number < STRATEGIES // 2 else "south",
+                rate=ORDERS_PER_SECOND / STRATEGIES,
+            )
+            for number in range(STRATEGIES)
+        )
+        for name, text in (("cluster", toml), ("market", MARKET), ("fleet", fleet)):
+            (self.directory / f"{name}.toml").write_text(text)
+        self.configure()
+        if fix:
+            venue = f"lab venue --cluster {self.cluster} --out {self.directory}/venue"
+            self.children.start("venue", [self.launcher, *venue.split(), f"--ticks-per-second={FIX_TICKS_PER_SECOND}"])
+        self.start(*self.nodes())
+        self.await_status("no strategy is deployed")
+        self.run(f"apply {self.directory}/fleet.toml --yes", quiet=True)
+        self.run("open-market")
+        self.await_ready()
+        time.sleep(15)  # The first start's cold code is no part of a drill.
+        self.step("calm")
+
+    def configure(self, *edits: tuple[str, str]) -> None:
+        file = self.directory / "cluster.toml"
+        for old, new in edits:
+            file.write_text(file.read_text().replace(old, new))
+        self.run(f"cluster configure {file}")
+
+    def await_status(self, words: str) -> None:
+        wait_for(words, lambda: words in self.run("status", codes=(0, 1), quiet=True))
+
+    def await_ready(self) -> None:
+        self.await_status(f"), {STRATEGIES} with a ready standby")
+
+    def step(self, what: str) -> None:
+        self.steps.append((datetime.now(UTC), what))
+        self.say(f"{self.steps[-1][0]:%T.%f} {what}")
+
+    def restart(self, nodes: Iterable[str]) -> None:
+        """Restarts nodes one at a time, as the manual says, with the present launcher."""
+        for node in nodes:
+            trades = not node.endswith(".desk")
+            if trades:
+                self.step(f"begin {node}")
+                self.begin_maintenance(node)
+            self.step(f"restart {node}")
+            self.kill(node)
+            self.start(node)
+            if trades:
+                self.step(f"end {node}")
+                self.run(f"maintenance end {node}")
+            else:
+                time.sleep(5)
+
+    def begin_maintenance(self, node: str) -> None:
+        """The command refuses for some seconds after the machine has stalled."""
+        line = f"maintenance begin {node}"
+        wait_for(line, lambda: "cannot do without" not in self.run(line, codes=(0, 1)))
+        self.run(line, quiet=True)
+
+    def judge(self, longest_ms: float) -> str:
+        """Closes the market, checks the record since the first step, and returns its figures."""
+        self.await_ready()
+        wait_for("agreed hashes", lambda: self.run("strategies --json", quiet=True).count('"agree"') == STRATEGIES)
+        if "HashMismatch" in self.run("alerts", codes=(0, 1)):
+            raise Failure("two replicas have differed")
+        self.step("close")
+        self.run("close-market")
+        time.sleep(3)
+        orders = self.export("orders")
+        if len({order["order_id"] for order in orders}) < len(orders):
+            raise Failure("an order ID was used twice")
+        waits_ms: list[float] = []
+        late: Counter[str] = Counter()
+        for order in orders:
+            caused, ended = (datetime.fromisoformat(order[column]) for column in ("cause_time", "outcome_time"))
+            step = next((what for at, what in reversed(self.steps) if at <= caused), "close")
+            if step != "close":
+                waits_ms.append((ended - caused) / timedelta(milliseconds=1))
+                if order["outcome"] == "cancelled-unsent":
+                    late[f"expired at {caused:%T} in {step}"] += 1
+                elif waits_ms[-1] > longest_ms:
+                    late[f"late at {caused:%T} in {step}"] += 1
+        waits_ms.sort()
+        figures = (
+            f"{len(waits_ms)} requests waited {waits_ms[len(waits_ms) // 2]:.1f} ms at the median,"
+            f" {waits_ms[len(waits_ms) * 99 // 100]:.1f} ms at p99 and {waits_ms[-1]:.1f} ms at most"
+        )
+        if late:
+            raise Failure(f"{figures}; {json.dumps(late)}")
+        return figures
+
+    def export(self, what: str) -> list[dict[str, str]]:
+        file = self.directory / "export.csv"
+        self.run(f"export {what} --out {file}")
+        with open(file, newline="") as rows:
+            return list(csv.DictReader(rows))
