@@ -254,6 +254,12 @@ groups:
         annotations:
           summary: "{{ $labels.subject }}: Give it fewer symbols or quicker code, or split it."
           runbook: docs/runbook.md#strategyoverloaded
+      - alert: TicksSkipped
+        expr: min without (instance, name) (twinlane_alert_start_time_seconds{name="TicksSkipped"})
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.subject }}: Give its workers more cores, or move strategies off them."
+          runbook: docs/runbook.md#ticksskipped
       - alert: StandbyMissing
         expr: min without (instance, name) (twinlane_alert_start_time_seconds{name="StandbyMissing"})
         labels: {severity: warning}

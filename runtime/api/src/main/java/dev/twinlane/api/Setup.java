@@ -35,6 +35,14 @@ public interface Setup extends Configuration {
    */
   Gauge gauge(String name);
 
+  /**
+   * Declares that, when the strategy is late, the latest prices will do. It may then miss a tick if
+   * a later one of the same symbol and kind has come, and hears of that in {@link
+   * Strategy#onTicksSkipped}. It misses no other event. Code that counts or sums ticks should not
+   * declare this.
+   */
+  void skipTicksWhenLate();
+
   /** Declares one {@code long}. */
   default Cell cell(String name) {
     return new Cell(words(name, new StateShape(StateShape.Kind.CELL, 1)));

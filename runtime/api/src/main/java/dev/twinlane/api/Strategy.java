@@ -112,6 +112,12 @@ public interface Strategy {
    */
   default void onCancelledUnsent(Context context, OrderEvent event) {}
 
+  /**
+   * It has missed so many ticks of a symbol, as {@link Setup#skipTicksWhenLate} allows. The latest
+   * tick of each kind that it has missed follows at once.
+   */
+  default void onTicksSkipped(Context context, int symbol, long count) {}
+
   /** The feed lost items, so remembered prices may be out of date. */
   default void onFeedGap(Context context, long missedItems) {}
 

@@ -1,5 +1,6 @@
 package dev.twinlane.engine;
 
+import dev.twinlane.wire.RationEntry;
 import dev.twinlane.api.OrderEvent;
 import dev.twinlane.api.Signal;
 import dev.twinlane.engine.ReplicaFields.Field;
@@ -59,6 +60,7 @@ final class LaneEvents {
     if (runner.catchingUp) {
       return;
     }
+    runner.ration.onClock();
     Timers timers = ledger.timers;
     for (long due = timers.due(clockNs); due != 0; due &= timers.due(clockNs)) {
       int timer = timers.earliest(due);
@@ -75,7 +77,7 @@ final class LaneEvents {
 
   /** Returns the time before which a {@link #clock} entry would only move log time. */
   long quietUntilNs() {
-    boolean busy = runner.isWaiting() || hasChores || runner.catchingUp;
+    boolean busy = runner.isWaiting() || hasChores || runner.catchingUp || runner.rationed;
     return busy ? Long.MIN_VALUE : ledger.timers.quietUntilNs();
   }
 
@@ -90,8 +92,13 @@ final class LaneEvents {
   void apply(Entry entry) {
     boolean checkedHedges =
         ledger.restraints.isReduceOnly() && fields.follows(Rule.ONLY_HEDGES_PASS);
+    if (entry instanceof Entry.Session || entry instanceof Entry.FeedGap || entry instanceof FeedSilence) {
+      runner.ration.releaseAll();
+    }
     if (entry instanceof Entry.Grant) {
       replica.bookkeeper().grant();
+    } else if (entry instanceof RationEntry ration) {
+      runner.ration.apply(ration);
     } else if (entry instanceof SignalEntry.Signal signal) {
       tell(signal);
     } else if (entry instanceof Entry.Change change) {

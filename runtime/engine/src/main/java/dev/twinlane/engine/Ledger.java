@@ -52,6 +52,8 @@ public final class Ledger {
   public final Shares shares;
   public final ShareCheck shareCheck;
   public final Demand demand;
+  final Region ration;
+  final HeldTicks heldTicks;
   public final SignalTally signals;
 
   private final List<Region> regions = new ArrayList<>();
@@ -89,6 +91,8 @@ public final class Ledger {
     shareCheck = new ShareCheck(this, takeFromTail(ShareCheck.WORDS));
     signals =
         new SignalTally(takeFromTail(SignalTally.COUNT_WORDS), takeFromTail(SignalTally.RUN_WORDS));
+    ration = takeFromTail(TickRation.WORDS);
+    heldTicks = new HeldTicks(takeFromTail(HeldTicks.rowWords(symbols)), takeFromTail(HeldTicks.markWords(symbols)));
     demand = new Demand(this);
     subscription.parameterUse.refuseLateReadsWhile(() -> fields.follows(Rule.EXACT_PARAMETERS));
   }
@@ -120,6 +124,7 @@ public final class Ledger {
             + RecentFills.words(deployment.limits().openOrders())
             + Shares.words(symbols)
             + ShareCheck.WORDS
++ TickRation.WORDS + HeldTicks.rowWords(symbols) + HeldTicks.markWords(symbols)
             + SignalTally.COUNT_WORDS
             + SignalTally.RUN_WORDS);
   }

@@ -1,5 +1,6 @@
 package dev.twinlane.engine;
 
+import dev.twinlane.wire.RationEntry.Ration;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
@@ -105,6 +106,14 @@ public final class LocalLane {
   public void setFeedSilent(boolean silent, long timeNs) {
     append(silent ? new FeedSilence(timeNs) : FeedSilence.OVER);
     append(new Entry.Clock(timeNs, 0, 0));
+  }
+
+  /** Holds every tick back from a replica that accepts that, or gives it the latest and ends that. */
+  public void setLate(boolean late) {
+    append(new Ration(replica.strategy(), replica.epoch(), late ? 1 : Ration.EVERY_TICK));
+    if (late) {
+      replica.ration().useUp();
+    }
   }
 
   /** Appends a tick whose kind, symbol and price are packed as {@link Ticks#firstWord} has it. */

@@ -202,6 +202,7 @@ public final class Replica implements Stateful {
     StateAllocator allocator = new StateAllocator(deployment, ledger, data, gauges);
     Optional<Throwable> bug = runner.declare(allocator);
     state = allocator.seal();
+    runner.ration.setDeclared(allocator.skipsTicks());
     setUp = SetUpObjects.digests(code);
     return bug;
   }
@@ -547,6 +548,10 @@ public final class Replica implements Stateful {
 
   public Denials denials() {
     return Denials.in(ledger.fields);
+  }
+
+  public TickRation ration() {
+    return runner.ration;
   }
 
   public int openOrderCount() {

@@ -75,6 +75,8 @@ public enum Rule {
   ONE_SIDED_INTENTS_END(3),
   /** Its worker logs what the replica cost on each day. */
   PEAK_LOADS_LOGGED(3),
+  /** A late strategy for which the latest prices will do is given a ration of ticks. */
+  TICKS_RATIONED(3),
   ;
 
   private final int since;

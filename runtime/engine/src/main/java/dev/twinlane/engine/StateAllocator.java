@@ -21,6 +21,7 @@ final class StateAllocator extends Configured implements Setup {
   private final Map<String, DataSet> data;
   private final Map<String, NamedState> declared = new LinkedHashMap<>();
   private final Gauges gauges;
+  private boolean skipsTicks;
   private long usedBytes;
   private int unnamed;
   private boolean sealed;
@@ -59,6 +60,18 @@ final class StateAllocator extends Configured implements Setup {
       throw new IllegalStateException("a gauge can be declared only in declare()");
     }
     return gauges.declare(name);
+  }
+
+  @Override
+  public void skipTicksWhenLate() {
+    if (sealed) {
+      throw new IllegalStateException("skipping ticks can be declared only in declare()");
+    }
+    skipsTicks = true;
+  }
+
+  boolean skipsTicks() {
+    return skipsTicks;
   }
 
   @Override

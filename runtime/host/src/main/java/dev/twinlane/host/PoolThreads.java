@@ -27,10 +27,9 @@ final class PoolThreads {
 
   private volatile HostJobPool[] agents = {};
 
-  private PoolThreads(String name, Runnable prepare, Priority... priorities) {
+  private PoolThreads(String name, int cores, Runnable prepare, Priority... priorities) {
     this.priorities = priorities;
-    // The agents compute too, so one core is left to them.
-    int count = Math.min(Long.SIZE, Math.max(FEWEST, OwnCores.shared() - 1));
+    int count = Math.min(Long.SIZE, Math.max(FEWEST, cores));
     threads = new Thread[count];
     for (int i = 0; i < count; i++) {
       long bit = 1L << i;
@@ -48,11 +47,12 @@ final class PoolThreads {
       // Until Agrona has spun once, its queues are compiled without their branch for a race. The
       // first race, in the first burst, would discard the compiled code of all that polls them.
       BusySpinIdleStrategy.INSTANCE.idle();
-      PoolThreads urgent = new PoolThreads("pool", () -> {}, Priority.HIGH);
+      // The agents compute too, so the threads that would not give way leave one core to them.
+      PoolThreads urgent = new PoolThreads("pool", OwnCores.shared() - 1, () -> {}, Priority.HIGH);
       PoolThreads rest =
-          new PoolThreads("low pool", Affinity::giveWayOnThisThread, Priority.NORMAL, Priority.LOW);
+          new PoolThreads("low pool", OwnCores.shared(), Affinity::giveWayOnThisThread, Priority.NORMAL, Priority.LOW, Priority.LOWEST);
       Stream.of(urgent.threads, rest.threads).flatMap(Stream::of).forEach(Thread::start);
-      ofProcess = List.of(urgent, rest, rest);
+      ofProcess = List.of(urgent, rest, rest, rest);
     }
     return ofProcess;
   }

@@ -14,7 +14,8 @@ public interface JobPool {
   enum Priority {
     HIGH,
     NORMAL,
-    LOW
+    LOW,
+    LOWEST
   }
 
   /** Has one of the pool's threads run a job. */

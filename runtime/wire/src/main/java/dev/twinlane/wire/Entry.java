@@ -38,6 +38,7 @@ public sealed interface Entry
         Entry.FeedGap,
         FeedSilence,
         PeakLoad,
+        RationEntry,
         ReportsLate,
         LimitEntry,
         SignalEntry,

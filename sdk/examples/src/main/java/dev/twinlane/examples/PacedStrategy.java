@@ -38,6 +38,9 @@ abstract class PacedStrategy implements Strategy {
     budget = new OrderBudget(setup);
     quotes = new Quotes(setup);
     model = new Model(setup);
+    if (setup.parameters().flag("skip_ticks_when_late", false)) {
+      setup.skipTicksWhenLate();
+    }
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.twinlane.harness;
 
+import dev.twinlane.wire.CancelScope;
+import dev.twinlane.api.Setup;
 import dev.twinlane.api.DataSet;
 import dev.twinlane.api.OrderEvent.Request;
 import dev.twinlane.api.Prices;
@@ -118,6 +120,30 @@ public final class Harness implements AutoCloseable {
   public Harness loseFeed() {
     advance(Duration.ofNanos(FeedSilence.AFTER_NS));
     lane.setFeedSilent(true, nowNs);
+    return settle();
+  }
+
+  /**
+   * Makes a strategy late that has declared {@link Setup#skipTicksWhenLate}. It gets no tick until
+   * {@link #catchUp}, and every other event as usual.
+   */
+  public Harness fallBehind() {
+    if (!replica.ration().isAccepted()) {
+      throw new IllegalStateException("it gets every tick, since it does not declare skipTicksWhenLate");
+    }
+    lane.setLate(true);
+    return settle();
+  }
+
+  /** Gives it the latest tick of each symbol and kind since {@link #fallBehind}, and then all again. */
+  public Harness catchUp() {
+    lane.setLate(false);
+    return settle();
+  }
+
+  /** Has the exchange cancel what a cluster pulls for a strategy that is too late to trade. */
+  public Harness pullQuotes() {
+    exchange.cancelAll(resting -> CancelScope.QUOTES.covers(resting.order));
     return settle();
   }
 

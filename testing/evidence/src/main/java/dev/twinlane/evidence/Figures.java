@@ -62,6 +62,8 @@ final class Figures implements Arrivals.Listener {
     report.put("ticks_sent", run.ticksSent());
     report.put("ticks_logged", overLanes(Replayed.Lane::ticks));
     report.put("deliveries", overLanes(Replayed.Lane::deliveries));
+    report.put("ticks_held", log.ticksHeld);
+    report.put("ticks_skipped", log.ticksSkipped);
     report.put("strategies", log.strategies.size());
     report.put(
         "faulted_strategies", log.strategies.stream().filter(s -> !s.fault().isEmpty()).count());

@@ -1,5 +1,6 @@
 package dev.twinlane.evidence;
 
+import java.nio.file.Files;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.Order;
@@ -85,6 +86,8 @@ public final class Replayed {
       List.of("strategy,order_id,position,ordinal,kind,symbol,side,cause,cause_time_ns".split(","));
 
   public final List<Lane> lanes = new ArrayList<>();
+  long ticksHeld;
+  long ticksSkipped;
   public final List<Deployed> strategies = new ArrayList<>();
   public final List<Intent> intents = new ArrayList<>();
   public final TradingDays days;
@@ -97,6 +100,9 @@ public final class Replayed {
     days = new TradingDays(directory);
     halts = new LoggedHalts(directory);
     Row.readSome(directory, Table.STRATEGIES, this::addStrategy);
+    if (Files.exists(directory.resolve(Table.RATIONS.file))) {
+      Row.read(directory, Table.RATIONS, this::addRation);
+    }
     Row.readSome(directory, Table.GRANTS, this::addGrant);
     long[] lastIds = new long[strategies.size()];
     Row.readSome(directory, Table.INTENTS, row -> addIntent(row, lastIds));
@@ -177,6 +183,11 @@ public final class Replayed {
       throw row.malformed("two strategies are named \"" + strategy.name + "\"");
     }
     strategies.add(strategy);
+  }
+
+  private void addRation(Row row) {
+    ticksHeld += row.number("ticks_held");
+    ticksSkipped += row.number("ticks_skipped");
   }
 
   private void addGrant(Row row) {

@@ -21,6 +21,7 @@ public enum Table {
   FAULTS("faults.csv", "time_ns,phase,do,target,peer"),
   HEALTH("health.csv", "time_ns,finding,subject,waited_ns"),
   LANES("lanes.csv", "lane,end_position,ticks,deliveries,log_bytes,problem"),
+  RATIONS("rations.csv", "strategy,ticks_held,ticks_skipped"),
   STRATEGIES(
       "strategies.csv", "strategy,lane,worker,state_bytes,final_position,fault,contradiction"),
   GRANTS("grants.csv", "strategy,epoch,site,worker"),

@@ -56,7 +56,7 @@ class FiguresTest {
     assertThat(
             Stream.of(
                 "ticks_sent",
-                "deliveries",
+                "deliveries", "ticks_held", "ticks_skipped",
                 "intents",
                 "cancelled_unsent",
                 "state_bytes",

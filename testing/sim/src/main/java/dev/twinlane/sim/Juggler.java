@@ -63,6 +63,9 @@ public final class Juggler implements Strategy {
     noise = setup.hasData(NOISE) ? setup.data(NOISE) : null;
     bug = setup.parameters().text(BUG, "");
     hasty = setup.parameters().flag(HASTY, false);
+    if (setup.parameters().flag(Strategies.SKIPS_TICKS, false)) {
+      setup.skipTicksWhenLate();
+    }
   }
 
   @Override
@@ -116,6 +119,11 @@ public final class Juggler implements Strategy {
     (draw(0, 4) == 0 ? ticket.mustSend() : ticket).send();
     machine.run();
     fail("tick");
+  }
+
+  @Override
+  public void onTicksSkipped(Context context, int symbol, long count) {
+    draw(31 * count + symbol, 1);
   }
 
   @Override

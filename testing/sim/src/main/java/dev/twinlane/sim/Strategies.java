@@ -39,6 +39,9 @@ public final class Strategies {
   /** A juggler prices all the legs of a group by one symbol. */
   static final Guards ANY_PRICE = Guards.DEFAULTS.withBand(Guards.MOST_BPS);
 
+  /** The parameter with which any of them declares that the latest prices will do. */
+  static final String SKIPS_TICKS = "skip_ticks_when_late";
+
   private Strategies() {}
 
   /** Returns bytes that stand in for a jar. The cluster stores, copies and checks them as one. */
@@ -68,7 +71,8 @@ public final class Strategies {
                 Map.of(
                     "orders_per_second", "0:" + dice.anyScale(10, 100),
                     "model_bytes", Long.toString(modelBytes),
-                    "seed", Integer.toString(dice.between(0, 1000)))),
+                    SKIPS_TICKS, Boolean.toString(skipsTicks(topology, strategy)),
+"seed", Integer.toString(dice.between(0, 1000)))),
             new int[] {symbol, dice.between(symbol + 1, marketSymbols - 1)},
             modelBytes + SPARE_BYTES,
             new Deployment.Limits(
@@ -86,6 +90,10 @@ public final class Strategies {
     Dice own =
         new Dice(new SplittableRandom((long) topology.clusterId() << Integer.SIZE | strategy));
     return own.oneIn(4) ? 0 : own.between(1, OrderIds.CLUSTER_IDS - 1);
+  }
+
+  private static boolean skipsTicks(Topology topology, int strategy) {
+    return (topology.clusterId() + strategy) % 2 == 0;
   }
 
   /** Limits that deny much, so that replicas which disagreed on a last price would diverge. */

@@ -1,5 +1,11 @@
 package dev.twinlane.sim;
 
+import org.junit.jupiter.api.Test;
+import dev.twinlane.admin.health.AlertKind;
+import java.util.Set;
+import dev.twinlane.node.admin.AdminMessage.ReplicaStatus;
+import static dev.twinlane.fakes.World.SECOND_NS;
+import dev.twinlane.engine.TickRation;
 import static dev.twinlane.fakes.World.MILLISECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -53,11 +59,85 @@ class LateStrategyTest {
     assertThat(pulled).containsOnly(MAKER);
   }
 
+  /** It needs three cores for 5 s. */
+  @Seeds
+  void oneForWhichTheLatestPricesWillDoTradesOnAndThenGetsEveryTickAgain(long seed) {
+    Script script = skipping(seed);
+    slow(script, MILLISECOND_NS, Site.values());
+    script.runMs(5000);
+
+    assertThat(script.health().alerts()).anyMatch(alert -> alert.name() == AlertKind.TICKS_SKIPPED);
+    assertThat(rations(script)).hasSize(Setting.KINDS.size()).filteredOn(ration -> ration.skipped() > 0).hasSize(1);
+    assertThat(script.tap.sentSince(script.nowNs() - SECOND_NS))
+        .anyMatch(seen -> seen.order().strategy == MAKER && seen.order().cause == Order.Cause.TICK);
+    assertThat(script.count("cancelled")).isZero();
+
+    slow(script, 0, Site.values());
+    script.runMs(4000);
+    assertThat(rations(script)).allMatch(ration -> ration.ticksPerSecond() == 0);
+    script.finish();
+  }
+
+  @Seeds
+  void aRationOutlastsItsEmitterAndIsReplayedFromASnapshot(long seed) {
+    Script script = skipping(seed);
+    slow(script, MILLISECOND_NS, Site.values());
+    script.runMs(2000);
+    script.powerOff(1000, Script.NORTH_WORKER);
+    script.awaitTradingFrom(Site.SOUTH);
+    script.runMs(1500);
+    slow(script, 0, Site.values());
+    script.runMs(4000);
+
+    assertThat(rations(script)).allMatch(ration -> ration.ticksPerSecond() == 0).anyMatch(ration -> ration.skipped() > 0);
+    script.finish();
+  }
+
+  @Test
+  void aChangeThatWithdrawsTheDeclarationEndsTheRation() {
+    Script script = skipping(1);
+    slow(script, MILLISECOND_NS, Site.values());
+    script.runMs(1000);
+    script.command(script.change(MAKER, draft -> draft.parameters.put(Strategies.SKIPS_TICKS, "false")));
+    script.runMs(1000);
+    TickRation.Summary ended = rations(script).get(MAKER);
+    script.runMs(1000);
+
+    assertThat(ended.ticksPerSecond()).isZero();
+    assertThat(ended.skipped()).isPositive();
+    assertThat(rations(script).get(MAKER)).isEqualTo(ended);
+  }
+
+  @Seeds
+  void oneSickStandbyCostsNoTick(long seed) {
+    Script script = skipping(seed);
+    slow(script, MILLISECOND_NS, Site.SOUTH);
+    script.runMs(2000);
+
+    assertThat(rations(script)).containsOnly(TickRation.Summary.NONE);
+  }
+
+  private static List<TickRation.Summary> rations(Script script) {
+    return script.worker(Script.NORTH_WORKER).replicas().stream().map(ReplicaStatus::ration).toList();
+  }
+
+  private static Script skipping(long seed) {
+    Setting setting = setting(seed);
+    setting.ticksPerSecond = 3000;
+    setting.marketNs = 12 * SECOND_NS;
+    setting.skippingTicks = Set.of(0, MAKER);
+    return new Script(setting);
+  }
+
   private static Script script(long seed) {
+    return new Script(setting(seed));
+  }
+
+  private static Setting setting(long seed) {
     Setting setting = Setting.northTrades(seed);
     setting.timeoutMs = 40;
     setting.maxAgeNs = Deployment.Limits.DEFAULTS.maxAgeNs();
-    return new Script(setting);
+    return setting;
   }
 
   private static void slow(Script script, long entryNs, Site... sites) {

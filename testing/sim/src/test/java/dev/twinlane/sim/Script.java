@@ -116,9 +116,13 @@ final class Script {
 
   /** Returns the next change of strategy 0. */
   Entry.Change change(Consumer<Draft> edit) {
+    return change(0, edit);
+  }
+
+  Entry.Change change(int strategy, Consumer<Draft> edit) {
     ChangeCheck changes = stage.checks.facts().changes();
     return new Entry.Change(
-        Entry.Change.Action.REVISE, changes.latest(0).with(edit), changes.count(0) + 1, "kim");
+        Entry.Change.Action.REVISE, changes.latest(strategy).with(edit), changes.count(strategy) + 1, "kim");
   }
 
   /** Uploads files, and waits until lane 0 has committed an entry. */

@@ -1,5 +1,6 @@
 package dev.twinlane.sim;
 
+import java.util.Set;
 import static dev.twinlane.fakes.World.MILLISECOND_NS;
 import static dev.twinlane.fakes.World.SECOND_NS;
 
@@ -63,6 +64,7 @@ final class Setting {
   int snapshotIntervalMs = 700;
   long snapshotBytesPerSecond = 20 << 20;
   long maxAgeNs = 300 * MILLISECOND_NS;
+  Set<Integer> skippingTicks = Set.of();
   Guards guards = Strategies.ANY_PRICE;
 
   Setting(long seed) {
@@ -144,7 +146,7 @@ final class Setting {
         1,
         StrategyCode.hash(Strategies.jar()),
         KINDS.get(strategy),
-        new TreeMap<>(Map.of("orders_per_second", "0:50", "model_bytes", "16384")),
+        new TreeMap<>(Map.of("orders_per_second", "0:50", "model_bytes", "16384", Strategies.SKIPS_TICKS, Boolean.toString(skippingTicks.contains(strategy)))),
         IntStream.range(0, subscribed).toArray(),
         32 << 10,
         new Deployment.Limits(maxAgeNs, 1_000_000, 100_000_000, 64, 256).with(guards));

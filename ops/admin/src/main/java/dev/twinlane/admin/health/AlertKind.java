@@ -52,6 +52,7 @@ public enum AlertKind {
   WITNESS_FILLING(Severity.WARNING, 5, "Bring back the missing site, or declare it gone in time."),
   SITE_DECLARED_GONE(Severity.WARNING, 0, "Start that site's log node as soon as you can."),
   STRATEGY_OVERLOADED(Severity.WARNING, 0, "Give it fewer symbols or quicker code, or split it."),
+  TICKS_SKIPPED(Severity.WARNING, 0, "Give its workers more cores, or move strategies off them."),
   STANDBY_MISSING(Severity.WARNING, 5, "Start what is down, or let the worker finish loading."),
   STANDBY_LAGGING(Severity.WARNING, 5, "Find what slows the worker, or move strategies off it."),
   HASH_MISMATCH(Severity.WARNING, 0, "Check that it trades again, then look for the cause."),

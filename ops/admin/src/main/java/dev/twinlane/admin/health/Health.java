@@ -1,5 +1,6 @@
 package dev.twinlane.admin.health;
 
+import dev.twinlane.engine.TickRation;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.feed.FeedControl;
@@ -98,7 +99,7 @@ public record Health(
       String away,
       String stopped,
       String waiting,
-      RiskHealth risk) {}
+      RiskHealth risk, TickRation.Summary ration) {}
 
   /** One lane of one worker. */
   public record WorkerHealth(long position, long lagNs, int replicas, int loading, int emitting) {}

@@ -1,5 +1,6 @@
 package dev.twinlane.admin.health;
 
+import dev.twinlane.engine.TickRation;
 import dev.twinlane.admin.client.Lifting;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.api.Denial;
@@ -100,10 +101,7 @@ public record RiskHealth(
     }
 
     RiskHealth of(StrategyStatus status) {
-      Denials denials =
-          seen(status).stream()
-              .map(Seen::replica)
-              .max(Comparator.comparingLong(ReplicaStatus::position))
+      Denials denials = furthest(status)
               .map(ReplicaStatus::denials)
               .orElse(Denials.NONE);
       List<String> halts =
@@ -127,6 +125,14 @@ public record RiskHealth(
           denials.count(),
           last,
           denials.lastNs());
+    }
+
+    TickRation.Summary ration(StrategyStatus status) {
+      return furthest(status).map(ReplicaStatus::ration).orElse(TickRation.Summary.NONE);
+    }
+
+    private Optional<ReplicaStatus> furthest(StrategyStatus status) {
+      return seen(status).stream().map(Seen::replica).max(Comparator.comparingLong(ReplicaStatus::position));
     }
 
     private List<String> restraints(StrategyStatus status, Denials denials) {

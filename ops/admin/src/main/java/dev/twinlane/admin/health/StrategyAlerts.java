@@ -1,5 +1,7 @@
 package dev.twinlane.admin.health;
 
+import dev.twinlane.wire.RationEntry;
+import dev.twinlane.engine.TickRation;
 import dev.twinlane.admin.client.Lifting;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.admin.health.Health.StrategyHealth;
@@ -64,6 +66,7 @@ final class StrategyAlerts {
           checkHandover(strategy, view);
         }
         checkRisk(strategy, view.timeNs());
+        checkRation(strategy, view.timeNs());
         checkMishaps(strategy, status.mishaps(), view.timeNs());
       }
     }
@@ -107,6 +110,17 @@ final class StrategyAlerts {
     } else if (risk.isLatelyDenied(logTimeNs)) {
       String text = risk.denials() + " denied so far, the last for " + risk.lastDenial();
       add(AlertKind.RISK_DENIALS, strategy, text);
+    }
+  }
+
+  private void checkRation(StrategyHealth strategy, long logTimeNs) {
+    TickRation.Summary ration = strategy.ration();
+    if (ration.skipped() > 0 && within(RECENT_NS, ration.lastHeldNs(), logTimeNs)) {
+      String now =
+          ration.ticksPerSecond() == RationEntry.Ration.EVERY_TICK
+              ? "every tick again"
+              : "up to " + ration.ticksPerSecond() + " a second";
+      add(AlertKind.TICKS_SKIPPED, strategy, ration.skipped() + " skipped so far; it gets " + now);
     }
   }
 

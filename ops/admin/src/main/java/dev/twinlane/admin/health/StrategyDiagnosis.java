@@ -80,7 +80,7 @@ final class StrategyDiagnosis {
         status.emission().away(),
         stopped,
         waiting.words,
-        risk);
+        risk, risks.ration(status));
   }
 
   private boolean standbyReady(StrategyStatus status, int lane) {

@@ -1,5 +1,6 @@
 package dev.twinlane.admin.client;
 
+import dev.twinlane.engine.TickRation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.engine.Replica;
@@ -87,7 +88,7 @@ class RehearsalTest extends ScriptedNodes {
   private static AdminMessage.WorkerStatus worker(boolean emitting) {
     var replica =
         new AdminMessage.ReplicaStatus(
-            0, 0, 0, 0, 0, 0, emitting, false, 0, "", Map.of(), Denials.NONE, "");
+            0, 0, 0, 0, 0, 0, emitting, false, 0, "", Map.of(), Denials.NONE, "", TickRation.Summary.NONE);
     return new AdminMessage.WorkerStatus(0, 0, 0, 0, 0, 0, 0, null, List.of(replica), 0);
   }
 }

@@ -1,5 +1,6 @@
 package dev.twinlane.node.admin;
 
+import dev.twinlane.engine.TickRation;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.engine.orders.Denials;
 import dev.twinlane.engine.orders.Holding;
@@ -520,7 +521,8 @@ public sealed interface AdminMessage {
       String problem,
       Map<Integer, Long> positions,
       Denials denials,
-      String latch) {}
+      String latch,
+      TickRation.Summary ration) {}
 
   /** Each lane at the witness. */
   @Tag(23)

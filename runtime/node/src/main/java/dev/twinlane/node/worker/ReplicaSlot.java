@@ -117,6 +117,8 @@ final class ReplicaSlot {
   /** A halt that holds here and is not in the log yet. */
   Entry.@Nullable Halt latch;
 
+  final ReplayPace pace = new ReplayPace();
+  final Rationer rationer = new Rationer();
   final DaysPeak daysPeak = new DaysPeak();
   final Setback setback = new Setback();
   final SecondRuns secondRuns = new SecondRuns();
@@ -342,6 +344,10 @@ final class ReplicaSlot {
     long lagNs = reachedNs == 0 ? 0 : venueNs - reachedNs;
     return lagNs > FeedSilence.AFTER_NS
         && lagNs > Objects.requireNonNull(replica).deployment().limits().maxAgeNs();
+  }
+
+  @Nullable ReplayTask task() {
+    return task;
   }
 
   /** Returns its meter, which knows how far replay has come. */

@@ -51,7 +51,6 @@ final class Replicas implements Agent {
   private final List<ReplicaSlot> slots = new ArrayList<>();
   private final Int2ObjectHashMap<ReplicaSlot> byNumber = new Int2ObjectHashMap<>();
   private final EmitQueue emitQueue;
-  private final LateWatch lateWatch = new LateWatch();
 
   /** Slots whose replicas were found wrong at a moment when they could not be unloaded. */
   private final ArrayDeque<ReplicaSlot> damaged = new ArrayDeque<>();
@@ -241,7 +240,6 @@ final class Replicas implements Agent {
     deadlineNs = Math.min(deadlineNs, loader.poll(nowNs));
     deadlineNs = Math.min(deadlineNs, artifacts.poll(nowNs));
     deadlineNs = Math.min(deadlineNs, hashes.poll(nowNs));
-    deadlineNs = Math.min(deadlineNs, lateWatch.poll(slots, nowNs));
     if (damaged.isEmpty()) {
       return deadlineNs;
     }

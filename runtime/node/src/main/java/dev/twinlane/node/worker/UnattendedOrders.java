@@ -23,6 +23,9 @@ final class UnattendedOrders {
   private long session;
   private long repeatAtNs;
 
+  /** When, on the venue's clock, its quotes were last pulled. */
+  private long pulledNs;
+
   /** For how long the replica has had the right to emit while it was too late to use it. */
   private long tooLateForNs;
 
@@ -44,6 +47,7 @@ final class UnattendedOrders {
     // Without a lease the standing may be old, and the twin may be trading again.
     if ((first || nowNs >= repeatAtNs) && means.lease().valid()) {
       if (scope == CancelScope.QUOTES && asked != scope) {
+        pulledNs = means.venue().arrivalTimeNs(nowNs);
         means.environment().note(slot.deployment.name() + " is late, so its quotes are pulled");
       }
       asked = scope;
@@ -51,6 +55,11 @@ final class UnattendedOrders {
       repeatAtNs = first ? nowNs + REPEAT_NS : Long.MAX_VALUE;
       means.venue().cancelAll(slot.strategy(), scope);
     }
+  }
+
+  /** Returns whether its quotes are pulled, and their last fills are logged before a time. */
+  boolean arePulledBefore(long logTimeNs) {
+    return asked == CancelScope.QUOTES && logTimeNs > pulledNs + GRACE_NS;
   }
 
   /** In a suspension both workers ask, since either may be down. */

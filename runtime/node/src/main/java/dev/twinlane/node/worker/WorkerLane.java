@@ -44,6 +44,7 @@ public final class WorkerLane implements Agent {
   private final Pauses pauses;
   private final WorkerHalts halts;
   private final HiddenStateWatch watch;
+  private final LateWatch lateWatch;
   private Control.@Nullable Assigned assigned;
   private long session;
   private long renewAtNs;
@@ -69,6 +70,7 @@ public final class WorkerLane implements Agent {
     pauses = new Pauses(means, control);
     halts = new WorkerHalts(means, replicas);
     watch = new HiddenStateWatch(environment, halts::onFound);
+    lateWatch = new LateWatch(means, load);
     venue.onAnswer(this::onAnswer);
     AdminService.listen(environment, this::onRequest);
     InsightService.listen(environment, replicas);
@@ -135,6 +137,7 @@ public final class WorkerLane implements Agent {
       watch.poll(replicas.slots(), nowNs);
     }
     deadlineNs = Math.min(deadlineNs, replicas.poll(nowNs));
+    deadlineNs = Math.min(deadlineNs, lateWatch.poll(replicas.slots(), nowNs));
     questions.poll(nowNs);
     if (nowNs >= renewAtNs) {
       renewAtNs = nowNs + (replicas.slots().isEmpty() ? EMPTY_RENEWAL_NS : settings.renewalNs());

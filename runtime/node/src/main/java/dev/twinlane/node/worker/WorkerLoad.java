@@ -8,6 +8,9 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class WorkerLoad {
   private final Set<Integer> copingLanes = ConcurrentHashMap.newKeySet();
 
+  /** When a replica in any lane was last found late, or 0. */
+  volatile long lateAtNs;
+
   /** Takes how many of a lane's replicas are ready, and how many of those overloaded. */
   Overload report(int lane, int ready, int overloaded) {
     if (overloaded < ready) {

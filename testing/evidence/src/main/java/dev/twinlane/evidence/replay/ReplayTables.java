@@ -1,5 +1,6 @@
 package dev.twinlane.evidence.replay;
 
+import dev.twinlane.engine.TickRation;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.evidence.Run;
 import dev.twinlane.evidence.Table;
@@ -28,6 +29,7 @@ public final class ReplayTables implements Closeable {
   private final TableWriter halts;
   private final TableWriter grants;
   private final TableWriter strategies;
+  private final TableWriter rations;
   private final TableWriter intents;
   private final TableWriter hashes;
   private final Run run;
@@ -40,6 +42,7 @@ public final class ReplayTables implements Closeable {
     days = Table.DAYS.writerIn(directory);
     halts = Table.HALTS.writerIn(directory);
     grants = Table.GRANTS.writerIn(directory);
+    rations = Table.RATIONS.writerIn(directory);
     strategies = Table.STRATEGIES.writerIn(directory);
     intents = Table.INTENTS.writerIn(directory);
     hashes = Table.REPLAY_HASHES.writerIn(directory);
@@ -127,11 +130,15 @@ public final class ReplayTables implements Closeable {
         finalPosition,
         replica.fault(),
         replica.contradiction());
+    TickRation ration = replica.ration();
+    if (ration.heldTicks() > 0) {
+      rations.row(deployment.name(), ration.heldTicks(), ration.skippedTicks());
+    }
   }
 
   @Override
   public void close() throws IOException {
-    for (TableWriter table : List.of(lanes, days, halts, grants, strategies, intents, hashes)) {
+    for (TableWriter table : List.of(lanes, days, halts, grants, strategies, rations, intents, hashes)) {
       table.close();
     }
   }

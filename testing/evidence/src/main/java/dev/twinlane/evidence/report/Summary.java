@@ -67,6 +67,11 @@ public final class Summary {
               + Table.STRATEGIES.file
               + ".");
     }
+    if (report.path("ticks_held").asLong() > 0) {
+      lines.add(String.format(Locale.ROOT,
+          "Late strategies skipped %,d ticks, so this run counts toward no target of speed or scale: see %s.",
+          report.path("ticks_skipped").asLong(), Table.RATIONS.file));
+    }
     lines.addAll(labBehind(report));
     if (report.hasNonNull("stages_problem")) {
       lines.add("There is no breakdown by stage: " + report.path("stages_problem").asText());

@@ -40,6 +40,8 @@ public final class Checks implements Observer {
           Map.entry("is not used", "damaged snapshot passed over"),
           Map.entry("stopped echoing", "exchange stopped echoing"),
           Map.entry("which nothing kept needs", "jar or data set deleted"),
+          Map.entry("its quotes are pulled", "late strategy's quotes pulled"),
+          Map.entry("its ticks are rationed", "late strategy's ticks rationed"),
           Map.entry("reads the log apart", "replica fell behind alone"),
           Map.entry("shares the stream again", "replica caught up alone"));
 

@@ -1,5 +1,6 @@
 package dev.twinlane.sim.check;
 
+import java.util.Objects;
 import static dev.twinlane.sim.Events.violation;
 
 import dev.twinlane.api.Strategy;
@@ -37,6 +38,9 @@ import org.agrona.collections.Hashing;
  */
 public final class ReplicaCheck {
   static final String NO_MEMORY = "the machine has no memory left";
+
+  /** A greater change of a count is that to another replica, or damage. */
+  private static final long MOST_RELEASED = 100;
 
   private static final long[] ENTRY_NS = {100, 100, 2_000, 20_000, 60_000};
 
@@ -154,6 +158,15 @@ public final class ReplicaCheck {
   public WorkerHooks hooks(String endpoint) {
     Site site = Names.siteOf(endpoint).orElseThrow();
     return new WorkerHooks() {
+      private final Map<Integer, Long> spared = new HashMap<>();
+
+      /** A tick that is held back costs nothing until it is delivered. */
+      private long costlyEntries(Replica replica, int entries) {
+        long now = replica.ration().heldTicks() - replica.ration().releasedTicks();
+        long before = Objects.requireNonNullElse(spared.put(replica.strategy(), now), now);
+        return Math.max(0, entries - Math.max(now - before, -MOST_RELEASED));
+      }
+
       @Override
       public void warm(Deployment deployment, Artifacts materials) {}
 
@@ -183,7 +196,7 @@ public final class ReplicaCheck {
         long mix =
             Hashing.hash(replica.position() >> 10) + 7L * replica.strategy() + site.ordinal();
         long usualNs = ENTRY_NS[Math.floorMod(mix, ENTRY_NS.length)];
-        long tookNs = entries * slowings.getOrDefault(List.of(site, replica.strategy()), usualNs);
+        long tookNs = costlyEntries(replica, entries) * slowings.getOrDefault(List.of(site, replica.strategy()), usualNs);
         world.spend(tookNs);
         return tookNs;
       }

@@ -55,6 +55,13 @@ public final class ReplayTask {
   private long deliveries;
   private double entryNs;
   private boolean overloaded;
+  private final TickCounts ticks = new TickCounts();
+
+  /** When it last had nothing to apply and its stream nothing to deal. */
+  private long freeNs;
+
+  private boolean free = true;
+  private boolean yields;
 
   ReplayTask(Replay replay, Replica replica, CostMeter cost, boolean level, Owner owner) {
     this.replay = replay;
@@ -160,6 +167,24 @@ public final class ReplayTask {
     this.sends = sends;
   }
 
+  /** Says whether it is so late that its turns should wait for those of all that are not. */
+  public void setYields(boolean yields) {
+    this.yields = yields;
+  }
+
+  public TickCounts ticks() {
+    return ticks;
+  }
+
+  /** Returns whether it has had entries to apply ever since a time on the worker's clock. */
+  public boolean busySince(long sinceNs) {
+    return !free && freeNs <= sinceNs && !isHeld() && !(isIdle() && isDealt());
+  }
+
+  private boolean isDealt() {
+    return group == null || group.isDealt();
+  }
+
   /** Returns a position up to which its backlog has been given the log. */
   public long givenThrough() {
     return Math.max(backlog.givenThrough(), group == null ? 0 : group.position());
@@ -195,8 +220,8 @@ public final class ReplayTask {
   }
 
   Priority priority() {
-    if (!level || overloaded) {
-      return Priority.LOW;
+    if (!level || ((overloaded || yields) && !ticks.acceptsRation())) {
+      return emits ? Priority.LOW : Priority.LOWEST;
     }
     return emits ? Priority.HIGH : Priority.NORMAL;
   }
@@ -204,6 +229,8 @@ public final class ReplayTask {
   private void onWork() {
     if (state == State.IDLE) {
       followClock();
+      freeNs = free ? replay.nowNs : freeNs;
+      free = false;
       state = State.WAITING;
       replay.scheduler.add(this);
     }
@@ -228,6 +255,7 @@ public final class ReplayTask {
     boolean gotTicks = reader.deliveries() != deliveries;
     replay.deliveries += reader.deliveries() - deliveries;
     deliveries = reader.deliveries();
+    ticks.read(replica.ration(), deliveries);
     position = replica.position();
     reachedNs = reader.timeNs() == timeNs ? reachedNs : nowNs;
     timeNs = reader.timeNs();
@@ -236,6 +264,7 @@ public final class ReplayTask {
     overloaded = cost.overloaded();
     level |= overloaded;
     queueUp();
+    free = isIdle() && isDealt();
     if (isIdle() && !gotTicks) {
       reader.rest();
     }

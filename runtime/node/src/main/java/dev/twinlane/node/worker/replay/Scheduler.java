@@ -38,6 +38,9 @@ final class Scheduler {
   /** A stall of another thread counts for half as much after this long. */
   private static final long STALL_HALF_LIFE_NS = 250_000_000;
 
+  /** One entry, such as a close, may release them all, which the agent must not wait for. */
+  private static final long MANY_HELD_TICKS = 1000;
+
   private static final long LONGEST_POOL_TURN_NS = 50_000_000;
 
   private static final Priority[] PRIORITIES = Priority.values();
@@ -122,7 +125,7 @@ final class Scheduler {
       if (!task.isWaiting()) {
         continue;
       }
-      if (task.cost.hasLongCallbacks() || task.predictedNs() > longTurnNs || task.overloaded()) {
+      if (task.cost.hasLongCallbacks() || task.predictedNs() > longTurnNs || task.overloaded() || task.ticks().waiting() > MANY_HELD_TICKS) {
         TurnBatch alone = batch();
         alone.add(task, poolTurnNs);
         pool.submit(alone.lasting(poolTurnNs), priority);

@@ -129,6 +129,10 @@ final class StreamGroup implements StreamInbox.Reader {
     return canDeal();
   }
 
+  boolean isDealt() {
+    return inbox.isEmpty();
+  }
+
   boolean canDeal() {
     return !inbox.isEmpty() && queued < budgetEntries;
   }
