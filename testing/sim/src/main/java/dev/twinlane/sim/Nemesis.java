@@ -1,5 +1,6 @@
 package dev.twinlane.sim;
 
+import java.util.Collections;
 import static dev.twinlane.fakes.World.MILLISECOND_NS;
 
 import dev.twinlane.fakes.FakeNode;
@@ -99,6 +100,10 @@ final class Nemesis {
     // By the seed alone, so that the other seeds draw what they would without these faults.
     if (Math.floorMod(stage.plan.exchange().seed(), 4) == 0) {
       enabled.addAll(new MemoryFaults(stage, budget, operatorFaults, changeFaults).all());
+    }
+    if (Math.floorMod(stage.plan.exchange().seed(), 3) == 0) {
+      Fault overload = new ProcessFaults(stage).overload();
+      enabled.addAll(Collections.nCopies(1 + enabled.size() / 3, overload));
     }
     boolean membersOnly = dice.oneIn(3);
     targets =

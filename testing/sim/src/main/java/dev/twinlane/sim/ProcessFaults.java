@@ -97,8 +97,18 @@ final class ProcessFaults {
   private boolean slowStrategy(FakeNode node, long durationNs) {
     Deployment deployment = dice.pick(stage.plan.deployments());
     List<Site> sites = dice.oneIn(2) ? List.of(Site.values()) : List.of(stage.siteNear(node));
-    ReplicaCheck replicas = stage.checks.replicas();
     long entryNs = dice.anyScale(100 * World.MICROSECOND_NS, 30 * World.MILLISECOND_NS);
+    return slowDown(deployment, sites, entryNs, durationNs);
+  }
+
+  /** Both replicas of a strategy fall behind, for long enough that something is done about it. */
+  Fault overload() {
+    return new Fault("overload", (node, ns) -> slowDown(dice.pick(stage.plan.deployments()), List.of(Site.values()),
+        dice.anyScale(2, 20) * World.MILLISECOND_NS, dice.between(300, 1200) * World.MILLISECOND_NS));
+  }
+
+  private boolean slowDown(Deployment deployment, List<Site> sites, long entryNs, long durationNs) {
+    ReplicaCheck replicas = stage.checks.replicas();
     sites.forEach(site -> replicas.slow(site, deployment.strategy(), entryNs));
     return stage.mendAfter(
         durationNs,
