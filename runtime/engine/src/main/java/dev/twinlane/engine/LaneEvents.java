@@ -1,6 +1,5 @@
 package dev.twinlane.engine;
 
-import dev.twinlane.wire.RationEntry;
 import dev.twinlane.api.OrderEvent;
 import dev.twinlane.api.Signal;
 import dev.twinlane.engine.ReplicaFields.Field;
@@ -11,6 +10,7 @@ import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.FeedSilence;
 import dev.twinlane.wire.LimitEntry;
 import dev.twinlane.wire.Order;
+import dev.twinlane.wire.RationEntry;
 import dev.twinlane.wire.ReportsLate;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.SignalEntry;
@@ -92,7 +92,9 @@ final class LaneEvents {
   void apply(Entry entry) {
     boolean checkedHedges =
         ledger.restraints.isReduceOnly() && fields.follows(Rule.ONLY_HEDGES_PASS);
-    if (entry instanceof Entry.Session || entry instanceof Entry.FeedGap || entry instanceof FeedSilence) {
+    if (entry instanceof Entry.Session
+        || entry instanceof Entry.FeedGap
+        || entry instanceof FeedSilence) {
       runner.ration.releaseAll();
     }
     if (entry instanceof Entry.Grant) {

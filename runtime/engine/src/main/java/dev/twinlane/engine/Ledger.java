@@ -92,7 +92,9 @@ public final class Ledger {
     signals =
         new SignalTally(takeFromTail(SignalTally.COUNT_WORDS), takeFromTail(SignalTally.RUN_WORDS));
     ration = takeFromTail(TickRation.WORDS);
-    heldTicks = new HeldTicks(takeFromTail(HeldTicks.rowWords(symbols)), takeFromTail(HeldTicks.markWords(symbols)));
+    heldTicks =
+        new HeldTicks(
+            takeFromTail(HeldTicks.rowWords(symbols)), takeFromTail(HeldTicks.markWords(symbols)));
     demand = new Demand(this);
     subscription.parameterUse.refuseLateReadsWhile(() -> fields.follows(Rule.EXACT_PARAMETERS));
   }
@@ -124,7 +126,9 @@ public final class Ledger {
             + RecentFills.words(deployment.limits().openOrders())
             + Shares.words(symbols)
             + ShareCheck.WORDS
-+ TickRation.WORDS + HeldTicks.rowWords(symbols) + HeldTicks.markWords(symbols)
+            + TickRation.WORDS
+            + HeldTicks.rowWords(symbols)
+            + HeldTicks.markWords(symbols)
             + SignalTally.COUNT_WORDS
             + SignalTally.RUN_WORDS);
   }

@@ -1,11 +1,11 @@
 package dev.twinlane.engine;
 
-import dev.twinlane.wire.RationEntry.Ration;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.FeedSilence;
 import dev.twinlane.wire.LimitEntry;
+import dev.twinlane.wire.RationEntry.Ration;
 import dev.twinlane.wire.Records;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.SignalBatch;
@@ -108,7 +108,9 @@ public final class LocalLane {
     append(new Entry.Clock(timeNs, 0, 0));
   }
 
-  /** Holds every tick back from a replica that accepts that, or gives it the latest and ends that. */
+  /**
+   * Holds every tick back from a replica that accepts that, or gives it the latest and ends that.
+   */
   public void setLate(boolean late) {
     append(new Ration(replica.strategy(), replica.epoch(), late ? 1 : Ration.EVERY_TICK));
     if (late) {

@@ -50,7 +50,9 @@ public final class TickRation {
   private final Region words;
   private final HeldTicks held;
 
-  /** Shows a held tick. It is of the usual class, so that a strategy's compiled code stays valid. */
+  /**
+   * Shows a held tick. It is of the usual class, so that a strategy's compiled code stays valid.
+   */
   private final ReplayCursor shown = new ReplayCursor(0, new Replayer.Listener() {});
 
   private boolean declared;

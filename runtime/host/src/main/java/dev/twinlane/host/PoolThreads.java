@@ -50,7 +50,13 @@ final class PoolThreads {
       // The agents compute too, so the threads that would not give way leave one core to them.
       PoolThreads urgent = new PoolThreads("pool", OwnCores.shared() - 1, () -> {}, Priority.HIGH);
       PoolThreads rest =
-          new PoolThreads("low pool", OwnCores.shared(), Affinity::giveWayOnThisThread, Priority.NORMAL, Priority.LOW, Priority.LOWEST);
+          new PoolThreads(
+              "low pool",
+              OwnCores.shared(),
+              Affinity::giveWayOnThisThread,
+              Priority.NORMAL,
+              Priority.LOW,
+              Priority.LOWEST);
       Stream.of(urgent.threads, rest.threads).flatMap(Stream::of).forEach(Thread::start);
       ofProcess = List.of(urgent, rest, rest, rest);
     }

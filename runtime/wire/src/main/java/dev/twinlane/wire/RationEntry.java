@@ -2,6 +2,7 @@ package dev.twinlane.wire;
 
 import static dev.twinlane.wire.Handling.Origin.WORKER;
 import static dev.twinlane.wire.Handling.Replicas.ONE;
+
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Tag;
 

@@ -1,11 +1,10 @@
 package dev.twinlane.harness;
 
-import dev.twinlane.wire.CancelScope;
-import dev.twinlane.api.Setup;
 import dev.twinlane.api.DataSet;
 import dev.twinlane.api.OrderEvent.Request;
 import dev.twinlane.api.Prices;
 import dev.twinlane.api.Reason;
+import dev.twinlane.api.Setup;
 import dev.twinlane.api.Strategy;
 import dev.twinlane.api.TickKind;
 import dev.twinlane.engine.LocalLane;
@@ -15,6 +14,7 @@ import dev.twinlane.engine.artifact.LoadedData;
 import dev.twinlane.engine.insight.StrategyLog;
 import dev.twinlane.engine.orders.Denials;
 import dev.twinlane.state.Memory;
+import dev.twinlane.wire.CancelScope;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.FeedSilence;
@@ -129,13 +129,16 @@ public final class Harness implements AutoCloseable {
    */
   public Harness fallBehind() {
     if (!replica.ration().isAccepted()) {
-      throw new IllegalStateException("it gets every tick, since it does not declare skipTicksWhenLate");
+      throw new IllegalStateException(
+          "it gets every tick, since it does not declare skipTicksWhenLate");
     }
     lane.setLate(true);
     return settle();
   }
 
-  /** Gives it the latest tick of each symbol and kind since {@link #fallBehind}, and then all again. */
+  /**
+   * Gives it the latest tick of each symbol and kind since {@link #fallBehind}, and then all again.
+   */
   public Harness catchUp() {
     lane.setLate(false);
     return settle();

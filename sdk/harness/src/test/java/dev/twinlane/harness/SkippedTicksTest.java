@@ -2,10 +2,7 @@ package dev.twinlane.harness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.time.Duration;
-import java.util.Map;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.AfterEach;
+
 import dev.twinlane.api.Context;
 import dev.twinlane.api.OrderEvent;
 import dev.twinlane.api.Prices;
@@ -14,6 +11,10 @@ import dev.twinlane.api.Side;
 import dev.twinlane.api.Signal;
 import dev.twinlane.api.Strategy;
 import dev.twinlane.api.Tick;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 
 class SkippedTicksTest {
   /** Logs what it hears. It bids at the open, and hedges a fill at the last price. */
@@ -41,7 +42,10 @@ class SkippedTicksTest {
 
     @Override
     public void onFill(Context context, OrderEvent fill) {
-      context.order(Side.SELL, fill.symbol(), fill.quantity(), context.lastPrice(fill.symbol())).mustSend().send();
+      context
+          .order(Side.SELL, fill.symbol(), fill.quantity(), context.lastPrice(fill.symbol()))
+          .mustSend()
+          .send();
     }
 
     @Override
@@ -72,7 +76,8 @@ class SkippedTicksTest {
     market.fallBehind().bid("A", 10, 1).trade("B", 50, 2).ask("A", 12, 3).bid("A", 9, 4);
     market.failover().bid("A", 11, 0).catchUp().bid("A", 8, 6);
 
-    assertThat(market.log()).containsExactly("skipped 2 of 0", "3 at 12", "0 at 11", "2 at 50", "6 at 8");
+    assertThat(market.log())
+        .containsExactly("skipped 2 of 0", "3 at 12", "0 at 11", "2 at 50", "6 at 8");
   }
 
   @Test
@@ -101,8 +106,8 @@ class SkippedTicksTest {
 
   @Test
   void pullingQuotesLeavesAHedge() {
-    market.fill(market.trade("A", 100, 100).expectOrder("BUY 100 A at 100"), 40, 100);
-    SentOrder hedge = market.expectOrder("SELL 40 A at 100");
+    SentOrder bid = market.trade("A", 100, 100).expectOrder("BUY 100 A at 100");
+    SentOrder hedge = market.trade("A", 101, 1).fill(bid, 40, 100).expectOrder("SELL 40 A at 101");
 
     assertThat(market.pullQuotes().openOrderCount()).isEqualTo(1);
     assertThat(market.cancel(hedge).openOrderCount()).isZero();
@@ -110,7 +115,8 @@ class SkippedTicksTest {
 
   @Test
   void noStrategyLosesATickUnasked() {
-    try (Harness strict = Harness.of(Listener.class).symbols("A").parameter("skips", false).start()) {
+    try (Harness strict =
+        Harness.of(Listener.class).symbols("A").parameter("skips", false).start()) {
       assertThatThrownBy(strict::fallBehind).hasMessageContaining("skipTicksWhenLate");
     }
   }

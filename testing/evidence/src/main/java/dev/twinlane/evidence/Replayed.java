@@ -1,11 +1,11 @@
 package dev.twinlane.evidence;
 
-import java.nio.file.Files;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;

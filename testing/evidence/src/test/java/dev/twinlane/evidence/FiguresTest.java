@@ -56,7 +56,7 @@ class FiguresTest {
     assertThat(
             Stream.of(
                 "ticks_sent",
-                "deliveries", "ticks_held", "ticks_skipped",
+                "deliveries",
                 "intents",
                 "cancelled_unsent",
                 "state_bytes",

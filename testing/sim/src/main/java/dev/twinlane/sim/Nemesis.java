@@ -1,12 +1,12 @@
 package dev.twinlane.sim;
 
-import java.util.Collections;
 import static dev.twinlane.fakes.World.MILLISECOND_NS;
 
 import dev.twinlane.fakes.FakeNode;
 import dev.twinlane.fakes.World;
 import dev.twinlane.io.Names;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;

@@ -103,8 +103,14 @@ final class ProcessFaults {
 
   /** Both replicas of a strategy fall behind, for long enough that something is done about it. */
   Fault overload() {
-    return new Fault("overload", (node, ns) -> slowDown(dice.pick(stage.plan.deployments()), List.of(Site.values()),
-        dice.anyScale(2, 20) * World.MILLISECOND_NS, dice.between(300, 1200) * World.MILLISECOND_NS));
+    return new Fault(
+        "overload",
+        (node, ns) ->
+            slowDown(
+                dice.pick(stage.plan.deployments()),
+                List.of(Site.values()),
+                dice.anyScale(2, 20) * World.MILLISECOND_NS,
+                dice.between(300, 1200) * World.MILLISECOND_NS));
   }
 
   private boolean slowDown(Deployment deployment, List<Site> sites, long entryNs, long durationNs) {

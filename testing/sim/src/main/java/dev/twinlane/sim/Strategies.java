@@ -69,10 +69,14 @@ public final class Strategies {
             kind,
             new TreeMap<>(
                 Map.of(
-                    "orders_per_second", "0:" + dice.anyScale(10, 100),
-                    "model_bytes", Long.toString(modelBytes),
-                    SKIPS_TICKS, Boolean.toString(skipsTicks(topology, strategy)),
-"seed", Integer.toString(dice.between(0, 1000)))),
+                    "orders_per_second",
+                    "0:" + dice.anyScale(10, 100),
+                    "model_bytes",
+                    Long.toString(modelBytes),
+                    SKIPS_TICKS,
+                    Boolean.toString(skipsTicks(topology, strategy)),
+                    "seed",
+                    Integer.toString(dice.between(0, 1000)))),
             new int[] {symbol, dice.between(symbol + 1, marketSymbols - 1)},
             modelBytes + SPARE_BYTES,
             new Deployment.Limits(

@@ -1,15 +1,13 @@
 package dev.twinlane.sim;
 
-import org.junit.jupiter.api.Test;
-import dev.twinlane.admin.health.AlertKind;
-import java.util.Set;
-import dev.twinlane.node.admin.AdminMessage.ReplicaStatus;
-import static dev.twinlane.fakes.World.SECOND_NS;
-import dev.twinlane.engine.TickRation;
 import static dev.twinlane.fakes.World.MILLISECOND_NS;
+import static dev.twinlane.fakes.World.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.admin.health.AlertKind;
+import dev.twinlane.engine.TickRation;
 import dev.twinlane.io.Site;
+import dev.twinlane.node.admin.AdminMessage.ReplicaStatus;
 import dev.twinlane.wire.CancelScope;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Order;
@@ -21,6 +19,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
 
 /** Both replicas of a strategy need more time than there is. */
 class LateStrategyTest {
@@ -67,7 +67,10 @@ class LateStrategyTest {
     script.runMs(5000);
 
     assertThat(script.health().alerts()).anyMatch(alert -> alert.name() == AlertKind.TICKS_SKIPPED);
-    assertThat(rations(script)).hasSize(Setting.KINDS.size()).filteredOn(ration -> ration.skipped() > 0).hasSize(1);
+    assertThat(rations(script))
+        .hasSize(Setting.KINDS.size())
+        .filteredOn(ration -> ration.skipped() > 0)
+        .hasSize(1);
     assertThat(script.tap.sentSince(script.nowNs() - SECOND_NS))
         .anyMatch(seen -> seen.order().strategy == MAKER && seen.order().cause == Order.Cause.TICK);
     assertThat(script.count("cancelled")).isZero();
@@ -89,7 +92,9 @@ class LateStrategyTest {
     slow(script, 0, Site.values());
     script.runMs(4000);
 
-    assertThat(rations(script)).allMatch(ration -> ration.ticksPerSecond() == 0).anyMatch(ration -> ration.skipped() > 0);
+    assertThat(rations(script))
+        .allMatch(ration -> ration.ticksPerSecond() == 0)
+        .anyMatch(ration -> ration.skipped() > 0);
     script.finish();
   }
 
@@ -98,7 +103,8 @@ class LateStrategyTest {
     Script script = skipping(1);
     slow(script, MILLISECOND_NS, Site.values());
     script.runMs(1000);
-    script.command(script.change(MAKER, draft -> draft.parameters.put(Strategies.SKIPS_TICKS, "false")));
+    script.command(
+        script.change(MAKER, draft -> draft.parameters.put(Strategies.SKIPS_TICKS, "false")));
     script.runMs(1000);
     TickRation.Summary ended = rations(script).get(MAKER);
     script.runMs(1000);
@@ -118,7 +124,9 @@ class LateStrategyTest {
   }
 
   private static List<TickRation.Summary> rations(Script script) {
-    return script.worker(Script.NORTH_WORKER).replicas().stream().map(ReplicaStatus::ration).toList();
+    return script.worker(Script.NORTH_WORKER).replicas().stream()
+        .map(ReplicaStatus::ration)
+        .toList();
   }
 
   private static Script skipping(long seed) {

@@ -1,6 +1,5 @@
 package dev.twinlane.sim;
 
-import dev.twinlane.engine.TickRation;
 import static dev.twinlane.fakes.World.MILLISECOND_NS;
 import static dev.twinlane.sim.Script.NORTH_LOG;
 import static dev.twinlane.sim.Script.NORTH_WORKER;
@@ -9,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.twinlane.api.Denial;
+import dev.twinlane.engine.TickRation;
 import dev.twinlane.engine.orders.Denials;
 import dev.twinlane.fakes.FakeDisk;
 import dev.twinlane.fakes.FakeEndpoint;
@@ -150,7 +150,20 @@ class PlantedBreachesTest {
   private static ReplicaStatus replica(long position, boolean emitting, boolean runaway) {
     Denials denials = new Denials(1, Denial.NONE, 0, runaway);
     return new ReplicaStatus(
-        0, position, 0, 0, 0, 0, emitting, false, 0, "", Map.of(), denials, "", TickRation.Summary.NONE);
+        0,
+        position,
+        0,
+        0,
+        0,
+        0,
+        emitting,
+        false,
+        0,
+        "",
+        Map.of(),
+        denials,
+        "",
+        TickRation.Summary.NONE);
   }
 
   /** In a settled split, the checks hear an alarm, but not of the cut that moves the trading. */

@@ -122,7 +122,10 @@ final class Script {
   Entry.Change change(int strategy, Consumer<Draft> edit) {
     ChangeCheck changes = stage.checks.facts().changes();
     return new Entry.Change(
-        Entry.Change.Action.REVISE, changes.latest(strategy).with(edit), changes.count(strategy) + 1, "kim");
+        Entry.Change.Action.REVISE,
+        changes.latest(strategy).with(edit),
+        changes.count(strategy) + 1,
+        "kim");
   }
 
   /** Uploads files, and waits until lane 0 has committed an entry. */

@@ -1,6 +1,5 @@
 package dev.twinlane.sim;
 
-import java.util.Set;
 import static dev.twinlane.fakes.World.MILLISECOND_NS;
 import static dev.twinlane.fakes.World.SECOND_NS;
 
@@ -14,6 +13,7 @@ import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Topology;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -146,7 +146,14 @@ final class Setting {
         1,
         StrategyCode.hash(Strategies.jar()),
         KINDS.get(strategy),
-        new TreeMap<>(Map.of("orders_per_second", "0:50", "model_bytes", "16384", Strategies.SKIPS_TICKS, Boolean.toString(skippingTicks.contains(strategy)))),
+        new TreeMap<>(
+            Map.of(
+                "orders_per_second",
+                "0:50",
+                "model_bytes",
+                "16384",
+                Strategies.SKIPS_TICKS,
+                Boolean.toString(skippingTicks.contains(strategy)))),
         IntStream.range(0, subscribed).toArray(),
         32 << 10,
         new Deployment.Limits(maxAgeNs, 1_000_000, 100_000_000, 64, 256).with(guards));

@@ -21,7 +21,8 @@ class SimTest {
     assertThat(text())
         .doesNotContain("failed at")
         .contains("all 48 seeds held", "election", "cancelled", "log trimmed", "order accepted")
-        .contains("lasting fault", "log's disk low", "fault: clock drift");
+        .contains("lasting fault", "log's disk low", "fault: clock drift")
+        .contains("quotes pulled", "ticks rationed");
     assertThat(held).isTrue();
   }
 

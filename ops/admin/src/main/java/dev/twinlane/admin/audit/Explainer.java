@@ -279,7 +279,10 @@ final class Explainer {
       notes.add(
           "The entry that caused it is not here. A data directory or the other site may have it.");
     }
-    if (own != null && own.order.cause == Order.Cause.TICK && dossier.cause != null && dossier.cause.body()[0] != Ticks.TAG) {
+    if (own != null
+        && own.order.cause == Order.Cause.TICK
+        && dossier.cause != null
+        && dossier.cause.body()[0] != Ticks.TAG) {
       notes.add("Its strategy was late, and got the latest prices at that entry.");
     }
     if (dossier.cut) {

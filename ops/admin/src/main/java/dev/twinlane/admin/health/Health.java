@@ -1,8 +1,8 @@
 package dev.twinlane.admin.health;
 
-import dev.twinlane.engine.TickRation;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.twinlane.admin.client.Survey;
+import dev.twinlane.engine.TickRation;
 import dev.twinlane.feed.FeedControl;
 import dev.twinlane.io.Names;
 import dev.twinlane.log.MemberStatus;
@@ -99,7 +99,8 @@ public record Health(
       String away,
       String stopped,
       String waiting,
-      RiskHealth risk, TickRation.Summary ration) {}
+      RiskHealth risk,
+      TickRation.Summary ration) {}
 
   /** One lane of one worker. */
   public record WorkerHealth(long position, long lagNs, int replicas, int loading, int emitting) {}

@@ -1,9 +1,9 @@
 package dev.twinlane.admin.health;
 
-import dev.twinlane.engine.TickRation;
 import dev.twinlane.admin.client.Lifting;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.api.Denial;
+import dev.twinlane.engine.TickRation;
 import dev.twinlane.engine.orders.Denials;
 import dev.twinlane.io.Names;
 import dev.twinlane.node.admin.AdminMessage.ReplicaStatus;
@@ -101,9 +101,7 @@ public record RiskHealth(
     }
 
     RiskHealth of(StrategyStatus status) {
-      Denials denials = furthest(status)
-              .map(ReplicaStatus::denials)
-              .orElse(Denials.NONE);
+      Denials denials = furthest(status).map(ReplicaStatus::denials).orElse(Denials.NONE);
       List<String> halts =
           new ArrayList<>(status.halts().stream().map(one -> one.describe()).toList());
       Optional<String> latch =
@@ -132,7 +130,9 @@ public record RiskHealth(
     }
 
     private Optional<ReplicaStatus> furthest(StrategyStatus status) {
-      return seen(status).stream().map(Seen::replica).max(Comparator.comparingLong(ReplicaStatus::position));
+      return seen(status).stream()
+          .map(Seen::replica)
+          .max(Comparator.comparingLong(ReplicaStatus::position));
     }
 
     private List<String> restraints(StrategyStatus status, Denials denials) {

@@ -1,16 +1,16 @@
 package dev.twinlane.admin.health;
 
-import dev.twinlane.wire.RationEntry;
-import dev.twinlane.engine.TickRation;
 import dev.twinlane.admin.client.Lifting;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.admin.health.Health.StrategyHealth;
+import dev.twinlane.engine.TickRation;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage.LaneStatus;
 import dev.twinlane.node.admin.AdminMessage.ReplicaStatus;
 import dev.twinlane.node.admin.AdminMessage.StrategyStatus;
 import dev.twinlane.node.admin.Mishaps;
+import dev.twinlane.wire.RationEntry;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

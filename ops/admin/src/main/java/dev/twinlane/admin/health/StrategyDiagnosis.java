@@ -80,7 +80,8 @@ final class StrategyDiagnosis {
         status.emission().away(),
         stopped,
         waiting.words,
-        risk, risks.ration(status));
+        risk,
+        risks.ration(status));
   }
 
   private boolean standbyReady(StrategyStatus status, int lane) {

@@ -1,9 +1,9 @@
 package dev.twinlane.admin.client;
 
-import dev.twinlane.engine.TickRation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.engine.Replica;
+import dev.twinlane.engine.TickRation;
 import dev.twinlane.engine.orders.Denials;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.MemberStatus;
@@ -88,7 +88,20 @@ class RehearsalTest extends ScriptedNodes {
   private static AdminMessage.WorkerStatus worker(boolean emitting) {
     var replica =
         new AdminMessage.ReplicaStatus(
-            0, 0, 0, 0, 0, 0, emitting, false, 0, "", Map.of(), Denials.NONE, "", TickRation.Summary.NONE);
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            emitting,
+            false,
+            0,
+            "",
+            Map.of(),
+            Denials.NONE,
+            "",
+            TickRation.Summary.NONE);
     return new AdminMessage.WorkerStatus(0, 0, 0, 0, 0, 0, 0, null, List.of(replica), 0);
   }
 }

@@ -1,9 +1,9 @@
 package dev.twinlane.admin.health;
 
-import dev.twinlane.engine.TickRation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.admin.client.Survey;
+import dev.twinlane.engine.TickRation;
 import dev.twinlane.engine.orders.Denials;
 import dev.twinlane.gateway.GatewayControl;
 import dev.twinlane.gateway.GatewayControl.LoginStage;
@@ -240,7 +240,21 @@ class HealthTest {
   void aFaultedStrategyDoesNotCountAsTradingThoughItHoldsAGrant() {
     lanes.put("south.log/0", lane("leader", 9, "", strategy(true, true, "")));
     var replica =
-        new ReplicaStatus(0, 9, 0, 0, 0, 0, true, false, 0, "it threw", Map.of(), Denials.NONE, "", TickRation.Summary.NONE);
+        new ReplicaStatus(
+            0,
+            9,
+            0,
+            0,
+            0,
+            0,
+            true,
+            false,
+            0,
+            "it threw",
+            Map.of(),
+            Denials.NONE,
+            "",
+            TickRation.Summary.NONE);
     var worker = new WorkerStatus(9, 0, 0, 0, 0, 0, 0, null, List.of(replica), 0);
 
     assertOnly(StrategyState.FAULTED, Map.of("north.worker1/0", worker));
@@ -261,7 +275,21 @@ class HealthTest {
 
   private Survey withOpenOrders(int count) {
     var replica =
-        new ReplicaStatus(0, 9, 0, 0, 0, count, true, false, 0, "", Map.of(), Denials.NONE, "", TickRation.Summary.NONE);
+        new ReplicaStatus(
+            0,
+            9,
+            0,
+            0,
+            0,
+            count,
+            true,
+            false,
+            0,
+            "",
+            Map.of(),
+            Denials.NONE,
+            "",
+            TickRation.Summary.NONE);
     var worker = new WorkerStatus(9, 0, 0, 0, 0, 0, 0, null, List.of(replica), 0);
     return new Survey(lanes, Map.of("north.worker1/0", worker), null, Map.of());
   }
@@ -326,7 +354,20 @@ class HealthTest {
     lanes.put("south.log/0", lane("leader", 9, "", strategy(true, true, "")));
     var replica =
         new ReplicaStatus(
-            0, 9, 0, 0, 0, 0, true, true, 1_300_000_000, "", Map.of(), Denials.NONE, "", TickRation.Summary.NONE);
+            0,
+            9,
+            0,
+            0,
+            0,
+            0,
+            true,
+            true,
+            1_300_000_000,
+            "",
+            Map.of(),
+            Denials.NONE,
+            "",
+            TickRation.Summary.NONE);
     var worker = new WorkerStatus(9, 0, 0, 0, 0, 0, 0, null, List.of(replica), 0);
     Health health =
         Health.of(ONE_LANE, new Survey(lanes, Map.of("north.worker1/0", worker), null, Map.of()));

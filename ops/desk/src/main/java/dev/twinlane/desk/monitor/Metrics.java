@@ -277,8 +277,16 @@ public final class Metrics {
         "Requests that its limits denied.",
         strategies,
         s -> s.risk().denials());
-    out.counter("strategy_skipped_ticks", "Ticks that it missed because it was late.", strategies, s -> s.ration().skipped());
-    out.gauge("strategy_tick_ration", "The most ticks a second that it gets, or 0 if it gets all.", strategies, s -> s.ration().ticksPerSecond());
+    out.counter(
+        "strategy_skipped_ticks",
+        "Ticks that it missed because it was late.",
+        strategies,
+        s -> s.ration().skipped());
+    out.gauge(
+        "strategy_tick_ration",
+        "The most ticks a second that it gets, or 0 if it gets all.",
+        strategies,
+        s -> s.ration().ticksPerSecond());
   }
 
   private static Labels node(String endpoint) {

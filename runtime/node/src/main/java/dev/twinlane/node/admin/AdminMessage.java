@@ -1,7 +1,7 @@
 package dev.twinlane.node.admin;
 
-import dev.twinlane.engine.TickRation;
 import dev.twinlane.engine.Replica;
+import dev.twinlane.engine.TickRation;
 import dev.twinlane.engine.orders.Denials;
 import dev.twinlane.engine.orders.Holding;
 import dev.twinlane.engine.orders.Inventory;

@@ -1,7 +1,7 @@
 package dev.twinlane.node.worker;
 
-import java.util.List;
 import dev.twinlane.node.worker.replay.ReplayTask;
+import java.util.List;
 
 /**
  * Looks after the strategies of a worker's lane that fall behind: it has their quotes pulled, their

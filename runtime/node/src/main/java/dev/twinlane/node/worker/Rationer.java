@@ -10,8 +10,8 @@ import dev.twinlane.wire.RationEntry.Ration;
  * back. A proposal that is lost is made good by the next.
  *
  * <p>Standbys get only the time that emitters leave, so they are the first to fall behind, and say
- * so in the log. That counts only if the emitter's worker is short of time too: one sick worker must
- * cost no ticks.
+ * so in the log. That counts only if the emitter's worker is short of time too: one sick worker
+ * must cost no ticks.
  */
 final class Rationer {
   private static final long STEP_NS = 200_000_000;
@@ -27,7 +27,9 @@ final class Rationer {
   /** A replica that had no turn for a moment says little of its pace. */
   private static final double DEEPEST_CUT = 1.0 / 4;
 
-  /** A standby may be late because of other strategies, so its word cuts only down to this share. */
+  /**
+   * A standby may be late because of other strategies, so its word cuts only down to this share.
+   */
   private static final double LEAST_SHARE_FOR_STANDBY = 1.0 / 16;
 
   /** Each rise in a row is greater than the last by this share of the ration. */
@@ -40,7 +42,8 @@ final class Rationer {
   private int rises;
   private long steppedNs;
 
-  void look(ReplicaSlot slot, ReplayTask task, boolean shortOfTime, Emitter.Means means, long nowNs) {
+  void look(
+      ReplicaSlot slot, ReplayTask task, boolean shortOfTime, Emitter.Means means, long nowNs) {
     ReplayPace pace = slot.pace;
     if (nowNs - steppedNs < STEP_NS && !(pace.isLate() && slot.right.named())) {
       return;
@@ -89,6 +92,7 @@ final class Rationer {
   }
 
   private static long bounded(double ticksPerSecond) {
-    return (long) Math.max(FEWEST_A_SECOND, Math.min(ticksPerSecond, (double) Ration.MOST_A_SECOND));
+    return (long)
+        Math.max(FEWEST_A_SECOND, Math.min(ticksPerSecond, (double) Ration.MOST_A_SECOND));
   }
 }

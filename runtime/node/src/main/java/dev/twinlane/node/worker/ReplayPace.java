@@ -3,7 +3,9 @@ package dev.twinlane.node.worker;
 import dev.twinlane.node.worker.replay.ReplayTask;
 import dev.twinlane.node.worker.replay.TickCounts;
 
-/** Measures, from one look to the next, whether a replica keeps up and how many ticks it manages. */
+/**
+ * Measures, from one look to the next, whether a replica keeps up and how many ticks it manages.
+ */
 final class ReplayPace {
   private static final long LATE_NS = 75_000_000;
 
@@ -34,7 +36,8 @@ final class ReplayPace {
     TickCounts ticks = task.ticks();
     if (ticks.acceptsRation()) {
       // Counts start anew with a new replica.
-      boolean continues = reachedNs != 0 && task.timeNs() >= reachedNs && ticks.offered() >= offered;
+      boolean continues =
+          reachedNs != 0 && task.timeNs() >= reachedNs && ticks.offered() >= offered;
       if (continues) {
         recentNs = recentNs / 2 + (double) tookNs;
         recentLogNs = recentLogNs / 2 + (double) (task.timeNs() - reachedNs);

@@ -82,7 +82,8 @@ final class WorkerReport {
                     problem(replica),
                     withPositions ? replica.positions() : Map.of(),
                     replica.denials(),
-                    slot.latch == null ? "" : slot.latch.describe(), replica.ration().summary()))
+                    slot.latch == null ? "" : slot.latch.describe(),
+                    replica.ration().summary()))
         .ifPresent(statuses::add);
   }
 

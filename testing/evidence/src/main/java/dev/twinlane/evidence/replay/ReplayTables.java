@@ -1,7 +1,7 @@
 package dev.twinlane.evidence.replay;
 
-import dev.twinlane.engine.TickRation;
 import dev.twinlane.engine.Replica;
+import dev.twinlane.engine.TickRation;
 import dev.twinlane.evidence.Run;
 import dev.twinlane.evidence.Table;
 import dev.twinlane.output.Spelling;
@@ -138,7 +138,8 @@ public final class ReplayTables implements Closeable {
 
   @Override
   public void close() throws IOException {
-    for (TableWriter table : List.of(lanes, days, halts, grants, strategies, rations, intents, hashes)) {
+    for (TableWriter table :
+        List.of(lanes, days, halts, grants, strategies, rations, intents, hashes)) {
       table.close();
     }
   }

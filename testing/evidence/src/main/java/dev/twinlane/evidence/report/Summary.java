@@ -68,9 +68,12 @@ public final class Summary {
               + ".");
     }
     if (report.path("ticks_held").asLong() > 0) {
-      lines.add(String.format(Locale.ROOT,
-          "Late strategies skipped %,d ticks, so this run counts toward no target of speed or scale: see %s.",
-          report.path("ticks_skipped").asLong(), Table.RATIONS.file));
+      lines.add(
+          String.format(
+              Locale.ROOT,
+              "Late strategies skipped %,d ticks, so this run counts toward no target of speed or scale: see %s.",
+              report.path("ticks_skipped").asLong(),
+              Table.RATIONS.file));
     }
     lines.addAll(labBehind(report));
     if (report.hasNonNull("stages_problem")) {

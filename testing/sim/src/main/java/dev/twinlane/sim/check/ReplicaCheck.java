@@ -1,6 +1,5 @@
 package dev.twinlane.sim.check;
 
-import java.util.Objects;
 import static dev.twinlane.sim.Events.violation;
 
 import dev.twinlane.api.Strategy;
@@ -25,6 +24,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -196,7 +196,9 @@ public final class ReplicaCheck {
         long mix =
             Hashing.hash(replica.position() >> 10) + 7L * replica.strategy() + site.ordinal();
         long usualNs = ENTRY_NS[Math.floorMod(mix, ENTRY_NS.length)];
-        long tookNs = costlyEntries(replica, entries) * slowings.getOrDefault(List.of(site, replica.strategy()), usualNs);
+        long tookNs =
+            costlyEntries(replica, entries)
+                * slowings.getOrDefault(List.of(site, replica.strategy()), usualNs);
         world.spend(tookNs);
         return tookNs;
       }

@@ -125,7 +125,10 @@ final class Scheduler {
       if (!task.isWaiting()) {
         continue;
       }
-      if (task.cost.hasLongCallbacks() || task.predictedNs() > longTurnNs || task.overloaded() || task.ticks().waiting() > MANY_HELD_TICKS) {
+      if (task.cost.hasLongCallbacks()
+          || task.predictedNs() > longTurnNs
+          || task.overloaded()
+          || task.ticks().waiting() > MANY_HELD_TICKS) {
         TurnBatch alone = batch();
         alone.add(task, poolTurnNs);
         pool.submit(alone.lasting(poolTurnNs), priority);
