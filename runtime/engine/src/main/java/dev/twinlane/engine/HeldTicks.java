@@ -30,7 +30,7 @@ final class HeldTicks {
   }
 
   static long markWords(int symbols) {
-    return symbols / Long.SIZE + 1;
+    return symbols / Long.SIZE + 1L;
   }
 
   /** Keeps the cursor's tick, in place of any earlier one of its symbol and kind. */
