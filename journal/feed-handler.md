@@ -30,6 +30,18 @@ A quiet feed's time is the venue's less 50 ms, and not the wall clock's, which o
 
 Keeping the books would show an order whose delete was lost as the best price all day, perhaps crossed. Emptying them shows only orders that exist. They are emptied, halts are kept, and an alert stays up.
 
+## Depth and status
+
+| Option | Verdict |
+|---|---|
+| New constants of `TickKind` | No. Strategies size tables by it, so old logs would get other hashes, and old code would take a level for a quote. |
+| Hand the strategy every change of a level | No. Each author would write a book, and one that starts at noon would never learn the levels that stand. |
+| A snapshot for each new reader | No. Ticks must follow from the messages alone, or the sites number them differently. |
+| **The ten best levels as ticks of their own kinds, repeated in turns that the messages' times set** | The runtime keeps the book, and calls back only on a change, so repeats cost a strategy nothing. |
+
+The repeats are 12 ticks a second for a symbol with depth, and one every 2 s for any other. Depth is a setting of the feed, since both sites must make the same ticks whoever is deployed.
+Replicas that did not ask still get those ticks, and pass over them with one comparison. Filtering by kind at the leader was not built.
+
 ## Nassau
 
 The plan was to take the framing from Nassau. Its client owns a `DatagramChannel`, which the fakes cannot replace. It also checks no session and drops what lies beyond a gap, and its constants are private to its package.
@@ -42,6 +54,9 @@ So `MoldPacket` reads the 20-byte header, and Nassau is the independent peer: th
 - **Each gap had its own second of patience.** On real processes, with no re-request server, one site dead and every seventh packet lost, the other fell 30 s behind in 35 s. The seeds missed it because they all end by
   restoring the server. All known gaps are now given up together.
 - **The twin was asked again at every answer of the re-request server.** After a pause of 3 s at 60,000 ticks a second, its answers overflowed the link's 64 MiB. One request is now under way at a time.
+- **Times were never compared with a clock.** On real processes a wrong `zone` dropped every tick as before the open, with the status READY. One message stamped 3 h ahead moved log time there for good.
+  Both are now judged by the venue's clock. A handler that replays the session later may believe such a stamp, and so give later ticks other times and turns than its twin did. That is left open.
+- **Emptied books left their quotes standing,** so a strategy saw a crossed market that never was. Each leap now begins with every symbol's quotes.
 - The seeded test first demanded the same last tick at both sites. It now compares up to the close, for the reason under Days.
 - The benchmark first showed 100 million messages a second and no ticks: it had named no session.
 

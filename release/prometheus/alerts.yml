@@ -170,6 +170,12 @@ groups:
         annotations:
           summary: "{{ $labels.subject }}: Check the re-request server, and the link between the sites."
           runbook: docs/runbook.md#feedbehind
+      - alert: FeedTimeWrong
+        expr: min without (instance, name) (twinlane_alert_start_time_seconds{name="FeedTimeWrong"})
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.subject }}: Check the feed's zone, and the log nodes' clocks."
+          runbook: docs/runbook.md#feedtimewrong
       - alert: FeedBooksPartial
         expr: min without (instance, name) (twinlane_alert_start_time_seconds{name="FeedBooksPartial"})
         labels: {severity: warning}

@@ -29,6 +29,10 @@ class LargeListingTest {
             context.buy(0, 1, quote.price() * 95 / 100 / Prices.CENT * Prices.CENT);
           }
         }
+        // The exchange cancels a few unasked, and the count must hold still.
+        public void onCancelled(Context context, OrderEvent order) {
+          context.buy(0, 1, order.price());
+        }
       }
       """
           .formatted(ORDERS);

@@ -64,7 +64,7 @@ class PlacementTest {
       cluster.run("move first 2").refused("is retired");
       cluster.awaitStatus("(2 from north, 1 from south), 3 with");
       assertThat(cluster.run("placement").succeeded())
-          .containsPattern("1 +3 +2\\d MB")
+          .containsPattern("1 +3 +3\\d MB")
           .containsPattern("2 +0 +0 MB.*retired");
       cluster.stop("north.worker2");
       cluster.stop("south.worker2");

@@ -43,6 +43,15 @@ public interface Setup extends Configuration {
    */
   void skipTicksWhenLate();
 
+  /**
+   * Asks for the best price levels of its symbols, and for {@link Strategy#onDepth}. They take 328
+   * bytes a symbol.
+   */
+  Depth depth();
+
+  /** Asks for its symbols' halts, and for {@link Strategy#onStatus}. They take 8 bytes a symbol. */
+  TradingStatuses tradingStatuses();
+
   /** Declares one {@code long}. */
   default Cell cell(String name) {
     return new Cell(words(name, new StateShape(StateShape.Kind.CELL, 1)));

@@ -69,6 +69,12 @@ public interface Strategy {
   /** A symbol traded in the market. For trades of the strategy's own orders see {@link #onFill}. */
   default void onTrade(Context context, Tick trade) {}
 
+  /** A level of the {@link Setup#depth} changed, or a symbol's levels have become known. */
+  default void onDepth(Context context, int symbol) {}
+
+  /** One of the {@link Setup#tradingStatuses} changed, or has become known. */
+  default void onStatus(Context context, int symbol, TradingStatus status) {}
+
   /**
    * Names the words of large state that {@link #onTick} will use for a tick that is about to come,
    * so that the runtime can fetch those of many ticks at once. It changes nothing but speed: it may

@@ -1,5 +1,6 @@
 package dev.twinlane.engine;
 
+import dev.twinlane.wire.BookNews;
 import dev.twinlane.api.TickKind;
 import dev.twinlane.wire.Ticks;
 
@@ -40,6 +41,10 @@ final class HeldTicks {
     rows.set(row, number);
     if (number == 1) {
       flipMark(tick.symbol);
+    }
+    if (BookNews.is(tick.firstTickWord)) {
+      // The strategy's depth shows it already, so it only counts as skipped.
+      return;
     }
     long place = row + 1 + (long) Ticks.kindOrdinal(tick.firstTickWord) * PLACE_WORDS;
     rows.set(place + NUMBER_AND_SIZE, number << Integer.SIZE | tick.size());

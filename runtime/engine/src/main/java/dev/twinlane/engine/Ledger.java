@@ -48,6 +48,7 @@ public final class Ledger {
   public final RecentFills recentFills;
   public final Restraints restraints;
   public final DenialTally denials = new DenialTally();
+  final BookWatch books = new BookWatch();
   public final HedgeCheck hedgeCheck;
   public final Shares shares;
   public final ShareCheck shareCheck;
@@ -201,6 +202,7 @@ public final class Ledger {
     for (int symbol = 0; symbol < common; symbol++) {
       if (fields.follows(Rule.MISSED_TICKS_SPOIL_PRICES) && !other.isSubscribed(symbol)) {
         prices.noteMissedTicks(symbol);
+books.forget(symbol);
       }
     }
   }
@@ -211,6 +213,7 @@ public final class Ledger {
         symbol < subscription.symbolCount() && fields.follows(Rule.MISSED_TICKS_SPOIL_PRICES);
         symbol++) {
       prices.noteMissedTicks(symbol);
+books.forget(symbol);
     }
   }
 
@@ -220,6 +223,7 @@ public final class Ledger {
     }
     for (int symbol = 0; symbol < subscription.symbolCount(); symbol++) {
       positions.beginDay(symbol, prices.last(symbol));
+      books.forget(symbol);
     }
     fields.set(ReplicaFields.Field.DAYS_FILLS_UNKNOWN, 0);
   }

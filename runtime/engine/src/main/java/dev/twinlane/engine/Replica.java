@@ -1,5 +1,7 @@
 package dev.twinlane.engine;
 
+import dev.twinlane.wire.BookNews;
+import java.util.Set;
 import dev.twinlane.api.DataSet;
 import dev.twinlane.api.Strategy;
 import dev.twinlane.engine.artifact.Artifacts;
@@ -205,6 +207,11 @@ public final class Replica implements Stateful {
     runner.ration.setDeclared(allocator.skipsTicks());
     setUp = SetUpObjects.digests(code);
     return bug;
+  }
+
+  /** Returns the kinds of news that the strategy has asked for beside its ticks. */
+  public Set<BookNews> wantedNews() {
+    return ledger.books.wanted();
   }
 
   private static Replica blank(Deployment deployment, long position, Strategy code) {

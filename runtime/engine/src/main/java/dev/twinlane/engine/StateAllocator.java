@@ -1,5 +1,7 @@
 package dev.twinlane.engine;
 
+import dev.twinlane.api.Depth;
+import dev.twinlane.api.TradingStatuses;
 import dev.twinlane.api.DataSet;
 import dev.twinlane.api.Gauge;
 import dev.twinlane.api.LongArray;
@@ -21,6 +23,7 @@ final class StateAllocator extends Configured implements Setup {
   private final Map<String, DataSet> data;
   private final Map<String, NamedState> declared = new LinkedHashMap<>();
   private final Gauges gauges;
+  private final BookWatch books;
   private boolean skipsTicks;
   private long usedBytes;
   private int unnamed;
@@ -31,6 +34,7 @@ final class StateAllocator extends Configured implements Setup {
     this.gauges = gauges;
     this.data = data;
     memory = ledger.memory;
+    books = ledger.books;
     firstOffset = Ledger.headBytes(deployment);
     allowedBytes = deployment.stateBytes();
   }
@@ -68,6 +72,16 @@ final class StateAllocator extends Configured implements Setup {
       throw new IllegalStateException("skipping ticks can be declared only in declare()");
     }
     skipsTicks = true;
+  }
+
+  @Override
+  public Depth depth() {
+    return books.declareDepth(this);
+  }
+
+  @Override
+  public TradingStatuses tradingStatuses() {
+    return books.declareStatuses(this);
   }
 
   boolean skipsTicks() {

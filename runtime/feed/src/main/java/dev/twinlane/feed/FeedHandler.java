@@ -40,7 +40,8 @@ public final class FeedHandler implements Agent {
     this.environment = environment;
     mostBehindNs = topology.settings().failureTimeoutNs() / 2;
     Tape tape = new Tape(2 * kept);
-    ticker = new Ticker(environment, settings, tape);
+    days = new VenueDays(environment, topology.venueEndpoint(site));
+    ticker = new Ticker(environment, settings, tape, days);
     receiver = new MoldReceiver(kept, ticker);
     lines = new Lines(environment, settings.at(site), receiver, ticker);
     twin =
@@ -52,7 +53,6 @@ public final class FeedHandler implements Agent {
             ticker);
     twinService = new TwinService(settings.fingerprint(), receiver, ticker);
     repairs = new Repairs(environment, lines, receiver, ticker, twin);
-    days = new VenueDays(environment, topology.venueEndpoint(site));
     server = new TickServer(topology.settings(), tape, days);
     environment.network().listen(StreamMessage.FEED, Names::isLogNode, server);
     environment.network().listen(TwinMessage.SERVICE, Names::isLogNode, twinService);
@@ -72,7 +72,7 @@ public final class FeedHandler implements Agent {
   @Override
   public long poll(long nowNs) {
     long dueNs = Math.min(lines.poll(nowNs), repairs.poll(nowNs));
-    boolean alive = lines.areAlive(nowNs) && !ticker.hidesLoss();
+    boolean alive = lines.areAlive(nowNs) && !ticker.hidesLoss() && ticker.timeErrorNs() == 0;
     server.update(
         alive && !isBehind(nowNs) && !twin.hasJustGivenBooks(nowNs),
         alive && receiver.missing() == 0,
@@ -99,6 +99,7 @@ public final class FeedHandler implements Agent {
         repairs.lost(),
         ticker.malformed(),
         lines.strayPackets(),
+        ticker.timeErrorNs(),
         lines.status(environment.nowNs()));
   }
 

@@ -1,5 +1,7 @@
 package dev.twinlane.feed;
 
+import java.util.Set;
+import java.util.HashSet;
 import dev.twinlane.feed.book.ItchDecoder;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Datagrams;
@@ -13,8 +15,9 @@ import java.util.Objects;
  *
  * @param timeZone from whose midnight the messages count their time
  * @param symbols the venue's, by number
+ * @param depth those whose price levels are given
  */
-public record FeedSettings(ZoneId timeZone, List<String> symbols, Access north, Access south) {
+public record FeedSettings(ZoneId timeZone, List<String> symbols, List<String> depth, Access north, Access south) {
   /**
    * How one site gets the feed.
    *
@@ -43,6 +46,6 @@ public record FeedSettings(ZoneId timeZone, List<String> symbols, Access north, 
 
   /** Returns a hash of all that ticks depend on, besides the messages. */
   int fingerprint() {
-    return Objects.hash(timeZone.getId(), symbols);
+    return Objects.hash(timeZone.getId(), symbols, depth);
   }
 }

@@ -135,6 +135,7 @@ final class Lines implements Agent {
 
     @Override
     public void onDatagram(DirectBuffer buffer, int offset, int length) {
+      long wanted = receiver.next();
       MoldReceiver.Verdict verdict = receiver.take(buffer, offset, length);
       if (verdict == MoldReceiver.Verdict.OF_ANOTHER_SESSION
           && live
@@ -147,6 +148,9 @@ final class Lines implements Agent {
         packets++;
         heardNs = environment.nowNs();
         Lines.this.heardNs = heardNs;
+        if (receiver.next() != wanted && receiver.missing() == 0) {
+          ticker.onLiveMessage();
+        }
       }
     }
   }

@@ -1,5 +1,7 @@
 package dev.twinlane.feed;
 
+import java.util.BitSet;
+import dev.twinlane.wire.BookNews;
 import dev.twinlane.api.TickKind;
 import dev.twinlane.feed.book.Books;
 import dev.twinlane.feed.book.ItchDecoder;
@@ -29,6 +31,15 @@ final class Ticker implements MoldReceiver.Listener, TickSink {
   /** The wall clock only picks the date, and may be this far behind. */
   private static final long CLOCK_ERROR_NS = TimeUnit.HOURS.toNanos(1);
 
+  /** A message whose time is further ahead of the venue's clock does not move time. */
+  private static final long MOST_AHEAD_NS = TimeUnit.SECONDS.toNanos(1);
+
+  /** No line is this late, and time zones differ by more. */
+  private static final long MOST_BEHIND_NS = TimeUnit.MINUTES.toNanos(10);
+
+  /** So many packets in a row are no accident. */
+  private static final int MISTIMED_PACKETS = 3;
+
   /** Why the numbers are to leap at the next message. */
   enum Leap {
     NONE,
@@ -48,22 +59,28 @@ final class Ticker implements MoldReceiver.Listener, TickSink {
   private final Environment environment;
   private final FeedSettings settings;
   private final Tape tape;
+  private final VenueDays days;
   private final Map<String, Integer> numbers = new HashMap<>();
+  private final BitSet withDepth = new BitSet();
   private Books books;
   private ItchDecoder decoder;
-  private boolean restoring;
+  private boolean muted;
   private long lineage;
   private long booksFrom = 1;
   private long midnightNs;
   private long timeNs;
   private Leap due = Leap.NEW_SESSION;
   private long malformed;
+  private long aheadNs;
+  private int mistimedPackets;
 
-  Ticker(Environment environment, FeedSettings settings, Tape tape) {
+  Ticker(Environment environment, FeedSettings settings, Tape tape, VenueDays days) {
+    this.days = days;
     this.environment = environment;
     this.settings = settings;
     this.tape = tape;
     settings.symbols().forEach(symbol -> numbers.put(symbol, numbers.size()));
+    settings.depth().forEach(symbol -> withDepth.set(number(symbol)));
     replaceBooks(new byte[numbers.size()]);
   }
 
@@ -84,17 +101,28 @@ final class Ticker implements MoldReceiver.Listener, TickSink {
     return due == Leap.LOSS;
   }
 
+  /** Notes that the last message came straight from a line, so that its time should be now. */
+  void onLiveMessage() {
+    boolean wrong = aheadNs > MOST_AHEAD_NS || aheadNs < -MOST_BEHIND_NS;
+    mistimedPackets = wrong ? Math.min(mistimedPackets + 1, MISTIMED_PACKETS) : 0;
+  }
+
+  /** Returns how far the feed's times are ahead of the venue's clock, or 0 if they are credible. */
+  long timeErrorNs() {
+    return mistimedPackets == MISTIMED_PACKETS ? aheadNs : 0;
+  }
+
   byte[] saveBooks() {
     return books.save(numbers.size(), true);
   }
 
   void restore(State state, byte[] savedBooks) {
+    timeNs = state.timeNs;
     replaceBooks(savedBooks);
     tape.restartAt(state.nextTick, state.timeNs);
     lineage = state.lineage;
     booksFrom = state.booksFrom;
     midnightNs = state.midnightNs;
-    timeNs = state.timeNs;
     due = state.due;
   }
 
@@ -115,8 +143,8 @@ final class Ticker implements MoldReceiver.Listener, TickSink {
 
   /** Keeps the books, but goes on above a numbering that has got so far by a time. */
   void leapPast(long number, long atNs) {
-    long latestNs = Math.max(timeNs, atNs);
-    leap(Math.max(number + 1, latestNs / NS_PER_NUMBER), latestNs);
+    timeNs = Math.max(timeNs, atNs);
+    leap(Math.max(number + 1, timeNs / NS_PER_NUMBER), timeNs);
   }
 
   @Override
@@ -139,46 +167,83 @@ final class Ticker implements MoldReceiver.Listener, TickSink {
   }
 
   @Override
+  public boolean wantsDepth(int symbol) {
+    return symbol != UNLISTED && withDepth.get(symbol);
+  }
+
+  @Override
   public void onTick(long tickNs, int symbol, TickKind kind, long price, double size) {
-    if (symbol != UNLISTED && !restoring) {
+    if (isTaped(symbol)) {
       tape.add(tickNs, Ticks.firstWord(kind, symbol, price), Math.min((long) size, Ticks.MAX_SIZE));
     }
   }
 
+  @Override
+  public void onNews(long tickNs, int symbol, BookNews kind, long price, long size) {
+    if (isTaped(symbol)) {
+      tape.add(tickNs, kind.firstWord(symbol, price), Math.min(size, Ticks.MAX_SIZE));
+    }
+  }
+
+  private boolean isTaped(int symbol) {
+    return symbol != UNLISTED && !muted && due == Leap.NONE;
+  }
+
   private void replaceBooks(byte[] saved) {
+    muted = true;
     books = new Books(this);
+    books.repeatForLateReaders();
     for (String symbol : settings.symbols()) {
       books.book(symbol);
     }
-    restoring = true;
     books.restore(numbers.size(), saved);
-    restoring = false;
+    books.advanceTo(timeNs);
+    muted = false;
     decoder = new ItchDecoder(books, false, this::advance);
   }
 
-  /** Returns a message's time since 1970, which never goes back. */
+  /** Returns a message's time since 1970, which never goes back, nor far past the venue's clock. */
   private long advance(long sinceMidnightNs) {
+    long dayNs = midnightNs;
     if (due != Leap.NONE) {
       Instant latest =
           Instant.EPOCH.plusNanos(environment.wallClockNs() + CLOCK_ERROR_NS - sinceMidnightNs);
-      midnightNs =
+      dayNs =
           TimeUnit.SECONDS.toNanos(
               LocalDate.ofInstant(latest, settings.timeZone())
                   .atStartOfDay(settings.timeZone())
                   .toEpochSecond());
-    } else if (midnightNs + sinceMidnightNs < timeNs - ItchDecoder.DAY_NS + CLOCK_ERROR_NS) {
-      midnightNs += ItchDecoder.DAY_NS;
+    } else if (dayNs + sinceMidnightNs < timeNs - ItchDecoder.DAY_NS + CLOCK_ERROR_NS) {
+      dayNs += ItchDecoder.DAY_NS;
     }
+    aheadNs = days.aheadNs(dayNs + sinceMidnightNs);
+    if (aheadNs > MOST_AHEAD_NS) {
+      return timeNs;
+    }
+    midnightNs = dayNs;
     timeNs = Math.max(timeNs, midnightNs + sinceMidnightNs);
     if (due != Leap.NONE) {
-      leap(timeNs / NS_PER_NUMBER, due == Leap.LOSS ? timeNs : 0);
+      long lostUntilNs = due == Leap.LOSS ? timeNs : 0;
       due = Leap.NONE;
+      leap(timeNs / NS_PER_NUMBER, lostUntilNs);
     }
     return timeNs;
   }
 
+  /**
+   * The quotes that lanes have may be from other books, so a fixed range of numbers replaces them.
+   * A handler with no past skips that range.
+   */
   private void leap(long number, long lostUntilNs) {
+    boolean hasPast = lineage != 0 || lostUntilNs != 0;
     lineage = Math.max(number, tape.next() + 1);
-    tape.leapTo(lineage, lostUntilNs);
+    muted = true;
+    books.advanceTo(timeNs);
+    muted = false;
+    if (hasPast) {
+      tape.leapTo(lineage, lostUntilNs);
+      books.startOver();
+    }
+    tape.leapTo(lineage + (long) Books.TICKS_TO_START_OVER * numbers.size() + 1, 0);
   }
 }

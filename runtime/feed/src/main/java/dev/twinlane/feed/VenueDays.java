@@ -17,13 +17,24 @@ import org.jspecify.annotations.Nullable;
  * and its reports in the same days, so the feed has none of its own.
  */
 final class VenueDays implements LinkHandler, Agent {
+  /** It spares nearly every message a reading of the clock. */
+  private static final long READ_CLOCK_PAST_NS = 100_000_000;
+
+  private final Environment environment;
   private final Dialer dialer;
   private final TreeMap<Integer, StreamMessage.Hours> days = new TreeMap<>();
   private StreamMessage.@Nullable Heartbeat last;
   private StreamMessage.@Nullable Hours today;
   private int wanted;
 
+  /** The most by which the venue's clock has been ahead of this process's own. */
+  private long offsetNs = Long.MIN_VALUE;
+
+  /** A time that the venue's clock has reached, or 0 before it is heard. */
+  private long reachedNs;
+
   VenueDays(Environment environment, String endpoint) {
+    this.environment = environment;
     dialer = new Dialer(environment, endpoint, StreamMessage.FEED, this);
   }
 
@@ -38,6 +49,16 @@ final class VenueDays implements LinkHandler, Agent {
 
   long timeNs() {
     return last == null ? 0 : last.timeNs();
+  }
+
+  /** Returns about how far a time is ahead of the venue's clock, or 0 before that is heard. */
+  long aheadNs(long timeNs) {
+    if (reachedNs == 0) {
+      return 0;
+    } else if (timeNs > reachedNs + READ_CLOCK_PAST_NS) {
+      reachedNs = environment.nowNs() + offsetNs;
+    }
+    return timeNs - reachedNs;
   }
 
   /** Returns the day that opened last. */
@@ -69,6 +90,8 @@ final class VenueDays implements LinkHandler, Agent {
     StreamMessage message = StreamMessage.CODEC.decode(buffer, offset, length);
     if (message instanceof StreamMessage.Heartbeat heartbeat) {
       last = heartbeat;
+      offsetNs = Math.max(offsetNs, heartbeat.timeNs() - environment.nowNs());
+      reachedNs = Math.max(reachedNs, heartbeat.timeNs());
       if (heartbeat.next() > 0) {
         StreamMessage.CODEC.send(
             link, new StreamMessage.AskHours(Sequences.day(heartbeat.next() - 1)));

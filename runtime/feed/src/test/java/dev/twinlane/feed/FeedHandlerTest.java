@@ -4,6 +4,14 @@ import static dev.twinlane.io.Site.NORTH;
 import static dev.twinlane.io.Site.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.wire.BookNews;
+import dev.twinlane.api.TradingStatus;
+import dev.twinlane.api.Depth;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.within;
 import dev.twinlane.api.TickKind;
 import dev.twinlane.fakes.Observer;
 import dev.twinlane.feed.book.Books;
@@ -257,6 +265,84 @@ class FeedHandlerTest {
     assertThat(rig.lane(NORTH).events).containsExactly("open", "gap", "close");
   }
 
+  @Test
+  void oneMessageFromTheFutureMovesNoTime() {
+    rig.timeErrorNs = TimeUnit.MINUTES.toNanos(30);
+    rig.run(2);
+    rig.timeErrorNs = 0;
+    rig.run(100);
+
+    assertThat(rig.timeNs() - rig.lane(NORTH).ticks.lastEntry().getValue().timeNs())
+        .isBetween(0L, 50 * Rig.MS);
+    closeAndExpect("open", "close");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-30, 30})
+  void aFeedInAnotherZoneIsNotServedAndSaysSo(int minutes) {
+    rig.timeErrorNs = TimeUnit.MINUTES.toNanos(minutes);
+    rig.run(1000);
+
+    assertThat(rig.status(NORTH).timeErrorNs()).isCloseTo(rig.timeErrorNs, within(200 * Rig.MS));
+    assertThat(rig.lane(NORTH).unheardNs()).isGreaterThan(500 * Rig.MS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void noQuoteOutlivesItsBooks(boolean lost) {
+    rig.repeats = false;
+    if (lost) {
+      blackOut(20);
+    }
+    rig.perStep = 0;
+    rig.run(1500);
+    if (!lost) {
+      rig.sendHeader(rig.session, rig.messages.next(), MoldPacket.END_OF_SESSION);
+      startSession("AGAIN     ");
+      rig.perStep = 0;
+    }
+    rig.flow.writer.tradingAction("AAA", 'T').add(1 << 30, 'S', 7, "AAA", 490_000);
+    rig.run(100);
+
+    Map<String, Long> sizes = new TreeMap<>();
+    rig.lane(NORTH).ticks.values().stream()
+        .filter(tick -> tick.kind() != TickKind.TRADE)
+        .forEach(tick -> sizes.put(tick.symbol() + " " + tick.kind(), tick.size()));
+    assertThat(sizes).isEqualTo(Map.of("0 ASK", 7L, "0 BID", 0L, "1 ASK", 0L, "1 BID", 0L));
+  }
+
+  @Test
+  void levelsFollowTheBookAndAreRepeatedWithEachStatus() {
+    rig.run(9000);
+    rig.perStep = 0;
+    rig.flow.writer.tradingAction("BBB", 'P');
+    rig.run(10);
+
+    Map<Long, Long> followed = null;
+    Map<Long, Long> repeated = new TreeMap<>();
+    int comparisons = 0;
+    for (Lane.News news : rig.lane(NORTH).news.values()) {
+      assertThat(news.symbol() == 0 || news.kind() == BookNews.STATUS).isTrue();
+      if (news.kind() == BookNews.LEVELS_BEGIN) {
+        repeated.clear();
+      } else if (news.kind() == BookNews.LEVELS_END) {
+        followed = followed == null ? new TreeMap<>(repeated) : followed;
+        assertThat(followed).isNotEmpty().isEqualTo(repeated);
+        comparisons++;
+      } else if (news.kind() == BookNews.BID_LEVEL) {
+        repeated.put(news.price(), news.size());
+        if (followed != null) {
+          followed.compute(news.price(), (price, size) -> news.size() == 0 ? null : news.size());
+          assertThat(followed).hasSizeLessThanOrEqualTo(Depth.LEVELS);
+        }
+      }
+    }
+    assertThat(comparisons).isGreaterThanOrEqualTo(4);
+    assertThat(rig.lane(SOUTH).news).isEqualTo(rig.lane(NORTH).news);
+    assertThat(rig.lane(NORTH).news.lastEntry().getValue())
+        .isEqualTo(new Lane.News(1, BookNews.STATUS, TradingStatus.PAUSED.ordinal(), 0));
+  }
+
   @ParameterizedTest
   @MethodSource("seeds")
   void theSitesComeToAgreeAfterAnyFaults(int seed) {
@@ -289,6 +375,8 @@ class FeedHandlerTest {
     Lane south = rig.lane(SOUTH);
     north.ticks.forEach(
         (number, tick) -> assertThat(south.ticks.getOrDefault(number, tick)).isEqualTo(tick));
+    north.news.forEach(
+        (number, news) -> assertThat(south.news.getOrDefault(number, news)).isEqualTo(news));
     // Each site hears of the close in its own time, and may serve a few later ticks until then.
     assertThat(north.lastBefore(closeNs)).isEqualTo(south.lastBefore(closeNs));
     assertThat(rig.timeNs() - north.ticks.lastEntry().getValue().timeNs()).isLessThan(500 * Rig.MS);

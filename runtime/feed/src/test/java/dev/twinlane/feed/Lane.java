@@ -2,6 +2,7 @@ package dev.twinlane.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.wire.BookNews;
 import dev.twinlane.api.TickKind;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.Codec;
@@ -22,6 +23,9 @@ import org.agrona.DirectBuffer;
 final class Lane implements Agent, LinkHandler {
   record Tick(long timeNs, int symbol, TickKind kind, long price, long size) {}
 
+  record News(int symbol, BookNews kind, long price, long size) {}
+
+  final TreeMap<Long, News> news = new TreeMap<>();
   final TreeMap<Long, Tick> ticks = new TreeMap<>();
   final List<String> events = new ArrayList<>();
   final Dialer dialer;
@@ -69,6 +73,12 @@ final class Lane implements Agent, LinkHandler {
       for (int i = 0; i < Ticks.count(length); i++) {
         long first = buffer.getLong(Ticks.at(offset, i));
         long second = buffer.getLong(Ticks.at(offset, i) + Long.BYTES);
+        if (BookNews.is(first)) {
+          news.put(
+              next++,
+              new News(Ticks.symbol(first), BookNews.of(first), Ticks.price(first), Ticks.size(second)));
+          continue;
+        }
         ticks.put(
             next++,
             new Tick(

@@ -3,6 +3,7 @@ package dev.twinlane.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.time.ZoneOffset;
 import com.paritytrading.nassau.moldudp64.MoldUDP64DefaultMessageStore;
 import com.paritytrading.nassau.moldudp64.MoldUDP64DownstreamPacket;
 import com.paritytrading.nassau.moldudp64.MoldUDP64RequestServer;
@@ -113,7 +114,7 @@ class NassauTest {
     FeedSettings.Access access =
         new FeedSettings.Access(freePlaces(), "", List.of(place(door.socket())));
     FeedSettings settings =
-        new FeedSettings(ZoneId.of("America/New_York"), List.of("AAPL"), access, access);
+        new FeedSettings(ZoneOffset.UTC, List.of("AAPL"), List.of(), access, access);
     try (console;
         var requests = new MoldUDP64RequestServer(door);
         var venue = start(Names.EXCHANGE, own -> new Rig.Calendar(own, days));
@@ -125,6 +126,12 @@ class NassauTest {
       await(() -> lane.ask(Lane::hasEcho));
       return lane.ask(reader -> List.copyOf(reader.ticks.values()));
     }
+  }
+
+  /** A handler gives no ticks from a feed whose times are not the present. */
+  private static void stampNow(ByteBuffer message) {
+    long timeNs = TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis()) % ItchDecoder.DAY_NS;
+    message.putShort(5, (short) (timeNs >>> Integer.SIZE)).putInt(7, (int) timeNs);
   }
 
   private static void publish(
@@ -145,6 +152,7 @@ class NassauTest {
         while (file.hasRemaining() && file.getChar(file.position()) <= packet.remaining()) {
           byte[] message = new byte[file.getChar()];
           file.get(message);
+          stampNow(ByteBuffer.wrap(message));
           packet.put(ByteBuffer.wrap(message));
           store.put(ByteBuffer.wrap(message));
         }

@@ -47,6 +47,7 @@ final class Rig {
   List<Datagrams.Place> lines = ACCESS.lines();
   boolean repeats = true;
   int perStep = 4;
+  long timeErrorNs;
   private final Map<Site, FakeEndpoint<FeedHandler>> handlers = new TreeMap<>();
   private final Map<Site, FakeEndpoint<Lane>> lanes = new TreeMap<>();
   private final List<StreamMessage.Hours> days = new ArrayList<>();
@@ -55,7 +56,7 @@ final class Rig {
   Rig(long seed) {
     world = new World(seed);
     flow = new OrderFlow(seed, List.of("AAA", "OTHER", "BBB"), 60);
-    FeedSettings settings = new FeedSettings(ZoneOffset.UTC, List.of("AAA", "BBB"), ACCESS, ACCESS);
+    FeedSettings settings = new FeedSettings(ZoneOffset.UTC, List.of("AAA", "BBB"), List.of("AAA"), ACCESS, ACCESS);
     FakeEndpoint<Venue> exchange = world.start(Names.EXCHANGE, Venue::new);
     for (Site site : Site.values()) {
       String endpoint = TOPOLOGY.feedEndpoint(site);
@@ -121,7 +122,7 @@ final class Rig {
       if (nowNs >= stepAtNs) {
         stepAtNs = nowNs + 2 * MS;
         long first = messages.next();
-        flow.writer.timeNs = environment.wallClockNs() % ItchDecoder.DAY_NS;
+        flow.writer.timeNs = (environment.wallClockNs() + timeErrorNs) % ItchDecoder.DAY_NS;
         for (int i = 0; i < perStep; i++) {
           flow.writeOne();
         }

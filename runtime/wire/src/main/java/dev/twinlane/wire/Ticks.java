@@ -84,7 +84,7 @@ public final class Ticks {
   }
 
   public static boolean hasKnownKind(long firstWord) {
-    return firstWord >>> 60 < KINDS.length;
+    return firstWord >>> 60 < BookNews.TICK_KINDS;
   }
 
   public static TickKind kind(long firstWord) {

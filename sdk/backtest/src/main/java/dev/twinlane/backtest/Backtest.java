@@ -1,5 +1,6 @@
 package dev.twinlane.backtest;
 
+import dev.twinlane.wire.BookNews;
 import dev.twinlane.engine.LocalLane;
 import dev.twinlane.engine.Replayer;
 import dev.twinlane.engine.Replica;
@@ -128,11 +129,16 @@ public final class Backtest {
       }
       boolean lost = outage.loses(openNs, sinceNs, lane, advance);
       advanceTo(openNs + sinceNs);
-      blotter.onTick(nowNs, firstWord, size);
+      boolean priced = !BookNews.is(firstWord);
+      if (priced) {
+        blotter.onTick(nowNs, firstWord, size);
+      }
       if (!lost) {
         lane.appendTick(nowNs, firstWord, size);
       }
-      exchange.onTick(nowNs, firstWord, size);
+      if (priced) {
+ exchange.onTick(nowNs, firstWord, size);
+}
       deliverReports();
     }
     close();

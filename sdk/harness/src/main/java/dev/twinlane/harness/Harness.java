@@ -1,5 +1,8 @@
 package dev.twinlane.harness;
 
+import dev.twinlane.wire.BookNews;
+import dev.twinlane.api.TradingStatus;
+import dev.twinlane.api.Side;
 import dev.twinlane.api.DataSet;
 import dev.twinlane.api.OrderEvent.Request;
 import dev.twinlane.api.Prices;
@@ -97,6 +100,22 @@ public final class Harness implements AutoCloseable {
   /** Publishes a trade in the market. It fills none of the strategy's orders. */
   public Harness trade(String symbol, double price, long size) {
     return tick(TickKind.TRADE, symbol, price, size);
+  }
+
+  /** Sets the total size at a price of the symbol's depth, or with 0 removes it. It fills nothing. */
+  public Harness level(String symbol, Side side, double price, long size) {
+    BookNews kind = side == Side.BUY ? BookNews.BID_LEVEL : BookNews.ASK_LEVEL;
+    long level = kind.firstWord(number(symbol), carried(price, size));
+    lane.appendTick(nowNs, BookNews.LEVELS_BEGIN.firstWord(number(symbol), 0), 0);
+    lane.appendTick(nowNs, level, size);
+    lane.appendTick(nowNs, BookNews.LEVELS_END.firstWord(number(symbol), 0), 0);
+    return settle();
+  }
+
+  /** Publishes a trading status. It leaves the quotes as they are. */
+  public Harness status(String symbol, TradingStatus status) {
+    lane.appendTick(nowNs, BookNews.STATUS.firstWord(number(symbol), status.ordinal()), 0);
+    return settle();
   }
 
   public Harness bid(String symbol, double price, long size) {
@@ -390,11 +409,16 @@ public final class Harness implements AutoCloseable {
     dayEndedNs = nowNs;
   }
 
-  private Harness tick(TickKind kind, String symbol, double price, long size) {
+  private static long carried(double price, long size) {
     long fixed = Prices.of(price);
     if (fixed < 0 || fixed > Ticks.MAX_PRICE || size < 0 || size > Ticks.MAX_SIZE) {
       throw new IllegalArgumentException("no feed can carry " + size + " at " + price);
     }
+    return fixed;
+  }
+
+  private Harness tick(TickKind kind, String symbol, double price, long size) {
+    long fixed = carried(price, size);
     exchange.onTick(kind, number(symbol), fixed, size);
     lane.appendTick(nowNs, Ticks.firstWord(kind, number(symbol), fixed), size);
     return settle();

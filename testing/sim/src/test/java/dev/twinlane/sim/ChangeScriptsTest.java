@@ -239,8 +239,8 @@ class ChangeScriptsTest {
         .contains("a jar that was not uploaded");
     assertThat(refusal(script, script.change(draft -> draft.data.put("x", "f00"))))
         .contains("a data set that was not uploaded");
-    assertThat(refusal(script, script.change(draft -> draft.limits = Deployment.Limits.DEFAULTS)))
-        .contains("room for open orders");
+    assertThat(refusal(script, script.change(draft -> draft.limits = draft.limits.withRoomFor(8))))
+        .contains("open orders can only grow");
     assertThat(script.count("entry Change")).isEqualTo(1);
     script.finish();
   }

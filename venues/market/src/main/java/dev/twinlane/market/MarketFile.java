@@ -1,5 +1,7 @@
 package dev.twinlane.market;
 
+import dev.twinlane.wire.BookNews;
+import java.util.Set;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import dev.twinlane.feed.book.Books;
 import dev.twinlane.io.BadInputException;
@@ -40,13 +42,22 @@ public final class MarketFile {
 
   /** Reads a whole file, to be played once. Throws {@link BadInputException} naming the place. */
   public static RecordedMarket read(Path file, FileOptions options) {
-    return read(file, options, 1, Market.NEVER_NS - 1);
+    return read(file, options, Set.of());
+  }
+
+  /** Likewise, with some kinds of news among the ticks. */
+  public static RecordedMarket read(Path file, FileOptions options, Set<BookNews> news) {
+    return read(file, options, 1, Market.NEVER_NS - 1, news);
   }
 
   /** Checks the whole file, and keeps what is due within {@code durationNs}. */
   static RecordedMarket read(Path file, FileOptions options, double speed, long durationNs) {
+    return read(file, options, speed, durationNs, Set.of());
+  }
+
+  private static RecordedMarket read(Path file, FileOptions options, double speed, long durationNs, Set<BookNews> news) {
     try {
-      Recording recording = new Recording(options, speed, durationNs);
+      Recording recording = new Recording(options, speed, durationNs, news);
       Books books = new Books(recording);
       replay(file, options, books, recording.notes::add);
       if (books.isUsed()) {

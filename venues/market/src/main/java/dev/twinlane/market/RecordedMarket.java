@@ -99,7 +99,7 @@ public final class RecordedMarket implements Market {
   @Override
   public long firstWord(long tick, long tickTimeNs) {
     long word = spool.firstWord(place(tick));
-    return Ticks.firstWord(Ticks.kind(word), ranks[Ticks.symbol(word)], Ticks.price(word));
+    return Ticks.firstWord(Ticks.kindOrdinal(word), ranks[Ticks.symbol(word)], Ticks.price(word));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.twinlane.market;
 
+import dev.twinlane.wire.BookNews;
 import dev.twinlane.api.TickKind;
 import dev.twinlane.feed.book.TickSink;
 import dev.twinlane.io.MalformedException;
@@ -36,12 +37,15 @@ final class Recording implements TickSink {
   private final double speed;
   private final long durationNs;
   private final Set<String> wanted;
+  private final Set<BookNews> news;
   private final List<String> names = new ArrayList<>();
   private final BitSet unwanted = new BitSet();
   private long[] tickCounts = new long[16];
   private boolean hasTicks;
+  private boolean wholeBooks;
 
-  Recording(FileOptions options, double speed, long durationNs) {
+  Recording(FileOptions options, double speed, long durationNs, Set<BookNews> news) {
+    this.news = news;
     this.options = options;
     zone = ZoneId.of(options.timeZone().isEmpty() ? "UTC" : options.timeZone());
     this.speed = speed;
@@ -76,6 +80,27 @@ final class Recording implements TickSink {
   @Override
   public void onTick(long timeNs, int symbol, TickKind kind, long price, double size) {
     hasTicks = true;
+    add(timeNs, symbol, Ticks.firstWord(kind, symbol, price), size);
+  }
+
+  @Override
+  public void onWholeBooks() {
+    wholeBooks = true;
+  }
+
+  @Override
+  public boolean wantsDepth(int symbol) {
+    return wholeBooks && news.contains(BookNews.BID_LEVEL) && !unwanted.get(symbol);
+  }
+
+  @Override
+  public void onNews(long timeNs, int symbol, BookNews kind, long price, long size) {
+    if (wholeBooks && news.contains(kind)) {
+      add(timeNs, symbol, kind.firstWord(symbol, price), (double) size);
+    }
+  }
+
+  private void add(long timeNs, int symbol, long firstWord, double size) {
     if (unwanted.get(symbol)) {
       return;
     }
@@ -88,7 +113,7 @@ final class Recording implements TickSink {
     sizes.see(size);
     if (dueNs < durationNs) {
       tickCounts[symbol]++;
-      spool.add(dueNs, Ticks.firstWord(kind, symbol, price), size);
+      spool.add(dueNs, firstWord, size);
     }
   }
 
@@ -118,6 +143,9 @@ final class Recording implements TickSink {
               .formatted(
                   Row.quote(symbol),
                   String.join(", ", names.stream().limit(SYMBOLS_SHOWN).toList())));
+    }
+    if (!wholeBooks && !news.isEmpty()) {
+      notes.add("Only an ITCH file gives depth and trading status, so both stay unknown.");
     }
     spool.finish();
     sizes.settle(notes::add);

@@ -1,5 +1,6 @@
 package dev.twinlane.admin.audit;
 
+import dev.twinlane.wire.BookNews;
 import dev.twinlane.api.Reason;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.MalformedException;
@@ -91,10 +92,14 @@ public final class EntryView {
     long second = buffer.getLong(Ticks.at(run, index) + Long.BYTES);
     MalformedException.check(Ticks.hasKnownKind(first), "a tick has an unknown kind");
     values.put("time", time(Ticks.baseTimeNs(buffer, run) + Ticks.timeOffsetNs(second)));
-    values.put("kind", Spelling.word(Ticks.kind(first)));
+    values.put("kind", Spelling.word(BookNews.is(first) ? BookNews.of(first) : Ticks.kind(first)));
     values.put("symbol", symbols.apply(Ticks.symbol(first)));
-    values.put("size", Ticks.size(second));
-    values.put("price", Spelling.price(Ticks.price(first)));
+    if (BookNews.is(first) && BookNews.of(first) == BookNews.STATUS) {
+      values.put("status", Spelling.word(BookNews.status(first)));
+    } else {
+      values.put("size", Ticks.size(second));
+      values.put("price", Spelling.price(Ticks.price(first)));
+    }
   }
 
   private void putReport(Map<String, Object> values, DirectBuffer buffer, int body, int length) {

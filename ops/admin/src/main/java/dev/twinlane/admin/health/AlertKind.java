@@ -37,6 +37,7 @@ public enum AlertKind {
   LOGIN_DOWN(Severity.WARNING, 5, "Check the venue, and the way to it from both sites."),
   FEED_LINE_SILENT(Severity.WARNING, 2, "Check the way from the feed to that site."),
   FEED_BEHIND(Severity.WARNING, 2, "Check the re-request server, and the link between the sites."),
+  FEED_TIME_WRONG(Severity.CRITICAL, 0, "Check the feed's zone, and the log nodes' clocks."),
   FEED_BOOKS_PARTIAL(Severity.WARNING, 0, "Decide whether strategies may trade on such quotes."),
   REPORTS_UNLOGGED(
       Severity.WARNING, 0, "Mend the lane that has no leader, is halted or is behind."),

@@ -1,5 +1,6 @@
 package dev.twinlane.admin.health;
 
+import java.util.concurrent.TimeUnit;
 import dev.twinlane.feed.FeedControl;
 import dev.twinlane.io.Names;
 import java.util.ArrayList;
@@ -30,6 +31,16 @@ final class FeedAlerts {
                     node,
                     "it waits for message %d, and is %d behind"
                         .formatted(handler.nextMessage(), handler.missing())));
+          }
+          if (handler.timeErrorNs() != 0) {
+            alerts.add(
+                Alert.of(
+                    AlertKind.FEED_TIME_WRONG,
+                    node,
+                    "its messages' times are %d s %s the venue's clock, so it gives no ticks"
+                        .formatted(
+                            TimeUnit.NANOSECONDS.toSeconds(Math.abs(handler.timeErrorNs())),
+                            handler.timeErrorNs() > 0 ? "ahead of" : "behind")));
           }
           if (!handler.wholeBooks() && handler.marketOpen()) {
             alerts.add(

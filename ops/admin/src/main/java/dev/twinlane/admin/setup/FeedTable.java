@@ -1,5 +1,6 @@
 package dev.twinlane.admin.setup;
 
+import java.util.Set;
 import dev.twinlane.admin.toml.Section;
 import dev.twinlane.feed.FeedSettings;
 import dev.twinlane.gateway.FixSettings;
@@ -28,14 +29,21 @@ final class FeedTable {
     }
     top.require(
         !venues.isEmpty(), "feed", "a [feed] needs a [venues.NAME], whose symbols it follows");
-    Section table = top.table("feed").allow("kind", "zone", "north", "south");
+    Section table = top.table("feed").allow("kind", "zone", "depth", "north", "south");
     table.choice("kind", List.of("moldudp64"));
     ZoneId zone = table.has("zone") ? SessionTable.zone(table) : USUAL_ZONE;
     List<String> symbols = venues.get(0).symbols().stream().map(Instrument::name).toList();
     FeedSettings.Access north = access(table, Site.NORTH);
     FeedSettings.Access south = access(table, Site.SOUTH);
+    List<String> named = table.has("depth") ? table.texts("depth") : List.of();
+    List<String> depth = named.equals(List.of("*")) ? symbols : named;
+    Set<String> listed = Set.copyOf(symbols);
+    for (String symbol : depth) {
+      table.require(
+          listed.contains(symbol), "depth", Section.quote(symbol) + " is not among the symbols");
+    }
     Section venue = top.table("venues").table(venues.get(0).name());
-    return List.of(venue.at("symbols", () -> new FeedSettings(zone, symbols, north, south)));
+    return List.of(venue.at("symbols", () -> new FeedSettings(zone, symbols, depth, north, south)));
   }
 
   private static FeedSettings.Access access(Section feed, Site site) {

@@ -1,5 +1,6 @@
 package dev.twinlane.cli.author;
 
+import java.nio.file.Files;
 import dev.twinlane.admin.fleet.Limit;
 import dev.twinlane.api.DataSet;
 import dev.twinlane.api.Prices;
@@ -190,34 +191,22 @@ public final class BacktestCommand implements Callable<Integer> {
     }
 
     long startNs = System.nanoTime();
-    RecordedMarket market =
-        MarketFile.read(
-            dataFile,
-            new FileOptions(
-                columns, timeFormat, timeZone, decimalMark, priceScale, sizeScale, symbols));
+    FileOptions options =
+        new FileOptions(columns, timeFormat, timeZone, decimalMark, priceScale, sizeScale, symbols);
+    RecordedMarket market = MarketFile.read(dataFile, options);
+    Replica replica = start(code, market, limits, data);
+    if (!replica.wantedNews().isEmpty()) {
+      // Only a strategy that has its symbols can say what else it wants.
+      if (!Files.isRegularFile(dataFile)) {
+        throw new BadInputException(
+            dataFile + " must be a file, since depth and trading status take a second reading");
+      }
+      market = MarketFile.read(dataFile, options, replica.wantedNews());
+      replica = start(load(Uploads.readJar(jarFile)), market, limits, data);
+    }
     long readNs = System.nanoTime();
     market.notes().forEach(out::println);
-    Deployment deployment =
-        Limit.complete(
-                limits,
-                Limit.apply(
-                    limits,
-                    LocalLane.deployment(
-                        code.getClass().getName(),
-                        terms.parameters,
-                        inNamedOrder(market),
-                        Limit.USUAL_STATE_MB << 20,
-                        Deployment.Limits.DEFAULTS)))
-            .with(
-                draft ->
-                    draft.describeSymbols(
-                        symbol -> Optional.of(instrument(market.symbols().get(symbol)))));
-    Replica replica = Replica.start(deployment, 1, code, data);
-    if (!replica.fault().isEmpty()) {
-      throw new BadInputException(deployment.className() + " does not start: " + replica.fault());
-    }
-    replica.checkParameters();
-    printSymbols(market, deployment.symbols());
+    printSymbols(market, replica.deployment().symbols());
     Backtest.run(
             market,
             replica,
@@ -239,6 +228,30 @@ public final class BacktestCommand implements Callable<Integer> {
         runSeconds,
         (double) market.tickCount() / runSeconds);
     return 0;
+  }
+
+  private Replica start(Strategy code, RecordedMarket market, Map<String, Long> limits, Map<String, DataSet> data) {
+    Deployment deployment =
+        Limit.complete(
+                limits,
+                Limit.apply(
+                    limits,
+                    LocalLane.deployment(
+                        code.getClass().getName(),
+                        terms.parameters,
+                        inNamedOrder(market),
+                        Limit.USUAL_STATE_MB << 20,
+                        Deployment.Limits.DEFAULTS)))
+            .with(
+                draft ->
+                    draft.describeSymbols(
+                        symbol -> Optional.of(instrument(market.symbols().get(symbol)))));
+    Replica replica = Replica.start(deployment, 1, code, data);
+    if (!replica.fault().isEmpty()) {
+      throw new BadInputException(deployment.className() + " does not start: " + replica.fault());
+    }
+    replica.checkParameters();
+    return replica;
   }
 
   private List<SignalFile.Timed> signals(RecordedMarket market, Replica replica) {

@@ -1,5 +1,6 @@
 package dev.twinlane.feed.book;
 
+import dev.twinlane.wire.BookNews;
 import dev.twinlane.api.Side;
 import dev.twinlane.api.TickKind;
 import dev.twinlane.io.MalformedException;
@@ -9,8 +10,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Rebuilds each symbol's order book from its events, and turns changes at the top to ticks. */
+/**
+ * Rebuilds each symbol's order book from its events, and turns changes at the top to ticks.
+ */
 public final class Books {
+  /** The most ticks of one symbol in {@link #startOver}. */
+  public static final int TICKS_TO_START_OVER = 3;
+
+  private static final long REPEAT_NS = 2_000_000_000;
+
   /** One symbol's two sides. */
   public record Book(TopOfBook top, Ladder bids, Ladder asks) {
     public int symbol() {
@@ -29,8 +37,10 @@ public final class Books {
   /** By the ladders' numbers. */
   private final List<TopOfBook> tops = new ArrayList<>();
 
+  private final List<Book> listed = new ArrayList<>();
   private final LiveOrders orders = new LiveOrders();
   private long timeNs;
+  private long nextTurnNs = Long.MAX_VALUE;
 
   public Books(TickSink sink) {
     this.sink = sink;
@@ -45,10 +55,47 @@ public final class Books {
     return !books.isEmpty();
   }
 
+  /**
+   * Has the symbols take turns to repeat their status and levels. The turns follow from the events'
+   * times alone.
+   */
+  public void repeatForLateReaders() {
+    nextTurnNs = 0;
+  }
+
   /** Sets the time of the events that follow. */
   public void advanceTo(long newTimeNs) {
     MalformedException.check(newTimeNs >= timeNs, "the time goes backwards");
+    long formerNs = timeNs;
     timeNs = newTimeNs;
+    if (timeNs >= nextTurnNs && !listed.isEmpty()) {
+      long turnNs = REPEAT_NS / listed.size();
+      long last = timeNs / turnNs;
+      for (long turn = Math.max(formerNs / turnNs, last - listed.size()); turn < last; turn++) {
+        repeat(listed.get((int) (turn % listed.size())));
+      }
+      nextTurnNs = (last + 1) * turnNs;
+    }
+  }
+
+  /** Replaces whatever a reader has from other books. */
+  public void startOver() {
+    for (Book book : listed) {
+      if (book.bids.shown != null) {
+        sink.onNews(timeNs, book.symbol(), BookNews.LEVELS_VOID, 0, 0);
+      }
+      book.top.repeatQuotes(timeNs);
+    }
+  }
+
+  private void repeat(Book book) {
+    if (book.bids.shown != null && book.asks.shown != null) {
+      sink.onNews(timeNs, book.symbol(), BookNews.LEVELS_BEGIN, 0, 0);
+      book.bids.shown.repeat(timeNs);
+      book.asks.shown.repeat(timeNs);
+      sink.onNews(timeNs, book.symbol(), BookNews.LEVELS_END, 0, 0);
+    }
+    book.top.tellStatus(timeNs);
   }
 
   public Book book(String symbol) {
@@ -57,11 +104,17 @@ public final class Books {
 
   private Book newBook(int symbol) {
     TopOfBook top = new TopOfBook(symbol, sink);
-    return new Book(top, newLadder(top, TickKind.BID), newLadder(top, TickKind.ASK));
+    Book book = new Book(top, newLadder(top, TickKind.BID), newLadder(top, TickKind.ASK));
+    if (symbol != TickSink.UNLISTED) {
+      listed.add(book);
+      repeat(book);
+    }
+    return book;
   }
 
   private Ladder newLadder(TopOfBook top, TickKind kind) {
     Ladder ladder = new Ladder(top.symbol, kind, ladders.size());
+    ladder.shown = sink.wantsDepth(top.symbol) ? new ShownLevels(ladder, sink) : null;
     tops.add(top);
     ladders.add(ladder);
     return ladder;
@@ -190,6 +243,9 @@ public final class Books {
   }
 
   private void publish(Ladder ladder) {
+    if (ladder.shown != null) {
+      ladder.shown.update(timeNs);
+    }
     tops.get(ladder.number)
         .set(timeNs, ladder.kind, ladder.bestPrice(), (double) ladder.bestSize());
   }

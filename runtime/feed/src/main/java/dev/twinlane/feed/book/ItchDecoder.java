@@ -31,6 +31,7 @@ public final class ItchDecoder {
     this.books = books;
     this.skipsHalts = skipsHalts;
     this.clock = clock;
+    books.sink().onWholeBooks();
   }
 
   /** Applies the message at {@code offset}, or throws {@link MalformedException}. */
@@ -100,7 +101,14 @@ public final class ItchDecoder {
   private void onTradingAction(long timeNs) {
     byte state = buffer.get(message + 19);
     MalformedException.check("HPQT".indexOf(state) >= 0, "the trading state is not H, P, Q or T");
-    book(11).top().setHalted(timeNs, TopOfBook.Halt.REGULATORY, state != 'T');
+    TopOfBook.Halt cause =
+        switch (state) {
+          case 'H' -> TopOfBook.Halt.REGULATORY;
+          case 'P' -> TopOfBook.Halt.VOLATILITY;
+          case 'Q' -> TopOfBook.Halt.AUCTION;
+          default -> null;
+        };
+    book(11).top().setTradingAction(timeNs, cause);
   }
 
   /** It names one of three markets, of which Q is Nasdaq itself. */

@@ -1,5 +1,6 @@
 package dev.twinlane.feed.book;
 
+import org.jspecify.annotations.Nullable;
 import dev.twinlane.api.TickKind;
 import java.util.Arrays;
 
@@ -14,6 +15,9 @@ public final class Ladder {
   final int symbol;
   final TickKind kind;
   final int number;
+
+  /** Null unless its depth is wanted. */
+  @Nullable ShownLevels shown;
 
   private final int sign;
 
@@ -65,6 +69,17 @@ public final class Ladder {
       bestKey = end == 0 ? 0 : levels[end - WIDTH];
       bestSize = end == 0 ? 0 : levels[end - 1];
       end = Math.max(0, end - WIDTH);
+    }
+  }
+
+  /** Fills an array with the best levels' prices and sizes in turn, and then with zeros. */
+  void copyBest(long[] into) {
+    catchUp();
+    into[0] = bestPrice();
+    into[1] = bestSize;
+    for (int at = WIDTH; at < into.length; at += WIDTH) {
+      into[at] = at > end ? 0 : sign * levels[end - at];
+      into[at + 1] = at > end ? 0 : levels[end - at + 1];
     }
   }
 

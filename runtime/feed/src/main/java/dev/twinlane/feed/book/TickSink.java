@@ -1,5 +1,6 @@
 package dev.twinlane.feed.book;
 
+import dev.twinlane.wire.BookNews;
 import dev.twinlane.api.TickKind;
 
 /** Receives the ticks of a file or a feed, in order of time. */
@@ -17,6 +18,17 @@ public interface TickSink {
   default boolean wants(int symbol) {
     return true;
   }
+
+  /** Notes that the source has all of a day's orders, so that its price levels are true. */
+  default void onWholeBooks() {}
+
+  /** Returns whether it wants a symbol's price levels. */
+  default boolean wantsDepth(int symbol) {
+    return false;
+  }
+
+  /** Takes a price level or a trading status. */
+  default void onNews(long timeNs, int symbol, BookNews kind, long price, long size) {}
 
   /** Notes that from {@code timeNs} on, nobody stands behind the quotes given so far. */
   default void onQuotesLapsed(long timeNs) {}

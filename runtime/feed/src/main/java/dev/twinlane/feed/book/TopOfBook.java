@@ -1,5 +1,8 @@
 package dev.twinlane.feed.book;
 
+import dev.twinlane.wire.BookNews;
+import dev.twinlane.api.TradingStatus;
+import org.jspecify.annotations.Nullable;
 import dev.twinlane.api.TickKind;
 
 /** One symbol's best bid and ask. It gives a tick for each change that a trader could act on. */
@@ -7,7 +10,9 @@ public final class TopOfBook {
   /** Why trading has stopped. Each cause is lifted separately. */
   public enum Halt {
     REGULATORY,
-    OPERATIONAL
+    OPERATIONAL,
+    VOLATILITY,
+    AUCTION
   }
 
   public final int symbol;
@@ -45,10 +50,41 @@ public final class TopOfBook {
 
   /** Nobody can trade on a halted symbol's quotes, so both sides show as empty until it resumes. */
   public void setHalted(long timeNs, Halt cause, boolean halted) {
-    int bit = 1 << cause.ordinal();
-    halts = halted ? halts | bit : halts & ~bit;
+    setHalts(timeNs, halted ? halts | bit(cause) : halts & ~bit(cause));
+  }
+
+  /** Ends every halt but an operational one, and begins another unless {@code cause} is null. */
+  void setTradingAction(long timeNs, @Nullable Halt cause) {
+    setHalts(timeNs, (halts & bit(Halt.OPERATIONAL)) | (cause == null ? 0 : bit(cause)));
+  }
+
+  private void setHalts(long timeNs, int causes) {
+    halts = causes;
+    tellStatus(timeNs);
     show(timeNs, bid);
     show(timeNs, ask);
+  }
+
+  void tellStatus(long timeNs) {
+    TradingStatus status = TradingStatus.HALTED;
+    if (halts == 0) {
+      status = TradingStatus.TRADING;
+    } else if (halts == bit(Halt.VOLATILITY)) {
+      status = TradingStatus.PAUSED;
+    } else if (halts == bit(Halt.AUCTION)) {
+      status = TradingStatus.QUOTATION_ONLY;
+    }
+    sink.onNews(timeNs, symbol, BookNews.STATUS, status.ordinal(), 0);
+  }
+
+  /** Gives both sides again, even if they are empty. */
+  void repeatQuotes(long timeNs) {
+    sink.onTick(timeNs, symbol, bid.kind, bid.shownPrice, bid.shownSize);
+    sink.onTick(timeNs, symbol, ask.kind, ask.shownPrice, ask.shownSize);
+  }
+
+  private static int bit(Halt cause) {
+    return 1 << cause.ordinal();
   }
 
   public boolean isEmpty() {

@@ -1,0 +1,55 @@
+package dev.twinlane.feed.book;
+
+import dev.twinlane.api.Depth;
+import dev.twinlane.api.TickKind;
+import dev.twinlane.wire.BookNews;
+
+/** The best levels of a ladder as they were last told. It tells each change to them. */
+final class ShownLevels {
+  private final Ladder ladder;
+  private final TickSink sink;
+  private final BookNews kind;
+
+  // Prices and sizes in turn, the best first, and zeros past the last.
+  private long[] shown = new long[2 * Depth.LEVELS];
+  private long[] next = new long[2 * Depth.LEVELS];
+
+  ShownLevels(Ladder ladder, TickSink sink) {
+    this.ladder = ladder;
+    this.sink = sink;
+    kind = ladder.kind == TickKind.BID ? BookNews.BID_LEVEL : BookNews.ASK_LEVEL;
+  }
+
+  /** Levels leave before others come, so that a reader never holds too many. */
+  void update(long timeNs) {
+    ladder.copyBest(next);
+    for (int at = 0; at < shown.length && shown[at] != 0; at += 2) {
+      if (sizeAt(next, shown[at]) == 0) {
+        sink.onNews(timeNs, ladder.symbol, kind, shown[at], 0);
+      }
+    }
+    for (int at = 0; at < next.length && next[at] != 0; at += 2) {
+      if (sizeAt(shown, next[at]) != next[at + 1]) {
+        sink.onNews(timeNs, ladder.symbol, kind, next[at], next[at + 1]);
+      }
+    }
+    long[] spare = shown;
+    shown = next;
+    next = spare;
+  }
+
+  void repeat(long timeNs) {
+    for (int at = 0; at < shown.length && shown[at] != 0; at += 2) {
+      sink.onNews(timeNs, ladder.symbol, kind, shown[at], shown[at + 1]);
+    }
+  }
+
+  private static long sizeAt(long[] levels, long price) {
+    for (int at = 0; at < levels.length; at += 2) {
+      if (levels[at] == price) {
+        return levels[at + 1];
+      }
+    }
+    return 0;
+  }
+}

@@ -1,0 +1,104 @@
+package dev.twinlane.backtest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.api.Context;
+import dev.twinlane.api.Depth;
+import dev.twinlane.api.Setup;
+import dev.twinlane.api.Side;
+import dev.twinlane.api.Strategy;
+import dev.twinlane.api.Tick;
+import dev.twinlane.api.TradingStatus;
+import dev.twinlane.engine.LocalLane;
+import dev.twinlane.engine.Replica;
+import dev.twinlane.feed.book.ItchWriter;
+import dev.twinlane.market.FileOptions;
+import dev.twinlane.market.MarketFile;
+import dev.twinlane.wire.Deployment;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ItchDepthTest {
+  private static final int MIDDLE = 1000;
+
+  @TempDir Path directory;
+
+  private static final class Reader implements Strategy {
+    private Depth depth;
+
+    @Override
+    public void declare(Setup setup) {
+      depth = setup.depth();
+      setup.tradingStatuses();
+    }
+
+    @Override
+    public void onTrade(Context context, Tick trade) {
+      for (Side side : Side.values()) {
+        String text = "";
+        for (int level = 0; level < depth.levels(0, side); level++) {
+          text += depth.price(0, side, level) + "=" + depth.size(0, side, level) + "/";
+        }
+        context.log(side.name() + text);
+      }
+    }
+
+    @Override
+    public void onStatus(Context context, int symbol, TradingStatus status) {
+      context.log(status.name());
+    }
+  }
+
+  @Test
+  void aStrategySeesTheBestLevelsOfAPlainBookAndEveryStatus() throws IOException {
+    ItchWriter writer = new ItchWriter();
+    List<String> expected = new ArrayList<>(List.of("TRADING"));
+    SplittableRandom random = new SplittableRandom(1);
+    TreeMap<Integer, Integer> sizes = new TreeMap<>();
+    int[] prices = new int[80];
+    for (int step = 0; step < 3000; step++) {
+      int id = random.nextInt(1, prices.length);
+      if (prices[id] == 0) {
+        prices[id] = MIDDLE + (id % 2 == 0 ? -1 : 1) * random.nextInt(1, 16);
+        writer.add(id, id % 2 == 0 ? 'B' : 'S', id, "AAA", prices[id]);
+        sizes.merge(prices[id], id, Integer::sum);
+      } else {
+        writer.delete(id);
+        sizes.compute(prices[id], (price, size) -> size == id ? null : size - id);
+        prices[id] = 0;
+      }
+      writer.hiddenTrade(1, "AAA", MIDDLE).timeNs += 1000;
+      expected.add("BUY" + best(sizes.headMap(MIDDLE, false).descendingMap()));
+      expected.add("SELL" + best(sizes.tailMap(MIDDLE)));
+    }
+    "HQTP".chars().forEach(state -> writer.tradingAction("AAA", (char) state));
+    expected.addAll(List.of("HALTED", "QUOTATION_ONLY", "TRADING", "PAUSED"));
+    Path file = Files.write(directory.resolve("day.itch"), writer.bytes());
+    Deployment deployment =
+        LocalLane.deployment("Reader", Map.of(), new int[] {0}, 1024, Deployment.Limits.DEFAULTS);
+    Replica replica = Replica.start(deployment, 1, new Reader(), Map.of());
+
+    Backtest.run(
+        MarketFile.read(file, FileOptions.NONE, replica.wantedNews()), replica, 1000, directory);
+
+    assertThat(Files.readAllLines(directory.resolve("log.csv")).stream().skip(1))
+        .map(line -> line.substring(line.indexOf(',') + 1))
+        .isEqualTo(expected);
+  }
+
+  private static String best(Map<Integer, Integer> side) {
+    return side.entrySet().stream()
+        .limit(Depth.LEVELS)
+        .map(level -> level + "/")
+        .collect(Collectors.joining());
+  }
+}
