@@ -38,7 +38,8 @@ final class BookWatch {
 
   Depth declareDepth(Setup setup) {
     levels =
-        new PriceLevels(setup.array("#depth", (long) setup.symbolCount() * PriceLevels.SYMBOL_WORDS));
+        new PriceLevels(
+            setup.array("#depth", (long) setup.symbolCount() * PriceLevels.SYMBOL_WORDS));
     return levels;
   }
 

@@ -1,7 +1,7 @@
 package dev.twinlane.engine;
 
-import dev.twinlane.wire.BookNews;
 import dev.twinlane.api.TickKind;
+import dev.twinlane.wire.BookNews;
 import dev.twinlane.wire.Ticks;
 
 /** The ticks that a ration keeps back: the latest of each symbol and kind. It is all replicated. */

@@ -202,7 +202,7 @@ public final class Ledger {
     for (int symbol = 0; symbol < common; symbol++) {
       if (fields.follows(Rule.MISSED_TICKS_SPOIL_PRICES) && !other.isSubscribed(symbol)) {
         prices.noteMissedTicks(symbol);
-books.forget(symbol);
+        books.forget(symbol);
       }
     }
   }
@@ -213,7 +213,7 @@ books.forget(symbol);
         symbol < subscription.symbolCount() && fields.follows(Rule.MISSED_TICKS_SPOIL_PRICES);
         symbol++) {
       prices.noteMissedTicks(symbol);
-books.forget(symbol);
+      books.forget(symbol);
     }
   }
 

@@ -97,7 +97,9 @@ final class PriceLevels implements Depth {
     if (level < 0) {
       throw new IndexOutOfBoundsException(level);
     }
-    return isKnown(symbol) && level < LEVELS ? words.get(first(symbol, side) + 2L * level + part) : 0;
+    return isKnown(symbol) && level < LEVELS
+        ? words.get(first(symbol, side) + 2L * level + part)
+        : 0;
   }
 
   private static long first(int symbol, Side side) {

@@ -1,7 +1,5 @@
 package dev.twinlane.engine;
 
-import dev.twinlane.wire.BookNews;
-import java.util.Set;
 import dev.twinlane.api.DataSet;
 import dev.twinlane.api.Strategy;
 import dev.twinlane.engine.artifact.Artifacts;
@@ -21,6 +19,7 @@ import dev.twinlane.io.Versions;
 import dev.twinlane.state.Memory;
 import dev.twinlane.state.snapshot.Stateful;
 import dev.twinlane.state.snapshot.StoredSnapshot;
+import dev.twinlane.wire.BookNews;
 import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
@@ -31,6 +30,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;

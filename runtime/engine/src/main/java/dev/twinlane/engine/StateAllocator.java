@@ -1,12 +1,12 @@
 package dev.twinlane.engine;
 
-import dev.twinlane.api.Depth;
-import dev.twinlane.api.TradingStatuses;
 import dev.twinlane.api.DataSet;
+import dev.twinlane.api.Depth;
 import dev.twinlane.api.Gauge;
 import dev.twinlane.api.LongArray;
 import dev.twinlane.api.Setup;
 import dev.twinlane.api.StateShape;
+import dev.twinlane.api.TradingStatuses;
 import dev.twinlane.engine.insight.Gauges;
 import dev.twinlane.engine.sandbox.BudgetExceeded;
 import dev.twinlane.state.Memory;

@@ -20,7 +20,8 @@ public sealed interface FeedControl {
    * @param behind whether it has lacked one for longer than a repair takes
    * @param wholeBooks whether the books have had every message of the session
    * @param strayPackets those that were malformed or of another session
-   * @param timeErrorNs how far its messages' times are ahead of the venue's clock, or 0 if they are credible
+   * @param timeErrorNs how far its messages' times are ahead of the venue's clock, or 0 if they are
+   *     credible
    */
   @Tag(2)
   record Status(

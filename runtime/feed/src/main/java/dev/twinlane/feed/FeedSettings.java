@@ -1,7 +1,5 @@
 package dev.twinlane.feed;
 
-import java.util.Set;
-import java.util.HashSet;
 import dev.twinlane.feed.book.ItchDecoder;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Datagrams;
@@ -17,7 +15,8 @@ import java.util.Objects;
  * @param symbols the venue's, by number
  * @param depth those whose price levels are given
  */
-public record FeedSettings(ZoneId timeZone, List<String> symbols, List<String> depth, Access north, Access south) {
+public record FeedSettings(
+    ZoneId timeZone, List<String> symbols, List<String> depth, Access north, Access south) {
   /**
    * How one site gets the feed.
    *

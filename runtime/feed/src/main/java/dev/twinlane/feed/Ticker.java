@@ -1,7 +1,5 @@
 package dev.twinlane.feed;
 
-import java.util.BitSet;
-import dev.twinlane.wire.BookNews;
 import dev.twinlane.api.TickKind;
 import dev.twinlane.feed.book.Books;
 import dev.twinlane.feed.book.ItchDecoder;
@@ -9,10 +7,12 @@ import dev.twinlane.feed.book.TickSink;
 import dev.twinlane.feed.mold.MoldReceiver;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.MalformedException;
+import dev.twinlane.wire.BookNews;
 import dev.twinlane.wire.Ticks;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;

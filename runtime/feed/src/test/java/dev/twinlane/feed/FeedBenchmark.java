@@ -28,7 +28,8 @@ public final class FeedBenchmark implements Link {
         IntStream.range(0, Integer.parseInt(args[0])).mapToObj(i -> "S" + i).toList();
     List<DirectBuffer> packets =
         packets(new OrderFlow(System.nanoTime(), symbols, Integer.parseInt(args[1])));
-    FeedSettings settings = new FeedSettings(ZoneOffset.UTC, symbols, List.of(), Rig.ACCESS, Rig.ACCESS);
+    FeedSettings settings =
+        new FeedSettings(ZoneOffset.UTC, symbols, List.of(), Rig.ACCESS, Rig.ACCESS);
     World world = new World(1);
     world.start(
         "north.log/0",
@@ -60,7 +61,9 @@ public final class FeedBenchmark implements Link {
   private void time(Environment environment, FeedSettings settings, List<DirectBuffer> packets) {
     Tape tape = new Tape(2 * FeedHandler.KEPT_MESSAGES);
     MoldReceiver receiver =
-        new MoldReceiver(FeedHandler.KEPT_MESSAGES, new Ticker(environment, settings, tape, new VenueDays(environment, "exchange")));
+        new MoldReceiver(
+            FeedHandler.KEPT_MESSAGES,
+            new Ticker(environment, settings, tape, new VenueDays(environment, "exchange")));
     receiver.moveTo(SESSION, 1);
     long next = 0;
     long ticks = 0;

@@ -3,16 +3,11 @@ package dev.twinlane.feed;
 import static dev.twinlane.io.Site.NORTH;
 import static dev.twinlane.io.Site.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
-
-import dev.twinlane.wire.BookNews;
-import dev.twinlane.api.TradingStatus;
-import dev.twinlane.api.Depth;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.within;
+
+import dev.twinlane.api.Depth;
 import dev.twinlane.api.TickKind;
+import dev.twinlane.api.TradingStatus;
 import dev.twinlane.fakes.Observer;
 import dev.twinlane.feed.book.Books;
 import dev.twinlane.feed.book.ItchDecoder;
@@ -21,17 +16,22 @@ import dev.twinlane.feed.mold.MoldPacket;
 import dev.twinlane.feed.mold.RecentMessages;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
+import dev.twinlane.wire.BookNews;
 import dev.twinlane.wire.Sequences;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FeedHandlerTest {
   private Rig rig = opened(1);

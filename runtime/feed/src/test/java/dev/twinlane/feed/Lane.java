@@ -2,7 +2,6 @@ package dev.twinlane.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.twinlane.wire.BookNews;
 import dev.twinlane.api.TickKind;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.Codec;
@@ -10,6 +9,7 @@ import dev.twinlane.io.Dialer;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
+import dev.twinlane.wire.BookNews;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.StreamMessage;
 import dev.twinlane.wire.Ticks;
@@ -76,7 +76,8 @@ final class Lane implements Agent, LinkHandler {
         if (BookNews.is(first)) {
           news.put(
               next++,
-              new News(Ticks.symbol(first), BookNews.of(first), Ticks.price(first), Ticks.size(second)));
+              new News(
+                  Ticks.symbol(first), BookNews.of(first), Ticks.price(first), Ticks.size(second)));
           continue;
         }
         ticks.put(

@@ -56,7 +56,8 @@ final class Rig {
   Rig(long seed) {
     world = new World(seed);
     flow = new OrderFlow(seed, List.of("AAA", "OTHER", "BBB"), 60);
-    FeedSettings settings = new FeedSettings(ZoneOffset.UTC, List.of("AAA", "BBB"), List.of("AAA"), ACCESS, ACCESS);
+    FeedSettings settings =
+        new FeedSettings(ZoneOffset.UTC, List.of("AAA", "BBB"), List.of("AAA"), ACCESS, ACCESS);
     FakeEndpoint<Venue> exchange = world.start(Names.EXCHANGE, Venue::new);
     for (Site site : Site.values()) {
       String endpoint = TOPOLOGY.feedEndpoint(site);

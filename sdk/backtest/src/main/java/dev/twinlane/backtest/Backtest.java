@@ -1,6 +1,5 @@
 package dev.twinlane.backtest;
 
-import dev.twinlane.wire.BookNews;
 import dev.twinlane.engine.LocalLane;
 import dev.twinlane.engine.Replayer;
 import dev.twinlane.engine.Replica;
@@ -9,6 +8,7 @@ import dev.twinlane.io.BadInputException;
 import dev.twinlane.market.RecordedMarket;
 import dev.twinlane.market.SignalFile;
 import dev.twinlane.output.TableWriter;
+import dev.twinlane.wire.BookNews;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.Order;
@@ -137,8 +137,8 @@ public final class Backtest {
         lane.appendTick(nowNs, firstWord, size);
       }
       if (priced) {
- exchange.onTick(nowNs, firstWord, size);
-}
+        exchange.onTick(nowNs, firstWord, size);
+      }
       deliverReports();
     }
     close();

@@ -1,15 +1,14 @@
 package dev.twinlane.harness;
 
-import dev.twinlane.wire.BookNews;
-import dev.twinlane.api.TradingStatus;
-import dev.twinlane.api.Side;
 import dev.twinlane.api.DataSet;
 import dev.twinlane.api.OrderEvent.Request;
 import dev.twinlane.api.Prices;
 import dev.twinlane.api.Reason;
 import dev.twinlane.api.Setup;
+import dev.twinlane.api.Side;
 import dev.twinlane.api.Strategy;
 import dev.twinlane.api.TickKind;
+import dev.twinlane.api.TradingStatus;
 import dev.twinlane.engine.LocalLane;
 import dev.twinlane.engine.Replayer;
 import dev.twinlane.engine.Replica;
@@ -17,6 +16,7 @@ import dev.twinlane.engine.artifact.LoadedData;
 import dev.twinlane.engine.insight.StrategyLog;
 import dev.twinlane.engine.orders.Denials;
 import dev.twinlane.state.Memory;
+import dev.twinlane.wire.BookNews;
 import dev.twinlane.wire.CancelScope;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
@@ -102,7 +102,9 @@ public final class Harness implements AutoCloseable {
     return tick(TickKind.TRADE, symbol, price, size);
   }
 
-  /** Sets the total size at a price of the symbol's depth, or with 0 removes it. It fills nothing. */
+  /**
+   * Sets the total size at a price of the symbol's depth, or with 0 removes it. It fills nothing.
+   */
   public Harness level(String symbol, Side side, double price, long size) {
     BookNews kind = side == Side.BUY ? BookNews.BID_LEVEL : BookNews.ASK_LEVEL;
     long level = kind.firstWord(number(symbol), carried(price, size));

@@ -56,7 +56,7 @@ class BadEvidenceTest {
           exchange.csv | ,result | ,verdict | exchange.csv needs one column named result
           intents.csv | ,accepted | '' | intents.csv line 2: it has 12 cells, not 13
           intents.csv | ID102 | ID101 | intents.csv line 3: it repeats an intent
-          intents.csv | ,101,0, | ,101,256, | intents.csv line 2: its position or ordinal
+          intents.csv | ,101,0, | ,101,4096, | intents.csv line 2: its position or ordinal
           hashes.csv | twap | "twap | hashes.csv is not CSV
           positions.csv | south | north | positions.csv line 4: it repeats
           lanes.csv | 19000, | 19000,at all | the log could not be replayed at all

@@ -250,7 +250,7 @@ class ReplayTest {
     Report report = new Report();
     report.type = type;
     report.epoch = 2;
-    report.order.id = OrderIds.of(pairPosition, 0);
+    report.order.id = OrderIds.former(pairPosition, 0);
     report.order.rootId = report.order.id;
     report.order.quantity = 100;
     report.order.price = 50;

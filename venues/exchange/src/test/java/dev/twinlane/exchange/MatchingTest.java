@@ -181,8 +181,8 @@ class MatchingTest {
 
     rig.ask(new ExchangeControl.WriteCsv(), ExchangeControl.CsvWritten.class);
 
-    assertThat(lines(ExchangeControl.CSV_FILE).get(3)).contains(",0000z1000000000000nb,");
-    assertThat(lines(ExchangeControl.BOOK_FILE).get(1)).contains(",0000z1000000000000nb,");
+    assertThat(lines(ExchangeControl.CSV_FILE).get(3)).contains(",0000z10001NAOLcolLdL,");
+    assertThat(lines(ExchangeControl.BOOK_FILE).get(1)).contains(",0000z10001NAOLcolLdL,");
   }
 
   @Test
@@ -201,7 +201,7 @@ class MatchingTest {
     List<String> lines = lines(ExchangeControl.CSV_FILE);
     String name = "\"a,\"\"b\"\"\"";
     String terms =
-        ",order," + name + ",5,north,0001F1000000000000nb,12,3,new,XYZ,sell,10,99000,timer,1234,";
+        ",order," + name + ",5,north,0001F10001NAOLcolLdL,12,3,new,XYZ,sell,10,99000,timer,1234,";
     assertThat(rows).isEqualTo(4);
     assertThat(lines).hasSize(5);
     assertThat(lines.get(0))
@@ -214,7 +214,7 @@ class MatchingTest {
     assertThat(lines.get(2)).isEqualTo((reports.get(1).timeNs - openNs) + terms + "accepted");
     assertThat(lines.get(3)).endsWith(terms + "duplicate");
     assertThat(lines.get(4)).endsWith(",fence," + name + ",4,north,,,,,,,,,,,stale-epoch");
-    String change = "," + name + ",0001F1000000000000nb,XYZ,";
+    String change = "," + name + ",0001F10001NAOLcolLdL,XYZ,";
     assertThat(lines(ExchangeControl.BOOK_FILE))
         .containsExactly(
             "time_ns,strategy,order_id,symbol,bought,leaves",

@@ -1,11 +1,10 @@
 package dev.twinlane.market;
 
-import dev.twinlane.wire.BookNews;
-import java.util.Set;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import dev.twinlane.feed.book.Books;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.MalformedException;
+import dev.twinlane.wire.BookNews;
 import java.io.BufferedInputStream;
 import java.io.FileInputStream;
 import java.io.IOException;
@@ -18,6 +17,7 @@ import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import java.util.zip.ZipException;
@@ -55,7 +55,8 @@ public final class MarketFile {
     return read(file, options, speed, durationNs, Set.of());
   }
 
-  private static RecordedMarket read(Path file, FileOptions options, double speed, long durationNs, Set<BookNews> news) {
+  private static RecordedMarket read(
+      Path file, FileOptions options, double speed, long durationNs, Set<BookNews> news) {
     try {
       Recording recording = new Recording(options, speed, durationNs, news);
       Books books = new Books(recording);

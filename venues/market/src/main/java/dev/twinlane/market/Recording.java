@@ -1,9 +1,9 @@
 package dev.twinlane.market;
 
-import dev.twinlane.wire.BookNews;
 import dev.twinlane.api.TickKind;
 import dev.twinlane.feed.book.TickSink;
 import dev.twinlane.io.MalformedException;
+import dev.twinlane.wire.BookNews;
 import dev.twinlane.wire.Ticks;
 import java.time.Instant;
 import java.time.LocalDate;

@@ -1,9 +1,9 @@
 package dev.twinlane.admin.audit;
 
-import dev.twinlane.wire.BookNews;
 import dev.twinlane.api.Reason;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.MalformedException;
+import dev.twinlane.wire.BookNews;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;

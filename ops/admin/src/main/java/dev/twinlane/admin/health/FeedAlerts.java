@@ -1,11 +1,11 @@
 package dev.twinlane.admin.health;
 
-import java.util.concurrent.TimeUnit;
 import dev.twinlane.feed.FeedControl;
 import dev.twinlane.io.Names;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 
 /** The alerts of the feed handlers. A feed may be silent while the market is closed. */
 final class FeedAlerts {

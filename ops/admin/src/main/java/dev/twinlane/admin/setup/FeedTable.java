@@ -1,6 +1,5 @@
 package dev.twinlane.admin.setup;
 
-import java.util.Set;
 import dev.twinlane.admin.toml.Section;
 import dev.twinlane.feed.FeedSettings;
 import dev.twinlane.gateway.FixSettings;
@@ -11,6 +10,7 @@ import io.netty.util.NetUtil;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 

@@ -1,6 +1,5 @@
 package dev.twinlane.cli.author;
 
-import java.nio.file.Files;
 import dev.twinlane.admin.fleet.Limit;
 import dev.twinlane.api.DataSet;
 import dev.twinlane.api.Prices;
@@ -24,6 +23,7 @@ import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Instrument;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -230,7 +230,8 @@ public final class BacktestCommand implements Callable<Integer> {
     return 0;
   }
 
-  private Replica start(Strategy code, RecordedMarket market, Map<String, Long> limits, Map<String, DataSet> data) {
+  private Replica start(
+      Strategy code, RecordedMarket market, Map<String, Long> limits, Map<String, DataSet> data) {
     Deployment deployment =
         Limit.complete(
                 limits,

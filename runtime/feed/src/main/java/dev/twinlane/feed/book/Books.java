@@ -1,18 +1,16 @@
 package dev.twinlane.feed.book;
 
-import dev.twinlane.wire.BookNews;
 import dev.twinlane.api.Side;
 import dev.twinlane.api.TickKind;
 import dev.twinlane.io.MalformedException;
+import dev.twinlane.wire.BookNews;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/**
- * Rebuilds each symbol's order book from its events, and turns changes at the top to ticks.
- */
+/** Rebuilds each symbol's order book from its events, and turns changes at the top to ticks. */
 public final class Books {
   /** The most ticks of one symbol in {@link #startOver}. */
   public static final int TICKS_TO_START_OVER = 3;

@@ -1,8 +1,8 @@
 package dev.twinlane.feed.book;
 
-import org.jspecify.annotations.Nullable;
 import dev.twinlane.api.TickKind;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The price levels of one side of one symbol. Only the best is needed at once. Changes to the

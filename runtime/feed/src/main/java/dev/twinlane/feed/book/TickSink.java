@@ -1,7 +1,7 @@
 package dev.twinlane.feed.book;
 
-import dev.twinlane.wire.BookNews;
 import dev.twinlane.api.TickKind;
+import dev.twinlane.wire.BookNews;
 
 /** Receives the ticks of a file or a feed, in order of time. */
 public interface TickSink {

@@ -1,9 +1,9 @@
 package dev.twinlane.feed.book;
 
-import dev.twinlane.wire.BookNews;
-import dev.twinlane.api.TradingStatus;
-import org.jspecify.annotations.Nullable;
 import dev.twinlane.api.TickKind;
+import dev.twinlane.api.TradingStatus;
+import dev.twinlane.wire.BookNews;
+import org.jspecify.annotations.Nullable;
 
 /** One symbol's best bid and ask. It gives a tick for each change that a trader could act on. */
 public final class TopOfBook {

@@ -5,6 +5,7 @@ import dev.twinlane.io.Link;
 import dev.twinlane.node.link.Streaming;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Order;
+import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Records;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Ticks;
@@ -12,6 +13,7 @@ import org.agrona.ExpandableArrayBuffer;
 
 /** A committed log that a test writes record by record. Each {@code add} returns the position. */
 final class ScriptedLog {
+  private boolean hasRules;
   private final ExpandableArrayBuffer chunk = new ExpandableArrayBuffer();
   private int length = Streaming.CHUNK_HEADER_BYTES;
   private long lastPosition;
@@ -20,7 +22,13 @@ final class ScriptedLog {
     return lastPosition;
   }
 
+  /** Returns the ID of the first intent that the latest entry, at a position, causes. */
+  long firstIdAt(long position) {
+    return hasRules ? OrderIds.of(position, 0) : OrderIds.former(position, 0);
+  }
+
   long add(Entry entry) {
+    hasRules |= entry instanceof Entry.Rules;
     return finish(Entry.CODEC.encode(entry, chunk, Records.body(length)));
   }
 

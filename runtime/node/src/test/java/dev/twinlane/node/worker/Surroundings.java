@@ -33,7 +33,6 @@ import dev.twinlane.node.link.Streaming;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Order;
-import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Submission;
@@ -176,7 +175,7 @@ final class Surroundings {
     long timeNs = world.nowNs() + exchangeAheadNs - ageMs * World.MILLISECOND_NS;
     long position = log.addTick(timeNs, price);
     publish();
-    return OrderIds.of(position, 0);
+    return log.firstIdAt(position);
   }
 
   /** Has the exchange answer a fence directly. */
