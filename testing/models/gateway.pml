@@ -6,7 +6,13 @@
 #define NI 2
 #endif
 #ifndef NL
-#define NL 1              /* 2 adds a spare login, or a second venue */
+#define NL 1              /* 2 adds a spare login, or with FAR a second venue */
+#endif
+#ifndef FAR
+#define FAR 0             /* bit i set: intent i is for a second venue, which has login 1 */
+#endif
+#ifndef LEG
+#define LEG 0             /* 1: intent 2 is a later leg of intent 1 */
 #endif
 #ifndef NT
 #define NT 2              /* connections beyond each login's first */
@@ -26,8 +32,8 @@
 mtype = { Fencing, Waiting, Live, Dead, Dialing, Heard, Filling, Filled, Echoed, Trading };
 
 /* The lane, which reads each report at once. takeover.pml covers replicas that lag. */
-byte outbox = ALL, high, cancelled, booked, decided;
-byte inherited, taken;    /* what the emitter was told with its FENCED: the intents without an outcome, and the highest taken */
+byte outbox = ALL, concluded, cancelled, booked, decided;
+byte inherited, taken;    /* what the emitter was told with its FENCED: the intents without an outcome, and all that were taken */
 mtype emitter = Live;
 byte queue, oldQueue;     /* sent under the fenced epoch and not yet numbered; the same under older epochs */
 
@@ -46,28 +52,32 @@ bool broken[NL];                    /* the current connection has failed, so ano
 
 /* The venue. */
 byte expected[NL] = 2, matching[NL], stored[NL], store[NL * NI];
-byte has, last, filled, rejected;
+byte has, filled, rejected;
 bool venueFailed;
 
 byte faults, refused, refusing;     /* refusing: rejections by the gateway that wait for earlier answers */
 hidden byte a, n, m, x;
 
 #define LOWEST(s) (((s) & 2) -> 1 : (((s) & 4) -> 2 : 3))
-#define HIGHEST(s) (((s) & 8) -> 3 : (((s) & 4) -> 2 : (((s) & 2) -> 1 : 0)))
+#define AT(l) (FAR -> ((l) -> FAR : ALL & ~FAR) : ALL)      /* the intents of a login's venue */
+#define WITH(i) AT(FAR & B(i))
+#define LATER(i) (WITH(i) & ~(B(i + 1) - 1))
+#define LEGS(i) ((LEG && i == 1) -> B(1) | B(2) : B(i))
+#define EXPIRES(i) (!(MUST & B(i)) && !(LEG && i == 2))
 #define TODO (outbox & ~(B(decided + 1) - 1))
 #define NEXT LOWEST(TODO)
-#define HEAD LOWEST(queue)
+#define HEAD(l) LOWEST(queue & AT(l))
 #define UNANSWERED (unanswered[0] | unanswered[NL - 1])
 #define IS_CURRENT(c) (current[login[c]] == c)
 #define CHECK(name, cond) if :: !(cond) -> printf(name); assert(false) :: else fi
 
 inline cancel(i) {
-  CHECK("BROKE cancelled-and-accepted\n", !(has & B(i)));
-  CHECK("BROKE must-send-cancelled\n", !(MUST & B(i)));
-  outbox = outbox & ~B(i); cancelled = cancelled | B(i)
+  CHECK("BROKE cancelled-and-accepted\n", !(has & LEGS(i)));
+  CHECK("BROKE must-send-cancelled\n", EXPIRES(i));
+  outbox = outbox & ~LEGS(i); cancelled = cancelled | LEGS(i)
 }
 
-inline outcome(i) { outbox = outbox & ~B(i); high = (i > high -> i : high) }
+inline outcome(i) { outbox = outbox & ~B(i); concluded = concluded | B(i) }
 
 inline answer(l, i) {
   known[l] = (number[i] >= known[l] -> number[i] + 1 : known[l]);
@@ -180,9 +190,10 @@ inline logOpen(c) {
 
 inline take(i) {
   CHECK("BROKE resend\n", !(has & B(i)));
-  CHECK("BROKE log-order\n", i > last);
+  CHECK("BROKE log-order\n", !(has & LATER(i)));
+  CHECK("BROKE leg-alone\n", !(LEG && i == 2) || ((has | refused | refusing) & B(1)));
   CHECK("BROKE cancelled-and-accepted\n", !((cancelled | refused) & B(i)));
-  has = has | B(i); last = i
+  has = has | B(i)
 }
 
 #define DUE(c) (phase[c] != Dead && arrives[c] <= top[c] && arrives[c] == expected[login[c]] && \
@@ -269,31 +280,45 @@ inline withdraw(l, i) {
 #ifdef M_ANY_LOGIN
 #define ALONE(l) true
 #else
-#define ALONE(l) (UNANSWERED == unanswered[l])
+#define ALONE(l) ((UNANSWERED & AT(l)) == unanswered[l])
 #endif
 #define READING(l) (phase[current[l]] == Filled || phase[current[l]] == Echoed || phase[current[l]] == Trading)
 /* A session Reject is not replayed. If its connection is lost first, an operator settles that one order. */
 #define INTENT(l, i) \
   :: d_step { (matching[l] & B(i)) -> trade(l, i) } \
   :: d_step { (unanswered[l] & rejected & B(i)) && open[l] -> rejected = rejected & ~B(i); answer(l, i) } \
-  :: d_step { (unanswered[l] & B(i) & ~MUST) && open[l] && phase[current[l]] == Trading && \
+  :: d_step { (unanswered[l] & B(i)) && EXPIRES(i) && open[l] && phase[current[l]] == Trading && \
               number[i] >= arrives[current[l]] && faults < FAULTS -> withdraw(l, i) }
 #if NI > 2
 #define INTENTS(l) INTENT(l, 1) INTENT(l, 2) INTENT(l, 3)
 #else
 #define INTENTS(l) INTENT(l, 1) INTENT(l, 2)
 #endif
+#ifdef M_LEG_AT_ONCE
+#define READY(l) (queue & AT(l))
+#else
+#define READY(l) ((queue & AT(l)) && !(LEG && HEAD(l) == 2 && ((queue | UNANSWERED | refusing) & B(1) & ~AT(l))))
+#endif
+#ifdef M_EARLY_REFUSAL
+#define MAY_REFUSE(l) true
+#else
+#define MAY_REFUSE(l) (!(UNANSWERED & AT(l) & (B(LOWEST(refusing & AT(l))) - 1)))
+#endif
+/* The head of a queue gets a number, is too late, or is refused by the gateway itself. */
 #define LOGIN(l) \
   :: d_step { conns < NC && !held -> connect(l) } \
-  :: d_step { queue && USABLE(l) && ALONE(l) -> a = HEAD; queue = queue & ~B(a); admit(l, a) } \
+  :: d_step { READY(l) && USABLE(l) && ALONE(l) -> a = HEAD(l); queue = queue & ~B(a); admit(l, a) } \
+  :: d_step { READY(l) && EXPIRES(HEAD(l)) -> a = HEAD(l); queue = queue & ~LEGS(a); if :: emitter == Live -> cancel(a) :: else fi } \
+  :: d_step { READY(l) && faults < FAULTS -> faults++; a = HEAD(l); queue = queue & ~B(a); refusing = refusing | B(a) } \
+  :: d_step { (refusing & AT(l)) && MAY_REFUSE(l) -> a = LOWEST(refusing & AT(l)); refusing = refusing & ~B(a); refused = refused | B(a); outcome(a) } \
   :: d_step { READING(l) && cursor[l] < stored[l] -> x = cursor[l]; logReport(l, x) } \
   :: d_step { faults < FAULTS -> crash(l); expected[l] = 1; stored[l] = cursor[l] } \
   INTENTS(l)
 
 inline reportFenced() {
-  emitter = Live; inherited = UNANSWERED | refusing; taken = high;
+  emitter = Live; inherited = UNANSWERED | refusing; taken = concluded;
 #ifndef M_TAKEN_IS_ANSWERED
-  taken = (HIGHEST(inherited) > high -> HIGHEST(inherited) : high);
+  taken = taken | inherited;
 #endif
 #ifdef M_NOTHING_INHERITED
   inherited = 0;
@@ -303,10 +328,12 @@ inline reportFenced() {
 #endif
   skip
 }
-#ifdef M_EARLY_REFUSAL
-#define MAY_REFUSE true
+#if defined(M_OVERTAKEN_ANYWHERE)
+#define OVERTAKEN (taken >> (NEXT + 1))
+#elif defined(M_OVERTAKEN_FIRST_ONLY)
+#define OVERTAKEN (NEXT != 2 * LEG && (taken & LATER(NEXT)))
 #else
-#define MAY_REFUSE (!(UNANSWERED & (B(LOWEST(refusing)) - 1)))
+#define OVERTAKEN (NEXT != 2 * LEG && (taken & (LATER(NEXT) | ((LEG && NEXT == 1) -> LATER(2) : 0))))
 #endif
 
 active proctype world() {
@@ -318,20 +345,18 @@ active proctype world() {
   do
   /* The emitter, with today's rules. */
   :: d_step { emitter == Live && TODO && (inherited & B(NEXT)) -> decided = NEXT }
-  :: d_step { emitter == Live && TODO && !(inherited & B(NEXT)) && NEXT >= taken -> decided = NEXT; queue = (revoked -> 0 : queue | B(decided)) }
-  :: d_step { emitter == Live && TODO && !(inherited & B(NEXT)) && (NEXT < taken || !(MUST & B(NEXT))) -> decided = NEXT; cancel(decided) }
+  :: d_step { emitter == Live && TODO && !(inherited & B(NEXT)) && !OVERTAKEN -> decided = NEXT; queue = (revoked -> 0 : queue | B(decided)) }
+  :: d_step { emitter == Live && TODO && !(inherited & B(NEXT)) && (OVERTAKEN || EXPIRES(NEXT)) -> decided = NEXT; cancel(decided) }
   /* A cancellation that is void, because the grant ends before it is logged. */
-  :: d_step { emitter == Live && TODO && !(MUST & B(NEXT)) && faults < FAULTS -> faults++; decided = NEXT; voided = true }
+  :: d_step { emitter == Live && TODO && !(inherited & B(NEXT)) && EXPIRES(NEXT) && faults < FAULTS ->
+              faults++; decided = ((LEG && NEXT == 1) -> 2 : NEXT); voided = true }
   :: d_step { emitter == Live && (revoked || voided) -> emitter = Fencing; decided = 0 }
   :: d_step { emitter != Fencing && faults < FAULTS -> faults++; emitter = Fencing; decided = 0 }
-  /* The gateway's gate: a fence, its report, an order that is too late, and one that it refuses itself. */
+  /* The gateway's gate: a fence and its report. */
   :: d_step { emitter == Fencing -> fence() }
   :: d_step { emitter == Waiting -> reportFenced() }
-  :: d_step { queue && !(MUST & B(HEAD)) -> a = HEAD; queue = queue & ~B(a); if :: emitter == Live -> cancel(a) :: else fi }
   /* A halt, or a wait of a second, gives the queue back. */
   :: d_step { queue && emitter == Live && faults < FAULTS -> faults++; queue = 0; revoked = true }
-  :: d_step { queue && faults < FAULTS -> faults++; a = HEAD; queue = queue & ~B(a); refusing = refusing | B(a) }
-  :: d_step { refusing && MAY_REFUSE -> a = LOWEST(refusing); refusing = refusing & ~B(a); refused = refused | B(a); outcome(a) }
   LOGIN(0)
 #if NL > 1
   LOGIN(1)
@@ -350,7 +375,7 @@ active proctype world() {
   :: d_step { oldQueue && open[0] && ALONE(0) -> a = LOWEST(oldQueue); oldQueue = oldQueue & ~B(a); admit(0, a) }
 #endif
 #ifdef M_WRITE_BEFORE_COMMIT    /* the order is written, and a Connect gets into the log ahead of it */
-  :: d_step { queue && open[0] && ALONE(0) && conns < NC -> content[next[0]] = HEAD; top[current[0]] = next[0]; connect(0) }
+  :: d_step { queue && open[0] && ALONE(0) && conns < NC -> content[next[0]] = HEAD(0); top[current[0]] = next[0]; connect(0) }
 #endif
 #ifdef M_UNLOGGED_HEARTBEAT     /* or Logout, from a holder that has been replaced */
   :: d_step { phase[0] == Trading && !IS_CURRENT(0) && top[0] + 1 == hole[0] -> top[0]++ }

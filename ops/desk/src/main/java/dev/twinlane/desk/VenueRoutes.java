@@ -40,7 +40,8 @@ public record VenueRoutes(Desk desk) {
         || Math.max(body.nextOutgoing, body.nextIncoming) > Integer.MAX_VALUE) {
       throw new BadInputException("a sequence number is from 1 to " + Integer.MAX_VALUE);
     }
-    String login = name("login", body.login);
+    String login = body.login.strip();
+    name("login", login.replaceFirst("@[\\w-]{1,32}$", ""));
     ask(
         new GatewayControl.Restart(login, body.nextOutgoing, body.nextIncoming),
         body.timeoutSeconds);

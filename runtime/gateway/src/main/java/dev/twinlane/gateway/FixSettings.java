@@ -1,5 +1,6 @@
 package dev.twinlane.gateway;
 
+import dev.twinlane.wire.VenueSymbols;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.ByteStream;
 import dev.twinlane.wire.Instrument;
@@ -9,8 +10,9 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * How to reach a FIX 4.4 venue. The sites may differ in the address alone.
+ * How to reach a FIX 4.4 venue. The sites may differ in the address alone. The name of a login or a symbol is unique in the cluster, and may end in {@code @} and the venue's name to be so.
  *
+ * @param number its place among the cluster's venues, from 0
  * @param name what operators call the venue
  * @param target the venue's CompID
  * @param logins our CompIDs for orders
@@ -20,6 +22,7 @@ import java.util.stream.Stream;
  * @param trustedPem with TLS, the certificates that vouch for the venue, or empty for the JDK's
  */
 public record FixSettings(
+int number,
     String name,
     String host,
     int port,
@@ -40,6 +43,7 @@ public record FixSettings(
     logins = List.copyOf(logins);
     dataLogins = List.copyOf(dataLogins);
     symbols = List.copyOf(symbols);
+    check(number >= 0 && number < VenueSymbols.MAX_VENUES, "a cluster has at most " + VenueSymbols.MAX_VENUES + " venues");
     check(!host.isBlank(), "a venue needs a host");
     check(port >= 1 && port <= 65535, "a venue's port is from 1 to 65535");
     check(
@@ -49,14 +53,14 @@ public record FixSettings(
         !logins.isEmpty() && Math.max(logins.size(), dataLogins.size()) <= MAX_LOGINS,
         "a venue needs from 1 to " + MAX_LOGINS + " logins, and at most as many for data");
     check(
-        !symbols.isEmpty() && symbols.size() <= Ticks.MAX_SYMBOLS,
-        "a venue needs from 1 to " + Ticks.MAX_SYMBOLS + " symbols");
+        !symbols.isEmpty() && symbols.size() <= VenueSymbols.PER_VENUE,
+        "a venue needs from 1 to " + VenueSymbols.PER_VENUE + " symbols");
     checkNames("CompID", List.of(target));
-    checkNames("login", Stream.concat(logins.stream(), dataLogins.stream()).toList());
-    checkNames("symbol", symbols.stream().map(Instrument::name).toList());
+    checkNames("login", Stream.concat(logins.stream(), dataLogins.stream()).map(login -> plain(name, login)).toList());
+    checkNames("symbol", symbols.stream().map(symbol -> plain(name, symbol.name())).toList());
   }
 
-  /** Makes settings that trust the JDK's own authorities. */
+  /** Makes settings for a first venue, which trust the JDK's own authorities. */
   public FixSettings(
       String name,
       String host,
@@ -67,7 +71,7 @@ public record FixSettings(
       List<String> dataLogins,
       int heartbeatSeconds,
       List<Instrument> symbols) {
-    this(
+    this(0,
         name,
         host,
         port,
@@ -88,15 +92,15 @@ public record FixSettings(
 
   /** Returns the same venue as a site that has its own way to it sees it. */
   public FixSettings at(String otherHost, int otherPort) {
-    return with(otherHost, otherPort, orders);
+    return with(number, otherHost, otherPort, orders, session);
   }
 
   public FixSettings with(OrderSettings otherOrders) {
-    return with(host, port, otherOrders);
+    return with(number, host, port, otherOrders, session);
   }
 
-  private FixSettings with(String otherHost, int otherPort, OrderSettings otherOrders) {
-    return new FixSettings(
+  private FixSettings with(int otherNumber, String otherHost, int otherPort, OrderSettings otherOrders, SessionRules rules) {
+    return new FixSettings(otherNumber,
         name,
         otherHost,
         otherPort,
@@ -107,24 +111,38 @@ public record FixSettings(
         heartbeatSeconds,
         symbols,
         trustedPem,
-        otherOrders,
-        session);
+        otherOrders, rules);
   }
 
   public FixSettings with(SessionRules rules) {
-    return new FixSettings(
-        name,
-        host,
-        port,
-        tls,
-        target,
-        logins,
-        dataLogins,
-        heartbeatSeconds,
-        symbols,
-        trustedPem,
-        orders,
-        rules);
+    return with(number, host, port, orders, rules);
+  }
+
+  public FixSettings numbered(int otherNumber) {
+    return with(otherNumber, host, port, orders, session);
+  }
+
+  /** Returns what the venue itself calls one of its logins or symbols. */
+  public String plain(String listed) {
+    return plain(name, listed);
+  }
+
+  /** Likewise. */
+  public static String plain(String venue, String listed) {
+    return listed.endsWith(qualified(venue, "")) ? listed.substring(0, listed.lastIndexOf('@')) : listed;
+  }
+
+  public static String qualified(String venue, String plain) {
+    return plain + "@" + venue;
+  }
+
+  /** Returns the symbols under the venue's own names. */
+  public List<Instrument> tickers() {
+    return symbols.stream().map(one -> new Instrument(plain(one.name()), one.tickSize(), one.lotSize())).toList();
+  }
+
+  public int firstSymbol() {
+    return VenueSymbols.first(number);
   }
 
   /** Throws {@link BadInputException} unless the names differ and each fits a FIX field. */

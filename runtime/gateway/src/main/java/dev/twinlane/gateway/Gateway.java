@@ -1,5 +1,7 @@
 package dev.twinlane.gateway;
 
+import java.util.ArrayList;
+import java.util.List;
 import dev.twinlane.gateway.log.Replica;
 import dev.twinlane.gateway.serve.FeedServer;
 import dev.twinlane.gateway.serve.OperatorLinks;
@@ -26,15 +28,15 @@ import java.util.function.Predicate;
 
 /**
  * One site's member of the gateway. Toward its site's workers and lanes it plays the simulated
- * exchange, and toward the venue it holds whichever logins the log gives it.
+ * exchange, and toward the venues it holds whichever logins the log gives it.
  */
 public final class Gateway implements Agent {
   private final Environment environment;
   private final Site site;
   private final GatewayClock clock;
   private final Replica replica;
-  private final Schedule schedule;
-  private final Holder holder;
+  private final List<Schedule> schedules;
+  private final List<Holder> holders = new ArrayList<>();
   private final OldFills oldFills;
   private final WorkerLinks workers;
   private final FeedServer feed;
@@ -46,24 +48,24 @@ public final class Gateway implements Agent {
       Topology topology,
       LogConfig config,
       Site site,
-      FixSettings venue,
+      List<FixSettings> venues,
       Passwords passwords) {
     this.environment = environment;
     this.site = site;
     clock = new GatewayClock(environment);
-    replica = new Replica(environment, topology, config, site, venue, new Events());
+    replica = new Replica(environment, topology, config, site, venues, new Events());
     Site usualLeader = config.preferredLeader(topology.gatewayLog());
-    schedule = new Schedule(venue.session().calendar(), clock, replica.proposer());
-    holder =
-        new Holder(
-            Means.of(environment, venue, passwords, clock, schedule, replica.proposer()),
-            site,
-            usualLeader);
+    schedules = Schedule.of(venues, clock, replica.proposer());
+    for (FixSettings venue : venues) {
+      Schedule schedule = schedules.get(venue.number());
+      Means means = Means.of(environment, venue, passwords, clock, schedule, replica.proposer());
+      holders.add(new Holder(means, site, usualLeader));
+    }
     oldFills = new OldFills(environment, replica.proposer());
-    workers = new WorkerLinks(replica, clock, venue.orders());
+    workers = new WorkerLinks(replica, clock, venues);
     feed = new FeedServer(replica, topology);
     reports = new ReportServer(replica, topology);
-    operators = new OperatorLinks(replica, holder, clock, venue);
+    operators = new OperatorLinks(replica, holders, clock, venues);
 
     Predicate<String> here = node -> Names.siteOf(node).equals(Optional.of(site));
     Network network = environment.network();
@@ -81,8 +83,10 @@ public final class Gateway implements Agent {
     long deadlineNs = replica.poll(nowNs);
     clock.onReached(replica.state().timeNs());
     if (replica.proposer().joined()) {
-      schedule.poll(replica.state().feed(), nowNs);
-      holder.poll(replica.state(), reports.inMaintenance(), nowNs);
+      for (int venue = 0; venue < holders.size(); venue++) {
+        schedules.get(venue).poll(replica.state().feed(), nowNs);
+        holders.get(venue).poll(replica.state(), reports.inMaintenance(), nowNs);
+      }
       workers.poll();
     }
     deadlineNs = Math.min(deadlineNs, Math.min(feed.poll(nowNs), reports.poll(nowNs)));
@@ -97,7 +101,9 @@ public final class Gateway implements Agent {
   private final class Events implements Replica.Member {
     @Override
     public void onNumbered(long connection, Outgoing message) {
-      holder.onNumbered(connection, message);
+      for (Holder holder : holders) {
+holder.onNumbered(connection, message);
+}
     }
 
     @Override
@@ -142,12 +148,12 @@ public final class Gateway implements Agent {
 
     @Override
     public boolean reachesVenue() {
-      return holder.reachesVenue();
+      return holders.stream().anyMatch(Holder::reachesVenue);
     }
 
     @Override
     public void onTenureEnded() {
-      holder.closeAll();
+      holders.forEach(Holder::closeAll);
       workers.closeAll();
     }
   }

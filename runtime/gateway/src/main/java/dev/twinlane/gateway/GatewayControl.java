@@ -1,5 +1,6 @@
 package dev.twinlane.gateway;
 
+import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.gateway.state.ReportStream;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Tag;
@@ -61,9 +62,10 @@ public sealed interface GatewayControl {
    * @param ticks how many ticks are published, over all days
    * @param keptReports how many reports some lane has yet to log. At {@link #MOST_KEPT_REPORTS} no
    *     new order goes out
+   * @param venues their names, by number
    * @param overdue the oldest requests that the venue should have answered by now
    * @param held the strategies that can send nothing until the venue answers, or a login is back
-   * @param calendarEndsNs when the calendar's last date ends, or 0 if there is none
+   * @param calendarEndsNs when the first calendar runs out, or 0 if there is none
    */
   @Tag(20)
   record Status(
@@ -79,9 +81,10 @@ public sealed interface GatewayControl {
       long nextReportSequence,
       long restingOrders,
       int keptReports,
+List<String> venues,
       List<LoginStatus> logins,
       List<Overdue> overdue,
-      List<Integer> held,
+      List<GatewayState.Held> held,
       long calendarEndsNs)
       implements GatewayControl {}
 
@@ -103,7 +106,7 @@ public sealed interface GatewayControl {
    * @param holder the site that has its socket, or empty
    * @param problem why it stopped or last lost its connection, or empty
    */
-  record LoginStatus(
+  record LoginStatus(int venue,
       String name,
       boolean forData,
       LoginStage stage,
@@ -111,7 +114,7 @@ public sealed interface GatewayControl {
       String problem,
       long nextOutgoing,
       long nextIncoming,
-      int unanswered) {}
+      int unanswered, boolean hasOrders) {}
 
   /** A request whose fate is unknown. */
   record Overdue(String clientOrderId, int strategy, String login, long sentNs) {}

@@ -57,21 +57,23 @@ class CalendarTest {
     assertThat(Instant.ofEpochSecond(0, phase.endsNs())).isEqualTo(until);
   }
 
-  /**
-   * Logs on after 2 s, trades from 4 to 7 s, logs out at 9 s, and has its numbers reset at 20 s.
-   */
-  private static Rig daily(boolean resetFlag) {
+  private static TradingCalendar hours(int openSecond, int closeSecond) {
     LocalTime start = LocalTime.ofInstant(START, ZoneOffset.UTC);
-    TradingCalendar calendar =
-        new TradingCalendar(
+    return new TradingCalendar(
             ZoneOffset.UTC,
             ALL_DAYS,
-            start.plusSeconds(4),
-            start.plusSeconds(7),
+            start.plusSeconds(openSecond),
+            start.plusSeconds(closeSecond),
             List.of(),
             List.of(),
             LocalDate.ofInstant(START, ZoneOffset.UTC).plusDays(40),
             new TradingCalendar.Logins(2 * SECOND, 2 * SECOND, start.plusSeconds(20), ALL_DAYS));
+  }
+
+  /**
+   * Logs on after 2 s, trades from 4 to 7 s, logs out at 9 s, and has its numbers reset at 20 s.
+   */
+  private static Rig daily(boolean resetFlag) {
     Rig rig =
         new Rig(
             1,
@@ -80,7 +82,7 @@ class CalendarTest {
                 0,
                 List.of(new SessionRules.Field(8013, "Y")),
                 List.of(new SessionRules.Field(50, "DESK")),
-                calendar,
+hours(4, 7),
                 resetFlag),
             "A");
     rig.market().fillRatio = 0;
@@ -156,6 +158,22 @@ class CalendarTest {
     assertThat(rig.login("A").problem()).contains("1 orders were unfinished");
     rig.command(new GatewayControl.Restart("A", 0, 0));
     rig.await(() -> rig.status(Site.NORTH).settled());
+  }
+
+  @Test
+  void oneDaySpansTheSessionsOfTwoVenuesAndEachKeepsItsOwnHours() {
+    FixSettings later = VenuesTest.FAR_VENUE.with(new SessionRules(0, List.of(), List.of(), hours(6, 12), false));
+    SessionRules earlier = new SessionRules(0, List.of(), List.of(), hours(2, 7), false);
+    Rig rig = new Rig(1, OrderSettings.STANDARD, earlier, List.of(later), "A");
+    runTo(rig, 3);
+    assertThat(rig.status(Site.NORTH).open()).isTrue();
+    assertThat(rig.login("A@far").stage()).isEqualTo(GatewayControl.LoginStage.IDLE);
+    runTo(rig, 11);
+    assertThat(rig.login("A").stage()).isEqualTo(GatewayControl.LoginStage.IDLE);
+    assertThat(rig.login("DATA1@far").stage()).isEqualTo(GatewayControl.LoginStage.OPEN);
+    runTo(rig, 13);
+    assertThat(rig.status(Site.NORTH).open()).isFalse();
+    assertThat(rig.status(Site.NORTH).day()).isEqualTo(1);
   }
 
   @Test

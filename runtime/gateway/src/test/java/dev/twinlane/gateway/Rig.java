@@ -46,6 +46,7 @@ final class Rig {
 
   final World world;
   final FakeEndpoint<FakeFixVenue> venue;
+  final List<FakeEndpoint<FakeFixVenue>> others;
   final FakeLane lane = new FakeLane();
   final Map<Site, FakeEndpoint<Gateway>> gateways = new EnumMap<>(Site.class);
   final Map<Site, FakeEndpoint<FakeWorker>> workers = new EnumMap<>(Site.class);
@@ -63,6 +64,10 @@ final class Rig {
   }
 
   Rig(long seed, OrderSettings orders, SessionRules rules, String... logins) {
+    this(seed, orders, rules, List.of(), logins);
+  }
+
+  Rig(long seed, OrderSettings orders, SessionRules rules, List<FixSettings> more, String... logins) {
     world = new World(seed);
     // Small segments make the log trim, so that a site which returns needs a summary.
     LogConfig config =
@@ -90,6 +95,8 @@ final class Rig {
                 List.of(Instrument.named("AAA"), Instrument.named("BBB")))
             .with(orders);
     venue = world.start(VENUE, FakeFixVenue::new);
+    others = more.stream().map(one -> world.start(one.host(), FakeFixVenue::new)).toList();
+    List<FixSettings> venues = Stream.concat(Stream.of(settings.with(rules)), more.stream()).toList();
     world.start(Names.WITNESS, env -> new Witness(env, config));
     for (Site site : Site.values()) {
       Passwords passwords = login -> Optional.of(PASSWORD);
@@ -97,7 +104,7 @@ final class Rig {
           site,
           world.start(
               TOPOLOGY.gatewayEndpoint(site),
-              env -> new Gateway(env, TOPOLOGY, config, site, settings.with(rules), passwords)));
+              env -> new Gateway(env, TOPOLOGY, config, site, venues, passwords)));
       world.start(
           TOPOLOGY.logNodes().endpoint(site, 0), env -> new FakeLogLane(env, config, site, lane));
       workers.put(site, world.start(Names.worker(site, 1), env -> new FakeWorker(env, site, lane)));
@@ -120,7 +127,7 @@ final class Rig {
     return scripted(new Rig(1, OrderSettings.STANDARD, rules, logins));
   }
 
-  private static Rig scripted(Rig rig) {
+  static Rig scripted(Rig rig) {
     rig.market().answering = false;
     rig.market().quoteRatio = 0;
     rig.awaitLogins();

@@ -1,5 +1,6 @@
 package dev.twinlane.gateway;
 
+import dev.twinlane.gateway.state.GatewayState;
 import static dev.twinlane.gateway.Rig.MS;
 import static dev.twinlane.gateway.Rig.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -430,7 +431,7 @@ class SessionTest {
     rig.grant(0, Site.NORTH);
     rig.grant(1, Site.NORTH);
     rig.world.runFor(600 * MS);
-    assertThat(rig.status(Site.NORTH).held()).containsExactly(0);
+    assertThat(rig.status(Site.NORTH).held()).containsExactly(new GatewayState.Held(0, 0));
     assertThat(rig.status(Site.NORTH).overdue()).isEmpty();
   }
 

@@ -86,9 +86,9 @@ public final class Nodes {
       Environment environment,
       Topology topology,
       Site site,
-      FixSettings venue,
+      List<FixSettings> venues,
       Passwords passwords) {
-    return new Gateway(environment, topology, logConfig(topology), site, venue, passwords);
+    return new Gateway(environment, topology, logConfig(topology), site, venues, passwords);
   }
 
   /** Makes a site's feed handler, at {@link Topology#feedEndpoint}. */

@@ -134,8 +134,8 @@ public record ClusterConfig(
         venues.stream().allMatch(venue -> venue.dataLogins().isEmpty() == topology.hasFeed()),
         "ticks come either from a venue's logins for data or from a feed");
     check(
-        topology.hasGateway() ? venues.size() == 1 && exchange == null : venues.isEmpty(),
-        "a cluster has a gateway with one venue, or else an exchange");
+        topology.hasGateway() ? !venues.isEmpty() && exchange == null : venues.isEmpty(),
+        "a cluster has a gateway with its venues, or else an exchange");
     check(desks.keySet().stream().allMatch(Names::isDesk), "a desk is north.desk or south.desk");
     desks = Collections.unmodifiableMap(new TreeMap<>(Map.copyOf(desks)));
   }
@@ -162,7 +162,7 @@ public record ClusterConfig(
 
   /** Returns the operator's way to the gateway, if there is one. */
   public Optional<GatewayVenue> gateway() {
-    return venues.stream().findFirst().map(venue -> new GatewayVenue(topology, venue));
+    return venues.isEmpty() ? Optional.empty() : Optional.of(new GatewayVenue(topology, venues));
   }
 
   /** Returns false if a venue has no field for the mark by which it would prevent self-trades. */

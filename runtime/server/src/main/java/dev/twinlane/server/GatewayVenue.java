@@ -17,7 +17,7 @@ import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 
-/** A venue outside the cluster, which the operator's tools reach through the gateway. */
+/** The venues outside the cluster, which the operator's tools reach through the gateway. */
 public final class GatewayVenue implements Venue {
   private static final long RETRY_NS = 50_000_000;
 
@@ -25,19 +25,24 @@ public final class GatewayVenue implements Venue {
   private static final Duration PATIENCE_WITH_A_SITE = Duration.ofSeconds(2);
 
   private final Topology topology;
-  private final FixSettings settings;
+  private final List<FixSettings> venues;
   private final Map<String, Instrument> instruments;
   private volatile Site answeredLast = Site.NORTH;
 
-  public GatewayVenue(Topology topology, FixSettings settings) {
+  public GatewayVenue(Topology topology, List<FixSettings> venues) {
     this.topology = topology;
-    this.settings = settings;
-    instruments = settings.symbols().stream().collect(Collectors.toMap(Instrument::name, i -> i));
+    this.venues = venues;
+    instruments = venues.stream().flatMap(venue -> venue.symbols().stream()).collect(Collectors.toMap(Instrument::name, i -> i));
   }
 
   @Override
   public List<String> symbols() {
-    return settings.symbols().stream().map(Instrument::name).toList();
+    return listings().stream().flatMap(listing -> listing.symbols().stream()).toList();
+  }
+
+  @Override
+  public List<Listing> listings() {
+    return venues.stream().map(one -> new Listing(one.name(), one.firstSymbol(), one.symbols().stream().map(Instrument::name).toList())).toList();
   }
 
   @Override
@@ -73,11 +78,16 @@ public final class GatewayVenue implements Venue {
       if (System.nanoTime() > deadlineNs) {
         throw new IOException(
             "day %d has closed, but %s has not confirmed that all its orders have ended"
-                .formatted(day, settings.name()));
+                .formatted(day, unsettled(status)));
       }
       LockSupport.parkNanos(RETRY_NS);
     }
     return day;
+  }
+
+  private static String unsettled(Status status) {
+    List<String> names = status.logins().stream().filter(GatewayControl.LoginStatus::hasOrders).map(login -> status.venues().get(login.venue())).distinct().toList();
+    return String.join(" or ", names.isEmpty() ? status.venues() : names);
   }
 
   /** Returns the view of a member that is in touch with a leader. */

@@ -1,5 +1,6 @@
 package dev.twinlane.server;
 
+import java.util.stream.Collectors;
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.gateway.Passwords;
 import dev.twinlane.host.Failures;
@@ -13,7 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * The passwords of a venue's logins, as {@code LOGIN=password} lines in a log node's directory.
+ * The passwords of the venues' logins, as {@code LOGIN=password} lines in a log node's directory.
  * They stay out of {@code cluster.json}, which every node and user has. No error quotes a line.
  */
 public final class PasswordFile {
@@ -22,9 +23,9 @@ public final class PasswordFile {
   private PasswordFile() {}
 
   /** Reads the file if there is one, or throws {@link BadInputException}. */
-  public static Passwords read(Path directory, FixSettings venue) {
+  public static Passwords read(Path directory, List<FixSettings> venues) {
     Path file = directory.resolve(NAME);
-    if (Files.notExists(file)) {
+    if (venues.isEmpty() || Files.notExists(file)) {
       return Passwords.NONE;
     }
     List<String> lines;
@@ -41,8 +42,9 @@ public final class PasswordFile {
       }
       String[] parts = line.split("\\s*=\\s*", 2);
       String place = file + ":" + (i + 1) + ": ";
-      if (!venue.logins().contains(parts[0]) && !venue.dataLogins().contains(parts[0])) {
-        throw new BadInputException(place + "a line starts with a login of " + venue.name());
+      if (venues.stream().noneMatch(one -> one.logins().contains(parts[0]) || one.dataLogins().contains(parts[0]))) {
+String names = venues.stream().map(FixSettings::name).collect(Collectors.joining(" or "));
+        throw new BadInputException(place + "a line starts with a login of " + names);
       } else if (parts.length < 2 || !parts[1].matches("[ -~]+")) {
         throw new BadInputException(place + "write LOGIN=password, in printable ASCII");
       } else if (passwords.put(parts[0], parts[1]) != null) {

@@ -60,10 +60,7 @@ final class RunningNode implements Closeable {
     Identity identity = ClusterFiles.identity(clusterDirectory, config, node);
     recentFeed = new RecentFeed(config.topology().settings());
     passwords =
-        config.venuesOf(node).stream()
-            .map(venue -> PasswordFile.read(clusterDirectory, venue))
-            .findFirst()
-            .orElse(Passwords.NONE);
+        PasswordFile.read(clusterDirectory, config.venuesOf(node));
     directories = new NodeDirectories(config, node);
     addresses = new AddressBook(clusterDirectory, config, node, identity, console);
     if (Names.workerOf(node) > 0) {
@@ -113,7 +110,7 @@ final class RunningNode implements Closeable {
     Site site = Names.siteOf(node).orElseThrow();
     int worker = Names.workerOf(node);
     if (ClusterConfig.isGateway(topology, Names.endpoint(node, lane))) {
-      return Nodes.gateway(environment, topology, site, config.venuesOf(node).get(0), passwords);
+      return Nodes.gateway(environment, topology, site, config.venuesOf(node), passwords);
     } else if (ClusterConfig.isFeedHandler(topology, Names.endpoint(node, lane))) {
       return Nodes.feedHandler(environment, topology, site, config.feeds().get(0));
     } else if (worker == 0) {

@@ -21,8 +21,15 @@ public interface Venue {
     return config.gateway().map(Venue.class::cast).or(() -> HostedVenue.of(config));
   }
 
-  /** Returns the symbols' names, by number. It may have to read a file on the venue's host. */
+  /** Returns the symbols' names, in order. It may have to read a file on the venue's host. */
   List<String> symbols();
+
+  /** The symbols of one of several venues, which are numbered from {@code first} on. */
+  record Listing(String venue, int first, List<String> symbols) {}
+
+  default List<Listing> listings() {
+    return List.of(new Listing("", 0, symbols()));
+  }
 
   Instrument instrument(String symbol);
 

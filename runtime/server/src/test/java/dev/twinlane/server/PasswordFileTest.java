@@ -45,6 +45,6 @@ class PasswordFileTest {
 
   private Passwords read(String text) throws IOException {
     Files.writeString(directory.resolve(PasswordFile.NAME), text);
-    return PasswordFile.read(directory, VENUE);
+    return PasswordFile.read(directory, List.of(VENUE));
   }
 }

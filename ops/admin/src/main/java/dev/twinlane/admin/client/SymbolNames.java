@@ -1,5 +1,7 @@
 package dev.twinlane.admin.client;
 
+import dev.twinlane.gateway.FixSettings;
+import dev.twinlane.wire.VenueSymbols;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.server.ClusterConfig;
 import dev.twinlane.server.Venue;
@@ -15,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The market's symbols, by name and by number. */
 public final class SymbolNames {
-  private final List<String> listed;
+  private final List<Venue.Listing> listings;
   private final Map<String, Integer> numbers = new HashMap<>();
   private final int count;
   private final @Nullable Venue venue;
@@ -35,12 +37,18 @@ public final class SymbolNames {
   private SymbolNames(
       @Nullable ClusterConfig config, List<String> otherwise, boolean namesAreElsewhere) {
     venue = config == null ? null : Venue.of(config).orElse(null);
-    listed = venue == null ? otherwise : venue.symbols();
-    count = venue == null && listed.isEmpty() ? Ticks.MAX_SYMBOLS : listed.size();
-    for (int number = 0; number < listed.size(); number++) {
-      numbers.putIfAbsent(listed.get(number), number);
+    listings = venue == null ? List.of(new Venue.Listing("", 0, otherwise)) : venue.listings();
+    count = venue == null && otherwise.isEmpty() ? Ticks.MAX_SYMBOLS : listings.get(0).symbols().size();
+    for (Venue.Listing listing : listings) {
+      for (int index = 0; index < listing.symbols().size(); index++) {
+        String name = listing.symbols().get(index);
+        numbers.putIfAbsent(name, listing.first() + index);
+        if (!listing.venue().isEmpty()) {
+          numbers.putIfAbsent(FixSettings.qualified(listing.venue(), name), listing.first() + index);
+        }
+      }
     }
-    digitsMayBeAName = namesAreElsewhere || listed.stream().anyMatch(name -> name.matches("\\d+"));
+    digitsMayBeAName = namesAreElsewhere || numbers.keySet().stream().anyMatch(name -> name.matches("\\d+"));
   }
 
   /** Symbols go by their numbers if the market's file is only on the exchange's host. */
@@ -81,7 +89,7 @@ public final class SymbolNames {
     } else if (number < 0 && symbol.matches("#?\\d{1,9}")) {
       number = Integer.parseInt(symbol.replace("#", ""));
     }
-    if (number < 0 || number >= count) {
+    if (number < 0 || (number >= count && listed(number) == null)) {
       throw new BadInputException(
           option
               + ": '"
@@ -104,17 +112,29 @@ public final class SymbolNames {
   }
 
   private Optional<Instrument> instrument(int number) {
-    return venue == null || number >= listed.size()
-        ? Optional.empty()
-        : Optional.of(venue.instrument(listed.get(number)));
+    String name = listed(number);
+    return venue == null || name == null ? Optional.empty() : Optional.of(venue.instrument(name));
   }
 
   /** Returns what {@link #number} reads as this symbol. */
   public String spelling(int number) {
-    return number >= listed.size() && digitsMayBeAName ? "#" + number : name(number);
+    return listed(number) == null && digitsMayBeAName ? "#" + number : name(number);
   }
 
   public String name(int number) {
-    return number < listed.size() ? listed.get(number) : Integer.toString(number);
+    String name = listed(number);
+    return name == null ? Integer.toString(number) : name;
+  }
+
+  /** Returns the name of a symbol's FIX venue, or nothing. */
+  public String venue(int number) {
+    int place = VenueSymbols.venueOf(number);
+    return place < listings.size() ? listings.get(place).venue() : "";
+  }
+
+  private @Nullable String listed(int number) {
+    Venue.Listing listing = listings.get(Math.min(VenueSymbols.venueOf(number), listings.size() - 1));
+    int index = number - listing.first();
+    return index < listing.symbols().size() ? listing.symbols().get(index) : null;
   }
 }

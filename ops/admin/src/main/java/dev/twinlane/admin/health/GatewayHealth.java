@@ -72,7 +72,7 @@ public final class GatewayHealth {
     if (status.keptReports() >= GatewayControl.MOST_KEPT_REPORTS) {
       return "the gateway waits for a lane to log its reports";
     }
-    if (!status.held().contains(strategy)) {
+    if (status.held().stream().noneMatch(held -> held.strategy() == strategy)) {
       return "";
     }
     return delay(strategy).isEmpty() ? "it waits for an answer of the venue" : delay(strategy);

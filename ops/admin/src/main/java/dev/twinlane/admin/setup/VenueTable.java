@@ -1,5 +1,9 @@
 package dev.twinlane.admin.setup;
 
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.ArrayList;
+import dev.twinlane.wire.VenueSymbols;
 import static dev.twinlane.admin.toml.Section.SECOND_NS;
 
 import dev.twinlane.admin.toml.Listings;
@@ -33,7 +37,7 @@ final class VenueTable {
 
   private VenueTable() {}
 
-  /** Returns the venues of a file: one, or none if it has {@code [exchange]}. */
+  /** Returns the venues of a file, or none if it has {@code [exchange]}. */
   static List<FixSettings> read(Section top) {
     if (!top.has("venues")) {
       return List.of();
@@ -46,9 +50,16 @@ final class VenueTable {
         !names.isEmpty() && !venues.has("kind"),
         "venues",
         "give the venue a name, as in [venues.broker]");
-    venues.require(
-        names.size() == 1, names.get(names.size() - 1), "a cluster trades at one venue so far");
-    String name = names.get(0);
+    String last = names.get(names.size() - 1);
+    venues.require(names.size() <= VenueSymbols.MAX_VENUES, last, "a cluster has at most " + VenueSymbols.MAX_VENUES + " venues");
+    venues.require(names.size() == 1 || !top.has("feed"), last, "a cluster with a [feed] has one venue; several need data_logins instead");
+    List<FixSettings> all = new ArrayList<>();
+    names.forEach(name -> all.add(read(top, name, all)));
+    return all;
+  }
+
+  private static FixSettings read(Section top, String name, List<FixSettings> earlier) {
+    Section venues = top.table("venues");
     venues.require(
         name.matches("[\\w-]{1,32}"), name, "a venue's name is 1 to 32 letters, digits, - or _");
     Section table = venues.table(name).allow((KEYS + "," + OrderKeys.KEYS).split(","));
@@ -64,37 +75,40 @@ final class VenueTable {
     table.require(heartbeatNs % SECOND_NS == 0, "heartbeat", "FIX counts heartbeats in seconds");
     boolean tls = table.flag("tls", !address.staysOnMachine() && !host.equals("localhost"));
     table.require(tls || !table.has("trust"), "trust", "trust needs tls = true");
-    Set<String> logins = new HashSet<>();
-    return List.of(
-        new FixSettings(
+    Naming loginNames = new Naming(name, earlier.stream().flatMap(one -> Stream.concat(one.logins().stream(), one.dataLogins().stream())));
+    Naming symbolNames = new Naming(name, earlier.stream().flatMap(one -> one.symbols().stream().map(Instrument::name)));
+    return new FixSettings(
+            earlier.size(),
             name,
             host,
             address.port(),
             tls,
             checked(table, "target", table.text("target")),
-            names(table, "logins", FixSettings.MAX_LOGINS, logins),
-            top.has("feed")
-                ? List.of()
-                : names(table, "data_logins", FixSettings.MAX_LOGINS, logins),
+            loginNames.read(table, "logins", FixSettings.MAX_LOGINS),
+            top.has("feed") ? List.of() : loginNames.read(table, "data_logins", FixSettings.MAX_LOGINS),
             (int) (heartbeatNs / SECOND_NS),
-            instruments(table),
+            instruments(table, name, symbolNames.read(table, "symbols", VenueSymbols.PER_VENUE)),
             table.has("trust") ? certificates(table) : "",
             OrderKeys.read(table),
-            SessionTable.read(table)));
+            SessionTable.read(table));
   }
 
   /** The gateway's log counts symbols and logins by their places in these lists. */
   static void checkChange(Section top, List<FixSettings> before, List<FixSettings> after) {
     top.require(
-        before.size() == after.size(),
+        before.isEmpty() == after.isEmpty(),
         after.isEmpty() ? "exchange" : "venues",
         "a cluster cannot move between the simulated exchange and a venue; make a new one");
-    if (before.isEmpty()) {
-      return;
+    for (FixSettings was : before) {
+      top.require(
+          was.number() < after.size() && after.get(was.number()).name().equals(was.name()),
+          "venues",
+          "venues can only be added at the end; keep [venues.%s] in place %d".formatted(was.name(), was.number() + 1));
+      checkChange(top.table("venues").table(was.name()), was, after.get(was.number()));
     }
-    FixSettings was = before.get(0);
-    FixSettings is = after.get(0);
-    Section table = top.table("venues").table(is.name());
+  }
+
+  private static void checkChange(Section table, FixSettings was, FixSettings is) {
     table.require(
         was.target().equals(is.target()), "target", "target" + Changes.fixedAt(was.target()));
     table.require(
@@ -105,7 +119,10 @@ final class VenueTable {
         "data_logins" + Changes.fixedAt(was.dataLogins()));
     for (int number = 0; number < was.symbols().size(); number++) {
       String symbol = was.symbols().get(number).name();
-      if (number >= is.symbols().size() || !is.symbols().get(number).name().equals(symbol)) {
+      String now = number < is.symbols().size() ? is.symbols().get(number).name() : "";
+      if (now.equals(FixSettings.qualified(is.name(), symbol))) {
+        throw table.refusal("symbols", "strategies know this venue's %s by that name; list it at an earlier venue as %s@VENUE".formatted(symbol, symbol));
+      } else if (!now.equals(symbol)) {
         throw table.refusal(
             "symbols",
             "symbols can only be added at the end; keep %s in place %d"
@@ -130,14 +147,14 @@ final class VenueTable {
     }
   }
 
-  private static List<Instrument> instruments(Section table) {
-    Set<String> known = new HashSet<>();
-    List<String> symbols = names(table, "symbols", Ticks.MAX_SYMBOLS, known);
+  private static List<Instrument> instruments(Section table, String venue, List<String> symbols) {
+    Map<String, String> known = symbols.stream().collect(Collectors.toMap(name -> FixSettings.plain(venue, name), name -> name));
     Instrument usual = Listings.sized(table, "usual", Listings.USUAL);
     Map<String, Instrument> listed = new HashMap<>();
     for (Section listing : table.tables("listings")) {
-      String name = listing.allow("name", "tick_size", "lot_size").text("name");
-      listing.require(known.contains(name), "name", Section.quote(name) + " is not in symbols");
+      String ticker = FixSettings.plain(venue, listing.allow("name", "tick_size", "lot_size").text("name"));
+      String name = known.getOrDefault(ticker, "");
+      listing.require(!name.isEmpty(), "name", Section.quote(ticker) + " is not in symbols");
       listing.require(
           listed.put(name, Listings.sized(listing, name, usual)) == null,
           "name",
@@ -148,16 +165,32 @@ final class VenueTable {
         .toList();
   }
 
-  private static List<String> names(Section table, String key, int most, Set<String> taken) {
-    List<String> names = table.texts(key);
-    table.require(
-        !names.isEmpty() && names.size() <= most,
-        key,
-        "the venue needs " + key + ": a list of 1 to " + most + " names in quotes");
-    for (String name : names) {
-      table.require(taken.add(checked(table, key, name)), key, name + " is listed twice");
+  /** Gives a login or a symbol its venue's name too, if an earlier venue has one like it. */
+  private static final class Naming {
+    private final String venue;
+    private final Set<String> elsewhere;
+    private final Set<String> here = new HashSet<>();
+
+    Naming(String venue, Stream<String> earlier) {
+      this.venue = venue;
+      elsewhere = earlier.collect(Collectors.toSet());
     }
-    return names;
+
+    List<String> read(Section table, String key, int most) {
+      List<String> given = table.texts(key);
+      table.require(
+          !given.isEmpty() && given.size() <= most,
+          key,
+          "the venue needs " + key + ": a list of 1 to " + most + " names in quotes");
+      List<String> names = new ArrayList<>();
+      for (String one : given) {
+        String plain = checked(table, key, FixSettings.plain(venue, one));
+        String name = elsewhere.contains(one) ? FixSettings.qualified(venue, plain) : one;
+        table.require(here.add(plain) && !elsewhere.contains(name), key, one + " is listed twice");
+        names.add(name);
+      }
+      return names;
+    }
   }
 
   private static String checked(Section table, String key, String name) {

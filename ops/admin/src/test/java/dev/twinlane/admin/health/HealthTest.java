@@ -1,5 +1,6 @@
 package dev.twinlane.admin.health;
 
+import dev.twinlane.gateway.state.GatewayState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.admin.client.Survey;
@@ -41,7 +42,7 @@ class HealthTest {
   private long ticks;
   private int keptReports;
   private long calendarEndsNs;
-  private List<Integer> held = List.of();
+  private List<GatewayState.Held> held = List.of();
 
   @Test
   void readyWhenAllTradeWithStandbysThoughTheWitnessIsDown() throws IOException {
@@ -70,7 +71,7 @@ class HealthTest {
             "ALERT    OrderUnanswered (critical) ID: it was sent on A for maker",
             "waiting  maker: delayed: the venue has not answered ID")
         .anyMatch(line -> line.contains("1 of 1 known strategies trading"));
-    held = List.of(0);
+    held = List.of(new GatewayState.Held(0, 0));
     assertThat(throughGateway(LoginStage.OPEN, LoginStage.OPEN, stuck))
         .contains("waiting  maker: not trading: the venue has not answered ID");
     assertThat(throughGateway(LoginStage.STOPPED, LoginStage.OPEN))
@@ -104,8 +105,8 @@ class HealthTest {
       LoginStage orders, LoginStage data, GatewayControl.Overdue... overdue) {
     List<GatewayControl.LoginStatus> logins =
         List.of(
-            new GatewayControl.LoginStatus("A", false, orders, "south", "why", 1, 1, 0),
-            new GatewayControl.LoginStatus("D", true, data, "south", "why", 1, 1, 0));
+            new GatewayControl.LoginStatus(0, "A", false, orders, "south", "why", 1, 1, 0, false),
+            new GatewayControl.LoginStatus(0, "D", true, data, "south", "why", 1, 1, 0, false));
     var status =
         new GatewayControl.Status(
             member("leader", "", List.of()),
@@ -120,7 +121,7 @@ class HealthTest {
             0,
             0,
             keptReports,
-            logins,
+List.of("broker"), logins,
             List.of(overdue),
             held,
             calendarEndsNs);

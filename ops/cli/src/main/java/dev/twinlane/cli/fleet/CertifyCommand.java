@@ -1,5 +1,9 @@
 package dev.twinlane.cli.fleet;
 
+import dev.twinlane.admin.client.SymbolNames;
+import dev.twinlane.server.ClusterConfig;
+import dev.twinlane.gateway.FixSettings;
+import dev.twinlane.wire.VenueSymbols;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.twinlane.admin.fleet.Spec;
 import dev.twinlane.api.Ticket;
@@ -43,7 +47,7 @@ public final class CertifyCommand extends RolloutCommand {
       names = "--symbol",
       required = true,
       paramLabel = "SYMBOL",
-      description = "One that trades there now.")
+      description = "One that trades now, at the venue to certify.")
   String symbol = "";
 
   @Option(names = "--profile", paramLabel = "N", description = "The profile that its orders name.")
@@ -62,7 +66,7 @@ public final class CertifyCommand extends RolloutCommand {
       "certify-" + Long.toString(System.currentTimeMillis(), Character.MAX_RADIX);
   private final Map<String, Boolean> verdicts = new LinkedHashMap<>();
 
-  private record Result(String strategy, boolean passed, Map<String, Boolean> steps) {}
+  private record Result(String venue, String strategy, boolean passed, Map<String, Boolean> steps) {}
 
   private interface Condition {
     boolean holds() throws IOException;
@@ -84,17 +88,15 @@ public final class CertifyCommand extends RolloutCommand {
           "this sends orders that trade, and reconnects each login, at which a venue may cancel all its orders. At a test environment, add --yes");
     }
     ApiClient desk = desks.best();
-    List<String> logins =
-        ClusterFiles.read(cluster.directory).venues().stream()
-            .flatMap(venue -> venue.logins().stream())
-            .toList();
-    if (logins.isEmpty()) {
+    ClusterConfig config = ClusterFiles.read(cluster.directory);
+    if (config.venues().isEmpty()) {
       throw new BadInputException("this cluster has no [venues.NAME] in its cluster.toml");
     }
+    FixSettings venue = config.venues().get(VenueSymbols.venueOf(new SymbolNames(config).number("--symbol", symbol)));
     deploy(desk);
     try {
       tryOrders(desk);
-      for (String login : logins) {
+      for (String login : venue.logins()) {
         judge("TAKEOVER_" + login, survivesTakeover(desk, login));
       }
     } finally {
@@ -106,12 +108,12 @@ public final class CertifyCommand extends RolloutCommand {
     boolean passed = !verdicts.containsValue(false);
     out.println(
         json
-            ? Response.json(new Result(name, passed, verdicts)).text().strip()
-            : "%s See twinlane export orders --strategy %s, and explain ID for the FIX messages."
+            ? Response.json(new Result(venue.name(), name, passed, verdicts)).text().strip()
+            : "%s For its orders at %s see twinlane export orders --strategy %s, and explain ID for the FIX messages."
                 .formatted(
                     passed
                         ? "Every step passed."
-                        : "Some steps FAILED, and a position may be left.",
+                        : "Some steps FAILED, and a position may be left.", venue.name(),
                     name));
     return passed ? 0 : 1;
   }

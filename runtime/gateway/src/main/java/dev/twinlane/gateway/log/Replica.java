@@ -1,5 +1,6 @@
 package dev.twinlane.gateway.log;
 
+import java.util.List;
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.gateway.GatewayClock;
 import dev.twinlane.gateway.state.Effects;
@@ -44,7 +45,7 @@ public final class Replica implements Agent {
   private final Environment environment;
   private final Site site;
   private final Settings settings;
-  private final FixSettings venue;
+  private final List<Input.Join.Venue> venues;
   private final Member member;
   private final ReplicatedLog log;
   private final Proposer proposer;
@@ -84,11 +85,11 @@ public final class Replica implements Agent {
       Topology topology,
       LogConfig config,
       Site site,
-      FixSettings venue,
+      List<FixSettings> venues,
       Member member) {
     this.environment = environment;
     this.site = site;
-    this.venue = venue;
+    this.venues = venues.stream().map(one -> new Input.Join.Venue(one.name(), one.logins(), one.session().rate())).toList();
     this.member = member;
     settings = topology.settings();
     patienceNs = Math.max(LEAST_PATIENCE_NS, 6 * settings.failureTimeoutNs());
@@ -251,7 +252,7 @@ public final class Replica implements Agent {
       if (nowNs >= joinAtNs && log.serving() && state.position() >= log.commitPosition()) {
         joinAtNs = nowNs + settings.failureTimeoutNs();
         Input.Join join =
-            new Input.Join(state.tenure(site).generation(), venue.logins(), venue.session().rate());
+            new Input.Join(state.tenure(site).generation(), venues);
         toLeader(Proposal.of(site, joiningLife, Proposal.JOIN, join));
       }
       return nowNs + PULSE_GAP_NS;

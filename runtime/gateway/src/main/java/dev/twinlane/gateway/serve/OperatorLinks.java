@@ -1,5 +1,7 @@
 package dev.twinlane.gateway.serve;
 
+import dev.twinlane.gateway.TradingCalendar;
+import java.util.Comparator;
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.gateway.GatewayClock;
 import dev.twinlane.gateway.GatewayControl;
@@ -25,15 +27,15 @@ public final class OperatorLinks implements LinkHandler {
   private static final int MAX_REQUEST_BYTES = 1024;
 
   private final Replica replica;
-  private final Holder holder;
+  private final List<Holder> holders;
   private final GatewayClock clock;
-  private final FixSettings venue;
+  private final List<FixSettings> venues;
 
-  public OperatorLinks(Replica replica, Holder holder, GatewayClock clock, FixSettings venue) {
+  public OperatorLinks(Replica replica, List<Holder> holders, GatewayClock clock, List<FixSettings> venues) {
     this.clock = clock;
     this.replica = replica;
-    this.holder = holder;
-    this.venue = venue;
+    this.holders = holders;
+    this.venues = venues;
   }
 
   @Override
@@ -104,11 +106,14 @@ public final class OperatorLinks implements LinkHandler {
     Feed feed = state.feed();
     List<GatewayControl.LoginStatus> logins = new ArrayList<>();
     for (Login login : state.logins()) {
-      if (login.listed() || login.unansweredCount() > 0) {
+      if (login.venue() < venues.size() && (login.listed() || login.unansweredCount() > 0)) {
         logins.add(status(login));
       }
     }
-    venue.dataLogins().forEach(name -> logins.add(status(name, feed)));
+    for (FixSettings venue : venues) {
+    venue.dataLogins().forEach(name -> logins.add(status(venue, name, feed)));
+    }
+    logins.sort(Comparator.comparingInt(GatewayControl.LoginStatus::venue));
     return new GatewayControl.Status(
         replica.log().status(),
         replica.current(),
@@ -122,6 +127,7 @@ public final class OperatorLinks implements LinkHandler {
         state.reports().next(),
         state.restingOrders(),
         state.reports().keptCount(),
+venues.stream().map(FixSettings::name).toList(),
         logins,
         state
             .overdue()
@@ -131,15 +137,16 @@ public final class OperatorLinks implements LinkHandler {
                     new GatewayControl.Overdue(
                         one.clientOrderId(), one.strategy(), one.login(), one.sentNs()))
             .toList(),
-        state.heldStrategies(),
-        venue.session().calendar().exists() ? venue.session().calendar().listedUntilNs() : 0);
+        state.held(),
+        venues.stream().map(venue -> venue.session().calendar()).filter(TradingCalendar::exists).mapToLong(TradingCalendar::listedUntilNs).min().orElse(0));
   }
 
   private GatewayControl.LoginStatus status(Login login) {
+Holder holder = holders.get(login.venue());
     Holding holding = login.holding();
     boolean silent = login.isSilent(replica.state().timeNs());
     return new GatewayControl.LoginStatus(
-        login.name(),
+login.venue(), login.name(),
         false,
         holding.stage() == Holding.Stage.STOPPED || holder.wants(login, replica.state())
             ? stage(holding, silent)
@@ -148,28 +155,28 @@ public final class OperatorLinks implements LinkHandler {
         problem(holding, silent, holder.problem(login.name())),
         login.nextOutgoing(),
         login.nextIncoming(),
-        login.unansweredCount());
+login.unansweredCount(), login.hasOrders());
   }
 
-  private GatewayControl.LoginStatus status(String name, Feed feed) {
-    Holding holding = feed.holding();
-    boolean silent = feed.isSilent(replica.state().timeNs());
+  private GatewayControl.LoginStatus status(FixSettings venue, String name, Feed feed) {
+    Holding holding = feed.holding(venue.number());
+    boolean silent = feed.isSilent(venue.number(), replica.state().timeNs());
     String inUse =
         venue.dataLogins().contains(holding.login()) ? holding.login() : venue.dataLogins().get(0);
     if (!feed.isOpen() || !name.equals(inUse)) {
       return new GatewayControl.LoginStatus(
-          name, true, GatewayControl.LoginStage.IDLE, "", "", 0, 0, 0);
+          venue.number(), name, true, GatewayControl.LoginStage.IDLE, "", "", 0, 0, 0, false);
     }
     String site = holding.holder().map(Site::label).orElse("");
     return new GatewayControl.LoginStatus(
-        name,
+venue.number(), name,
         true,
         stage(holding, silent),
         site,
-        problem(holding, silent, holder.dataProblem()),
+        problem(holding, silent, holders.get(venue.number()).dataProblem()),
         0,
         0,
-        0);
+0, false);
   }
 
   /** A failure to dial never gets into the log, so only this site knows of it. */

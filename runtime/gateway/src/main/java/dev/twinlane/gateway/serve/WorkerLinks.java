@@ -1,5 +1,7 @@
 package dev.twinlane.gateway.serve;
 
+import dev.twinlane.gateway.FixSettings;
+import java.util.List;
 import dev.twinlane.gateway.GatewayClock;
 import dev.twinlane.gateway.OrderSettings;
 import dev.twinlane.gateway.log.Proposer;
@@ -28,7 +30,7 @@ import org.agrona.DirectBuffer;
 public final class WorkerLinks implements LinkHandler {
   private final Replica replica;
   private final GatewayClock clock;
-  private final OrderSettings settings;
+  private final List<FixSettings> venues;
   private final Map<Link, VenueMessage.Login> logins = new LinkedHashMap<>();
 
   /** By strategy, the link that brought its highest fence. */
@@ -41,8 +43,8 @@ public final class WorkerLinks implements LinkHandler {
 
   private record Fenced(Link link, long epoch) {}
 
-  public WorkerLinks(Replica replica, GatewayClock clock, OrderSettings settings) {
-    this.settings = settings;
+  public WorkerLinks(Replica replica, GatewayClock clock, List<FixSettings> venues) {
+    this.venues = venues;
     this.replica = replica;
     this.clock = clock;
   }
@@ -136,7 +138,7 @@ public final class WorkerLinks implements LinkHandler {
             fence.epoch(),
             series,
             fence.name(),
-            settings.profileNumbersOf(fence.name())));
+            venues.stream().map(one -> one.orders().profileNumbersOf(fence.name())).toList()));
   }
 
   private void propose(Link link, Input input) {

@@ -30,6 +30,7 @@ abstract class Connection implements ByteStream.Handler {
 
   final Means means;
   final String login;
+  private final String compId;
   final long id;
   private final ByteStream stream;
   private final long heartbeatNs;
@@ -62,6 +63,7 @@ abstract class Connection implements ByteStream.Handler {
   Connection(Means means, String login) {
     this.means = means;
     this.login = login;
+compId = means.venue().plain(login);
     id = means.environment().random().nextLong() | 1;
     heartbeatNs = means.venue().heartbeatSeconds() * SECOND_NS;
     heardNs = means.environment().nowNs();
@@ -163,8 +165,8 @@ abstract class Connection implements ByteStream.Handler {
     heardNs = means.environment().nowNs();
     tested = false;
     if (!fields.is(Tags.SENDER_COMP_ID, means.venue().target())
-        || !fields.is(Tags.TARGET_COMP_ID, login)) {
-      throw new MalformedException("it is not from " + means.venue().target() + " to " + login);
+        || !fields.is(Tags.TARGET_COMP_ID, compId)) {
+      throw new MalformedException("it is not from " + means.venue().target() + " to " + compId);
     }
     if (!loggedOn) {
       means.clock().onReading(fields.timeNs(Tags.SENDING_TIME, means.clock().readingNs()), true);
@@ -227,7 +229,7 @@ abstract class Connection implements ByteStream.Handler {
     byte[] bytes =
         message
             .behind(header)
-            .frame(login, means.venue().target(), number, means.clock().readingNs());
+            .frame(compId, means.venue().target(), number, means.clock().readingNs());
     stream.write(new UnsafeBuffer(bytes), 0, bytes.length);
     spokenNs = means.environment().nowNs();
     return bytes;
@@ -249,7 +251,7 @@ abstract class Connection implements ByteStream.Handler {
     more.forEach(field -> out.add(field.tag(), field.value()));
     Optional<String> password = means.passwords().of(login);
     if (password.isPresent() && more.stream().noneMatch(field -> field.tag() == Tags.USERNAME)) {
-      out.add(Tags.USERNAME, login);
+      out.add(Tags.USERNAME, compId);
     }
     password.ifPresent(secret -> out.add(Tags.PASSWORD, secret));
     return out;

@@ -67,7 +67,7 @@ final class DataConnection extends Connection implements MarketData.TickSink {
 
   @Override
   Input claim() {
-    return new Input.ConnectData(login, id);
+    return new Input.ConnectData(means.venue().number(), login, id);
   }
 
   @Override
@@ -173,7 +173,7 @@ final class DataConnection extends Connection implements MarketData.TickSink {
     }
     runNs = ticks == 0 ? timeNs : runNs;
     int at = Ticks.at(0, ticks);
-    run.putLong(at, Ticks.firstWord(kind, symbol, price));
+    run.putLong(at, Ticks.firstWord(kind, means.venue().firstSymbol() + symbol, price));
     run.putLong(at + Long.BYTES, Ticks.secondWord(size, (int) (timeNs - runNs), ticks++));
   }
 

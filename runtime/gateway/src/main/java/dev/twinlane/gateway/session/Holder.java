@@ -16,7 +16,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Dials each login that the log shows free. Both sites do, and the log gives it to the first that
+ * Dials each of a venue's logins that the log shows free. Both sites do, and the log gives it to the first that
  * claims it. A login's home has a head start, and a site that has just failed gives way. A site in
  * maintenance gives its logins up, and takes only those that the other site does not.
  */
@@ -62,7 +62,7 @@ public final class Holder {
           login,
           new Slot(home, state -> state.holding(login), last -> new OrderConnection(means, login)));
     }
-    dataSlot = new Slot(usualLeader, state -> state.feed().holding(), this::dialData);
+    dataSlot = new Slot(usualLeader, state -> state.feed().holding(means.venue().number()), this::dialData);
     slots.addAll(orderSlots.values());
     slots.add(dataSlot);
   }
@@ -71,7 +71,7 @@ public final class Holder {
   private Connection dialData(Holding last) {
     List<String> logins = means.venue().dataLogins();
     String login = logins.get((logins.indexOf(last.login()) + 1) % logins.size());
-    return new DataConnection(means, login, new FixMarketData(means.venue().symbols()), lateness);
+    return new DataConnection(means, login, new FixMarketData(means.venue().tickers()), lateness);
   }
 
   public void onNumbered(long connection, Outgoing message) {
@@ -89,7 +89,7 @@ public final class Holder {
       offerGapNs = FIRST_OFFER_NS;
       offerAtNs = inMaintenance.contains(site) ? nowNs : nowNs + offerGapNs;
     }
-    dataSlot.poll(state, state.feed().isOpen() && !means.venue().dataLogins().isEmpty(), nowNs);
+    dataSlot.poll(state, means.schedule().trades(state.feed()) && !means.venue().dataLogins().isEmpty(), nowNs);
     for (Login login : state.logins()) {
       Slot slot = orderSlots.get(login.name());
       if (slot != null) {
@@ -106,12 +106,12 @@ public final class Holder {
 
   /** Returns whether the calendar lets an order login be connected now. */
   public boolean wants(Login login, GatewayState state) {
-    return means.schedule().wantsLogin(state.feed().isOpen() || login.hasOrders());
+    return means.schedule().wantsLogin(means.schedule().trades(state.feed()) || login.hasOrders());
   }
 
   /** The venue serves the other site its data, so the fault is likely on this site's way to it. */
   private void giveWayIfUnheard(Slot slot, Login login, GatewayState state) {
-    Holding data = state.feed().holding();
+    Holding data = state.feed().holding(means.venue().number());
     if (slot.connection != null
         && login.holding().isOpen()
         && (login.isSilent(state.timeNs()) || login.isSlow(state.timeNs()))

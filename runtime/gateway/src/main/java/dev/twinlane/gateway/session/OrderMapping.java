@@ -24,6 +24,7 @@ final class OrderMapping {
   private static final String NO_SYMBOL = "[N/A]";
 
   private final List<Instrument> symbols;
+  private final int firstSymbol;
   private final OrderSettings settings;
   private final FixDialect dialect;
   private final Map<Sender, List<Profile>> profiles = new HashMap<>();
@@ -31,7 +32,8 @@ final class OrderMapping {
   private record Sender(String strategy, int profile) {}
 
   OrderMapping(FixSettings venue, FixDialect dialect) {
-    symbols = venue.symbols();
+    symbols = venue.tickers();
+    firstSymbol = venue.firstSymbol();
     settings = venue.orders();
     this.dialect = dialect;
   }
@@ -72,8 +74,9 @@ final class OrderMapping {
     if (!order.venueId().isEmpty()) {
       body.add(Tags.ORDER_ID, order.venueId());
     }
-    boolean listed = root.symbol >= 0 && root.symbol < symbols.size();
-    return body.add(Tags.SYMBOL, listed ? symbols.get(root.symbol).name() : NO_SYMBOL)
+int index = root.symbol - firstSymbol;
+    boolean listed = index >= 0 && index < symbols.size();
+    return body.add(Tags.SYMBOL, listed ? symbols.get(index).name() : NO_SYMBOL)
         .add(Tags.SIDE, root.side == Side.BUY ? "1" : root.shortSale ? "5" : "2");
   }
 

@@ -31,7 +31,7 @@ final class ReportMapping {
   ReportMapping(FixSettings venue, FixDialect dialect) {
     this.dialect = dialect;
     reportTags = venue.orders().reportTags();
-    venue.symbols().forEach(symbol -> numbers.put(symbol.name(), numbers.size()));
+    venue.tickers().forEach(symbol -> numbers.put(symbol.name(), venue.firstSymbol() + numbers.size()));
   }
 
   static boolean concernsOrders(String type) {

@@ -1,5 +1,8 @@
 package dev.twinlane.gateway.session;
 
+import dev.twinlane.gateway.FixSettings;
+import java.util.ArrayList;
+import java.util.List;
 import dev.twinlane.gateway.GatewayClock;
 import dev.twinlane.gateway.TradingCalendar;
 import dev.twinlane.gateway.log.Proposer;
@@ -7,7 +10,7 @@ import dev.twinlane.gateway.state.Feed;
 import dev.twinlane.gateway.state.Input;
 
 /**
- * Follows the venue's calendar. Both sites propose each open and close, and the second has no
+ * Follows a venue's calendar. The market is open while any venue's is in session. Both sites propose each open and close, and the second has no
  * effect. An operator's open lasts until the calendar's next close, and a close until its next
  * open.
  */
@@ -26,13 +29,26 @@ public final class Schedule {
   private final TradingCalendar calendar;
   private final GatewayClock clock;
   private final Proposer proposer;
+
+  /** Those of all venues that have a calendar. */
+  private final List<Schedule> all;
+
   private TradingCalendar.Phase phase;
   private long lookAgainNs;
   private long proposeAtNs;
   private long askVenueAtNs = Long.MAX_VALUE;
   private boolean asksVenue;
 
-  public Schedule(TradingCalendar calendar, GatewayClock clock, Proposer proposer) {
+  /** Returns one for each venue. */
+  public static List<Schedule> of(List<FixSettings> venues, GatewayClock clock, Proposer proposer) {
+    List<Schedule> all = new ArrayList<>();
+    List<Schedule> each = venues.stream().map(venue -> new Schedule(venue.session().calendar(), all, clock, proposer)).toList();
+    each.stream().filter(one -> one.calendar.exists()).forEach(all::add);
+    return each;
+  }
+
+  private Schedule(TradingCalendar calendar, List<Schedule> all, GatewayClock clock, Proposer proposer) {
+    this.all = all;
     this.calendar = calendar;
     this.clock = clock;
     this.proposer = proposer;
@@ -52,16 +68,27 @@ public final class Schedule {
   public void poll(Feed feed, long nowNs) {
     askVenueAtNs = Math.min(askVenueAtNs, nowNs + CONFIRMATION_NS);
     asksVenue = nowNs >= askVenueAtNs;
-    if (!calendar.exists() || !clock.isSet() || nowNs < proposeAtNs) {
+    if (all.indexOf(this) != 0 || !clock.isSet() || nowNs < proposeAtNs) {
       return;
     }
-    TradingCalendar.Phase now = phase();
-    boolean dayIsOver = feed.today() == 0 || feed.day(feed.today()).openNs() < now.close().lastNs();
+    long openedNs = Long.MIN_VALUE;
+    long allClosedNs = Long.MIN_VALUE;
+    long closedBeforeNs = Long.MAX_VALUE;
+    for (Schedule one : all) {
+      TradingCalendar.Phase now = one.phase();
+      allClosedNs = Math.max(allClosedNs, now.close().lastNs());
+      if (now.inSession()) {
+        openedNs = Math.max(openedNs, now.open().lastNs());
+        closedBeforeNs = Math.min(closedBeforeNs, now.close().lastNs());
+      }
+    }
+    boolean inSession = openedNs != Long.MIN_VALUE;
+    boolean dayIsOver = feed.today() == 0 || feed.day(feed.today()).openNs() < (inSession ? closedBeforeNs : allClosedNs);
     if (feed.isOpen() && dayIsOver) {
       propose(new Input.CloseDay(feed.today(), true), nowNs);
     } else if (!feed.isOpen()
-        && now.inSession()
-        && (dayIsOver || feed.day(feed.today()).closeNs() < now.open().lastNs())) {
+&& inSession
+        && (dayIsOver || feed.day(feed.today()).closeNs() < openedNs)) {
       propose(new Input.OpenDay(feed.today() + 1), nowNs);
     }
   }
@@ -73,6 +100,14 @@ public final class Schedule {
     proposeAtNs = nowNs + REPEAT_NS;
     proposer.propose(new Input.Reading(clock.timeNs(), true));
     proposer.propose(turn);
+  }
+
+  /** Returns whether the market is open, and not just for another venue's session. */
+  boolean trades(Feed feed) {
+    return feed.isOpen()
+        && (!calendar.exists()
+            || phase().inSession()
+            || all.stream().noneMatch(one -> one.phase().inSession()));
   }
 
   /**

@@ -1,21 +1,22 @@
 package dev.twinlane.gateway.state;
 
-import dev.twinlane.api.Reason;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
-import java.util.ArrayDeque;
+import dev.twinlane.wire.VenueMessage;
+import dev.twinlane.wire.VenueSymbols;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 
-/** One strategy's epoch, its queue, and its orders that are not finished. */
+/** One strategy's epoch, its tracks, and its orders that are not finished. */
 final class Account {
   final int strategy;
-  final IntentQueue queue;
 
-  /** What the gateway itself rejects, once all intents before it are answered. */
-  final ArrayDeque<Refusal> refusals = new ArrayDeque<>();
+  /** By venue, as far as it has used them. */
+  final List<Track> tracks = new ArrayList<>(1);
 
   /** By the ID of their first intent. */
   final TreeMap<Long, LiveOrder> orders = new TreeMap<>();
@@ -24,31 +25,20 @@ final class Account {
   int series;
   String name = "";
 
-  /** The numbers that its orders may name, as bits. */
-  long profiles;
+  /** By venue, the numbers that its orders may name, as bits. */
+  List<Long> profiles = List.of();
 
   long epoch;
   Right right = Right.REVOKED;
 
-  /** Whether the last intent that was no later leg came too late. Its legs share that fate. */
-  boolean lastWasLate;
-
-  /** The highest ID that has an outcome. */
-  long answeredId = -1;
-
-  /** The highest ID that this epoch has sent, or that has an outcome. */
-  long seenId = -1;
-
-  /** The IDs of its intents that have a number and no answer. They are all on {@link #login}. */
-  final TreeSet<Long> unanswered = new TreeSet<>();
-
-  @Nullable Login login;
-
-  /** Its place in the order in which strategies last sent a request. */
-  long turn;
-
   /** Whether the gateway has given intents back to its emitter since it was last fenced. */
   boolean gaveBack;
+
+  /** The intents that a leg which is yet to come may belong to. */
+  private final TreeSet<Long> firsts = new TreeSet<>();
+
+  /** The last of this epoch's intents that came too late. Its legs share that fate. */
+  private long lateId = -1;
 
   /** What the holder of the epoch may do. The log stores these by position. */
   enum Right {
@@ -58,27 +48,21 @@ final class Account {
     REVOKED
   }
 
-  record Refusal(long id, byte[] intent, long epoch, Reason reason, String words) {}
-
   record Saved(
       int strategy,
       int lane,
       int series,
       String name,
-      long profiles,
+      List<Long> profiles,
       long epoch,
       Right right,
-      boolean lastWasLate,
-      long answeredId,
-      long seenId,
-      long turn,
       boolean gaveBack,
-      IntentQueue.Saved queue,
-      List<Refusal> refusals) {}
+      List<Long> firsts,
+      long lateId,
+      List<Track.Saved> tracks) {}
 
   Account(int strategy) {
     this.strategy = strategy;
-    queue = new IntentQueue();
   }
 
   Account(Saved saved) {
@@ -89,13 +73,10 @@ final class Account {
     profiles = saved.profiles;
     epoch = saved.epoch;
     right = saved.right;
-    lastWasLate = saved.lastWasLate;
-    answeredId = saved.answeredId;
-    seenId = saved.seenId;
-    turn = saved.turn;
     gaveBack = saved.gaveBack;
-    queue = new IntentQueue(saved.queue);
-    refusals.addAll(saved.refusals);
+    firsts.addAll(saved.firsts);
+    lateId = saved.lateId;
+    saved.tracks.forEach(track -> tracks.add(new Track(this, track)));
   }
 
   Saved saved() {
@@ -107,18 +88,89 @@ final class Account {
         profiles,
         epoch,
         right,
-        lastWasLate,
-        answeredId,
-        seenId,
-        turn,
         gaveBack,
-        queue.saved(),
-        List.copyOf(refusals));
+        List.copyOf(firsts),
+        lateId,
+        tracks.stream().map(Track::saved).toList());
+  }
+
+  /** A cancel or a replace has the symbol of its order, and so its track. */
+  Track trackOf(Order order) {
+    int venue = Math.min(VenueSymbols.venueOf(order.symbol), VenueSymbols.MAX_VENUES);
+    while (tracks.size() <= venue) {
+      tracks.add(new Track(this, tracks.size()));
+    }
+    return tracks.get(venue);
+  }
+
+  /** Lets the epoch trade, and returns what it takes over from earlier ones. */
+  VenueMessage.Inherited beginTrading() {
+    right = Right.TRADING;
+    gaveBack = false;
+    lateId = -1;
+    tracks.forEach(track -> track.seenId = track.awaited().reduce(track.answeredId, Math::max));
+    long[] awaited = tracks.stream().flatMapToLong(Track::awaited).sorted().toArray();
+    firsts.clear();
+    Arrays.stream(awaited).forEach(firsts::add);
+    long[] lastTaken = tracks.stream().mapToLong(track -> track.seenId).toArray();
+    return new VenueMessage.Inherited(strategy, epoch, lastTaken, awaited);
+  }
+
+  void enqueue(Order intent, byte[] bytes, long timeNs) {
+    long firstId =
+        intent.linked ? Objects.requireNonNullElse(firsts.lower(intent.id), intent.id) : intent.id;
+    firsts.headSet(firstId).clear();
+    firsts.add(firstId);
+    Track track = trackOf(intent);
+    track.seenId = intent.id;
+    if (firstId != lateId) {
+      track.queue.add(intent, firstId, bytes, timeNs);
+    }
+  }
+
+  void dropLaterLegs(long firstId) {
+    lateId = Math.max(lateId, firstId);
+    tracks.forEach(track -> track.queue.removeLaterLegs(firstId));
+  }
+
+  /**
+   * Returns whether a first leg at another venue may yet be cancelled unsent. On its own track a
+   * later leg need not wait, since it would die with the first.
+   */
+  boolean isInDoubtElsewhere(long firstId, Track here) {
+    for (Track track : tracks) {
+      if (track != here && track.holds(firstId)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A member that does not know the venue yet names no profiles for it. */
+  boolean hasProfile(int venue, int profile) {
+    return venue < profiles.size() ? (profiles.get(venue) >>> profile & 1) != 0 : profile == 0;
+  }
+
+  boolean hasSent(long id) {
+    return tracks.stream().anyMatch(track -> id <= Math.max(track.seenId, track.answeredId));
+  }
+
+  boolean hasQueued() {
+    for (Track track : tracks) {
+      if (!track.queue.isEmpty()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void clearQueues() {
+    tracks.forEach(track -> track.queue.clear());
   }
 
   /** Returns whether it waits for something that time, an answer or a login may bring. */
   boolean waits() {
-    return right == Right.FENCING || !queue.isEmpty();
+    return right == Right.FENCING || hasQueued();
   }
 
   String clientOrderId(Order intent) {

@@ -233,8 +233,8 @@ final class Answers {
 
   private void outcome(Report.Type type, LiveOrder order, Request request, Occasion at) {
     Order intent = OrderBytes.read(request.intent());
-    Account account = book.accountOf(order);
-    account.answeredId = Math.max(account.answeredId, intent.id);
+    Track track = book.trackOf(order);
+    track.answeredId = Math.max(track.answeredId, intent.id);
     state.reports().add(type, intent, request.epoch(), order.reportedLeaves(), at);
   }
 

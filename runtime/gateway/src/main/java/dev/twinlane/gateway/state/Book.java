@@ -58,6 +58,14 @@ final class Book {
     return accounts.values();
   }
 
+  Stream<Track> tracks() {
+    return accounts.values().stream().flatMap(account -> account.tracks.stream());
+  }
+
+  Track trackOf(LiveOrder order) {
+    return accountOf(order).trackOf(order.root);
+  }
+
   Stream<LiveOrder> unfinished() {
     return accounts.values().stream().flatMap(account -> account.orders.values().stream());
   }
@@ -101,7 +109,7 @@ final class Book {
           account != null
               && account.series == id.series()
               && account.lane == id.lane()
-              && id.id() <= Math.max(account.seenId, account.answeredId);
+              && account.hasSent(id.id());
       return sent ? Optional.of(id) : Optional.empty();
     } catch (BadInputException foreign) {
       return Optional.empty();
@@ -152,9 +160,9 @@ final class Book {
     order.login.unanswered.put(request.number(), new Awaited(order, request));
     byId.put(request.id(), order);
     if (!request.isOwn()) {
-      Account account = accountOf(order);
-      account.unanswered.add(request.intentId());
-      account.login = order.login;
+      Track track = trackOf(order);
+      track.unanswered.add(request.intentId());
+      track.login = order.login;
     }
   }
 
@@ -166,7 +174,7 @@ final class Book {
       byId.remove(request.id());
     }
     if (!request.isOwn()) {
-      accountOf(order).unanswered.remove(request.intentId());
+      trackOf(order).unanswered.remove(request.intentId());
     }
   }
 

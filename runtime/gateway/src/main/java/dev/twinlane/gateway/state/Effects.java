@@ -11,6 +11,9 @@ public interface Effects {
   /** A run of {@link Ticks} is published. The state keeps none. */
   void onTicks(byte[] run);
 
+  /** A number of the feed stands for ticks that only one of several venues has missed. */
+  default void onGap(long sequence, int venue) {}
+
   /** The state no longer has a fill, and may ask for it by {@link GatewayState#soughtFills}. */
   default void onForgotten(Booked fill) {}
 

@@ -21,34 +21,39 @@ public final class Feed {
 
   private final Effects effects;
   private final List<Day> days = new ArrayList<>();
-  private Holding holding;
+  private final List<Line> lines = new ArrayList<>();
   private long next;
   private long ticks;
-  private long heardNs;
 
   /** {@code closeSequence} is {@link Long#MAX_VALUE} while it is open. */
   public record Day(long openNs, long closeNs, long closeSequence) {}
 
-  record Saved(List<Day> days, Holding holding, long next, long ticks, long heardNs) {
-    static final Saved EMPTY = new Saved(List.of(), Holding.free(""), 0, 0, 0);
+  /**
+   * One venue's market data.
+   *
+   * @param inGap whether a gap was told since the venue was last heard
+   */
+  record Line(Holding holding, long heardNs, boolean inGap) {}
+
+  record Saved(List<Day> days, List<Line> lines, long next, long ticks) {
+    static final Saved EMPTY = new Saved(List.of(), List.of(), 0, 0);
   }
 
   Feed(Saved saved, Effects effects) {
     this.effects = effects;
     days.addAll(saved.days);
-    holding = saved.holding;
+    lines.addAll(saved.lines);
     next = saved.next;
     ticks = saved.ticks;
-    heardNs = saved.heardNs;
   }
 
   Saved saved() {
-    return new Saved(List.copyOf(days), holding, next, ticks, heardNs);
+    return new Saved(List.copyOf(days), List.copyOf(lines), next, ticks);
   }
 
-  /** Returns the data login that is in use, or was last. */
-  public Holding holding() {
-    return holding;
+  /** Returns the data login that is in use at a venue, or was last. */
+  public Holding holding(int venue) {
+    return venue < lines.size() ? lines.get(venue).holding : Holding.free("");
   }
 
   public long next() {
@@ -78,51 +83,83 @@ public final class Feed {
   }
 
   /**
-   * Returns the time up to which the prices are known. It stands while the venue is silent on an
+   * Returns the time up to which the prices are known. It stands while every venue is silent on an
    * open market, so that the lanes tell their strategies.
    */
   public long timeNs(long logTimeNs) {
+    long heardNs = 0;
+    for (Line line : lines) {
+      heardNs = Math.max(heardNs, line.heardNs);
+    }
     return Math.min(logTimeNs - TICK_LAG_NS, isOpen() ? heardNs + GRACE_NS : Long.MAX_VALUE);
   }
 
-  /** Returns whether its time has stood for so long that the lanes count it as silent. */
-  public boolean isSilent(long logTimeNs) {
-    return logTimeNs - timeNs(logTimeNs) > FeedSilence.AFTER_NS;
+  /** Returns whether a venue has been unheard for so long that its prices cannot be trusted. */
+  public boolean isSilent(int venue, long logTimeNs) {
+    return isOpen()
+        && venue < lines.size()
+        && logTimeNs - lines.get(venue).heardNs > GRACE_NS + FeedSilence.AFTER_NS;
   }
 
-  void onHeard(long sentNs) {
-    heardNs = Math.max(heardNs, sentNs);
+  void addVenue(long timeNs) {
+    lines.add(new Line(Holding.free(""), timeNs, false));
+  }
+
+  void onHeard(int venue, long sentNs) {
+    lines.set(venue, new Line(holding(venue), Math.max(lines.get(venue).heardNs, sentNs), false));
+  }
+
+  /** Time goes on while any venue is heard, so only a gap can tell of another's silence. */
+  void onTime(long timeNs) {
+    for (int venue = 0; venue < lines.size() && lines.size() > 1; venue++) {
+      if (isSilent(venue, timeNs) && !lines.get(venue).inGap) {
+        onGap(venue);
+      }
+    }
   }
 
   void open(long timeNs) {
-    onHeard(timeNs);
+    lines.replaceAll(line -> new Line(line.holding, timeNs, false));
     days.add(new Day(timeNs, 0, Long.MAX_VALUE));
     next = Sequences.first(today()) + 1;
   }
 
   void close(long timeNs) {
-    holding = holding.ended("", false);
+    lines.replaceAll(line -> new Line(line.holding.ended("", false), line.heardNs, false));
     days.set(today() - 1, new Day(day(today()).openNs, timeNs, next++));
   }
 
-  boolean connect(String login, Site site, long connection) {
+  boolean connect(Input.ConnectData claim, Site site) {
+    Holding holding = holding(claim.venue());
     boolean wanted = isOpen() && holding.isFree();
-    holding = wanted ? holding.claimed(login, site, connection) : holding;
+    if (wanted) {
+      hold(claim.venue(), holding.claimed(claim.login(), site, claim.connection()));
+    }
     return wanted;
   }
 
-  void onOpened() {
-    holding = holding.at(Holding.Stage.OPEN);
+  void onOpened(int venue) {
+    hold(venue, holding(venue).at(Holding.Stage.OPEN));
   }
 
-  void onGap() {
+  void onGap(int venue) {
+    lines.set(venue, new Line(holding(venue), lines.get(venue).heardNs, true));
+    if (lines.size() > 1) {
+      effects.onGap(next, venue);
+    }
     next++;
   }
 
   /** The gap is told at once, so that no strategy trades on quotes that nothing keeps current. */
-  void disconnect(String problem) {
-    next += holding.isOpen() ? 1 : 0;
-    holding = holding.ended(problem, false);
+  void disconnect(int venue, String problem) {
+    if (holding(venue).isOpen()) {
+      onGap(venue);
+    }
+    hold(venue, holding(venue).ended(problem, false));
+  }
+
+  private void hold(int venue, Holding holding) {
+    lines.set(venue, new Line(holding, lines.get(venue).heardNs, lines.get(venue).inGap));
   }
 
   /** Numbers and publishes a run. Returns the time of its last tick. */

@@ -1,5 +1,9 @@
 package dev.twinlane.gateway.state;
 
+import java.util.stream.IntStream;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.ArrayList;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.Order;
@@ -32,6 +36,8 @@ public final class GatewayState {
   private final Effects effects;
   private final Tenure[] tenures;
   private final TreeMap<String, Login> logins = new TreeMap<>();
+  private final List<String> venues = new ArrayList<>();
+  private final List<List<Login>> loginsByVenue = new ArrayList<>();
   private final Feed feed;
   private final ReportStream reports;
   private final Book book;
@@ -44,6 +50,9 @@ public final class GatewayState {
   /** Whether orders for the closing auction are yet to be cancelled. */
   private boolean awaitsAuction;
 
+  /** A strategy can send nothing to a venue. */
+  public record Held(int strategy, int venue) {}
+
   /** A request whose fate is unknown. */
   public record Unanswered(String clientOrderId, int strategy, String login, long sentNs) {}
 
@@ -52,6 +61,7 @@ public final class GatewayState {
       long timeNs,
       long identity,
       List<Tenure> tenures,
+List<String> venues,
       List<Login.Saved> logins,
       Feed.Saved feed,
       ReportStream.Saved reports,
@@ -63,7 +73,7 @@ public final class GatewayState {
             0,
             0,
             0,
-            List.of(Tenure.NONE, Tenure.NONE),
+            List.of(Tenure.NONE, Tenure.NONE), List.of(),
             List.of(),
             Feed.Saved.EMPTY,
             ReportStream.Saved.EMPTY,
@@ -82,6 +92,8 @@ public final class GatewayState {
     awaitsAuction = saved.awaitsAuction;
     tenures = saved.tenures.toArray(Tenure[]::new);
     saved.logins.forEach(login -> logins.put(login.holding().login(), new Login(login, effects)));
+    venues.addAll(saved.venues);
+    sortLogins();
     feed = new Feed(saved.feed, effects);
     reports = new ReportStream(saved.reports);
     book = new Book(saved.book, logins, effects);
@@ -103,7 +115,7 @@ public final class GatewayState {
             position,
             timeNs,
             identity,
-            List.of(tenures),
+            List.of(tenures), List.copyOf(venues),
             logins.values().stream().map(Login::saved).toList(),
             feed.saved(),
             reports.saved(),
@@ -139,6 +151,21 @@ public final class GatewayState {
     return logins.values();
   }
 
+  /** Returns the venues' names, by number. */
+  public List<String> venues() {
+    return venues;
+  }
+
+  List<Login> loginsAt(int venue) {
+    return venue < venues.size() ? loginsByVenue.get(venue) : List.of();
+  }
+
+  private void sortLogins() {
+    loginsByVenue.clear();
+    venues.forEach(name -> loginsByVenue.add(new ArrayList<>()));
+    logins.values().forEach(login -> loginsByVenue.get(login.venue()).add(login));
+  }
+
   /** Returns the holding of an order login, which is free if it was never heard of. */
   public Holding holding(String login) {
     Login known = logins.get(login);
@@ -164,25 +191,21 @@ public final class GatewayState {
 
   /** Returns whether no intent is queued, unanswered or resting. */
   public boolean isIdle() {
-    return book.accounts().stream().allMatch(one -> one.queue.isEmpty() && one.orders.isEmpty());
+    return book.accounts().stream().allMatch(one -> !one.hasQueued() && one.orders.isEmpty());
   }
 
-  /**
-   * Returns the strategies that have waited a while for an answer or a login, and can send nothing.
-   */
-  public List<Integer> heldStrategies() {
-    TreeSet<Integer> held = new TreeSet<>();
-    for (Account account : book.accounts()) {
-      if (account.queue.waitedNs(timeNs) > HELD_NS) {
-        held.add(account.strategy);
-      }
-    }
+  /** Returns who has waited a while for an answer or a login. */
+  public List<Held> held() {
+    Set<Held> held = new LinkedHashSet<>();
+    book.tracks()
+        .filter(track -> track.queue.waitedNs(timeNs) > HELD_NS)
+        .forEach(track -> held.add(new Held(track.account.strategy, track.venue)));
     for (Login login : logins.values()) {
       if (!login.holding().isOpen() || login.isSilent(timeNs)) {
         login
             .unansweredBefore(timeNs - HELD_NS)
             .filter(one -> !one.request().isOwn())
-            .forEach(one -> held.add(one.order().root.strategy));
+            .forEach(one -> held.add(new Held(one.order().root.strategy, login.venue())));
       }
     }
     return List.copyOf(held);
@@ -225,10 +248,21 @@ public final class GatewayState {
     identity = identity == 0 ? life : identity;
     free(site, "its holder, " + site.label() + ", began anew");
     tenures[site.ordinal()] = tenure(site).begun(life, timeNs);
-    join.logins().forEach(name -> logins.putIfAbsent(name, new Login(name, effects)));
-    for (Login login : logins.values()) {
-      login.listed = join.logins().contains(login.name());
-      login.throttle.setRate(join.rate());
+    for (int number = 0; number < join.venues().size(); number++) {
+      list(number, join.venues().get(number));
+    }
+  }
+
+  private void list(int number, Input.Join.Venue venue) {
+    if (number == venues.size()) {
+      venues.add(venue.name());
+      feed.addVenue(timeNs);
+    }
+    venue.logins().forEach(name -> logins.putIfAbsent(name, new Login(number, name, effects)));
+    sortLogins();
+    for (Login login : loginsAt(number)) {
+      login.listed = venue.logins().contains(login.name());
+      login.throttle.setRate(venue.rate());
     }
   }
 
@@ -251,7 +285,7 @@ public final class GatewayState {
     } else if (input instanceof Input.Connect connect) {
       return connect(site, connect);
     } else if (input instanceof Input.ConnectData connect) {
-      return feed.connect(connect.login(), site, connect.connection()) ? "" : "no data is wanted";
+      return feed.connect(connect, site) ? "" : "no data is wanted";
     } else if (input instanceof Input.Reading reading) {
       timeNs = Math.max(timeNs, reading.isSet() ? reading.timeNs() : 0);
     } else {
@@ -288,6 +322,7 @@ public final class GatewayState {
       readUpToNs = Math.min(readUpToNs, login.readUpToNs());
     }
     reports.onCompleteUpTo(readUpToNs);
+    feed.onTime(timeNs);
     if (awaitsAuction && timeNs - feed.day(feed.today()).closeNs() > AUCTION_NS) {
       endAuction();
     }
@@ -374,16 +409,18 @@ public final class GatewayState {
     logins.values().stream()
         .filter(login -> login.holding().isAt(site))
         .forEach(login -> login.disconnect(why));
-    if (feed.holding().isAt(site)) {
-      feed.disconnect(why);
-    }
+    for (int venue = 0; venue < venues.size(); venue++) {
+    if (feed.holding(venue).isAt(site)) {
+      feed.disconnect(venue, why);
+    }}
   }
 
   private String onConnection(Input.OnConnection news) {
-    if (feed.holding().connection() == news.connection()) {
-      onDataConnection(news);
+    for (int venue = 0; venue < venues.size(); venue++) {
+    if (feed.holding(venue).connection() == news.connection()) {
+      onDataConnection(venue, news);
       return "";
-    }
+    }}
     for (Login login : logins.values()) {
       if (login.holding().connection() == news.connection()) {
         onOrderConnection(login, news);
@@ -393,19 +430,19 @@ public final class GatewayState {
     return VOID;
   }
 
-  private void onDataConnection(Input.OnConnection news) {
+  private void onDataConnection(int venue, Input.OnConnection news) {
     if (news instanceof Input.Ticked ticked) {
       timeNs = Math.max(timeNs, feed.publish(ticked.run()));
     } else if (news instanceof Input.TicksMissed) {
-      feed.onGap();
+      feed.onGap(venue);
     } else if (news instanceof Input.Heard heard) {
       timeNs = Math.max(timeNs, heard.sentNs());
-      feed.onHeard(heard.sentNs());
+      feed.onHeard(venue, heard.sentNs());
     } else if (news instanceof Input.Opened) {
-      feed.onOpened();
-      noteOpen(feed.holding());
+      feed.onOpened(venue);
+      noteOpen(feed.holding(venue));
     } else if (news instanceof Input.Disconnect end) {
-      feed.disconnect(end.problem());
+      feed.disconnect(venue, end.problem());
     }
   }
 
@@ -454,14 +491,18 @@ public final class GatewayState {
         "the login " + holding.login() + " is open at " + holding.holder().orElseThrow().label());
   }
 
+  boolean takesOrders() {
+    return IntStream.range(0, venues.size()).anyMatch(venue -> loginForNewOrders(venue, true) != null);
+  }
+
   /** Returns the login for a strategy that has nothing unanswered, or null if none may be used. */
-  @Nullable Login loginForNewOrders(boolean urgent) {
+  @Nullable Login loginForNewOrders(int venue, boolean urgent) {
     if (reports.isFull()) {
       return null;
     }
     Login full = null;
     Login silent = null;
-    for (Login login : logins.values()) {
+    for (Login login : loginsAt(venue)) {
       if (login.holding().isOpen() && !login.isSilent(timeNs)) {
         long holderSilentNs = timeNs - tenure(login.holding().holder().orElseThrow()).heardNs();
         if (Math.max(holderSilentNs, login.delayNs(timeNs)) > LIVELY_NS) {

@@ -16,12 +16,17 @@ public sealed interface Input {
 
   /**
    * Begins a site's tenure and ends its last one, unless the site has left that generation.
-   *
-   * @param logins the order logins that are configured
-   * @param rate see {@link SessionRules#rate}
    */
   @Tag(1)
-  record Join(long generation, List<String> logins, int rate) implements Input {}
+  record Join(long generation, List<Venue> venues) implements Input {
+    /**
+     * What the site's settings say of a venue.
+     *
+     * @param logins those for orders
+     * @param rate see {@link SessionRules#rate}
+     */
+    public record Venue(String name, List<String> logins, int rate) {}
+  }
 
   /** Ends the other site's tenure, which frees its logins. */
   @Tag(2)
@@ -40,10 +45,10 @@ public sealed interface Input {
   /**
    * See {@link VenueMessage.Fence}.
    *
-   * @param profiles the numbers that its orders may name, as bits
+   * @param profiles by venue, the numbers that its orders may name, as bits
    */
   @Tag(10)
-  record Fence(int lane, int strategy, long epoch, int series, String name, long profiles)
+  record Fence(int lane, int strategy, long epoch, int series, String name, List<Long> profiles)
       implements Input {}
 
   /** An intent, as {@link OrderBytes} writes it. */
@@ -67,9 +72,9 @@ public sealed interface Input {
   @Tag(20)
   record Connect(String login, long connection, long resetNs, boolean resetFlag) implements Input {}
 
-  /** Claims the market data, if nobody holds it. */
+  /** Claims a venue's market data, if nobody holds it. */
   @Tag(21)
-  record ConnectData(String login, long connection) implements Input {}
+  record ConnectData(int venue, String login, long connection) implements Input {}
 
   /** What a holder says of a connection that it has claimed. */
   sealed interface OnConnection extends Input {

@@ -1,46 +1,63 @@
 package dev.twinlane.gateway.state;
 
 import dev.twinlane.wire.Order;
-import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
-/** One strategy's intents that have no number yet. They leave in the order in which they came. */
+/** The intents of a {@link Track} that have no number yet. They get theirs in order. */
 final class IntentQueue {
   /** An intent may spend one part in this of its age limit on waiting for answers. */
   private static final long PATIENCE = 10;
 
   private static final long LONGEST_PATIENCE_NS = 250_000_000L;
+  private static final long NEVER = Long.MAX_VALUE;
 
-  private final ArrayDeque<Queued> intents = new ArrayDeque<>();
-  private long pressedAtNs = Long.MAX_VALUE;
+  private final TreeMap<Long, Queued> intents = new TreeMap<>();
+  private long pressedAtNs = NEVER;
   private int urgent;
 
-  record Queued(byte[] intent, long sinceNs, boolean urgent) {}
+  /** No intent expires before this. */
+  private long expiryNs = NEVER;
 
-  record Saved(List<Queued> intents, long pressedAtNs) {}
+  /** Whether it has waited so long that only its emitter can say if it may still go. */
+  boolean stale;
+
+  /** {@code firstId} is that of its first leg, or its own. */
+  record Queued(long id, long firstId, byte[] intent, long sinceNs, long expiryNs) {
+    private int urgency() {
+      return expiryNs == NEVER ? 1 : 0;
+    }
+  }
+
+  record Saved(List<Queued> intents, long pressedAtNs, boolean stale) {}
 
   IntentQueue() {}
 
   IntentQueue(Saved saved) {
-    intents.addAll(saved.intents);
+    saved.intents.forEach(this::put);
     pressedAtNs = saved.pressedAtNs;
-    urgent = (int) intents.stream().filter(Queued::urgent).count();
+    stale = saved.stale;
   }
 
   Saved saved() {
-    return new Saved(List.copyOf(intents), pressedAtNs);
+    return new Saved(List.copyOf(intents.values()), pressedAtNs, stale);
   }
 
   boolean isEmpty() {
     return intents.isEmpty();
   }
 
-  byte[] first() {
-    return intents.element().intent;
+  boolean holds(long id) {
+    return intents.containsKey(id);
+  }
+
+  Queued first() {
+    return intents.firstEntry().getValue();
   }
 
   long waitedNs(long timeNs) {
-    return isEmpty() ? 0 : timeNs - intents.element().sinceNs;
+    return isEmpty() ? 0 : timeNs - first().sinceNs;
   }
 
   /** Returns whether an intent has run out of patience since the queue was last empty. */
@@ -53,24 +70,56 @@ final class IntentQueue {
     return urgent > 0;
   }
 
-  void add(Order intent, byte[] bytes, long timeNs) {
-    boolean mustGo = intent.linked || intent.maxAgeNs == Order.NEVER_EXPIRES;
-    intents.add(new Queued(bytes, timeNs, mustGo));
-    urgent += mustGo ? 1 : 0;
+  void add(Order intent, long firstId, byte[] bytes, long timeNs) {
+    boolean mustGo = intent.linked || intent.maxAgeNs >= NEVER - Math.max(0, intent.causeTimeNs);
+    put(
+        new Queued(
+            intent.id,
+            firstId,
+            bytes,
+            timeNs,
+            mustGo ? NEVER : intent.causeTimeNs + intent.maxAgeNs));
     pressedAtNs =
         Math.min(pressedAtNs, timeNs + Math.min(intent.maxAgeNs / PATIENCE, LONGEST_PATIENCE_NS));
   }
 
-  void removeFirst() {
-    urgent -= intents.remove().urgent ? 1 : 0;
+  private void put(Queued intent) {
+    intents.put(intent.id, intent);
+    urgent += intent.urgency();
+    expiryNs = Math.min(expiryNs, intent.expiryNs);
+  }
+
+  void remove(Queued intent) {
+    intents.remove(intent.id);
+    urgent -= intent.urgency();
     if (isEmpty()) {
       clear();
+    }
+  }
+
+  /** Removes what has passed its age limit behind an intent that must wait, and returns it. */
+  List<Queued> takeExpired(long timeNs) {
+    if (timeNs <= expiryNs) {
+      return List.of();
+    }
+    List<Queued> expired = intents.values().stream().filter(one -> timeNs > one.expiryNs).toList();
+    expired.forEach(this::remove);
+    expiryNs = intents.values().stream().mapToLong(Queued::expiryNs).min().orElse(NEVER);
+    return expired;
+  }
+
+  void removeLaterLegs(long firstId) {
+    Map.Entry<Long, Queued> next;
+    while ((next = intents.higherEntry(firstId)) != null && next.getValue().firstId == firstId) {
+      remove(next.getValue());
     }
   }
 
   void clear() {
     intents.clear();
     urgent = 0;
-    pressedAtNs = Long.MAX_VALUE;
+    pressedAtNs = NEVER;
+    expiryNs = NEVER;
+    stale = false;
   }
 }

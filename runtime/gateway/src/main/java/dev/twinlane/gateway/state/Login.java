@@ -25,6 +25,7 @@ public final class Login {
       new TreeSet<>(Comparator.comparing(order -> order.ids.get(0)));
 
   final Throttle throttle;
+  private final int venue;
   private final Effects effects;
   private Holding holding;
 
@@ -73,7 +74,7 @@ public final class Login {
   private boolean unused;
 
   record Saved(
-      Holding holding,
+      int venue, Holding holding,
       boolean listed,
       long nextOutgoing,
       long nextIncoming,
@@ -93,7 +94,8 @@ public final class Login {
       boolean unused,
       Throttle.Saved throttle) {}
 
-  Login(String name, Effects effects) {
+  Login(int venue, String name, Effects effects) {
+this.venue = venue;
     this.effects = effects;
     holding = Holding.free(name);
     throttle = new Throttle();
@@ -101,6 +103,7 @@ public final class Login {
 
   Login(Saved saved, Effects effects) {
     this.effects = effects;
+venue = saved.venue;
     holding = saved.holding;
     listed = saved.listed;
     nextOutgoing = saved.nextOutgoing;
@@ -123,7 +126,7 @@ public final class Login {
   }
 
   Saved saved() {
-    return new Saved(
+    return new Saved(venue,
         holding,
         listed,
         nextOutgoing,
@@ -148,6 +151,10 @@ public final class Login {
   public String name() {
     return holding.login();
   }
+
+  public int venue() {
+return venue;
+}
 
   public Holding holding() {
     return holding;

@@ -1,5 +1,6 @@
 package dev.twinlane.gateway.state;
 
+import org.jspecify.annotations.Nullable;
 import dev.twinlane.api.Reason;
 import dev.twinlane.wire.CancelScope;
 import dev.twinlane.wire.Order;
@@ -23,10 +24,11 @@ final class Router {
   /** After this a queue goes back to its emitter, where halts and leases can reach it. */
   private static final long LONGEST_WAIT_NS = 1_000_000_000L;
 
-  private static final Comparator<Account> WHOSE_TURN =
-      Comparator.comparing((Account one) -> !one.queue.isUrgent())
+  private static final Comparator<Track> WHOSE_TURN =
+      Comparator.comparing((Track one) -> !one.queue.isUrgent())
           .thenComparingLong(one -> one.turn)
-          .thenComparingInt(one -> one.strategy);
+          .thenComparingInt(one -> one.account.strategy)
+          .thenComparingInt(one -> one.venue);
 
   private final GatewayState state;
   private final Book book;
@@ -41,7 +43,7 @@ final class Router {
     this.ownCancels = ownCancels;
     this.effects = effects;
     book.accounts().stream().filter(Account::waits).forEach(one -> waiting.add(one.strategy));
-    turns = book.accounts().stream().mapToLong(one -> one.turn).max().orElse(0);
+    turns = book.tracks().mapToLong(one -> one.turn).max().orElse(0);
     book.unfinished()
         .filter(LiveOrder::needsOwnRequest)
         .forEach(order -> order.login.ownRequestsDue.add(order));
@@ -54,15 +56,16 @@ final class Router {
   void fence(Input.Fence fence) {
     Account account = book.account(fence.strategy());
     if (fence.epoch() > account.epoch) {
-      account.answeredId = account.series == fence.series() ? account.answeredId : -1;
+      if (account.series != fence.series()) {
+account.tracks.forEach(track -> track.answeredId = -1);
+}
       account.lane = fence.lane();
       account.series = fence.series();
       account.name = fence.name();
       account.profiles = fence.profiles();
       account.epoch = fence.epoch();
       account.right = Account.Right.FENCING;
-      account.lastWasLate = false;
-      account.queue.clear();
+      account.clearQueues();
       advance(account);
     }
   }
@@ -72,13 +75,12 @@ final class Router {
     Account account = book.account(intent.strategy);
     if (submit.epoch() != account.epoch || account.right != Account.Right.TRADING) {
       return;
-    } else if (intent.id <= account.seenId) {
+    } else if (intent.id <= account.trackOf(intent).seenId) {
       effects.onAlarm(
           "dropped " + account.clientOrderId(intent) + ", which is not its strategy's newest ID");
       return;
     }
-    account.seenId = intent.id;
-    account.queue.add(intent, submit.order(), state.timeNs());
+    account.enqueue(intent, submit.order(), state.timeNs());
     advance(account);
   }
 
@@ -88,7 +90,7 @@ final class Router {
    */
   void halt(Input.Halt halt) {
     Account account = book.account(halt.strategy());
-    if (!account.queue.isEmpty() && halt.cancels() != CancelScope.QUOTES) {
+    if (account.hasQueued() && halt.cancels() != CancelScope.QUOTES) {
       revoke(account);
     }
     account.orders.values().stream()
@@ -119,7 +121,7 @@ final class Router {
         book.forget(order);
       }
       if (!request.isOwn()) {
-        book.accountOf(order).refusals.removeIf(later -> later.id() > request.intentId());
+        book.trackOf(order).refusals.removeIf(later -> later.id() > request.intentId());
         revoke(book.accountOf(order));
       }
     }
@@ -132,55 +134,53 @@ final class Router {
     if (waiting.isEmpty()) {
       return;
     }
-    PriorityQueue<Account> line = new PriorityQueue<>(WHOSE_TURN);
-    waiting.forEach(strategy -> line.add(book.account(strategy)));
+    PriorityQueue<Track> line = new PriorityQueue<>(WHOSE_TURN);
+    waiting.forEach(strategy -> line.addAll(book.account(strategy).tracks));
     while (!line.isEmpty()) {
-      Account account = line.remove();
-      if (step(account)) {
-        line.add(account);
-      } else {
-        rest(account);
+      Track track = line.remove();
+      if (step(track)) {
+        line.add(track);
       }
     }
+    List.copyOf(waiting).forEach(strategy -> rest(book.account(strategy)));
   }
 
   private void advance(Account account) {
-    while (step(account)) {}
+    for (Track track : account.tracks) {
+      while (step(track)) {}
+    }
     rest(account);
   }
 
-  private boolean step(Account account) {
-    boolean moves = !account.queue.isEmpty() && handle(account, account.queue.first());
+  private boolean step(Track track) {
+    boolean moves = !track.queue.isEmpty() && handle(track, track.queue.first());
     if (moves) {
-      account.queue.removeFirst();
+      track.queue.remove(track.queue.first());
     }
     return moves;
   }
 
   /** Does what is due once a queue can move no further. */
-  private void rest(Account account) {
-    reportRefusals(account);
-    long overNs = account.queue.waitedNs(state.timeNs()) - LONGEST_WAIT_NS;
+  private void rest(Track track) {
+    reportRefusals(track);
+    track.queue.takeExpired(state.timeNs()).forEach(one -> onLate(track.account, one.id()));
+    long overNs = track.queue.waitedNs(state.timeNs()) - LONGEST_WAIT_NS;
     // A login that is at its rate has room again within one window.
-    if (overNs > Throttle.WINDOW_NS
-        || (overNs > 0 && state.logins().stream().noneMatch(Login::isThrottled))) {
-      revoke(account);
+    track.queue.stale |=
+        overNs > Throttle.WINDOW_NS
+            || (overNs > 0 && state.loginsAt(track.venue).stream().noneMatch(Login::isThrottled));
+    // A new epoch would interrupt the other venues, so there it is put off until the queue can move.
+    if (track.queue.stale && state.venues().size() == 1) {
+      revoke(track.account);
     }
+  }
+
+  private void rest(Account account) {
+    account.tracks.forEach(this::rest);
     // While no login is open the intents are best left with the emitter. At night it has none.
     boolean idle = !state.feed().isOpen() && !account.gaveBack;
-    if (account.right == Account.Right.FENCING && (idle || state.loginForNewOrders(true) != null)) {
-      account.gaveBack = false;
-      account.right = Account.Right.TRADING;
-      long[] open =
-          Stream.concat(
-                  account.unanswered.stream(), account.refusals.stream().map(Account.Refusal::id))
-              .mapToLong(id -> id)
-              .sorted()
-              .toArray();
-      account.seenId = Math.max(account.answeredId, open.length == 0 ? -1 : open[open.length - 1]);
-      effects.onAnswer(
-          new VenueMessage.Inherited(
-              account.strategy, account.epoch, new long[] {account.seenId}, open));
+    if (account.right == Account.Right.FENCING && (idle || state.takesOrders())) {
+      effects.onAnswer(account.beginTrading());
       Order named = new Order();
       named.strategy = account.strategy;
       state.reports().add(Report.Type.FENCED, named, account.epoch, 0, state.now(""));
@@ -193,20 +193,18 @@ final class Router {
   }
 
   /** Deals with the head of a queue, or returns false if that must wait. */
-  private boolean handle(Account account, byte[] bytes) {
-    Order intent = OrderBytes.read(bytes);
+  private boolean handle(Track track, IntentQueue.Queued head) {
+    Account account = track.account;
+    Order intent = OrderBytes.read(head.intent());
     boolean bygone = intent.causeTimeNs < state.feed().dayEndedNs();
-    if (!intent.linked) {
-      // The head of a long queue is nearly too old, and would waste its number on a withdrawal.
-      long marginNs = Math.min(account.queue.waitedNs(state.timeNs()), intent.maxAgeNs) / 5;
-      long ageNs = state.timeNs() - intent.causeTimeNs + marginNs;
-      account.lastWasLate = !bygone && Order.tooOldToSend(ageNs, intent.maxAgeNs);
-      if (account.lastWasLate) {
-        effects.onAnswer(new VenueMessage.TooLate(account.strategy, account.epoch, intent.id));
-      }
-    }
-    if (account.lastWasLate) {
+    // The head of a long queue is nearly too old, and would waste its number on a withdrawal.
+    long marginNs = Math.min(track.queue.waitedNs(state.timeNs()), intent.maxAgeNs) / 5;
+    long ageNs = state.timeNs() - intent.causeTimeNs + marginNs;
+    if (!intent.linked && !bygone && Order.tooOldToSend(ageNs, intent.maxAgeNs)) {
+      onLate(account, intent.id);
       return true;
+    } else if (intent.linked && account.isInDoubtElsewhere(head.firstId(), track)) {
+      return false;
     }
 
     LiveOrder order = account.orders.get(intent.rootId);
@@ -214,37 +212,28 @@ final class Router {
     // Some venues refuse a change to an order that is pending, so it waits while it can afford to.
     if (order != null
         && chained
-        && !(account.queue.isPressed(state.timeNs()) && order.mayChain())) {
+        && !(track.queue.isPressed(state.timeNs()) && order.mayChain())) {
       return false;
     } else if (bygone || (intent.kind == Order.Kind.NEW) != (order == null)) {
       String reason =
           bygone ? "the gateway found its day over" : "the gateway knows no such resting order";
-      account.refusals.add(
-          new Account.Refusal(intent.id, bytes, account.epoch, Reason.NONE, reason));
-      return true;
-    } else if ((account.profiles >>> intent.profile & 1) == 0) {
+      return refuse(track, Reason.NONE, reason);
+    } else if (track.venue >= state.venues().size()) {
+      return refuse(track, Reason.NONE, "the gateway has no venue for its symbol");
+    } else if (!account.hasProfile(track.venue, intent.profile)) {
       String words = "the venue's settings give " + account.name + " no profile " + intent.profile;
-      account.refusals.add(
-          new Account.Refusal(intent.id, bytes, account.epoch, Reason.NONE, words));
-      return true;
+      return refuse(track, Reason.NONE, words);
     } else if (intent.auction == Order.Auction.CLOSE && !state.feed().isOpen()) {
-      account.refusals.add(
-          new Account.Refusal(
-              intent.id, bytes, account.epoch, Reason.AUCTION_OVER, "the market has closed"));
-      return true;
+      return refuse(track, Reason.AUCTION_OVER, "the market has closed");
     }
-    boolean bound = !account.unanswered.isEmpty();
-    boolean urgent = account.queue.isUrgent();
-    Login login =
-        order != null ? order.login : bound ? account.login : state.loginForNewOrders(urgent);
-    // Two logins share no order of arrival.
-    if (login == null || !login.holding().isOpen() || (bound && login != account.login)) {
+    Login login = loginFor(track, intent, order);
+    if (login == null) {
+      return false;
+    } else if (track.queue.stale) {
+      revoke(account);
       return false;
     }
-    if (!login.throttle.hasRoom(urgent)
-        || (intent.kind != Order.Kind.CANCEL && login.isSilent(state.timeNs()))) {
-      return false;
-    }
+
     String id = account.clientOrderId(intent);
     if (order == null) {
       order = new LiveOrder(intent, id, account.name, login);
@@ -253,20 +242,46 @@ final class Router {
     }
     // This cancel fails if the request before it does, and the order must end all the same.
     order.doomed |= chained && intent.kind == Order.Kind.CANCEL;
-    send(order, id, intent, bytes, account.epoch);
-    account.turn = ++turns;
+    send(order, id, intent, head.intent(), account.epoch);
+    track.turn = ++turns;
     return true;
   }
 
+  /** Returns the login that could take an intent now, if any. It changes nothing. */
+  private @Nullable Login loginFor(Track track, Order intent, @Nullable LiveOrder order) {
+    boolean bound = !track.unanswered.isEmpty();
+    boolean urgent = track.queue.isUrgent();
+    Login login =
+        order != null ? order.login : bound ? track.login : state.loginForNewOrders(track.venue, urgent);
+    // Two logins share no order of arrival.
+    if (login == null || !login.holding().isOpen() || (bound && login != track.login)) {
+      return null;
+    }
+    boolean heard = intent.kind == Order.Kind.CANCEL || !login.isSilent(state.timeNs());
+    return heard && login.throttle.hasRoom(urgent) ? login : null;
+  }
+
+  private void onLate(Account account, long id) {
+    effects.onAnswer(new VenueMessage.TooLate(account.strategy, account.epoch, id));
+    account.dropLaterLegs(id);
+  }
+
+  /** Rejects the head of a queue, and returns true. */
+  private static boolean refuse(Track track, Reason reason, String words) {
+    IntentQueue.Queued head = track.queue.first();
+    return track.refusals.add(
+        new Track.Refusal(head.id(), head.intent(), track.account.epoch, reason, words));
+  }
+
   /** A refusal counts as taken. An earlier request that then died would be sent behind it. */
-  private void reportRefusals(Account account) {
-    while (!account.refusals.isEmpty()
-        && account.unanswered.lower(account.refusals.element().id()) == null) {
-      Account.Refusal refusal = account.refusals.remove();
+  private void reportRefusals(Track track) {
+    while (!track.refusals.isEmpty()
+        && track.unanswered.lower(track.refusals.element().id()) == null) {
+      Track.Refusal refusal = track.refusals.remove();
       Order intent = OrderBytes.read(refusal.intent());
-      LiveOrder order = account.orders.get(intent.rootId);
+      LiveOrder order = track.account.orders.get(intent.rootId);
       long leaves = intent.kind == Order.Kind.NEW || order == null ? 0 : order.reportedLeaves();
-      account.answeredId = Math.max(account.answeredId, intent.id);
+      track.answeredId = Math.max(track.answeredId, intent.id);
       state
           .reports()
           .add(
@@ -326,7 +341,7 @@ final class Router {
     if (account.right == Account.Right.TRADING) {
       account.right = Account.Right.REVOKED;
       account.gaveBack = true;
-      account.queue.clear();
+      account.clearQueues();
       effects.onAnswer(new VenueMessage.Revoked(account.strategy, account.epoch));
     }
   }

@@ -34,7 +34,7 @@ class TakeoverTest implements Effects {
   private long connection = A;
 
   TakeoverTest() {
-    state.join(Site.NORTH, 1, new Input.Join(0, List.of("A", "B"), 0));
+    state.join(Site.NORTH, 1, new Input.Join(0, List.of(new Input.Join.Venue("broker", List.of("A", "B"), 0))));
     apply(
         new Input.OpenDay(1),
         new Input.Connect("A", A, 0, false),
@@ -231,7 +231,7 @@ class TakeoverTest implements Effects {
   @Test
   void reportsThatALaneLacksAreKeptAndTooManyHoldNewOrders() {
     for (int epoch = 2; epoch <= ReportStream.MOST_KEPT; epoch++) {
-      state.apply(Site.NORTH, new Input.Fence(0, 0, epoch, 1, "maker", 1));
+      state.apply(Site.NORTH, new Input.Fence(0, 0, epoch, 1, "maker", List.of(1L)));
     }
     submit(ReportStream.MOST_KEPT, 1);
     assertThat(unanswered()).isZero();
@@ -258,7 +258,7 @@ class TakeoverTest implements Effects {
   }
 
   private void fence(long epoch) {
-    apply(new Input.Fence(0, 0, epoch, 1, "maker", 1));
+    apply(new Input.Fence(0, 0, epoch, 1, "maker", List.of(1L)));
   }
 
   private void submit(long epoch, long id) {

@@ -58,6 +58,9 @@ final class VenueCommand implements Callable<Integer> {
       description = "The share of fills that it busts or corrects, and of orders that it restates.")
   double surpriseRatio;
 
+  @Option(names = "--venue", paramLabel = "NAME", description = "Which of several venues it plays.")
+  String name = "";
+
   private final PrintStream out;
 
   VenueCommand(PrintStream out) {
@@ -82,14 +85,18 @@ final class VenueCommand implements Callable<Integer> {
     if (config.venues().isEmpty()) {
       throw new BadInputException(cluster + " has no [venues.NAME] in its cluster.toml");
     }
-    FixSettings venue = config.venues().get(0);
+    FixSettings venue =
+        config.venues().stream()
+            .filter(one -> one.name().equals(name) || (name.isEmpty() && config.venues().size() == 1))
+            .findAny()
+            .orElseThrow(() -> new BadInputException("--venue must be one of " + config.venues().stream().map(FixSettings::name).toList()));
     if (venue.tls() || !List.of("127.0.0.1", "localhost").contains(venue.host())) {
       throw new BadInputException(
           "the test venue listens at 127.0.0.1 without TLS; give " + venue.name() + " that host");
     } else if (ticksPerSecond < 1 || ticksPerSecond > MOST_TICKS_PER_SECOND) {
       throw new BadInputException("--ticks-per-second must be from 1 to 100000");
     }
-    List<Instrument> symbols = venue.symbols();
+    List<Instrument> symbols = venue.tickers();
     // A generated market names its symbols by their numbers.
     List<Instrument> sizes =
         IntStream.range(0, symbols.size())
@@ -99,13 +106,13 @@ final class VenueCommand implements Callable<Integer> {
     MarketConfig market = MarketConfig.steady(symbols.size(), ticksPerSecond).withListings(sizes);
     return new VenueConfig(
         ExchangeConfig.of(
-                1, market, ExchangeConfig.ENDLESS, 0, 0, config.topology().settings(), List.of())
+1L + venue.number(), market, ExchangeConfig.ENDLESS, 0, 0, config.topology().settings(), List.of())
             .withSurprises(surpriseRatio),
         symbols.stream().map(Instrument::name).toList(),
         venue.port(),
         venue.target(),
-        venue.logins(),
-        venue.dataLogins(),
+        venue.logins().stream().map(venue::plain).toList(),
+        venue.dataLogins().stream().map(venue::plain).toList(),
         Map.of(),
         directory);
   }
