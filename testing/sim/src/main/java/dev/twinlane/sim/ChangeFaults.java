@@ -135,8 +135,8 @@ final class ChangeFaults {
   }
 
   private void resubscribe(Draft draft) {
-    draft.unsubscribe(dice.between(0, Plan.SYMBOLS - 1));
-    draft.subscribe(dice.between(0, Plan.SYMBOLS - 1));
+    draft.unsubscribe(stage.plan.symbols().get(dice.between(0, Plan.SYMBOLS - 1)));
+    draft.subscribe(stage.plan.symbols().get(dice.between(0, Plan.SYMBOLS - 1)));
   }
 
   private void upgrade(int strategy, String bug, Runnable done) {

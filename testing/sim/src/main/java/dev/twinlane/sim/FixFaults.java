@@ -38,8 +38,18 @@ final class FixFaults {
         new Fault("orders that outlive their holder", this::lateOrders),
         new Fault("orders that overtake a gap fill", this::overtakeGapFill),
         new Fault("broken takeovers", this::breakTakeovers),
+        new Fault("stalled venue", this::stall),
         new Fault("lost numbers", this::loseNumbers),
         new Fault("garbled messages", this::garble));
+  }
+
+  private boolean stall(FakeNode target, long durationNs) {
+    long stalledNs = dice.anyScale(50 * MILLISECOND_NS, 5000 * MILLISECOND_NS);
+    for (Site site : Site.values()) {
+      stage.world.network().hiccup(Names.logNode(site), node.settings.host(), stalledNs);
+      stage.world.network().hiccup(node.settings.host(), Names.logNode(site), stalledNs);
+    }
+    return stage.mendAfter(stalledNs, "the venue's stall", () -> {});
   }
 
   /** What a holder wrote before it froze arrives while its successor logs on. */
@@ -48,7 +58,7 @@ final class FixFaults {
     long writingNs = dice.anyScale(10 * MILLISECOND_NS, 100 * MILLISECOND_NS);
     long heldNs = writingNs + replacedNs() + dice.random().nextLong(3 * stage.plan.timeoutNs());
     answerLate(heldNs);
-    stage.world.network().hiccup(holder.name(), Names.EXCHANGE, heldNs);
+    stage.world.network().hiccup(holder.name(), node.settings.host(), heldNs);
     stage.world.after(writingNs, () -> holder.pauseFor(heldNs + durationNs));
     return stage.mendAfter(writingNs + heldNs + durationNs, "the holder's pause", () -> {});
   }
@@ -57,10 +67,10 @@ final class FixFaults {
   private boolean overtakeGapFill(FakeNode target, long durationNs) {
     FakeNode holder = stage.world.node(Names.logNode(stage.siteNear(target)));
     FakeNetwork network = stage.world.network();
-    Runnable release = () -> network.healOneWay(holder.name(), Names.EXCHANGE);
+    Runnable release = () -> network.healOneWay(holder.name(), node.settings.host());
     long frozenNs = 2 * replacedNs();
     answerLate(frozenNs);
-    network.cutOneWay(holder.name(), Names.EXCHANGE);
+    network.cutOneWay(holder.name(), node.settings.host());
     stage.world.after(50 * MILLISECOND_NS, () -> holder.pauseFor(frozenNs));
     stage.mendAfter(frozenNs, "the hold on its orders", release);
     return lose(
@@ -86,10 +96,10 @@ final class FixFaults {
     for (Site site : Site.values()) {
       String holder = Names.logNode(site);
       if (dice.oneIn(2)) {
-        stage.world.network().hiccup(holder, Names.EXCHANGE, firstNs);
+        stage.world.network().hiccup(holder, node.settings.host(), firstNs);
       }
       for (long atNs = firstNs; atNs < stormNs; atNs += dice.between(10, 200) * MILLISECOND_NS) {
-        stage.world.after(atNs, () -> stage.world.network().reset(holder, Names.EXCHANGE));
+        stage.world.after(atNs, () -> stage.world.network().reset(holder, node.settings.host()));
       }
     }
     // With no echo, each takeover gets as far as its cut and no further.

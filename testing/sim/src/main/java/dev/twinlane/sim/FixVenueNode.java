@@ -1,5 +1,6 @@
 package dev.twinlane.sim;
 
+import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.exchange.ExchangeConfig;
 import dev.twinlane.exchange.ExchangeControl;
 import dev.twinlane.fakes.FakeStreams;
@@ -18,13 +19,13 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * A FIX venue in the exchange's place. Its numbers, books and clock are on a machine that no fault
+ * A FIX venue, of which the first stands in the exchange's place. Its numbers, books and clock are on a machine that no fault
  * reaches, so a crash of its node ends its connections and loses nothing.
  */
 final class FixVenueNode {
-  private static final String STORE = "venue.store";
 
   final FakeFixVenue venue;
+  final FixSettings settings;
   private final World world;
   private final Environment store;
   private final FixCheck check;
@@ -34,10 +35,11 @@ final class FixVenueNode {
 
   private int checked;
 
-  FixVenueNode(World world, ExchangeConfig market, FixPlan plan, FixCheck check) {
+  FixVenueNode(World world, ExchangeConfig market, FixPlan plan, FixSettings settings, FixCheck check) {
+this.settings = settings;
     this.world = world;
     this.check = check;
-    store = world.start(STORE, Store::new).agent().environment;
+    store = world.start("store" + settings.number(), Store::new).agent().environment;
     venue = new FakeFixVenue(store);
     venue.oneLineOnly = plan.oneLineOnly();
     venue.market.sessionRejectRatio = plan.sessionRejectRatio();
@@ -73,7 +75,7 @@ final class FixVenueNode {
     lost.put(login, session.expected);
     session.expected = 1;
     for (Site site : Site.values()) {
-      world.network().reset(Names.logNode(site), Names.EXCHANGE);
+      world.network().reset(Names.logNode(site), settings.host());
     }
     return true;
   }

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class GatewayLine implements VenueLine {
   private final ExchangeConfig days;
-  private final FixVenueNode venue;
+  private final List<FixVenueNode> venues;
   private final Events events;
   private final long stepNs;
   private final List<Member> members;
@@ -37,8 +37,8 @@ final class GatewayLine implements VenueLine {
   private record Member(
       String endpoint, AdminLine<GatewayControl> looks, AdminLine<GatewayControl> commands) {}
 
-  GatewayLine(Environment environment, Plan plan, FixVenueNode venue, Events events) {
-    this.venue = venue;
+  GatewayLine(Environment environment, Plan plan, List<FixVenueNode> venues, Events events) {
+    this.venues = venues;
     this.events = events;
     days = plan.exchange();
     stepNs = plan.timeoutNs() / 2;
@@ -177,7 +177,7 @@ final class GatewayLine implements VenueLine {
   private void settle(GatewayControl.Status status) {
     for (GatewayControl.Overdue overdue : status.overdue()) {
       String id = overdue.clientOrderId();
-      if (venue.venue.market.sessionRejected.contains(id)) {
+      if (venues.stream().anyMatch(one -> one.venue.market.sessionRejected.contains(id))) {
         events.log(Names.OPERATOR, "order settled by hand", id);
         requests.add(new Request(new GatewayControl.Settle(id, false), answer -> {}));
       }
@@ -186,7 +186,8 @@ final class GatewayLine implements VenueLine {
 
   private void restartIfStopped(GatewayControl.LoginStatus login) {
     if (login.stage() == GatewayControl.LoginStage.STOPPED) {
-      if (!venue.findNumbers(login.name())) {
+FixVenueNode venue = venues.get(login.venue());
+      if (!venue.findNumbers(venue.settings.plain(login.name()))) {
         throw Events.violation("P8: a login has stopped at a sound venue:", login);
       }
       events.log(Names.OPERATOR, "login restarted by hand", login.name());
@@ -206,8 +207,8 @@ final class GatewayLine implements VenueLine {
         status.ticks(),
         status.nextFeedSequence(),
         status.nextReportSequence(),
-        venue.venue.market.restingOrders(),
-        settled ? venue.positions() : List.of());
+        venues.stream().mapToInt(one -> one.venue.market.restingOrders()).sum(),
+        settled ? venues.stream().flatMap(one -> one.positions().stream()).toList() : List.of());
   }
 
   private static AdminLine<GatewayControl> line(Environment environment, String endpoint) {

@@ -70,7 +70,7 @@ final class GroupFaults {
 
   private RiskGroup draw(String name, List<String> members) {
     Map<Integer, Long> positions = new TreeMap<>();
-    IntStream.range(0, Plan.SYMBOLS)
+    stage.plan.symbols().stream()
         .filter(any -> dice.oneIn(2))
         .forEach(symbol -> positions.put(symbol, dice.anyScale(500, 5000)));
     return new RiskGroup(
@@ -80,7 +80,7 @@ final class GroupFaults {
         dice.oneIn(2) ? 0 : dice.anyScale(100_000, 2_000_000),
         positions,
         0,
-        dice.oneIn(4) ? List.of(dice.between(0, Plan.SYMBOLS - 1)) : List.of(),
+        dice.oneIn(4) ? List.of(stage.plan.symbols().get(dice.between(0, Plan.SYMBOLS - 1))) : List.of(),
         dice.pick(List.of(RiskGroup.SelfTrade.values())),
         RiskGroup.LossStop.NONE);
   }

@@ -31,11 +31,11 @@ public record Plan(
   static final int SYMBOLS = 6;
 
   static Plan draw(Dice dice) {
-    return draw(dice, 1);
+    return draw(dice, 1, null);
   }
 
   /** Draws a plan whose faults go on {@code stretch} times as long as usual. */
-  static Plan draw(Dice dice, int stretch) {
+  static Plan draw(Dice dice, int stretch, @Nullable FixPlan fix) {
     long timeoutMs = dice.oneIn(12) ? dice.anyScale(300, 1500) : dice.anyScale(40, 300);
     long faultsNs =
         dice.between(1500, 4000) * MILLISECOND_NS * stretch + 8 * timeoutMs * MILLISECOND_NS;
@@ -61,7 +61,7 @@ public record Plan(
             dice.random().nextInt(OrderIds.CLUSTER_IDS), dice.between(1, 3), leaders, settings);
     List<Deployment> deployments =
         IntStream.range(0, dice.between(1, 4))
-            .mapToObj(strategy -> Strategies.draw(dice, topology, strategy, SYMBOLS))
+            .mapToObj(strategy -> Strategies.draw(dice, topology, strategy, symbols(fix)))
             .toList();
     // The market outlasts the faults, so that the mended cluster has something to trade.
     long marketNs = faultsNs + SECOND_NS;
@@ -86,12 +86,15 @@ public record Plan(
             days,
             nightNs,
             ExchangeConfig.ENDLESS);
-    return new Plan(topology, deployments, exchange, faultsNs, null);
+    return new Plan(fix == null ? topology : topology.withGateway(), deployments, exchange, faultsNs, fix);
   }
 
-  /** Returns the same cluster and workload at a FIX venue. */
-  Plan at(FixPlan venue) {
-    return new Plan(topology.withGateway(), deployments, exchange, faultsNs, venue);
+  List<Integer> symbols() {
+    return symbols(fix);
+  }
+
+  private static List<Integer> symbols(@Nullable FixPlan fix) {
+    return IntStream.range(0, SYMBOLS).mapToObj(index -> fix == null ? index : fix.symbol(index)).toList();
   }
 
   public long timeoutNs() {

@@ -53,11 +53,11 @@ public final class Strategies {
     return Objects.requireNonNull(KINDS.get(kind)).get();
   }
 
-  static Deployment draw(Dice dice, Topology topology, int strategy, int marketSymbols) {
+  static Deployment draw(Dice dice, Topology topology, int strategy, List<Integer> symbols) {
     String kind = dice.oneIn(2) ? "juggler" : dice.pick(EXAMPLES);
     int lane = dice.between(0, topology.lanes() - 1);
     Site leader = topology.preferredLeaders().get(lane);
-    int symbol = dice.between(0, marketSymbols - 2);
+    int symbol = dice.between(0, symbols.size() - 2);
     long modelBytes = dice.anyScale(64, dice.oneIn(10) ? 400 << 10 : 16 << 10);
     return new Deployment(
             strategy,
@@ -77,7 +77,7 @@ public final class Strategies {
                     Boolean.toString(skipsTicks(topology, strategy)),
                     "seed",
                     Integer.toString(dice.between(0, 1000)))),
-            new int[] {symbol, dice.between(symbol + 1, marketSymbols - 1)},
+            new int[] {symbols.get(symbol), symbols.get(dice.between(symbol + 1, symbols.size() - 1))},
             modelBytes + SPARE_BYTES,
             new Deployment.Limits(
                     dice.anyScale(20, 1000) * World.MILLISECOND_NS,

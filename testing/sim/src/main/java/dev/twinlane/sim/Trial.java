@@ -60,8 +60,8 @@ final class Trial {
     // A login takes a second or more to change hands, so faults at a FIX venue go on for longer.
     Plan plan =
         venue == Sim.Venue.FIX
-            ? Plan.draw(dice, dice.between(1, 3)).at(FixPlan.draw(dice))
-            : Plan.draw(dice, smallDisks ? dice.between(1, 3) : 1);
+            ? Plan.draw(dice, dice.between(1, 3), FixPlan.draw(dice))
+            : Plan.draw(dice, smallDisks ? dice.between(1, 3) : 1, null);
     events.trace("plan", plan.topology());
     events.trace("plan", plan.exchange(), Objects.toString(plan.fix(), ""));
     plan.deployments().forEach(deployment -> events.trace("plan", deployment));

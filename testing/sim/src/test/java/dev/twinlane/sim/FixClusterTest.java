@@ -291,7 +291,7 @@ class FixClusterTest {
       gateways.add(
           world.start(
               topology.gatewayEndpoint(site),
-              env -> (Gateway) Nodes.gateway(env, topology, site, fix, Passwords.NONE)));
+              env -> (Gateway) Nodes.gateway(env, topology, site, List.of(fix), Passwords.NONE)));
     }
 
     GatewayControl.Status status() {

@@ -51,7 +51,46 @@ class VenueTableTest {
       south = { lines = ["192.0.2.7:26400"], rerequest = ["192.0.2.1:26401"] }
       """;
 
+  private static final String SECOND =
+      """
+      [venues.b]
+      kind = "fix"
+      host = "127.0.0.1"
+      port = 7901
+      target = "VENUE"
+      logins = ["ORDERS1", "OTHER"]
+      data_logins = ["DATA1"]
+      symbols = ["AAA", "CCC"]
+      listings = [{ name = "AAA", lot_size = 10 }]
+      """;
+
   @TempDir Path directory;
+
+  @Test
+  void aVenueIsAddedAndOnlyWhatItSharesBearsItsName() throws IOException {
+    apply(TOML);
+    Setup.Result result = apply(TOML + SECOND);
+    FixSettings second = result.config().venues().get(1);
+    SymbolNames names = new SymbolNames(result.config());
+
+    assertThat(result.toRestart()).containsExactly("north.log", "south.log", "north.desk", "south.desk");
+    assertThat(ClusterFiles.read(directory.resolve("prod"))).isEqualTo(result.config());
+    assertThat(second.logins()).containsExactly("ORDERS1@b", "OTHER");
+    assertThat(second.symbols()).containsExactly(new Instrument("AAA@b", 100, 10), new Instrument("CCC", 100, 1));
+    assertThat(names.numbers("--symbols", List.of("AAA,AAA@broker,AAA@b,CCC,CCC@b"))).containsExactly(0, 65536, 65537);
+    assertThat(names.name(65536)).isEqualTo("AAA@b");
+    assertThatThrownBy(() -> names.number("--symbols", "CCC@broker")).isInstanceOf(BadInputException.class);
+  }
+
+  @Test
+  void noEditRenamesOrRenumbersALaterVenuesSymbol() throws IOException {
+    apply(TOML + SECOND);
+    assertThatThrownBy(() -> apply(TOML)).hasMessageContaining("keep [venues.b] in place 2");
+    assertThatThrownBy(() -> apply(TOML + SECOND + FEED)).hasMessageContaining("has one venue");
+    assertThatThrownBy(() -> apply(TOML.replace("\"7203\"]", "'7203', 'CCC']") + SECOND)).hasMessageContaining("as CCC@VENUE");
+    SymbolNames names = new SymbolNames(apply(TOML.replace("\"7203\"]", "'7203', 'CCC@broker']") + SECOND).config());
+    assertThat(names.numbers("--symbols", List.of("CCC@broker,CCC"))).containsExactly(2, 65537);
+  }
 
   @Test
   void feedTakesThePlaceOfTheDataLogins() throws IOException {
@@ -149,7 +188,7 @@ class VenueTableTest {
           name = "7203"|name = "ZZZ"|15: "ZZZ" is not in symbols
           [venues.broker]|[venues]|6: give the venue a name
           witness =|exchange.host = "x"\\nwitness =|a cluster has [exchange] or [venues.NAME], not both
-          listings|[venues.second]\\nlistings|15: a cluster trades at one venue so far
+          [venues.broker]|[venues.other]|keep [venues.broker] in place 1
           "AAA", "7203"|"7203", "AAA"|14: symbols can only be added at the end; keep AAA in place 1
           , "ORDERS2"|''|11: logins cannot change once a cluster is made
           "VENUE"|"OTHER"|10: target cannot change once a cluster is made

@@ -1,5 +1,6 @@
 package dev.twinlane.sim.check;
 
+import dev.twinlane.wire.VenueSymbols;
 import static dev.twinlane.sim.Events.violation;
 
 import dev.twinlane.api.Prices;
@@ -32,7 +33,7 @@ public final class FixCheck {
         "order consumed",
         OrderCheck.describe(id.strategy(), id.id()),
         request.text());
-    Order intent = orders.onConsumed(id.strategy(), id.id(), request.timeNs(52)).orElse(null);
+    Order intent = orders.onConsumed(VenueSymbols.venueOf((int) request.whole(55)), id.strategy(), id.id(), request.timeNs(52)).orElse(null);
     if (intent != null && !hasTerms(request, intent)) {
       throw violation("P1:", OrderCheck.describe(intent), "arrives as", request.text());
     }

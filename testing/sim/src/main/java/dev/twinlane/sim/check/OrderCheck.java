@@ -1,5 +1,6 @@
 package dev.twinlane.sim.check;
 
+import java.util.Objects;
 import static dev.twinlane.sim.Events.violation;
 
 import dev.twinlane.exchange.Observer;
@@ -135,18 +136,19 @@ public final class OrderCheck implements Observer {
    * A FIX venue has consumed an intent that was written at some time. Returns that intent, unless
    * its ID may stand for two.
    */
-  Optional<Order> onConsumed(int strategy, long id, long writtenNs) {
+  Optional<Order> onConsumed(int venue, int strategy, long id, long writtenNs) {
     Book book = book(strategy);
     Order order = new Order();
     order.strategy = strategy;
     order.id = id;
     Intent intent = book.intents.get(id);
-    if (id == book.lastTakenId || (intent != null && intent.taken)) {
+    long lastId = Objects.requireNonNullElse(book.lastConsumedIds.put(venue, id), 0L);
+    events.count("order that was passed by one for another venue", id < book.lastTakenId ? 1 : 0);
+    if (id == lastId || (intent != null && intent.taken)) {
       throw violation("P2:", describe(order), "reached the venue twice");
-    } else if (id < book.lastTakenId) {
+    } else if (id < lastId) {
       throw violation("P3:", describe(order), "is out of order");
     } else if (isAmbiguous(order)) {
-      book.lastTakenId = id;
       return Optional.empty();
     } else if (intent == null) {
       throw violation("P1: the venue has", describe(order), "which was never saved");
@@ -352,6 +354,10 @@ public final class OrderCheck implements Observer {
     final TreeMap<Long, Intent> intents = new TreeMap<>();
     long epoch;
     long lastTakenId;
+
+    /** By FIX venue. */
+    final Map<Integer, Long> lastConsumedIds = new TreeMap<>();
+
     long talliedAfter;
     int outcomes;
     long misledAt = NEVER;
