@@ -1,5 +1,12 @@
 package dev.twinlane.gateway.state;
 
+import dev.twinlane.io.MalformedException;
+import java.util.zip.InflaterInputStream;
+import java.util.zip.DeflaterInputStream;
+import java.io.ByteArrayInputStream;
+import java.io.UncheckedIOException;
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.stream.IntStream;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -80,11 +87,28 @@ List<String> venues,
             Book.Saved.EMPTY,
             0,
             false);
+
+    /** It must fit into a full disk's reserve, and its orders and fills are much alike. */
+    byte[] pack() {
+      try (InputStream packed = new DeflaterInputStream(new ByteArrayInputStream(SUMMARY.toBytes(this)))) {
+        return packed.readAllBytes();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    static Summary unpack(byte[] packed) {
+      try (InputStream plain = new InflaterInputStream(new ByteArrayInputStream(packed))) {
+        return packed.length == 0 ? EMPTY : SUMMARY.fromBytes(plain.readAllBytes());
+      } catch (IOException e) {
+        throw new MalformedException("the gateway's summary cannot be unpacked: " + e.getMessage());
+      }
+    }
   }
 
   /** Starts from a {@link #summary}, or from nothing if that is empty. */
   public GatewayState(byte[] summary, Effects effects) {
-    Summary saved = summary.length == 0 ? Summary.EMPTY : SUMMARY.fromBytes(summary);
+    Summary saved = Summary.unpack(summary);
     this.effects = effects;
     position = saved.position;
     timeNs = saved.timeNs;
@@ -103,9 +127,7 @@ List<String> venues,
 
   /** Throws {@link MalformedException} if a summary cannot be read. */
   public static void check(byte[] summary) {
-    if (summary.length > 0) {
-      SUMMARY.fromBytes(summary);
-    }
+    Summary.unpack(summary);
   }
 
   /** Copies the state now. Any thread may then encode the copy. */
@@ -122,7 +144,7 @@ List<String> venues,
             book.saved(),
             router.ownCancels(),
             awaitsAuction);
-    return () -> SUMMARY.toBytes(copy);
+    return copy::pack;
   }
 
   public long position() {
