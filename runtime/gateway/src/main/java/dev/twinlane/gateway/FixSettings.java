@@ -1,16 +1,16 @@
 package dev.twinlane.gateway;
 
-import dev.twinlane.wire.VenueSymbols;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.ByteStream;
 import dev.twinlane.wire.Instrument;
-import dev.twinlane.wire.Ticks;
+import dev.twinlane.wire.VenueSymbols;
 import java.util.HashSet;
 import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * How to reach a FIX 4.4 venue. The sites may differ in the address alone. The name of a login or a symbol is unique in the cluster, and may end in {@code @} and the venue's name to be so.
+ * How to reach a FIX 4.4 venue. The sites may differ in the address alone. The name of a login or a
+ * symbol is unique in the cluster, and may end in {@code @} and the venue's name to be so.
  *
  * @param number its place among the cluster's venues, from 0
  * @param name what operators call the venue
@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  * @param trustedPem with TLS, the certificates that vouch for the venue, or empty for the JDK's
  */
 public record FixSettings(
-int number,
+    int number,
     String name,
     String host,
     int port,
@@ -43,7 +43,9 @@ int number,
     logins = List.copyOf(logins);
     dataLogins = List.copyOf(dataLogins);
     symbols = List.copyOf(symbols);
-    check(number >= 0 && number < VenueSymbols.MAX_VENUES, "a cluster has at most " + VenueSymbols.MAX_VENUES + " venues");
+    check(
+        number >= 0 && number < VenueSymbols.MAX_VENUES,
+        "a cluster has at most " + VenueSymbols.MAX_VENUES + " venues");
     check(!host.isBlank(), "a venue needs a host");
     check(port >= 1 && port <= 65535, "a venue's port is from 1 to 65535");
     check(
@@ -56,7 +58,11 @@ int number,
         !symbols.isEmpty() && symbols.size() <= VenueSymbols.PER_VENUE,
         "a venue needs from 1 to " + VenueSymbols.PER_VENUE + " symbols");
     checkNames("CompID", List.of(target));
-    checkNames("login", Stream.concat(logins.stream(), dataLogins.stream()).map(login -> plain(name, login)).toList());
+    checkNames(
+        "login",
+        Stream.concat(logins.stream(), dataLogins.stream())
+            .map(login -> plain(name, login))
+            .toList());
     checkNames("symbol", symbols.stream().map(symbol -> plain(name, symbol.name())).toList());
   }
 
@@ -71,7 +77,8 @@ int number,
       List<String> dataLogins,
       int heartbeatSeconds,
       List<Instrument> symbols) {
-    this(0,
+    this(
+        0,
         name,
         host,
         port,
@@ -99,8 +106,14 @@ int number,
     return with(number, host, port, otherOrders, session);
   }
 
-  private FixSettings with(int otherNumber, String otherHost, int otherPort, OrderSettings otherOrders, SessionRules rules) {
-    return new FixSettings(otherNumber,
+  private FixSettings with(
+      int otherNumber,
+      String otherHost,
+      int otherPort,
+      OrderSettings otherOrders,
+      SessionRules rules) {
+    return new FixSettings(
+        otherNumber,
         name,
         otherHost,
         otherPort,
@@ -111,7 +124,8 @@ int number,
         heartbeatSeconds,
         symbols,
         trustedPem,
-        otherOrders, rules);
+        otherOrders,
+        rules);
   }
 
   public FixSettings with(SessionRules rules) {
@@ -129,7 +143,9 @@ int number,
 
   /** Likewise. */
   public static String plain(String venue, String listed) {
-    return listed.endsWith(qualified(venue, "")) ? listed.substring(0, listed.lastIndexOf('@')) : listed;
+    return listed.endsWith(qualified(venue, ""))
+        ? listed.substring(0, listed.lastIndexOf('@'))
+        : listed;
   }
 
   public static String qualified(String venue, String plain) {
@@ -138,7 +154,9 @@ int number,
 
   /** Returns the symbols under the venue's own names. */
   public List<Instrument> tickers() {
-    return symbols.stream().map(one -> new Instrument(plain(one.name()), one.tickSize(), one.lotSize())).toList();
+    return symbols.stream()
+        .map(one -> new Instrument(plain(one.name()), one.tickSize(), one.lotSize()))
+        .toList();
   }
 
   public int firstSymbol() {

@@ -1,7 +1,5 @@
 package dev.twinlane.gateway;
 
-import java.util.ArrayList;
-import java.util.List;
 import dev.twinlane.gateway.log.Replica;
 import dev.twinlane.gateway.serve.FeedServer;
 import dev.twinlane.gateway.serve.OperatorLinks;
@@ -23,6 +21,8 @@ import dev.twinlane.log.LogConfig;
 import dev.twinlane.wire.StreamMessage;
 import dev.twinlane.wire.Topology;
 import dev.twinlane.wire.VenueMessage;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 
@@ -102,8 +102,8 @@ public final class Gateway implements Agent {
     @Override
     public void onNumbered(long connection, Outgoing message) {
       for (Holder holder : holders) {
-holder.onNumbered(connection, message);
-}
+        holder.onNumbered(connection, message);
+      }
     }
 
     @Override

@@ -81,7 +81,7 @@ public sealed interface GatewayControl {
       long nextReportSequence,
       long restingOrders,
       int keptReports,
-List<String> venues,
+      List<String> venues,
       List<LoginStatus> logins,
       List<Overdue> overdue,
       List<GatewayState.Held> held,
@@ -106,7 +106,8 @@ List<String> venues,
    * @param holder the site that has its socket, or empty
    * @param problem why it stopped or last lost its connection, or empty
    */
-  record LoginStatus(int venue,
+  record LoginStatus(
+      int venue,
       String name,
       boolean forData,
       LoginStage stage,
@@ -114,7 +115,8 @@ List<String> venues,
       String problem,
       long nextOutgoing,
       long nextIncoming,
-      int unanswered, boolean hasOrders) {}
+      int unanswered,
+      boolean hasOrders) {}
 
   /** A request whose fate is unknown. */
   record Overdue(String clientOrderId, int strategy, String login, long sentNs) {}

@@ -60,14 +60,14 @@ class CalendarTest {
   private static TradingCalendar hours(int openSecond, int closeSecond) {
     LocalTime start = LocalTime.ofInstant(START, ZoneOffset.UTC);
     return new TradingCalendar(
-            ZoneOffset.UTC,
-            ALL_DAYS,
-            start.plusSeconds(openSecond),
-            start.plusSeconds(closeSecond),
-            List.of(),
-            List.of(),
-            LocalDate.ofInstant(START, ZoneOffset.UTC).plusDays(40),
-            new TradingCalendar.Logins(2 * SECOND, 2 * SECOND, start.plusSeconds(20), ALL_DAYS));
+        ZoneOffset.UTC,
+        ALL_DAYS,
+        start.plusSeconds(openSecond),
+        start.plusSeconds(closeSecond),
+        List.of(),
+        List.of(),
+        LocalDate.ofInstant(START, ZoneOffset.UTC).plusDays(40),
+        new TradingCalendar.Logins(2 * SECOND, 2 * SECOND, start.plusSeconds(20), ALL_DAYS));
   }
 
   /**
@@ -82,7 +82,7 @@ class CalendarTest {
                 0,
                 List.of(new SessionRules.Field(8013, "Y")),
                 List.of(new SessionRules.Field(50, "DESK")),
-hours(4, 7),
+                hours(4, 7),
                 resetFlag),
             "A");
     rig.market().fillRatio = 0;
@@ -162,7 +162,8 @@ hours(4, 7),
 
   @Test
   void oneDaySpansTheSessionsOfTwoVenuesAndEachKeepsItsOwnHours() {
-    FixSettings later = VenuesTest.FAR_VENUE.with(new SessionRules(0, List.of(), List.of(), hours(6, 12), false));
+    FixSettings later =
+        VenuesTest.FAR_VENUE.with(new SessionRules(0, List.of(), List.of(), hours(6, 12), false));
     SessionRules earlier = new SessionRules(0, List.of(), List.of(), hours(2, 7), false);
     Rig rig = new Rig(1, OrderSettings.STANDARD, earlier, List.of(later), "A");
     runTo(rig, 3);

@@ -108,7 +108,9 @@ final class FakeLane {
           .as("a must-send intent is cancelled")
           .isNotEqualTo(Order.NEVER_EXPIRES);
       settle(strategy, order, Report.Type.CANCELLED_UNSENT);
-      List.copyOf(strategy.outbox.tailMap(id).values()).stream().takeWhile(leg -> leg.linked).forEach(leg -> settle(strategy, leg, Report.Type.CANCELLED_UNSENT));
+      List.copyOf(strategy.outbox.tailMap(id).values()).stream()
+          .takeWhile(leg -> leg.linked)
+          .forEach(leg -> settle(strategy, leg, Report.Type.CANCELLED_UNSENT));
     }
   }
 

@@ -67,7 +67,12 @@ final class Rig {
     this(seed, orders, rules, List.of(), logins);
   }
 
-  Rig(long seed, OrderSettings orders, SessionRules rules, List<FixSettings> more, String... logins) {
+  Rig(
+      long seed,
+      OrderSettings orders,
+      SessionRules rules,
+      List<FixSettings> more,
+      String... logins) {
     world = new World(seed);
     // Small segments make the log trim, so that a site which returns needs a summary.
     LogConfig config =
@@ -96,7 +101,8 @@ final class Rig {
             .with(orders);
     venue = world.start(VENUE, FakeFixVenue::new);
     others = more.stream().map(one -> world.start(one.host(), FakeFixVenue::new)).toList();
-    List<FixSettings> venues = Stream.concat(Stream.of(settings.with(rules)), more.stream()).toList();
+    List<FixSettings> venues =
+        Stream.concat(Stream.of(settings.with(rules)), more.stream()).toList();
     world.start(Names.WITNESS, env -> new Witness(env, config));
     for (Site site : Site.values()) {
       Passwords passwords = login -> Optional.of(PASSWORD);

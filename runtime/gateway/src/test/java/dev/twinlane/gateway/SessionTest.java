@@ -1,6 +1,5 @@
 package dev.twinlane.gateway;
 
-import dev.twinlane.gateway.state.GatewayState;
 import static dev.twinlane.gateway.Rig.MS;
 import static dev.twinlane.gateway.Rig.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +8,7 @@ import dev.twinlane.fakes.FakeNode;
 import dev.twinlane.fakes.fix.FakeFixMessage;
 import dev.twinlane.fakes.fix.FakeFixSession;
 import dev.twinlane.gateway.GatewayControl.LoginStage;
+import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.Order;

@@ -32,7 +32,10 @@ public final class GatewayVenue implements Venue {
   public GatewayVenue(Topology topology, List<FixSettings> venues) {
     this.topology = topology;
     this.venues = venues;
-    instruments = venues.stream().flatMap(venue -> venue.symbols().stream()).collect(Collectors.toMap(Instrument::name, i -> i));
+    instruments =
+        venues.stream()
+            .flatMap(venue -> venue.symbols().stream())
+            .collect(Collectors.toMap(Instrument::name, i -> i));
   }
 
   @Override
@@ -42,7 +45,14 @@ public final class GatewayVenue implements Venue {
 
   @Override
   public List<Listing> listings() {
-    return venues.stream().map(one -> new Listing(one.name(), one.firstSymbol(), one.symbols().stream().map(Instrument::name).toList())).toList();
+    return venues.stream()
+        .map(
+            one ->
+                new Listing(
+                    one.name(),
+                    one.firstSymbol(),
+                    one.symbols().stream().map(Instrument::name).toList()))
+        .toList();
   }
 
   @Override
@@ -86,7 +96,12 @@ public final class GatewayVenue implements Venue {
   }
 
   private static String unsettled(Status status) {
-    List<String> names = status.logins().stream().filter(GatewayControl.LoginStatus::hasOrders).map(login -> status.venues().get(login.venue())).distinct().toList();
+    List<String> names =
+        status.logins().stream()
+            .filter(GatewayControl.LoginStatus::hasOrders)
+            .map(login -> status.venues().get(login.venue()))
+            .distinct()
+            .toList();
     return String.join(" or ", names.isEmpty() ? status.venues() : names);
   }
 

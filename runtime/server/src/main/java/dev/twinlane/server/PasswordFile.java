@@ -1,6 +1,5 @@
 package dev.twinlane.server;
 
-import java.util.stream.Collectors;
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.gateway.Passwords;
 import dev.twinlane.host.Failures;
@@ -12,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /**
  * The passwords of the venues' logins, as {@code LOGIN=password} lines in a log node's directory.
@@ -42,8 +42,10 @@ public final class PasswordFile {
       }
       String[] parts = line.split("\\s*=\\s*", 2);
       String place = file + ":" + (i + 1) + ": ";
-      if (venues.stream().noneMatch(one -> one.logins().contains(parts[0]) || one.dataLogins().contains(parts[0]))) {
-String names = venues.stream().map(FixSettings::name).collect(Collectors.joining(" or "));
+      if (venues.stream()
+          .noneMatch(
+              one -> one.logins().contains(parts[0]) || one.dataLogins().contains(parts[0]))) {
+        String names = venues.stream().map(FixSettings::name).collect(Collectors.joining(" or "));
         throw new BadInputException(place + "a line starts with a login of " + names);
       } else if (parts.length < 2 || !parts[1].matches("[ -~]+")) {
         throw new BadInputException(place + "write LOGIN=password, in printable ASCII");

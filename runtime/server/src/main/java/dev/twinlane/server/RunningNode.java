@@ -59,8 +59,7 @@ final class RunningNode implements Closeable {
     config.checkRunnable(node);
     Identity identity = ClusterFiles.identity(clusterDirectory, config, node);
     recentFeed = new RecentFeed(config.topology().settings());
-    passwords =
-        PasswordFile.read(clusterDirectory, config.venuesOf(node));
+    passwords = PasswordFile.read(clusterDirectory, config.venuesOf(node));
     directories = new NodeDirectories(config, node);
     addresses = new AddressBook(clusterDirectory, config, node, identity, console);
     if (Names.workerOf(node) > 0) {

@@ -1,6 +1,5 @@
 package dev.twinlane.sim;
 
-import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.exchange.ExchangeConfig;
 import dev.twinlane.exchange.ExchangeControl;
 import dev.twinlane.fakes.FakeStreams;
@@ -8,6 +7,7 @@ import dev.twinlane.fakes.World;
 import dev.twinlane.fakes.fix.FakeFixMessage;
 import dev.twinlane.fakes.fix.FakeFixSession;
 import dev.twinlane.fakes.fix.FakeFixVenue;
+import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Names;
@@ -19,8 +19,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * A FIX venue, of which the first stands in the exchange's place. Its numbers, books and clock are on a machine that no fault
- * reaches, so a crash of its node ends its connections and loses nothing.
+ * A FIX venue, of which the first stands in the exchange's place. Its numbers, books and clock are
+ * on a machine that no fault reaches, so a crash of its node ends its connections and loses
+ * nothing.
  */
 final class FixVenueNode {
 
@@ -35,8 +36,9 @@ final class FixVenueNode {
 
   private int checked;
 
-  FixVenueNode(World world, ExchangeConfig market, FixPlan plan, FixSettings settings, FixCheck check) {
-this.settings = settings;
+  FixVenueNode(
+      World world, ExchangeConfig market, FixPlan plan, FixSettings settings, FixCheck check) {
+    this.settings = settings;
     this.world = world;
     this.check = check;
     store = world.start("store" + settings.number(), Store::new).agent().environment;

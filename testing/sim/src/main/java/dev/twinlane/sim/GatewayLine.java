@@ -186,7 +186,7 @@ final class GatewayLine implements VenueLine {
 
   private void restartIfStopped(GatewayControl.LoginStatus login) {
     if (login.stage() == GatewayControl.LoginStage.STOPPED) {
-FixVenueNode venue = venues.get(login.venue());
+      FixVenueNode venue = venues.get(login.venue());
       if (!venue.findNumbers(venue.settings.plain(login.name()))) {
         throw Events.violation("P8: a login has stopped at a sound venue:", login);
       }

@@ -7,7 +7,6 @@ import dev.twinlane.wire.RiskGroup;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -80,7 +79,9 @@ final class GroupFaults {
         dice.oneIn(2) ? 0 : dice.anyScale(100_000, 2_000_000),
         positions,
         0,
-        dice.oneIn(4) ? List.of(stage.plan.symbols().get(dice.between(0, Plan.SYMBOLS - 1))) : List.of(),
+        dice.oneIn(4)
+            ? List.of(stage.plan.symbols().get(dice.between(0, Plan.SYMBOLS - 1)))
+            : List.of(),
         dice.pick(List.of(RiskGroup.SelfTrade.values())),
         RiskGroup.LossStop.NONE);
   }

@@ -86,7 +86,13 @@ public record Plan(
             days,
             nightNs,
             ExchangeConfig.ENDLESS);
-    return new Plan(fix == null ? topology : topology.withGateway(), deployments, exchange, faultsNs, fix);
+    Plan plan = new Plan(topology, deployments, exchange, faultsNs, null);
+    return fix == null ? plan : plan.at(fix);
+  }
+
+  /** Returns the same cluster and workload at a FIX venue. */
+  Plan at(FixPlan venue) {
+    return new Plan(topology.withGateway(), deployments, exchange, faultsNs, venue);
   }
 
   List<Integer> symbols() {
@@ -94,7 +100,9 @@ public record Plan(
   }
 
   private static List<Integer> symbols(@Nullable FixPlan fix) {
-    return IntStream.range(0, SYMBOLS).mapToObj(index -> fix == null ? index : fix.symbol(index)).toList();
+    return IntStream.range(0, SYMBOLS)
+        .mapToObj(index -> fix == null ? index : fix.symbol(index))
+        .toList();
   }
 
   public long timeoutNs() {

@@ -60,13 +60,17 @@ final class Stage {
     } else {
       FixPlan drawn = plan.fix();
       FixCheck check = new FixCheck(events, checks.orders());
-      List<FixVenueNode> fix = drawn.settings().stream().map(one -> new FixVenueNode(world, plan.exchange(), drawn, one, check)).toList();
+      List<FixVenueNode> fix =
+          drawn.settings().stream()
+              .map(one -> new FixVenueNode(world, plan.exchange(), drawn, one, check))
+              .toList();
       cluster = new Cluster(world, plan, founding, checks, fix.get(0)::start);
       fix.stream().skip(1).forEach(one -> world.start(one.settings.host(), one::start));
       operator =
           Operator.start(
               world, cluster.adminEndpoints(), env -> new GatewayLine(env, plan, fix, events));
-      venueFaults = fix.stream().flatMap(one -> new FixFaults(this, drawn, one).all().stream()).toList();
+      venueFaults =
+          fix.stream().flatMap(one -> new FixFaults(this, drawn, one).all().stream()).toList();
     }
     checks.whenStopped(this::onStop);
   }

@@ -77,7 +77,9 @@ public final class Strategies {
                     Boolean.toString(skipsTicks(topology, strategy)),
                     "seed",
                     Integer.toString(dice.between(0, 1000)))),
-            new int[] {symbols.get(symbol), symbols.get(dice.between(symbol + 1, symbols.size() - 1))},
+            new int[] {
+              symbols.get(symbol), symbols.get(dice.between(symbol + 1, symbols.size() - 1))
+            },
             modelBytes + SPARE_BYTES,
             new Deployment.Limits(
                     dice.anyScale(20, 1000) * World.MILLISECOND_NS,

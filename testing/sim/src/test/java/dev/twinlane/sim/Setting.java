@@ -85,7 +85,7 @@ final class Setting {
     setting.sitesAlike = true;
     setting.fix =
         atFixVenue
-            ? new FixPlan(List.of("ORDERS1", "ORDERS2"), List.of("DATA1", "DATA2"), true, 0)
+            ? new FixPlan(1, List.of("ORDERS1", "ORDERS2"), List.of("DATA1", "DATA2"), true, 0)
             : null;
     return setting;
   }

@@ -1,13 +1,13 @@
 package dev.twinlane.admin.client;
 
 import dev.twinlane.gateway.FixSettings;
-import dev.twinlane.wire.VenueSymbols;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.server.ClusterConfig;
 import dev.twinlane.server.Venue;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.Ticks;
+import dev.twinlane.wire.VenueSymbols;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,17 +38,20 @@ public final class SymbolNames {
       @Nullable ClusterConfig config, List<String> otherwise, boolean namesAreElsewhere) {
     venue = config == null ? null : Venue.of(config).orElse(null);
     listings = venue == null ? List.of(new Venue.Listing("", 0, otherwise)) : venue.listings();
-    count = venue == null && otherwise.isEmpty() ? Ticks.MAX_SYMBOLS : listings.get(0).symbols().size();
+    count =
+        venue == null && otherwise.isEmpty() ? Ticks.MAX_SYMBOLS : listings.get(0).symbols().size();
     for (Venue.Listing listing : listings) {
       for (int index = 0; index < listing.symbols().size(); index++) {
         String name = listing.symbols().get(index);
         numbers.putIfAbsent(name, listing.first() + index);
         if (!listing.venue().isEmpty()) {
-          numbers.putIfAbsent(FixSettings.qualified(listing.venue(), name), listing.first() + index);
+          numbers.putIfAbsent(
+              FixSettings.qualified(listing.venue(), name), listing.first() + index);
         }
       }
     }
-    digitsMayBeAName = namesAreElsewhere || numbers.keySet().stream().anyMatch(name -> name.matches("\\d+"));
+    digitsMayBeAName =
+        namesAreElsewhere || numbers.keySet().stream().anyMatch(name -> name.matches("\\d+"));
   }
 
   /** Symbols go by their numbers if the market's file is only on the exchange's host. */
@@ -133,7 +136,8 @@ public final class SymbolNames {
   }
 
   private @Nullable String listed(int number) {
-    Venue.Listing listing = listings.get(Math.min(VenueSymbols.venueOf(number), listings.size() - 1));
+    Venue.Listing listing =
+        listings.get(Math.min(VenueSymbols.venueOf(number), listings.size() - 1));
     int index = number - listing.first();
     return index < listing.symbols().size() ? listing.symbols().get(index) : null;
   }

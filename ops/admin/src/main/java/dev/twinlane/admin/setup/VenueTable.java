@@ -1,9 +1,5 @@
 package dev.twinlane.admin.setup;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import java.util.ArrayList;
-import dev.twinlane.wire.VenueSymbols;
 import static dev.twinlane.admin.toml.Section.SECOND_NS;
 
 import dev.twinlane.admin.toml.Listings;
@@ -11,7 +7,7 @@ import dev.twinlane.admin.toml.Section;
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.host.Address;
 import dev.twinlane.wire.Instrument;
-import dev.twinlane.wire.Ticks;
+import dev.twinlane.wire.VenueSymbols;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -19,12 +15,15 @@ import java.nio.file.Path;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Reads {@code [venues.NAME]}, and checks an edit of it against the cluster that exists. */
 final class VenueTable {
@@ -51,8 +50,14 @@ final class VenueTable {
         "venues",
         "give the venue a name, as in [venues.broker]");
     String last = names.get(names.size() - 1);
-    venues.require(names.size() <= VenueSymbols.MAX_VENUES, last, "a cluster has at most " + VenueSymbols.MAX_VENUES + " venues");
-    venues.require(names.size() == 1 || !top.has("feed"), last, "a cluster with a [feed] has one venue; several need data_logins instead");
+    venues.require(
+        names.size() <= VenueSymbols.MAX_VENUES,
+        last,
+        "a cluster has at most " + VenueSymbols.MAX_VENUES + " venues");
+    venues.require(
+        names.size() == 1 || !top.has("feed"),
+        last,
+        "a cluster with a [feed] has one venue; several need data_logins instead");
     List<FixSettings> all = new ArrayList<>();
     names.forEach(name -> all.add(read(top, name, all)));
     return all;
@@ -75,22 +80,28 @@ final class VenueTable {
     table.require(heartbeatNs % SECOND_NS == 0, "heartbeat", "FIX counts heartbeats in seconds");
     boolean tls = table.flag("tls", !address.staysOnMachine() && !host.equals("localhost"));
     table.require(tls || !table.has("trust"), "trust", "trust needs tls = true");
-    Naming loginNames = new Naming(name, earlier.stream().flatMap(one -> Stream.concat(one.logins().stream(), one.dataLogins().stream())));
-    Naming symbolNames = new Naming(name, earlier.stream().flatMap(one -> one.symbols().stream().map(Instrument::name)));
-    return new FixSettings(
-            earlier.size(),
+    Naming loginNames =
+        new Naming(
             name,
-            host,
-            address.port(),
-            tls,
-            checked(table, "target", table.text("target")),
-            loginNames.read(table, "logins", FixSettings.MAX_LOGINS),
-            top.has("feed") ? List.of() : loginNames.read(table, "data_logins", FixSettings.MAX_LOGINS),
-            (int) (heartbeatNs / SECOND_NS),
-            instruments(table, name, symbolNames.read(table, "symbols", VenueSymbols.PER_VENUE)),
-            table.has("trust") ? certificates(table) : "",
-            OrderKeys.read(table),
-            SessionTable.read(table));
+            earlier.stream()
+                .flatMap(one -> Stream.concat(one.logins().stream(), one.dataLogins().stream())));
+    Naming symbolNames =
+        new Naming(
+            name, earlier.stream().flatMap(one -> one.symbols().stream().map(Instrument::name)));
+    return new FixSettings(
+        earlier.size(),
+        name,
+        host,
+        address.port(),
+        tls,
+        checked(table, "target", table.text("target")),
+        loginNames.read(table, "logins", FixSettings.MAX_LOGINS),
+        top.has("feed") ? List.of() : loginNames.read(table, "data_logins", FixSettings.MAX_LOGINS),
+        (int) (heartbeatNs / SECOND_NS),
+        instruments(table, name, symbolNames.read(table, "symbols", VenueSymbols.PER_VENUE)),
+        table.has("trust") ? certificates(table) : "",
+        OrderKeys.read(table),
+        SessionTable.read(table));
   }
 
   /** The gateway's log counts symbols and logins by their places in these lists. */
@@ -103,7 +114,8 @@ final class VenueTable {
       top.require(
           was.number() < after.size() && after.get(was.number()).name().equals(was.name()),
           "venues",
-          "venues can only be added at the end; keep [venues.%s] in place %d".formatted(was.name(), was.number() + 1));
+          "venues can only be added at the end; keep [venues.%s] in place %d"
+              .formatted(was.name(), was.number() + 1));
       checkChange(top.table("venues").table(was.name()), was, after.get(was.number()));
     }
   }
@@ -121,7 +133,10 @@ final class VenueTable {
       String symbol = was.symbols().get(number).name();
       String now = number < is.symbols().size() ? is.symbols().get(number).name() : "";
       if (now.equals(FixSettings.qualified(is.name(), symbol))) {
-        throw table.refusal("symbols", "strategies know this venue's %s by that name; list it at an earlier venue as %s@VENUE".formatted(symbol, symbol));
+        throw table.refusal(
+            "symbols",
+            "strategies know this venue's %s by that name; list it at an earlier venue as %s@VENUE"
+                .formatted(symbol, symbol));
       } else if (!now.equals(symbol)) {
         throw table.refusal(
             "symbols",
@@ -148,11 +163,14 @@ final class VenueTable {
   }
 
   private static List<Instrument> instruments(Section table, String venue, List<String> symbols) {
-    Map<String, String> known = symbols.stream().collect(Collectors.toMap(name -> FixSettings.plain(venue, name), name -> name));
+    Map<String, String> known =
+        symbols.stream()
+            .collect(Collectors.toMap(name -> FixSettings.plain(venue, name), name -> name));
     Instrument usual = Listings.sized(table, "usual", Listings.USUAL);
     Map<String, Instrument> listed = new HashMap<>();
     for (Section listing : table.tables("listings")) {
-      String ticker = FixSettings.plain(venue, listing.allow("name", "tick_size", "lot_size").text("name"));
+      String ticker =
+          FixSettings.plain(venue, listing.allow("name", "tick_size", "lot_size").text("name"));
       String name = known.getOrDefault(ticker, "");
       listing.require(!name.isEmpty(), "name", Section.quote(ticker) + " is not in symbols");
       listing.require(

@@ -1,6 +1,5 @@
 package dev.twinlane.admin.health;
 
-import dev.twinlane.gateway.state.GatewayState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.admin.client.Survey;
@@ -8,6 +7,7 @@ import dev.twinlane.engine.TickRation;
 import dev.twinlane.engine.orders.Denials;
 import dev.twinlane.gateway.GatewayControl;
 import dev.twinlane.gateway.GatewayControl.LoginStage;
+import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.MemberStatus;
 import dev.twinlane.log.Trouble;
@@ -121,7 +121,8 @@ class HealthTest {
             0,
             0,
             keptReports,
-List.of("broker"), logins,
+            List.of("broker"),
+            logins,
             List.of(overdue),
             held,
             calendarEndsNs);

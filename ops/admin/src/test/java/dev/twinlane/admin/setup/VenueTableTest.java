@@ -73,13 +73,17 @@ class VenueTableTest {
     FixSettings second = result.config().venues().get(1);
     SymbolNames names = new SymbolNames(result.config());
 
-    assertThat(result.toRestart()).containsExactly("north.log", "south.log", "north.desk", "south.desk");
+    assertThat(result.toRestart())
+        .containsExactly("north.log", "south.log", "north.desk", "south.desk");
     assertThat(ClusterFiles.read(directory.resolve("prod"))).isEqualTo(result.config());
     assertThat(second.logins()).containsExactly("ORDERS1@b", "OTHER");
-    assertThat(second.symbols()).containsExactly(new Instrument("AAA@b", 100, 10), new Instrument("CCC", 100, 1));
-    assertThat(names.numbers("--symbols", List.of("AAA,AAA@broker,AAA@b,CCC,CCC@b"))).containsExactly(0, 65536, 65537);
+    assertThat(second.symbols())
+        .containsExactly(new Instrument("AAA@b", 100, 10), new Instrument("CCC", 100, 1));
+    assertThat(names.numbers("--symbols", List.of("AAA,AAA@broker,AAA@b,CCC,CCC@b")))
+        .containsExactly(0, 65536, 65537);
     assertThat(names.name(65536)).isEqualTo("AAA@b");
-    assertThatThrownBy(() -> names.number("--symbols", "CCC@broker")).isInstanceOf(BadInputException.class);
+    assertThatThrownBy(() -> names.number("--symbols", "CCC@broker"))
+        .isInstanceOf(BadInputException.class);
   }
 
   @Test
@@ -87,8 +91,11 @@ class VenueTableTest {
     apply(TOML + SECOND);
     assertThatThrownBy(() -> apply(TOML)).hasMessageContaining("keep [venues.b] in place 2");
     assertThatThrownBy(() -> apply(TOML + SECOND + FEED)).hasMessageContaining("has one venue");
-    assertThatThrownBy(() -> apply(TOML.replace("\"7203\"]", "'7203', 'CCC']") + SECOND)).hasMessageContaining("as CCC@VENUE");
-    SymbolNames names = new SymbolNames(apply(TOML.replace("\"7203\"]", "'7203', 'CCC@broker']") + SECOND).config());
+    assertThatThrownBy(() -> apply(TOML.replace("\"7203\"]", "'7203', 'CCC']") + SECOND))
+        .hasMessageContaining("as CCC@VENUE");
+    SymbolNames names =
+        new SymbolNames(
+            apply(TOML.replace("\"7203\"]", "'7203', 'CCC@broker']") + SECOND).config());
     assertThat(names.numbers("--symbols", List.of("CCC@broker,CCC"))).containsExactly(2, 65537);
   }
 

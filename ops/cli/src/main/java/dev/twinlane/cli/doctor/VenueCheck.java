@@ -40,12 +40,12 @@ final class VenueCheck implements ByteStream.Handler {
             Finding.warn(
                 SUBJECT, venue.name() + " has no self_trade_tag, so no self-trade is prevented"));
       }
-}
-      try {
-        PasswordFile.read(directory, config.venuesOf(node));
-      } catch (BadInputException e) {
-        findings.add(Finding.fail(SUBJECT, String.valueOf(e.getMessage())));
-}
+    }
+    try {
+      PasswordFile.read(directory, config.venuesOf(node));
+    } catch (BadInputException e) {
+      findings.add(Finding.fail(SUBJECT, String.valueOf(e.getMessage())));
+    }
     return findings;
   }
 

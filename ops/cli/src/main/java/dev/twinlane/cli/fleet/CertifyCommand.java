@@ -1,10 +1,7 @@
 package dev.twinlane.cli.fleet;
 
-import dev.twinlane.admin.client.SymbolNames;
-import dev.twinlane.server.ClusterConfig;
-import dev.twinlane.gateway.FixSettings;
-import dev.twinlane.wire.VenueSymbols;
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.twinlane.admin.client.SymbolNames;
 import dev.twinlane.admin.fleet.Spec;
 import dev.twinlane.api.Ticket;
 import dev.twinlane.cli.Ranges;
@@ -13,10 +10,13 @@ import dev.twinlane.desk.VenueRoutes;
 import dev.twinlane.desk.client.ApiClient;
 import dev.twinlane.desk.client.ApiClients;
 import dev.twinlane.desk.http.Response;
+import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.gateway.GatewayControl.LoginStage;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Site;
+import dev.twinlane.server.ClusterConfig;
 import dev.twinlane.server.ClusterFiles;
+import dev.twinlane.wire.VenueSymbols;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;
@@ -66,7 +66,8 @@ public final class CertifyCommand extends RolloutCommand {
       "certify-" + Long.toString(System.currentTimeMillis(), Character.MAX_RADIX);
   private final Map<String, Boolean> verdicts = new LinkedHashMap<>();
 
-  private record Result(String venue, String strategy, boolean passed, Map<String, Boolean> steps) {}
+  private record Result(
+      String venue, String strategy, boolean passed, Map<String, Boolean> steps) {}
 
   private interface Condition {
     boolean holds() throws IOException;
@@ -92,7 +93,10 @@ public final class CertifyCommand extends RolloutCommand {
     if (config.venues().isEmpty()) {
       throw new BadInputException("this cluster has no [venues.NAME] in its cluster.toml");
     }
-    FixSettings venue = config.venues().get(VenueSymbols.venueOf(new SymbolNames(config).number("--symbol", symbol)));
+    FixSettings venue =
+        config
+            .venues()
+            .get(VenueSymbols.venueOf(new SymbolNames(config).number("--symbol", symbol)));
     deploy(desk);
     try {
       tryOrders(desk);
@@ -113,7 +117,8 @@ public final class CertifyCommand extends RolloutCommand {
                 .formatted(
                     passed
                         ? "Every step passed."
-                        : "Some steps FAILED, and a position may be left.", venue.name(),
+                        : "Some steps FAILED, and a position may be left.",
+                    venue.name(),
                     name));
     return passed ? 0 : 1;
   }

@@ -1,6 +1,5 @@
 package dev.twinlane.gateway.log;
 
-import java.util.List;
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.gateway.GatewayClock;
 import dev.twinlane.gateway.state.Effects;
@@ -22,6 +21,7 @@ import dev.twinlane.log.ReplicatedLog;
 import dev.twinlane.wire.Records;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Topology;
+import java.util.List;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -89,7 +89,10 @@ public final class Replica implements Agent {
       Member member) {
     this.environment = environment;
     this.site = site;
-    this.venues = venues.stream().map(one -> new Input.Join.Venue(one.name(), one.logins(), one.session().rate())).toList();
+    this.venues =
+        venues.stream()
+            .map(one -> new Input.Join.Venue(one.name(), one.logins(), one.session().rate()))
+            .toList();
     this.member = member;
     settings = topology.settings();
     patienceNs = Math.max(LEAST_PATIENCE_NS, 6 * settings.failureTimeoutNs());
@@ -251,8 +254,7 @@ public final class Replica implements Agent {
     if (!proposer.joined()) {
       if (nowNs >= joinAtNs && log.serving() && state.position() >= log.commitPosition()) {
         joinAtNs = nowNs + settings.failureTimeoutNs();
-        Input.Join join =
-            new Input.Join(state.tenure(site).generation(), venues);
+        Input.Join join = new Input.Join(state.tenure(site).generation(), venues);
         toLeader(Proposal.of(site, joiningLife, Proposal.JOIN, join));
       }
       return nowNs + PULSE_GAP_NS;

@@ -1,10 +1,9 @@
 package dev.twinlane.gateway.serve;
 
-import dev.twinlane.gateway.TradingCalendar;
-import java.util.Comparator;
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.gateway.GatewayClock;
 import dev.twinlane.gateway.GatewayControl;
+import dev.twinlane.gateway.TradingCalendar;
 import dev.twinlane.gateway.log.Proposer;
 import dev.twinlane.gateway.log.Replica;
 import dev.twinlane.gateway.session.Holder;
@@ -18,6 +17,7 @@ import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Site;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.agrona.DirectBuffer;
 
@@ -31,7 +31,8 @@ public final class OperatorLinks implements LinkHandler {
   private final GatewayClock clock;
   private final List<FixSettings> venues;
 
-  public OperatorLinks(Replica replica, List<Holder> holders, GatewayClock clock, List<FixSettings> venues) {
+  public OperatorLinks(
+      Replica replica, List<Holder> holders, GatewayClock clock, List<FixSettings> venues) {
     this.clock = clock;
     this.replica = replica;
     this.holders = holders;
@@ -111,7 +112,7 @@ public final class OperatorLinks implements LinkHandler {
       }
     }
     for (FixSettings venue : venues) {
-    venue.dataLogins().forEach(name -> logins.add(status(venue, name, feed)));
+      venue.dataLogins().forEach(name -> logins.add(status(venue, name, feed)));
     }
     logins.sort(Comparator.comparingInt(GatewayControl.LoginStatus::venue));
     return new GatewayControl.Status(
@@ -127,7 +128,7 @@ public final class OperatorLinks implements LinkHandler {
         state.reports().next(),
         state.restingOrders(),
         state.reports().keptCount(),
-venues.stream().map(FixSettings::name).toList(),
+        venues.stream().map(FixSettings::name).toList(),
         logins,
         state
             .overdue()
@@ -138,15 +139,21 @@ venues.stream().map(FixSettings::name).toList(),
                         one.clientOrderId(), one.strategy(), one.login(), one.sentNs()))
             .toList(),
         state.held(),
-        venues.stream().map(venue -> venue.session().calendar()).filter(TradingCalendar::exists).mapToLong(TradingCalendar::listedUntilNs).min().orElse(0));
+        venues.stream()
+            .map(venue -> venue.session().calendar())
+            .filter(TradingCalendar::exists)
+            .mapToLong(TradingCalendar::listedUntilNs)
+            .min()
+            .orElse(0));
   }
 
   private GatewayControl.LoginStatus status(Login login) {
-Holder holder = holders.get(login.venue());
+    Holder holder = holders.get(login.venue());
     Holding holding = login.holding();
     boolean silent = login.isSilent(replica.state().timeNs());
     return new GatewayControl.LoginStatus(
-login.venue(), login.name(),
+        login.venue(),
+        login.name(),
         false,
         holding.stage() == Holding.Stage.STOPPED || holder.wants(login, replica.state())
             ? stage(holding, silent)
@@ -155,7 +162,8 @@ login.venue(), login.name(),
         problem(holding, silent, holder.problem(login.name())),
         login.nextOutgoing(),
         login.nextIncoming(),
-login.unansweredCount(), login.hasOrders());
+        login.unansweredCount(),
+        login.hasOrders());
   }
 
   private GatewayControl.LoginStatus status(FixSettings venue, String name, Feed feed) {
@@ -169,14 +177,16 @@ login.unansweredCount(), login.hasOrders());
     }
     String site = holding.holder().map(Site::label).orElse("");
     return new GatewayControl.LoginStatus(
-venue.number(), name,
+        venue.number(),
+        name,
         true,
         stage(holding, silent),
         site,
         problem(holding, silent, holders.get(venue.number()).dataProblem()),
         0,
         0,
-0, false);
+        0,
+        false);
   }
 
   /** A failure to dial never gets into the log, so only this site knows of it. */

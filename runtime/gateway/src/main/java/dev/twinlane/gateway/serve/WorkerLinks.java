@@ -1,9 +1,7 @@
 package dev.twinlane.gateway.serve;
 
 import dev.twinlane.gateway.FixSettings;
-import java.util.List;
 import dev.twinlane.gateway.GatewayClock;
-import dev.twinlane.gateway.OrderSettings;
 import dev.twinlane.gateway.log.Proposer;
 import dev.twinlane.gateway.log.Replica;
 import dev.twinlane.gateway.state.Input;
@@ -19,6 +17,7 @@ import dev.twinlane.wire.VenueMessage;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.agrona.DirectBuffer;

@@ -63,7 +63,7 @@ abstract class Connection implements ByteStream.Handler {
   Connection(Means means, String login) {
     this.means = means;
     this.login = login;
-compId = means.venue().plain(login);
+    compId = means.venue().plain(login);
     id = means.environment().random().nextLong() | 1;
     heartbeatNs = means.venue().heartbeatSeconds() * SECOND_NS;
     heardNs = means.environment().nowNs();

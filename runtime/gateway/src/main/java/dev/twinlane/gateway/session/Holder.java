@@ -16,9 +16,10 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Dials each of a venue's logins that the log shows free. Both sites do, and the log gives it to the first that
- * claims it. A login's home has a head start, and a site that has just failed gives way. A site in
- * maintenance gives its logins up, and takes only those that the other site does not.
+ * Dials each of a venue's logins that the log shows free. Both sites do, and the log gives it to
+ * the first that claims it. A login's home has a head start, and a site that has just failed gives
+ * way. A site in maintenance gives its logins up, and takes only those that the other site does
+ * not.
  */
 public final class Holder {
   private static final long HEAD_START_NS = 200_000_000L;
@@ -62,7 +63,9 @@ public final class Holder {
           login,
           new Slot(home, state -> state.holding(login), last -> new OrderConnection(means, login)));
     }
-    dataSlot = new Slot(usualLeader, state -> state.feed().holding(means.venue().number()), this::dialData);
+    dataSlot =
+        new Slot(
+            usualLeader, state -> state.feed().holding(means.venue().number()), this::dialData);
     slots.addAll(orderSlots.values());
     slots.add(dataSlot);
   }
@@ -89,7 +92,10 @@ public final class Holder {
       offerGapNs = FIRST_OFFER_NS;
       offerAtNs = inMaintenance.contains(site) ? nowNs : nowNs + offerGapNs;
     }
-    dataSlot.poll(state, means.schedule().trades(state.feed()) && !means.venue().dataLogins().isEmpty(), nowNs);
+    dataSlot.poll(
+        state,
+        means.schedule().trades(state.feed()) && !means.venue().dataLogins().isEmpty(),
+        nowNs);
     for (Login login : state.logins()) {
       Slot slot = orderSlots.get(login.name());
       if (slot != null) {

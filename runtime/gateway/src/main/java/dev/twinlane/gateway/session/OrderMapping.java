@@ -74,7 +74,7 @@ final class OrderMapping {
     if (!order.venueId().isEmpty()) {
       body.add(Tags.ORDER_ID, order.venueId());
     }
-int index = root.symbol - firstSymbol;
+    int index = root.symbol - firstSymbol;
     boolean listed = index >= 0 && index < symbols.size();
     return body.add(Tags.SYMBOL, listed ? symbols.get(index).name() : NO_SYMBOL)
         .add(Tags.SIDE, root.side == Side.BUY ? "1" : root.shortSale ? "5" : "2");

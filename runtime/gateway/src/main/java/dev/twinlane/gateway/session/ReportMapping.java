@@ -31,7 +31,9 @@ final class ReportMapping {
   ReportMapping(FixSettings venue, FixDialect dialect) {
     this.dialect = dialect;
     reportTags = venue.orders().reportTags();
-    venue.tickers().forEach(symbol -> numbers.put(symbol.name(), venue.firstSymbol() + numbers.size()));
+    venue
+        .tickers()
+        .forEach(symbol -> numbers.put(symbol.name(), venue.firstSymbol() + numbers.size()));
   }
 
   static boolean concernsOrders(String type) {

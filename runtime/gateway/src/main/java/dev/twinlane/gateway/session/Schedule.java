@@ -1,18 +1,18 @@
 package dev.twinlane.gateway.session;
 
 import dev.twinlane.gateway.FixSettings;
-import java.util.ArrayList;
-import java.util.List;
 import dev.twinlane.gateway.GatewayClock;
 import dev.twinlane.gateway.TradingCalendar;
 import dev.twinlane.gateway.log.Proposer;
 import dev.twinlane.gateway.state.Feed;
 import dev.twinlane.gateway.state.Input;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
- * Follows a venue's calendar. The market is open while any venue's is in session. Both sites propose each open and close, and the second has no
- * effect. An operator's open lasts until the calendar's next close, and a close until its next
- * open.
+ * Follows a venue's calendar. The market is open while any venue's is in session. Both sites
+ * propose each open and close, and the second has no effect. An operator's open lasts until the
+ * calendar's next close, and a close until its next open.
  */
 public final class Schedule {
   /**
@@ -42,12 +42,16 @@ public final class Schedule {
   /** Returns one for each venue. */
   public static List<Schedule> of(List<FixSettings> venues, GatewayClock clock, Proposer proposer) {
     List<Schedule> all = new ArrayList<>();
-    List<Schedule> each = venues.stream().map(venue -> new Schedule(venue.session().calendar(), all, clock, proposer)).toList();
+    List<Schedule> each =
+        venues.stream()
+            .map(venue -> new Schedule(venue.session().calendar(), all, clock, proposer))
+            .toList();
     each.stream().filter(one -> one.calendar.exists()).forEach(all::add);
     return each;
   }
 
-  private Schedule(TradingCalendar calendar, List<Schedule> all, GatewayClock clock, Proposer proposer) {
+  private Schedule(
+      TradingCalendar calendar, List<Schedule> all, GatewayClock clock, Proposer proposer) {
     this.all = all;
     this.calendar = calendar;
     this.clock = clock;
@@ -83,11 +87,13 @@ public final class Schedule {
       }
     }
     boolean inSession = openedNs != Long.MIN_VALUE;
-    boolean dayIsOver = feed.today() == 0 || feed.day(feed.today()).openNs() < (inSession ? closedBeforeNs : allClosedNs);
+    boolean dayIsOver =
+        feed.today() == 0
+            || feed.day(feed.today()).openNs() < (inSession ? closedBeforeNs : allClosedNs);
     if (feed.isOpen() && dayIsOver) {
       propose(new Input.CloseDay(feed.today(), true), nowNs);
     } else if (!feed.isOpen()
-&& inSession
+        && inSession
         && (dayIsOver || feed.day(feed.today()).closeNs() < openedNs)) {
       propose(new Input.OpenDay(feed.today() + 1), nowNs);
     }

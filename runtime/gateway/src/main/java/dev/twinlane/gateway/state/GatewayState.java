@@ -1,27 +1,26 @@
 package dev.twinlane.gateway.state;
 
-import dev.twinlane.io.MalformedException;
-import java.util.zip.InflaterInputStream;
-import java.util.zip.DeflaterInputStream;
-import java.io.ByteArrayInputStream;
-import java.io.UncheckedIOException;
-import java.io.IOException;
-import java.io.InputStream;
-import java.util.stream.IntStream;
-import java.util.LinkedHashSet;
-import java.util.Set;
-import java.util.ArrayList;
 import dev.twinlane.io.Codec;
+import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Sequences;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.DeflaterInputStream;
+import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** All that the gateway knows, as of one position of its log. */
@@ -68,7 +67,7 @@ public final class GatewayState {
       long timeNs,
       long identity,
       List<Tenure> tenures,
-List<String> venues,
+      List<String> venues,
       List<Login.Saved> logins,
       Feed.Saved feed,
       ReportStream.Saved reports,
@@ -80,7 +79,8 @@ List<String> venues,
             0,
             0,
             0,
-            List.of(Tenure.NONE, Tenure.NONE), List.of(),
+            List.of(Tenure.NONE, Tenure.NONE),
+            List.of(),
             List.of(),
             Feed.Saved.EMPTY,
             ReportStream.Saved.EMPTY,
@@ -90,7 +90,8 @@ List<String> venues,
 
     /** It must fit into a full disk's reserve, and its orders and fills are much alike. */
     byte[] pack() {
-      try (InputStream packed = new DeflaterInputStream(new ByteArrayInputStream(SUMMARY.toBytes(this)))) {
+      try (InputStream packed =
+          new DeflaterInputStream(new ByteArrayInputStream(SUMMARY.toBytes(this)))) {
         return packed.readAllBytes();
       } catch (IOException e) {
         throw new UncheckedIOException(e);
@@ -137,7 +138,8 @@ List<String> venues,
             position,
             timeNs,
             identity,
-            List.of(tenures), List.copyOf(venues),
+            List.of(tenures),
+            List.copyOf(venues),
             logins.values().stream().map(Login::saved).toList(),
             feed.saved(),
             reports.saved(),
@@ -432,17 +434,19 @@ List<String> venues,
         .filter(login -> login.holding().isAt(site))
         .forEach(login -> login.disconnect(why));
     for (int venue = 0; venue < venues.size(); venue++) {
-    if (feed.holding(venue).isAt(site)) {
-      feed.disconnect(venue, why);
-    }}
+      if (feed.holding(venue).isAt(site)) {
+        feed.disconnect(venue, why);
+      }
+    }
   }
 
   private String onConnection(Input.OnConnection news) {
     for (int venue = 0; venue < venues.size(); venue++) {
-    if (feed.holding(venue).connection() == news.connection()) {
-      onDataConnection(venue, news);
-      return "";
-    }}
+      if (feed.holding(venue).connection() == news.connection()) {
+        onDataConnection(venue, news);
+        return "";
+      }
+    }
     for (Login login : logins.values()) {
       if (login.holding().connection() == news.connection()) {
         onOrderConnection(login, news);
@@ -514,7 +518,8 @@ List<String> venues,
   }
 
   boolean takesOrders() {
-    return IntStream.range(0, venues.size()).anyMatch(venue -> loginForNewOrders(venue, true) != null);
+    return IntStream.range(0, venues.size())
+        .anyMatch(venue -> loginForNewOrders(venue, true) != null);
   }
 
   /** Returns the login for a strategy that has nothing unanswered, or null if none may be used. */

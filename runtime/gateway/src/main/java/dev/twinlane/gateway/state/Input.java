@@ -14,9 +14,7 @@ import java.util.Optional;
 public sealed interface Input {
   Codec<Input> CODEC = Codec.of(Input.class);
 
-  /**
-   * Begins a site's tenure and ends its last one, unless the site has left that generation.
-   */
+  /** Begins a site's tenure and ends its last one, unless the site has left that generation. */
   @Tag(1)
   record Join(long generation, List<Venue> venues) implements Input {
     /**

@@ -74,7 +74,8 @@ public final class Login {
   private boolean unused;
 
   record Saved(
-      int venue, Holding holding,
+      int venue,
+      Holding holding,
       boolean listed,
       long nextOutgoing,
       long nextIncoming,
@@ -95,7 +96,7 @@ public final class Login {
       Throttle.Saved throttle) {}
 
   Login(int venue, String name, Effects effects) {
-this.venue = venue;
+    this.venue = venue;
     this.effects = effects;
     holding = Holding.free(name);
     throttle = new Throttle();
@@ -103,7 +104,7 @@ this.venue = venue;
 
   Login(Saved saved, Effects effects) {
     this.effects = effects;
-venue = saved.venue;
+    venue = saved.venue;
     holding = saved.holding;
     listed = saved.listed;
     nextOutgoing = saved.nextOutgoing;
@@ -126,7 +127,8 @@ venue = saved.venue;
   }
 
   Saved saved() {
-    return new Saved(venue,
+    return new Saved(
+        venue,
         holding,
         listed,
         nextOutgoing,
@@ -153,8 +155,8 @@ venue = saved.venue;
   }
 
   public int venue() {
-return venue;
-}
+    return venue;
+  }
 
   public Holding holding() {
     return holding;

@@ -1,6 +1,5 @@
 package dev.twinlane.gateway.state;
 
-import org.jspecify.annotations.Nullable;
 import dev.twinlane.api.Reason;
 import dev.twinlane.wire.CancelScope;
 import dev.twinlane.wire.Order;
@@ -11,7 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.TreeSet;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes strategies' fences and intents, and gives each intent a number, a refusal, or back.
@@ -57,8 +56,8 @@ final class Router {
     Account account = book.account(fence.strategy());
     if (fence.epoch() > account.epoch) {
       if (account.series != fence.series()) {
-account.tracks.forEach(track -> track.answeredId = -1);
-}
+        account.tracks.forEach(track -> track.answeredId = -1);
+      }
       account.lane = fence.lane();
       account.series = fence.series();
       account.name = fence.name();
@@ -169,7 +168,8 @@ account.tracks.forEach(track -> track.answeredId = -1);
     track.queue.stale |=
         overNs > Throttle.WINDOW_NS
             || (overNs > 0 && state.loginsAt(track.venue).stream().noneMatch(Login::isThrottled));
-    // A new epoch would interrupt the other venues, so there it is put off until the queue can move.
+    // A new epoch would interrupt the other venues, so there it is put off until the queue can
+    // move.
     if (track.queue.stale && state.venues().size() == 1) {
       revoke(track.account);
     }
@@ -210,9 +210,7 @@ account.tracks.forEach(track -> track.answeredId = -1);
     LiveOrder order = account.orders.get(intent.rootId);
     boolean chained = order != null && !order.requests.isEmpty();
     // Some venues refuse a change to an order that is pending, so it waits while it can afford to.
-    if (order != null
-        && chained
-        && !(track.queue.isPressed(state.timeNs()) && order.mayChain())) {
+    if (order != null && chained && !(track.queue.isPressed(state.timeNs()) && order.mayChain())) {
       return false;
     } else if (bygone || (intent.kind == Order.Kind.NEW) != (order == null)) {
       String reason =
@@ -252,7 +250,9 @@ account.tracks.forEach(track -> track.answeredId = -1);
     boolean bound = !track.unanswered.isEmpty();
     boolean urgent = track.queue.isUrgent();
     Login login =
-        order != null ? order.login : bound ? track.login : state.loginForNewOrders(track.venue, urgent);
+        order != null
+            ? order.login
+            : bound ? track.login : state.loginForNewOrders(track.venue, urgent);
     // Two logins share no order of arrival.
     if (login == null || !login.holding().isOpen() || (bound && login != track.login)) {
       return null;

@@ -34,7 +34,10 @@ class TakeoverTest implements Effects {
   private long connection = A;
 
   TakeoverTest() {
-    state.join(Site.NORTH, 1, new Input.Join(0, List.of(new Input.Join.Venue("broker", List.of("A", "B"), 0))));
+    state.join(
+        Site.NORTH,
+        1,
+        new Input.Join(0, List.of(new Input.Join.Venue("broker", List.of("A", "B"), 0))));
     apply(
         new Input.OpenDay(1),
         new Input.Connect("A", A, 0, false),

@@ -87,9 +87,14 @@ final class VenueCommand implements Callable<Integer> {
     }
     FixSettings venue =
         config.venues().stream()
-            .filter(one -> one.name().equals(name) || (name.isEmpty() && config.venues().size() == 1))
+            .filter(
+                one -> one.name().equals(name) || (name.isEmpty() && config.venues().size() == 1))
             .findAny()
-            .orElseThrow(() -> new BadInputException("--venue must be one of " + config.venues().stream().map(FixSettings::name).toList()));
+            .orElseThrow(
+                () ->
+                    new BadInputException(
+                        "--venue must be one of "
+                            + config.venues().stream().map(FixSettings::name).toList()));
     if (venue.tls() || !List.of("127.0.0.1", "localhost").contains(venue.host())) {
       throw new BadInputException(
           "the test venue listens at 127.0.0.1 without TLS; give " + venue.name() + " that host");
@@ -106,7 +111,13 @@ final class VenueCommand implements Callable<Integer> {
     MarketConfig market = MarketConfig.steady(symbols.size(), ticksPerSecond).withListings(sizes);
     return new VenueConfig(
         ExchangeConfig.of(
-1L + venue.number(), market, ExchangeConfig.ENDLESS, 0, 0, config.topology().settings(), List.of())
+                1L + venue.number(),
+                market,
+                ExchangeConfig.ENDLESS,
+                0,
+                0,
+                config.topology().settings(),
+                List.of())
             .withSurprises(surpriseRatio),
         symbols.stream().map(Instrument::name).toList(),
         venue.port(),

@@ -1,6 +1,5 @@
 package dev.twinlane.sim.check;
 
-import dev.twinlane.wire.VenueSymbols;
 import static dev.twinlane.sim.Events.violation;
 
 import dev.twinlane.api.Prices;
@@ -10,6 +9,7 @@ import dev.twinlane.io.Names;
 import dev.twinlane.sim.Events;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
+import dev.twinlane.wire.VenueSymbols;
 import java.math.BigDecimal;
 
 /** Holds each request that a FIX venue consumes against the intent that it names. */
@@ -33,7 +33,14 @@ public final class FixCheck {
         "order consumed",
         OrderCheck.describe(id.strategy(), id.id()),
         request.text());
-    Order intent = orders.onConsumed(VenueSymbols.venueOf((int) request.whole(55)), id.strategy(), id.id(), request.timeNs(52)).orElse(null);
+    Order intent =
+        orders
+            .onConsumed(
+                VenueSymbols.venueOf((int) request.whole(55)),
+                id.strategy(),
+                id.id(),
+                request.timeNs(52))
+            .orElse(null);
     if (intent != null && !hasTerms(request, intent)) {
       throw violation("P1:", OrderCheck.describe(intent), "arrives as", request.text());
     }

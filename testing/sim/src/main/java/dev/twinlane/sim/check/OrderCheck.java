@@ -1,6 +1,5 @@
 package dev.twinlane.sim.check;
 
-import java.util.Objects;
 import static dev.twinlane.sim.Events.violation;
 
 import dev.twinlane.exchange.Observer;
@@ -13,6 +12,7 @@ import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Report;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
