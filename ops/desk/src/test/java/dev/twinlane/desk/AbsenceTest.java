@@ -103,7 +103,7 @@ class AbsenceTest {
             false,
             0,
             0,
-            new MemberStatus.Growth(0, 0, 0, 0),
+            new MemberStatus.Growth(0, 0, 0, 0, 0),
             List.of(new Delay(Delay.Part.DISK, "", 0, diskNs, diskNs, 0))));
   }
 }

@@ -1,6 +1,5 @@
 package dev.twinlane.feed;
 
-import dev.twinlane.io.Link;
 import dev.twinlane.wire.Ticks;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,7 +29,7 @@ final class Tape {
 
   private final int capacity;
   private final List<Stretch> stretches = new ArrayList<>();
-  private final UnsafeBuffer run = new UnsafeBuffer(new byte[Ticks.at(0, Ticks.MAX_COUNT)]);
+  final UnsafeBuffer run = new UnsafeBuffer(new byte[Ticks.at(0, Ticks.MAX_COUNT)]);
   private long added;
   private long next;
   private long lastNs;
@@ -102,11 +101,12 @@ final class Tape {
   }
 
   /**
-   * Sends a run that starts at a tick which {@link #find} gave, and returns how many it holds.
+   * Makes {@link #run} one that starts at a tick which {@link #find} gave, and returns how many it
+   * holds.
    *
    * @param sequence the number that the first has in the feed
    */
-  int send(Link link, long number, long sequence, long beforeNs) {
+  int encode(long number, long sequence, long beforeNs) {
     if (number >= next) {
       return 0;
     }
@@ -128,7 +128,6 @@ final class Tape {
     }
     if (count > 0) {
       Ticks.putHeader(run, 0, baseNs, sequence, count);
-      link.send(run, 0, Ticks.at(0, count));
     }
     return count;
   }

@@ -123,7 +123,10 @@ final class TickServer extends StreamService {
           Math.min(close, onward.number() + shift(day)),
           unknown || onward.lostUntilNs() >= day.openNs());
     }
-    int sent = tape.send(link, number, sequence, day.closeNs());
+    int sent = tape.encode(number, sequence, day.closeNs());
+    if (sent > 0) {
+      sendTicks(link, tape.run, sent);
+    }
     boolean whole = throughNs >= day.closeNs();
     if (sent == 0 && (whole || days.timeNs() - CLOSE_WAIT_NS >= day.closeNs())) {
       return pass(link, sequence, close, !whole);

@@ -5,7 +5,6 @@ import dev.twinlane.feed.mold.MoldPacket;
 import dev.twinlane.feed.mold.MoldReceiver;
 import dev.twinlane.feed.mold.RecentMessages;
 import dev.twinlane.io.Environment;
-import dev.twinlane.io.Link;
 import java.nio.ByteBuffer;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -16,7 +15,7 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Times one thread from packets of both lines to encoded runs of ticks, without the sockets. */
-public final class FeedBenchmark implements Link {
+public final class FeedBenchmark {
   private static final String SESSION = "BENCHMARK ";
   private static final int MESSAGES = 20_000_000;
 
@@ -35,7 +34,7 @@ public final class FeedBenchmark implements Link {
         "north.log/0",
         environment -> {
           for (int round = 0; round < 3; round++) {
-            new FeedBenchmark().time(environment, settings, packets);
+            time(environment, settings, packets);
           }
           return nowNs -> Long.MAX_VALUE;
         });
@@ -58,7 +57,8 @@ public final class FeedBenchmark implements Link {
     return packets;
   }
 
-  private void time(Environment environment, FeedSettings settings, List<DirectBuffer> packets) {
+  private static void time(
+      Environment environment, FeedSettings settings, List<DirectBuffer> packets) {
     Tape tape = new Tape(2 * FeedHandler.KEPT_MESSAGES);
     MoldReceiver receiver =
         new MoldReceiver(
@@ -72,7 +72,7 @@ public final class FeedBenchmark implements Link {
       receiver.take(packet, 0, packet.capacity());
       receiver.take(packet, 0, packet.capacity());
       next = tape.find(next, 0).number();
-      int sent = tape.send(this, next, next, Long.MAX_VALUE);
+      int sent = tape.encode(next, next, Long.MAX_VALUE);
       next += sent;
       ticks += sent;
     }
@@ -80,23 +80,4 @@ public final class FeedBenchmark implements Link {
         "%.2f million messages/s, %d ticks%n",
         MESSAGES * 1e3 / (double) (System.nanoTime() - startNs), ticks);
   }
-
-  @Override
-  public String peer() {
-    return "nobody";
-  }
-
-  @Override
-  public void send(DirectBuffer buffer, int offset, int length) {}
-
-  @Override
-  public void flush() {}
-
-  @Override
-  public long backlogBytes() {
-    return 0;
-  }
-
-  @Override
-  public void close() {}
 }

@@ -154,6 +154,11 @@ public final class HostEnvironment implements Environment {
   }
 
   @Override
+  public Runnable waker() {
+    return host::wake;
+  }
+
+  @Override
   public void setUrgent(boolean urgent) {
     host.setUrgent(urgent);
   }

@@ -58,6 +58,9 @@ public interface Environment {
     return background(name);
   }
 
+  /** Returns what any thread of the process may run to have this agent polled soon. */
+  Runnable waker();
+
   /** Returns the agent's way to the other cores of its process. */
   JobPool jobPool();
 

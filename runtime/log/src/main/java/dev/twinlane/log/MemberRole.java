@@ -2,6 +2,7 @@ package dev.twinlane.log;
 
 import dev.twinlane.io.Site;
 import dev.twinlane.log.frame.Packing;
+import dev.twinlane.log.frame.SuppliedInput;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,11 @@ public interface MemberRole {
   /** See {@link ReplicatedLog.Owner#packing}. */
   default Packing packing() {
     return Packing.NONE;
+  }
+
+  /** At the witness, returns the input that a log node supplies. */
+  default SuppliedInput inputFrom(String logNode) {
+    return SuppliedInput.NONE;
   }
 
   default void onSyncEnded() {}

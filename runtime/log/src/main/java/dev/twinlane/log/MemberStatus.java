@@ -37,6 +37,8 @@ public record MemberStatus(
    * @param roomBytes how much more the member's lanes may store together
    * @param bytesPerSecond what this member has lately appended as the leader, as the witness would
    *     store it
+   * @param sentBytesPerSecond how much of that would cross the link to the witness with the other
+   *     site down, when lanes share their ticks
    * @param witnessBytesPerSecond the most that this site's link to the witness has lately been seen
    *     to carry, or 0 if it has shown no limit
    */
@@ -44,6 +46,7 @@ public record MemberStatus(
       long roomBytes,
       long bytesPerSecond,
       long busiestBytesPerSecond,
+      long sentBytesPerSecond,
       long witnessBytesPerSecond) {}
 
   static MemberStatus of(Member member, List<Trouble> moreTroubles) {
@@ -94,6 +97,7 @@ public record MemberStatus(
             Math.min(member.seat.quotaRoomBytes(), store.reserve.roomBytes()),
             store.growth.bytesPerSecond(),
             store.growth.busiestBytesPerSecond(),
+            (long) (store.growth.bytesPerSecond() * member.seat.packing().shareOfLink()),
             member.linkProbe.limitBytesPerSecond()),
         member.timings.report());
   }

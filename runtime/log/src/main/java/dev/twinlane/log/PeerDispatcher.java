@@ -1,11 +1,15 @@
 package dev.twinlane.log;
 
+import dev.twinlane.io.Background;
 import dev.twinlane.io.Codec;
+import dev.twinlane.io.Link;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.VarintReader;
 import dev.twinlane.log.frame.BatchFrame;
 import dev.twinlane.log.frame.Frames;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.agrona.DirectBuffer;
 
@@ -15,8 +19,32 @@ final class PeerDispatcher {
   private final Map<Peer, Pieces.Receiver> pieces = new HashMap<>();
   private final VarintReader in = new VarintReader();
 
+  /** At the witness, one for each peer. */
+  private final List<NamedAppends> named = new ArrayList<>();
+
   PeerDispatcher(Member member) {
     this.member = member;
+    if (member.site == null) {
+      Background thread = member.environment.computingBackground(member.store.prefix + "-packer");
+      for (Peer site : member.peers) {
+        named.add(new NamedAppends(member, site, thread));
+      }
+    }
+  }
+
+  /** Hands on the appends whose input has come. */
+  long poll() {
+    return named.isEmpty() ? Long.MAX_VALUE : Math.min(named.get(0).poll(), named.get(1).poll());
+  }
+
+  void forget(Peer peer) {
+    if (!named.isEmpty()) {
+      namedBy(peer).forget();
+    }
+  }
+
+  private NamedAppends namedBy(Peer peer) {
+    return named.get(peer == member.peers[0] ? 0 : 1);
   }
 
   void onFrame(Peer peer, DirectBuffer buffer, int offset, int length) {
@@ -30,8 +58,20 @@ final class PeerDispatcher {
         Frames.term(in);
         peer.onTimes(in);
       }
-      case Frames.APPEND, Frames.PULLED, Frames.MENDING ->
+      case Frames.NAMING -> {
+        MalformedException.check(!named.isEmpty(), "a site is taken for the witness");
+        in.get();
+        in.get(Link.MAX_FRAME_BYTES);
+        namedBy(peer).add(buffer, offset, length);
+      }
+      case Frames.APPEND -> {
+        if (!named.isEmpty() && namedBy(peer).holdsAny()) {
+          namedBy(peer).add(buffer, offset, length);
+        } else {
           onShipment(peer, tag, member.coder.read(in));
+        }
+      }
+      case Frames.PULLED, Frames.MENDING -> onShipment(peer, tag, member.coder.read(in));
       case Frames.BURST -> member.linkProbe.onBurst(peer, in);
       case Frames.BURST_TAKEN -> member.linkProbe.onTaken(in);
       case Frames.FORWARD -> member.forwarder.onFrame(peer, buffer, offset, length);
@@ -68,7 +108,7 @@ final class PeerDispatcher {
     }
   }
 
-  private void onShipment(Peer peer, int tag, BatchFrame batches) {
+  void onShipment(Peer peer, int tag, BatchFrame batches) {
     boolean current = member.observe(batches.term());
     if (tag == Frames.PULLED) {
       member.puller.onPulled(peer, batches);

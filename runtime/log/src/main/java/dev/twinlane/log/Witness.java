@@ -3,12 +3,14 @@ package dev.twinlane.log;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Site;
+import dev.twinlane.log.frame.SuppliedInput;
 import dev.twinlane.log.store.DiskReserve;
 import dev.twinlane.log.store.LogStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,9 +30,18 @@ public final class Witness implements Agent {
 
   private final List<Member> lanes = new ArrayList<>();
   private final TieBreak tieBreak;
+  private final Function<String, SuppliedInput> inputs;
   private Usage reported = Usage.LOW;
 
+  /** Makes one that is supplied no input. */
   public Witness(Environment environment, LogConfig config) {
+    this(environment, config, logNode -> SuppliedInput.NONE);
+  }
+
+  /** {@code inputs} gives what each log node supplies, by the node's name. */
+  public Witness(
+      Environment environment, LogConfig config, Function<String, SuppliedInput> inputs) {
+    this.inputs = inputs;
     this.environment = environment;
     this.configuredBytes = config.witnessQuotaBytes();
     int count = config.preferredLeaders().size();
@@ -168,6 +179,11 @@ public final class Witness implements Agent {
     @Override
     public @Nullable Site chosen() {
       return tieBreak.favoured();
+    }
+
+    @Override
+    public SuppliedInput inputFrom(String logNode) {
+      return inputs.apply(logNode);
     }
 
     @Override

@@ -8,6 +8,7 @@ import dev.twinlane.gateway.Passwords;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Environment;
+import dev.twinlane.io.LogNodes;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.LogConfig;
 import dev.twinlane.log.Witness;
@@ -15,7 +16,11 @@ import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.AdminService;
 import dev.twinlane.node.lane.Inputs;
 import dev.twinlane.node.lane.LogLane;
+import dev.twinlane.node.lane.feed.FeedTap;
+import dev.twinlane.node.lane.feed.LaneFeed;
+import dev.twinlane.node.lane.feed.LaneShare;
 import dev.twinlane.node.lane.feed.RecentFeed;
+import dev.twinlane.node.lane.feed.WitnessFeed;
 import dev.twinlane.node.link.HaltCourier;
 import dev.twinlane.node.venue.LinkedSource;
 import dev.twinlane.node.venue.LinkedVenue;
@@ -27,6 +32,7 @@ import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Topology;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Makes the agents of a cluster. Each listens at its endpoint and answers {@link AdminMessage}s.
@@ -46,17 +52,40 @@ public final class Nodes {
       int lane,
       RecentFeed recent,
       LaneHooks hooks) {
-    String venue = topology.venueEndpoint(site);
+    Settings settings = topology.settings();
+    String ticks = topology.feedEndpoint(site);
+    LaneShare share =
+        new LaneShare(recent, lane, environment.waker(), settings.failureTimeoutNs() / 2);
+    FeedTap tap =
+        lane == tapLane(topology, site, lane)
+            ? new FeedTap(environment, ticks, settings, recent, lane)
+            : null;
     Inputs inputs =
         new Inputs(
             input ->
-                new LinkedSource(
-                    environment,
-                    input == Input.FEED ? topology.feedEndpoint(site) : venue,
-                    input.service(),
-                    topology.settings()),
-            recent);
+                input == Input.FEED
+                    ? new LaneFeed(environment, ticks, settings, share, tap)
+                    : new LinkedSource(
+                        environment, topology.venueEndpoint(site), input.service(), settings),
+            share);
     return new LogLane(environment, topology, logConfig(topology), site, lane, inputs, hooks);
+  }
+
+  /**
+   * Returns the lane that reads the feed for a lane's node. One that leads gets its ticks soonest
+   * so.
+   */
+  private static int tapLane(Topology topology, Site site, int lane) {
+    LogNodes nodes = topology.logNodes();
+    List<Integer> lanes =
+        IntStream.range(0, topology.lanes())
+            .filter(other -> nodes.name(site, other).equals(nodes.name(site, lane)))
+            .boxed()
+            .toList();
+    return lanes.stream()
+        .filter(other -> topology.preferredLeaders().get(other) == site)
+        .findFirst()
+        .orElse(lanes.get(0));
   }
 
   /** Makes the lane of a worker that has no other. */
@@ -99,7 +128,8 @@ public final class Nodes {
 
   /** Makes the witness, at {@code witness}. */
   public static Agent witness(Environment environment, Topology topology) {
-    Witness witness = new Witness(environment, logConfig(topology));
+    WitnessFeed feed = new WitnessFeed(environment, topology.settings());
+    Witness witness = new Witness(environment, logConfig(topology), feed::from);
     HaltCourier.listen(environment);
 
     AdminService.listen(

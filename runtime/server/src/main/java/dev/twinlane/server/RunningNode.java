@@ -31,7 +31,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** One node's agents, each on a host of its own. */
 final class RunningNode implements Closeable {
@@ -39,7 +41,7 @@ final class RunningNode implements Closeable {
   private final String node;
   private final Decorators decorators;
   private final NodeDirectories directories;
-  private final RecentFeed recentFeed;
+  private final @Nullable RecentFeed recentFeed;
   private final WorkerLoad workerLoad = new WorkerLoad();
   private final AddressBook addresses;
   private final Passwords passwords;
@@ -58,7 +60,7 @@ final class RunningNode implements Closeable {
     this.decorators = decorators;
     config.checkRunnable(node);
     Identity identity = ClusterFiles.identity(clusterDirectory, config, node);
-    recentFeed = new RecentFeed(config.topology().settings());
+    recentFeed = Names.isLogNode(node) ? new RecentFeed(config.topology().settings()) : null;
     passwords = PasswordFile.read(clusterDirectory, config.venuesOf(node));
     directories = new NodeDirectories(config, node);
     addresses = new AddressBook(clusterDirectory, config, node, identity, console);
@@ -119,7 +121,13 @@ final class RunningNode implements Closeable {
               new ReadOnlyDisk(config.dataDirectory(endpoint)), environment.archive().readOnly());
       TrailService.listen(
           environment, Names::mayOperate, new StoredTrail(disks, topology.clusterId(), lane));
-      return Nodes.logLane(environment, topology, site, lane, recentFeed, new LaneHooks() {});
+      return Nodes.logLane(
+          environment,
+          topology,
+          site,
+          lane,
+          Objects.requireNonNull(recentFeed),
+          new LaneHooks() {});
     }
     WorkerHooks hooks = decorators.workerHooks(Names.endpoint(node, lane));
     return Nodes.workerLane(

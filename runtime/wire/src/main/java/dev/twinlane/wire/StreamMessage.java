@@ -39,6 +39,18 @@ public sealed interface StreamMessage {
   @Tag(16)
   record Subscribe(long from, long until) implements StreamMessage {}
 
+  /**
+   * Asks the feed for only some {@link Symbols} from now on, and ends any subscription. Runs then
+   * still cover every sequence number, and may hold no tick.
+   */
+  @Tag(76)
+  @SuppressWarnings("ArrayRecordComponent")
+  record Select(byte[] symbols) implements StreamMessage {}
+
+  /** Answers a {@link Select}. It parts the items that were sent under that from earlier ones. */
+  @Tag(77)
+  record Selected() implements StreamMessage {}
+
   /** Raises the subscription's {@code until}. */
   @Tag(17)
   record Credit(long until) implements StreamMessage {}

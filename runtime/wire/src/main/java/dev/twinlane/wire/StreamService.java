@@ -22,9 +22,14 @@ public abstract class StreamService implements LinkHandler, Agent {
   private long heartbeatAtNs;
 
   private static final class Subscriber {
+    final Selection selection;
     boolean greeted;
     long next;
     long until;
+
+    Subscriber(Link link) {
+      selection = new Selection(link);
+    }
   }
 
   protected StreamService(Settings settings) {
@@ -47,6 +52,11 @@ public abstract class StreamService implements LinkHandler, Agent {
    */
   protected abstract long send(Link link, long sequence);
 
+  /** Sends a subscriber its part of a run of so many ticks. */
+  protected final void sendTicks(Link link, DirectBuffer run, int count) {
+    Objects.requireNonNull(subscribers.get(link)).selection.send(run, count);
+  }
+
   /** Hears what only one of the streams takes. */
   protected void onOther(Link link, StreamMessage message) {
     throw new MalformedException("a subscriber may only subscribe, give credit and ping");
@@ -54,7 +64,7 @@ public abstract class StreamService implements LinkHandler, Agent {
 
   @Override
   public final void onOpen(Link link) {
-    subscribers.put(link, new Subscriber());
+    subscribers.put(link, new Subscriber(link));
   }
 
   @Override
@@ -65,6 +75,9 @@ public abstract class StreamService implements LinkHandler, Agent {
       MalformedException.check(subscribe.from() >= 0, "a subscription starts below 0");
       subscriber.next = subscribe.from();
       subscriber.until = subscribe.until();
+    } else if (message instanceof StreamMessage.Select choice) {
+      subscriber.selection.take(choice);
+      subscriber.until = 0;
     } else if (message instanceof StreamMessage.Credit credit) {
       subscriber.until = Math.max(subscriber.until, credit.until());
     } else if (!(message instanceof StreamMessage.Ping)) {

@@ -1,6 +1,7 @@
 package dev.twinlane.wire;
 
 import dev.twinlane.api.TickKind;
+import dev.twinlane.io.MalformedException;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 
@@ -10,7 +11,8 @@ import org.agrona.MutableDirectBuffer;
  * <p>The header holds the tag, a base time, and the range of feed sequence numbers that the run
  * covers. Each tick is two words. The first holds its kind (4 bits), symbol (20) and price (40);
  * the second its size (32), time past the base (20) and index (12). In the log a tick's position is
- * its record's position plus its index, so a run can be filtered without renumbering.
+ * its record's position plus its index, and in the feed its sequence number is the run's first plus
+ * its index. So a run can be filtered without renumbering.
  */
 public final class Ticks {
   public static final int TAG = 1;
@@ -64,6 +66,23 @@ public final class Ticks {
   /** Returns how many ticks a run of {@code length} bytes holds. */
   public static int count(int length) {
     return (length - HEADER_BYTES) / TICK_BYTES;
+  }
+
+  /** Throws {@link MalformedException} unless this could be a run of the feed. */
+  public static void checkFeedRun(DirectBuffer buffer, int run, int length) {
+    int count = count(length);
+    MalformedException.check(
+        length >= HEADER_BYTES && at(0, count) == length,
+        "a run of ticks has an impossible length");
+    int covered = covered(buffer, run);
+    MalformedException.check(
+        covered > 0 && covered >= count && covered <= MAX_COUNT,
+        "a run of ticks has an impossible range");
+    boolean known = true;
+    for (int i = 0; i < count; i++) {
+      known &= hasKnownKind(buffer.getLong(at(run, i)));
+    }
+    MalformedException.check(known, "a tick has an unknown kind");
   }
 
   /** Returns where a run's {@code i}th tick starts. Its second word is 8 bytes on. */

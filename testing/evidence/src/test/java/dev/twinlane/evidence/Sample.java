@@ -140,7 +140,7 @@ final class Sample {
             false,
             200_000,
             900_000,
-            new MemberStatus.Growth(0, 0, 0, 0),
+            new MemberStatus.Growth(0, 0, 0, 0, 0),
             List.of());
     members.add(new Conditions.Member(node, status, halt));
     return this;

@@ -114,6 +114,11 @@ final class Life implements Environment, Network {
   }
 
   @Override
+  public Runnable waker() {
+    return this::poke;
+  }
+
+  @Override
   public JobPool jobPool() {
     if (pool == null) {
       pool = new FakeJobPool(world, this);

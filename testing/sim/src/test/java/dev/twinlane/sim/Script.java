@@ -65,8 +65,10 @@ final class Script {
     if (setting.namesLeader) {
       await(this::ledFromHome);
     }
-    stage.operator.openMarket();
-    runMs(1000);
+    if (setting.opens) {
+      stage.operator.openMarket();
+      runMs(1000);
+    }
   }
 
   long nowNs() {

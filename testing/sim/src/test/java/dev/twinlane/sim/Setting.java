@@ -34,6 +34,9 @@ final class Setting {
   /** Whether the script starts only when the first lane is led from its home. */
   boolean namesLeader = true;
 
+  /** Whether the script starts a second after the open, and not before it. */
+  boolean opens = true;
+
   /** Strategies are dealt to the lanes in turn. Each is at home away from its lane's leader. */
   List<Site> leaders = Topology.crossedLanes(2);
 

@@ -166,7 +166,7 @@ final class Feed {
     long until = Math.min(Math.min(subscriber.until, released), limitFor(day, subscriber.next));
     while (subscriber.next < until) {
       run.encode(day, subscriber.next, until);
-      subscriber.link.send(run.buffer(), 0, run.length());
+      subscriber.selection.send(run.buffer(), run.count());
       subscriber.next += run.count();
     }
     if (subscriber.next == day.closeSequence() && subscriber.wants(released)) {

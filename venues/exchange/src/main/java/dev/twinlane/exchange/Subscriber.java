@@ -1,6 +1,7 @@
 package dev.twinlane.exchange;
 
 import dev.twinlane.io.Link;
+import dev.twinlane.wire.Selection;
 import dev.twinlane.wire.StreamMessage;
 
 /** One link to a stream, and the range of items that it still wants. */
@@ -12,11 +13,13 @@ final class Subscriber {
   static final long BACKLOG_RETRY_NS = 1_000_000;
 
   final Link link;
+  final Selection selection;
   long next;
   long until;
 
   Subscriber(Link link) {
     this.link = link;
+    selection = new Selection(link);
   }
 
   /** Returns whether it may be sent one of the first {@code published} items. */

@@ -66,6 +66,9 @@ final class Subscribers implements LinkHandler {
       MalformedException.check(subscribe.from() >= 0, "a subscription starts below 0");
       subscriber.next = subscribe.from();
       subscriber.until = subscribe.until();
+    } else if (message instanceof StreamMessage.Select choice) {
+      subscriber.selection.take(choice);
+      subscriber.until = 0;
     } else if (message instanceof StreamMessage.Credit credit) {
       subscriber.until = Math.max(subscriber.until, credit.until());
     } else if (message instanceof StreamMessage.AskHours ask) {

@@ -20,7 +20,7 @@ final class RemainingWay {
 
   /** Returns why a site's link to the witness could not carry the log, if it has shown a limit. */
   static Optional<String> thinLink(Site site, Survey survey) {
-    long needed = WitnessRoom.pace(survey, MemberStatus.Growth::bytesPerSecond);
+    long needed = WitnessRoom.pace(survey, MemberStatus.Growth::sentBytesPerSecond);
     long carried =
         survey.lanes().entrySet().stream()
             .filter(lane -> Names.siteOf(Names.nodeOf(lane.getKey())).equals(Optional.of(site)))

@@ -15,14 +15,12 @@ import dev.twinlane.log.Logs;
 import dev.twinlane.log.ReplicatedLog;
 import dev.twinlane.log.Witness;
 import dev.twinlane.log.frame.Packing;
-import dev.twinlane.node.lane.feed.RecentFeed;
 import dev.twinlane.node.lane.feed.RecordPacking;
 import dev.twinlane.trail.TrailKeeper;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Records;
 import dev.twinlane.wire.Report;
-import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Ticks;
 import java.io.IOException;
 import java.util.EnumMap;
@@ -155,7 +153,7 @@ final class ScriptedLane {
   private static final class Member implements Agent, ReplicatedLog.Owner {
     final ReplicatedLog log;
     final TrailKeeper keeper;
-    private final Packing packing = new RecordPacking(new RecentFeed(Settings.DEFAULTS));
+    private final Packing packing = new RecordPacking();
     private LogReader reader;
     long position;
 

@@ -37,7 +37,7 @@ class SurveyorTest extends ScriptedNodes {
   }
 
   private static WitnessStatus witness(Trouble... troubles) {
-    var growth = new MemberStatus.Growth(0, 0, 0, 0);
+    var growth = new MemberStatus.Growth(0, 0, 0, 0, 0);
     return new WitnessStatus(
         List.of(
             new MemberStatus(

@@ -247,7 +247,7 @@ class AlertsTest {
         false,
         0,
         0,
-        new MemberStatus.Growth(0, 0, 0, 0),
+        new MemberStatus.Growth(0, 0, 0, 0, 0),
         delays);
   }
 }

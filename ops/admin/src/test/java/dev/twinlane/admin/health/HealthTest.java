@@ -513,7 +513,7 @@ class HealthTest {
         false,
         0,
         0,
-        new MemberStatus.Growth(6L << 30, 1 << 20, 10 << 20, 0),
+        new MemberStatus.Growth(6L << 30, 1 << 20, 10 << 20, 1 << 20, 0),
         List.of());
   }
 }

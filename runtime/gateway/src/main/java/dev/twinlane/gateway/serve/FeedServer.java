@@ -70,7 +70,7 @@ public final class FeedServer extends StreamServer {
     }
     Map.Entry<Long, DirectBuffer> run = runs.floorEntry(sequence);
     if (run != null && sequence < Ticks.nextSequence(run.getValue(), 0)) {
-      link.send(run.getValue(), 0, run.getValue().capacity());
+      sendTicks(link, run.getValue(), Ticks.count(run.getValue().capacity()));
       return Ticks.nextSequence(run.getValue(), 0);
     }
     long kept = Objects.requireNonNullElse(runs.ceilingKey(sequence), published());

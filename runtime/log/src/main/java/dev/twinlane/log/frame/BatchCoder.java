@@ -39,8 +39,19 @@ public final class BatchCoder {
    * @param refer whether payloads may name input that the receiver gets too
    */
   public void encode(int tag, long term, long id, BatchFrame frame, boolean refer) {
+    out.clear().put(tag);
+    write(term, id, frame, refer);
+  }
+
+  /** Writes a {@link Frames#NAMING} frame to {@link #encoded}. */
+  public void encodeNaming(long mark, long term, long id, BatchFrame frame) {
+    out.clear().put(Frames.NAMING).put(mark).put(frame.batchBytes());
+    write(term, id, frame, true);
+  }
+
+  private void write(long term, long id, BatchFrame frame, boolean refer) {
     long base = frame.previousPosition;
-    out.clear().put(tag).put(term).put(id).put(base).put(frame.previousTerm);
+    out.put(term).put(id).put(base).put(frame.previousTerm);
     out.putSigned(frame.durable - base).putSigned(frame.commit - base);
     out.putSigned(frame.floor - base).putSigned(frame.sourceLast - base).put(frame.sourceLastTerm);
     for (BatchView batch = frame.first(); batch != null; batch = frame.next()) {

@@ -48,6 +48,12 @@ public final class Frames {
   /** The witness's answer: that time and that length. */
   public static final int BURST_TAKEN = 10;
 
+  /**
+   * An {@link #APPEND} to the witness that names its input. It starts with the mark of that input
+   * and the size of its batches.
+   */
+  public static final int NAMING = 11;
+
   public static final int FIRST_CONTROL = 16;
 
   private Frames() {}

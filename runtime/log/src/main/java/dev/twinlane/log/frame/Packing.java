@@ -9,6 +9,8 @@ import dev.twinlane.log.Batch;
  * it against the batch's checksum. The witness stores it packed.
  */
 public interface Packing {
+  long NOT_SUPPLIED = -1;
+
   /** Leaves every payload as it is. */
   Packing NONE = new Packing() {};
 
@@ -20,6 +22,22 @@ public interface Packing {
    */
   default boolean pack(Batch batch, boolean refer, VarintWriter out) {
     return false;
+  }
+
+  /**
+   * Has the witness sent the input that a batch could name, once for all lanes of this node.
+   *
+   * @return the {@link SuppliedInput#mark} at which it will have come, or {@link #NOT_SUPPLIED}
+   */
+  default long supplyWitness(Batch batch) {
+    return NOT_SUPPLIED;
+  }
+
+  /**
+   * Returns what share of its packed bytes a lane adds to the witness's link, if it is supplied.
+   */
+  default double shareOfLink() {
+    return 1;
   }
 
   /** Returns one that packs the same bytes, and may do so while this one is in use. */

@@ -129,12 +129,17 @@ public final class Session implements LinkHandler {
     PeerMessage.CODEC.send(from, hello);
   }
 
-  private void take(Link newest) {
+  /** At a listener, drops the link. */
+  public void close() {
     Link old = link;
     if (old != null) {
       old.close();
       onClose(old);
     }
+  }
+
+  private void take(Link newest) {
+    close();
     link = newest;
     handler.onOpen(newest);
   }

@@ -1,38 +1,32 @@
 package dev.twinlane.node.lane;
 
 import dev.twinlane.io.Agent;
-import dev.twinlane.node.lane.feed.RecentFeed;
-import dev.twinlane.node.lane.feed.TickFilter;
+import dev.twinlane.node.lane.feed.LaneShare;
 import dev.twinlane.node.venue.Source;
 import dev.twinlane.wire.FeedSilence;
 import dev.twinlane.wire.Input;
 import java.util.function.Function;
 
-/**
- * A lane's source of each {@link Input}, and the ticks that it shares with the node's other lanes.
- */
+/** A lane's source of each {@link Input}, and its part of the node's feed. */
 public final class Inputs implements Agent {
-  final TickFilter filter = new TickFilter();
 
   /** A gap in the feed from about this length on shows in the status. */
   private static final long GAP_NS = FeedSilence.AFTER_NS * 2 / 5;
 
   private final Source[] sources;
-  private final RecentFeed recent;
+  final LaneShare share;
+  final WantedSymbols wanted;
   private boolean feedInGap;
   private long burstyUntilNs;
 
-  public Inputs(Function<Input, Source> open, RecentFeed recent) {
+  public Inputs(Function<Input, Source> open, LaneShare share) {
     this.sources = Input.ALL.stream().map(open).toArray(Source[]::new);
-    this.recent = recent;
+    this.share = share;
+    wanted = new WantedSymbols(share);
   }
 
   Source source(Input input) {
     return sources[input.ordinal()];
-  }
-
-  RecentFeed recent() {
-    return recent;
   }
 
   /** Returns whether none is silent. A site that lacks one lets the other site lead. */

@@ -22,7 +22,7 @@ import dev.twinlane.node.admin.AdminService;
 import dev.twinlane.node.lane.command.CommandNotes;
 import dev.twinlane.node.lane.command.Commands;
 import dev.twinlane.node.lane.command.LaneRoom;
-import dev.twinlane.node.lane.feed.RecordPacking;
+import dev.twinlane.node.lane.feed.SitePacking;
 import dev.twinlane.node.lane.limits.LimitService;
 import dev.twinlane.node.lane.peer.PeerLog;
 import dev.twinlane.node.lane.state.LaneState;
@@ -53,7 +53,7 @@ public final class LogLane implements Agent {
   private final int lane;
   private final Inputs inputs;
   private final LaneHooks hooks;
-  private final RecordPacking packing;
+  private final Packing packing;
   private final ReplicatedLog log;
   private final LaneFiles files;
   private final Housekeeping housekeeping;
@@ -101,7 +101,7 @@ public final class LogLane implements Agent {
     files =
         LaneFiles.open(
             environment, topology, lane, Names.endpoint(peer, lane), config.segmentBytes());
-    packing = new RecordPacking(inputs.recent(), inputs.filter);
+    packing = new SitePacking(inputs.share);
     log = Logs.open(environment, config, site, lane, events);
     fitness.onOpened(log.lastPosition());
     hooks.onOpen(log);
@@ -151,6 +151,9 @@ public final class LogLane implements Agent {
     boolean applying = log.serving() || log.applicablePosition() > 0;
     boolean more = applying && follow();
     fitness.onApplied(log.serving() && state.position >= log.commitPosition(), nowNs);
+    if (log.serving()) {
+      inputs.wanted.poll(state, fitness.caughtUp(), nowNs);
+    }
     long lastPosition = log.lastPosition();
     deadlineNs = Math.min(deadlineNs, halts.poll(nowNs));
     deadlineNs = Math.min(deadlineNs, lead(nowNs));
@@ -182,6 +185,7 @@ public final class LogLane implements Agent {
       if (saved.position > state.position) {
         state = saved;
         state.strategies().forEach(files.needed()::need);
+        state.strategies().forEach(inputs.wanted::update);
         controls.startOver();
         halts.onLogged(state.halts);
       }
@@ -369,12 +373,14 @@ public final class LogLane implements Agent {
 
     @Override
     public void onDeployed(StrategyRecord hosted) {
+      inputs.wanted.update(hosted);
       files.needed().need(hosted);
       controls.changed(state, hosted);
     }
 
     @Override
     public void onChanged(StrategyRecord hosted) {
+      inputs.wanted.update(hosted);
       controls.changed(state, hosted);
       if (leadership != null && hosted.right.holder() == 0) {
         leadership.onReleased();

@@ -3,7 +3,6 @@ package dev.twinlane.node.lane;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.node.lane.feed.RecentFeed;
-import dev.twinlane.node.lane.feed.Symbols;
 import dev.twinlane.node.lane.feed.TickFilter;
 import dev.twinlane.node.lane.limits.Binder;
 import dev.twinlane.node.lane.state.LaneState;
@@ -18,11 +17,13 @@ import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.StreamMessage;
+import dev.twinlane.wire.Symbols;
 import dev.twinlane.wire.Ticks;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,8 +50,7 @@ final class Sequencer {
   private final WorkerHealth seats;
   private final Appender appender;
   private final Inputs inputs;
-  private final RecentFeed recent;
-  private final TickFilter filter;
+
   private final Feed feed;
   private final Reports reports;
   private final EarlyReports early;
@@ -59,7 +59,7 @@ final class Sequencer {
   private final ReportLateness lateness;
   private final long backlogClockNs;
   private int version;
-  private final Symbols symbols = new Symbols();
+
   private final Report report = new Report();
   private Entry.@Nullable Session session;
   private Entry.@Nullable Sources sources;
@@ -86,10 +86,7 @@ final class Sequencer {
     this.appender = appender;
     this.inputs = inputs;
     binder = new Binder(state, appender);
-    this.recent = inputs.recent();
-    this.filter = inputs.filter;
-    // At the default, a quarter of a second of 2,000,000 ticks: a far feed keeps up too.
-    int window = Math.max(256, settings.logMemoryBytes() / Ticks.TICK_BYTES / 8);
+    int window = RecentFeed.window(settings);
     this.feed = new Feed(inputs, window);
     this.reports = new Reports(inputs, Math.max(64, window / 16));
     early = new EarlyReports(settings.readyLagNs());
@@ -105,7 +102,8 @@ final class Sequencer {
     timeNs = silence.isOver() ? state.timeNs : silence.sinceNs();
     watch.onClock(timeNs);
     clockNs = state.timeNs;
-    state.strategies().forEach(hosted -> symbols.add(hosted.current().subscribed()));
+    state.strategies().forEach(inputs.wanted::update);
+    inputs.wanted.publish();
     if (!state.strategies().isEmpty()) {
       // The log may be of a version under which this release cannot run.
       addRulesAndOpen();
@@ -124,7 +122,7 @@ final class Sequencer {
       Deployment deployment = deploys.get(i).deployment();
       appender.addLeavingOpen(deploys.get(i));
       deployed = true;
-      symbols.add(deployment.subscribed());
+      inputs.wanted.onLogged(appender.lastPosition(), deployment);
       if (isOpen()) {
         appender.addLeavingOpen(
             new Entry.LateStart(deployment.strategy(), logTimeNs() + WAIT_FOR_PRICES_NS));
@@ -136,6 +134,7 @@ final class Sequencer {
         addRulesAndOpen();
       }
     }
+    inputs.wanted.publish();
   }
 
   private void addRulesAndOpen() {
@@ -173,8 +172,9 @@ final class Sequencer {
     }
     appender.addLeavingOpen(entry);
     if (entry instanceof Entry.Change change) {
+      inputs.wanted.onLogged(appender.lastPosition(), change.deployment());
+      inputs.wanted.publish();
       binder.behind(change).forEach(appender::addLeavingOpen);
-      symbols.add(change.deployment().subscribed());
     } else if (entry instanceof Entry.ReduceOnly order) {
       reduceAll = order.standingForAll(reduceAll);
     }
@@ -199,7 +199,7 @@ final class Sequencer {
     }
     long venueNs = Math.max(reportsNs, seats.venueNs);
     watch.look(timeNs + feed.next, venueNs, nowNs);
-    if (!feed.started) {
+    if (!feed.heard) {
       watch.inherit(Math.min(inputs.feedUnheardNs(nowNs), venueNs - timeNs));
     }
     if (!appender.resting()) {
@@ -277,6 +277,7 @@ final class Sequencer {
   }
 
   void stop() {
+    inputs.wanted.onTermEnded();
     feed.source.stop();
     reports.source.stop();
   }
@@ -395,6 +396,9 @@ final class Sequencer {
   }
 
   private final class Feed extends VenueIntake {
+    /** Whether a heartbeat has come in this term. */
+    boolean heard;
+
     Feed(Inputs inputs, int window) {
       super(Input.FEED, inputs, window);
     }
@@ -402,6 +406,7 @@ final class Sequencer {
     @Override
     public void onHeartbeat(StreamMessage.Source identity, long heartbeatNs, long published) {
       super.onHeartbeat(identity, heartbeatNs, published);
+      heard = true;
       if (published <= next) {
         timeNs = Math.max(timeNs, heartbeatNs);
       }
@@ -443,12 +448,12 @@ final class Sequencer {
     }
 
     private void takeTicks(DirectBuffer buffer, int run, int length) {
+      Ticks.checkFeedRun(buffer, run, length);
       int count = Ticks.count(length);
-      MalformedException.check(
-          count > 0 && count <= Ticks.MAX_COUNT && Ticks.at(0, count) == length,
-          "a run of ticks has an impossible length");
+
       long first = Ticks.firstSequence(buffer, run);
-      if (first > next || first + count <= next) {
+      long end = Ticks.nextSequence(buffer, run);
+      if (first > next || end <= next) {
         return;
       }
       if (appender.roomForTicks() == 0) {
@@ -461,15 +466,17 @@ final class Sequencer {
       if (baseNs - clockNs > backlogClockNs) {
         tellTimeUpTo(baseNs);
       }
-      long lastNs = baseNs + Ticks.timeOffsetNs(buffer.getLong(Ticks.at(run, count - 1) + 8));
+      long lastWord = count == 0 ? 0 : buffer.getLong(Ticks.at(run, count - 1) + Long.BYTES);
+      long lastNs = baseNs + Ticks.timeOffsetNs(lastWord);
       tellLateness(lastNs);
-      int kept =
-          filter.filter(symbols, buffer, run, count, next, appender.buffer(), appender.body());
-      recent.add(buffer, run, count);
+      MutableDirectBuffer batch = appender.buffer();
+      Ticks.putHeader(batch, appender.body(), baseNs, next, (int) (end - next));
+      Symbols symbols = inputs.share.symbols();
+      int kept = TickFilter.pick(symbols, buffer, run, count, next, batch, appender.body(), 0);
       if (kept > 0) {
         appender.finish(Ticks.at(0, kept), kept);
       }
-      next = first + count;
+      next = end;
       timeNs = Math.max(timeNs, lastNs);
     }
   }

@@ -12,6 +12,7 @@ import dev.twinlane.log.timing.Lag;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.StreamMessage;
+import dev.twinlane.wire.Symbols;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -23,6 +24,8 @@ public final class LinkedSource implements Source, LinkHandler {
   private static final int HEARTBEAT_TAG = StreamMessage.CODEC.tagOf(StreamMessage.Heartbeat.class);
   private static final int LIVES_TAG = StreamMessage.CODEC.tagOf(StreamMessage.EarlierLives.class);
   private static final int PING_TAG = StreamMessage.CODEC.tagOf(StreamMessage.Ping.class);
+
+  private static final int SELECTED_TAG = StreamMessage.CODEC.tagOf(StreamMessage.Selected.class);
 
   /** A shorter silence counts as a delay. */
   private static final long SILENT_NS = 500_000_000L;
@@ -39,6 +42,14 @@ public final class LinkedSource implements Source, LinkHandler {
   private boolean hasOneCopy;
   private long until;
   private long pingAtNs;
+  private @Nullable Symbols selected;
+
+  /**
+   * How many choices of symbols the source has yet to confirm. Until then, items are of an earlier
+   * one.
+   */
+  private int unconfirmed;
+
   private final boolean toGateway;
   private long acknowledgeAtNs;
 
@@ -122,6 +133,24 @@ public final class LinkedSource implements Source, LinkHandler {
     }
   }
 
+  /**
+   * Asks for only these symbols' ticks. No run that was made under an earlier choice is delivered.
+   */
+  public void select(Symbols symbols) {
+    selected = symbols;
+    resume();
+  }
+
+  private void resume() {
+    if (selected != null) {
+      unconfirmed++;
+      StreamMessage.CODEC.send(dialer.link(), new StreamMessage.Select(selected.toBytes()));
+    }
+    if (consumer != null) {
+      subscribe(consumer.next());
+    }
+  }
+
   private void subscribe(long from) {
     StreamMessage.CODEC.send(
         dialer.link(), new StreamMessage.Subscribe(from, Math.max(from, until)));
@@ -143,9 +172,8 @@ public final class LinkedSource implements Source, LinkHandler {
     pingAtNs = 0;
     earlierLives = List.of();
     echoes.withdrawAbove(0);
-    if (consumer != null) {
-      subscribe(consumer.next());
-    }
+    unconfirmed = 0;
+    resume();
   }
 
   @Override
@@ -166,8 +194,11 @@ public final class LinkedSource implements Source, LinkHandler {
     } else if (Codec.tag(buffer, offset) == LIVES_TAG) {
       var told = (StreamMessage.EarlierLives) StreamMessage.CODEC.decode(buffer, offset, length);
       earlierLives = told.lives();
-    } else if (consumer != null) {
+    } else if (Codec.tag(buffer, offset) == SELECTED_TAG) {
+      MalformedException.check(unconfirmed-- > 0, "the feed confirmed symbols unasked");
+    } else if (consumer != null && unconfirmed == 0) {
       MalformedException.check(identity != null, "an item came before the first heartbeat");
+
       consumer.onItem(buffer, offset, length);
     }
   }

@@ -6,6 +6,7 @@ import dev.twinlane.log.Batch;
 import dev.twinlane.log.LogReader;
 import dev.twinlane.log.MemberStatus;
 import dev.twinlane.log.ReplicatedLog;
+import dev.twinlane.node.lane.feed.LaneShare;
 import dev.twinlane.node.lane.feed.RecentFeed;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
@@ -122,7 +123,9 @@ final class SoloLog implements ReplicatedLog {
   }
 
   static Inputs inputs(Source feed, Source reports) {
-    return new Inputs(input -> input == Input.FEED ? feed : reports, new RecentFeed(SETTINGS));
+    return new Inputs(
+        input -> input == Input.FEED ? feed : reports,
+        new LaneShare(new RecentFeed(SETTINGS), 0, () -> {}, 0));
   }
 
   @Override

@@ -139,6 +139,11 @@ final class AilingEnvironment implements Environment {
   }
 
   @Override
+  public Runnable waker() {
+    return real.waker();
+  }
+
+  @Override
   public void setUrgent(boolean urgent) {
     real.setUrgent(urgent);
   }

@@ -3,7 +3,7 @@ package dev.twinlane.node.lane.feed;
 import dev.twinlane.io.VarintReader;
 import dev.twinlane.io.VarintWriter;
 import dev.twinlane.wire.Records;
-import dev.twinlane.wire.Settings;
+import dev.twinlane.wire.Symbols;
 import dev.twinlane.wire.Ticks;
 import java.nio.ByteBuffer;
 import java.util.SplittableRandom;
@@ -15,15 +15,24 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class PackingWarmup {
   private static final int ROUNDS = 6_000;
   private static final int MOST_TICKS = 200;
+  private static final int RING_BYTES = 64 << 10;
+
+  static {
+    run();
+  }
 
   private PackingWarmup() {}
 
-  static void run() {
-    RecentFeed feed = new RecentFeed(Settings.DEFAULTS);
-    TickFilter filter = new TickFilter();
-    RecordPacking packing = new RecordPacking(feed, filter);
-    Symbols wanted = new Symbols();
-    wanted.add(new int[] {0, 1});
+  /** Makes sure that it has been run, once in this process. */
+  static void ensure() {}
+
+  private static void run() {
+    RecentFeed feed = new RecentFeed(RING_BYTES, RING_BYTES);
+    Symbols wanted = Symbols.of(0, 1);
+    LaneShare share = new LaneShare(feed, 0, () -> {}, 0);
+    share.want(wanted);
+    share.settledFrom = 0;
+    RecordPacking packing = new SitePacking(share);
     MutableDirectBuffer heard =
         new UnsafeBuffer(ByteBuffer.allocateDirect(Ticks.at(0, MOST_TICKS)));
     SplittableRandom random = new SplittableRandom(1);
@@ -40,8 +49,10 @@ final class PackingWarmup {
         heard.putLong(Ticks.at(0, i), first);
         heard.putLong(Ticks.at(0, i) + Long.BYTES, Ticks.secondWord(random.nextInt(9), i, i));
       }
-      feed.add(heard, 0, count);
-      int kept = filter.filter(wanted, heard, 0, count, sequence, batch, run);
+      Ticks.checkFeedRun(heard, 0, Ticks.at(0, count));
+      feed.ring.add(sequence, sequence + count, heard, 0, Ticks.at(0, count));
+      Ticks.putHeader(batch, run, round, sequence, count);
+      int kept = TickFilter.pick(wanted, heard, 0, count, sequence, batch, run, 0);
       sequence += count;
       int length = Records.putHeader(batch, 0, 1, Ticks.at(0, kept));
       packing.pack(new UnsafeBuffer(batch), 0, length, 1, round % 2 == 0, packed.clear());

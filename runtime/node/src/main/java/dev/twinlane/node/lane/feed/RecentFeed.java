@@ -1,80 +1,99 @@
 package dev.twinlane.node.lane.feed;
 
 import dev.twinlane.wire.Settings;
+import dev.twinlane.wire.StreamMessage;
+import dev.twinlane.wire.Symbols;
 import dev.twinlane.wire.Ticks;
-import org.agrona.BitUtil;
-import org.agrona.DirectBuffer;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The latest ticks that have reached one log node, by sequence number. The lanes that it leads put
- * them here, and the lanes that it follows build the other site's batches from them.
- *
- * <p>A reader takes no lock, so a slow one can see a tick that has been overwritten. The batch that
- * it builds then fails its checksum, and it asks for the bytes as it would for a late tick.
+ * What the threads of one log node's lanes share of the feed. Each lane says in its {@link Seat}
+ * what it needs, and the node's {@link FeedTap} fetches that into the ring, each tick once.
  */
 public final class RecentFeed {
-  /** At 2,000,000 ticks a second, this is 65 ms. */
-  private static final int MOST_TICKS = 1 << 17;
+  /** The tap's word that the entries from one on hold every tick of some symbols. */
+  record Cover(Symbols symbols, long fromEntry, StreamMessage.Heartbeat origin) {
+    boolean isFrom(StreamMessage.@Nullable Heartbeat venue) {
+      return sameLife(origin, venue);
+    }
+  }
 
-  /** For each tick its first word, then its size and the low half of its time. */
-  private final long[] words;
+  /** One lane's needs. The tap writes the cover, and the lane all else. */
+  static final class Seat {
+    final int lane;
+    final Runnable waker;
+    volatile Symbols symbols = Symbols.NONE;
 
-  private final int mask;
-  private volatile long from;
-  private volatile long to;
+    /** The first item that the lane has not logged, or {@link FeedRing#NONE} before it knows. */
+    volatile long cursor = FeedRing.NONE;
+
+    volatile boolean leads;
+    volatile @Nullable Cover cover;
+
+    private Seat(int lane, Runnable waker) {
+      this.lane = lane;
+      this.waker = waker;
+    }
+  }
+
+  final FeedRing ring;
+  final WitnessDemand demand;
+  final AtomicLong loggedTicks = new AtomicLong();
+  volatile Runnable tapWaker = () -> {};
+
+  /** When the tap last heard its source, and how long that takes to answer it. */
+  volatile long tapHeardNs;
+
+  volatile long tapDelayNs;
+
+  /** In how many of the node's lanes a tick of the ring has lately been logged, on average. */
+  volatile double copies = 1;
+
+  /** The array is replaced whole. */
+  @SuppressWarnings("VolatileArrayField")
+  private volatile Seat[] seats = {};
 
   public RecentFeed(Settings settings) {
-    int wanted = Math.min(MOST_TICKS, settings.logMemoryBytes() / Ticks.TICK_BYTES);
-    int capacity = BitUtil.findNextPositivePowerOfTwo(Math.max(2 * Ticks.MAX_COUNT, wanted));
-    words = new long[2 * capacity];
-    mask = capacity - 1;
+    this(FeedRing.siteBytes(settings), FeedRing.witnessBytes(settings));
   }
 
-  /** Takes a whole run of the feed. */
-  public synchronized void add(DirectBuffer buffer, int run, int count) {
-    long first = Ticks.firstSequence(buffer, run);
-    long known = to;
-    if (first + count <= known) {
-      return;
+  RecentFeed(int bytes, int witnessBytes) {
+    ring = new FeedRing(bytes);
+    demand = new WitnessDemand(ring, witnessBytes);
+  }
+
+  /** Returns how many items a source may send ahead. At the default a far feed keeps up too. */
+  public static int window(Settings settings) {
+    return Math.max(256, settings.logMemoryBytes() / Ticks.TICK_BYTES / 8);
+  }
+
+  static boolean sameLife(
+      StreamMessage.@Nullable Heartbeat one, StreamMessage.@Nullable Heartbeat other) {
+    return one != null
+        && other != null
+        && one.source().equals(other.source())
+        && one.life().equals(other.life());
+  }
+
+  /** Seats a lane, in place of any earlier life of it. */
+  synchronized Seat join(int lane, Runnable waker) {
+    Seat seat = new Seat(lane, waker);
+    Stream<Seat> others = Stream.of(seats).filter(other -> other.lane != lane);
+    seats = Stream.concat(others, Stream.of(seat)).toArray(Seat[]::new);
+    return seat;
+  }
+
+  Seat[] seats() {
+    return seats;
+  }
+
+  int leaders() {
+    int leaders = 0;
+    for (Seat seat : seats) {
+      leaders += seat.leads ? 1 : 0;
     }
-    from = first > known ? first : Math.max(from, first + count - mask);
-    long baseNs = Ticks.baseTimeNs(buffer, run);
-    for (int i = (int) Math.max(0, known - first); i < count; i++) {
-      int slot = slot(first + i);
-      words[slot] = buffer.getLong(Ticks.at(run, i));
-      words[slot + 1] = sizeAndTime(buffer.getLong(Ticks.at(run, i) + Long.BYTES), baseNs);
-    }
-    to = first + count;
-  }
-
-  boolean holds(long first, int count) {
-    return first <= to - count && first >= from;
-  }
-
-  /**
-   * Copies the ticks that {@code bits} picks from a sequence number on into a run with this base
-   * time, from an index on.
-   */
-  void copy(long sequence, long bits, long baseNs, byte[] out, int run, int firstIndex) {
-    long[] ring = words;
-    int index = firstIndex;
-    for (long rest = bits; rest != 0; rest &= rest - 1) {
-      int slot = slot(sequence + Long.numberOfTrailingZeros(rest));
-      long word = ring[slot + 1];
-      int offsetNs = (int) (word - baseNs) & Ticks.MAX_SPAN_NS;
-      Words.put(out, Ticks.at(run, index), ring[slot]);
-      Words.put(
-          out, Ticks.at(run, index) + Long.BYTES, Ticks.secondWord(word >>> 32, offsetNs, index));
-      index++;
-    }
-  }
-
-  private int slot(long sequence) {
-    return 2 * ((int) sequence & mask);
-  }
-
-  private static long sizeAndTime(long secondWord, long baseNs) {
-    long timeNs = baseNs + Ticks.timeOffsetNs(secondWord);
-    return Ticks.size(secondWord) << 32 | (timeNs & 0xFFFF_FFFFL);
+    return leaders;
   }
 }

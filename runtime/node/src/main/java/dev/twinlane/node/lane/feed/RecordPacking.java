@@ -14,30 +14,37 @@ import org.agrona.MutableDirectBuffer;
 /**
  * Shortens a batch's records for the way to another member. Ticks are named if the receiver has the
  * feed too, and are otherwise packed. The witness stores the packed form, so it is a stored format.
+ * This class by itself names nothing.
  */
-public final class RecordPacking implements Packing {
+public class RecordPacking implements Packing {
   private static final int OTHER = 0;
   private static final int PACKED_TICKS = 1;
   private static final int NAMED_TICKS = 2;
 
-  static {
-    PackingWarmup.run();
-  }
-
-  private final RecentFeed feed;
-  private final TickReferences references;
   private final TickColumns columns = new TickColumns();
-  private boolean inputInTime;
 
-  /** Makes one that names no ticks. */
-  public RecordPacking(RecentFeed feed) {
-    this(feed, new TickFilter());
+  /** A named run is told by how far it lies past the end and the time of the one before it. */
+  private long namedEnd;
+
+  private long namedBaseNs;
+
+  /** Returns whether the other members could pick out the ticks from a sequence number on. */
+  boolean mayName(long first) {
+    return false;
   }
 
-  public RecordPacking(RecentFeed feed, TickFilter filter) {
-    this.feed = feed;
-    this.references = new TickReferences(feed, filter);
+  /**
+   * Fills in the ticks of a named run whose header is written. Returns false if they are not here.
+   */
+  boolean findTicks(MutableDirectBuffer out, int run, int count) {
+    return false;
   }
+
+  /** Hears how long a payload is once it is packed, and how much of that is not ticks. */
+  void onPacked(int bytes, int otherBytes) {}
+
+  /** Hears which range of the feed a run covers, in either form. */
+  void onUnpacking(long first, long end) {}
 
   @Override
   public boolean pack(Batch batch, boolean refer, VarintWriter out) {
@@ -47,6 +54,10 @@ public final class RecordPacking implements Packing {
   boolean pack(
       DirectBuffer in, int offset, int length, long first, boolean refer, VarintWriter out) {
     long position = first;
+    int start = out.length();
+    int otherBytes = 0;
+    namedEnd = 0;
+    namedBaseNs = 0;
     for (int record = offset; record < offset + length; record += Records.length(in, record)) {
       if (Records.position(in, record) != position) {
         return false;
@@ -55,12 +66,16 @@ public final class RecordPacking implements Packing {
       int bodyLength = Records.bodyLength(in, record);
       if (Records.tag(in, record) != Ticks.TAG) {
         out.put(OTHER).put(bodyLength).putBytes(in, body, bodyLength);
+        otherBytes += bodyLength;
         position++;
       } else if (packTicks(in, body, Ticks.count(bodyLength), refer, out)) {
         position += Ticks.count(bodyLength);
       } else {
         return false;
       }
+    }
+    if (!refer) {
+      onPacked(out.length() - start, otherBytes);
     }
     return true;
   }
@@ -71,15 +86,16 @@ public final class RecordPacking implements Packing {
     if (covered < count || covered > Ticks.MAX_COUNT) {
       return false;
     }
-    int formAt = out.length();
-    out.put(NAMED_TICKS).put(count).put(covered - count);
-    out.put(Ticks.firstSequence(in, run)).put(Ticks.baseTimeNs(in, run));
-    int ticksAt = out.length();
-    if (!refer || !references.write(in, run, count, out)) {
-      out.cut(ticksAt);
-      out.buffer().putByte(formAt, (byte) PACKED_TICKS);
-      return columns.write(in, run, count, out);
+    long first = Ticks.firstSequence(in, run);
+    long baseNs = Ticks.baseTimeNs(in, run);
+    boolean naming = refer && mayName(first);
+    out.put(naming ? NAMED_TICKS : PACKED_TICKS).put(count).put(covered - count);
+    if (!naming) {
+      return columns.write(in, run, count, out.put(first).put(baseNs));
     }
+    out.put(first - namedEnd).put(baseNs - namedBaseNs);
+    namedEnd = first + covered;
+    namedBaseNs = baseNs;
     return true;
   }
 
@@ -87,6 +103,8 @@ public final class RecordPacking implements Packing {
   public boolean unpack(VarintReader in, long firstPosition, VarintWriter out) {
     MutableDirectBuffer buffer = out.buffer();
     long position = firstPosition;
+    namedEnd = 0;
+    namedBaseNs = 0;
     while (in.hasMore()) {
       int record = out.skip(Records.HEADER_BYTES);
       int form = (int) in.get(NAMED_TICKS);
@@ -111,12 +129,15 @@ public final class RecordPacking implements Packing {
 
   private boolean unpackTicks(VarintReader in, int form, int count, VarintWriter out) {
     int covered = count + (int) in.get(Ticks.MAX_COUNT - count);
-    long first = in.get();
+    long first = in.get() + (form == NAMED_TICKS ? namedEnd : 0);
+    long baseNs = in.get() + (form == NAMED_TICKS ? namedBaseNs : 0);
     int run = out.skip(Ticks.at(0, count));
-    Ticks.putHeader(out.buffer(), run, in.get(), first, covered);
-    inputInTime = feed.holds(first, covered);
+    Ticks.putHeader(out.buffer(), run, baseNs, first, covered);
+    onUnpacking(first, first + covered);
     if (form == NAMED_TICKS) {
-      return references.read(in, out.buffer(), run, count);
+      namedEnd = first + covered;
+      namedBaseNs = baseNs;
+      return findTicks(out.buffer(), run, count);
     }
     columns.read(in, out.buffer(), run, count);
     return true;
@@ -124,11 +145,6 @@ public final class RecordPacking implements Packing {
 
   @Override
   public Packing forAnotherThread() {
-    return new RecordPacking(feed);
-  }
-
-  @Override
-  public boolean inputInTime() {
-    return inputInTime;
+    return new RecordPacking();
   }
 }

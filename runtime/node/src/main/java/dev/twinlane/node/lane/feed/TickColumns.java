@@ -3,6 +3,7 @@ package dev.twinlane.node.lane.feed;
 import dev.twinlane.io.VarintReader;
 import dev.twinlane.io.VarintWriter;
 import dev.twinlane.wire.Ticks;
+import dev.twinlane.wire.Words;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 

@@ -1,95 +1,64 @@
 package dev.twinlane.node.lane.feed;
 
-import dev.twinlane.io.MalformedException;
+import dev.twinlane.wire.Symbols;
 import dev.twinlane.wire.Ticks;
+import dev.twinlane.wire.Words;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 
-/**
- * Picks a lane's ticks out of the feed. The same pass notes one bit for each tick of the feed, by
- * which the logged ones are later named to the other site.
- */
+/** Picks a lane's ticks out of the feed. The other members build its batches the same way. */
 public final class TickFilter {
-  private static final int REMEMBERED_TICKS = 1 << 17;
-
-  private final long[] keptBits = new long[REMEMBERED_TICKS / Long.SIZE];
-
-  /** The sequence numbers whose bits are remembered. */
-  private long from;
-
-  private long to;
+  private TickFilter() {}
 
   /**
-   * Writes the wanted ticks of a run from sequence number {@code first} on as a run of the log, and
-   * returns how many they are.
+   * Adds to a run of the log, whose header is written, the wanted ticks of a run of the feed from
+   * sequence number {@code from} up to the end that the header gives.
+   *
+   * @param kept how many ticks the log's run has already
+   * @return how many it has now
    */
-  public int filter(
+  public static int pick(
       Symbols wanted,
       DirectBuffer in,
       int run,
       int count,
-      long first,
+      long from,
       MutableDirectBuffer out,
-      int copy) {
-    int skipped = (int) (first - Ticks.firstSequence(in, run));
-    int covered = count - skipped;
-    int start = Ticks.at(copy, 0);
-    byte[] ticks = Words.arrayOf(out, Ticks.at(copy, covered));
-    in.getBytes(Ticks.at(run, skipped), ticks, start, covered * Ticks.TICK_BYTES);
-    Ticks.putHeader(out, copy, Ticks.baseTimeNs(in, run), first, covered);
-    int kept = 0;
-    for (int done = 0; done < covered; ) {
-      int bit = (int) (first + done) & (Long.SIZE - 1);
-      int some = Math.min(Long.SIZE - bit, covered - done);
-      long bits = closeUp(wanted.bySymbol, ticks, start, done, some, kept);
-      int slot = slot(first + done);
-      keptBits[slot] = (keptBits[slot] & ~(-1L << bit)) | bits << bit;
-      kept += Long.bitCount(bits);
-      done += some;
-    }
-    from = first == to ? Math.max(from, first + covered + Long.SIZE - REMEMBERED_TICKS) : first;
-    to = first + covered;
-    return kept;
+      int copy,
+      int kept) {
+    int skipped = ticksBelow(from, in, run, count);
+    int taken = Math.max(0, ticksBelow(Ticks.nextSequence(out, copy), in, run, count) - skipped);
+    int start = Ticks.at(copy, kept);
+    byte[] ticks = Words.arrayOf(out, Ticks.at(copy, kept + taken));
+    in.getBytes(Ticks.at(run, skipped), ticks, start, taken * Ticks.TICK_BYTES);
+    long laterNs = Ticks.baseTimeNs(in, run) - Ticks.baseTimeNs(out, copy);
+    return closeUp(wanted, ticks, start, taken, Ticks.secondWord(0, (int) laterNs, 0), kept);
   }
 
   /**
-   * Moves the wanted ones of up to 64 ticks behind those already kept, and returns their bits. It
-   * moves every tick and advances past the wanted ones, which costs less than a branch that cannot
-   * be predicted.
+   * It moves every tick and advances past the wanted ones, which costs less than a branch that
+   * cannot be predicted.
    */
-  private static long closeUp(
-      byte[] wanted, byte[] ticks, int start, int done, int count, int keptBefore) {
-    boolean known = true;
-    long bits = 0;
-    int kept = keptBefore;
+  private static int closeUp(
+      Symbols wanted, byte[] ticks, int start, int count, long timeShift, int firstIndex) {
+    int kept = 0;
     for (int i = 0; i < count; i++) {
-      int at = start + (done + i) * Ticks.TICK_BYTES;
-      long first = Words.get(ticks, at);
-      long second = Words.get(ticks, at + Long.BYTES);
-      known &= Ticks.hasKnownKind(first);
+      long first = Words.get(ticks, start + i * Ticks.TICK_BYTES);
+      long second = Words.get(ticks, start + i * Ticks.TICK_BYTES + Long.BYTES) + timeShift;
       int target = start + kept * Ticks.TICK_BYTES;
       Words.put(ticks, target, first);
-      Words.put(ticks, target + Long.BYTES, Ticks.withIndex(second, kept));
-      int one = wanted[Math.min(Ticks.symbol(first), wanted.length - 1)];
-      bits |= (long) one << i;
-      kept += one;
+      Words.put(ticks, target + Long.BYTES, Ticks.withIndex(second, firstIndex + kept));
+      kept += wanted.oneIfHas(Ticks.symbol(first));
     }
-    MalformedException.check(known, "a tick has an unknown kind");
-    return bits;
+    return firstIndex + kept;
   }
 
-  boolean remembers(long first, int count) {
-    return first >= from && first <= to - count;
-  }
-
-  /** Returns the bits of the 64 ticks from a sequence number on. */
-  long keptFrom(long sequence) {
-    int bit = (int) sequence & (Long.SIZE - 1);
-    long low = keptBits[slot(sequence)] >>> bit;
-    return bit == 0 ? low : low | keptBits[slot(sequence + Long.SIZE)] << (Long.SIZE - bit);
-  }
-
-  private static int slot(long sequence) {
-    return ((int) sequence & (REMEMBERED_TICKS - 1)) / Long.SIZE;
+  private static int ticksBelow(long sequence, DirectBuffer in, int run, int count) {
+    long index = sequence - Ticks.firstSequence(in, run);
+    int below = index >= Ticks.covered(in, run) ? count : 0;
+    while (below < count && Ticks.index(in.getLong(Ticks.at(run, below) + Long.BYTES)) < index) {
+      below++;
+    }
+    return below;
   }
 }

@@ -4,12 +4,11 @@ import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.VarintReader;
 import dev.twinlane.io.VarintWriter;
 import dev.twinlane.log.Batch;
-import dev.twinlane.wire.Settings;
 import org.agrona.DirectBuffer;
 
 /** Lets tools read the witness's files as they read a site's. */
 public final class WitnessBatches {
-  private final RecordPacking packing = new RecordPacking(new RecentFeed(Settings.DEFAULTS));
+  private final RecordPacking packing = new RecordPacking();
   private final VarintReader in = new VarintReader();
   private final VarintWriter out = new VarintWriter();
 

@@ -4,12 +4,12 @@ import dev.twinlane.io.Link;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.Batch;
 import dev.twinlane.log.LogReader;
-import dev.twinlane.node.lane.feed.Symbols;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.node.link.Streaming;
 import dev.twinlane.wire.Records;
 import dev.twinlane.wire.ReplicaEntries;
+import dev.twinlane.wire.Symbols;
 import dev.twinlane.wire.Ticks;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
@@ -35,10 +35,11 @@ final class Subscription {
 
   private final Streaming.Subscribe request;
   private final LogReader.Source log;
-  private final Symbols symbols = new Symbols();
+
   private final IntHashSet strategies = new IntHashSet();
   private final MutableDirectBuffer chunk = new ExpandableArrayBuffer();
   private int length = Streaming.CHUNK_HEADER_BYTES;
+  private Symbols symbols = Symbols.NONE;
   private int[] symbolList = {};
   private boolean learned;
   private boolean inPack;
@@ -178,7 +179,7 @@ final class Subscription {
       IntStream.of(hosted.current().symbols()).forEach(wanted);
     }
     symbolList = wanted.build().toArray();
-    symbols.add(symbolList);
+    symbols = Symbols.of(symbolList);
     learned = true;
     return true;
   }

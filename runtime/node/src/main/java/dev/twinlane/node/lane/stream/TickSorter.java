@@ -1,8 +1,8 @@
 package dev.twinlane.node.lane.stream;
 
 import dev.twinlane.api.TickKind;
-import dev.twinlane.node.lane.feed.Words;
 import dev.twinlane.wire.Ticks;
+import dev.twinlane.wire.Words;
 import java.util.Arrays;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;

@@ -1,4 +1,4 @@
-package dev.twinlane.node.lane.feed;
+package dev.twinlane.wire;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;

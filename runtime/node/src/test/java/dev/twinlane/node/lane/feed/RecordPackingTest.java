@@ -1,4 +1,4 @@
-package dev.twinlane.node.lane;
+package dev.twinlane.node.lane.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,16 +7,13 @@ import dev.twinlane.io.VarintReader;
 import dev.twinlane.io.VarintWriter;
 import dev.twinlane.log.Batch;
 import dev.twinlane.log.store.BatchView;
-import dev.twinlane.node.lane.feed.RecentFeed;
-import dev.twinlane.node.lane.feed.RecordPacking;
-import dev.twinlane.node.lane.feed.Symbols;
-import dev.twinlane.node.lane.feed.TickFilter;
-import dev.twinlane.node.lane.feed.WitnessBatches;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Records;
 import dev.twinlane.wire.Settings;
+import dev.twinlane.wire.Symbols;
 import dev.twinlane.wire.Ticks;
 import java.util.SplittableRandom;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
@@ -25,12 +22,15 @@ import org.junit.jupiter.api.Test;
 class RecordPackingTest {
   private static final int SYMBOLS = 50;
 
+  private static final Symbols WANTED =
+      Symbols.of(IntStream.range(0, SYMBOLS).filter(symbol -> symbol % 5 != 2).toArray());
+
   private final SplittableRandom random = new SplittableRandom(1);
   private final RecentFeed leaderFeed = new RecentFeed(Settings.DEFAULTS);
   private final RecentFeed followerFeed = new RecentFeed(Settings.DEFAULTS);
-  private final TickFilter filter = new TickFilter();
-  private final RecordPacking leader = new RecordPacking(leaderFeed, filter);
-  private final RecordPacking follower = new RecordPacking(followerFeed);
+
+  private final RecordPacking leader = packing(leaderFeed);
+  private final RecordPacking follower = packing(followerFeed);
   private final VarintWriter packed = new VarintWriter();
   private final VarintWriter unpacked = new VarintWriter();
   private long sequence = 1L << 40;
@@ -50,11 +50,11 @@ class RecordPackingTest {
   }
 
   @Test
-  void namedTicksTakeBitsAndPackedOnesUnderHalfTheirSize() {
+  void namedTicksTakeNoBytesAndPackedOnesUnderHalfTheirSize() {
     Batch batch = batch(400, true, false);
 
     leader.pack(batch, true, packed.clear());
-    assertThat(packed.length()).isLessThan(400 / 8 + 50);
+    assertThat(packed.length()).isLessThan(50);
     leader.pack(batch, false, packed.clear());
     assertThat(packed.length()).isLessThan(batch.length() / 2);
   }
@@ -95,6 +95,13 @@ class RecordPackingTest {
     assertThat(refused).isGreaterThan(100);
   }
 
+  private static RecordPacking packing(RecentFeed feed) {
+    LaneShare share = new LaneShare(feed, 0, () -> {}, 0);
+    share.want(WANTED);
+    share.onCommitted(0, 0, true, 1);
+    return new SitePacking(share);
+  }
+
   private boolean unpack(Batch batch) {
     VarintReader in = new VarintReader().wrap(packed.buffer(), 0, packed.length());
     return follower.unpack(in, batch.firstPosition(), unpacked.clear());
@@ -112,19 +119,46 @@ class RecordPackingTest {
       run.putLong(Ticks.at(0, i), Ticks.firstWord(random.nextInt(3), symbol, price));
       run.putLong(Ticks.at(0, i) + Long.BYTES, Ticks.secondWord(size, offsetNs, i));
     }
-    leaderFeed.add(run, 0, count);
+
     if (reachesFollower) {
-      followerFeed.add(run, 0, count);
+      // Its source cuts the feed elsewhere.
+      int cut = random.nextInt(count);
+      addPart(run, 0, cut);
+      addPart(run, cut, count);
     }
-    Symbols wanted = new Symbols();
-    wanted.add(IntStream.range(0, SYMBOLS).filter(symbol -> symbol % 5 != 2).toArray());
+
     ExpandableArrayBuffer out = new ExpandableArrayBuffer();
-    int kept = filter.filter(wanted, run, 0, count, sequence, out, Records.body(0));
+    Ticks.putHeader(out, Records.body(0), timeNs, sequence, count);
+    int kept = TickFilter.pick(WANTED, run, 0, count, sequence, out, Records.body(0), 0);
     int clock = Records.putHeader(out, 0, 7, Ticks.at(0, kept));
     int clockLength = Entry.CODEC.encode(new Entry.Clock(timeNs, 1, 2), out, Records.body(clock));
     sequence += count;
     timeNs += 1_000_000_000;
     return view(out, Records.putHeader(out, clock, 7 + kept, clockLength), false);
+  }
+
+  /** Gives the follower the lane's ticks among some of a run, with a base time of their own. */
+  private void addPart(DirectBuffer run, int from, int to) {
+    if (from == to) {
+      return;
+    }
+    IntToLongFunction second = i -> run.getLong(Ticks.at(0, i) + Long.BYTES);
+    int laterNs =
+        IntStream.range(from, to)
+            .map(i -> Ticks.timeOffsetNs(second.applyAsLong(i)))
+            .min()
+            .orElseThrow();
+    ExpandableArrayBuffer part = new ExpandableArrayBuffer();
+    Ticks.putHeader(part, 0, timeNs + laterNs, sequence + from, to - from);
+    for (int i = from; i < to; i++) {
+      long word = second.applyAsLong(i);
+      part.putLong(Ticks.at(0, i - from), run.getLong(Ticks.at(0, i)));
+      part.putLong(
+          Ticks.at(0, i - from) + Long.BYTES,
+          Ticks.secondWord(Ticks.size(word), Ticks.timeOffsetNs(word) - laterNs, i - from));
+    }
+    int kept = WANTED.filter(part, 0, to - from, part, 0);
+    followerFeed.ring.add(sequence + from, sequence + to, part, 0, Ticks.at(0, kept));
   }
 
   private static BatchView view(DirectBuffer payload, int length, boolean isPacked) {

@@ -1,0 +1,103 @@
+package dev.twinlane.node.lane;
+
+import dev.twinlane.node.lane.feed.LaneShare;
+import dev.twinlane.node.lane.state.LaneState;
+import dev.twinlane.node.lane.state.StrategyRecord;
+import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Input;
+import dev.twinlane.wire.Symbols;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.BitSet;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/**
+ * Works out whose ticks a lane logs: the symbols of its strategies, and at the leader also those of
+ * commands that are not yet committed. So both sites come to the same set.
+ */
+final class WantedSymbols {
+  private record Counted(Deployment deployment, boolean changing) {
+    /** A change that fails leaves the symbols that it drops in use. */
+    int[] symbols() {
+      return changing ? deployment.symbols() : deployment.subscribed();
+    }
+  }
+
+  private record Uncommitted(long position, int[] symbols) {}
+
+  private final LaneShare share;
+  private final Int2ObjectHashMap<Counted> byStrategy = new Int2ObjectHashMap<>();
+  private final ArrayDeque<Uncommitted> uncommitted = new ArrayDeque<>();
+  private final BitSet wanted = new BitSet();
+
+  /** For each symbol, how many want it. A change then costs no pass over the other strategies. */
+  private int[] counts = {};
+
+  private boolean changed;
+  private long ticks;
+
+  WantedSymbols(LaneShare share) {
+    this.share = share;
+  }
+
+  /** Takes a strategy as the committed log has it. */
+  @SuppressWarnings("ReferenceEquality") // most news of a strategy leaves its deployment alone
+  void update(StrategyRecord hosted) {
+    Counted before = byStrategy.get(hosted.strategy());
+    boolean changing = hosted.changes.pending().isPresent();
+    if (before == null || before.deployment != hosted.current() || before.changing != changing) {
+      Counted now = new Counted(hosted.current(), changing);
+      byStrategy.put(hosted.strategy(), now);
+      count(now.symbols(), 1);
+      if (before != null) {
+        count(before.symbols(), -1);
+      }
+    }
+  }
+
+  /** Takes a deployment that the leader has just logged. {@link #publish} must follow. */
+  void onLogged(long position, Deployment deployment) {
+    uncommitted.add(new Uncommitted(position, deployment.subscribed()));
+    count(uncommitted.getLast().symbols, 1);
+  }
+
+  void onTermEnded() {
+    forgetThrough(Long.MAX_VALUE);
+    publish();
+  }
+
+  /** A lane that is still catching up has no use for the feed. */
+  void poll(LaneState state, boolean caughtUp, long nowNs) {
+    forgetThrough(state.position);
+    publish();
+    if (caughtUp) {
+      share.onCommitted(
+          state.cursors.next(Input.FEED), state.ticks - ticks, uncommitted.isEmpty(), nowNs);
+    }
+    ticks = state.ticks;
+  }
+
+  void publish() {
+    if (changed) {
+      changed = false;
+      share.want(Symbols.of(wanted));
+    }
+  }
+
+  private void forgetThrough(long position) {
+    while (!uncommitted.isEmpty() && uncommitted.getFirst().position <= position) {
+      count(uncommitted.removeFirst().symbols, -1);
+    }
+  }
+
+  private void count(int[] symbols, int step) {
+    for (int symbol : symbols) {
+      if (symbol >= counts.length) {
+        counts = Arrays.copyOf(counts, 2 * symbol + 1);
+      }
+      counts[symbol] += step;
+      changed |= wanted.get(symbol) != (counts[symbol] > 0);
+      wanted.set(symbol, counts[symbol] > 0);
+    }
+  }
+}

@@ -1,0 +1,206 @@
+package dev.twinlane.node.lane.feed;
+
+import dev.twinlane.io.Environment;
+import dev.twinlane.node.lane.feed.RecentFeed.Cover;
+import dev.twinlane.node.venue.LinkedSource;
+import dev.twinlane.node.venue.Source;
+import dev.twinlane.wire.Settings;
+import dev.twinlane.wire.StreamMessage;
+import dev.twinlane.wire.Symbols;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A lane's source of the feed. Its items come from the node's ring. Its own link brings the
+ * heartbeats, and also the lane's ticks for as long as the ring cannot: while the lane is far
+ * behind the others, or the tap has yet to take up its symbols, or has lost its link.
+ */
+public final class LaneFeed implements Source {
+  /** What one poll takes from the ring, so that a backlog holds up nothing for long. */
+  private static final int SLICE_BYTES = 256 << 10;
+
+  private final LinkedSource own;
+  private final Source.Consumer ownItems = new OwnItems();
+  private final LaneShare share;
+  private final RecentFeed recent;
+  private final @Nullable FeedTap tap;
+  private final long tapPatienceNs;
+  private final FeedItem item = new FeedItem();
+  private Source.@Nullable Consumer consumer;
+  private long until;
+
+  /** What the lane's own link is bringing, or null while the ring serves. */
+  private @Nullable Symbols fetched;
+
+  /** A heartbeat that has overtaken some of the ring's items. */
+  private StreamMessage.@Nullable Heartbeat early;
+
+  /** One lane of each node is given the node's {@code tap} to run. */
+  public LaneFeed(
+      Environment environment,
+      String endpoint,
+      Settings settings,
+      LaneShare share,
+      @Nullable FeedTap tap) {
+    own = new LinkedSource(environment, endpoint, StreamMessage.FEED, settings);
+    this.share = share;
+    this.tap = tap;
+    recent = share.recent;
+    tapPatienceNs = settings.failureTimeoutNs() / 2;
+  }
+
+  @Override
+  public long poll(long nowNs) {
+    long dueNs = Math.min(own.poll(nowNs), tap == null ? Long.MAX_VALUE : tap.poll(nowNs));
+    Source.Consumer taker = consumer;
+    if (taker == null) {
+      return dueNs;
+    }
+    boolean more = draw(taker, nowNs);
+    share.seat.cursor = taker.next();
+    if (early != null && early.next() <= taker.next()) {
+      taker.onHeartbeat(early.source(), early.timeNs(), early.next());
+      early = null;
+    }
+    return more ? nowNs : dueNs;
+  }
+
+  /** Returns whether the ring may have more. */
+  private boolean draw(Source.Consumer taker, long nowNs) {
+    Cover cover = cover(nowNs);
+    for (int bytes = 0; bytes < SLICE_BYTES; bytes += item.length) {
+      long next = taker.next();
+      boolean level = recent.ring.end() == next;
+      if (cover == null || !(level || load(cover, next))) {
+        fetch(share.symbols(), next);
+        return false;
+      }
+      fetch(null, next);
+      if (level || next >= until) {
+        return false;
+      }
+      taker.onItem(item.buffer, 0, item.length);
+      if (taker.next() == next) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns the tap's word, if it is of these symbols and of the venue that the lane hears. */
+  private @Nullable Cover cover(long nowNs) {
+    Cover cover = share.cover();
+    boolean tapLives = recent.tapHeardNs > nowNs - own.unheardNs(nowNs) - tapPatienceNs;
+    return tapLives && cover != null && cover.isFrom(own.heartbeat()) ? cover : null;
+  }
+
+  /** Whether a source calls missing items lost can depend on where the asker stands among them. */
+  private boolean load(Cover cover, long next) {
+    long entry = recent.ring.find(next);
+    return entry >= cover.fromEntry()
+        && recent.ring.read(entry, item)
+        && cover.equals(share.seat.cover)
+        && (item.isRun() ? item.first <= next && next < item.end : item.first == next);
+  }
+
+  /** Has the lane's own link bring some symbols' ticks, or with null only heartbeats. */
+  private void fetch(@Nullable Symbols symbols, long from) {
+    if (symbols != fetched) {
+      fetched = symbols;
+      own.start(from, ownItems);
+      if (symbols != null) {
+        own.select(symbols);
+        own.allow(until);
+      }
+    }
+  }
+
+  @Override
+  public void start(long from, Source.Consumer taker) {
+    consumer = taker;
+    until = from;
+    fetched = null;
+    early = null;
+    own.start(from, ownItems);
+    share.seat.cursor = from;
+    share.seat.leads = true;
+    recent.tapWaker.run();
+  }
+
+  @Override
+  public void allow(long limit) {
+    if (consumer != null && consumer.next() >= until) {
+      share.seat.waker.run();
+    }
+    until = limit;
+    if (fetched != null) {
+      own.allow(limit);
+    }
+  }
+
+  @Override
+  public void stop() {
+    consumer = null;
+    fetched = null;
+    share.seat.leads = false;
+    own.stop();
+  }
+
+  @Override
+  public long delayNs(long nowNs) {
+    boolean byTap = fetched == null && cover(nowNs) != null;
+    return Math.max(own.delayNs(nowNs), byTap ? recent.tapDelayNs : 0);
+  }
+
+  @Override
+  public StreamMessage.@Nullable Source identity(long nowNs) {
+    return own.identity(nowNs);
+  }
+
+  @Override
+  public long unheardNs(long nowNs) {
+    return own.unheardNs(nowNs);
+  }
+
+  @Override
+  public StreamMessage.Life life() {
+    return own.life();
+  }
+
+  @Override
+  public StreamMessage.Life successorOf(StreamMessage.Life earlier) {
+    return own.successorOf(earlier);
+  }
+
+  @Override
+  public int day() {
+    return own.day();
+  }
+
+  @Override
+  public StreamMessage.@Nullable Heartbeat heartbeat() {
+    return own.heartbeat();
+  }
+
+  private final class OwnItems implements Source.Consumer {
+    @Override
+    public void onItem(DirectBuffer buffer, int offset, int length) {
+      if (consumer != null && fetched == share.symbols()) {
+        consumer.onItem(buffer, offset, length);
+      }
+    }
+
+    @Override
+    public void onHeartbeat(StreamMessage.Source identity, long timeNs, long published) {
+      if (consumer != null) {
+        consumer.onHeartbeat(identity, timeNs, published);
+        early = published > consumer.next() ? own.heartbeat() : null;
+      }
+    }
+
+    @Override
+    public long next() {
+      return consumer == null ? 0 : consumer.next();
+    }
+  }
+}

@@ -1,0 +1,64 @@
+package dev.twinlane.node.lane.feed;
+
+import dev.twinlane.node.lane.feed.RecentFeed.Cover;
+import dev.twinlane.wire.Symbols;
+import org.jspecify.annotations.Nullable;
+
+/** One lane's part of its node's feed: the symbols that it logs, and since when it has. */
+public final class LaneShare {
+  final RecentFeed recent;
+  final RecentFeed.Seat seat;
+  private final long settleNs;
+  private long settledAtNs;
+
+  /** The ticks from here on were picked by the present symbols, which the other members know. */
+  long settledFrom = Long.MAX_VALUE;
+
+  /** The other members are taken to have the ticks of new symbols {@code settleNs} after this. */
+  public LaneShare(RecentFeed recent, int lane, Runnable waker, long settleNs) {
+    this.recent = recent;
+    this.settleNs = settleNs;
+    seat = recent.join(lane, waker);
+  }
+
+  public Symbols symbols() {
+    return seat.symbols;
+  }
+
+  /** From now on the lane's source gives it no run that could lack a tick of these. */
+  public void want(Symbols symbols) {
+    if (!symbols.isSameAs(seat.symbols)) {
+      seat.symbols = symbols;
+      settledFrom = Long.MAX_VALUE;
+      settledAtNs = 0;
+      recent.tapWaker.run();
+      seat.waker.run();
+    }
+  }
+
+  /**
+   * Notes how far the log has committed the feed.
+   *
+   * @param agreed whether all that the symbols rest on is committed
+   */
+  public void onCommitted(long cursor, long newTicks, boolean agreed, long nowNs) {
+    if (newTicks > 0) {
+      recent.loggedTicks.addAndGet(newTicks);
+    }
+    if (!seat.leads) {
+      seat.cursor = cursor;
+    }
+    if (!agreed || settledAtNs == 0) {
+      settledAtNs = nowNs + settleNs;
+    }
+    if (agreed && nowNs >= settledAtNs) {
+      settledFrom = settledFrom == Long.MAX_VALUE ? seat.cursor : settledFrom;
+    }
+  }
+
+  /** Returns the tap's word, if it is of the present symbols. */
+  @Nullable Cover cover() {
+    Cover cover = seat.cover;
+    return cover != null && cover.symbols() == seat.symbols ? cover : null;
+  }
+}

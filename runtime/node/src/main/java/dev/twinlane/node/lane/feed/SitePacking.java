@@ -1,0 +1,89 @@
+package dev.twinlane.node.lane.feed;
+
+import dev.twinlane.log.Batch;
+import dev.twinlane.node.lane.feed.RecentFeed.Cover;
+import dev.twinlane.wire.Records;
+import dev.twinlane.wire.Ticks;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+
+/** The packing of a lane's own thread, which names and finds ticks in its node's ring. */
+public final class SitePacking extends RecordPacking {
+  /** Earlier batches count for less and less. */
+  private static final double KEPT = 0.98;
+
+  private final LaneShare share;
+  private final FeedRing ring;
+  private final NamedTicks named = new NamedTicks();
+  private boolean inputInTime;
+  private double packedBytes;
+  private double packedTickBytes;
+
+  public SitePacking(LaneShare share) {
+    this.share = share;
+    ring = share.recent.ring;
+  }
+
+  @Override
+  boolean mayName(long first) {
+    return first >= share.settledFrom;
+  }
+
+  @Override
+  boolean findTicks(MutableDirectBuffer out, int run, int count) {
+    return named.build(ring, share.symbols(), out, run, count);
+  }
+
+  @Override
+  void onUnpacking(long first, long end) {
+    inputInTime = end <= ring.end() && covered(first) != FeedRing.NONE;
+  }
+
+  @Override
+  void onPacked(int bytes, int otherBytes) {
+    packedBytes = KEPT * packedBytes + bytes;
+    packedTickBytes = KEPT * packedTickBytes + bytes - otherBytes;
+  }
+
+  @Override
+  public double shareOfLink() {
+    return packedBytes == 0 ? 1 : 1 - packedTickBytes / packedBytes * (1 - 1 / share.recent.copies);
+  }
+
+  @Override
+  public boolean inputInTime() {
+    return inputInTime;
+  }
+
+  /** A lane that leads alone has nothing to share, and its own ticks are fewer than the node's. */
+  @Override
+  public long supplyWitness(Batch batch) {
+    if (share.recent.leaders() < 2) {
+      return NOT_SUPPLIED;
+    }
+    DirectBuffer in = batch.buffer();
+    long end = 0;
+    int limit = batch.offset() + batch.length();
+    for (int record = batch.offset(); record < limit; record += Records.length(in, record)) {
+      if (Records.tag(in, record) == Ticks.TAG) {
+        long first = Ticks.firstSequence(in, Records.body(record));
+        end = Ticks.nextSequence(in, Records.body(record));
+        long entry = mayName(first) ? covered(first) : FeedRing.NONE;
+        // The witness is not told the ticks' own numbers, so it can use only whole runs.
+        if (entry == FeedRing.NONE
+            || !ring.spans(entry, first, end)
+            || !share.recent.demand.ask(entry)) {
+          return NOT_SUPPLIED;
+        }
+      }
+    }
+    share.recent.tapWaker.run();
+    return end;
+  }
+
+  private long covered(long sequence) {
+    Cover cover = share.cover();
+    long entry = ring.find(sequence);
+    return cover != null && entry >= cover.fromEntry() ? entry : FeedRing.NONE;
+  }
+}
