@@ -3,6 +3,7 @@
 import argparse
 import sys
 import time
+from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
 
@@ -46,7 +47,56 @@ def upgrade(firm: Firm) -> None:
     time.sleep(10)
 
 
-DRILLS: dict[str, Callable[[Firm], None]] = {"upgrade": upgrade}
+def grow(firm: Firm) -> None:
+    """Doubles the failure timeout and adds two lanes on new log nodes, and at night moves strategies there."""
+    firm.step("configure")
+    firm.configure(
+        ("lanes = 2", "lanes = 4"),
+        ('logs = ["127.0.0.1"', 'logs = ["127.0.0.1", "127.0.0.1"'),
+        (f'"{firm.timeout_ms}ms"', f'"{2 * firm.timeout_ms}ms"'),
+    )
+    firm.start("north.log2", "south.log2")
+    firm.restart(ALL)
+    firm.await_ready()
+    move(firm, 2)
+
+
+def move(firm: Firm, to: int = 1) -> None:
+    """Moves strategies out of lane 0 at night, and one of them back."""
+    firm.step("close")
+    firm.run("close-market")
+    wait_for("the last orders", lambda: '"orderId"' not in firm.run("orders --json", codes=(0, 1), quiet=True))
+    firm.run("halt s1 --reason drill")
+    books = firm.books()
+    for name, lane in (("s0", to), ("s1", to), ("s2", to), ("s2", 0)):
+        firm.run(f"move {name} --lane {lane}", f"{name} is in lane {lane}")
+    if firm.books() != books:
+        raise Failure("the moves have changed the positions")
+    firm.run("show s1", "drill")
+    firm.run("lift s1")
+    firm.run(f"apply {firm.directory}/fleet.toml --yes", "Nothing")
+    firm.run("open-market")
+    firm.await_ready()
+    firm.step("the next day")
+    time.sleep(10)
+
+    lanes_by_id = {order["order_id"]: order["lane"] for order in firm.export("orders --strategy s0")}
+    if set(lanes_by_id.values()) != {"0", str(to)}:
+        raise Failure("the export of s0 lacks a lane")
+    for order_id in {lane: order_id for order_id, lane in lanes_by_id.items()}.values():
+        firm.run(f"explain {order_id}", "s0")
+    fills = {f"{fill['order_id']},{fill['strategy']},{fill['lane']},{fill['fill_position']}" for fill in firm.export("fills")}
+
+    def stream_has_each_once() -> bool:
+        lines = (firm.directory / "reader.out").read_text().splitlines()
+        streamed = Counter(",".join(line.split(",")[:4]) for line in lines)
+        return all(streamed[fill] == 1 for fill in fills)
+
+    wait_for("each fill once in the stream", stream_has_each_once, patience_s=20)
+    firm.run(f"replay s0 --lane 0 --out {firm.directory}/earlier", "It has left this lane")
+
+
+DRILLS: dict[str, Callable[[Firm], None]] = {"upgrade": upgrade, "grow": grow, "move": move}
 
 
 def main() -> int:
@@ -62,9 +112,9 @@ def main() -> int:
         parser.error(f"{out} exists")
     present = releases.build_present(out / "present")
     releases.build_next(present, out / "next")
-    firm = Firm(out / "run", present)
+    firm = Firm(out / "run", present, arguments.failure_timeout_ms)
     try:
-        firm.open(arguments.fix, arguments.failure_timeout_ms)
+        firm.open(arguments.fix)
         DRILLS[arguments.name](firm)
         figures = firm.judge(arguments.longest_wait_ms)
         firm.run(f"replay s0 --out {out}/replay", "are the replay's")

@@ -52,6 +52,13 @@ heartbeat = "1s"
 symbols = {symbols}
 """
 
+GROUP = """
+[[groups]]
+name = "firm"
+strategies = ["*"]
+max_gross = 100_000_000_000
+"""
+
 STRATEGY = """
 [[strategies]]
 name = "s{number}"
@@ -64,16 +71,17 @@ parameters = {{ orders_per_second = {rate} }}
 
 
 class Firm(Stage):
-    def __init__(self, directory: Path, release: Path) -> None:
+    def __init__(self, directory: Path, release: Path, timeout_ms: int) -> None:
         super().__init__(directory)
         self.release = release
+        self.timeout_ms = timeout_ms
         self.launcher = str(release / "twinlane")
         self.steps: list[tuple[datetime, str]] = []
 
-    def open(self, fix: bool, timeout_ms: int) -> None:
+    def open(self, fix: bool) -> None:
         port = free_ports(31)
         names = [f"S{symbol}" for symbol in range(SYMBOLS)]
-        toml = CLUSTER.format(directory=self.directory, port=port + 3, timeout_ms=timeout_ms)
+        toml = CLUSTER.format(directory=self.directory, port=port + 3, timeout_ms=self.timeout_ms)
         toml += VENUE.format(port=port, symbols=names) if fix else EXCHANGE
         fleet = "".join(
             STRATEGY.format(
@@ -86,7 +94,7 @@ class Firm(Stage):
             )
             for number in range(STRATEGIES)
         )
-        for name, text in (("cluster", toml), ("market", MARKET), ("fleet", fleet)):
+        for name, text in (("cluster", toml), ("market", MARKET), ("fleet", GROUP + fleet)):
             (self.directory / f"{name}.toml").write_text(text)
         self.configure()
         if fix:
@@ -97,6 +105,7 @@ class Firm(Stage):
         self.run(f"apply {self.directory}/fleet.toml --yes", quiet=True)
         self.run("open-market")
         self.await_ready()
+        self.children.start("reader", [self.launcher, "export", "fills", "--follow", "--cluster", str(self.cluster)])
         time.sleep(15)  # The first start's cold code is no part of a drill.
         self.step("calm")
 
@@ -135,8 +144,7 @@ class Firm(Stage):
     def begin_maintenance(self, node: str) -> None:
         """The command refuses for some seconds after the machine has stalled."""
         line = f"maintenance begin {node}"
-        wait_for(line, lambda: "cannot do without" not in self.run(line, codes=(0, 1)))
-        self.run(line, quiet=True)
+        wait_for(line, lambda: f"{node} is safe to stop" in self.run(line, codes=(0, 1)))
 
     def judge(self, longest_ms: float) -> str:
         """Closes the market, checks the record since the first step, and returns its figures."""
@@ -169,6 +177,9 @@ class Firm(Stage):
         if late:
             raise Failure(f"{figures}; {json.dumps(late)}")
         return figures
+
+    def books(self) -> list[str]:
+        return sorted(self.run("positions", quiet=True).splitlines())
 
     def export(self, what: str) -> list[dict[str, str]]:
         file = self.directory / "export.csv"

@@ -2,6 +2,8 @@ package dev.twinlane.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.admin.backup.ClusterCopy;
+import dev.twinlane.engine.Replica;
 import dev.twinlane.server.ClusterFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -73,9 +75,56 @@ class PlacementTest {
           .doesNotContain("ALERT", "cancelled unsent");
       assertThat(snapshots("north.worker2/0")).isEmpty();
       assertThat(snapshots("north.worker1/0")).isNotEmpty();
+      addLaneAndMoveThere(cluster, toml);
+
       assertThat(cluster.run("drain 2 --undo").succeeded()).contains("may take strategies again");
       assertThat(cluster.run("status").out()).doesNotContain("retired").contains("NodeUnreachable");
     }
+  }
+
+  /** The new lane must take up the orders that were given before it existed. */
+  private void addLaneAndMoveThere(LocalCluster cluster, String toml) throws Exception {
+    Files.write(directory.resolve("model"), new byte[200_000]);
+    cluster.run("attach first --data model=DIR/model").succeeded();
+    cluster.run("move first --lane 1").refused("only while the market is closed");
+    cluster.run("move first --lane 2").refused("there is no lane 2");
+    cluster.run("close-market").succeeded();
+    cluster.run("halt --all --reason earlier").succeeded();
+    cluster
+        .configure(
+            toml.replaceAll("(logs|workers) = \\[", "$0\"127.0.0.1\", ")
+                .replace("\"1500ms\"", "\"1000ms\"\nlanes = 3"))
+        .succeeded();
+    for (String node :
+        List.of("witness", "north.log", "north.worker1", "south.log", "south.worker1")) {
+      cluster.stop(node);
+      cluster.start(NODE, node);
+    }
+    cluster.start(NODE, "north.log2");
+    cluster.start(NODE, "south.log2");
+    cluster.await(DEPLOY + " --name fourth --home north", "in lane 2");
+    assertThat(cluster.run("show fourth").out()).contains("earlier");
+    cluster.awaitStatus("4 with a ready standby");
+
+    String positions = cluster.run("positions first").succeeded();
+    cluster.run("move first --lane 2").succeeded();
+    cluster.run("move first --lane 2").succeeded();
+    assertThat(cluster.run("positions first").succeeded()).isEqualTo(positions);
+    assertThat(cluster.run("show first").out()).contains("model").doesNotContain("saved-state");
+    assertThat(cluster.run("strategies").out()).containsOnlyOnce("first");
+    cluster.run("lift --all").succeeded();
+    cluster.run("open-market").succeeded();
+    cluster.await("export --strategy first", ",first,2,");
+    assertThat(cluster.run("export --strategy first").out()).contains(",first,0,");
+    assertThat(cluster.run("replay first --out DIR/replay").succeeded()).doesNotContain("has left");
+    assertThat(cluster.run("replay first --lane 0 --out DIR/replay").succeeded())
+        .contains("has left");
+    ClusterCopy copy =
+        new ClusterCopy(List.of(directory.resolve("data/north.worker1")), false, note -> {});
+    assertThat(copy.retired()).isEmpty();
+    Replica saved = copy.open("first");
+    assertThat(saved.deployment().lane()).isEqualTo(2);
+    saved.memory().free();
   }
 
   private static void addSecondPair(LocalCluster cluster, String toml) throws Exception {

@@ -1,5 +1,6 @@
 package dev.twinlane.desk;
 
+import dev.twinlane.admin.client.LaneMover;
 import dev.twinlane.admin.placement.Layout;
 import dev.twinlane.admin.placement.PlacementText;
 import dev.twinlane.admin.placement.Planner;
@@ -7,9 +8,11 @@ import dev.twinlane.admin.placement.Relocation;
 import dev.twinlane.desk.http.Reply;
 import dev.twinlane.desk.http.Request;
 import dev.twinlane.desk.http.Route;
+import dev.twinlane.io.BadInputException;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Which workers host which strategies, and the actions that change it. */
 public record PlacementRoutes(Desk desk) {
@@ -17,6 +20,8 @@ public record PlacementRoutes(Desk desk) {
 
   /** In each action, {@code seen} has each lane's position when the user looked. */
   public record Move(String strategy, int worker, List<Long> seen, int timeoutSeconds) {}
+
+  public record ChangeLane(String strategy, @Nullable Integer lane, int timeoutSeconds) {}
 
   public record Drain(int worker, boolean undo, List<Long> seen, int timeoutSeconds) {}
 
@@ -28,6 +33,7 @@ public record PlacementRoutes(Desk desk) {
     return List.of(
         Route.report("/api/placement", this::show),
         Route.action("/api/move", Move.class, this::move),
+        Route.action("/api/change-lane", ChangeLane.class, this::changeLane),
         Route.action("/api/drain", Drain.class, this::drain),
         Route.action("/api/rebalance", Rebalance.class, this::rebalance));
   }
@@ -40,6 +46,16 @@ public record PlacementRoutes(Desk desk) {
   private Reply move(Move body, String user) throws IOException {
     relocation(body.timeoutSeconds).move(body.strategy, body.worker, Seen.orNow(desk, body.seen));
     return Reply.message(body.strategy + " is on worker " + body.worker + ".");
+  }
+
+  private Reply changeLane(ChangeLane body, String user) throws IOException {
+    Integer lane = body.lane;
+    if (lane == null) {
+      throw new BadInputException("name the lane");
+    }
+    new LaneMover(desk.operator(), Timeouts.of(body.timeoutSeconds, TIMEOUT_SECONDS))
+        .move(body.strategy, lane, user);
+    return Reply.message(body.strategy + " is in lane " + lane + ".");
   }
 
   private Reply drain(Drain body, String user) throws IOException {

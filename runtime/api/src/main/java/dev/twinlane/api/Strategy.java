@@ -27,6 +27,8 @@ public interface Strategy {
    * state and timers are the backup's, which may be old. Its positions are the venue's, and it has
    * no open orders: forget any order IDs and counts of fills here. It cannot send orders. If the
    * market has been open since before the backup, no second {@link #onOpen} follows.
+   *
+   * <p>It also runs after a change of lanes, with the state, timers and positions that it had.
    */
   default void onRestore(Context context) {}
 

@@ -8,6 +8,7 @@ import dev.twinlane.engine.orders.OrderDesk;
 import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.FeedSilence;
+import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.LimitEntry;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.RationEntry;
@@ -77,13 +78,17 @@ final class LaneEvents {
 
   /** Returns the time before which a {@link #clock} entry would only move log time. */
   long quietUntilNs() {
+    if (runner.isWaiting() && fields.get(Field.FROZEN_AT) != 0) {
+      return Long.MAX_VALUE;
+    }
     boolean busy = runner.isWaiting() || hasChores || runner.catchingUp || runner.rationed;
     return busy ? Long.MIN_VALUE : ledger.timers.quietUntilNs();
   }
 
   /** The first grant goes to a replica that is level, and its fence shows that it can send. */
   private boolean mayStart(long clockNs) {
-    return fields.get(Field.FENCED_EPOCH) != 0
+    return fields.get(Field.FROZEN_AT) == 0
+        && fields.get(Field.FENCED_EPOCH) != 0
         && (clockNs >= fields.get(Field.PRICES_BY_NS)
             || (ledger.prices.areAllKnown() && !ledger.shares.isAwaited()));
   }
@@ -130,6 +135,10 @@ final class LaneEvents {
       fields.set(
           Field.REPORTS_LATE_NS,
           late.isOver() ? 0 : Math.max(late.sinceNs(), replica.reportedNs()));
+    } else if (entry instanceof LaneChange.Leave leave) {
+      freeze(leave.lane() != replica.deployment().lane());
+    } else if (entry instanceof LaneChange.Left left) {
+      fields.set(Field.SUCCESSOR, left.successor());
     } else if (entry instanceof Entry.LateStart start) {
       runner.waitForPrices(start.pricesByNs());
     } else if (entry instanceof Entry.Rules rules) {
@@ -169,6 +178,13 @@ final class LaneEvents {
           Callback.SIGNAL, new Signal(signal.number(), signal.publisher(), signal.values()));
     }
     ledger.signals.add(signal.number(), !runner.isFaulted() && !replica.deployment().retired());
+  }
+
+  /** It waits as after a late start, so if it goes on here it first hears what it has missed. */
+  private void freeze(boolean frozen) {
+    fields.set(Field.FROZEN_AT, frozen ? runner.cursor().position : 0);
+    runner.waitForPrices(1);
+    runner.mayHaveMissedNews = true;
   }
 
   private void bind(LimitEntry.Binding binding) {

@@ -173,7 +173,11 @@ public final class Replica implements Stateful {
     return runner.prepare(
         deployment.stateBytes(),
         (strategy, context) -> {
-          SavedState.load(saved, this);
+          if (Luggage.isOne(saved)) {
+            Luggage.unpack(saved, this);
+          } else {
+            SavedState.load(saved, this);
+          }
           strategy.onRestore(context);
         });
   }
@@ -412,6 +416,11 @@ public final class Replica implements Stateful {
 
   public long hash() {
     return memory().hash();
+  }
+
+  /** Returns the number under which it goes on in another lane, or 0. */
+  public int successor() {
+    return (int) ledger.fields.get(ReplicaFields.Field.SUCCESSOR);
   }
 
   public Outbox outbox() {

@@ -72,6 +72,10 @@ public final class ReplicaFields {
     TOLD_SILENT(30),
     /** Under reduce-only, how much more value its hedges may add to positions. */
     HEDGE_ROOM(31),
+    /** While it is on its way to another lane, the position from which its code hears nothing. */
+    FROZEN_AT(44),
+    /** The number under which it goes on in another lane, or 0. */
+    SUCCESSOR(45),
     /** While reports are late, the time before which it has them all. Otherwise 0. */
     REPORTS_LATE_NS(49),
     /** 1 once the last emitter of a strategy that was retired while suspended has finished. */

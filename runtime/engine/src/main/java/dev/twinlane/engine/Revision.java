@@ -274,6 +274,9 @@ final class Revision {
     if (next.retired()) {
       made.runner().cancelOrders();
     }
+    if (next.retired() && !old.deployment().retired() && made.successor() != 0) {
+      Luggage.emptyBooks(ledger);
+    }
     return made;
   }
 

@@ -105,7 +105,7 @@ public final class SavedState {
     return told == fields.get(ReplicaFields.Field.DAY) ? replica.timeNs() : 1;
   }
 
-  private static Region stateOf(Replica replica) {
+  static Region stateOf(Replica replica) {
     Deployment deployment = replica.deployment();
     return new Region(
         replica.ledger().memory,
@@ -114,7 +114,7 @@ public final class SavedState {
   }
 
   /** The code may lay its state out by the tick and lot sizes too. */
-  private static long markWithSizes(Deployment deployment) {
+  static long markWithSizes(Deployment deployment) {
     long mark = mark(deployment);
     for (Instrument one : deployment.instruments().unpack()) {
       mark = 31 * (31 * mark + one.tickSize()) + one.lotSize();

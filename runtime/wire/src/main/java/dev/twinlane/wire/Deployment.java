@@ -214,6 +214,10 @@ public record Deployment(
     return with(draft -> draft.worker = other);
   }
 
+  public Deployment withLane(int other) {
+    return with(draft -> draft.lane = other);
+  }
+
   public Deployment withNumber(int other) {
     return with(draft -> draft.strategy = other);
   }

@@ -26,6 +26,7 @@ public final class Draft {
   public long maxPositionValue;
   public Deployment.Limits limits;
   int strategy;
+  int lane;
   int worker;
   int series;
 
@@ -46,6 +47,7 @@ public final class Draft {
     maxPositionValue = base.maxPositionValue();
     limits = base.limits();
     strategy = base.strategy();
+    lane = base.lane();
     worker = base.worker();
     series = base.series();
     carried = base.carried();
@@ -103,7 +105,7 @@ public final class Draft {
     return new Deployment(
         strategy,
         base.name(),
-        base.lane(),
+        lane,
         base.home(),
         worker,
         jarHash,

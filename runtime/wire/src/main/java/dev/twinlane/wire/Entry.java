@@ -40,6 +40,7 @@ public sealed interface Entry
         PeakLoad,
         RationEntry,
         ReportsLate,
+        LaneChange,
         LimitEntry,
         SignalEntry,
         Entry.Grant,

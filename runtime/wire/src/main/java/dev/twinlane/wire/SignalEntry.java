@@ -60,7 +60,11 @@ public sealed interface SignalEntry extends Entry {
       long through,
       long timeNs,
       String latest)
-      implements SignalEntry {}
+      implements SignalEntry {
+    public Published forStrategy(int other) {
+      return new Published(other, publisher, source, sequence, digest, through, timeNs, latest);
+    }
+  }
 
   /** Throws {@link BadInputException} unless a signal can have these values. */
   static void check(Map<String, String> values, String where) {

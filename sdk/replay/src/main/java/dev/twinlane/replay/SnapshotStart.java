@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 
 /** Finds the snapshot to replay a strategy from, when the log no longer holds its deployment. */
 final class SnapshotStart {
@@ -27,8 +27,7 @@ final class SnapshotStart {
    */
   static Optional<Replica> find(
       List<Disk> directories,
-      String name,
-      IntPredicate inLane,
+      Predicate<Deployment> wanted,
       long logStart,
       long to,
       Function<Deployment, Artifacts> code,
@@ -44,7 +43,7 @@ final class SnapshotStart {
     for (StoredSnapshot snapshot : all) {
       long position = snapshot.position();
       try {
-        if (!isOf(snapshot, name, inLane)) {
+        if (!wanted.test(Replica.deploymentIn(snapshot))) {
           continue;
         }
         if (position + 1 < logStart || position > to) {
@@ -61,11 +60,5 @@ final class SnapshotStart {
       }
     }
     return Optional.empty();
-  }
-
-  private static boolean isOf(StoredSnapshot snapshot, String name, IntPredicate inLane)
-      throws IOException {
-    Deployment deployment = Replica.deploymentIn(snapshot);
-    return deployment.name().equals(name) && inLane.test(deployment.lane());
   }
 }

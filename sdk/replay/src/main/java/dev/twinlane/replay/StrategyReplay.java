@@ -63,6 +63,10 @@ public final class StrategyReplay {
   private static final int HASHES_KEPT = 100_000;
 
   private final String name;
+
+  /** The number that the strategy got when it changed lanes, or 0 for any. */
+  private final int wantedNumber;
+
   private final long to;
   private final IntFunction<String> symbols;
   private final TableWriter orders;
@@ -80,7 +84,13 @@ public final class StrategyReplay {
   private String mismatch = "";
 
   private StrategyReplay(
-      String name, long to, IntFunction<String> symbols, TableWriter orders, TableWriter hashes) {
+      String name,
+      int wantedNumber,
+      long to,
+      IntFunction<String> symbols,
+      TableWriter orders,
+      TableWriter hashes) {
+    this.wantedNumber = wantedNumber;
     this.name = name;
     this.to = to;
     this.symbols = symbols;
@@ -98,11 +108,32 @@ public final class StrategyReplay {
   public static Result run(
       List<Lane> lanes, String name, long to, IntFunction<String> symbols, Path directory)
       throws IOException {
+    Result result = run(lanes, name, 0, to, symbols, directory);
+    // A position means something in one lane only.
+    while (result.agrees
+        && result.replica.successor() != 0
+        && lanes.size() > 1
+        && to == Long.MAX_VALUE) {
+      int successor = result.replica.successor();
+      result.replica.memory().free();
+      result = run(lanes, name, successor, to, symbols, directory);
+    }
+    return result;
+  }
+
+  private static Result run(
+      List<Lane> lanes,
+      String name,
+      int number,
+      long to,
+      IntFunction<String> symbols,
+      Path directory)
+      throws IOException {
     Files.createDirectories(directory);
     String columns = "position,ordinal,kind,symbol,side,quantity,price,cause,cause_time_ns,outcome";
     try (TableWriter orders = table(directory, "orders", columns);
         TableWriter hashes = table(directory, "hashes", "position,hash")) {
-      StrategyReplay replay = new StrategyReplay(name, to, symbols, orders, hashes);
+      StrategyReplay replay = new StrategyReplay(name, number, to, symbols, orders, hashes);
       ReplayGroup group = replay.fromDeployment(lanes);
       group = group == null ? replay.fromSnapshot(lanes) : group;
       if (group == null) {
@@ -137,8 +168,7 @@ public final class StrategyReplay {
       Optional<Replica> replica =
           SnapshotStart.find(
               lane.snapshots,
-              name,
-              its -> lanes.size() == 1 || its == number,
+              its -> isWanted(its) && (lanes.size() == 1 || its.lane() == number),
               logStart,
               to,
               code,
@@ -154,6 +184,11 @@ public final class StrategyReplay {
       }
     }
     return null;
+  }
+
+  private boolean isWanted(Deployment deployment) {
+    return deployment.name().equals(name)
+        && (wantedNumber == 0 || deployment.strategy() == wantedNumber);
   }
 
   private ReplayGroup newGroup(Function<Deployment, Artifacts> code) {
@@ -222,7 +257,7 @@ public final class StrategyReplay {
       Deployment deployment = ((Entry.Deploy) Records.entry(records, at)).deployment();
       if (!deployment.name().equals(name)) {
         otherNames.add(deployment.name());
-      } else if (strategy < 0) {
+      } else if (strategy < 0 && isWanted(deployment)) {
         strategy = deployment.strategy();
       }
     } else if (tag == HASHES_TAG) {
@@ -293,7 +328,8 @@ public final class StrategyReplay {
                 + "."
                 + (snapshotPosition == 0
                     ? ""
-                    : " It was replayed from its snapshot at position " + snapshotPosition + "."),
+                    : " It was replayed from its snapshot at position " + snapshotPosition + ".")
+                + (replica.successor() == 0 ? "" : " It has left this lane."),
             "Intents " + Spelling.count(intents) + "; open orders " + replica.openOrderCount(),
             mismatch.isEmpty()
                 ? "Hashes  all " + matches + " that the live replicas logged are the replay's"

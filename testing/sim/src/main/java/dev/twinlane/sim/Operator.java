@@ -75,6 +75,15 @@ final class Operator implements Agent {
     return deployments.values().stream().filter(each -> each == lane).count();
   }
 
+  boolean hasDeployed(int strategy) {
+    return deployments.containsKey(strategy);
+  }
+
+  void onChangedLanes(int strategy, Deployment successor) {
+    deployments.remove(strategy);
+    deployments.put(successor.strategy(), successor.lane());
+  }
+
   void deploy(Deployment deployment, byte[] jar, Runnable done) {
     deployments.put(deployment.strategy(), deployment.lane());
     submit(
@@ -94,7 +103,11 @@ final class Operator implements Agent {
             expectNone(done).accept(refusal);
           }
         };
-    Runnable next = () -> request(Site.NORTH, lane, order(entry), answered);
+    store(lane, files, () -> request(Site.NORTH, lane, order(entry), answered));
+  }
+
+  void store(int lane, Files files, Runnable done) {
+    Runnable next = done;
     for (Site site : List.of(Site.SOUTH, Site.NORTH)) {
       for (byte[] jar : files.jars) {
         Runnable then = next;

@@ -132,6 +132,10 @@ final class Progress {
 
   private String positions(ExchangeControl.Status exchange) {
     for (Deployment deployment : stage.plan.deployments()) {
+      if (stage.checks.facts().epoch(deployment.strategy()) == 0
+          && !stage.operator.hasDeployed(deployment.strategy())) {
+        continue;
+      }
       Map<Integer, Long> expected = new TreeMap<>();
       Arrays.stream(stage.checks.facts().changes().latest(deployment.strategy()).symbols())
           .forEach(symbol -> expected.put(symbol, 0L));

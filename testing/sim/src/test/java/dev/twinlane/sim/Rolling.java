@@ -64,15 +64,19 @@ final class Rolling {
 
   /** Waits for the faults to end, closes the market, and has the script's last checks made. */
   void finish() {
+    finish(1);
+  }
+
+  void finish(int day) {
     script.runUntil(script.stage::calm);
     script.awaitHealth();
     script.world.after(
         1000 * MILLISECOND_NS,
-        () -> script.stage.operator.askExchange(new ExchangeControl.Close(1), status -> {}));
+        () -> script.stage.operator.askExchange(new ExchangeControl.Close(day), status -> {}));
     script.finish();
   }
 
-  private void strike() {
+  void strike() {
     Dice dice = script.stage.dice;
     FakeNode target = script.node(dice.pick(ALL));
     dice.pick(faults).blow().strike(target, dice.anyScale(5, 800) * MILLISECOND_NS);

@@ -46,6 +46,9 @@ final class Setting {
   /** How many of the last lanes the nodes lack until the script configures them. */
   int lanesToAdd;
 
+  /** The lanes that strategy 0 is to go to in turn. Each counts as one that is left out. */
+  List<Integer> successorLanes = List.of();
+
   @Nullable FixPlan fix;
   long timeoutMs = 100;
   long marketNs = 8 * SECOND_NS;
@@ -107,7 +110,9 @@ final class Setting {
             Settings.MAX_STREAM_RATE,
             false);
     List<Deployment> deployments =
-        IntStream.range(0, KINDS.size()).mapToObj(this::deployment).toList();
+        IntStream.range(0, KINDS.size() + successorLanes.size())
+            .mapToObj(this::deployment)
+            .toList();
     ExchangeConfig exchange =
         new ExchangeConfig(
             seed,
@@ -140,6 +145,11 @@ final class Setting {
   }
 
   private Deployment deployment(int strategy) {
+    if (strategy >= KINDS.size()) {
+      return deployment(0)
+          .withNumber(strategy)
+          .withLane(successorLanes.get(strategy - KINDS.size()));
+    }
     int lane = strategy % leaders.size();
     return new Deployment(
         strategy,

@@ -89,6 +89,9 @@ public final class ClusterCopy {
                     new BadInputException(
                         "every snapshot of strategy %d in the copy is damaged; add another copy, or delete them"
                             .formatted(strategy)));
+    // One that has changed lanes is in the copy under each of its numbers, and the last counts.
+    byName.remove(newest.deployment.name());
+    retired.remove(newest.deployment.name());
     if (newest.deployment.retired()) {
       retired.put(newest.deployment.name(), newest);
       return;

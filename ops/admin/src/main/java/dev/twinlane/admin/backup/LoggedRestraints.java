@@ -4,6 +4,7 @@ import dev.twinlane.admin.audit.LogDirectories;
 import dev.twinlane.node.lane.state.HaltState;
 import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.LimitEntry;
 import java.io.IOException;
 import java.util.HashMap;
@@ -23,7 +24,7 @@ public final class LoggedRestraints {
   /** By lane and position, the entries that halt, lift, or begin or end reduce-only. */
   private final Map<Integer, Map<Long, Entry>> orders = new HashMap<>();
 
-  private final Set<String> stopped = new HashSet<>();
+  private final Set<Integer> stopped = new HashSet<>();
   private final Set<Integer> doubted = new HashSet<>();
 
   /** By ID, the halts that nodes obeyed without a log, as they do once the majority is lost. */
@@ -46,9 +47,9 @@ public final class LoggedRestraints {
   private void add(int lane, long position, Entry entry) {
     if (entry instanceof Entry.Change change) {
       if (change.action() == Entry.Change.Action.PAUSE || change.deployment().retired()) {
-        stopped.add(change.deployment().name());
+        stopped.add(change.strategy());
       } else if (change.action() == Entry.Change.Action.RESUME) {
-        stopped.remove(change.deployment().name());
+        stopped.remove(change.strategy());
       }
     } else if (entry instanceof LimitEntry.Policy next && next.number() > policy.number()) {
       policy = next;
@@ -61,14 +62,15 @@ public final class LoggedRestraints {
     } else if (entry instanceof Entry.Halt
         || entry instanceof Entry.Lift
         || entry instanceof Entry.EndHalts
+        || entry instanceof LaneChange.Arrive
         || entry instanceof Entry.ReduceOnly) {
       orders.computeIfAbsent(lane, first -> new TreeMap<>()).put(position, entry);
     }
   }
 
   /** Returns whether a strategy was paused or retired. */
-  public boolean isStopped(String name) {
-    return stopped.contains(name);
+  public boolean isStopped(int strategy) {
+    return stopped.contains(strategy);
   }
 
   /** Returns whether a strategy was suspended as not deterministic. */
@@ -81,7 +83,10 @@ public final class LoggedRestraints {
     Map<Long, Entry.Halt> unlogged = new LinkedHashMap<>(latched);
     HaltState state = HaltState.NONE;
     for (Map.Entry<Long, Entry> order : ordersOf(lane).entrySet()) {
-      state = state.with(order.getValue(), name, order.getKey());
+      state =
+          isArrivalOf(order.getValue(), name)
+              ? HaltState.NONE
+              : state.with(order.getValue(), name, order.getKey());
       if (order.getValue() instanceof Entry.Halt logged) {
         unlogged.remove(logged.id());
       }
@@ -101,8 +106,14 @@ public final class LoggedRestraints {
       if (entry instanceof Entry.ReduceOnly order && order.covers(name)) {
         on = order.on();
       }
+      on &= !isArrivalOf(entry, name);
     }
     return on;
+  }
+
+  /** All that binds a strategy is logged again behind its arrival. It may have been here before. */
+  private static boolean isArrivalOf(Entry entry, String name) {
+    return entry instanceof LaneChange.Arrive arrive && arrive.successor().name().equals(name);
   }
 
   private Map<Long, Entry> ordersOf(int lane) {

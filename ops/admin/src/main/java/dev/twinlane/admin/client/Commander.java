@@ -107,7 +107,7 @@ public record Commander(Operator operator, Duration timeout) {
     progress.requireWhole();
   }
 
-  private void send(int lane, List<Entry> entries, long seen, boolean trial) throws IOException {
+  void send(int lane, List<Entry> entries, long seen, boolean trial) throws IOException {
     for (List<Entry> part : inCommands(entries, entry -> entry)) {
       long id = UUID.randomUUID().getLeastSignificantBits();
       List<byte[]> encoded = part.stream().map(Entry.CODEC::toBytes).toList();

@@ -79,7 +79,9 @@ public record Survey(
     }
     List<StrategyStatus> all = new ArrayList<>(view.strategies());
     for (int i = 0; i < Math.min(all.size(), leader.strategies().size()); i++) {
-      all.set(i, all.get(i).asHeardBy(leader.strategies().get(i)));
+      if (all.get(i).strategy() == leader.strategies().get(i).strategy()) {
+        all.set(i, all.get(i).asHeardBy(leader.strategies().get(i)));
+      }
     }
     return view.with(all);
   }

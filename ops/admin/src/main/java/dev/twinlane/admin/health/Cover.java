@@ -90,6 +90,9 @@ public record Cover(Topology topology, String node, Survey survey) {
     if (other != null && Names.isLogNode(node)) {
       RemainingWay.thinLink(other, survey).ifPresent(obstacles::add);
       RemainingWay.smallWitness(survey).ifPresent(obstacles::add);
+      if (planned) {
+        checkNewLanes(obstacles);
+      }
     }
     checkGateway(node, matters, obstacles);
     RunningReplicas running = new RunningReplicas(survey);
@@ -201,6 +204,17 @@ public record Cover(Topology topology, String node, Survey survey) {
       }
     }
     return obstacles;
+  }
+
+  /** Once restarted, a log node waits for every lane with its groups and its gateway's reports. */
+  private void checkNewLanes(List<String> obstacles) {
+    for (int lane = topology.logNodes().foundingLanes(); lane < topology.lanes(); lane++) {
+      if (!survey.hasLeader(lane)
+          && survey.atWitness(lane).map(MemberStatus::term).orElse(0L) == 0) {
+        obstacles.add(
+            "lane " + lane + " has not begun: start its log nodes and restart the witness first");
+      }
+    }
   }
 
   /** Checks the gateway's members but for {@code spared}, if the node is one of them. */

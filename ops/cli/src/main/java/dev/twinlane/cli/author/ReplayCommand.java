@@ -55,6 +55,12 @@ public final class ReplayCommand implements Callable<Integer> {
   List<Path> snapshots = new ArrayList<>();
 
   @Option(
+      names = "--lane",
+      paramLabel = "LANE",
+      description = "For a strategy that has changed lanes: an earlier one (default: its last).")
+  @Nullable Integer onlyLane;
+
+  @Option(
       names = "--to",
       paramLabel = "POSITION",
       description = "The last position to apply (default: the last that is committed).")
@@ -110,7 +116,11 @@ public final class ReplayCommand implements Callable<Integer> {
     if (config == null) {
       throw new BadInputException("give --cluster DIR, or --log DIR for each directory of the log");
     }
+    if (onlyLane != null) {
+      Ranges.check("--lane", onlyLane, 0, config.topology().lanes() - 1);
+    }
     return IntStream.range(0, config.topology().lanes())
+        .filter(lane -> onlyLane == null || onlyLane == lane)
         .mapToObj(
             lane ->
                 new StrategyReplay.Lane(

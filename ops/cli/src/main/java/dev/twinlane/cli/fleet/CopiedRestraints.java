@@ -44,7 +44,10 @@ final class CopiedRestraints {
     Restraints restraints = saved.ledger().restraints;
     newestPolicy = Math.max(newestPolicy, saved.ledger().shares.policy());
     boolean faulted = SavedState.exists(saved) && !saved.fault().isEmpty();
-    if (restraints.awaitsResume() || faulted || deployment.retired() || logged.isStopped(name)) {
+    if (restraints.awaitsResume()
+        || faulted
+        || deployment.retired()
+        || logged.isStopped(deployment.strategy())) {
       paused.add(name);
     }
     if (logged.isDoubted(deployment.strategy())) {

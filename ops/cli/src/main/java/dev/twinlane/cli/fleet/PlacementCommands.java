@@ -4,9 +4,11 @@ import dev.twinlane.cli.DeskAction;
 import dev.twinlane.cli.DeskCommand;
 import dev.twinlane.desk.PlacementRoutes;
 import dev.twinlane.desk.client.ApiClients;
+import dev.twinlane.io.BadInputException;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -33,14 +35,18 @@ public final class PlacementCommands {
       name = "move",
       description = {
         "Moves a strategy to another worker while it trades, and waits until it is there.",
-        "Naming its present worker calls off a move."
+        "With --lane, moves it to another lane while the market is closed.",
+        "Naming its present worker or lane calls off a move."
       })
   public static final class Move extends DeskAction {
     @Parameters(index = "0", paramLabel = "STRATEGY", description = "The strategy's name.")
     String name = "";
 
-    @Parameters(index = "1", paramLabel = "WORKER", description = WORKER)
-    int worker;
+    @Parameters(index = "1", arity = "0..1", paramLabel = "WORKER", description = WORKER)
+    @Nullable Integer worker;
+
+    @Option(names = "--lane", paramLabel = "LANE", description = "A lane, in place of a worker.")
+    @Nullable Integer lane;
 
     public Move(PrintStream out) {
       super(out, PlacementRoutes.TIMEOUT_SECONDS);
@@ -48,6 +54,12 @@ public final class PlacementCommands {
 
     @Override
     protected int run(ApiClients api) throws IOException {
+      if (lane != null && worker == null) {
+        return act(
+            api, "/api/change-lane", new PlacementRoutes.ChangeLane(name, lane, timeoutSeconds));
+      } else if (lane != null || worker == null) {
+        throw new BadInputException("give either a WORKER or --lane");
+      }
       return act(
           api, "/api/move", new PlacementRoutes.Move(name, worker, List.of(), timeoutSeconds));
     }

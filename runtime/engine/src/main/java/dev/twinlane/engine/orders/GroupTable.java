@@ -7,6 +7,7 @@ import dev.twinlane.engine.ReplicaFields.Field;
 import dev.twinlane.wire.Order;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
@@ -71,6 +72,28 @@ public final class GroupTable implements Groups {
         if (leg.open() < Math.abs(leg.shares())) {
           mark(first(row), UNDER_WAY);
         }
+      }
+    }
+  }
+
+  /** Returns how many words it takes in the form of {@link #portableWord}, when it is full. */
+  public long portableWords() {
+    return (long) (rows.size() + rows.room()) * WIDTH;
+  }
+
+  /** Returns a word of its rows, with IDs that count from 1 and so name no order in any lane. */
+  public long portableWord(long index) {
+    int row = (int) (index / WIDTH);
+    int field = (int) (index % WIDTH);
+    return row >= rows.size() ? 0 : field == SortedRows.ID ? row + 1 : rows.get(row, field);
+  }
+
+  /** Fills an empty table from the {@link #portableWord}s of one that had no open order. */
+  public void takeOver(LongUnaryOperator words) {
+    for (long at = 0; rows.room() > 0 && words.applyAsLong(at) != 0; at += WIDTH) {
+      int row = rows.append(words.applyAsLong(at));
+      for (int field = CODES; field < WIDTH; field++) {
+        rows.set(row, field, words.applyAsLong(at + field));
       }
     }
   }

@@ -121,6 +121,15 @@ public final class MarketPrices {
     return true;
   }
 
+  /**
+   * Takes a last price that was noted elsewhere. It marks positions, and no order is judged by it.
+   */
+  public void takeOver(int symbol, long lastPrice, long pricedNs) {
+    rows[symbol * WIDTH + LAST] = -lastPrice;
+    rows[symbol * WIDTH + PRICED_NS] = pricedNs;
+    markChanged(symbol);
+  }
+
   /** Forgets all but the last prices. */
   public void forgetQuotes() {
     for (int row = 0; row < rows.length; row += WIDTH) {

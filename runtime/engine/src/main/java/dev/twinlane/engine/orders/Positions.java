@@ -89,6 +89,13 @@ public final class Positions {
     }
   }
 
+  /** Replaces a symbol's books with ones that were kept elsewhere, between two days. */
+  public void takeOver(int symbol, Holding books, long dayPnl, long lastPrice) {
+    save(symbol, basis.of(books.quantity(), books.cost(), books.realizedPnl()));
+    beginDay(symbol, lastPrice);
+    leaveOutOfToday(symbol, -dayPnl);
+  }
+
   /** Makes the whole position the one with which the day began. */
   public void foldFills(int symbol, long markPrice) {
     saveToday(symbol, basis.of(0, 0, realized(symbol)));

@@ -49,6 +49,14 @@ public final class SignalTally {
     runs.set(run, RUN_END, number);
   }
 
+  /** Goes on from another tally's counts. Which signals that one missed is forgotten. */
+  public void takeOver(long heard, long missed) {
+    counts.set(HEARD, heard);
+    counts.set(MISSED, missed);
+    counts.set(LAST_NUMBER, heard + missed);
+    counts.set(FORGOTTEN_THROUGH, missed == 0 ? 0 : heard + missed);
+  }
+
   public long heard() {
     return counts.get(HEARD);
   }

@@ -12,8 +12,10 @@ import dev.twinlane.io.Site;
 import dev.twinlane.io.Tag;
 import dev.twinlane.log.MemberStatus;
 import dev.twinlane.state.snapshot.Snapshots;
+import dev.twinlane.wire.Crossing;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.RiskGroup;
 import dev.twinlane.wire.SignalBatch;
 import dev.twinlane.wire.SignalEntry;
@@ -534,6 +536,42 @@ public sealed interface AdminMessage {
 
   @Tag(96)
   record Version(int version) implements AdminMessage {}
+
+  /** Asks a log node for a strategy's {@link Passage}. */
+  @Tag(99)
+  record GetPassage(int strategy) implements AdminMessage {}
+
+  /** What a change of lanes goes by. {@code saved} says that each site has a trusted snapshot. */
+  @Tag(100)
+  record Passage(
+      Description description,
+      int worker,
+      Crossing crossing,
+      LaneChange.Baggage baggage,
+      boolean saved)
+      implements AdminMessage {}
+
+  /** Asks a worker for a {@link LuggagePiece} of the replica that was frozen at a position. */
+  @Tag(101)
+  record GetLuggage(int strategy, long frozenAt, int piece) implements AdminMessage {
+    /** Small enough to copy and encrypt without holding up the worker's other strategies. */
+    public static final int PIECE_BYTES = 128 << 10;
+
+    public GetLuggage {
+      if (piece < 0) {
+        throw new BadInputException("pieces count from 0");
+      }
+    }
+
+    public long offset() {
+      return (long) piece * PIECE_BYTES;
+    }
+  }
+
+  /** See {@link dev.twinlane.engine.Luggage}. {@code bytes} counts all pieces. */
+  @Tag(102)
+  record LuggagePiece(byte[] content, long bytes, long day, String obstacle)
+      implements AdminMessage {}
 
   /** Asks a log node for its lane's {@link StandingOrders}. */
   @Tag(97)

@@ -56,6 +56,8 @@ record EmissionReport(LaneState state, WorkerHealth seats, long nowNs) {
     String suspension = state.suspension(hosted);
     if (!suspension.isEmpty()) {
       return suspension;
+    } else if (hosted.isBetweenLanes()) {
+      return "it " + hosted.describeCrossing();
     }
     Site site = right.holder() == 0 ? hosted.deployment.home() : right.site();
     WorkerHealth.Seat seat = seats.at(site, hosted.worker());

@@ -63,6 +63,7 @@ final class LaneReport {
             shortestAgeNs(all),
             from == 0 ? new EmissionReport(state, seats, nowNs).paths() : List.of(),
             all.subList(from, to).stream()
+                .filter(StrategyRecord::isListed)
                 .map(h -> strategy(h, state, traffic, present, flowAtNs, nowNs))
                 .toList(),
             state.stakes.groupStops());
@@ -112,7 +113,7 @@ final class LaneReport {
             : new Emission(-1, "the log node is catching up", flowing, "", false, false);
     return new AdminMessage.StrategyStatus(
         deployment.strategy(),
-        deployment.name(),
+        hosted.listedName(),
         hosted.version(),
         deployment.home(),
         hosted.worker(),

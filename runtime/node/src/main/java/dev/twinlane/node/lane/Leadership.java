@@ -10,6 +10,7 @@ import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.LimitEntry;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Settings;
@@ -181,8 +182,15 @@ final class Leadership {
         others.add(entry);
       }
     }
-    sequencer.deploy(deploys, halts.haltOfAll());
-    others.forEach(sequencer::command);
+    if (others.stream().anyMatch(LaneChange.Arrive.class::isInstance)) {
+      sequencer.deploy(deploys, halts.haltOfAll(), others);
+    } else {
+      sequencer.deploy(deploys, halts.haltOfAll());
+      others.forEach(sequencer::command);
+    }
+    if (others.stream().anyMatch(LaneChange.class::isInstance)) {
+      signals.onLaneChange();
+    }
     answerAt(appender.lastPosition() + (entries.isEmpty() ? 1 : 0), link, AdminMessage.Answer.DONE);
   }
 

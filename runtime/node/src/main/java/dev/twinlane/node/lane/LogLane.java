@@ -128,7 +128,7 @@ public final class LogLane implements Agent {
     network.listen(Control.SERVICE, workers, controls);
     network.listen(Streaming.SERVICE, workers, streams);
 
-    network.listen(JarClient.SERVICE, workers.or(peer::equals), files.jars());
+    network.listen(JarClient.SERVICE, workers.or(peer::equals).or(Names::mayOperate), files.jars());
     network.listen(
         DataMessage.SERVICE, workers.or(peer::equals).or(Names::mayOperate), files.data());
     AdminService.listen(environment, this::onRequest);
@@ -294,6 +294,8 @@ public final class LogLane implements Agent {
           hosted == null
               ? new AdminMessage.Answer("it knows no such strategy", true)
               : hosted.describe());
+    } else if (request instanceof AdminMessage.GetPassage get) {
+      AdminMessage.CODEC.send(link, passage(get.strategy()));
     } else if (request instanceof AdminMessage.GetStandingOrders) {
       AdminMessage.CODEC.send(link, state.standingOrders());
     } else if (request instanceof AdminMessage.GetVersion) {
@@ -334,6 +336,19 @@ public final class LogLane implements Agent {
     } else {
       onCommand(link, command);
     }
+  }
+
+  /**
+   * Only a leader answers, since a node that has just restarted may lack steps that were confirmed.
+   */
+  private AdminMessage passage(int strategy) {
+    StrategyRecord hosted = state.find(strategy);
+    if (leadership == null) {
+      return new AdminMessage.Answer("lane " + lane + " is not led from " + site.label(), true);
+    }
+    return hosted == null
+        ? new AdminMessage.Answer("no such strategy in lane " + lane, false)
+        : state.passage(hosted);
   }
 
   private void onPublish(Link link, AdminMessage.Publish publish) {

@@ -118,6 +118,11 @@ final class Sequencer {
    * could keep it and lose them.
    */
   void deploy(List<Entry.Deploy> deploys, Optional<Entry.Halt> haltOfAll) {
+    deploy(deploys, haltOfAll, List.of());
+  }
+
+  /** Likewise, with further entries that must share the batch of each. */
+  void deploy(List<Entry.Deploy> deploys, Optional<Entry.Halt> haltOfAll, List<Entry> behind) {
     for (int i = 0; i < deploys.size(); i++) {
       Deployment deployment = deploys.get(i).deployment();
       appender.addLeavingOpen(deploys.get(i));
@@ -128,6 +133,7 @@ final class Sequencer {
             new Entry.LateStart(deployment.strategy(), logTimeNs() + WAIT_FOR_PRICES_NS));
       }
       binder.behind(deploys.get(i)).ifPresent(appender::addLeavingOpen);
+      behind.forEach(appender::addLeavingOpen);
       haltOfAll.ifPresent(halt -> appender.addLeavingOpen(halt.repeatedFor(deployment.name())));
       reduceAll.ifPresent(order -> appender.addLeavingOpen(order.repeatedFor(deployment.name())));
       if (appender.full() || i == deploys.size() - 1) {

@@ -33,6 +33,8 @@ final class SignalAppender {
   /** The state's sources, with what this term has added. A takeover does not wait for the copy. */
   private @Nullable SignalSources appended;
 
+  private long heldThrough;
+
   SignalAppender(LaneState state, Appender appender) {
     this.state = state;
     this.appender = appender;
@@ -47,6 +49,9 @@ final class SignalAppender {
     if (!appender.isOpen() || appender.roomForTicks() <= 0) {
       AdminMessage.CODEC.send(link, new AdminMessage.Answer("the log has no room now", true));
       return;
+    } else if (state.position < heldThrough) {
+      AdminMessage.CODEC.send(link, new AdminMessage.Answer("a strategy is changing lanes", true));
+      return;
     }
     long next = appender.lastPosition() + 1;
     AdminMessage answer;
@@ -56,6 +61,12 @@ final class SignalAppender {
       answer = new AdminMessage.Answer(String.valueOf(refused.getMessage()), false);
     }
     waiting.add(new Waiting(Math.max(next, appender.lastPosition()), link, answer));
+  }
+
+  /** Takes no signals until the state has all that was appended, and then goes by that. */
+  void onLaneChange() {
+    heldThrough = appender.lastPosition();
+    appended = null;
   }
 
   void poll() {
@@ -133,6 +144,8 @@ final class SignalAppender {
           "signals need the cluster's new version; run cluster finalize first");
     } else if (hosted == null) {
       throw new BadInputException("no such strategy in this lane");
+    } else if (hosted.isBetweenLanes()) {
+      throw new BadInputException(hosted.deployment.name() + " " + hosted.describeCrossing());
     } else if (hosted.current().retired()) {
       throw new BadInputException(hosted.deployment.name() + " is retired, and takes no signals");
     }

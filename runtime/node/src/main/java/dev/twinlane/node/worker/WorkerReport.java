@@ -1,5 +1,6 @@
 package dev.twinlane.node.worker;
 
+import dev.twinlane.engine.Luggage;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.link.Control;
@@ -58,6 +59,29 @@ final class WorkerReport {
       }
     }
     report.finish();
+  }
+
+  /** Only state on which the twins have agreed since it was frozen may go to another lane. */
+  static void luggage(
+      @Nullable ReplicaSlot slot, AdminMessage.GetLuggage get, Consumer<AdminMessage> done) {
+    if (slot == null || !slot.mayAnswer()) {
+      done.accept(NO_REPLICA);
+    } else if (slot.vouchedThrough < get.frozenAt() || slot.standing.suspended()) {
+      done.accept(new AdminMessage.Answer("its replicas have yet to agree", true));
+    } else if (slot.busy()) {
+      slot.whenStill(() -> luggage(slot, get, done));
+    } else {
+      done.accept(slot.read(replica -> piece(new Luggage(replica), get)).orElse(NO_REPLICA));
+    }
+  }
+
+  private static AdminMessage piece(Luggage luggage, AdminMessage.GetLuggage get) {
+    if (luggage.frozenAt() != get.frozenAt()) {
+      return new AdminMessage.Answer("its move was called off", false);
+    }
+    byte[] content = luggage.piece(get.offset(), AdminMessage.GetLuggage.PIECE_BYTES);
+    return new AdminMessage.LuggagePiece(
+        content, luggage.bytes(), luggage.day(), luggage.obstacle());
   }
 
   private void addLate(ReplicaSlot slot) {

@@ -1,11 +1,13 @@
 package dev.twinlane.sim.check;
 
 import dev.twinlane.engine.Replica;
+import dev.twinlane.engine.SavedState;
 import dev.twinlane.sim.Events;
 import dev.twinlane.sim.Plan;
 import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
 import java.util.HashMap;
@@ -43,6 +45,17 @@ public final class ChangeCheck {
 
   public long count(int strategy) {
     return at(strategy, Long.MAX_VALUE).count;
+  }
+
+  /** A successor is as the plan says, but for the luggage that it starts from. */
+  void logged(LaneChange.Arrive arrive) {
+    Deployment first = arrive.successor();
+    if (!first
+        .with(draft -> draft.data.remove(SavedState.DATA_SET))
+        .isSameAs(latest(first.strategy()))) {
+      throw Events.violation(first.name(), "has other settings in lane", first.lane());
+    }
+    histories.put(first.strategy(), new TreeMap<>(Map.of(0L, new Terms(0, first, false))));
   }
 
   void logged(long position, Entry.Change change) {

@@ -10,6 +10,7 @@ import dev.twinlane.sim.Plan;
 import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Records;
 import dev.twinlane.wire.Report;
@@ -261,6 +262,8 @@ public final class LogFacts {
     groups.logged(position, entry);
     if (entry instanceof ChangeEntry.Outcome outcome) {
       changes.logged(outcome);
+    } else if (entry instanceof LaneChange.Arrive arrive) {
+      changes.logged(arrive);
     } else if (entry instanceof Entry.Change change) {
       changes.logged(position, change);
       events.reach(Events.Moment.CHANGE, endpoint);

@@ -19,6 +19,7 @@ import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.EntryKinds;
 import dev.twinlane.wire.Finalize;
 import dev.twinlane.wire.Handling;
+import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.LimitEntry;
 import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Ticks;
@@ -91,7 +92,17 @@ public final class Commands {
           entry.getClass().getSimpleName() + " is not a command");
       String newer = state.decisions.objection(entry, command.seen()).orElse("");
       require(newer.isEmpty(), newer + AdminMessage.Command.LOOK_AGAIN);
-      if (entry instanceof Entry.Claim claim) {
+      LaneChanges.refuseIfBetweenLanes(entry, state);
+      if (entry instanceof LaneChange step) {
+        require(command.entries().size() == 1, "a change of lanes is a command by itself");
+        require(bytes.length <= Appender.MAX_BODY_BYTES / 2, "it is too large to change lanes");
+        checkOperator(step.operator());
+        if (step instanceof LaneChange.Arrive arrive
+            && !deployed.containsKey(arrive.successor().strategy())) {
+          checkNew(arrive.successor(), state, room);
+        }
+        return new ArrayList<>(LaneChanges.check(step, state));
+      } else if (entry instanceof Entry.Claim claim) {
         require(
             claim.supersedes() != (lane == Entry.Claim.LANE),
             "names are claimed in lane " + Entry.Claim.LANE);
@@ -111,11 +122,8 @@ public final class Commands {
           continue;
         }
         names.take(deployment);
-        room.add(deployment);
-        check(deployment);
         checkOperator(deploy.operator());
-        checkWorker(deployment.worker(), 1);
-        checkOpen(deployment.worker(), state);
+        checkNew(deployment, state, room);
       } else if (entry instanceof Entry.Change change) {
         require(changed.add(change.deployment().strategy()), "a command changes a strategy once");
         if (!isNew(change, state, room)) {
@@ -172,6 +180,13 @@ public final class Commands {
       entries.add(entry);
     }
     return entries;
+  }
+
+  private void checkNew(Deployment deployment, LaneState state, LaneRoom room) {
+    room.add(deployment);
+    check(deployment);
+    checkWorker(deployment.worker(), 1);
+    checkOpen(deployment.worker(), state);
   }
 
   /** Returns false for a repeat of the last change. */
@@ -295,7 +310,7 @@ public final class Commands {
         "there is no worker " + worker + ": each site has " + workers);
   }
 
-  private static void require(boolean condition, String refusal) {
+  static void require(boolean condition, String refusal) {
     if (!condition) {
       throw new BadInputException(refusal);
     }

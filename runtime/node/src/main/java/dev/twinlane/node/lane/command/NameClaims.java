@@ -5,6 +5,7 @@ import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.OrderIds;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -32,7 +33,7 @@ public final class NameClaims {
    * already.
    */
   public Optional<Entry.Claim> grant(Entry.Claim wish) {
-    Deployment.checkName(wish.name());
+    Deployment.checkName(LaneChange.nameIn(wish.name()));
     Entry.Claim earlier = claims.get(wish.name());
     if (earlier != null && earlier.lane() == wish.lane()) {
       return Optional.empty();
@@ -54,7 +55,7 @@ public final class NameClaims {
    * refused; if it comes later, {@link #take} refuses it.
    */
   public Optional<Entry.Claim> copy(Entry.Claim claim) {
-    Deployment.checkName(claim.name());
+    Deployment.checkName(LaneChange.nameIn(claim.name()));
     Entry.Claim known = claims.get(claim.name());
     if (known != null && known.strategy() == claim.strategy()) {
       return Optional.empty();

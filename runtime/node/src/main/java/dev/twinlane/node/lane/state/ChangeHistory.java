@@ -55,13 +55,18 @@ public record ChangeHistory(
   }
 
   static ChangeHistory none(long deployedAt, String operator) {
+    return none(deployedAt, operator, Optional.empty());
+  }
+
+  static ChangeHistory none(
+      long deployedAt, String operator, Optional<Deployment.Code> formerCode) {
     return new ChangeHistory(
         List.of(),
         deployedAt,
         operator,
         false,
         List.of(),
-        Optional.empty(),
+        formerCode,
         false,
         Optional.empty(),
         Optional.empty(),

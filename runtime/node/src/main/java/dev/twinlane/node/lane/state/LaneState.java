@@ -8,10 +8,12 @@ import dev.twinlane.io.Versions;
 import dev.twinlane.log.Batch;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.wire.ChangeEntry;
+import dev.twinlane.wire.Crossing;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.EntryKinds;
 import dev.twinlane.wire.FeedSilence;
 import dev.twinlane.wire.Input;
+import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.LimitEntry;
 import dev.twinlane.wire.PeakLoad;
 import dev.twinlane.wire.Records;
@@ -38,6 +40,8 @@ import org.jspecify.annotations.Nullable;
 public final class LaneState {
   /** The former release cannot read a summary that has the count. */
   private static final int FILLS_COUNTED_SINCE = 3;
+
+  private static final int MOST_SOURCES_CARRIED = 500;
 
   private static final Codec<Summary> CODEC = Codec.of(Summary.class);
 
@@ -334,6 +338,9 @@ public final class LaneState {
       return;
     }
 
+    if (hosted.crossing.isFrozen() && fromExchange && report.type != Report.Type.FENCED) {
+      onReportAfterLeaving(hosted);
+    }
     if (report.type == Report.Type.FILL && version() >= FILLS_COUNTED_SINCE) {
       hosted.fills++;
     } else if (fromExchange && report.type.isOutcome()) {
@@ -356,6 +363,19 @@ public final class LaneState {
         }
       }
       listener.onCancelled(hosted, report.order.id);
+    }
+  }
+
+  private void onReportAfterLeaving(StrategyRecord hosted) {
+    hosted.crossing = hosted.crossing.withReport();
+    if (hosted.crossing.hasLeft()) {
+      listener.onAlarm(
+          About.numbered(hosted.strategy()),
+          "the venue reports on an order from before "
+              + hosted.deployment.name()
+              + " changed lanes. It is booked to "
+              + hosted.listedName()
+              + "; check both with twinlane positions");
     }
   }
 
@@ -467,6 +487,8 @@ public final class LaneState {
       change(news.strategy(), hosted -> hosted.mishaps = hosted.mishaps.withLoneStateCopied());
     } else if (entry instanceof PeakLoad peak) {
       change(peak.strategy(), hosted -> hosted.note(peak));
+    } else if (entry instanceof LaneChange step) {
+      cross(step);
     } else if (entry instanceof Entry.Abandon order) {
       change(order.strategy(), hosted -> hosted.agreement = hosted.agreement.abandoned());
     } else if (entry instanceof Entry.Move move) {
@@ -513,6 +535,45 @@ public final class LaneState {
     } else {
       throw EntryKinds.unhandled(entry, LaneState.class);
     }
+  }
+
+  private void cross(LaneChange step) {
+    if (step instanceof LaneChange.Leave leave) {
+      change(
+          leave.strategy(),
+          hosted ->
+              hosted.crossing =
+                  leave.lane() == hosted.deployment.lane()
+                      ? hosted.crossing.calledOff()
+                      : hosted.crossing.leaving(leave.lane(), position));
+    } else if (step instanceof LaneChange.Left left) {
+      change(left.strategy(), hosted -> hosted.crossing = hosted.crossing.left(left.successor()));
+    } else if (step instanceof LaneChange.Arrive arrive) {
+      int number = arrive.successor().strategy();
+      arrive.baggage().signals().forEach(batch -> signals.apply(batch.forStrategy(number)));
+      change(
+          number,
+          hosted -> {
+            hosted.crossing = Crossing.ARRIVED;
+            hosted.changes =
+                ChangeHistory.none(
+                    hosted.deployedAt, arrive.operator(), arrive.baggage().formerCode());
+          });
+    }
+  }
+
+  public AdminMessage.Passage passage(StrategyRecord hosted) {
+    var baggage =
+        new LaneChange.Baggage(
+            hosted.hold.halt(),
+            hosted.changes.paused(),
+            hosted.reduceOnly,
+            hosted.changes.formerCode(),
+            signals.latestOf(hosted.strategy(), MOST_SOURCES_CARRIED));
+    boolean saved =
+        Stream.of(SITES).allMatch(site -> site == gone || hosted.held(site).trusted() > 0);
+    return new AdminMessage.Passage(
+        hosted.describe(), hosted.worker(), hosted.crossing, baggage, saved);
   }
 
   private void keepJars(Entry.Change order) {

@@ -1,11 +1,13 @@
 package dev.twinlane.node.lane.state;
 
 import dev.twinlane.wire.SignalEntry.Published;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** What a lane remembers of signals: the last batch of each source, and of each strategy. */
 public final class SignalSources {
@@ -33,6 +35,18 @@ public final class SignalSources {
   public long count(int strategy) {
     Published last = byStrategy.get(strategy);
     return last == null ? 0 : last.through();
+  }
+
+  /** Returns the last batch of each of a strategy's latest sources, the oldest first. */
+  List<Published> latestOf(int strategy, int most) {
+    Comparator<Published> inOrder = Comparator.comparingLong(Published::through);
+    return Stream.concat(save().ofSources.stream(), byStrategy.values().stream())
+        .filter(batch -> batch.strategy() == strategy)
+        .distinct()
+        .sorted(inOrder.reversed())
+        .limit(most)
+        .sorted(inOrder)
+        .toList();
   }
 
   public List<Published> lastOfEachStrategy() {

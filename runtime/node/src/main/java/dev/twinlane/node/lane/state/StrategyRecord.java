@@ -7,8 +7,10 @@ import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.Mishaps;
 import dev.twinlane.node.link.Control;
 import dev.twinlane.wire.ChangeEntry;
+import dev.twinlane.wire.Crossing;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.PeakLoad;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +30,7 @@ public final class StrategyRecord {
   public HaltState hold = HaltState.NONE;
   public Agreement agreement = Agreement.NONE;
   public Mishaps mishaps = Mishaps.NONE;
+  public Crossing crossing = Crossing.NONE;
   public boolean reduceOnly;
 
   /** How many fills were logged under version 3 or later. */
@@ -73,7 +76,8 @@ public final class StrategyRecord {
       @Since(2) boolean reduceOnly,
       @Since(4) Optional<Alone> adoption,
       @Since(4) Optional<PeakLoad> peak,
-      @Since(4) long fills) {}
+      @Since(4) long fills,
+      @Since(4) Crossing crossing) {}
 
   StrategyRecord(Entry.Deploy deploy, long deployedAt) {
     deployment = deploy.deployment();
@@ -96,6 +100,7 @@ public final class StrategyRecord {
     adoption = saved.adoption();
     peak = saved.peak();
     fills = saved.fills();
+    crossing = saved.crossing();
 
     replaced.addAll(saved.replaced());
     reduceOnly = saved.reduceOnly();
@@ -117,7 +122,8 @@ public final class StrategyRecord {
         reduceOnly,
         adoption,
         peak,
-        fills);
+        fills,
+        crossing);
   }
 
   /** Returns the deployment in force, or that of a change that is pending. */
@@ -181,6 +187,30 @@ public final class StrategyRecord {
       return "retired";
     }
     return hold.stands() ? "halted" : changes.paused() ? "paused" : "";
+  }
+
+  /** Returns its name for operators, which it has to give up to a successor. */
+  public String listedName() {
+    return crossing.hasLeft() ? LaneChange.alias(deployment) : deployment.name();
+  }
+
+  /** Returns false once it has gone to another lane, and left nothing for an operator to see to. */
+  public boolean isListed() {
+    return !crossing.hasLeft()
+        || !current().retired()
+        || crossing.reportedSince()
+        || mishaps.unacknowledged() > 0;
+  }
+
+  /** Returns whether a change of lanes is begun and not finished. */
+  public boolean isBetweenLanes() {
+    return crossing.isFrozen() && !current().retired();
+  }
+
+  /** Says, after a subject, what keeps it {@linkplain #isBetweenLanes between lanes}. */
+  public String describeCrossing() {
+    return "is on its way to lane %2$d; finish that with twinlane move %1$s --lane %2$d"
+        .formatted(deployment.name(), crossing.lane());
   }
 
   public int strategy() {
@@ -298,6 +328,7 @@ public final class StrategyRecord {
   /** Returns the position from which a site's workers are to hold a snapshot, or 0. */
   public long snapshotFrom(Site site, long logStart) {
     long wanted = trustedAlone(site) ? alone.orElseThrow().position : 0;
+    wanted = crossing.arrived() ? Math.max(wanted, deployedAt + 1) : wanted;
     wanted = isAdopting(site) ? Math.max(wanted, adoptedAt()) : wanted;
     return Math.max(
         Math.max(wanted, hosting.since()), restorableFrom(site) < logStart ? logStart : 0);

@@ -1,0 +1,208 @@
+package dev.twinlane.admin.client;
+
+import dev.twinlane.engine.SavedState;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.AdminMessage.GetLuggage;
+import dev.twinlane.node.admin.AdminMessage.LuggagePiece;
+import dev.twinlane.node.admin.AdminMessage.Passage;
+import dev.twinlane.wire.Crossing;
+import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.LaneChange;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Takes one strategy through the steps of a {@link LaneChange}. It keeps nothing of its own: the
+ * two logs say how far the move has come, so any run finishes what another has begun.
+ */
+public final class LaneMove {
+  /**
+   * What it needs of a cluster. Each call insists until it is done. It throws {@link IOException}
+   * when time is up, and {@link BadInputException} for a refusal.
+   */
+  public interface Cluster {
+    /** Asks a log node that has all that was committed before. */
+    <T extends AdminMessage> T askLane(int lane, AdminMessage request, Class<T> answer)
+        throws IOException;
+
+    /** Asks the worker of either site that a deployment names. */
+    <T extends AdminMessage> T askWorker(Deployment at, AdminMessage request, Class<T> answer)
+        throws IOException;
+
+    /** Has an entry logged, or with {@code trial} only checked. */
+    void command(int lane, Entry entry, boolean trial) throws IOException;
+
+    /** Returns it with a number and a series of order IDs that no other has. */
+    Deployment renumber(Deployment deployment, String claimedAs) throws IOException;
+
+    /** Stores a jar and its data sets in another lane. */
+    void copy(Deployment.Code code, int from, int to) throws IOException;
+
+    void store(DataFile data, int lane) throws IOException;
+
+    /** Lets a moment pass. */
+    void await(String what) throws IOException;
+  }
+
+  private final Cluster cluster;
+  private final int strategy;
+  private final int from;
+  private final int to;
+  private final String user;
+
+  /** With {@code to} equal to {@code from}, it calls off a move that has not come too far. */
+  public LaneMove(Cluster cluster, int strategy, int from, int to, String user) {
+    this.cluster = cluster;
+    this.strategy = strategy;
+    this.from = from;
+    this.to = to;
+    this.user = user;
+  }
+
+  public void run() throws IOException {
+    if (from == to) {
+      leaveFor(from);
+      return;
+    }
+    Passage old = passage(from, strategy);
+    Deployment present = deploymentOf(old);
+    Deployment successor = cluster.renumber(present.withLane(to), LaneChange.alias(present));
+    leaveFor(to);
+    old = passage(from, strategy);
+    if (!old.crossing().hasLeft()) {
+      arrive(depart(old, successor));
+    } else if (!hasArrived(old.crossing())) {
+      arrive(ship(old, successor.withNumber(old.crossing().successor())));
+    }
+    settle(passage(from, strategy));
+    cluster.command(from, new LaneChange.Vacate(strategy, user), false);
+  }
+
+  /** Does all that can be refused while the strategy can still stay, and then gives that up. */
+  private Deployment depart(Passage old, Deployment bare) throws IOException {
+    try {
+      Deployment successor = ship(old, bare);
+      cluster.command(to, new LaneChange.Arrive(successor, strategy, old.baggage(), user), true);
+      var start =
+          new AdminMessage.Prepare(
+              successor, Optional.empty(), AdminMessage.Prepare.Scrutiny.RESTORE);
+      cluster.askWorker(successor, start, AdminMessage.Answer.class);
+      cluster.command(
+          from,
+          new LaneChange.Left(strategy, old.crossing().leaveAt(), successor.strategy(), user),
+          false);
+      return successor;
+    } catch (BadInputException refused) {
+      leaveFor(from);
+      throw new BadInputException(
+          bare.name() + " stays in lane " + from + ": " + refused.getMessage());
+    }
+  }
+
+  /**
+   * Stores all its files in the new lane, and returns the deployment that starts from its luggage.
+   */
+  private Deployment ship(Passage old, Deployment bare) throws IOException {
+    Path file = Files.createTempFile("twinlane-move", ".state");
+    try {
+      fetchLuggage(old, file);
+      DataFile luggage = DataFile.of(file);
+      cluster.store(luggage, to);
+      for (Deployment.Code code :
+          Stream.concat(Stream.of(bare.code()), old.baggage().formerCode().stream()).toList()) {
+        cluster.copy(code, from, to);
+      }
+      return bare.with(draft -> draft.data.put(SavedState.DATA_SET, luggage.hash()));
+    } finally {
+      Files.delete(file);
+    }
+  }
+
+  private void fetchLuggage(Passage old, Path file) throws IOException {
+    LuggagePiece first = piece(old, 0);
+    if (!first.obstacle().isEmpty() && !old.crossing().hasLeft()) {
+      throw new BadInputException(first.obstacle());
+    }
+    try (RandomAccessFile out = new RandomAccessFile(file.toFile(), "rw")) {
+      for (int number = 0; (long) number * GetLuggage.PIECE_BYTES < first.bytes(); number++) {
+        LuggagePiece piece = number == 0 ? first : piece(old, number);
+        if (piece.day() != first.day()) {
+          throw new IOException("the market opened meanwhile");
+        }
+        out.seek((long) number * GetLuggage.PIECE_BYTES);
+        out.write(piece.content());
+      }
+    }
+  }
+
+  private LuggagePiece piece(Passage old, int number) throws IOException {
+    return cluster.askWorker(
+        deploymentOf(old),
+        new GetLuggage(strategy, old.crossing().leaveAt(), number),
+        LuggagePiece.class);
+  }
+
+  private boolean hasArrived(Crossing crossing) throws IOException {
+    try {
+      return passage(to, crossing.successor()).crossing().arrived();
+    } catch (BadInputException unknown) {
+      return false;
+    }
+  }
+
+  private void arrive(Deployment successor) throws IOException {
+    cluster.command(
+        to,
+        new LaneChange.Arrive(successor, strategy, passage(from, strategy).baggage(), user),
+        false);
+  }
+
+  /** Waits until the successor needs neither its luggage nor the old replicas. */
+  private void settle(Passage old) throws IOException {
+    String name = old.description().deployment().name();
+    // One may have been given just before the new lane knew the name.
+    for (Entry.Halt halt : old.baggage().halts()) {
+      var latch = new AdminMessage.Latch(halt.repeatedFor(name), true);
+      while (cluster.askLane(to, latch, AdminMessage.Latched.class).stage()
+          == AdminMessage.HaltStage.LATCHED) {
+        cluster.await("the halt of " + name + " to be logged in lane " + to);
+      }
+    }
+    Passage now = passage(to, old.crossing().successor());
+    while (!now.saved() || now.description().pending() || hasLuggage(now)) {
+      if (now.saved() && !now.description().pending()) {
+        Deployment detached =
+            now.description().deployment().with(draft -> draft.data.remove(SavedState.DATA_SET));
+        cluster.command(
+            to,
+            new Entry.Change(
+                Entry.Change.Action.REVISE, detached, now.description().changes() + 1, user),
+            false);
+      }
+      cluster.await("both replicas of " + name + " to run in lane " + to);
+      now = passage(to, old.crossing().successor());
+    }
+  }
+
+  private static boolean hasLuggage(Passage passage) {
+    return passage.description().deployment().data().containsKey(SavedState.DATA_SET);
+  }
+
+  private void leaveFor(int lane) throws IOException {
+    cluster.command(from, new LaneChange.Leave(strategy, lane, user), false);
+  }
+
+  private Passage passage(int lane, int number) throws IOException {
+    return cluster.askLane(lane, new AdminMessage.GetPassage(number), Passage.class);
+  }
+
+  private static Deployment deploymentOf(Passage passage) {
+    return passage.description().deployment().withWorker(passage.worker());
+  }
+}

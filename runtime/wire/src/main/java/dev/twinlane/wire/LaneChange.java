@@ -1,0 +1,66 @@
+package dev.twinlane.wire;
+
+import static dev.twinlane.wire.Handling.Origin.OPERATOR;
+import static dev.twinlane.wire.Handling.Replicas.NONE;
+import static dev.twinlane.wire.Handling.Replicas.ONE;
+
+import dev.twinlane.io.Tag;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The steps by which a strategy goes to another lane, in their order. Order IDs and epochs are
+ * positions of one log, so it goes on there as a <em>successor</em>: a deployment with the same
+ * name, a new number and a new series, which starts from its state and books.
+ */
+public sealed interface LaneChange extends Entry {
+  /** The cluster version that brought these entries. */
+  int SINCE = 3;
+
+  String operator();
+
+  /** Returns the name for a strategy that has left, which no deployment can have. */
+  static String alias(Deployment deployment) {
+    return deployment.name() + "~" + deployment.strategy();
+  }
+
+  /** Returns the strategy's own name, given that or an {@link #alias}. */
+  static String nameIn(String listed) {
+    return listed.replaceFirst("~[0-9]{1,6}$", "");
+  }
+
+  /** Its code gets no more events, so its state can be copied. Naming its own lane ends that. */
+  @Tag(95)
+  @Handling(from = OPERATOR, replicas = ONE, laneState = true, audited = true)
+  record Leave(int strategy, int lane, String operator) implements LaneChange, Addressed {}
+
+  /** It will never run here again. {@code leaveAt} is the position of the {@link Leave}. */
+  @Tag(96)
+  @Handling(from = OPERATOR, replicas = ONE, laneState = true, audited = true)
+  record Left(int strategy, long leaveAt, int successor, String operator)
+      implements LaneChange, Addressed {}
+
+  /** In the new lane. The leader logs the deployment and its restraints in one batch with this. */
+  @Tag(97)
+  @Handling(from = OPERATOR, replicas = NONE, laneState = true, audited = true)
+  record Arrive(Deployment successor, int predecessor, Baggage baggage, String operator)
+      implements LaneChange {}
+
+  /** Its successor runs. The leader logs its retirement behind this, which empties its books. */
+  @Tag(98)
+  @Handling(from = OPERATOR, replicas = NONE, laneState = false, audited = true)
+  record Vacate(int strategy, String operator) implements LaneChange, Addressed {}
+
+  /**
+   * What a lane keeps of a strategy, beside what its replicas do.
+   *
+   * @param formerCode what a rollback returns to
+   * @param signals the last batch of each source, the oldest first
+   */
+  record Baggage(
+      List<Entry.Halt> halts,
+      boolean paused,
+      boolean reduceOnly,
+      Optional<Deployment.Code> formerCode,
+      List<SignalEntry.Published> signals) {}
+}

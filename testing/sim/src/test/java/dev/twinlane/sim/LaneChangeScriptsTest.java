@@ -1,0 +1,206 @@
+package dev.twinlane.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.twinlane.admin.client.LaneMove;
+import dev.twinlane.admin.health.Health;
+import dev.twinlane.engine.Luggage;
+import dev.twinlane.engine.Replica;
+import dev.twinlane.engine.orders.Holding;
+import dev.twinlane.exchange.ExchangeControl;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.io.Names;
+import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.LaneChange;
+import dev.twinlane.wire.SignalBatch;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Strategy 0 goes from lane 0 to lane 1, where it has the number 4, and may come back as 5. */
+class LaneChangeScriptsTest {
+  private static final String NAME = "juggler-0";
+
+  @ParameterizedTest(name = "seed {0}, FIX {1}")
+  @CsvSource({"1, false", "2, false", "3, false", "4, true", "5, true"})
+  void moveThatIsCutOffAgainAndAgainAmongFaultsLosesNothing(long seed, boolean fix) {
+    Script script = afterTheClose(seed, fix);
+    Rolling faults = new Rolling(script, script.stage.plan.topology(), true);
+    ScriptedMover mover =
+        new ScriptedMover(
+            script,
+            () -> {
+              if (script.stage.dice.oneIn(8)) {
+                faults.strike();
+              } else if (script.stage.dice.oneIn(20)) {
+                throw new IOException("cut off");
+              }
+            });
+    byte[] luggage = luggage(replica(script, 0));
+    List<Holding> books = replica(script, 0).holdings();
+    assertThat(books).anyMatch(held -> held.quantity() != 0 && held.realizedPnl() != 0);
+    assertThat(replica(script, 0).ledger().groups().list()).isNotEmpty();
+
+    moveUntilDone(script, mover, 0, 4);
+    moveUntilDone(script, mover, 4, 5);
+    script.runUntil(script.stage::calm);
+    script.awaitHealth();
+    script.runMs(600);
+
+    assertThat(replica(script, 5).holdings()).isEqualTo(books);
+    assertThat(luggage(replica(script, 5))).isEqualTo(luggage);
+    assertThat(replica(script, 0).holdings())
+        .allMatch(held -> held.quantity() == 0 && held.realizedPnl() == 0);
+    assertThat(names(script)).containsOnlyOnce(NAME).hasSize(Setting.KINDS.size());
+    openNextDay(script);
+    awaitOrdersOf(script, 5);
+    faults.finish(2);
+  }
+
+  @Test
+  void moveThatIsPastCallingOffIsFinishedAfterTheOpen() throws IOException {
+    Script script = afterTheClose(6, false);
+    cutOffAfter(script, "entry Left");
+    ScriptedMover mover = new ScriptedMover(script, () -> {});
+    assertThatThrownBy(new LaneMove(mover, 0, 0, 0, "ann")::run)
+        .hasMessageContaining("is on its way to lane 1");
+    long openNs = script.nowNs();
+    openNextDay(script);
+    script.runMs(1500);
+    assertThat(script.health().ready()).isFalse();
+    assertThat(names(script)).contains(NAME + "~0");
+
+    moveUntilDone(script, mover, 0, 4);
+    awaitOrdersOf(script, 4);
+    assertThat(script.tap.sentSince(openNs)).noneMatch(seen -> seen.order().strategy == 0);
+    new Rolling(script, script.stage.plan.topology(), false).finish(2);
+  }
+
+  @Test
+  void frozenStrategyTakesNoChangeOrSignalAndTradesOnWhenTheMoveIsCalledOff() throws IOException {
+    Script script = afterTheClose(7, false);
+    cutOffAfter(script, "entry Leave");
+    ScriptedMover mover = new ScriptedMover(script, () -> {});
+    assertThatThrownBy(() -> mover.command(0, script.change(draft -> {}), false))
+        .hasMessageContaining("on its way");
+    assertThatThrownBy(() -> signal(mover, 0, 0)).hasMessageContaining("on its way");
+    openNextDay(script);
+    script.runMs(500);
+
+    new LaneMove(mover, 0, 0, 0, "ann").run();
+    awaitOrdersOf(script, 0);
+    assertThatThrownBy(new LaneMove(mover, 0, 0, 1, "ann")::run)
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining("only while the market is closed");
+    new Rolling(script, script.stage.plan.topology(), false).finish(2);
+  }
+
+  @Test
+  void restraintsAndTheKeysOfSignalsGoAlong() throws IOException {
+    Script script = afterTheClose(8, false);
+    ScriptedMover mover = new ScriptedMover(script, () -> {});
+    Entry.Halt halt = new Entry.Halt(9, NAME, false, "ann", "a doubt");
+    assertThat(signal(mover, 0, 0).through()).isOne();
+    mover.askLane(0, new AdminMessage.Latch(halt, false), AdminMessage.Latched.class);
+    mover.command(0, new Entry.ReduceOnly(NAME, true, false, "ann"), false);
+    mover.command(
+        0,
+        new Entry.Change(
+            Entry.Change.Action.PAUSE, script.stage.plan.deployments().get(0), 1, "ann"),
+        false);
+
+    cutOffAfter(script, "entry Arrive");
+    LaneChange.Baggage arrived =
+        mover.askLane(1, new AdminMessage.GetPassage(4), AdminMessage.Passage.class).baggage();
+    assertThat(arrived.halts()).containsExactly(halt);
+    assertThat(arrived.paused() && arrived.reduceOnly()).isTrue();
+    assertThat(signal(mover, 1, 4).through()).as("the number of a repeat").isOne();
+    moveUntilDone(script, mover, 0, 4);
+    var restraints = replica(script, 4).ledger().restraints;
+    assertThat(List.of(restraints.isHalted(), restraints.isReduceOnly(), restraints.awaitsResume()))
+        .containsOnly(true);
+  }
+
+  private static AdminMessage.Signalled signal(ScriptedMover mover, int lane, int strategy)
+      throws IOException {
+    var batch = new SignalBatch(strategy, "ann", "model", 1, List.of(Map.of("id", "1")));
+    return mover.askLane(lane, new AdminMessage.Publish(batch), AdminMessage.Signalled.class);
+  }
+
+  private static Script afterTheClose(long seed, boolean fix) {
+    Setting setting = Setting.longDay(seed, fix);
+    setting.successorLanes = List.of(1, 0);
+    setting.leftOut = 2;
+    Script script = new Script(setting);
+    script.stage.operator.askExchange(new ExchangeControl.Close(1), status -> {});
+    script.runMs(3000);
+    return script;
+  }
+
+  private static void openNextDay(Script script) {
+    script.stage.operator.askExchange(new ExchangeControl.Open(2), status -> {});
+  }
+
+  private static void cutOffAfter(Script script, String event) {
+    ScriptedMover mover =
+        new ScriptedMover(
+            script,
+            () -> {
+              if (script.count(event) > 0) {
+                throw new IOException("cut off");
+              }
+            });
+    assertThatThrownBy(new LaneMove(mover, 0, 0, 1, "ann")::run).hasMessage("cut off");
+  }
+
+  private static void moveUntilDone(Script script, ScriptedMover mover, int number, int next) {
+    List<Deployment> plan = script.stage.plan.deployments();
+    while (true) {
+      try {
+        new LaneMove(mover, number, plan.get(number).lane(), plan.get(next).lane(), "ann").run();
+        script.stage.operator.onChangedLanes(number, plan.get(next));
+        return;
+      } catch (IOException cutOff) {
+        mover.await(cutOff.toString());
+      }
+    }
+  }
+
+  private static void awaitOrdersOf(Script script, int number) {
+    long fromNs = script.nowNs();
+    for (int look = 0;
+        script.tap.sentSince(fromNs).stream()
+                .filter(seen -> seen.order().strategy == number)
+                .count()
+            < 20;
+        look++) {
+      assertThat(look).isLessThan(100);
+      script.runMs(100);
+    }
+  }
+
+  private static List<String> names(Script script) {
+    return script.health().strategies().stream().map(Health.StrategyHealth::name).toList();
+  }
+
+  private static Replica replica(Script script, int number) {
+    int lane = script.stage.plan.deployments().get(number).lane();
+    return script
+        .stage
+        .checks
+        .replicas()
+        .running(Names.endpoint(Script.NORTH_WORKER, lane), number)
+        .orElseThrow();
+  }
+
+  private static byte[] luggage(Replica replica) {
+    Luggage luggage = new Luggage(replica);
+    return luggage.piece(0, (int) luggage.bytes());
+  }
+}
