@@ -79,7 +79,7 @@ class ClusterFilesTest {
           "failureTimeoutMs" : 1000 | "failureTimeoutMs" : 1 | the failure timeout must be from 20ms
           "segmentBytes" : 1048576 | "segmentBytes" : 0 | segmentBytes must be at least
           "workersPerSite" : 1 | "workersPerSite" : 2 | the node north.worker2 is missing
-          "workersPerSite" : 1 | "workersPerSite" : "many" | workersPerSite:
+          "workersPerSite" : 1 | "workersPerSite" : "many" | workersPerSite must be a whole number
           "port" : \\d+ | "port" : 70000 | the port 70000 is not from 1 to 65535
           "data" : "/ | "data" : " | is not an absolute path
           /archive" | /data/archive" | directories overlap

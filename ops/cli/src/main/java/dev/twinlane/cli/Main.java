@@ -9,6 +9,7 @@ import dev.twinlane.cli.fleet.ApplyCommand;
 import dev.twinlane.cli.fleet.CertifyCommand;
 import dev.twinlane.cli.fleet.DeployCommand;
 import dev.twinlane.cli.fleet.GroupCommands;
+import dev.twinlane.cli.fleet.ManualCommands;
 import dev.twinlane.cli.fleet.PlacementCommands;
 import dev.twinlane.cli.fleet.RestoreCommand;
 import dev.twinlane.cli.fleet.ReviseCommands;
@@ -109,6 +110,13 @@ public final class Main {
                 new ExposureCommands.ReduceOnly(out),
                 new SteerCommands.Pause(out),
                 new SteerCommands.Resume(out))
+            .section(
+                "Trade and correct the books by hand",
+                new ManualCommands.Flatten(out),
+                new ManualCommands.Send(out),
+                new ManualCommands.Cancel(out),
+                new ManualCommands.Reconcile(out),
+                new ManualCommands.Adjust(out))
             .section(
                 "Limit groups of strategies",
                 new GroupCommands.ListGroups(out),

@@ -70,6 +70,7 @@ class FixClusterTest {
       List<String> record = Files.readAllLines(directory.resolve("venue/positions.csv"));
       assertThat(record).hasSize(2);
       String position = record.get(1).replace("0,AAA,exchange,", "");
+      assertThat(position).as("what was bought by hand after the flatten").isEqualTo("1");
       assertThat(cluster.run("positions").succeeded())
           .containsPattern("maker +AAA +" + position + " ");
       cluster.run("snapshot north").succeeded();
@@ -188,7 +189,11 @@ class FixClusterTest {
           .doesNotContainPattern("(?m)^(ORDERS1|DATA1) .*" + site);
       cluster.run("maintenance end " + site + ".log").succeeded();
     }
+    assertThat(cluster.run("flatten maker --yes").succeeded()).contains("maker is flat");
+    cluster.await("order maker buy 1 AAA --market --operator kim", "is filled");
+    cluster.await("export fills", ",kim");
     cluster.run("close-market").succeeded();
+    cluster.run("resume maker").succeeded();
     cluster.awaitStatus("waiting for the market to open");
     cluster.await("show maker", " 0 open");
   }

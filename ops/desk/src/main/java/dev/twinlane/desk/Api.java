@@ -31,6 +31,8 @@ final class Api {
 
     routes.addAll(new GroupRoutes(desk).routes());
     routes.addAll(new SignalRoutes(desk).routes());
+    routes.addAll(new ManualRoutes(desk).routes());
+    routes.addAll(new Reconciliation(desk, stocktaking).routes());
     routes.addAll(new MonitorRoutes(desk).routes());
 
     routes.addAll(new AuditRoutes(desk).routes());

@@ -65,6 +65,9 @@ final class ExplanationText {
     if (entry != null) {
       line("", entry.get("type") + " " + EntryView.details(entry));
     }
+    if (cause.operator() != null) {
+      line("Given by", cause.operator() + (cause.reason() == null ? "" : ": " + cause.reason()));
+    }
     Explanation.Emitter emitter = story.emitter();
     if (emitter != null) {
       String granted = emitter.granted() == null ? "" : ", granted" + at(emitter.granted());

@@ -126,6 +126,12 @@ public interface Strategy {
    */
   default void onTicksSkipped(Context context, int symbol, long count) {}
 
+  /**
+   * An operator's order, flatten or adjustment has moved positions. The strategy hears no event of
+   * such orders, so if it counts its own fills, it should read {@link Context#position} anew here.
+   */
+  default void onPositionsChanged(Context context) {}
+
   /** The feed lost items, so remembered prices may be out of date. */
   default void onFeedGap(Context context, long missedItems) {}
 

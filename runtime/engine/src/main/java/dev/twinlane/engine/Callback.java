@@ -15,6 +15,8 @@ public record Callback<T>(String name, Call<T> call) {
       new Callback<>("onFeedSilent", (s, c, unused) -> s.onFeedSilent(c));
   static final Callback<Long> FEED_BACK =
       new Callback<>("onFeedBack", (s, c, unused) -> s.onFeedBack(c));
+  static final Callback<Long> POSITIONS_CHANGED =
+      new Callback<>("onPositionsChanged", (s, c, unused) -> s.onPositionsChanged(c));
   static final Callback<Signal> SIGNAL = new Callback<>("onSignal", Strategy::onSignal);
   static final Callback<Long> FEED_GAP = new Callback<>("onFeedGap", Strategy::onFeedGap);
 

@@ -3,6 +3,7 @@ package dev.twinlane.engine;
 import dev.twinlane.api.OrderEvent;
 import dev.twinlane.api.Signal;
 import dev.twinlane.engine.ReplicaFields.Field;
+import dev.twinlane.engine.orders.ManualDesk;
 import dev.twinlane.engine.orders.MissedReports;
 import dev.twinlane.engine.orders.OrderDesk;
 import dev.twinlane.wire.ChangeEntry;
@@ -10,6 +11,7 @@ import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.FeedSilence;
 import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.LimitEntry;
+import dev.twinlane.wire.ManualEntry;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.RationEntry;
 import dev.twinlane.wire.ReportsLate;
@@ -31,6 +33,7 @@ final class LaneEvents {
   private final Ledger ledger;
   private final ReplicaFields fields;
   private final OrderDesk desk;
+  private final ManualDesk manual;
 
   /** Whether {@link #doChores} may have something to do. It is harmless to think so wrongly. */
   private boolean hasChores = true;
@@ -41,11 +44,15 @@ final class LaneEvents {
     this.ledger = ledger;
     this.fields = ledger.fields;
     this.desk = desk;
+    manual = new ManualDesk(runner, ledger, desk, replica.deployment().retired());
   }
 
   /** Fires the timers that are due. One that is set again waits for the next clock entry. */
   void clock(long clockNs) {
     runner.advanceToClock(clockNs);
+    if (manual.isFlattening()) {
+      manual.goOn();
+    }
     if (runner.isWaiting()) {
       if (!mayStart(clockNs)) {
         return;
@@ -78,10 +85,15 @@ final class LaneEvents {
 
   /** Returns the time before which a {@link #clock} entry would only move log time. */
   long quietUntilNs() {
-    if (runner.isWaiting() && fields.get(Field.FROZEN_AT) != 0) {
+    if (runner.isWaiting() && fields.get(Field.FROZEN_AT) != 0 && !manual.isFlattening()) {
       return Long.MAX_VALUE;
     }
-    boolean busy = runner.isWaiting() || hasChores || runner.catchingUp || runner.rationed;
+    boolean busy =
+        runner.isWaiting()
+            || hasChores
+            || runner.catchingUp
+            || runner.rationed
+            || manual.isFlattening();
     return busy ? Long.MIN_VALUE : ledger.timers.quietUntilNs();
   }
 
@@ -108,6 +120,10 @@ final class LaneEvents {
       runner.ration.apply(ration);
     } else if (entry instanceof SignalEntry.Signal signal) {
       tell(signal);
+    } else if (entry instanceof ManualEntry request) {
+      runner.cursor().causedBy(Order.Cause.COMMAND, runner.timeNs());
+      manual.apply(request);
+      expectNews();
     } else if (entry instanceof Entry.Change change) {
       replica.apply(change);
     } else if (entry instanceof ChangeEntry.WoundUp end) {
@@ -128,8 +144,7 @@ final class LaneEvents {
     } else if (entry instanceof FeedSilence silence) {
       // The strategy hears of it before the next event, such as the clock entry that follows.
       runner.setFeedSilent(!silence.isOver());
-      runner.mayHaveMissedNews = true;
-      hasChores = true;
+      expectNews();
     } else if (entry instanceof ReportsLate late) {
       // A new leader may know less than its predecessor has said.
       fields.set(
@@ -159,6 +174,14 @@ final class LaneEvents {
     if (!checkedHedges) {
       ledger.hedgeCheck.renewAllowance();
     }
+    if (entry instanceof Entry.Halt || entry instanceof Entry.Session) {
+      manual.review();
+    }
+  }
+
+  void expectNews() {
+    runner.mayHaveMissedNews = true;
+    hasChores = true;
   }
 
   /**
@@ -206,6 +229,7 @@ final class LaneEvents {
   /** Has the orders that are open now cancelled, from the next clock entry on. */
   void cancelOrders() {
     fields.raise(Field.CANCEL_BELOW_ID, fields.firstIdAt(runner.cursor().position));
+    ledger.manual.cancelBelow(fields.firstIdAt(runner.cursor().position));
     hasChores = true;
   }
 
@@ -273,6 +297,11 @@ final class LaneEvents {
       return;
     }
     tellSession();
+    if (ledger.manual.hasUntoldTrades()
+        && runner.run(Callback.POSITIONS_CHANGED, 0L)
+        && !runner.isFaulted()) {
+      ledger.manual.onTradesTold();
+    }
     long silent = fields.get(Field.FEED_SILENT);
     if (silent != fields.get(Field.TOLD_SILENT) && !runner.isFaulted() && !runner.isWaiting()) {
       runner.run(silent != 0 ? Callback.FEED_SILENT : Callback.FEED_BACK, 0L);

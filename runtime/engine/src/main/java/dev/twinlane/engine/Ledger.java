@@ -8,6 +8,7 @@ import dev.twinlane.engine.orders.GroupTable;
 import dev.twinlane.engine.orders.Groups;
 import dev.twinlane.engine.orders.HedgeCheck;
 import dev.twinlane.engine.orders.Intents;
+import dev.twinlane.engine.orders.ManualBooks;
 import dev.twinlane.engine.orders.MarketPrices;
 import dev.twinlane.engine.orders.MissedReports;
 import dev.twinlane.engine.orders.OpenOrders;
@@ -56,6 +57,7 @@ public final class Ledger {
   final Region ration;
   final HeldTicks heldTicks;
   public final SignalTally signals;
+  public final ManualBooks manual;
 
   private final List<Region> regions = new ArrayList<>();
   private final Groups formerGroups;
@@ -89,6 +91,7 @@ public final class Ledger {
     restraints = new Restraints(fields);
     hedgeCheck = new HedgeCheck(this);
     shares = new Shares(takeFromTail(Shares.words(symbols)), subscription);
+    manual = new ManualBooks(this, symbols, limits.openOrders(), this::takeFromTail);
     shareCheck = new ShareCheck(this, takeFromTail(ShareCheck.WORDS));
     signals =
         new SignalTally(takeFromTail(SignalTally.COUNT_WORDS), takeFromTail(SignalTally.RUN_WORDS));
@@ -131,7 +134,8 @@ public final class Ledger {
             + HeldTicks.rowWords(symbols)
             + HeldTicks.markWords(symbols)
             + SignalTally.COUNT_WORDS
-            + SignalTally.RUN_WORDS);
+            + SignalTally.RUN_WORDS
+            + ManualBooks.words(symbols, deployment.limits().openOrders()));
   }
 
   static long headBytes(Deployment deployment) {
@@ -169,7 +173,13 @@ public final class Ledger {
 
   /** Their sizes follow from the room for orders. */
   private List<SortedRows> tables() {
-    return List.of(intents.rows, orders.rows, groupTable.rows, missed.rows, recentFills.rows);
+    return List.of(
+        intents.rows,
+        orders.rows,
+        groupTable.rows,
+        missed.rows,
+        recentFills.rows,
+        manual.orders.rows);
   }
 
   /** Follows a version of the rules from here on, unless it follows a later one. */

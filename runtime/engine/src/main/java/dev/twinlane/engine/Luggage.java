@@ -3,6 +3,7 @@ package dev.twinlane.engine;
 import dev.twinlane.api.DataSet;
 import dev.twinlane.engine.ReplicaFields.Field;
 import dev.twinlane.engine.orders.Holding;
+import dev.twinlane.engine.orders.ManualBooks;
 import dev.twinlane.engine.orders.Positions;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -14,8 +15,8 @@ import java.util.stream.LongStream;
  * What a frozen replica takes to another lane, where it is its successor's {@link
  * SavedState#DATA_SET}. It holds no order ID, epoch or position of the log.
  *
- * <p>It is little-endian words: a head, the timers, a row of books for each symbol, the linked
- * groups, and the strategy's own state. Zeros at the end may be left out.
+ * <p>It is little-endian words: a head, the timers, the keys of manual requests, a row of books for
+ * each symbol, the linked groups, and the strategy's own state. Zeros at the end may be left out.
  */
 public final class Luggage {
   private static final long FORMAT = 0x31_4755_4c4c_54L; // "TLLUG1"
@@ -35,7 +36,8 @@ public final class Luggage {
   private static final int SIGNALS_MISSED = 4;
   private static final int FIRST_FIELD = 5;
   private static final int TIMERS = FIRST_FIELD + FIELDS.size();
-  private static final long BOOKS = TIMERS + (long) Timers.WORDS;
+  private static final long MANUAL = TIMERS + (long) Timers.WORDS;
+  private static final long BOOKS = MANUAL + ManualBooks.PORTABLE_WORDS;
 
   private enum Column {
     HELD,
@@ -78,6 +80,8 @@ public final class Luggage {
       return "it is faulted";
     } else if (replica.openOrderCount() + replica.outbox().size() > 0) {
       return "it has orders that are open or unanswered";
+    } else if (ledger.manual.isFlattening()) {
+      return "it is being flattened";
     }
     return ledger.missed.isEmpty() ? "" : "it has yet to hear of reports that it missed";
   }
@@ -107,6 +111,8 @@ public final class Luggage {
       return book(
           (int) ((index - BOOKS) / COLUMNS.length),
           COLUMNS[(int) ((index - BOOKS) % COLUMNS.length)]);
+    } else if (index >= MANUAL) {
+      return ledger.manual.portableWord(index - MANUAL);
     }
     return index >= TIMERS ? ledger.timers.words().get(index - TIMERS) : head()[(int) index];
   }
@@ -171,6 +177,7 @@ public final class Luggage {
           symbol, books, word(saved, place(symbol, Column.DAY_PNL)), lastPrice);
       ledger.prices.takeOver(symbol, lastPrice, word(saved, place(symbol, Column.PRICED_NS)));
     }
+    ledger.manual.takeOver(index -> word(saved, MANUAL + index));
     ledger.groupTable.takeOver(index -> word(saved, groupsAt + index));
     for (long i = stateAt; i < saved.bytes() / Long.BYTES; i++) {
       state.update(i - stateAt, saved.longAt(i));

@@ -440,7 +440,7 @@ public final class Replica implements Stateful {
   /** Returns whether it is retired with nothing open or unsent, and the log has yet to say so. */
   public boolean awaitsWindingUp() {
     return deployment.retired()
-        && ledger.intents.size() + ledger.orders.size() == 0
+        && ledger.intents.size() + openOrderCount() == 0
         && ledger.fields.follows(Rule.ONE_SIDED_INTENTS_END)
         && ledger.fields.get(ReplicaFields.Field.WOUND_UP) == 0;
   }
@@ -571,7 +571,7 @@ public final class Replica implements Stateful {
   }
 
   public int openOrderCount() {
-    return ledger.orders.size();
+    return ledger.orders.size() + ledger.manual.orders.size();
   }
 
   long nextTimerNs() {

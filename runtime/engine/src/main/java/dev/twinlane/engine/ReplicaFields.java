@@ -76,6 +76,8 @@ public final class ReplicaFields {
     FROZEN_AT(44),
     /** The number under which it goes on in another lane, or 0. */
     SUCCESSOR(45),
+    /** While a flatten is under way, the log time at which it gives up. Otherwise 0. */
+    FLATTEN_UNTIL_NS(48),
     /** While reports are late, the time before which it has them all. Otherwise 0. */
     REPORTS_LATE_NS(49),
     /** 1 once the last emitter of a strategy that was retired while suspended has finished. */

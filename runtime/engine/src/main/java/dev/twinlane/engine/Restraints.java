@@ -46,9 +46,10 @@ public final class Restraints {
     fields.set(Field.PAUSED, 1);
   }
 
-  /** Ends a pause and the latch on a runaway. */
+  /** Ends a pause, a flatten and the latch on a runaway. */
   void resume() {
     fields.set(Field.PAUSED, 0);
+    fields.set(Field.FLATTEN_UNTIL_NS, 0);
     fields.set(Field.RUNAWAY, 0);
     fields.set(Field.BREACHES_PAID_NS, 0);
   }

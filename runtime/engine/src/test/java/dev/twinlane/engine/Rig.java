@@ -241,6 +241,11 @@ final class Rig implements Replayer.Listener {
     }
 
     @Override
+    public void onPositionsChanged(Context context) {
+      heard.add("positions");
+    }
+
+    @Override
     public void onFeedBack(Context context) {
       heard.add("back");
     }

@@ -18,6 +18,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.cfg.MutableConfigOverride;
+import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
@@ -37,7 +38,9 @@ import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.ZoneId;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 
@@ -222,10 +225,32 @@ public final class Json {
     } else if (e instanceof ValueInstantiationException) {
       return "a value here is null or impossible";
     }
-    String message = e.getOriginalMessage().replaceAll("\\p{Cntrl}+", " ");
+    String message =
+        e.getOriginalMessage().replaceAll("\\p{Cntrl}+", " ").replaceFirst(": enable `.*", "");
     if (message.matches("Missing (required )?creator property.*")) {
       return "the key " + key + " is missing";
     }
+    if (e instanceof MismatchedInputException wrong
+        && wrong.getTargetType() != null
+        && !wrong.getPath().isEmpty()
+        && !wrong.getTargetType().isEnum()) {
+      return (key.isEmpty() ? "an item of a list" : key)
+          + " must be "
+          + kind(wrong.getTargetType());
+    }
     return e instanceof JsonMappingException && !key.isEmpty() ? key + ": " + message : message;
+  }
+
+  private static String kind(Class<?> type) {
+    if (List.of(int.class, long.class, Integer.class, Long.class).contains(type)) {
+      return "a whole number";
+    } else if (type == double.class || Number.class.isAssignableFrom(type)) {
+      return "a number";
+    } else if (type == boolean.class || type == Boolean.class) {
+      return "true or false";
+    } else if (type.isArray() || Collection.class.isAssignableFrom(type)) {
+      return "a list";
+    }
+    return type.isRecord() || Map.class.isAssignableFrom(type) ? "an object" : "a single value";
   }
 }

@@ -3,6 +3,7 @@ package dev.twinlane.trail;
 import dev.twinlane.trail.Trail.Kept;
 import dev.twinlane.trail.Trail.Span;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.ManualEntry;
 import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Records;
 import dev.twinlane.wire.Report;
@@ -27,6 +28,7 @@ final class Search {
   private final long position;
   private final NearbyEntries grants;
   private final NearbyEntries daysAndHalts;
+  private final NearbyEntries requests;
   private final Origins origins = new Origins();
   private final List<Kept> reports = new ArrayList<>();
   private final List<Kept> cause = new ArrayList<>();
@@ -49,6 +51,7 @@ final class Search {
     this.position = OrderIds.position(id);
     grants = new NearbyEntries(position);
     daysAndHalts = new NearbyEntries(position);
+    requests = new NearbyEntries(position);
   }
 
   Trail.Facts run() throws IOException {
@@ -66,7 +69,11 @@ final class Search {
       findCause();
     }
     List<Kept> entries =
-        Stream.of(Stream.ofNullable(version), grants.stream(), daysAndHalts.stream())
+        Stream.of(
+                Stream.ofNullable(version),
+                grants.stream(),
+                daysAndHalts.stream(),
+                requests.stream())
             .flatMap(some -> some)
             .toList();
     return new Trail.Facts(
@@ -122,6 +129,8 @@ final class Search {
       StrategyHistory.Version next = StrategyHistory.Version.of(at, timeNs, entry);
       if (entry instanceof Entry.Grant) {
         grants.add(kept(timeNs, buffer, record));
+      } else if (entry instanceof ManualEntry) {
+        requests.add(kept(timeNs, buffer, record));
       } else if (next != null && at <= position) {
         origins.add(next, Objects.requireNonNull(StrategyHistory.deploymentOf(entry)));
         version = kept(timeNs, buffer, record);

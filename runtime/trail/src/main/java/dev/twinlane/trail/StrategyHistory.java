@@ -3,15 +3,23 @@ package dev.twinlane.trail;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.ManualEntry;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Report;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** One strategy's deployments and grants over time. Entries may come in any order, and repeat. */
+/**
+ * One strategy's deployments, grants and manual requests over time. Entries may come in any order,
+ * and repeat.
+ */
 public final class StrategyHistory {
 
   /**
@@ -55,6 +63,8 @@ public final class StrategyHistory {
 
   private final NavigableMap<Long, Version> versions = new TreeMap<>();
   private final NavigableMap<Long, Grant> grants = new TreeMap<>();
+  private final Map<Long, ManualEntry.Request> requests = new HashMap<>();
+  private final NavigableSet<Long> flattens = new TreeSet<>();
   private int drawnSeries = OrderIds.UNKNOWN_SERIES;
 
   /** Returns the strategy in whose register an entry belongs, or -1. */
@@ -63,6 +73,8 @@ public final class StrategyHistory {
       return deploy.deployment().strategy();
     } else if (entry instanceof Entry.Change change) {
       return change.deployment().strategy();
+    } else if (entry instanceof ManualEntry manual) {
+      return manual.strategy();
     }
     return entry instanceof Entry.Grant grant ? grant.strategy() : -1;
   }
@@ -90,7 +102,27 @@ public final class StrategyHistory {
       versions.put(position, version);
     } else if (entry instanceof Entry.Grant grant) {
       grants.put(position, new Grant(position, timeNs, grant.site()));
+    } else if (entry instanceof ManualEntry manual) {
+      requests.put(position, manual.request());
+      if (manual instanceof ManualEntry.Flatten) {
+        flattens.add(position);
+      }
     }
+  }
+
+  /**
+   * Returns the request behind a manual intent, or null. One that no request made at once comes
+   * from the latest flatten, or else it cancels a manual order in that order's name.
+   */
+  public ManualEntry.@Nullable Request requestOf(Order intent) {
+    if (intent.cause != Order.Cause.MANUAL) {
+      return null;
+    }
+    long position = OrderIds.position(intent.id);
+    long root = OrderIds.position(intent.rootId);
+    long flatten = Objects.requireNonNullElse(flattens.floor(position), 0L);
+    boolean ofRoot = root > flatten && requests.containsKey(root);
+    return requests.get(requests.containsKey(position) ? position : ofRoot ? root : flatten);
   }
 
   /** Returns the last version that was logged up to a position, which may have failed. */

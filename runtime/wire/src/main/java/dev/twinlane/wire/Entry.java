@@ -43,6 +43,7 @@ public sealed interface Entry
         LaneChange,
         LimitEntry,
         SignalEntry,
+        ManualEntry,
         Entry.Grant,
         Entry.Halt,
         Entry.Handover,

@@ -29,7 +29,10 @@ final class ChangeFaults {
   }
 
   List<Fault> all() {
-    return List.of(new Fault(CHANGE, this::strike), new Fault("reduce-only", this::reduceOnly));
+    return List.of(
+        new Fault(CHANGE, this::strike),
+        new Fault("reduce-only", this::reduceOnly),
+        new Fault("manual control", this::tradeByHand));
   }
 
   boolean mayChange(int strategy) {
@@ -59,13 +62,7 @@ final class ChangeFaults {
     if (!mayChange(strategy)) {
       return false;
     }
-    busy.add(strategy);
-    Runnable ended = stage.begin();
-    Runnable done =
-        () -> {
-          busy.remove(strategy);
-          ended.run();
-        };
+    Runnable done = occupy(strategy);
     switch (dice.between(0, 9)) {
       case 0 ->
           steer(
@@ -104,6 +101,34 @@ final class ChangeFaults {
               strategy,
               draft -> draft.parameters.put("seed", Integer.toString(dice.between(0, 1000))),
               done);
+    }
+    return true;
+  }
+
+  /** Keeps other changes from a strategy until the result is run. */
+  private Runnable occupy(int strategy) {
+    busy.add(strategy);
+    Runnable ended = stage.begin();
+    return () -> {
+      busy.remove(strategy);
+      ended.run();
+    };
+  }
+
+  private boolean tradeByHand(FakeNode node, long durationNs) {
+    int strategy = dice.pick(stage.plan.deployments()).strategy();
+    if (!mayChange(strategy)) {
+      return false;
+    }
+    Runnable done = occupy(strategy);
+    if (dice.oneIn(2)) {
+      new Trader(stage, latest(strategy), done).sendOrder();
+    } else {
+      new Trader(
+              stage,
+              latest(strategy),
+              later(durationNs, () -> steer(strategy, Action.RESUME, done)))
+          .flatten(dice.between(1, 2));
     }
     return true;
   }

@@ -170,8 +170,13 @@ final class Operator implements Agent {
    * Gives a command that is no longer valid once it is logged, and so needs an ID to be repeated.
    */
   void commandOnce(int lane, Entry entry, long id, Runnable done) {
+    attempt(lane, entry, id, expectNone(done));
+  }
+
+  /** Likewise, and tells of its refusal, which is empty if there was none. */
+  void attempt(int lane, Entry entry, long id, Consumer<String> answered) {
     var command = new AdminMessage.Command(List.of(Entry.CODEC.toBytes(entry)), id, 0, false);
-    request(Site.NORTH, lane, command, expectNone(done));
+    request(Site.NORTH, lane, command, answered);
   }
 
   private static AdminMessage order(Entry entry) {

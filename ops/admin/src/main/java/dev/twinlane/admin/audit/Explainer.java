@@ -9,6 +9,7 @@ import dev.twinlane.trail.StrategyHistory;
 import dev.twinlane.trail.Trail;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.ManualEntry;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Report;
@@ -62,6 +63,7 @@ final class Explainer {
     // An outcome may lie in a gap. A later fill or cancellation still shows that it was accepted.
     Report outcome = own != null && own.type.isOutcome() ? own : null;
     Trail.Kept cause = dossier.cause;
+    ManualEntry.Request request = own == null ? null : register.requestOf(own.order);
     return new Explanation(
         id.text(),
         name(),
@@ -78,7 +80,9 @@ final class Explainer {
         new Explanation.Cause(
             own == null ? null : Spelling.word(own.order.cause),
             own == null ? null : Spelling.time(own.order.causeTimeNs),
-            cause == null ? null : view.of(position, cause.body())),
+            cause == null ? null : view.of(position, cause.body()),
+            request == null ? null : request.operator(),
+            request == null || request.reason().isEmpty() ? null : request.reason()),
         outcome == null ? null : emitter(outcome.epoch),
         version == null ? null : code(version),
         settings(Origins.PARAMETER, Deployment::parameters),

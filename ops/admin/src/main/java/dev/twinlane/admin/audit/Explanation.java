@@ -60,9 +60,14 @@ public record Explanation(
    * The event that led to it.
    *
    * @param entry the log entry, as {@code log dump --json} gives it
+   * @param operator who gave a manual order
    */
   public record Cause(
-      @Nullable String kind, @Nullable String time, @Nullable Map<String, Object> entry) {}
+      @Nullable String kind,
+      @Nullable String time,
+      @Nullable Map<String, Object> entry,
+      @Nullable String operator,
+      @Nullable String reason) {}
 
   /** Who sent it, or cancelled it. */
   public record Emitter(long epoch, @Nullable String site, @Nullable String granted) {}

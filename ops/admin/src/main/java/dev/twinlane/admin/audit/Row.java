@@ -2,6 +2,7 @@ package dev.twinlane.admin.audit;
 
 import dev.twinlane.api.Reason;
 import dev.twinlane.trail.StrategyHistory;
+import dev.twinlane.wire.ManualEntry;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Report;
@@ -69,13 +70,15 @@ public final class Row {
           case FILLS -> fill(report.order);
           case UPDATES -> update(report.order);
         };
+    ManualEntry.Request request = register.requestOf(report.order);
     @Nullable Object[] shared = {
       report.reason == Reason.NONE ? whyUnsent() : Spelling.word(report.reason),
       orNull(report.details.reason()),
       orNull(report.details.account()),
       report.order.tag,
       orNull(report.details.venueOrderId()),
-      orNull(report.details.fields())
+      orNull(report.details.fields()),
+      request == null ? null : request.operator()
     };
     @Nullable Object[] all = Arrays.copyOf(own, own.length + shared.length);
     System.arraycopy(shared, 0, all, own.length, shared.length);

@@ -18,7 +18,8 @@ public enum Table {
   /** What the venue did to a resting order unasked. */
   UPDATES("order_id,strategy,lane,update_position,symbol,side,kind,price,leaves,time,day");
 
-  private static final String SHARED = ",reason,venue_text,account,tag,venue_order_id,venue_fields";
+  private static final String SHARED =
+      ",reason,venue_text,account,tag,venue_order_id,venue_fields,operator";
 
   @SuppressWarnings("ImmutableEnumChecker") // List.of makes it unmodifiable.
   private final List<String> columns;

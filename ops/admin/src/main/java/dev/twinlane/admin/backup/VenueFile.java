@@ -5,12 +5,13 @@ import dev.twinlane.io.BadInputException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
-import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -18,6 +19,9 @@ import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
+import org.apache.commons.io.ByteOrderMark;
+import org.apache.commons.io.IOUtils;
+import org.apache.commons.io.input.BOMInputStream;
 
 /** A table from the venue, as its back office or a spreadsheet saves it. */
 final class VenueFile {
@@ -32,10 +36,18 @@ final class VenueFile {
   private static final Pattern WITH_COMMA =
       Pattern.compile("[+-]?(\\d{1,18}|[1-9]\\d{0,2}(\\.\\d{3}){1,5})(,\\d{1,18})?");
 
+  private static final Pattern REMARK = Pattern.compile("# .*|\\p{L}+:? \\p{L}*\\p{Ll}[^,;|\\t]*");
+
   private VenueFile() {}
 
   /** The line that names the columns, counted from 0. */
-  private record Header(int line, char delimiter, List<String> names) {}
+  private record Header(int line, char delimiter, List<String> written, List<String> names) {
+    boolean isRepeatedBy(List<String> cells) {
+      return cells.size() == written.size()
+          && plain(cells.get(0)).equals(written.get(0))
+          && cells.stream().map(VenueFile::plain).toList().equals(written);
+    }
+  }
 
   /** One row below the header. */
   static final class Row {
@@ -52,7 +64,16 @@ final class VenueFile {
     }
 
     String text(String column) {
-      return cells.get(header.names.indexOf(column));
+      int cell = header.names.indexOf(column);
+      return cell < 0 || cell >= cells.size() ? "" : cells.get(cell);
+    }
+
+    boolean has(String column) {
+      return header.names.contains(column);
+    }
+
+    List<String> cells() {
+      return cells;
     }
 
     /**
@@ -92,19 +113,35 @@ final class VenueFile {
    * line and the cause.
    */
   static void read(Path file, List<String> columns, Consumer<Row> take) {
-    String where = file.toString();
     try {
       if (Files.size(file) > MAX_BYTES) {
-        throw new BadInputException("it may have at most " + (MAX_BYTES >> 20) + " MiB");
+        throw new BadInputException(file + ": it may have at most " + (MAX_BYTES >> 20) + " MiB");
       }
-      List<String> lines = Files.readString(file).replace("\ufeff", "").lines().toList();
-      Header header = header(lines, columns);
+      read(file.toString(), Files.readAllBytes(file), columns, Map.of(), take);
+    } catch (IOException e) {
+      throw new BadInputException(file + ": " + Failures.reason(e));
+    }
+  }
+
+  /** Likewise. A column that no heading names goes by its {@code synonyms}. */
+  static void read(
+      String file,
+      byte[] content,
+      List<String> columns,
+      Map<String, List<String>> synonyms,
+      Consumer<Row> take) {
+    String where = file;
+    try {
+      List<String> lines = text(content).lines().toList();
+      Header header = header(lines, columns, synonyms);
       String body = String.join("\n", lines.subList(header.line + 1, lines.size()));
       try (CSVParser parser = parse(body, header.delimiter)) {
         for (CSVRecord record : parser) {
           where = file + ":" + (header.line + 1 + parser.getCurrentLineNumber());
           List<String> cells = record.toList();
-          if (cells.stream().allMatch(String::isEmpty)) {
+          if (cells.stream().allMatch(String::isEmpty)
+              || header.isRepeatedBy(cells)
+              || isRemark(cells)) {
             continue;
           } else if (cells.size()
                   <= columns.stream().mapToInt(header.names::indexOf).max().orElse(0)
@@ -116,19 +153,34 @@ final class VenueFile {
       }
     } catch (BadInputException | UncheckedIOException e) {
       throw new BadInputException(where + ": " + e.getMessage());
-    } catch (CharacterCodingException e) {
-      throw new BadInputException(where + ": it must be saved as UTF-8 text");
+
     } catch (IOException e) {
       throw new BadInputException(where + ": " + Failures.reason(e));
     }
   }
 
-  private static Header header(List<String> lines, List<String> columns) throws IOException {
+  private static String text(byte[] content) throws IOException {
+    BOMInputStream in =
+        BOMInputStream.builder()
+            .setByteArray(content)
+            .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
+            .get();
+    return IOUtils.toString(in, in.hasBOM() ? in.getBOMCharsetName() : "UTF-8");
+  }
+
+  private static Header header(
+      List<String> lines, List<String> columns, Map<String, List<String>> synonyms)
+      throws IOException {
     for (int line = 0; line < Math.min(lines.size(), MAX_TITLE_LINES); line++) {
       for (char delimiter : DELIMITERS) {
-        List<String> names = names(lines.get(line), delimiter);
+        List<String> written = names(lines.get(line), delimiter);
+        List<String> names = new ArrayList<>(written);
+        synonyms.forEach(
+            (column, others) ->
+                names.replaceAll(
+                    name -> others.contains(name) && !written.contains(column) ? column : name));
         if (columns.stream().allMatch(column -> Collections.frequency(names, column) == 1)) {
-          return new Header(line, delimiter, names);
+          return new Header(line, delimiter, written, names);
         }
       }
     }
@@ -137,10 +189,7 @@ final class VenueFile {
 
   private static List<String> names(String line, char delimiter) throws IOException {
     try (CSVParser parser = parse(line, delimiter)) {
-      return parser.stream()
-          .flatMap(CSVRecord::stream)
-          .map(name -> name.toLowerCase(Locale.ROOT).replaceAll("[ -]", "_"))
-          .toList();
+      return parser.stream().flatMap(CSVRecord::stream).map(VenueFile::plain).toList();
     } catch (UncheckedIOException otherDelimiter) {
       return List.of();
     }
@@ -155,5 +204,21 @@ final class VenueFile {
             .setIgnoreSurroundingSpaces(true)
             .setTrim(true)
             .get());
+  }
+
+  private static String plain(String heading) {
+    return heading
+        .toLowerCase(Locale.ROOT)
+        .replaceAll("[^\\p{L}\\p{N}]+", " ")
+        .strip()
+        .replace(' ', '_');
+  }
+
+  /**
+   * A line that starts with two words, or with a hash, is no row that was cut short, or parted
+   * otherwise.
+   */
+  private static boolean isRemark(List<String> cells) {
+    return cells.size() == 1 && REMARK.matcher(cells.get(0)).matches();
   }
 }

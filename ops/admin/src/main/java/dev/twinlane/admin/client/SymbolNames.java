@@ -10,6 +10,7 @@ import dev.twinlane.wire.Ticks;
 import dev.twinlane.wire.VenueSymbols;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -122,6 +123,11 @@ public final class SymbolNames {
   /** Returns what {@link #number} reads as this symbol. */
   public String spelling(int number) {
     return listed(number) == null && digitsMayBeAName ? "#" + number : name(number);
+  }
+
+  /** Returns the ticker that a text is, if need be in capitals. */
+  public Optional<String> ticker(String text) {
+    return Stream.of(text, text.toUpperCase(Locale.ROOT)).filter(numbers::containsKey).findFirst();
   }
 
   public String name(int number) {

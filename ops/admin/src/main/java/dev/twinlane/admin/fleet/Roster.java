@@ -21,17 +21,22 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.commons.io.FilenameUtils;
 
 /** The deployed strategies as one request finds them, and the way to each. */
 public final class Roster {
+  private static final Duration SECOND_LOOK = Duration.ofSeconds(1);
+
   final Operator operator;
   final SymbolNames symbols;
   final Duration timeout;
   final Suspensions suspensions;
   private final Map<Integer, String> leaders = new HashMap<>();
   private final Set<String> gaps = new TreeSet<>();
+  private final Map<Integer, Survey> ledSurveys = new ConcurrentHashMap<>();
   private Survey survey;
 
   public Roster(Operator operator, Survey survey, SymbolNames symbols, Duration timeout) {
@@ -105,6 +110,34 @@ public final class Roster {
       matching.forEach(one -> chosen.put(one.number(), one));
     }
     return List.copyOf(chosen.values());
+  }
+
+  /** Returns the one strategy of a name. */
+  Health.StrategyHealth named(String name) throws IOException {
+    return find(one -> one.name().equals(name), "no strategy is named " + name);
+  }
+
+  Health.StrategyHealth numbered(int number) throws IOException {
+    return find(one -> one.number() == number, "this cluster has no strategy number " + number);
+  }
+
+  private Health.StrategyHealth find(Predicate<Health.StrategyHealth> wish, String refusal)
+      throws IOException {
+    return (known().stream().anyMatch(wish) ? known() : all())
+        .stream().filter(wish).findAny().orElseThrow(() -> new BadInputException(refusal));
+  }
+
+  /** Returns a lane as its leader had it when this request first found one. */
+  AdminMessage.LaneStatus led(int lane) throws IOException {
+    Survey found = ledSurveys.getOrDefault(lane, survey);
+    if (!found.hasLeader(lane)) {
+      operator.provenLeader(lane, timeout);
+      found = operator.survey(SECOND_LOOK);
+    }
+    ledSurveys.put(lane, found);
+    return found
+        .lane(lane)
+        .orElseThrow(() -> new IOException("no log node of lane " + lane + " answers"));
   }
 
   static boolean isLive(Health.StrategyHealth strategy) {

@@ -84,7 +84,7 @@ public final class ApplyCommand extends RolloutCommand {
   }
 
   @SuppressWarnings("SystemConsoleNull") // a console with no terminal reads no "yes" either
-  private static boolean confirmed() {
+  static boolean confirmed() {
     java.io.Console console = System.console();
     return console != null && "yes".equals(console.readLine("Type yes to go on: "));
   }

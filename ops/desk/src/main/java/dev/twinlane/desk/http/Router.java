@@ -25,6 +25,9 @@ public final class Router {
           "/api/resume-group",
           "/api/halt",
           "/api/pause",
+          "/api/cancel",
+          "/api/flatten",
+          Route.UPLOADS + "reconcile",
           Route.UPLOADS + "plan");
 
   /** A command asks for the reach to choose a desk. */
@@ -110,7 +113,9 @@ public final class Router {
         && user.role() == Users.Role.RISK
         && !RISK_ACTIONS.contains(path)) {
       throw new Refusal(
-          403, user.name() + " has the risk role, which can only change groups, halt and pause");
+          403,
+          user.name()
+              + " has the risk role, which can only change groups, halt, pause, cancel, flatten and reconcile");
     }
     return found;
   }

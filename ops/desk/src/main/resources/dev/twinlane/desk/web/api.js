@@ -31,8 +31,12 @@ export function startBy(board, graceMs) {
 }
 
 export function act(path, body, moreHeaders) {
-  const headers = { "Content-Type": "application/json", ...moreHeaders };
-  return request(path, { method: "POST", headers, body: JSON.stringify(body) }, ACTION_PATIENCE_MS);
+  const [type, content] =
+    body instanceof Blob
+      ? ["application/octet-stream", body]
+      : ["application/json", JSON.stringify(body)];
+  const headers = { "Content-Type": type, ...moreHeaders };
+  return request(path, { method: "POST", headers, body: content }, ACTION_PATIENCE_MS);
 }
 
 /** The desk answers with a cookie, so the page never keeps the secret. */

@@ -4,6 +4,7 @@ import { endReduceOnly, halt, lift, pause, reduceOnly, resume } from "./actions.
 import { capital, preciseClock, profit, whole } from "./format.js";
 import { eventList } from "./lists.js";
 import { Live, count, money, price, shares, table, text, time } from "./listing.js";
+import { adjust, cancel, flatten, order, reconcile } from "./manual.js";
 import { actionButton, badge, line, note } from "./parts.js";
 import { reason, stateBadge } from "./strategies.js";
 
@@ -103,12 +104,15 @@ function buttons({ name, state, restraints }, board, confirm) {
   const is = (restraint) => restraints.includes(restraint);
   return (
     state !== "retired" && [
+      button(order, "Order…"),
+      button(adjust, "Adjust…"),
       is("reduce-only")
         ? button(endReduceOnly, "End reduce-only…")
         : button(reduceOnly, "Reduce only…"),
       !is("paused") && button(pause, "Pause…"),
       (is("paused") || is("runaway") || is("faulted")) && button(resume, "Resume…"),
       is("halted") && button(lift, "Lift…"),
+      button(flatten, "Flatten…", { class: "danger" }),
       button(halt, "Halt…", { class: "danger" }),
     ]
   );
@@ -118,6 +122,12 @@ export function strategyDetails(strategy, board, problem, confirm, onClose) {
   const { name, emitter, away, worker, lane, dayPnl } = strategy;
   const live = (path, show, everyMs) =>
     h(Live, { path: `${path}strategy=${encodeURIComponent(name)}`, show, everyMs });
+  const cancelling = confirm && {
+    title: "Action",
+    key: "orderId",
+    format: (id) => actionButton(confirm, cancel(id), "Cancel…", { key: id }),
+  };
+  const openOrders = [...OPEN_ORDERS, cancelling].filter(Boolean);
   const from = emitter
     ? `${capital(emitter)}, worker ${worker}${away && `, since ${away}`}`
     : "nowhere";
@@ -156,7 +166,7 @@ export function strategyDetails(strategy, board, problem, confirm, onClose) {
       part(
         "open-orders",
         "Open orders",
-        live("/api/open-orders?", ({ orders, gaps }) => table(OPEN_ORDERS, orders, gaps, "None.")),
+        live("/api/open-orders?", ({ orders, gaps }) => table(openOrders, orders, gaps, "None.")),
       ),
       part(
         "requests",
@@ -201,11 +211,16 @@ export function fillDetails(problem, onClose) {
   );
 }
 
-export function exposureDetails(problem, onClose) {
+export function exposureDetails(problem, confirm, onClose) {
   const bySize = (a, b) => Math.abs(b.netValue ?? 0) - Math.abs(a.netValue ?? 0);
   return h(
     Sheet,
-    { title: "The firm's exposure", problem, onClose },
+    {
+      title: "The firm's exposure",
+      buttons: actionButton(confirm, reconcile, "Reconcile…"),
+      problem,
+      onClose,
+    },
     part(
       "unhedged",
       "Linked groups with a leg missing",

@@ -1,6 +1,7 @@
 // The limits over groups of strategies, and how much of each is used.
 import { h } from "./preact.js";
 import { Live, count, table, text } from "./listing.js";
+import { flattenGroup } from "./manual.js";
 import { actionButton, badge, line, note, panel } from "./parts.js";
 
 const COLUMNS = [
@@ -30,7 +31,7 @@ const resume = (group, seen) => ({
   outcome: (answer) => line("good", answer.message),
 });
 
-function show({ limits, stopped, notes, seen, gaps }, confirm) {
+function show({ limits, groups, stopped, notes, seen, gaps }, confirm) {
   // What needs a look comes first, since a long table is cut short.
   const rows = limits
     .map((row) => ({ ...row, fraction: row.used / row.max }))
@@ -45,6 +46,11 @@ function show({ limits, stopped, notes, seen, gaps }, confirm) {
   return [
     stopped.map(stop),
     table(COLUMNS, rows, gaps, "No group limits a value, a position or a loss."),
+    h(
+      "div",
+      { class: "controls" },
+      groups.map(({ name }) => actionButton(confirm, flattenGroup(name), `Flatten ${name}…`)),
+    ),
     h("div", { class: "rows", tabIndex: 0 }, notes.map((words) => note(words))),
   ];
 }

@@ -48,7 +48,14 @@ function setPending(action) {
   draw();
 }
 
-const RISK_PATHS = ["/api/halt", "/api/pause", "/api/resume-group"];
+const RISK_PATHS = [
+  "/api/halt",
+  "/api/pause",
+  "/api/resume-group",
+  "/api/cancel",
+  "/api/flatten",
+  "/api/uploads/reconcile",
+];
 const CONFIRM_BY_ROLE = {
   operator: setPending,
   risk: Object.assign((action) => setPending(action), { paths: RISK_PATHS }),
@@ -118,7 +125,7 @@ function header(board, ageMs, problem, confirm) {
 
 function details(board, problem, confirm) {
   if (opened === FILLS) return fillDetails(problem, () => open(null));
-  if (opened === EXPOSURE) return exposureDetails(problem, () => open(null));
+  if (opened === EXPOSURE) return exposureDetails(problem, confirm, () => open(null));
   const strategy = board.strategies.find(({ number }) => number === opened);
   return strategy && strategyDetails(strategy, board, problem, confirm, () => open(null));
 }

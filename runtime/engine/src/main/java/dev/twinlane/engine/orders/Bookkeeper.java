@@ -25,7 +25,9 @@ public final class Bookkeeper {
   private final Runner runner;
   private final Ledger ledger;
   private final ReplicaFields fields;
-  private final OpenOrders.Row root;
+  private final OpenOrders.Row ownRoot;
+  private final OpenOrders.Row manualRoot;
+  private OpenOrders.Row root;
 
   /** One for each intent that the report settles. */
   private final List<OrderUpdate> updates = new ArrayList<>(List.of(new OrderUpdate()));
@@ -35,7 +37,9 @@ public final class Bookkeeper {
     this.runner = runner;
     this.ledger = ledger;
     this.fields = ledger.fields;
-    this.root = ledger.orders.view();
+    ownRoot = ledger.orders.view();
+    manualRoot = ledger.manual.orders.view();
+    root = ownRoot;
   }
 
   public void grant() {
@@ -280,6 +284,13 @@ public final class Bookkeeper {
 
   /** Gives the strategy an event, or keeps it for when the strategy can hear it. */
   private void tell(Callback<OrderEvent> callback, OrderUpdate update) {
+    if (update.manual || update.order.cause == Order.Cause.MANUAL) {
+      ledger.manual.onEvent(callback, update);
+      if (update.manual) {
+        runner.expectNews();
+        return;
+      }
+    }
     boolean called = runner.run(callback, update);
     if ((!called || runner.isFaulted()) && fields.follows(Rule.FAULT_CANCELS_AND_KEEPS_REPORTS)) {
       ledger.missed.add(callback, update, called);
@@ -289,6 +300,13 @@ public final class Bookkeeper {
   /** Points {@link #root} at the update's order and fills the update in, if that order is open. */
   private boolean findRoot(OrderUpdate update) {
     int row = ledger.orders.find(update.order.rootId);
+    root = ownRoot;
+    update.manual = false;
+    if (row < 0) {
+      row = ledger.manual.orders.find(update.order.rootId);
+      root = manualRoot;
+      update.manual = row >= 0 || update.order.cause == Order.Cause.MANUAL;
+    }
     boolean open = row >= 0;
     update.symbol = ledger.subscription.symbol(update.order.symbol);
     update.tag = open ? root.at(row).tag() : 0;

@@ -159,10 +159,14 @@ public final class GroupTable implements Groups {
   @Override
   public void onCorrection(long[] added) {
     for (int symbol = 0; symbol < added.length && rows.size() > 0; symbol++) {
-      int leg = added[symbol] == 0 ? -1 : latestUnderWay(symbol);
-      if (leg >= 0) {
-        add(leg, LOOSE, added[symbol]);
-      }
+      onCorrection(symbol, added[symbol]);
+    }
+  }
+
+  void onCorrection(int symbol, long added) {
+    int leg = added == 0 ? -1 : latestUnderWay(symbol);
+    if (leg >= 0) {
+      add(leg, LOOSE, added);
     }
   }
 

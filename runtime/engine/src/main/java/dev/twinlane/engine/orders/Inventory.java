@@ -65,20 +65,8 @@ public record Inventory(
       }
     }
     List<Open> orders = new ArrayList<>();
-    OpenOrders.Row row = replica.ledger().orders.view();
-    for (int i = 0; i < replica.openOrderCount(); i++) {
-      row.at(i);
-      orders.add(
-          new Open(
-              row.orderId(),
-              replica.subscription().symbolId(row.symbol()),
-              row.side(),
-              row.price(),
-              row.leavesQuantity(),
-              row.createdNs(),
-              row.isPending(),
-              row.isCancelling()));
-    }
+    list(replica.ledger().orders, replica, orders);
+    list(replica.ledger().manual.orders, replica, orders);
     Ledger ledger = replica.ledger();
     // Whatever their ratios were, groups have left nothing behind if nothing is held or open.
     boolean flat = orders.isEmpty() && holdings.stream().allMatch(held -> held.quantity() == 0);
@@ -93,5 +81,22 @@ public record Inventory(
         orders,
         Unhedged.among(groups, replica.subscription()::symbolId),
         ledger.fields.get(ReplicaFields.Field.GROUPS_FORGOTTEN));
+  }
+
+  private static void list(OpenOrders table, Replica replica, List<Open> into) {
+    OpenOrders.Row row = table.view();
+    for (int i = 0; i < table.size(); i++) {
+      row.at(i);
+      into.add(
+          new Open(
+              row.orderId(),
+              replica.subscription().symbolId(row.symbol()),
+              row.side(),
+              row.price(),
+              row.leavesQuantity(),
+              row.createdNs(),
+              row.isPending(),
+              row.isCancelling()));
+    }
   }
 }

@@ -5,11 +5,11 @@ import dev.twinlane.api.Receipt;
 import dev.twinlane.api.Side;
 import dev.twinlane.api.Ticket;
 import dev.twinlane.engine.Ledger;
-import dev.twinlane.engine.ReplayCursor;
 import dev.twinlane.engine.ReplicaFields;
 import dev.twinlane.engine.Rule;
 import dev.twinlane.engine.Runner;
 import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.ManualEntry;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
 import java.util.ArrayList;
@@ -34,10 +34,11 @@ public final class OrderDesk implements Ticket, Receipt {
 
   private final Runner runner;
   private final Ledger ledger;
-  private final RiskLimits risk;
+  final RiskLimits risk;
   private final HedgeCheck hedgeCheck;
   private final long maxAgeNs;
   private final OpenOrders.Row target;
+  private final OpenOrders.Row manualTarget;
   private final Order intent = new Order();
   private final List<Leg> legs = new ArrayList<>();
 
@@ -64,6 +65,7 @@ public final class OrderDesk implements Ticket, Receipt {
     this.hedgeCheck = ledger.hedgeCheck;
     this.maxAgeNs = deployment.limits().maxAgeNs();
     this.target = ledger.orders.view();
+    this.manualTarget = ledger.manual.orders.view();
   }
 
   public Ticket open(Side side, int symbol, long quantity, long price) {
@@ -239,12 +241,58 @@ public final class OrderDesk implements Ticket, Receipt {
     return answer(verdict, firstId);
   }
 
+  /** Saves an operator's order, if the limits allow it. A price of 0 stands for the market's. */
+  Denial sendByHand(
+      int symbol, Side side, long quantity, long price, boolean atOnce, boolean shortSale) {
+    Denial verdict =
+        either(
+            risk.roomForManualOrder(),
+            risk.terms(symbol, side, quantity, price, price == 0, false, 0));
+    verdict = either(either(verdict, risk.reduction(symbol, side, quantity)), roomForIds(1));
+    if (verdict == Denial.NONE && ledger.shares.isLimited()) {
+      ledger.shareCheck.begin();
+      verdict = byShareOfValue(ledger.shareCheck.leg(symbol, side, quantity, 0, 0));
+    }
+    if (verdict == Denial.NONE) {
+      risk.spendOnManualOrder();
+      ledger.shareCheck.onSaved();
+      describe(Order.Kind.NEW, nextId(), symbol, side);
+      intent.immediate = atOnce || price == 0;
+      intent.shortSale = shortSale;
+      intent.selfTradeGroup = ledger.shares.selfTradeGroup();
+      intent.failedChanges = (int) ledger.fields.get(ReplicaFields.Field.FAILED_CHANGES);
+      save(quantity, price, Order.Cause.MANUAL, ManualEntry.MAX_AGE_NS);
+      ledger.manual.orders.add(intent, symbol, 0, runner.timeNs(), false);
+    }
+    return verdict;
+  }
+
   public Receipt cancel(long rootId) {
     Denial verdict = aim(Order.Kind.CANCEL, rootId);
     if (verdict == Denial.NONE) {
-      amend(Order.Kind.CANCEL, target.leavesQuantity(), target.price());
+      saveCancel(target, runner.cursor().cause);
     }
     return answer(verdict, rootId);
+  }
+
+  Denial cancelByHand(long rootId) {
+    int own = ledger.orders.find(rootId);
+    int manual = ledger.manual.orders.find(rootId);
+    if (own < 0 && manual < 0) {
+      return Denial.UNKNOWN_ORDER;
+    }
+    OpenOrders.Row order = own >= 0 ? target.at(own) : manualTarget.at(manual);
+    Denial verdict = roomToAmend(Order.Kind.CANCEL, order);
+    if (verdict == Denial.NONE) {
+      saveCancel(order, Order.Cause.MANUAL);
+    }
+    return verdict;
+  }
+
+  private void saveCancel(OpenOrders.Row order, Order.Cause cause) {
+    describe(Order.Kind.CANCEL, order.orderId(), order.symbol(), order.side());
+    save(order.leavesQuantity(), order.price(), cause, Order.NEVER_EXPIRES);
+    order.countPending(Order.Kind.CANCEL, 1);
   }
 
   /** Saves a cancel for an order that the books lack, if the outbox has room. */
@@ -272,7 +320,9 @@ public final class OrderDesk implements Ticket, Receipt {
       verdict = risk.conclude(verdict, 1);
     }
     if (verdict == Denial.NONE) {
-      amend(Order.Kind.REPLACE, quantity, price);
+      describe(Order.Kind.REPLACE, rootId, target.symbol(), target.side());
+      save(quantity, price, false);
+      target.countPending(Order.Kind.REPLACE, 1);
       ledger.shareCheck.onSaved();
       // The old quantity can nearly all fill before the new one takes its place.
       ledger.positions.addWorking(target.symbol(), target.side(), quantity);
@@ -380,15 +430,13 @@ public final class OrderDesk implements Ticket, Receipt {
     if (row < 0) {
       return Denial.UNKNOWN_ORDER;
     }
-    return target.at(row).isCancelling()
-        ? Denial.ALREADY_CANCELLING
-        : either(roomInEvent(kind, 1), risk.roomForAmendment(kind));
+    return roomToAmend(kind, target.at(row));
   }
 
-  private void amend(Order.Kind kind, long quantity, long price) {
-    describe(kind, target.orderId(), target.symbol(), target.side());
-    save(quantity, price, kind == Order.Kind.CANCEL);
-    target.countPending(kind, 1);
+  private Denial roomToAmend(Order.Kind kind, OpenOrders.Row order) {
+    return order.isCancelling()
+        ? Denial.ALREADY_CANCELLING
+        : either(roomInEvent(kind, 1), risk.roomForAmendment(kind));
   }
 
   private void describe(Order.Kind kind, long rootId, int symbol, Side side) {
@@ -411,12 +459,15 @@ public final class OrderDesk implements Ticket, Receipt {
   }
 
   private void save(long quantity, long price, boolean neverExpires) {
-    ReplayCursor cursor = runner.cursor();
+    save(quantity, price, runner.cursor().cause, neverExpires ? Order.NEVER_EXPIRES : maxAgeNs);
+  }
+
+  private void save(long quantity, long price, Order.Cause cause, long ageNs) {
     intent.quantity = quantity;
     intent.price = price;
-    intent.cause = cursor.cause;
-    intent.causeTimeNs = cursor.causeTimeNs;
-    intent.maxAgeNs = neverExpires ? Order.NEVER_EXPIRES : maxAgeNs;
+    intent.cause = cause;
+    intent.causeTimeNs = runner.cursor().causeTimeNs;
+    intent.maxAgeNs = ageNs;
     if (OrderIds.ordinal(intent.id) >= OrderIds.FORMER_ORDINALS) {
       ledger.excuseWrites(WRITES_OF_A_REQUEST);
     }
@@ -435,6 +486,10 @@ public final class OrderDesk implements Ticket, Receipt {
     if (bar == Denial.STARTING || (bar != Denial.NONE && kind != Order.Kind.CANCEL)) {
       return bar;
     }
+    return roomForIds(count);
+  }
+
+  private Denial roomForIds(int count) {
     boolean fits = OrderIds.position(nextId() + count - 1) == runner.cursor().position;
     return fits ? Denial.NONE : Denial.EVENT_FULL;
   }
@@ -450,14 +505,28 @@ public final class OrderDesk implements Ticket, Receipt {
   }
 
   /**
-   * Cancels as many of the orders below {@code id} as there is room for. Returns if any is open.
+   * Cancels as many of the orders below {@code id} as there is room for, and likewise the manual
+   * orders that are to go. Returns if any is open.
    */
   public boolean cancelBelow(long id) {
     int row = 0;
     for (; row < ledger.orders.size() && target.at(row).orderId() < id; row++) {
-      cancel(target.orderId());
+      if (target.orderId() < ledger.manual.flatten.id()) {
+        cancelByHand(target.orderId());
+      } else {
+        cancel(target.orderId());
+      }
     }
-    return row > 0;
+    boolean any = row > 0;
+    for (row = 0; row < ledger.manual.orders.size(); row++) {
+      long manualId = manualTarget.at(row).orderId();
+      if (manualId < ledger.manual.cancelledBelowId()
+          || manualId < ledger.shares.restrictedFromId(manualTarget.symbol())) {
+        cancelByHand(manualId);
+        any = true;
+      }
+    }
+    return any;
   }
 
   /** Likewise for the orders from before their symbols were restricted. */

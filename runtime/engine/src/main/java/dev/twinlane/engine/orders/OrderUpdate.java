@@ -13,6 +13,9 @@ final class OrderUpdate implements OrderEvent {
   long tag;
   Reason reason = Reason.NONE;
 
+  /** Whether its order is an operator's, of which the strategy hears nothing. */
+  boolean manual;
+
   @Override
   public long orderId() {
     return order.rootId;

@@ -219,6 +219,21 @@ public final class Positions {
     return !basis.overflowed;
   }
 
+  /**
+   * Books a trade that is no fill, unless the money might leave its range. Returns whether it did.
+   */
+  boolean adjust(int symbol, long shares, long price) {
+    double money =
+        Math.abs((double) shares * price)
+            + Math.abs((double) cost(symbol))
+            + Math.abs((double) realized(symbol));
+    if (!CostBasis.fits(money)) {
+      return false;
+    }
+    addFilled(symbol, -shares);
+    return fill(symbol, shares, price);
+  }
+
   /** Gives a position another cost. Its realized profit moves likewise, so the whole stays. */
   void setCost(int symbol, long cost) {
     whole(symbol).realized += cost - cost(symbol);

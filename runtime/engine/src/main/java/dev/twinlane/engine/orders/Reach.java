@@ -19,10 +19,12 @@ final class Reach {
 
   private final Ledger ledger;
   private final OpenOrders.Row order;
+  private final OpenOrders.Row manualOrder;
 
   Reach(Ledger ledger) {
     this.ledger = ledger;
     order = ledger.orders.view();
+    manualOrder = ledger.manual.orders.view();
   }
 
   static int index(int measure) {
@@ -72,9 +74,17 @@ final class Reach {
       return price;
     }
     price = ledger.positions.averagePrice(symbol);
-    boolean works = shares(symbol, Side.BUY) + shares(symbol, Side.SELL) != 0;
-    for (int row = 0; works && row < ledger.orders.size(); row++) {
-      price = order.at(row).symbol() == symbol ? Math.max(price, order.price()) : price;
+    if (shares(symbol, Side.BUY) + shares(symbol, Side.SELL) != 0) {
+      price = Math.max(price, dearest(symbol, order, ledger.orders.size()));
+      price = Math.max(price, dearest(symbol, manualOrder, ledger.manual.orders.size()));
+    }
+    return price;
+  }
+
+  private static long dearest(int symbol, OpenOrders.Row view, int rows) {
+    long price = 0;
+    for (int row = 0; row < rows; row++) {
+      price = view.at(row).symbol() == symbol ? Math.max(price, view.price()) : price;
     }
     return price;
   }

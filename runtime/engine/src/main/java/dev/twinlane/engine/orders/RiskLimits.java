@@ -52,6 +52,30 @@ final class RiskLimits {
         : roomInOutbox(count, limits.outboxIntents() / (mustSend ? 8 : 4));
   }
 
+  /** A manual order has a table of its own, and may use the outbox's reserve for hedges. */
+  Denial roomForManualOrder() {
+    if (ledger.manual.orders.rows.isFull()) {
+      return Denial.OPEN_ORDERS;
+    }
+    return hasRateFor(1) ? roomInOutbox(1, limits.outboxIntents() / 8) : Denial.RATE;
+  }
+
+  /** Unlike {@link #conclude}, it holds no denial against the strategy. */
+  void spendOnManualOrder() {
+    orders.spend(1, runner.timeNs());
+  }
+
+  long priceBandBps() {
+    return limits.guards().priceBandBps();
+  }
+
+  /** Returns the most shares that one order may have at a price, or 1 if that is none. */
+  long largestOrder(long price) {
+    return Math.max(
+        1,
+        Math.min(limits.maxOrderQuantity(), limits.guards().maxNotional() * Prices.UNIT / price));
+  }
+
   boolean hasRateFor(int count) {
     return orders.has((int) Math.min(count, limits.guards().ordersPerSecond()), runner.timeNs());
   }

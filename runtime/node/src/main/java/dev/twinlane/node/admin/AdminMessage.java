@@ -5,6 +5,7 @@ import dev.twinlane.engine.TickRation;
 import dev.twinlane.engine.orders.Denials;
 import dev.twinlane.engine.orders.Holding;
 import dev.twinlane.engine.orders.Inventory;
+import dev.twinlane.engine.orders.ManualResult;
 import dev.twinlane.engine.orders.Valuation;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Codec;
@@ -618,4 +619,11 @@ public sealed interface AdminMessage {
   /** Its replica has passed them all. {@code numbers} is absent if it no longer remembers. */
   @Tag(110)
   record Missed(Optional<List<Long>> numbers) implements AdminMessage {}
+
+  /** Asks a worker what has become of the manual request with a key. */
+  @Tag(111)
+  record GetManual(int strategy, long key) implements AdminMessage {}
+
+  @Tag(112)
+  record Manual(ManualResult result) implements AdminMessage {}
 }

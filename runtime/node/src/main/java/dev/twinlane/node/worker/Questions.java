@@ -34,6 +34,14 @@ final class Questions {
         answer);
   }
 
+  void ask(AdminMessage.GetManual get, long nowNs, Consumer<AdminMessage> answer) {
+    ask(
+        get.strategy(),
+        replica -> replica.ledger().manual.result(get.key()).map(AdminMessage.Manual::new),
+        nowNs,
+        answer);
+  }
+
   private void ask(
       int strategy,
       Function<Replica, Optional<AdminMessage>> look,

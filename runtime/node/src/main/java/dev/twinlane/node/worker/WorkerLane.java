@@ -102,6 +102,8 @@ public final class WorkerLane implements Agent {
       questions.ask(get, means.environment().nowNs(), answer);
     } else if (request instanceof AdminMessage.GetLuggage get) {
       WorkerReport.luggage(replicas.find(get.strategy()), get, answer);
+    } else if (request instanceof AdminMessage.GetManual get) {
+      questions.ask(get, means.environment().nowNs(), answer);
     } else if (request instanceof AdminMessage.ReadBack) {
       replicas.snapshots().readBack();
       answer.accept(AdminMessage.Answer.DONE);

@@ -111,7 +111,8 @@ public final class ChangeCheck {
 
   void saved(String endpoint, Order order) {
     Terms terms = at(order.strategy, OrderIds.position(order.id));
-    if (order.kind != Order.Kind.CANCEL && (terms.paused || terms.deployment.retired())) {
+    if (order.kind != Order.Kind.CANCEL
+        && ((terms.paused && order.cause != Order.Cause.MANUAL) || terms.deployment.retired())) {
       throw Events.violation(endpoint, "saves", OrderCheck.describe(order), "though it is stopped");
     }
   }

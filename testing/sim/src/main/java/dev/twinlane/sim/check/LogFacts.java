@@ -57,6 +57,7 @@ public final class LogFacts {
   private final LimitCheck limits;
   private final ShareLogCheck shares;
   private final SignalCheck signals = new SignalCheck();
+  private final ManualCheck manual = new ManualCheck();
   private final GroupCheck groups;
   private final Report report = new Report();
   private final Set<List<Long>> resting = new HashSet<>();
@@ -117,6 +118,10 @@ public final class LogFacts {
 
   public HaltCheck halts() {
     return halts;
+  }
+
+  public ManualCheck manual() {
+    return manual;
   }
 
   public SignalCheck signals() {
@@ -212,6 +217,7 @@ public final class LogFacts {
       checkDay(lane, report.sequence, position);
       reductions.logged(position, report);
       groups.logged(report);
+      manual.logged(report);
       if (hasGateway) {
         followResting();
       }
@@ -259,6 +265,7 @@ public final class LogFacts {
     reductions.logged(lane, position, entry);
     shares.logged(lane, position, entry);
     signals.logged(position, entry);
+    manual.logged(lane, position, entry);
     groups.logged(position, entry);
     if (entry instanceof ChangeEntry.Outcome outcome) {
       changes.logged(outcome);

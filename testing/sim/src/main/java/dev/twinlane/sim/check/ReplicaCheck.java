@@ -296,6 +296,7 @@ public final class ReplicaCheck {
       }
       if (plant.misleads) {
         orders.mislead(strategy, position);
+        facts.manual().excuse(strategy);
         long dice = lastWord + Long.BYTES - (replica.deployment().stateBytes() & -Long.BYTES);
         memory.putLong(dice, ~memory.getLong(dice));
       }

@@ -21,6 +21,7 @@ import dev.twinlane.wire.Finalize;
 import dev.twinlane.wire.Handling;
 import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.LimitEntry;
+import dev.twinlane.wire.ManualEntry;
 import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Ticks;
 import java.util.ArrayList;
@@ -128,6 +129,18 @@ public final class Commands {
         require(changed.add(change.deployment().strategy()), "a command changes a strategy once");
         if (!isNew(change, state, room)) {
           continue;
+        }
+      } else if (entry instanceof ManualEntry manual) {
+        StrategyRecord hosted = check(manual, state);
+        if (manual instanceof ManualEntry.Flatten) {
+          require(changed.add(hosted.strategy()), "a command changes a strategy once");
+          // Even over a pause, so that a resume which has not seen the flatten cannot end it.
+          entries.add(
+              new Entry.Change(
+                  Entry.Change.Action.PAUSE,
+                  hosted.current(),
+                  hosted.changes.count() + 1,
+                  manual.request().operator()));
         }
       } else if (entry instanceof Entry.ReduceOnly order) {
         require(!order.operator().isBlank(), "reduce-only needs its operator's name");
@@ -266,6 +279,25 @@ public final class Commands {
     require(!hosted.agreement.isAbandoned(), name + " has no replica left");
     require(hosted.hold.stands(), name + " must be halted before a replica is adopted");
     require(state.gone != order.site(), order.site().label() + " is declared gone");
+  }
+
+  private StrategyRecord check(ManualEntry manual, LaneState state) {
+    require(
+        state.versionToLead() >= ManualEntry.SINCE,
+        "manual control needs the cluster's new version; run cluster finalize first");
+    StrategyRecord hosted = state.find(manual.strategy());
+    if (hosted == null) {
+      throw new BadInputException("no such strategy in lane " + lane);
+    }
+    require(!manual.request().operator().isBlank(), "a manual request needs its operator's name");
+    checkOperator(manual.request().operator());
+    manual.check();
+    String suspension = state.suspension(hosted);
+    require(
+        suspension.isEmpty(),
+        "%s is suspended (%s), so its books may be wrong and it sends nothing"
+            .formatted(hosted.deployment.name(), suspension));
+    return hosted;
   }
 
   private void check(LimitEntry.Policy policy, LaneState state) {

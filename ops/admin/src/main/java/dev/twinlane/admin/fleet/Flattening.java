@@ -1,0 +1,155 @@
+package dev.twinlane.admin.fleet;
+
+import dev.twinlane.admin.client.Parallel;
+import dev.twinlane.admin.client.StrategyClient;
+import dev.twinlane.admin.health.Health.StrategyHealth;
+import dev.twinlane.engine.orders.ManualResult;
+import dev.twinlane.engine.orders.Verdict.Fate;
+import dev.twinlane.host.Failures;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.lane.state.Stake;
+import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.ManualEntry;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/**
+ * Has strategies flattened, and says what is left. Their replicas do the work, so it goes on if
+ * this process ends. One that cannot be dealt with does not hold up the rest.
+ */
+public final class Flattening {
+  public static final int USUAL_SLIPPAGE_BPS = 500;
+
+  /** The pause before each flatten holds a whole deployment. */
+  private static final int STRATEGIES_A_COMMAND = 8;
+
+  /** The last orders are answered after the time is up. */
+  private static final Duration GRACE = Duration.ofSeconds(2);
+
+  private final Roster roster;
+  private final ManualControl control;
+  private final Map<Integer, String> failures = new ConcurrentHashMap<>();
+
+  public Flattening(Roster roster, ManualControl.Locator locator, String who, String reason) {
+    this.roster = roster;
+    // A repeat finds nothing more to close, and so needs no key of its operator's.
+    control =
+        new ManualControl(
+            roster, locator, new ManualControl.Asker(who, reason, UUID.randomUUID().toString()));
+  }
+
+  /** Returns the strategies that names or patterns select, or else the members of such a group. */
+  public List<StrategyHealth> select(String selection) throws IOException {
+    try {
+      return roster.select(selection);
+    } catch (BadInputException none) {
+      if (roster.groups().books().stream()
+          .noneMatch(book -> book.group().name().equals(selection))) {
+        throw none;
+      }
+      return members(selection);
+    }
+  }
+
+  public List<StrategyHealth> members(String group) throws IOException {
+    Set<String> names =
+        roster.groups().book(group).members().stream().map(Stake::name).collect(Collectors.toSet());
+    if (names.isEmpty()) {
+      throw new BadInputException("group " + group + " has no strategy");
+    }
+    return roster.all().stream().filter(one -> names.contains(one.name())).toList();
+  }
+
+  /** Says what a flatten would find. */
+  public Outcome preview(List<StrategyHealth> chosen) throws IOException {
+    return Outcome.join(Parallel.map(chosen, this::preview));
+  }
+
+  private Outcome preview(StrategyHealth one) {
+    try {
+      StrategyClient client = roster.client(one);
+      AdminMessage.Books books = client.freshest(client.describe()).value();
+      return Outcome.of(one.name() + " has " + books.openOrders() + " open orders.")
+          .followedBy(books.holdings(), roster.symbols);
+    } catch (IOException unknown) {
+      return new Outcome(List.of(one.name() + ": " + Failures.reason(unknown)), false);
+    }
+  }
+
+  public Outcome flatten(List<StrategyHealth> chosen, int slippageBps) throws IOException {
+    control.check(terms(slippageBps));
+    Parallel.map(
+        chosen.stream().collect(Collectors.groupingBy(StrategyHealth::lane)).values(),
+        lane -> {
+          for (int from = 0; from < lane.size(); from += STRATEGIES_A_COMMAND) {
+            if (!log(
+                lane.subList(from, Math.min(lane.size(), from + STRATEGIES_A_COMMAND)),
+                slippageBps)) {
+              lane.subList(from, lane.size())
+                  .forEach(one -> failures.putIfAbsent(one.number(), "its lane does not answer"));
+              break;
+            }
+          }
+          return lane;
+        });
+    long endNs = System.nanoTime() + roster.timeout.plus(GRACE).toNanos();
+    return Outcome.join(Parallel.map(chosen, one -> await(one, endNs)));
+  }
+
+  /** Returns whether their lane answered. */
+  private boolean log(List<StrategyHealth> some, int slippageBps) {
+    try {
+      List<Entry> entries = new ArrayList<>();
+      for (StrategyHealth one : some) {
+        entries.add(control.entry(one, terms(slippageBps)));
+      }
+      roster.operator.command(some.get(0).lane(), entries, roster.timeout);
+    } catch (BadInputException refused) {
+      if (some.size() > 1) {
+        return some.stream().allMatch(one -> log(List.of(one), slippageBps));
+      }
+      failures.put(some.get(0).number(), Failures.reason(refused));
+    } catch (IOException unsure) {
+      some.forEach(one -> failures.put(one.number(), Failures.reason(unsure)));
+      return false;
+    }
+    return true;
+  }
+
+  private Function<ManualEntry.Request, ManualEntry> terms(int slippageBps) {
+    return request ->
+        new ManualEntry.Flatten(request, (int) roster.timeout.toSeconds(), slippageBps);
+  }
+
+  private Outcome await(StrategyHealth one, long endNs) {
+    String failure = failures.get(one.number());
+    try {
+      if (failure == null) {
+        ManualResult result =
+            control.await(
+                one, Flattening::isUnfinished, Duration.ofNanos(endNs - System.nanoTime()));
+        return ManualText.ofFlatten(one.name(), result, roster.symbols);
+      }
+    } catch (IOException silent) {
+      failure =
+          "its flatten is logged, but no replica says how it went: " + Failures.reason(silent);
+    }
+    return new Outcome(List.of(one.name() + " is NOT KNOWN TO BE FLAT: " + failure), false);
+  }
+
+  private static boolean isUnfinished(ManualResult result) {
+    Fate fate = result.verdict().fate();
+    return fate == Fate.CLOSING
+        || (fate == Fate.SUPERSEDED && !result.left().isEmpty())
+        || (fate != Fate.RESUMED && result.openOrders() > 0);
+  }
+}

@@ -1,0 +1,242 @@
+package dev.twinlane.admin.fleet;
+
+import dev.twinlane.admin.client.ReplicaClient;
+import dev.twinlane.admin.health.Health.StrategyHealth;
+import dev.twinlane.api.Side;
+import dev.twinlane.engine.orders.ManualResult;
+import dev.twinlane.engine.orders.Verdict.Fate;
+import dev.twinlane.engine.sandbox.StrategyCode;
+import dev.twinlane.host.Failures;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.ManualEntry;
+import dev.twinlane.wire.OrderIds;
+import dev.twinlane.wire.Ticks;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Has one request of an operator logged, and follows it at the strategy's replicas. */
+public final class ManualControl {
+  private static final long LOOK_AGAIN_NS = 10_000_000;
+  private static final Duration LAST_LOOK = Duration.ofSeconds(2);
+  private static final int PRICE_DECIMALS = 4;
+
+  /** Says where a strategy runs now. */
+  public interface Locator {
+    StrategyHealth find(String name) throws IOException;
+  }
+
+  /** Who asks, and why. Repeats of a request have its {@code key}. */
+  public record Asker(String who, String reason, String key) {}
+
+  /** The terms of an order. With no limit it is a market order. */
+  public record Terms(
+      Side side,
+      long quantity,
+      String symbol,
+      @Nullable BigDecimal limit,
+      boolean immediate,
+      boolean shortSale) {}
+
+  /**
+   * How a request stands.
+   *
+   * @param shares those that an order has filled, or the position after an adjustment
+   * @param done whether it did all that was asked
+   */
+  public record Answer(
+      String message, boolean done, String state, @Nullable String orderId, long shares) {}
+
+  private final Roster roster;
+  private final Locator locator;
+  private final Asker asker;
+  private final long startNs = System.nanoTime();
+
+  public ManualControl(Roster roster, Locator locator, Asker asker) {
+    if (!asker.key.matches("\\P{C}{1,64}") || asker.key.isBlank()) {
+      throw new BadInputException(
+          "a key of 1 to 64 printable characters is needed, so that a repeat counts once");
+    }
+    this.roster = roster;
+    this.locator = locator;
+    this.asker = asker;
+  }
+
+  public Answer order(String name, Terms terms) throws IOException {
+    StrategyHealth one = roster.named(name);
+    int symbol = roster.symbols.number("symbol", terms.symbol);
+    long price = price(terms.limit);
+    boolean atOnce = terms.immediate || price == 0;
+    ManualResult result =
+        carryOut(
+            one,
+            request ->
+                new ManualEntry.ManualOrder(
+                    request, symbol, terms.side, terms.quantity, price, atOnce, terms.shortSale),
+            fate -> fate == Fate.SAVED || (atOnce && fate == Fate.RESTING));
+    String id = orderId(one, result.id());
+    Fate fate = result.verdict().fate();
+    String text =
+        "Order %s of %s %s. %d of %d have filled."
+            .formatted(
+                id, name, ManualText.ofIntent(result.verdict()), result.shares(), terms.quantity);
+    return answer(one, result, text, fate == Fate.FILLED || (fate == Fate.RESTING && !atOnce), id);
+  }
+
+  public Answer cancel(String orderId) throws IOException {
+    OrderIds.Parts order = OrderIds.parse(orderId);
+    StrategyHealth one = roster.numbered(order.strategy());
+    if (!orderId(one, order.id()).equals(order.text())) {
+      throw new BadInputException("order " + order.text() + " is of another cluster");
+    }
+    ManualResult result =
+        carryOut(
+            one, request -> new ManualEntry.ManualCancel(request, order.id()), Fate.SAVED::equals);
+    boolean done = result.verdict().fate() == Fate.CANCELLED;
+    String text =
+        "%s %s of %s %s."
+            .formatted(
+                done ? "Order" : "The cancel of",
+                order.text(),
+                one.name(),
+                ManualText.ofIntent(result.verdict()));
+    return answer(one, result, text, done, order.text());
+  }
+
+  public Answer adjust(String name, String symbolName, long shares, @Nullable BigDecimal at)
+      throws IOException {
+    StrategyHealth one = roster.named(name);
+    int symbol = roster.symbols.number("symbol", symbolName);
+    long price = price(at);
+    ManualResult result =
+        carryOut(
+            one, request -> new ManualEntry.Adjust(request, symbol, shares, price), fate -> false);
+    String text =
+        "The position of %s in %s went from %d to %d."
+            .formatted(
+                name, roster.symbols.name(symbol), result.shares() - shares, result.shares());
+    return answer(one, result, text, true, null);
+  }
+
+  private ManualResult carryOut(
+      StrategyHealth one,
+      Function<ManualEntry.Request, ManualEntry> terms,
+      Predicate<Fate> unfinished)
+      throws IOException {
+    check(terms);
+    ManualEntry entry = entry(one, terms);
+    ManualResult result;
+    try {
+      roster.operator.command(one.lane(), List.of(entry), roster.timeout);
+      result =
+          await(
+              one,
+              now ->
+                  now.digest() == entry.request().digest() && unfinished.test(now.verdict().fate()),
+              roster.timeout);
+    } catch (IOException unsure) {
+      throw new IOException(
+          "it may have been done, so repeat it only with the same key: " + Failures.reason(unsure),
+          unsure);
+    }
+    if (result.digest() != entry.request().digest()) {
+      throw new BadInputException("the key " + asker.key + " was used for another request");
+    } else if (result.verdict().fate() == Fate.IN_FORMER_LANE) {
+      throw new BadInputException(ManualText.obstacle(result.verdict()));
+    } else if (ManualText.isRefusal(result.verdict())) {
+      throw new BadInputException(
+          "nothing was done for "
+              + one.name()
+              + ": "
+              + ManualText.obstacle(result.verdict())
+              + (isRepeat(one, result) ? "; that was when this key was first used" : ""));
+    }
+    return result;
+  }
+
+  /** Makes an entry that bears the present log time. */
+  ManualEntry entry(StrategyHealth one, Function<ManualEntry.Request, ManualEntry> terms)
+      throws IOException {
+    ManualEntry bare = terms.apply(new ManualEntry.Request(0, "", "", 0, 0, 0));
+    return terms.apply(
+        new ManualEntry.Request(
+            one.number(),
+            asker.who,
+            asker.reason.strip(),
+            roster.led(one.lane()).timeNs() + System.nanoTime() - startNs,
+            key(),
+            digest(Entry.CODEC.toBytes(bare))));
+  }
+
+  void check(Function<ManualEntry.Request, ManualEntry> terms) {
+    terms.apply(new ManualEntry.Request(0, asker.who, asker.reason.strip(), 0, 0, 0)).check();
+  }
+
+  /** Returns the first result that is finished, or the last when the time is up. */
+  ManualResult await(StrategyHealth one, Predicate<ManualResult> unfinished, Duration patience)
+      throws IOException {
+    long endNs = System.nanoTime() + patience.toNanos();
+    while (true) {
+      Duration left = Duration.ofNanos(Math.max(LAST_LOOK.toNanos(), endNs - System.nanoTime()));
+      ManualResult result =
+          new ReplicaClient(roster.operator, () -> locator.find(one.name()), left)
+              .ask(new AdminMessage.GetManual(one.number(), key()), AdminMessage.Manual.class)
+              .result();
+      if (!unfinished.test(result) || System.nanoTime() - endNs >= 0) {
+        return result;
+      }
+      LockSupport.parkNanos(LOOK_AGAIN_NS);
+    }
+  }
+
+  private Answer answer(
+      StrategyHealth one, ManualResult result, String text, boolean done, @Nullable String orderId)
+      throws IOException {
+    String state = result.verdict().fate().name().toLowerCase(Locale.ROOT).replace('_', '-');
+    String note = isRepeat(one, result) ? " The key was known, so nothing new was done." : "";
+    return new Answer(text + note, done, state, orderId, result.shares());
+  }
+
+  private boolean isRepeat(StrategyHealth one, ManualResult result) throws IOException {
+    return OrderIds.position(result.id()) <= roster.led(one.lane()).position();
+  }
+
+  private String orderId(StrategyHealth one, long id) throws IOException {
+    int series =
+        OrderIds.series(
+            roster.operator.config().topology().clusterId(),
+            roster.client(one).describe().deployment().series());
+    return OrderIds.text(series, one.lane(), one.number(), id);
+  }
+
+  private long key() {
+    return digest((asker.who + "\n" + asker.key).getBytes(StandardCharsets.UTF_8));
+  }
+
+  private static long digest(byte[] bytes) {
+    return Long.parseUnsignedLong(StrategyCode.hash(bytes), 0, 2 * Long.BYTES, 16);
+  }
+
+  private static long price(@Nullable BigDecimal given) {
+    if (given == null) {
+      return 0;
+    }
+    BigDecimal most = BigDecimal.valueOf(Ticks.MAX_PRICE, PRICE_DECIMALS);
+    if (given.signum() <= 0
+        || given.compareTo(most) > 0
+        || given.stripTrailingZeros().scale() > PRICE_DECIMALS) {
+      throw new BadInputException(
+          "a price is above 0 and at most " + most + ", with up to 4 decimals");
+    }
+    return given.movePointRight(PRICE_DECIMALS).longValueExact();
+  }
+}

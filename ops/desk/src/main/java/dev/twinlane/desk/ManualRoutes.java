@@ -1,0 +1,131 @@
+package dev.twinlane.desk;
+
+import dev.twinlane.admin.fleet.Flattening;
+import dev.twinlane.admin.fleet.ManualControl;
+import dev.twinlane.admin.fleet.Outcome;
+import dev.twinlane.admin.fleet.Roster;
+import dev.twinlane.admin.health.Health;
+import dev.twinlane.api.Side;
+import dev.twinlane.desk.http.Reply;
+import dev.twinlane.desk.http.Route;
+import dev.twinlane.io.BadInputException;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The actions by which an operator trades and corrects a strategy's books by hand. */
+public record ManualRoutes(Desk desk) {
+  /** It has a {@code limit}, or says that it is for the {@code market}. */
+  public record Order(
+      String strategy,
+      String side,
+      long quantity,
+      String symbol,
+      @Nullable BigDecimal limit,
+      boolean market,
+      boolean immediate,
+      String reason,
+      String key,
+      int timeoutSeconds) {}
+
+  public record Cancel(String orderId, String reason, String key, int timeoutSeconds) {}
+
+  /**
+   * {@code strategy} holds names or patterns, with commas between, or failing that a group's name.
+   */
+  public record Flatten(
+      String strategy,
+      String group,
+      @Nullable Integer maxSlippageBps,
+      boolean dryRun,
+      String reason,
+      int timeoutSeconds) {}
+
+  /** {@code shares} are added to the position. */
+  public record Adjust(
+      String strategy,
+      String symbol,
+      long shares,
+      @Nullable BigDecimal price,
+      String reason,
+      String key,
+      int timeoutSeconds) {}
+
+  /** {@code done} says that every strategy is flat. */
+  record Flattened(String message, boolean done) {}
+
+  List<Route> routes() {
+    return List.of(
+        Route.action("/api/order", Order.class, this::order),
+        Route.action(
+            "/api/cancel",
+            Cancel.class,
+            (body, user) ->
+                reply(
+                    control(user, body.reason, body.key, body.timeoutSeconds)
+                        .cancel(body.orderId))),
+        Route.action("/api/flatten", Flatten.class, this::flatten),
+        Route.action(
+            "/api/adjust",
+            Adjust.class,
+            (body, user) ->
+                reply(
+                    control(user, body.reason, body.key, body.timeoutSeconds)
+                        .adjust(body.strategy, body.symbol, body.shares, body.price))));
+  }
+
+  private Reply order(Order body, String user) throws IOException {
+    String side = body.side.toLowerCase(Locale.ROOT);
+    if (!List.of("buy", "sell", "short").contains(side)) {
+      throw new BadInputException("the side must be buy, sell or short");
+    } else if (body.market == (body.limit != null)) {
+      throw new BadInputException("an order has either a limit, or is marked as for the market");
+    }
+    var terms =
+        new ManualControl.Terms(
+            side.equals("buy") ? Side.BUY : Side.SELL,
+            body.quantity,
+            body.symbol,
+            body.limit,
+            body.immediate,
+            side.equals("short"));
+    return reply(
+        control(user, body.reason, body.key, body.timeoutSeconds).order(body.strategy, terms));
+  }
+
+  private Reply flatten(Flatten body, String user) throws IOException {
+    if (body.strategy.isBlank() == body.group.isBlank()) {
+      throw new BadInputException("name either strategies or a group");
+    }
+    Flattening flattening =
+        new Flattening(roster(body.timeoutSeconds), desk::whereabouts, user, body.reason);
+    List<Health.StrategyHealth> chosen =
+        body.group.isBlank() ? flattening.select(body.strategy) : flattening.members(body.group);
+    Outcome outcome =
+        body.dryRun
+            ? flattening.preview(chosen)
+            : flattening.flatten(
+                chosen,
+                Objects.requireNonNullElse(body.maxSlippageBps, Flattening.USUAL_SLIPPAGE_BPS));
+    return new Reply(
+        new Flattened(String.join("\n", outcome.lines()), outcome.good() && !body.dryRun),
+        outcome::lines,
+        outcome.good());
+  }
+
+  private ManualControl control(String user, String reason, String key, int timeoutSeconds) {
+    return new ManualControl(
+        roster(timeoutSeconds), desk::whereabouts, new ManualControl.Asker(user, reason, key));
+  }
+
+  private Roster roster(int timeoutSeconds) {
+    return new FleetRoutes(desk).roster(timeoutSeconds);
+  }
+
+  private static Reply reply(ManualControl.Answer answer) {
+    return new Reply(answer, () -> List.of(answer.message()), answer.done());
+  }
+}

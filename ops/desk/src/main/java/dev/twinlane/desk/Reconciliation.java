@@ -1,0 +1,113 @@
+package dev.twinlane.desk;
+
+import dev.twinlane.admin.backup.BrokerFile;
+import dev.twinlane.admin.client.SymbolNames;
+import dev.twinlane.admin.health.Health;
+import dev.twinlane.desk.Stocktaking.Stock;
+import dev.twinlane.desk.http.Reply;
+import dev.twinlane.desk.http.Request;
+import dev.twinlane.desk.http.Route;
+import dev.twinlane.engine.orders.Inventory;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** Compares the books with a broker's file. It changes nothing. */
+record Reconciliation(Desk desk, Stocktaking stocktaking) {
+  private record Place(String strategy, String symbol) {}
+
+  private record Sides(long books, BigDecimal broker) {
+    Sides plus(Sides more) {
+      return new Sides(books + more.books, broker.add(more.broker));
+    }
+
+    BigDecimal difference() {
+      return broker.subtract(BigDecimal.valueOf(books));
+    }
+  }
+
+  List<Route> routes() {
+    return List.of(
+        Route.upload(
+            "reconcile",
+            BrokerFile.MAX_BYTES,
+            request -> compare(request).to(request),
+            "file",
+            "strategy",
+            "format"));
+  }
+
+  private Reply compare(Request request) throws IOException {
+    SymbolNames symbols = desk.symbols();
+    List<BrokerFile.Position> stated =
+        BrokerFile.read(
+            request.values().getOrDefault("file", "the file"),
+            request.body(),
+            text -> symbols.ticker(text).isPresent());
+    boolean byStrategy = stated.stream().anyMatch(row -> !row.strategy().isEmpty());
+    Predicate<String> chosen = chosen(request.text("strategy"));
+    Map<Place, Sides> all =
+        new TreeMap<>(Comparator.comparing(Place::strategy).thenComparing(Place::symbol));
+    for (BrokerFile.Position row : stated) {
+      if (!byStrategy || chosen.test(row.strategy())) {
+        Place place = new Place(row.strategy(), symbols.ticker(row.symbol()).orElse(row.symbol()));
+        all.merge(place, new Sides(0, row.quantity().add(BigDecimal.ZERO)), Sides::plus);
+      }
+    }
+    Stock stock = stocktaking.of("", true);
+    long openOrders = 0;
+    for (Book book : stock.books().values()) {
+      if (chosen.test(book.name())) {
+        openOrders += book.valuation().openOrders();
+        for (Inventory.Marked held : book.inventory(desk.operator()).positions()) {
+          Place place =
+              new Place(byStrategy ? book.name() : "", symbols.name(held.holding().symbolId()));
+          all.merge(place, new Sides(held.holding().quantity(), BigDecimal.ZERO), Sides::plus);
+        }
+      }
+    }
+    all.values().removeIf(sides -> sides.books == 0 && sides.broker.signum() == 0);
+    return report(all, stock.gaps(), openOrders);
+  }
+
+  private Predicate<String> chosen(String selection) throws IOException {
+    if (selection.isEmpty()) {
+      return any -> true;
+    }
+    Set<String> names =
+        new FleetRoutes(desk)
+            .roster(0).select(selection).stream()
+                .map(Health.StrategyHealth::name)
+                .collect(Collectors.toSet());
+    return names::contains;
+  }
+
+  private static Reply report(Map<Place, Sides> all, List<String> gaps, long openOrders) {
+    int compared = all.size();
+    all.values().removeIf(sides -> sides.difference().signum() == 0);
+    Listing listing = new Listing("strategy symbol books broker difference", gaps);
+    all.forEach(
+        (place, sides) ->
+            listing.add(
+                place.strategy.isEmpty() ? null : place.strategy,
+                place.symbol,
+                sides.books,
+                sides.broker,
+                sides.difference()));
+    String message =
+        "%d of %d positions differ.".formatted(all.size(), compared)
+            + (all.isEmpty() || openOrders == 0
+                ? ""
+                : " Orders are open, so the books may be newer than the file.");
+    Reply table =
+        listing.reply("differences", Map.of("compared", compared, "message", message), message);
+    boolean agree = table.good() && all.isEmpty();
+    return new Reply(table.value(), agree ? () -> List.of(message) : table.lines(), agree);
+  }
+}

@@ -1,0 +1,137 @@
+package dev.twinlane.engine.orders;
+
+import dev.twinlane.api.Denial;
+import dev.twinlane.api.Side;
+import dev.twinlane.engine.Ledger;
+import dev.twinlane.engine.Runner;
+import dev.twinlane.engine.orders.Verdict.Fate;
+import dev.twinlane.wire.ManualEntry;
+import dev.twinlane.wire.Ticks;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Closes a paused strategy's positions, in rounds. It sends an order only in a symbol in which
+ * nothing is open or unanswered, and for no more than is held. So no fill can overshoot, not even
+ * one that races a cancel.
+ */
+final class Flattener {
+  /** The book needs a moment to fill up again, and a venue's patience with misses has an end. */
+  private static final long ROUND_NS = 50_000_000;
+
+  /** How far one order reaches into the book. */
+  private static final long REACH_BPS = 100;
+
+  private static final long BPS = 10_000;
+
+  private final Runner runner;
+  private final Ledger ledger;
+  private final OrderDesk desk;
+  private final ManualBooks books;
+  private final FlattenState state;
+
+  Flattener(Runner runner, Ledger ledger, OrderDesk desk) {
+    this.runner = runner;
+    this.ledger = ledger;
+    this.desk = desk;
+    books = ledger.manual;
+    state = books.flatten;
+  }
+
+  void begin(long id, ManualEntry.Flatten order) {
+    if (books.requests.has(state.id(), Fate.CLOSING)) {
+      end(Verdict.of(state.isUnderWay() ? Fate.SUPERSEDED : Fate.RESUMED));
+    }
+    state.begin(
+        id, order.slippageBps(), runner.timeNs() + TimeUnit.SECONDS.toNanos(order.seconds()));
+    runner.cancelOrders();
+    desk.cancelBelow(id);
+  }
+
+  /** Ends it, as flat if it is. */
+  void end(Verdict otherwise) {
+    boolean flat =
+        otherwise.fate() != Fate.BOOKS_IN_DOUBT
+            && ledger.orders.size() + books.orders.size() == 0
+            && state.left().isEmpty();
+    books.requests.judge(state.id(), flat ? Verdict.of(Fate.FLAT) : otherwise);
+    state.end();
+  }
+
+  void step() {
+    long nowNs = runner.timeNs();
+    if (nowNs >= state.untilNs()) {
+      end(Verdict.of(Fate.TIME_UP));
+    } else if (nowNs >= state.nextRoundNs() && !hasWork()) {
+      end(Verdict.of(Fate.REJECTED));
+    } else if (nowNs >= state.nextRoundNs()) {
+      int symbol = state.nextSymbol();
+      int symbols = ledger.subscription.symbolCount();
+      while (symbol < symbols && tryToClose(symbol)) {
+        symbol++;
+      }
+      state.goOnAt(symbol == symbols ? nowNs + ROUND_NS : 0, symbol % symbols);
+    }
+  }
+
+  private boolean hasWork() {
+    for (int symbol = 0; symbol < ledger.subscription.symbolCount(); symbol++) {
+      if (isWanted(symbol) || isWorking(symbol)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isWanted(int symbol) {
+    return ledger.positions.held(symbol) != 0 && !state.hasGivenUp(symbol);
+  }
+
+  private boolean isWorking(int symbol) {
+    return ledger.positions.working(symbol, Side.BUY) + ledger.positions.working(symbol, Side.SELL)
+        != 0;
+  }
+
+  /** Returns false if the round must wait here for room or rate, so that no symbol is starved. */
+  private boolean tryToClose(int symbol) {
+    if (!isWanted(symbol) || isWorking(symbol)) {
+      return true;
+    }
+    Denial room = desk.risk.roomForManualOrder();
+    state.note(symbol, room == Denial.NONE ? close(symbol) : Verdict.of(room));
+    return room == Denial.NONE;
+  }
+
+  private Verdict close(int symbol) {
+    long held = ledger.positions.held(symbol);
+    Side side = held > 0 ? Side.SELL : Side.BUY;
+    long facing = ledger.prices.facing(symbol, side);
+    long market = facing != 0 ? facing : ledger.prices.last(symbol);
+    if (market == 0) {
+      return Verdict.of(Denial.NO_MARKET_PRICE);
+    }
+    long worst = worse(symbol, side, state.startPrice(symbol, market), state.slippageBps());
+    if (side.sign() * (market - worst) >= ledger.subscription.tickSize(symbol)) {
+      return Verdict.of(Fate.PRICE_TOO_FAR);
+    }
+    long reach = worse(symbol, side, market, Math.min(REACH_BPS, desk.risk.priceBandBps()));
+    long price = side == Side.BUY ? Math.min(reach, worst) : Math.max(reach, worst);
+    long most = Math.min(Math.abs(held), desk.risk.largestOrder(Math.max(price, market)));
+    while (true) {
+      long lot = ledger.subscription.lotSize(symbol);
+      long quantity = most < lot ? most : most / lot * lot;
+      Denial denial = desk.sendByHand(symbol, side, quantity, price, true, false);
+      // Closing one side of a hedged book raises its net value, so the sides go down in turns.
+      if (denial != Denial.GROUP_NET || quantity <= lot) {
+        return Verdict.of(denial);
+      }
+      most = quantity / 2;
+    }
+  }
+
+  /** Returns the price on the symbol's grid that is at most so much worse than another. */
+  private long worse(int symbol, Side side, long price, long bps) {
+    long tick = ledger.subscription.tickSize(symbol);
+    long bound = Math.min(Ticks.MAX_PRICE, price + side.sign() * (price * bps / BPS));
+    return Math.max(tick, side.sign() * Math.floorDiv(side.sign() * bound, tick) * tick);
+  }
+}

@@ -1,0 +1,293 @@
+package dev.twinlane.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.api.Context;
+import dev.twinlane.api.Denial;
+import dev.twinlane.api.Side;
+import dev.twinlane.api.TickKind;
+import dev.twinlane.engine.orders.ManualResult;
+import dev.twinlane.engine.orders.Verdict.Fate;
+import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Guards;
+import dev.twinlane.wire.LimitEntry;
+import dev.twinlane.wire.ManualEntry;
+import dev.twinlane.wire.Measures;
+import dev.twinlane.wire.Order;
+import dev.twinlane.wire.Report;
+import dev.twinlane.wire.Sequences;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ManualTest {
+  private static final long PRICE = 1_000_000;
+  private static final long ROUND_NS = 60_000_000;
+
+  private Rig rig = open(new Rig());
+  private long nowNs;
+  private long key;
+
+  private static Rig open(Rig rig) {
+    rig.grant();
+    rig.apply(rig.log.entry(new Entry.Session(Sequences.first(1), 1, true)));
+    rig.market(TickKind.TRADE, 1, PRICE, 100);
+    rig.heard.clear();
+    return rig;
+  }
+
+  @Test
+  void theStrategyNeitherSeesNorHearsAManualOrderButLearnsThatItsPositionMoved() {
+    Order sent = order(Side.BUY, 100, PRICE);
+    rig.report(Report.Type.ACCEPTED, sent);
+    assertThat(fate()).isEqualTo(Fate.RESTING);
+    assertThat(rig.ask(Context::openOrderCount)).isZero();
+    assertThat(rig.<Denial>ask(context -> context.cancel(sent.id).denial()))
+        .isEqualTo(Denial.UNKNOWN_ORDER);
+    rig.fill(sent, 40, 60);
+    assertThat(result().shares()).isEqualTo(40);
+    give(new ManualEntry.ManualCancel(request(), sent.id));
+    rig.fill(sent, 60, 0);
+    rig.report(Report.Type.REJECTED, rig.last());
+
+    assertThat(fate()).isEqualTo(Fate.REJECTED);
+    assertThat(held()).isEqualTo(100);
+    assertThat(rig.heard).containsExactly("positions");
+  }
+
+  @Test
+  void aRepeatDoesNothingAndALateRequestIsRefused() {
+    var order = new ManualEntry.ManualOrder(request(), 20, Side.BUY, 5, PRICE, false, false);
+    give(order);
+    give(order);
+    var late = new ManualEntry.Adjust(request(), 20, 5, 0);
+    rig.clock(2 * ManualEntry.MAX_AGE_NS);
+    give(late);
+
+    assertThat(fate()).isEqualTo(Fate.TOO_LATE);
+    assertThat(rig.intents).hasSize(1);
+    assertThat(held()).isZero();
+  }
+
+  @Test
+  void aFaultLeavesAManualOrderAloneAndAHaltDoesNot() {
+    Order sent = order(Side.BUY, 100, PRICE);
+    rig.tick(context -> context.position(9));
+    round();
+    assertThat(order(Side.BUY, 7, PRICE).quantity).isEqualTo(7);
+    assertThat(rig.intents).hasSize(2);
+    order(Side.BUY, 2_000_000, PRICE);
+    assertThat(result().verdict().denial()).isEqualTo(Denial.QUANTITY);
+    give(new Entry.Halt(1, Entry.Halt.ALL, true, "kim", ""));
+    order(Side.BUY, 1, PRICE);
+    assertThat(result().verdict().denial()).isEqualTo(Denial.HALTED);
+    round();
+
+    assertThat(rig.intents).hasSize(4);
+    assertThat(rig.intents.get(2).rootId).isEqualTo(sent.id);
+    assertThat(rig.replica.denialCount()).isZero();
+  }
+
+  @Test
+  void aFlattenWaitsForItsCancelsAndClosesWhatRacedThem() {
+    adjust(20, 500);
+    rig.tick(context -> context.sell(1, 300, PRICE));
+    Order resting = rig.last();
+    rig.report(Report.Type.ACCEPTED, resting);
+    rig.afterEvent = context -> context.order(Side.BUY, 1, 9, PRICE).mustSend().send();
+    flatten();
+    Order cancel = rig.last();
+    rig.fill(resting, 200, 100);
+    round();
+    assertThat(rig.last()).isSameAs(cancel);
+    assertThat(cancel.cause).isEqualTo(Order.Cause.MANUAL);
+    rig.report(Report.Type.ACCEPTED, cancel);
+    round();
+    Order first = rig.last();
+    assertThat(List.of(first.side, first.quantity, first.price, first.immediate))
+        .isEqualTo(List.of(Side.SELL, 300L, PRICE * 99 / 100, true));
+    rig.report(Report.Type.ACCEPTED, first);
+    rig.fill(first, 120, 180);
+    round();
+    assertThat(rig.last()).isSameAs(first);
+    rig.report(Report.Type.CANCELLED, first);
+    round();
+    rig.report(Report.Type.CANCELLED_UNSENT, rig.last());
+    fillAll();
+
+    assertThat(rig.last().quantity).isEqualTo(180);
+    assertThat(fate()).isEqualTo(Fate.FLAT);
+    assertThat(held()).isZero();
+  }
+
+  @Test
+  void aWideBookIsClosedInSlicesThatItsLimitsAllow() {
+    int[] symbols =
+        IntStream.concat(IntStream.of(Rig.SYMBOL_IDS), IntStream.range(100, 400)).toArray();
+    rig = open(new Rig(Deployment.Limits.DEFAULTS, new Guards(10_100, 10, 200, 1), symbols));
+    for (int symbol : symbols) {
+      rig.apply(rig.log.tick(TickKind.TRADE, symbol, PRICE, 1));
+      adjust(symbol, symbol % 2 == 0 ? 250 : -250);
+    }
+    flatten();
+    fillAll();
+
+    assertThat(fate()).isEqualTo(Fate.FLAT);
+    assertThat(rig.intents).hasSize(3 * symbols.length);
+    assertThat(rig.replica.denialCount()).isZero();
+  }
+
+  @Test
+  void aHedgedBookIsClosedInTurnsUnderALimitOnNetValue() {
+    rig.market(TickKind.TRADE, 0, PRICE, 1);
+    adjust(70, 1000);
+    adjust(20, -1000);
+    List<Integer> net = List.of(Measures.net(Side.BUY), Measures.net(Side.SELL));
+    give(new LimitEntry.Binding(Rig.STRATEGY, 1, 0, true, true, List.of(20), net, false));
+    give(share(Map.of(net.get(0), 100 * PRICE, net.get(1), 100 * PRICE)));
+    flatten();
+    fillAll();
+
+    assertThat(fate()).isEqualTo(Fate.FLAT);
+    assertThat(rig.intents).allMatch(order -> order.quantity <= 100);
+  }
+
+  @Test
+  void aFlattenSaysWhatIsLeftAndNeverWakesUpAgain() {
+    adjust(20, -50);
+    flatten();
+    while (fate() == Fate.CLOSING) {
+      rig.report(Report.Type.REJECTED, rig.last());
+      round();
+    }
+    assertLeft(Fate.REJECTED, Fate.REJECTED);
+
+    flatten();
+    rig.market(TickKind.TRADE, 1, PRICE * 106 / 100, 1);
+    rig.report(Report.Type.CANCELLED_UNSENT, rig.last());
+    fillAll();
+    assertLeft(Fate.TIME_UP, Fate.PRICE_TOO_FAR);
+
+    flatten();
+    give(new Entry.Halt(1, Entry.Halt.ALL, false, "kim", ""));
+    give(new Entry.Lift(Entry.Halt.ALL, Long.MAX_VALUE, "kim"));
+    rig.report(Report.Type.CANCELLED_UNSENT, rig.last());
+    assertLeft(Fate.DENIED, Fate.CANCELLED_UNSENT);
+
+    flatten();
+    rig.change(Entry.Change.Action.RESUME, draft -> {});
+    rig.report(Report.Type.CANCELLED_UNSENT, rig.last());
+    assertLeft(Fate.RESUMED, Fate.CANCELLED_UNSENT);
+
+    give(new Entry.Session(Sequences.first(1) + 1, nowNs, false));
+    flatten();
+    give(new Entry.Session(Sequences.first(2), nowNs, true));
+    assertLeft(Fate.MARKET_CLOSED, Fate.CLOSING);
+  }
+
+  @Test
+  void nothingElseIsDoneByHandDuringAFlattenAndAChangeDoesNotEndIt() {
+    adjust(20, 50);
+    flatten();
+    long flattenKey = key;
+    order(Side.SELL, 50, PRICE);
+    assertThat(fate()).isEqualTo(Fate.BEING_FLATTENED);
+    rig.report(Report.Type.CANCELLED_UNSENT, rig.last());
+    rig.change(Entry.Change.Action.REVISE, draft -> draft.subscribe(5));
+    key = flattenKey;
+    fillAll();
+
+    assertThat(fate()).isEqualTo(Fate.FLAT);
+  }
+
+  @Test
+  void keysGoAlongToAnotherLane() {
+    var order = new ManualEntry.ManualOrder(request(), 20, Side.BUY, 5, PRICE, false, false);
+    give(order);
+    Rig former = rig;
+    rig = open(new Rig());
+    rig.replica.ledger().manual.takeOver(former.replica.ledger().manual::portableWord);
+    give(order);
+
+    assertThat(fate()).isEqualTo(Fate.IN_FORMER_LANE);
+    assertThat(rig.intents).isEmpty();
+  }
+
+  @Test
+  void anAdjustmentIsATradeAtTheLastPriceButNoFill() {
+    adjust(20, 100);
+    assertThat(rig.<Long>ask(context -> context.dayPnl(1, PRICE))).isZero();
+    give(new ManualEntry.Adjust(request(), 20, -30, PRICE + 10));
+    assertThat(result().shares()).isEqualTo(70);
+    assertThat(rig.<Long>ask(context -> context.realizedPnl(1))).isEqualTo(300);
+    assertThat(rig.replica.positions()).containsEntry(20, 0L);
+    give(new ManualEntry.Adjust(request(), 20, ManualEntry.MAX_SHARES, 1L << 39));
+    assertThat(result().verdict().denial()).isEqualTo(Denial.COST);
+    assertThat(held()).isEqualTo(70);
+  }
+
+  private static Entry share(Map<Integer, Long> amounts) {
+    return new LimitEntry.Share(Rig.STRATEGY, amounts);
+  }
+
+  private void assertLeft(Fate overall, Fate inSymbol) {
+    round();
+    assertThat(rig.outbox()).isEmpty();
+    assertThat(fate()).isEqualTo(overall);
+    assertThat(result().left())
+        .map(left -> left.quantity() + " " + left.why().fate())
+        .containsExactly("-50 " + inSymbol);
+  }
+
+  /** Fills each order of a flatten until that ends. */
+  private void fillAll() {
+    while (fate() == Fate.CLOSING) {
+      for (Order order : rig.outbox()) {
+        rig.report(Report.Type.ACCEPTED, order);
+        rig.fill(order, order.quantity, 0);
+      }
+      round();
+    }
+  }
+
+  private void round() {
+    nowNs += ROUND_NS;
+    rig.clock(nowNs);
+  }
+
+  private void flatten() {
+    give(new Entry.Change(Entry.Change.Action.PAUSE, rig.replica.deployment(), 1, "kim"));
+    give(new ManualEntry.Flatten(request(), 30, 500));
+  }
+
+  private Order order(Side side, long quantity, long price) {
+    give(new ManualEntry.ManualOrder(request(), 20, side, quantity, price, false, false));
+    return rig.last();
+  }
+
+  private void adjust(int symbol, long shares) {
+    give(new ManualEntry.Adjust(request(), symbol, shares, 0));
+  }
+
+  private void give(Entry entry) {
+    rig.apply(rig.log.entry(entry));
+  }
+
+  private ManualEntry.Request request() {
+    return new ManualEntry.Request(Rig.STRATEGY, "kim", "why", rig.replica.timeNs(), ++key, 0);
+  }
+
+  private long held() {
+    return rig.ask(context -> context.position(1));
+  }
+
+  private ManualResult result() {
+    return rig.replica.ledger().manual.result(key).orElseThrow();
+  }
+
+  private Fate fate() {
+    return result().verdict().fate();
+  }
+}

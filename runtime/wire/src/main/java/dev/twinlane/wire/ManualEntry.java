@@ -1,0 +1,138 @@
+package dev.twinlane.wire;
+
+import static dev.twinlane.wire.Handling.Origin.OPERATOR;
+import static dev.twinlane.wire.Handling.Replicas.ONE;
+
+import dev.twinlane.api.Side;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.io.Tag;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * What an operator does by hand in a strategy's books. The log may hold a request several times,
+ * and replicas act on the first. Symbols are feed numbers.
+ */
+public sealed interface ManualEntry extends Entry, Entry.Addressed {
+  /** The cluster version that brought these entries. */
+  int SINCE = 3;
+
+  /** How old a request may be when it is logged, and a manual order when it reaches the venue. */
+  long MAX_AGE_NS = 10_000_000_000L;
+
+  long MAX_SHARES = 1_000_000_000_000L;
+  int MAX_REASON_CHARS = 200;
+  int MAX_FLATTEN_SECONDS = 86_400;
+  int MAX_SLIPPAGE_BPS = 9_000;
+
+  /**
+   * What every request has.
+   *
+   * @param key is the same in its repeats
+   * @param digest tells a repeat from other terms under the same key
+   * @param timeNs the log time at which it was given
+   */
+  record Request(
+      int strategy, String operator, String reason, long timeNs, long key, long digest) {}
+
+  Request request();
+
+  @Override
+  default int strategy() {
+    return request().strategy();
+  }
+
+  /** Returns for how long its operator waits for it. */
+  default long lastsNs() {
+    return MAX_AGE_NS;
+  }
+
+  /** Throws {@link BadInputException} at terms that no strategy could take. */
+  void checkTerms();
+
+  default void check() {
+    require(
+        request().reason().matches("\\P{Cc}{0," + MAX_REASON_CHARS + "}"),
+        "a reason has up to " + MAX_REASON_CHARS + " printable characters");
+    checkTerms();
+  }
+
+  /** Sends one order. A price of 0 stands for the market's. */
+  @Tag(107)
+  @Handling(from = OPERATOR, replicas = ONE, laneState = false, audited = true)
+  record ManualOrder(
+      Request request,
+      int symbol,
+      Side side,
+      long quantity,
+      long price,
+      boolean immediate,
+      boolean shortSale)
+      implements ManualEntry {
+    @Override
+    public void checkTerms() {
+      require(
+          quantity > 0 && quantity <= MAX_SHARES, "the quantity must be from 1 to " + MAX_SHARES);
+      require(side == Side.SELL || !shortSale, "only a sale can be short");
+      checkPrice(price);
+    }
+  }
+
+  /** Cancels one order, whoever sent it. */
+  @Tag(108)
+  @Handling(from = OPERATOR, replicas = ONE, laneState = false, audited = true)
+  record ManualCancel(Request request, long order) implements ManualEntry {
+    @Override
+    public void checkTerms() {
+      require(order > 0, "no order has that ID");
+    }
+  }
+
+  /**
+   * Cancels all orders and closes all positions. The leader logs a pause before it.
+   *
+   * @param seconds how long it goes on trying
+   * @param slippageBps how far from each symbol's price at its start it may trade
+   */
+  @Tag(109)
+  @Handling(from = OPERATOR, replicas = ONE, laneState = false, audited = true)
+  record Flatten(Request request, int seconds, int slippageBps) implements ManualEntry {
+    @Override
+    public long lastsNs() {
+      return Math.max(MAX_AGE_NS, TimeUnit.SECONDS.toNanos(seconds));
+    }
+
+    @Override
+    public void checkTerms() {
+      require(
+          seconds > 0 && seconds <= MAX_FLATTEN_SECONDS,
+          "a flatten lasts from 1 to " + MAX_FLATTEN_SECONDS + " seconds");
+      require(
+          slippageBps >= 0 && slippageBps <= MAX_SLIPPAGE_BPS,
+          "the slippage must be from 0 to " + MAX_SLIPPAGE_BPS + " basis points");
+    }
+  }
+
+  /** Books a trade that no report will tell of. A price of 0 stands for the symbol's last. */
+  @Tag(110)
+  @Handling(from = OPERATOR, replicas = ONE, laneState = false, audited = true)
+  record Adjust(Request request, int symbol, long shares, long price) implements ManualEntry {
+    @Override
+    public void checkTerms() {
+      require(
+          shares != 0 && shares >= -MAX_SHARES && shares <= MAX_SHARES,
+          "an adjustment adds or takes away 1 to " + MAX_SHARES + " shares");
+      require(!request.reason().isBlank(), "an adjustment needs a reason");
+      checkPrice(price);
+    }
+  }
+
+  private static void checkPrice(long price) {
+    require(price >= 0 && price <= Ticks.MAX_PRICE, "the price is out of range");
+  }
+
+  private static void require(boolean condition, String refusal) {
+    if (!condition) {
+      throw new BadInputException(refusal);
+    }
+  }
+}
