@@ -101,21 +101,40 @@ public class Probe implements Strategy {
 
   @Override
   public void onTick(Context context, Tick tick) {
-    long kind = tick.kind() == TickKind.BID ? 0 : tick.kind() == TickKind.ASK ? 1 : 2;
-    count(tick.symbol(), kind + 3 * tick.price() + 7 * tick.size());
+    count(tick.symbol(), asNumber(tick));
     if (context.timeNs() >= workDueNs.get()) {
       workDueNs.set(context.timeNs() + WORK_EVERY_NS);
-      long mixed = noise.get() + tick.price();
-      for (long round = 0; round < work; round++) {
-        mixed = (mixed ^ (mixed >>> 29)) * 0x9E3779B97F4A7C15L;
-      }
-      noise.set(mixed);
+      noise.set(mix(noise.get() + tick.price(), work));
     }
     if (context.timeNs() >= dueNs.get()) {
       dueNs.set(context.timeNs() + EVERY_NS);
       stamp(context, tick.symbol());
       trade(context, tick);
     }
+  }
+
+  static int kind(Tick tick) {
+    return tick.kind() == TickKind.BID ? 0 : tick.kind() == TickKind.ASK ? 1 : 2;
+  }
+
+  static long asNumber(Tick tick) {
+    return kind(tick) + 3 * tick.price() + 7 * tick.size();
+  }
+
+  static long digest(long before, long number) {
+    return (31 * before + number) % MODULUS;
+  }
+
+  static long price(long band, long digest) {
+    return 100 * (CENTS_PER_BAND * band + digest);
+  }
+
+  static long mix(long seed, long rounds) {
+    long mixed = seed;
+    for (long round = 0; round < rounds; round++) {
+      mixed = (mixed ^ (mixed >>> 29)) * 0x9E3779B97F4A7C15L;
+    }
+    return mixed;
   }
 
   private void stamp(Context context, int symbol) {
@@ -146,7 +165,7 @@ public class Probe implements Strategy {
 
   private void count(int tally, long number) {
     counts.set(tally, counts.get(tally) + 1);
-    digests.set(tally, (31 * digests.get(tally) + number) % MODULUS);
+    digests.set(tally, digest(digests.get(tally), number));
   }
 
   private void forget(int from, int to) {
@@ -157,7 +176,7 @@ public class Probe implements Strategy {
   }
 
   private void show(Context context, int symbol, int tally, long band) {
-    long price = 100 * (CENTS_PER_BAND * band + digests.get(tally));
+    long price = price(band, digests.get(tally));
     context.order(Side.SELL, symbol, 1 + counts.get(tally), price).immediateOrCancel().send();
   }
 }

@@ -13,9 +13,9 @@ from pathlib import Path
 
 from . import runner
 from .drawn import drawn
-from .operated import across, grouped, maintained, operated, rebuilt, with_probes
+from .operated import across, grouped, maintained, operated, rebuilt, with_probes, with_skippers
 from .scenario import Scenario
-from .stories import late_reports, sick_leaders, storm, takeovers
+from .stories import late_reports, sick_leaders, storm, surge, takeovers
 from .sweep import swept, untimed
 from .systematic import systematic
 
@@ -81,6 +81,8 @@ def _parser() -> argparse.ArgumentParser:
         help="random scenarios in which strategies press on their groups' limits")  # fmt: skip
     add("--storms", type=lambda text: _pair("..", text), metavar="A..B",
         help="random scenarios whose faults strike the sockets of a FIX venue")  # fmt: skip
+    add("--surges", type=lambda text: _pair("..", text), metavar="A..B",
+        help="random scenarios in which strategies must skip ticks")  # fmt: skip
     add("--takeovers", action="store_true", help="each way to lose the holder of a FIX login")
     add("--fix", action="store_true", help="play the chosen scenarios at a FIX venue")
     add("--surprises", action="store_true", help="let the venue bust, correct and restate")
@@ -112,6 +114,7 @@ def _short() -> list[Scenario]:
     ticks = SHORT_TICKS_PER_SECOND
     scenarios = [operated(seed, slow, ticks) for seed in SHORT_OPERATED]
     scenarios += [s for s in systematic(slow, ticks) if s.name in SHORT_SET]
+    scenarios = [with_skippers(s, 0) if s.name == "overload" else s for s in scenarios]
     *plain, fed = (drawn(seed, slow, ticks) for seed in SHORT_SEEDS)
     scenarios += [*plain, with_probes(fed).by_itch()]
     scenarios += [next(late_reports(slow))]
@@ -151,6 +154,9 @@ def _chosen(options: argparse.Namespace) -> list[Scenario]:
     if options.seeds:
         first, last = options.seeds
         scenarios += [drawn(seed, {}, PEAK_TICKS_PER_SECOND) for seed in range(first, last + 1)]
+    if options.surges:
+        first, last = options.surges
+        scenarios += [surge(seed, SHORT_TICKS_PER_SECOND) for seed in range(first, last + 1)]
     if options.fix:
         scenarios = [s for s in map(Scenario.at_a_fix_venue, scenarios) if s.faults]
     if options.takeovers:

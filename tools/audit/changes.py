@@ -28,6 +28,9 @@ ACTIONS = {
 PRICE_PER_CODE = 10**10
 PRICE_PER_DAY = 10**8
 PROBE_NOTIONAL = 10**14
+TALLYING = ("Probe", "Skipper")
+# It falls behind by its own doing, so it is owed no timely orders.
+LAGGARD = "Laggard"
 # A new strategy trades within this time, if a site and a majority are there for it.
 START_LIMIT_S = 3.0
 # A desk's view is at most this old.
@@ -101,7 +104,8 @@ def _deploys(record: Record, strategy: str) -> list[Command]:
 
 
 def first_state(record: Record, strategy: str) -> State:
-    state = State(limits=Limits(max_notional=PROBE_NOTIONAL) if "Probe" in strategy else Limits())
+    dear = strategy.startswith(TALLYING)
+    state = State(limits=Limits(max_notional=PROBE_NOTIONAL) if dear else Limits())
     deploys = _deploys(record, strategy)
     return state.asked(deploys[0]) if deploys else state
 
@@ -266,7 +270,8 @@ def planned_stops_cost_nothing(record: Record) -> Iterator[str]:
 
 
 def rests(record: Record, strategy: str) -> Iterator[tuple[float, float]]:
-    """Yields the spans in which a strategy may have been absent, paused, retired or latched off."""
+    """Yields the spans in which a strategy may have been absent, late, paused, retired or latched."""
+    yield from [(-math.inf, math.inf)] * strategy.startswith(LAGGARD)
     if deploys := _deploys(record, strategy):
         unconfirmed = max([deploys[-1].end, *(fault.over for fault in record.faults)])
         logged = min((c.end for c in deploys if c.code == 0), default=unconfirmed)

@@ -6,7 +6,7 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 
 from . import availability, books, changes, days, fates, firm, halts, inputs, limits, logins
-from . import reductions, safety, stream, sweep, timing, trail
+from . import overload, reductions, safety, stream, sweep, timing, trail
 from .faults import SITES
 from .operators import READS
 from .record import Record, seconds
@@ -34,6 +34,8 @@ CHECKS: dict[str, tuple[Callable[[Record], Iterator[str]], ...]] = {
     "F6": (logins.lost_logins_return,),
     "ticks": (inputs.no_tick_is_lost,),
     "signals": (inputs.repeats_get_one_answer, inputs.signals_count_once),
+    "skipping": (overload.skippers_hold_the_latest_prices, overload.skippers_hedge_in_time),
+    "late quotes": (overload.late_quotes_are_pulled,),
     "linked": (fates.legs_share_one_fate,),
     "late start": (fates.latecomers_wait_for_an_emitter,),
     "states": (changes.stopped_is_never_shown_trading,),
@@ -135,6 +137,8 @@ def hazards(record: Record) -> dict[str, int]:
         "tallies of signals": sum(t.count > 0 for t in inputs.tallies(record, [inputs.SIGNAL_BAND])),
         "tallies of known ticks": len(known),
         "tallies after lost ticks": sum(tally.band != inputs.TICK_BANDS[0] for tally in known),
+        "hedges after skipped ticks": len(list(inputs.tallies(record, overload.BANDS[1:]))),
+        "late strategies whose quotes were due": len(list(overload.lapses(record))),
         "runs with an ITCH feed": int(record.itch),
         "rogues' orders": sum(i["strategy"].startswith(limits.ROGUE) for i in tested),
         "runaways reset": sum(s.startswith(limits.ROGUE) and p != "100" for s, p in latches),

@@ -31,7 +31,7 @@ class Holding:
 Holdings = dict[str, dict[str, Holding]]
 
 
-def _requests(record: Record) -> Iterator[tuple[Row, Row, Row | None]]:
+def requests(record: Record) -> Iterator[tuple[Row, Row, Row | None]]:
     """Yields each change to the book with its new order, and the request that made it, if any."""
     accepted = [order for order in record.orders() if order["result"] == "accepted"]
     first = {order["order_id"]: order for order in accepted}
@@ -57,7 +57,7 @@ def _raises(record: Record) -> Iterator[tuple[Row, Holdings]]:
     """Yields each request by which more of a member's shares came to rest, and all held then."""
     held: Holdings = defaultdict(lambda: defaultdict(Holding))
     leaves: Counter[str] = Counter()
-    for change, order, request in _requests(record):
+    for change, order, request in requests(record):
         if change["strategy"].startswith(GLUTTON):
             own, bought = held[change["strategy"]][change["symbol"]], int(change["bought"])
             more = int(change["leaves"]) - leaves[change["order_id"]]
@@ -132,7 +132,7 @@ def firm_never_meets_itself(record: Record) -> Iterator[str]:
     """The test venues match no two orders. A real one would, if a purchase and a sale crossed."""
     prices: dict[tuple[str, str], dict[str, int]] = defaultdict(dict)
     last: Row | None = None
-    for change, order, request in _requests(record):
+    for change, order, request in requests(record):
         # The venue has dealt with one request in full by the time that it takes the next.
         if request and last:
             bids, offers = (prices[last["symbol"], side].values() for side in ("buy", "sell"))

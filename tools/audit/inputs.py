@@ -46,9 +46,9 @@ class Digests:
 
 
 def tallies(record: Record, bands: Sequence[int]) -> Iterator[Tally]:
-    for intent in record.intents:
+    for intent in (i for i in record.intents if i["strategy"].startswith(changes.TALLYING)):
         band, digest = divmod(int(intent["price"]) // 100, CENTS_PER_BAND)
-        if intent["strategy"].startswith("Probe") and intent["kind"] == "new" and band in bands:
+        if intent["kind"] == "new" and band in bands:
             yield Tally(intent, band, int(intent["quantity"]) - 1, digest)
 
 
@@ -128,14 +128,14 @@ def no_tick_is_lost(record: Record) -> Iterator[str]:
         if end <= reached or began != start < reached:
             yield f"{said} had heard a tick of {symbol} twice"
         elif tally.band != band:
-            yield from [f"{said} had been told of lost ticks"] * (not _may_lose(record, tally))
+            yield from [f"{said} had been told of lost ticks"] * (not may_lose(record, tally))
         elif start != began:
             missed = seconds(open_ns + 1000 * market[symbol][start - 1].time_us)
             if not _may_begin(record, tally, missed):
                 yield f"{said} had missed the tick of {symbol} at {missed:.3f} s, untold"
 
 
-def _may_lose(record: Record, tally: Tally) -> bool:
+def may_lose(record: Record, tally: Tally) -> bool:
     """A feed handler that lives keeps the session's ticks, and so does the exchange."""
     earlier = [fault for fault in record.faults if fault.start < tally.time]
     return record.itch and all(any(f.stops(record.gateway(s)) for f in earlier) for s in SITES)

@@ -176,6 +176,12 @@ def with_probes(scenario: Scenario) -> Scenario:
     return replace(scenario, strategies=[*scenario.strategies, probe, slow])
 
 
+def with_skippers(scenario: Scenario, work: int) -> Scenario:
+    skipper = {"jar": PROBE_JAR, "class": "Skipper", "count": 2, "symbols": 4, "hot_symbols": 6}
+    skipper |= {"max_notional": PROBE_NOTIONAL, "parameters": {"work": work}}
+    return with_probes(replace(scenario, strategies=[*scenario.strategies, skipper]))
+
+
 def _nodes(logs: Sequence[str]) -> list[str]:
     workers = [f"{site}.worker{n + 1}" for site in SITES for n in range(WORKERS)]
     return sorted({*workers, *(member for log in logs for member in members(log))})

@@ -56,3 +56,10 @@ class Starvation:
             return self.of(process, start, end) if self.starves(process, start, end) else 0
 
         return delay(desk) + max(map(delay, nodes), default=0)
+
+    def deadline(self, start: float, limit: float) -> float:
+        """When the slowest node has had `limit` of time in which it did not wait for a core."""
+        due = start + limit
+        while (later := start + limit + self.of_status("exchange", start, due)) > due:
+            due = later
+        return due

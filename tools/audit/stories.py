@@ -9,12 +9,18 @@ from collections.abc import Iterator, Sequence
 from dataclasses import replace
 
 from .availability import SICK_LEADER
+from .changes import LAGGARD
+from .drawn import LOGS, draw_faults
 from .faults import SITES, Fault
+from .operated import with_skippers
+from .operators import PROBE_JAR
 from .scenario import Scenario, Table, under_load
 
 AFTER_S = 7.0
 STALL_S = 1.5
 STORM_S = 30.0
+# Rounds of arithmetic for each tick, which take about 0.4 ms.
+SURGE_WORK = 200_000
 
 
 def late_reports(cluster: Table) -> Iterator[Scenario]:
@@ -85,6 +91,25 @@ def storm(seed: int, cluster: Table, ticks: int) -> Scenario:
         time = round(end + rng.uniform(0.2, 2.5), 2)
     duration = faults[-1].end + AFTER_S
     return under_load(f"storm-{seed}", seed, duration, 1, faults, cluster, ticks).at_a_fix_venue()
+
+
+def surge(seed: int, ticks: int) -> Scenario:
+    """For 12 s, ticks come faster than the skippers can work. Faults strike in the second half."""
+    rng = random.Random(f"surge {seed}")
+    faults = [
+        replace(fault, start=fault.start + 8, end=fault.end + 8)
+        for fault in draw_faults(rng, 1, LOGS[:1], 8)
+    ]
+    cluster = {"lanes": rng.choice([1, 2]), "failure_timeout": rng.choice(["100ms", "500ms"])}
+    story = under_load(f"surge-{seed}", seed, 24, 1, faults, cluster, ticks)
+    rates = [
+        {"from": f"{4 * step}s", "ticks_per_second": ticks // lull, "orders_per_second": 200}
+        for step, lull in enumerate((40, 1, 1, 1, 40, 40))
+    ]
+    tables = {**story.tables, "market": {"symbols": 20, "rates": rates}}
+    laggard = {"jar": PROBE_JAR, "class": LAGGARD, "count": 1, "symbols": 20}
+    strategies = [*story.strategies, laggard | {"parameters": {"work": SURGE_WORK}}]
+    return with_skippers(replace(story, tables=tables, strategies=strategies), SURGE_WORK)
 
 
 def _story(

@@ -64,6 +64,17 @@ class FixTest(unittest.TestCase):
         find(record.intents, "a5")["kind"] = "cancel"
         self.assertEqual([], broken(record))
 
+    def test_only_a_bust_lets_a_replace_rest_more_and_only_until_it_is_trimmed(self) -> None:
+        for bought, left, promises in ((-4, 1, []), (-3, 1, ["P1"]), (-4, 2, ["P1"])):
+            record = at_a_fix_venue()
+            find(record.intents, "a5")["kind"] = "replace"
+            find(record.exchange, "a5").update(kind="replace", quantity="5")
+            record.book = [
+                find(record.exchange, at) | {"order_id": "a1", "bought": str(n), "leaves": str(rest)}
+                for at, n, rest in (("a1", 0, 1), ("a4", bought, 1), ("a5", 0, 5), ("a6", 0, left))
+            ]
+            self.assertEqual(promises, broken(record))
+
     def test_only_a_replace_may_rest_less_and_nothing_more(self) -> None:
         for kind, quantity, promises in (
             ("new", "0", ["P1"]),
