@@ -1,70 +1,87 @@
 package dev.twinlane.log;
 
+import dev.twinlane.io.MoveReason;
 import dev.twinlane.log.frame.Flags;
-import dev.twinlane.log.timing.LeaderChoice;
+import dev.twinlane.log.timing.Hiccups;
+import dev.twinlane.log.timing.Judge;
+import dev.twinlane.log.timing.Surge;
 
-/** Decides, at a site that leads, when to hand the lane to the other site. */
+/**
+ * Gives a {@link Judge} both sites' times from tick to commit, and so decides when a leader hands
+ * the lane over. A follower weighs them too, so that it knows as a leader what went before.
+ */
 final class Handover {
   /** A disk that takes longer over one batch is given up, though commits do not need it. */
   private static final long DEAD_DISK_NS = 3_000_000_000L;
+
+  /** No handover waits for the failure timeout, so a longer one than this makes none dearer. */
+  private static final long TIMEOUT_NS = 40_000_000;
 
   private final Member member;
   private final Limits limits;
   private final Peer other;
   private final Peer witness;
-  private final LeaderChoice choice;
+  private final Judge judge = new Judge(TIMEOUT_NS);
+  private final Surge surge = new Surge();
+  private long weighAtNs;
+  private long otherUnwellNs;
+  private MoveReason reason = MoveReason.NONE;
 
   Handover(Member member) {
     this.member = member;
     this.limits = member.limits;
     this.other = member.peers[0];
     this.witness = member.peers[1];
-    this.choice = new LeaderChoice(limits.timeoutNs, member.site == member.preferred);
   }
 
-  void onElected(boolean otherWasSlower) {
-    choice.onElected(otherWasSlower, member.nowNs);
+  /** Returns why the lane should go to the other site now, or {@code NONE}. */
+  MoveReason reason() {
+    return reason;
   }
 
-  void onPause(long pauseNs) {
-    choice.onPause(pauseNs, member.nowNs);
-  }
-
-  /**
-   * Returns why the lane should go now, or an empty string.
-   *
-   * @param lagNs how far the other site's acknowledgements are behind
-   */
-  String reason(long lagNs) {
+  void poll() {
     long nowNs = member.nowNs;
-    long otherNs = otherDeliveryNs(lagNs);
-    long ownNs = member.seat.inputDelayNs() + member.timings.commitNs();
-    choice.weigh(Math.min(ownNs, Timings.NEVER_NS), otherNs, nowNs);
-    // The other site's vote for itself takes two syncs.
-    long voteNs = 2 * other.diskNs;
-    if (lagNs > limits.timeoutNs || limits.slowerDisk(other.diskNs, member.timings.diskNs())) {
-      choice.onOtherWorse(nowNs);
+    Leader leader = member.leader;
+    if (nowNs < weighAtNs && reason == MoveReason.NONE) {
+      return;
     }
-    if (otherNs >= Timings.NEVER_NS) {
-      choice.onOtherWorse(nowNs);
-      return "";
-    } else if (!member.willing()) {
-      return "this site is unfit to lead";
+    weighAtNs = nowNs + TIMEOUT_NS / 40;
+    long lagNs = leader == null ? 0 : leader.measureLagNs();
+    long ownNs =
+        member.willing() && !member.recovering() ? member.timings.leadNs() : Judge.NEVER_NS;
+    long otherNs = otherDeliveryNs(lagNs);
+    boolean home = member.site == member.preferred;
+    if (leader != null || (other.has(Flags.LEADER) && other.term == member.ballot.term())) {
+      judge.onHeld(home == (leader != null), false, nowNs);
+    }
+    boolean surging = surge.watch(member.store.last(), nowNs);
+    judge.weigh(home ? ownNs : otherNs, home ? otherNs : ownNs, surging, nowNs);
+    // A new leader asks for its inputs anew, so a move between two late sites stalls for as long.
+    if (leader == null
+        || otherNs > Hiccups.LONGEST_NS
+        || lagNs > limits.timeoutNs
+        || limits.slowerDisk(other.diskNs, member.timings.diskNs())) {
+      otherUnwellNs = nowNs;
+    }
+    reason = leader == null || otherNs >= Judge.NEVER_NS ? MoveReason.NONE : verdict();
+  }
+
+  private MoveReason verdict() {
+    if (!member.willing()) {
+      return MoveReason.UNFIT;
     } else if (member.timings.diskNs() > DEAD_DISK_NS
         || member.store.writer.unwrittenBytes() > 2L * limits.windowBytes) {
-      return "the disk here is stalled";
-    } else if (choice.otherIsFaster(voteNs + 2 * otherNs)) {
-      return "ticks would commit sooner there";
+      return MoveReason.DISK_STALLED;
     }
-    return choice.homeIsWell(nowNs) ? "it is the lane's preferred site and is well again" : "";
+    return judge.verdict(member.nowNs - otherUnwellNs);
   }
 
   /** Takes the fresher of the other site's own word and the witness's report of it. */
   private long otherDeliveryNs(long lagNs) {
     if (witness.active() && witness.has(Flags.CHOSEN)) {
-      return Timings.NEVER_NS;
+      return Judge.NEVER_NS;
     }
-    long directNs = lagNs < 10 * limits.timeoutNs ? other.deliveryNs() : Timings.NEVER_NS;
+    long directNs = lagNs < 10 * limits.timeoutNs ? other.deliveryNs() : Judge.NEVER_NS;
     boolean detour = witness.active() && other.roundTripNs() > 2 * witness.roundTripNs();
     return detour ? witness.thirdDeliveryNs() : directNs;
   }

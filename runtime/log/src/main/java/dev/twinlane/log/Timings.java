@@ -4,6 +4,7 @@ import dev.twinlane.log.frame.Flags;
 import dev.twinlane.log.store.LogStore;
 import dev.twinlane.log.timing.Delay;
 import dev.twinlane.log.timing.DelayWindow;
+import dev.twinlane.log.timing.Judge;
 import dev.twinlane.log.timing.Lag;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,7 +12,7 @@ import java.util.List;
 /** What a member measures of its disk, links, inputs and thread, and what it concludes. */
 final class Timings {
   /** Stands for the delay of a part that cannot be used at all. */
-  static final long NEVER_NS = 60_000_000_000L;
+  static final long NEVER_NS = Judge.NEVER_NS;
 
   private final Member member;
   private final LogStore store;
@@ -22,6 +23,7 @@ final class Timings {
   private final DelayWindow processWindow = new DelayWindow();
   private final DelayWindow deliveryWindow = new DelayWindow();
   private long sampleAtNs;
+  private long pauseNs;
 
   Timings(Member member) {
     this.member = member;
@@ -44,6 +46,7 @@ final class Timings {
     }
     sampleAtNs = member.limits.nextHeartbeatNs(nowNs);
     diskWindow.add(diskNs(), nowNs);
+    pauseNs = lateNs;
     processWindow.add(lateNs, nowNs);
     for (Peer peer : member.peers) {
       if (peer.session.link() != null) {
@@ -51,7 +54,7 @@ final class Timings {
       }
     }
     inputWindow.add(member.seat.inputDelayNs(), nowNs);
-    deliveryWindow.add(Math.min(NEVER_NS, member.seat.inputDelayNs() + commitNs()), nowNs);
+    deliveryWindow.add(leadNs(), nowNs);
   }
 
   void onDurable() {
@@ -65,11 +68,16 @@ final class Timings {
   /** Returns how long a tick would take to commit if this site led. */
   long deliveryNs() {
     boolean able = member.fit() && !member.recovering();
-    return able ? Math.min(NEVER_NS, member.seat.inputDelayNs() + commitNs()) : NEVER_NS;
+    return able ? leadNs() : NEVER_NS;
+  }
+
+  /** Returns the same, fit to lead or not. A tick waits for the leader's thread three times. */
+  long leadNs() {
+    return Math.min(NEVER_NS, member.seat.inputDelayNs() + commitNs() + 3 * pauseNs);
   }
 
   /** A commit waits for the second fastest of the three copies. */
-  long commitNs() {
+  private long commitNs() {
     long here = diskNs();
     long first = member.peers[0].copyNs();
     long second = member.peers[1].copyNs();

@@ -10,6 +10,7 @@ import static dev.twinlane.wire.Handling.Replicas.NONE;
 import static dev.twinlane.wire.Handling.Replicas.ONE;
 
 import dev.twinlane.io.Codec;
+import dev.twinlane.io.MoveReason;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Since;
 import dev.twinlane.io.Site;
@@ -130,7 +131,15 @@ public sealed interface Entry
   /** Gives the right to emit to one holder. The epoch is this entry's position. */
   @Tag(20)
   @Handling(from = LEADER, replicas = ONE, laneState = true, audited = true)
-  record Grant(int strategy, Site site, long holder) implements Entry, Addressed {}
+  record Grant(int strategy, Site site, long holder, @Since(2) MoveReason reason)
+      implements Entry, Addressed {
+    /** The version of the rules from which grants bear a reason. */
+    public static final int REASONS_SINCE = 3;
+
+    public Grant(int strategy, Site site, long holder) {
+      this(strategy, site, holder, MoveReason.NONE);
+    }
+  }
 
   /** A strategy starts at this position, and sees the entries after it. */
   @Tag(21)

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster and workload of a script. A test changes the fields that matter to it. */
@@ -58,6 +59,10 @@ final class Setting {
 
   int subscribed = SYMBOLS;
   long ticksPerSecond = 300;
+
+  /** The tick rates that follow the first. */
+  List<MarketConfig.Rate> laterRates = List.of();
+
   int days = 1;
   long nightNs;
   long journalKeptNs = ExchangeConfig.ENDLESS;
@@ -117,7 +122,13 @@ final class Setting {
         new ExchangeConfig(
             seed,
             MarketConfig.generated(
-                SYMBOLS, 1, List.of(new MarketConfig.Rate(0, ticksPerSecond)), null, 0),
+                SYMBOLS,
+                1,
+                Stream.concat(
+                        Stream.of(new MarketConfig.Rate(0, ticksPerSecond)), laterRates.stream())
+                    .toList(),
+                null,
+                0),
             marketNs,
             reportDelayNs,
             0.02,

@@ -5,10 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A slice of {@code twinlane sim --slow}. Its times are simulated, so no machine affects them. */
 class SlowSweepTest {
@@ -18,6 +16,7 @@ class SlowSweepTest {
     "3, link south.log<>north.log 200ms",
     "2, process north.worker1 25ms",
     "3, link south.worker1>exchange 1000ms",
+    "2, process north.log rising 25ms",
     "2, outage worker",
     "3, outage handover",
     "2, outage witness 100ms",
@@ -29,12 +28,5 @@ class SlowSweepTest {
     PrintStream out = new PrintStream(lines, true, StandardCharsets.UTF_8);
     boolean held = SlowSweep.run(seed, seed, words, false, out);
     assertThat(held).as(lines.toString(StandardCharsets.UTF_8)).isTrue();
-  }
-
-  @Test
-  @ExpectedToFail(
-      "SLOW: a lane leaves a log node whose process slows down later than the bound allows")
-  void aLogNodeThatSlowsDownCostsNoMoreThanTheWayByTheWitness() {
-    oneSickPartCostsNoOrders(2, "process north.log rising 25ms");
   }
 }

@@ -1,5 +1,6 @@
 package dev.twinlane.node.lane;
 
+import dev.twinlane.io.MoveReason;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.Emission;
@@ -46,7 +47,7 @@ record EmissionReport(LaneState state, WorkerHealth seats, long nowNs) {
         measured ? emitter.latest().delayNs(hosted.strategy()) : -1,
         obstacle(hosted),
         flowing,
-        right.holder() == 0 || right.site() == hosted.deployment.home() ? "" : away(hosted),
+        right.holder() == 0 || right.site() == hosted.deployment.home() ? "" : whyAway(hosted),
         state.feedSilentSinceNs != 0,
         hosted.expiries.goOn(state.timeNs));
   }
@@ -81,7 +82,13 @@ record EmissionReport(LaneState state, WorkerHealth seats, long nowNs) {
     return cause.isEmpty() ? symptom : symptom + ": " + cause;
   }
 
-  private String away(StrategyRecord hosted) {
+  private String whyAway(StrategyRecord hosted) {
+    MoveReason why = hosted.whyGranted;
+    boolean moved = why != MoveReason.NONE && why != MoveReason.NEW;
+    return homesTrouble(hosted) + (moved ? "; it moved as " + why.text() : "");
+  }
+
+  private String homesTrouble(StrategyRecord hosted) {
     Site home = hosted.deployment.home();
     String name = Names.worker(home, hosted.worker());
     if (state.drained(home, hosted.worker())) {

@@ -1,18 +1,27 @@
 package dev.twinlane.node.lane;
 
+import dev.twinlane.io.MoveReason;
 import dev.twinlane.io.Site;
-import dev.twinlane.node.lane.GrantEvents.Why;
+import dev.twinlane.log.timing.Judge;
 import dev.twinlane.node.lane.state.GrantState;
 import dev.twinlane.node.lane.state.LaneState;
+import dev.twinlane.node.lane.state.SlicedPass;
 import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.wire.Settings;
+import java.util.List;
+import java.util.function.Supplier;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** Says which site had better emit for a strategy. The {@link Granter} knows when that is safe. */
+/**
+ * Says which site had better emit for a strategy, by a {@link Judge} of its replicas' times from
+ * tick to order. The {@link Granter} knows when a move is safe. Both log nodes weigh the times, so
+ * that a new leader does not call an emitter back to a site that the last one found wanting.
+ */
 final class EmitterChoice {
-  /** How long a new strategy that could trade away from home waits for home to load it. */
-  private static final long WAIT_FOR_HOME_NS = 1_000_000_000L;
+  /** How long a strategy that could trade from its twin waits for a better worker. */
+  private static final long WAIT_NS = 1_000_000_000L;
 
   /** The same while the market is closed, when waiting costs nothing. */
   private static final long WAIT_WHILE_CLOSED_NS = 30_000_000_000L;
@@ -20,60 +29,58 @@ final class EmitterChoice {
   /** How long any silent holder is waited for, however far behind both are. */
   private static final long LONGEST_WAIT_NS = 5_000_000_000L;
 
-  private final LaneState state;
+  private final Supplier<LaneState> state;
   private final WorkerHealth seats;
-  private final TwinComparisons comparisons;
   private final Settings settings;
-
-  /** By when every running worker has had time to be heard in this term. */
-  private final long allHeardNs;
+  private final SlicedPass pass;
+  private final Int2ObjectHashMap<Judge> judges = new Int2ObjectHashMap<>();
 
   /** By strategy that has never been granted, since when only its twin has been able. */
   private final Long2LongHashMap awaitsHomeSinceNs = new Long2LongHashMap(Long.MIN_VALUE);
 
-  EmitterChoice(
-      LaneState state,
-      WorkerHealth seats,
-      TwinComparisons comparisons,
-      Settings settings,
-      long nowNs) {
+  EmitterChoice(Supplier<LaneState> state, WorkerHealth seats) {
     this.state = state;
     this.seats = seats;
-    this.comparisons = comparisons;
-    this.settings = settings;
-    allHeardNs = nowNs + settings.leaseNs();
+    settings = seats.settings();
+    pass = new SlicedPass(settings.renewalNs() / 2);
+  }
+
+  /** Renewals wake the lane often enough, so this needs no deadline. */
+  void weigh(long nowNs) {
+    List<StrategyRecord> strategies = state.get().strategies();
+    int count = pass.advance(strategies.size(), nowNs);
+    for (int i = 0; i < count; i++) {
+      StrategyRecord hosted = pass.get(strategies, i);
+      Site home = hosted.deployment.home();
+      judge(hosted, nowNs)
+          .weigh(
+              seat(hosted, home).expectedNs(hosted.strategy(), nowNs),
+              seat(hosted, home.other()).expectedNs(hosted.strategy(), nowNs),
+              nowNs);
+    }
   }
 
   /** Returns why a right whose holder has a lease should go to the twin, or {@code NONE}. */
-  Why whyMove(StrategyRecord hosted, long nowNs) {
+  MoveReason whyMove(StrategyRecord hosted, long nowNs) {
     int strategy = hosted.strategy();
     Site from = hosted.right.site();
     WorkerHealth.Seat twin = seat(hosted, from.other());
     WorkerHealth.Seat holder = seat(hosted, from);
-    if (!twin.able(strategy, nowNs)) {
-      return Why.NONE;
-    } else if (!speaking(twin, nowNs)) {
-      return onlySlowTwinDelivers(hosted, holder, twin, nowNs) ? Why.LAGGING : Why.NONE;
-    } else if (!soonAtItsGrant(hosted, twin, holder, nowNs)) {
-      return Why.NONE;
+    // A silent holder would not hear a recall, and is left to its lease.
+    if (!holder.speaking(nowNs)
+        || !twin.speaking(nowNs)
+        || !twin.able(strategy, nowNs)
+        || !soonAtItsGrant(hosted, twin, holder, nowNs)) {
+      return MoveReason.NONE;
     }
-    TwinComparison comparison = comparisons.of(strategy);
-    boolean preferred = from == preferred(hosted);
-    if (preferred && drained(hosted, from.other())) {
-      // An operator is about to stop the twin, so only a holder that is far behind gives way.
-      boolean behind = !holder.ready(strategy, nowNs);
-      return behind && comparison.outdone(from) ? Why.LAGGING : Why.NONE;
-    } else if (comparison.outdone(from)) {
-      return Why.LAGGING;
-    } else if (comparison.erratic(from) && rested(hosted, from.other(), nowNs)) {
-      return Why.ERRATIC;
-    } else if (preferred) {
-      return Why.NONE;
-    } else if (drained(hosted, from) && !drained(hosted, from.other())) {
-      boolean fit = twin.ready(strategy, nowNs) && twin.steadyNs() >= settings.failureTimeoutNs();
-      return fit ? Why.HANDED_OVER : Why.NONE;
+    MoveReason verdict = verdict(hosted, nowNs);
+    if (drained(hosted, from) == drained(hosted, from.other())) {
+      return verdict;
+    } else if (verdict == MoveReason.SLOWER && !holder.ready(strategy, nowNs)) {
+      return verdict;
     }
-    return rested(hosted, from.other(), nowNs) ? Why.HOME_IS_BACK : Why.NONE;
+    boolean fit = twin.ready(strategy, nowNs) && twin.steadyNs() >= settings.failureTimeoutNs();
+    return drained(hosted, from) && fit ? MoveReason.HANDED_OVER : MoveReason.NONE;
   }
 
   /**
@@ -88,27 +95,34 @@ final class EmitterChoice {
     int strategy = hosted.strategy();
     if (right.holder() != 0
         && !right.recalled()
-        && right.holder() == holderAt(hosted, right.site())) {
+        && right.holder() == seat(hosted, right.site()).holder()) {
       return twinOutdoesSilence(hosted, commitWaitNs, nowNs) ? right.site().other() : null;
     }
     Site site = toward != null ? toward : usual(hosted, nowNs);
     WorkerHealth.Seat first = seat(hosted, site);
     boolean secondAble = seat(hosted, site.other()).able(strategy, nowNs);
     if (first.able(strategy, nowNs)) {
-      boolean behind = !first.ready(strategy, nowNs) && comparisons.of(strategy).slower(site);
+      boolean behind =
+          !first.ready(strategy, nowNs)
+              && judge(hosted, nowNs).slower(site == hosted.deployment.home());
       return behind && secondAble && right.epoch() != 0 ? site.other() : site;
     }
     return secondAble && !awaitsHome(hosted, first, nowNs) ? site.other() : null;
   }
 
+  WorkerHealth.Seat seat(StrategyRecord hosted, Site site) {
+    return seats.at(site, hosted.worker());
+  }
+
   /** A new strategy that is still starting at home would only be moved twice. */
   private boolean awaitsHome(StrategyRecord hosted, WorkerHealth.Seat home, long nowNs) {
-    if (hosted.right.epoch() != 0 || (!home.fresh(nowNs) && nowNs >= allHeardNs)) {
+    if (hosted.right.epoch() != 0 || (home.heardNs() != 0 && !home.fresh(nowNs))) {
       return false;
     }
     long sinceNs = awaitsHomeSinceNs.computeIfAbsent(hosted.strategy(), (long unused) -> nowNs);
-    boolean open = state.session != null && state.session.open();
-    return nowNs - sinceNs < (open ? WAIT_FOR_HOME_NS : WAIT_WHILE_CLOSED_NS);
+    var session = state.get().session;
+    long waitNs = session != null && session.open() ? WAIT_NS : WAIT_WHILE_CLOSED_NS;
+    return nowNs - sinceNs < (home.fresh(nowNs) ? waitNs : settings.leaseNs());
   }
 
   /**
@@ -124,43 +138,12 @@ final class EmitterChoice {
         || (holder.tooLateFor(hosted) && !twin.tooLateFor(hosted));
   }
 
-  /** A twin that renews too seldom to be compared still beats a holder whose orders all expire. */
-  private boolean onlySlowTwinDelivers(
-      StrategyRecord hosted, WorkerHealth.Seat holder, WorkerHealth.Seat twin, long nowNs) {
-    long maxAgeNs = hosted.current().limits().maxAgeNs();
-    long twinNs = twin.recentCostNs(hosted.strategy()) + twin.gapNs(nowNs);
-    // A replica that has only just been loaded has no delay yet, which is not a long one.
-    return holder.tooLateFor(hosted)
-        && holder.measured(hosted.strategy(), nowNs)
-        && holder.costNs(hosted.strategy()) - 2 * settings.readyLagNs() > maxAgeNs
-        && twinNs < maxAgeNs;
-  }
-
-  Why whyChosen(StrategyRecord hosted, Site site) {
-    if (site != preferred(hosted)) {
-      return Why.TWIN_NOT_READY;
-    }
-    return site == hosted.deployment.home() ? Why.AT_HOME : Why.HOME_HANDED_OVER;
-  }
-
-  long holderAt(StrategyRecord hosted, Site site) {
-    return seat(hosted, site).holder();
-  }
-
-  /** Returns when the holder last renewed, if that is known. */
-  long lastHeardNs(StrategyRecord hosted, long nowNs) {
-    WorkerHealth.Seat seat = seat(hosted, hosted.right.site());
-    return seat.holder() == hosted.right.holder() ? seat.heardNs() : nowNs;
-  }
-
   /**
-   * The holder's lease has ended, and one more renewal would let it go on. The twin takes over only
-   * if its own backlog is less than the holder's would be by now. A holder that stays silent is
-   * probably dead, and then any twin will do, however slow: one that holds the right is also fed
-   * first. The further behind both are, the longer that silence must be, since the right could not
-   * come back cheaply.
-   *
-   * <p>A twin that has lately stalled for longer itself, and come back, is no better.
+   * The holder's lease has ended, and one more renewal would let it go on. The twin takes over if
+   * it would send sooner than that, and is not known to fall silent for as long itself. A holder
+   * that stays silent is probably dead, and then any twin will do. That takes longer if the twin's
+   * orders would expire while the holder's still would not, or if both are so far behind that the
+   * right could not come back cheaply.
    *
    * <p>When a stall hits everyone, both leases end, and the twin's next renewal may come just
    * before the holder's. So the twin must have renewed twice, which gives the holder its turn.
@@ -170,57 +153,52 @@ final class EmitterChoice {
     WorkerHealth.Seat holder = seat(hosted, hosted.right.site());
     WorkerHealth.Seat twin = seat(hosted, hosted.right.site().other());
     long silentNs = nowNs - holder.heardNs();
-    if (!twin.able(strategy, nowNs) || silentNs < twin.stallNs(nowNs)) {
+    long hiccupNs = Math.max(twin.hiccupNs(nowNs), judge(hosted, nowNs).noiseNs());
+    long bothBehindNs = Math.min(twin.lagNs(strategy) / 2, holder.lagNs(strategy));
+    if (!twin.able(strategy, nowNs)
+        || silentNs < Math.max(hiccupNs, Math.min(bothBehindNs, LONGEST_WAIT_NS))) {
       return false;
     }
-    long bothBehindNs = Math.min(twin.lagNs(strategy) / 2, holder.lagNs(strategy));
-    long patienceNs = Math.min(bothBehindNs, LONGEST_WAIT_NS);
-    if (silentNs >= Math.max(2 * settings.readyLagNs(), patienceNs)) {
-      return speaking(twin, nowNs) || twin.heardTwiceSince(holder.heardNs() + settings.leaseNs());
+    boolean steady = twin.speaking(nowNs) && twin.steadyNs() >= settings.renewalNs();
+    long inTimeNs = twin.tooLateFor(hosted) ? hosted.current().limits().maxAgeNs() : 0;
+    if (silentNs >= Math.max(2 * settings.readyLagNs(), Math.min(inTimeNs, WAIT_NS))) {
+      return steady || twin.heardTwiceSince(holder.heardNs() + settings.leaseNs());
     }
-    return speaking(twin, nowNs)
-        && silentNs >= patienceNs
-        && twin.costNs(strategy) - commitWaitNs < holder.costNs(strategy) + silentNs;
+    return steady && twin.costNs(strategy) - commitWaitNs < holder.costNs(strategy) + silentNs;
   }
 
-  /** A worker that has just died looks able for a lease, but misses its next renewals sooner. */
-  private boolean speaking(WorkerHealth.Seat seat, long nowNs) {
-    return seat.steadyNs() >= settings.renewalNs()
-        && nowNs - seat.heardNs() <= settings.leaseNs() / 2;
+  /** A large lane weighs each strategy so seldom that it misses stalls. The seats miss none. */
+  private MoveReason verdict(StrategyRecord hosted, long nowNs) {
+    Site from = hosted.right.site();
+    long steadyNs = seat(hosted, from.other()).steadyNs();
+    boolean stalledAlone = seat(hosted, from).steadyNs() > steadyNs + settings.leaseNs();
+    return judge(hosted, nowNs).verdict(stalledAlone ? steadyNs : Long.MAX_VALUE);
   }
 
-  /**
-   * A large lane compares each strategy's twins so seldom that most comparisons miss a stall. The
-   * seats miss none.
-   */
-  private boolean rested(StrategyRecord hosted, Site site, long nowNs) {
-    long steadyNs = seat(hosted, site).steadyNs();
-    boolean stalledAlone = seat(hosted, site.other()).steadyNs() > steadyNs + settings.leaseNs();
-    long wellNs = stalledAlone ? steadyNs : Long.MAX_VALUE;
-    return comparisons.of(hosted.strategy()).rested(site, wellNs, nowNs);
-  }
-
-  /** Returns the preferred site, unless the right is away from it and it has yet to rest. */
+  /** Returns where a right goes that nobody recalled. It stays away until home has rested. */
   private Site usual(StrategyRecord hosted, long nowNs) {
-    Site site = preferred(hosted);
-    boolean stayAway =
-        hosted.right.epoch() != 0
-            && hosted.right.site() != site
-            && !drained(hosted, site.other())
-            && !rested(hosted, site, nowNs);
-    return stayAway ? site.other() : site;
-  }
-
-  private Site preferred(StrategyRecord hosted) {
     Site home = hosted.deployment.home();
-    return drained(hosted, home) && !drained(hosted, home.other()) ? home.other() : home;
+    if (drained(hosted, home) != drained(hosted, home.other())) {
+      return drained(hosted, home) ? home.other() : home;
+    }
+    boolean isAway = hosted.right.epoch() != 0 && hosted.right.site() != home;
+    return isAway && verdict(hosted, nowNs) == MoveReason.NONE ? home.other() : home;
   }
 
   private boolean drained(StrategyRecord hosted, Site site) {
-    return state.drained(site, hosted.worker());
+    return state.get().drained(site, hosted.worker());
   }
 
-  private WorkerHealth.Seat seat(StrategyRecord hosted, Site site) {
-    return seats.at(site, hosted.worker());
+  private Judge judge(StrategyRecord hosted, long nowNs) {
+    Judge judge = judges.get(hosted.strategy());
+    if (judge == null) {
+      judge = new Judge(settings.failureTimeoutNs());
+      judges.put(hosted.strategy(), judge);
+    }
+    if (hosted.right.epoch() != 0) {
+      Site home = hosted.deployment.home();
+      judge.onHeld(hosted.right.site() == home, drained(hosted, home), nowNs);
+    }
+    return judge;
   }
 }

@@ -2,6 +2,7 @@ package dev.twinlane.node.lane;
 
 import dev.twinlane.io.About;
 import dev.twinlane.io.Event;
+import dev.twinlane.io.MoveReason;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.lane.state.GrantState;
@@ -27,32 +28,9 @@ final class GrantEvents {
     void event(Event.Kind kind, About about, long atNs, String text);
   }
 
-  /** Why a right is free or recalled, or why a site is chosen for it. */
-  enum Why {
-    NONE(""),
-    NEW("nobody has held the right yet"),
-    LEASE_RAN_OUT("the holder's lease ran out"),
-    RECALL_IGNORED("the holder ignored a recall until its lease ran out"),
-    RELEASED("the holder gave up the right"),
-    SUSPENDED("trading was suspended"),
-    LAGGING("its orders would arrive sooner from its twin"),
-    ERRATIC("the emitter keeps falling behind its twin for a moment"),
-    HANDED_OVER("an operator handed the worker over"),
-    HOME_IS_BACK("home has been as good as its twin for a while"),
-    AT_HOME("home"),
-    HOME_HANDED_OVER("home is handed over"),
-    TWIN_NOT_READY("its twin is down or further behind");
-
-    final String text;
-
-    Why(String text) {
-      this.text = text;
-    }
-  }
-
   /** A strategy that is between two stretches of trading. */
   private static final class Interval {
-    Why why = Why.NONE;
+    MoveReason why = MoveReason.NONE;
     long sinceNs;
   }
 
@@ -64,11 +42,11 @@ final class GrantEvents {
     this.output = output;
   }
 
-  void onRecall(StrategyRecord hosted, Why why, long nowNs) {
+  void onRecall(StrategyRecord hosted, MoveReason why, long nowNs) {
     Interval interval = new Interval();
     interval.why = why;
     intervals.put(hosted.strategy(), interval);
-    group(Event.Kind.RECALL, why, Why.NONE, hosted.right.site(), nowNs).add(hosted, 0);
+    group(Event.Kind.RECALL, why, hosted.right.site(), nowNs).add(hosted, 0);
   }
 
   /**
@@ -88,19 +66,21 @@ final class GrantEvents {
     }
     interval.sinceNs = right.holder() == 0 ? nowNs : heardNs;
     if (right.epoch() == 0) {
-      interval.why = Why.NEW;
-    } else if (suspended || right.holder() != 0 || interval.why == Why.NONE) {
-      Why lapse = right.recalled() ? Why.RECALL_IGNORED : Why.LEASE_RAN_OUT;
-      interval.why = suspended ? Why.SUSPENDED : right.holder() == 0 ? Why.RELEASED : lapse;
-      group(Event.Kind.PAUSE, interval.why, Why.NONE, right.site(), nowNs).add(hosted, 0);
+      interval.why = MoveReason.NEW;
+    } else if (suspended || right.holder() != 0 || interval.why == MoveReason.NONE) {
+      MoveReason lapse = right.recalled() ? MoveReason.RECALL_IGNORED : MoveReason.LEASE_RAN_OUT;
+      interval.why =
+          suspended ? MoveReason.SUSPENDED : right.holder() == 0 ? MoveReason.RELEASED : lapse;
+      group(Event.Kind.PAUSE, interval.why, right.site(), nowNs).add(hosted, 0);
     }
   }
 
-  /** A free strategy is granted to a site. */
-  void onGrant(StrategyRecord hosted, Site site, Why choice, long nowNs) {
+  /** A free strategy is granted to a site. Returns why it was free. */
+  MoveReason onGrant(StrategyRecord hosted, Site site, long nowNs) {
     Interval interval = intervals.get(hosted.strategy());
-    Why why = interval == null ? Why.NONE : interval.why;
-    group(Event.Kind.GRANT, why, choice, site, nowNs).add(hosted, 0);
+    MoveReason why = interval == null ? MoveReason.NONE : interval.why;
+    group(Event.Kind.GRANT, why, site, nowNs).add(hosted, 0);
+    return why;
   }
 
   /** A strategy's holder has a lease that runs. This is called in every round, so it is cheap. */
@@ -108,9 +88,9 @@ final class GrantEvents {
     if (!intervals.isEmpty() && hosted.right.fenced() && !hosted.right.recalled()) {
       Interval interval = intervals.remove(hosted.strategy());
       if (interval != null) {
-        Why why = interval.why == Why.NEW ? Why.NEW : Why.NONE;
+        MoveReason why = interval.why == MoveReason.NEW ? MoveReason.NEW : MoveReason.NONE;
         long pauseNs = interval.sinceNs == 0 ? 0 : nowNs - interval.sinceNs;
-        group(Event.Kind.RESUME, why, Why.NONE, hosted.right.site(), nowNs).add(hosted, pauseNs);
+        group(Event.Kind.RESUME, why, hosted.right.site(), nowNs).add(hosted, pauseNs);
       }
     }
   }
@@ -129,14 +109,14 @@ final class GrantEvents {
     groups.clear();
   }
 
-  private Group group(Event.Kind kind, Why why, Why choice, Site site, long nowNs) {
+  private Group group(Event.Kind kind, MoveReason why, Site site, long nowNs) {
     for (int i = 0; i < groups.size(); i++) {
       Group group = groups.get(i);
-      if (group.kind == kind && group.why == why && group.choice == choice && group.site == site) {
+      if (group.kind == kind && group.why == why && group.site == site) {
         return group;
       }
     }
-    Group group = new Group(kind, why, choice, site, nowNs);
+    Group group = new Group(kind, why, site, nowNs);
     groups.add(group);
     return group;
   }
@@ -144,8 +124,7 @@ final class GrantEvents {
   /** Strategies that shared a fate. */
   private static final class Group {
     final Event.Kind kind;
-    final Why why;
-    final Why choice;
+    final MoveReason why;
     final Site site;
     final long firstNs;
     private final List<String> names = new ArrayList<>(NAMES_SHOWN);
@@ -153,10 +132,9 @@ final class GrantEvents {
     private final IntArrayList numbers = new IntArrayList();
     private long longestPauseNs;
 
-    Group(Event.Kind kind, Why why, Why choice, Site site, long firstNs) {
+    Group(Event.Kind kind, MoveReason why, Site site, long firstNs) {
       this.kind = kind;
       this.why = why;
-      this.choice = choice;
       this.site = site;
       this.firstNs = firstNs;
     }
@@ -180,12 +158,12 @@ final class GrantEvents {
               ? Names.worker(site, workers.nextSetBit(0))
               : workers.cardinality() + " workers at " + site.label();
       if (kind == Event.Kind.PAUSE) {
-        return who + " stopped trading on " + where + ": " + why.text;
+        return who + " stopped trading on " + where + ": " + why.text();
       } else if (kind == Event.Kind.RECALL) {
-        return "recalled " + who + " from " + where + ": " + why.text;
+        return "recalled " + who + " from " + where + ": " + why.text();
       } else if (kind == Event.Kind.GRANT) {
-        return "granted " + who + " to " + where + " (" + choice.text + "): " + why.text;
-      } else if (why == Why.NEW) {
+        return "granted " + who + " to " + where + ": " + why.text();
+      } else if (why == MoveReason.NEW) {
         return who + " may trade on " + where;
       }
       return who + " may trade on " + where + " after " + longestPauseNs / 1_000_000 + " ms";

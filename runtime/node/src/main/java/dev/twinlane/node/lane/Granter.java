@@ -1,7 +1,7 @@
 package dev.twinlane.node.lane;
 
+import dev.twinlane.io.MoveReason;
 import dev.twinlane.io.Site;
-import dev.twinlane.node.lane.GrantEvents.Why;
 import dev.twinlane.node.lane.state.GrantState;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.SlicedPass;
@@ -101,8 +101,8 @@ final class Granter {
     }
     events.onHeld(hosted, nowNs);
     decideAtNs = Math.min(decideAtNs, endNs);
-    Why why = right.recalled() ? Why.NONE : choice.whyMove(hosted, nowNs);
-    if (why != Why.NONE) {
+    MoveReason why = right.recalled() ? MoveReason.NONE : choice.whyMove(hosted, nowNs);
+    if (why != MoveReason.NONE) {
       log(hosted, new Entry.Recall(hosted.strategy(), right.epoch()));
       recalls.put(hosted.strategy(), new Recalled(right.epoch(), endNs, right.site().other()));
       events.onRecall(hosted, why, nowNs);
@@ -136,15 +136,22 @@ final class Granter {
     } else {
       lookAgainSoon(nowNs);
     }
-    events.onFree(hosted, suspended, choice.lastHeardNs(hosted, nowNs), nowNs);
+    WorkerHealth.Seat last = choice.seat(hosted, hosted.right.site());
+    long heardNs = last.holder() == hosted.right.holder() ? last.heardNs() : nowNs;
+    events.onFree(hosted, suspended, heardNs, nowNs);
     Recalled recall = recallOf(hosted);
     Site toward = recall == null ? null : recall.toward;
+    // A deaf leader's grant can still be committed, and its successor would have to undo it.
     Site site =
-        suspended ? null : choice.successor(hosted, toward, leases.commitWaitNs(nowNs), nowNs);
+        suspended || leases.deaf()
+            ? null
+            : choice.successor(hosted, toward, leases.commitWaitNs(nowNs), nowNs);
     if (site != null) {
-      log(hosted, new Entry.Grant(hosted.strategy(), site, choice.holderAt(hosted, site)));
+      MoveReason why = events.onGrant(hosted, site, nowNs);
+      MoveReason stored = state.version() >= Entry.Grant.REASONS_SINCE ? why : MoveReason.NONE;
+      long holder = choice.seat(hosted, site).holder();
+      log(hosted, new Entry.Grant(hosted.strategy(), site, holder, stored));
       recalls.remove(hosted.strategy());
-      events.onGrant(hosted, site, choice.whyChosen(hosted, site), nowNs);
     }
   }
 

@@ -72,8 +72,7 @@ final class Leadership {
     leases =
         new Leases(log, state, seats, appender, settings, traffic::route, log.inheritedNs(), nowNs);
     leases.confirmRecent(nowNs);
-    EmitterChoice choice = new EmitterChoice(state, seats, traffic.comparisons, settings, nowNs);
-    granter = new Granter(state, choice, leases, appender, settings, grantEvents);
+    granter = new Granter(state, traffic.choice, leases, appender, settings, grantEvents);
     siteReturn = new SiteReturn(log, state, appender, here, settings);
     halts = new HaltAppender(state, appender);
     signals = new SignalAppender(state, appender);

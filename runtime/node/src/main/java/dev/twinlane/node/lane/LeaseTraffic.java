@@ -8,6 +8,7 @@ import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.link.Confirmation;
 import dev.twinlane.node.link.Renewal;
 import dev.twinlane.wire.Settings;
+import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LeaseTraffic {
   final WorkerHealth seats;
-  final TwinComparisons comparisons;
+  final EmitterChoice choice;
   final SitePace pace;
   final CatchUp catchUp;
   final OrderFlows flows;
@@ -32,16 +33,16 @@ final class LeaseTraffic {
   private boolean ableHere;
 
   LeaseTraffic(
-      Settings settings,
+      Supplier<LaneState> state,
       Site here,
       ReplicatedLog log,
       WorkerHealth seats,
       ConfirmationRelay.Output workers) {
     this.here = here;
     this.log = log;
-    this.settings = settings;
+    this.settings = seats.settings();
     this.seats = seats;
-    comparisons = new TwinComparisons(seats, settings);
+    choice = new EmitterChoice(state, seats);
     pace = new SitePace(here, seats);
     catchUp = new CatchUp(here, seats);
     flows = new OrderFlows(seats);
@@ -98,7 +99,7 @@ final class LeaseTraffic {
   /** The workers must have been told all that the state reflects. */
   void poll(LaneState state, long nowNs) {
     relay.release(log.term(), state.position);
-    comparisons.poll(state, nowNs);
+    choice.weigh(nowNs);
     if (state.position >= log.commitPosition()) {
       flows.poll(state, nowNs);
     }

@@ -135,6 +135,11 @@ final class Leases {
     return Math.max(inheritedEndNs, endsNs.get(holder));
   }
 
+  /** Returns whether a worker's silence may be this node's own deafness. */
+  boolean deaf() {
+    return log.deaf();
+  }
+
   /** Returns how long a confirmation now waits for the log. */
   long commitWaitNs(long nowNs) {
     return Math.max(lastCommitNs, oldestAwaited == 0 ? 0 : nowNs - awaitedSinceNs);

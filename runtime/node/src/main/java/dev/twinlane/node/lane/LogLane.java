@@ -109,7 +109,7 @@ public final class LogLane implements Agent {
     housekeeping = new Housekeeping(environment, topology, site, lane, log, files, seats, inputs);
     PeerLog peerLog = housekeeping.peerLog;
     controls = new WorkerControls(site, log, peerLog, housekeeping.retention, this::onWorkerFrame);
-    traffic = new LeaseTraffic(topology.settings(), site, log, seats, controls::send);
+    traffic = new LeaseTraffic(() -> state, site, log, seats, controls::send);
     halts =
         new HaltRelay(
             environment,

@@ -1,6 +1,8 @@
 package dev.twinlane.node.lane;
 
 import dev.twinlane.io.Site;
+import dev.twinlane.log.timing.Hiccups;
+import dev.twinlane.log.timing.Judge;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.node.link.Renewal;
@@ -77,7 +79,10 @@ final class WorkerHealth {
 
   private void growTo(int worker) {
     while (workers() < worker) {
-      seats.add(new Seat(settings));
+      Hiccups silences = new Hiccups();
+      for (Site site : Site.values()) {
+        seats.add(new Seat(settings, site, silences));
+      }
     }
   }
 
@@ -86,20 +91,23 @@ final class WorkerHealth {
     /** A worker whose renewals have waited for this many ready lags is cut off from the log. */
     private static final int CUT_OFF_LAGS = 10;
 
-    private static final long STALL_MEMORY_MS = 6_000;
-
     private final Settings settings;
+    private final Site site;
+
+    /** Its own and its twin's. */
+    private final Hiccups silences;
+
     private Renewal latest = new Renewal();
     private Renewal previous = new Renewal();
     private long heardNs;
     private long heardBeforeNs;
     private long steadySinceNs;
     private long promptSinceNs;
-    private long stallNs;
-    private long stalledNs;
     private long copedNs;
 
-    private Seat(Settings settings) {
+    private Seat(Settings settings, Site site, Hiccups silences) {
+      this.site = site;
+      this.silences = silences;
       this.settings = settings;
     }
 
@@ -112,9 +120,8 @@ final class WorkerHealth {
       latest = next;
       // A worker with nothing to emit for renews seldom, which is no stall.
       boolean sameBusyWorker = latest.holder == previous.holder && previous.readyForAny();
-      if (sameBusyWorker && nowNs - heardNs > stallNs(nowNs)) {
-        stallNs = Math.min(nowNs - heardNs, settings.readyLagNs() * 3 / 2);
-        stalledNs = nowNs;
+      if (sameBusyWorker && nowNs - heardNs > settings.leaseNs() * 3 / 4) {
+        silences.add(site.ordinal(), nowNs - heardNs, nowNs);
       }
       heardBeforeNs = nowNs - heardNs >= settings.renewalNs() / 2 ? heardNs : heardBeforeNs;
       heardNs = nowNs;
@@ -154,9 +161,9 @@ final class WorkerHealth {
       return heardBeforeNs > timeNs;
     }
 
-    /** Returns the longer of its last silence and its present one. */
-    long gapNs(long nowNs) {
-      return Math.max(heardNs - heardBeforeNs, nowNs - heardNs);
+    /** A worker that has just died looks fresh for a lease, but misses its next renewals sooner. */
+    boolean speaking(long nowNs) {
+      return nowNs - heardNs <= settings.leaseNs() / 2;
     }
 
     /** Returns whether it is renewing, and has an exchange connection. */
@@ -164,11 +171,9 @@ final class WorkerHealth {
       return latest.holder != 0 && nowNs - heardNs < settings.leaseNs();
     }
 
-    /** Returns the longest silence from which it has lately come back. The memory of it fades. */
-    long stallNs(long nowNs) {
-      return stallNs
-          * Math.max(0, STALL_MEMORY_MS - (nowNs - stalledNs) / 1_000_000)
-          / STALL_MEMORY_MS;
+    /** Returns for how long it must be expected to fall silent, and come back. */
+    long hiccupNs(long nowNs) {
+      return silences.expectedNs(site.ordinal(), nowNs);
     }
 
     /** Returns for how long it has been renewing without a break. */
@@ -213,9 +218,12 @@ final class WorkerHealth {
       return costNs(latest, latest.delayNs(strategy));
     }
 
-    /** Returns the greater of its last two costs, since twins renew at different moments. */
-    long recentCostNs(int strategy) {
-      return Math.max(costNs(strategy), costNs(previous, previous.delayNs(strategy)));
+    /** Returns the figure that it is judged by. A renewal that is overdue adds to the cost. */
+    long expectedNs(int strategy, long nowNs) {
+      long paceNs = Math.min(heardNs - heardBeforeNs, settings.leaseNs() / 2);
+      long overdueNs = Math.max(0, nowNs - heardNs - Math.max(paceNs, settings.renewalNs()));
+      boolean hosts = latest.holder != 0 && latest.ready(strategy);
+      return hosts ? costNs(strategy) + overdueNs : Judge.NEVER_NS;
     }
 
     /** Returns whether its last two renewals both say that a strategy's orders would expire. */

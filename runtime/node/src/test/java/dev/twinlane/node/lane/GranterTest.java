@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class GranterTest {
   private static final long MS = 1_000_000;
@@ -30,7 +32,7 @@ class GranterTest {
   private final Map<Site, Long> roundTripsMs = new EnumMap<>(Site.class);
   private final Map<Site, Long> holders = new EnumMap<>(Map.of(Site.NORTH, 1L, Site.SOUTH, 2L));
   private final Map<Site, Long> lengthsMs = new EnumMap<>(Site.class);
-  private final TwinComparisons comparisons = new TwinComparisons(seats, SoloLog.SETTINGS);
+  private final EmitterChoice choice = new EmitterChoice(() -> log.state, seats);
   private long nowNs = 1000 * MS;
   private final List<String> told = new ArrayList<>();
   private final GrantEvents chronicle =
@@ -131,12 +133,14 @@ class GranterTest {
     assertThat(grants()).containsExactly(TO_NORTH);
   }
 
-  @Test
-  void twinThatIsFarBehindReplacesASilentHolderOnlyAfterAWhile() {
-    lagsMs.put(Site.SOUTH, 1000L);
+  /** The age limit is 500 ms, so the second twin could send no ordinary order. */
+  @ParameterizedTest
+  @CsvSource({"400, 200", "1000, 500"})
+  void twinThatIsFarBehindReplacesASilentHolderOnlyAfterAWhile(long lagMs, long waitMs) {
+    lagsMs.put(Site.SOUTH, lagMs);
     runMs(50);
     lagsMs.remove(Site.NORTH);
-    runMs(190);
+    runMs(waitMs - 10);
     assertThat(grants()).containsExactly(TO_NORTH);
     runMs(30);
     assertThat(grants()).containsExactly(TO_NORTH, TO_SOUTH);
@@ -237,7 +241,7 @@ class GranterTest {
     runMs(500);
     holders.put(Site.NORTH, 3L);
     lagsMs.put(Site.NORTH, 0L);
-    assertThat(msUntilMove()).isBetween(900L, 1100L);
+    assertThat(msUntilMove()).isBetween(1900L, 2100L);
   }
 
   @Test
@@ -280,7 +284,7 @@ class GranterTest {
     comparing = true;
     log.commit(new Entry.Handover(Site.NORTH, 0, false));
 
-    assertThat(msUntilMove()).isBetween(900L, 1100L);
+    assertThat(msUntilMove()).isBetween(1900L, 2100L);
   }
 
   @Test
@@ -375,7 +379,7 @@ class GranterTest {
     confirmFence();
     assertThat(told())
         .containsExactly(
-            "granted s0 to north.worker1 (home): nobody has held the right yet",
+            "granted s0 to north.worker1: nobody has held the right yet",
             "s0 may trade on north.worker1");
     lagsMs.remove(Site.NORTH);
     runMs(LEASE_MS + 20);
@@ -385,7 +389,9 @@ class GranterTest {
             pause ->
                 assertThat(pause)
                     .isEqualTo("s0 stopped trading on north.worker1: the holder's lease ran out"),
-            grant -> assertThat(grant).startsWith("granted s0 to south.worker1 (its twin is down"),
+            grant ->
+                assertThat(grant)
+                    .isEqualTo("granted s0 to south.worker1: the holder's lease ran out"),
             resume ->
                 assertThat(resume)
                     .isEqualTo("s0 may trade on south.worker1 after " + (LEASE_MS + 21) + " ms"));
@@ -420,7 +426,7 @@ class GranterTest {
     told();
     for (StrategyRecord hosted : log.state.strategies()) {
       chronicle.onFree(hosted, false, nowNs, nowNs);
-      chronicle.onGrant(hosted, Site.SOUTH, GrantEvents.Why.TWIN_NOT_READY, nowNs);
+      chronicle.onGrant(hosted, Site.SOUTH, nowNs);
     }
     chronicle.poll(nowNs + GrantEvents.GATHER_NS - 1);
     assertThat(told).isEmpty();
@@ -460,7 +466,6 @@ class GranterTest {
             this::onConfirmed,
             inheritedNs,
             nowNs);
-    var choice = new EmitterChoice(log.state, seats, comparisons, SoloLog.SETTINGS, nowNs);
     granter = new Granter(log.state, choice, leases, log.appender, SoloLog.SETTINGS, chronicle);
   }
 
@@ -477,7 +482,9 @@ class GranterTest {
   }
 
   private List<Entry.Grant> grants() {
-    return log.entries(Entry.Grant.class);
+    return log.entries(Entry.Grant.class).stream()
+        .map(grant -> new Entry.Grant(grant.strategy(), grant.site(), grant.holder()))
+        .toList();
   }
 
   private int recalls() {
@@ -511,7 +518,7 @@ class GranterTest {
             leases.confirm(Renewals.deliver(renewal, seats, nowNs), nowNs);
           });
       if (comparing) {
-        comparisons.poll(log.state, nowNs);
+        choice.weigh(nowNs);
       }
       leases.poll(nowNs);
       granter.poll(nowNs);

@@ -468,7 +468,12 @@ public final class LaneState {
 
   private void applyToStrategy(Entry entry) {
     if (entry instanceof Entry.Grant grant) {
-      change(grant.strategy(), hosted -> hosted.right = hosted.right.granted(position, grant));
+      change(
+          grant.strategy(),
+          hosted -> {
+            hosted.right = hosted.right.granted(position, grant);
+            hosted.whyGranted = grant.reason();
+          });
     } else if (entry instanceof Entry.Recall recall) {
       changeRight(recall.strategy(), recall.epoch(), GrantState::withRecall);
     } else if (entry instanceof Entry.Release release) {

@@ -1,6 +1,7 @@
 package dev.twinlane.node.lane.state;
 
 import dev.twinlane.engine.Replica;
+import dev.twinlane.io.MoveReason;
 import dev.twinlane.io.Since;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage;
@@ -27,6 +28,10 @@ public final class StrategyRecord {
   public final long deployedAt;
   public ChangeHistory changes;
   public GrantState right = GrantState.NONE;
+
+  /** That of the last grant which this process has read. No summary keeps it. */
+  public MoveReason whyGranted = MoveReason.NONE;
+
   public HaltState hold = HaltState.NONE;
   public Agreement agreement = Agreement.NONE;
   public Mishaps mishaps = Mishaps.NONE;

@@ -2,26 +2,22 @@ package dev.twinlane.log.timing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.io.MoveReason;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-class LeaderChoiceTest {
+class JudgeTest {
   private static final long MS = 1_000_000;
   private static final long USUAL_MS = 3;
 
-  private final LeaderChoice home = new LeaderChoice(40 * MS, true);
-  private final LeaderChoice away = new LeaderChoice(40 * MS, false);
-  private LeaderChoice choice = home;
+  private final Judge judge = new Judge(40 * MS);
+  private boolean atHome = true;
+  private boolean swollen;
   private long nowNs = 1000 * MS;
   private boolean moved;
   private long homeLastsMs = 50;
-
-  LeaderChoiceTest() {
-    choice.onElected(false, nowNs);
-  }
 
   @Test
   void stallsOfTheLeaderAloneMoveTheLane() {
@@ -48,6 +44,7 @@ class LeaderChoiceTest {
   @Test
   void siteThatWasDownIsNotTakenForNoisy() {
     run(USUAL_MS, 60_000, 1000);
+    run(USUAL_MS, USUAL_MS, 2000);
     stallLeaderThrice();
     assertThat(moved).isTrue();
   }
@@ -70,19 +67,33 @@ class LeaderChoiceTest {
   @CsvSource({"1100, 300", "0, 8100"})
   void laneThatWasKeptInAnOverloadCanLeaveAfterIt(long wellMs, long leavesWithinMs) {
     overload(400, 4000);
-    assertThat(choice).isSameAs(away);
+    assertThat(atHome).isFalse();
     run(USUAL_MS, USUAL_MS, wellMs);
     run(800, USUAL_MS, leavesWithinMs);
     assertThat(moved).isTrue();
   }
 
   @Test
-  @ExpectedToFail(
-      "PR8: a site that turns late by itself cannot be told from an overload that goes on")
   void laneThatHasBouncedTwiceLeavesASiteThatAloneIsLateFromThenOn() {
     overload(400, 4000);
     run(800, USUAL_MS, 500);
     assertThat(moved).isTrue();
+  }
+
+  @Test
+  void laneThatHasBouncedInAPeakStaysHoweverLateItGets() {
+    swollen = true;
+    assertThat(overload(100, 4000)).isEqualTo(3);
+    assertThat(overload(3000, 40_000)).isZero();
+    swollen = false;
+    assertThat(overload(3000, 1500)).as("handovers after the peak").isOne();
+  }
+
+  @Test
+  void oneStallThatIsOverMovesNothing() {
+    run(35, USUAL_MS, 35);
+    run(USUAL_MS, USUAL_MS, 5000);
+    assertThat(moved).isFalse();
   }
 
   /** Returns how often the lane changed sites. Each new leader is in time for a moment. */
@@ -90,14 +101,13 @@ class LeaderChoiceTest {
     int handovers = 0;
     long electedNs = nowNs;
     for (int ms = 0; ms < durationMs; ms++) {
-      long lastsMs = choice.equals(home) ? homeLastsMs : 50;
+      long lastsMs = atHome ? homeLastsMs : 50;
       run(nowNs - electedNs < lastsMs * MS ? USUAL_MS : lateMs, USUAL_MS, 1);
       if (moved) {
         moved = false;
         handovers++;
         electedNs = nowNs;
-        choice = choice.equals(home) ? away : home;
-        choice.onElected(true, nowNs);
+        atHome = !atHome;
       }
     }
     return handovers;
@@ -113,8 +123,9 @@ class LeaderChoiceTest {
   private void run(long ownMs, long otherMs, long durationMs) {
     for (int ms = 0; ms < durationMs; ms++) {
       nowNs += MS;
-      choice.weigh(ownMs * MS, otherMs * MS, nowNs);
-      moved |= choice.otherIsFaster(2 * USUAL_MS * MS);
+      judge.onHeld(atHome, false, nowNs);
+      judge.weigh((atHome ? ownMs : otherMs) * MS, (atHome ? otherMs : ownMs) * MS, swollen, nowNs);
+      moved |= judge.verdict(Long.MAX_VALUE) != MoveReason.NONE;
     }
   }
 }
