@@ -81,7 +81,7 @@ final class TrailCommands {
 
     static Audit open(List<Path> roots, @Nullable Path clusterDirectory) throws IOException {
       LogDirectories directories = new LogDirectories(roots);
-      return Audit.of(directories, directories.symbols(clusterDirectory)::name);
+      return Audit.of(directories, directories.symbols(clusterDirectory));
     }
   }
 

@@ -82,7 +82,7 @@ public final class CancelledRoutes {
     }
     long total = pending.values().stream().mapToLong(Mishaps::unacknowledged).sum();
     int wanted = (int) Math.min(limit, total);
-    Audit audit = Audit.of(desk.operator(), survey, desk.symbols()::name);
+    Audit audit = Audit.of(desk.operator(), survey, desk.symbols());
     Map<String, Object> more = new TreeMap<>(Map.of("total", total));
     Listing listing;
     if (oldest || wanted == total) {

@@ -135,13 +135,13 @@ public final class Desk implements AutoCloseable {
   }
 
   Audit audit() {
-    return Audit.of(operator, survey(), symbols()::name);
+    return Audit.of(operator, survey(), symbols());
   }
 
   /** Opens a stream for the calling thread. Even a command's stand-in then watches the cluster. */
   OrderStream openStream(String after, Filter filter) {
     watch();
-    return live.open(after, filter, symbols()::name);
+    return live.open(after, filter, symbols());
   }
 
   private synchronized void watch() {

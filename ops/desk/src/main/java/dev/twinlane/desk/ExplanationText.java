@@ -54,6 +54,9 @@ final class ExplanationText {
               terms.maxAgeNs() == null
                   ? "must be sent"
                   : "expires after " + millis(terms.maxAgeNs())));
+      if (!terms.venue().isEmpty()) {
+        line("Venue", terms.venue());
+      }
     }
     Long waitNs = story.causeToOutcomeNs();
     String wait = waitNs == null ? "" : ", " + millis(waitNs) + " after its cause";

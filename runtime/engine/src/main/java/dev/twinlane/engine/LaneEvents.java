@@ -138,9 +138,11 @@ final class LaneEvents {
     } else if (entry instanceof Entry.FeedGap gap) {
       runner.cursor().causedBy(Order.Cause.COMMAND, runner.knownMarketNs());
       if (gap.to() > gap.from()) {
-        ledger.noteFeedGap();
+        ledger.noteFeedGap(gap);
       }
+if (ledger.subscription.hasAnyAt(gap.venues())) {
       runner.run(Callback.FEED_GAP, gap.to() - gap.from());
+}
     } else if (entry instanceof FeedSilence silence) {
       // The strategy hears of it before the next event, such as the clock entry that follows.
       runner.setFeedSilent(!silence.isOver());

@@ -218,12 +218,14 @@ public final class Ledger {
   }
 
   /** Any price may have moved in what was lost. */
-  void noteFeedGap() {
+  void noteFeedGap(Entry.FeedGap gap) {
     for (int symbol = 0;
         symbol < subscription.symbolCount() && fields.follows(Rule.MISSED_TICKS_SPOIL_PRICES);
         symbol++) {
+      if (gap.concerns(subscription.symbolId(symbol))) {
       prices.noteMissedTicks(symbol);
       books.forget(symbol);
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.twinlane.gateway;
 
+import dev.twinlane.wire.StreamMessage;
 import static dev.twinlane.gateway.Rig.MS;
 import static dev.twinlane.gateway.Rig.SECOND;
 import static dev.twinlane.wire.Order.NEVER_EXPIRES;
@@ -116,6 +117,19 @@ class VenuesTest {
     assertThat(far.consumed)
         .extracting(message -> message.get(11))
         .containsExactly(FakeLane.text(inFlight), FakeLane.text(queued));
+  }
+
+  @Test
+  void aStalledVenueIsAGapOfItsOwnWhileTicksAndTimeGoOn() {
+    rig.market().quoteRatio = 0.2;
+    rig.await(() -> rig.login("DATA1@far").stage() == GatewayControl.LoginStage.OPEN);
+    stall();
+    rig.world.runFor(2 * SECOND);
+    assertThat(rig.lane.lastTicksNs).isGreaterThan(rig.timeNs() - BRIEF);
+    assertThat(rig.lane.feedNews)
+        .filteredOn(StreamMessage.Gap.class::isInstance)
+        .extracting(gap -> ((StreamMessage.Gap) gap).venues())
+        .containsOnly(0b10);
   }
 
   @Test

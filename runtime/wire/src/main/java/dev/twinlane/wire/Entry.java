@@ -118,10 +118,21 @@ public sealed interface Entry
     }
   }
 
-  /** The feed could not supply its items from {@code from} up to but excluding {@code to}. */
+  /** The feed could not supply its items from {@code from} up to but excluding {@code to}.
+   *
+   * @param venues those whose ticks they were, as bits, or 0 for all
+   */
   @Tag(18)
   @Handling(from = LEADER, replicas = ALL, laneState = true, audited = true)
-  record FeedGap(long from, long to) implements Entry {}
+  record FeedGap(long from, long to, @Since(2) int venues) implements Entry {
+    public FeedGap(long from, long to) {
+      this(from, to, 0);
+    }
+
+    public boolean concerns(int symbol) {
+      return VenueSymbols.isAmong(VenueSymbols.venueOf(symbol), venues);
+    }
+  }
 
   /** Replicas publish their hashes at this position. */
   @Tag(19)

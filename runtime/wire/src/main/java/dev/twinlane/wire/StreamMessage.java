@@ -1,5 +1,6 @@
 package dev.twinlane.wire;
 
+import dev.twinlane.io.Since;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Site;
 import dev.twinlane.io.Tag;
@@ -76,9 +77,16 @@ public sealed interface StreamMessage {
   @Tag(21)
   record Ping(long sentNs) implements StreamMessage {}
 
-  /** The items from {@code from} up to but excluding {@code to} cannot be supplied. */
+  /** The items from {@code from} up to but excluding {@code to} cannot be supplied.
+   *
+   * @param venues see {@link Entry.FeedGap}
+   */
   @Tag(19)
-  record Gap(long from, long to) implements StreamMessage {}
+  record Gap(long from, long to, @Since(2) int venues) implements StreamMessage {
+    public Gap(long from, long to) {
+      this(from, to, 0);
+    }
+  }
 
   /** One feed item: the market opened or closed. A {@link Gap} never covers one. */
   @Tag(20)

@@ -15,6 +15,20 @@ public final class VenueSymbols {
     return venue * PER_VENUE;
   }
 
+  /** Returns the venues of some symbols, as bits. */
+  public static int venuesOf(int[] symbols) {
+    int venues = 0;
+    for (int symbol : symbols) {
+      venues |= 1 << venueOf(symbol);
+    }
+    return venues;
+  }
+
+  /** Returns whether a venue is among some, which are given as bits, or as 0 for all. */
+  public static boolean isAmong(int venue, int venues) {
+    return venues == 0 || (venues >>> venue & 1) != 0;
+  }
+
   public static int venueOf(int symbol) {
     return Math.max(0, symbol) / PER_VENUE;
   }

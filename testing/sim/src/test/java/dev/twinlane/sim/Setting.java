@@ -1,5 +1,6 @@
 package dev.twinlane.sim;
 
+import java.util.function.IntFunction;
 import static dev.twinlane.fakes.World.MILLISECOND_NS;
 import static dev.twinlane.fakes.World.SECOND_NS;
 
@@ -58,6 +59,7 @@ final class Setting {
   int leftOut;
 
   int subscribed = SYMBOLS;
+  IntFunction<int[]> symbols = strategy -> IntStream.range(0, subscribed).toArray();
   long ticksPerSecond = 300;
 
   /** The tick rates that follow the first. */
@@ -178,7 +180,7 @@ final class Setting {
                 "16384",
                 Strategies.SKIPS_TICKS,
                 Boolean.toString(skippingTicks.contains(strategy)))),
-        IntStream.range(0, subscribed).toArray(),
+symbols.apply(strategy),
         32 << 10,
         new Deployment.Limits(maxAgeNs, 1_000_000, 100_000_000, 64, 256).with(guards));
   }

@@ -1,5 +1,6 @@
 package dev.twinlane.admin.audit;
 
+import dev.twinlane.admin.client.SymbolLookup;
 import dev.twinlane.admin.client.Operator;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.io.Disk;
@@ -24,17 +25,17 @@ import java.util.function.IntFunction;
 public final class Audit {
   private final int clusterId;
   private final Map<Integer, List<Trail>> lanes;
-  private final IntFunction<String> symbols;
+  private final SymbolLookup symbols;
   private final IntFunction<Coverage> coverage;
 
-  Audit(int clusterId, Map<Integer, List<Trail>> lanes, IntFunction<String> symbols) {
+  Audit(int clusterId, Map<Integer, List<Trail>> lanes, SymbolLookup symbols) {
     this(clusterId, lanes, symbols, lane -> Coverage.OF_FILES);
   }
 
   Audit(
       int clusterId,
       Map<Integer, List<Trail>> lanes,
-      IntFunction<String> symbols,
+      SymbolLookup symbols,
       IntFunction<Coverage> coverage) {
     this.coverage = coverage;
     this.clusterId = clusterId;
@@ -45,7 +46,7 @@ public final class Audit {
   /**
    * Asks the running log nodes, but for one that a recent survey missed while the other answered.
    */
-  public static Audit of(Operator operator, Survey survey, IntFunction<String> symbols) {
+  public static Audit of(Operator operator, Survey survey, SymbolLookup symbols) {
     Topology topology = operator.config().topology();
     Map<Integer, List<Trail>> lanes = new TreeMap<>();
     for (int lane = 0; lane < topology.lanes(); lane++) {
@@ -73,7 +74,7 @@ public final class Audit {
   }
 
   /** Reads files, and changes none. */
-  public static Audit of(LogDirectories directories, IntFunction<String> symbols) {
+  public static Audit of(LogDirectories directories, SymbolLookup symbols) {
     int clusterId = directories.requireClusterId();
     Map<Integer, List<Trail>> lanes = new TreeMap<>();
     directories

@@ -1,5 +1,6 @@
 package dev.twinlane.admin.audit;
 
+import dev.twinlane.admin.client.SymbolLookup;
 import dev.twinlane.admin.audit.Dossier.Logged;
 import dev.twinlane.api.Reason;
 import dev.twinlane.node.lane.state.HaltState;
@@ -34,12 +35,12 @@ final class Explainer {
   private final long position;
   private final Dossier dossier;
   private final StrategyHistory register;
-  private final IntFunction<String> symbols;
+  private final SymbolLookup symbols;
   private final EntryView view;
   private final List<Logged> reports;
   private final @Nullable Deployment version;
 
-  Explainer(OrderIds.Parts id, Dossier dossier, IntFunction<String> symbols) {
+  Explainer(OrderIds.Parts id, Dossier dossier, SymbolLookup symbols) {
     this.id = id;
     this.dossier = dossier;
     this.symbols = symbols;
@@ -148,7 +149,7 @@ final class Explainer {
         Spelling.word(order.kind),
         Spelling.word(order.side),
         order.quantity,
-        symbols.apply(order.symbol),
+        symbols.apply(order.symbol), symbols.venue(order.symbol),
         Spelling.price(order.price),
         order.immediate,
         order.fillOrKill,

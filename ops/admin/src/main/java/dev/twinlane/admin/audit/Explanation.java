@@ -44,7 +44,7 @@ public record Explanation(
       String kind,
       String side,
       long quantity,
-      String symbol,
+      String symbol, String venue,
       BigDecimal price,
       boolean immediate,
       boolean fillOrKill,

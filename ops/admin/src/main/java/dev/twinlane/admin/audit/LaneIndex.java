@@ -1,5 +1,6 @@
 package dev.twinlane.admin.audit;
 
+import dev.twinlane.admin.client.SymbolLookup;
 import dev.twinlane.trail.DayIndex;
 import dev.twinlane.trail.StrategyHistory;
 import dev.twinlane.wire.Entry;
@@ -12,10 +13,10 @@ final class LaneIndex {
   final int lane;
   final DayIndex almanac = new DayIndex();
   final Map<Integer, StrategyHistory> registers = new HashMap<>();
-  final IntFunction<String> symbols;
+  final SymbolLookup symbols;
   private final int clusterId;
 
-  LaneIndex(int clusterId, int lane, IntFunction<String> symbols) {
+  LaneIndex(int clusterId, int lane, SymbolLookup symbols) {
     this.clusterId = clusterId;
     this.lane = lane;
     this.symbols = symbols;

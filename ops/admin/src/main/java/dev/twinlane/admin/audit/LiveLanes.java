@@ -1,5 +1,6 @@
 package dev.twinlane.admin.audit;
 
+import dev.twinlane.admin.client.SymbolLookup;
 import dev.twinlane.admin.client.Operator;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.io.Site;
@@ -53,7 +54,7 @@ public final class LiveLanes {
   }
 
   /** Opens a stream for the calling thread. See {@link Cursor} for {@code after}. */
-  public OrderStream open(String after, Filter filter, IntFunction<String> symbols) {
+  public OrderStream open(String after, Filter filter, SymbolLookup symbols) {
     addNewLanes();
     Thread reader = Thread.currentThread();
     OrderStream stream =

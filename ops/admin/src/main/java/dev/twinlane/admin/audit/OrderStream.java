@@ -1,5 +1,6 @@
 package dev.twinlane.admin.audit;
 
+import dev.twinlane.admin.client.SymbolLookup;
 import java.io.Flushable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -20,7 +21,7 @@ public final class OrderStream implements AutoCloseable {
   private static final long LONGEST_WAIT_NS = 20_000_000;
 
   /** What a stream reads. {@code led} says whether a lane has a leader in reach. */
-  record Cluster(int id, List<LiveLane> lanes, IntFunction<String> symbols, IntPredicate led) {}
+  record Cluster(int id, List<LiveLane> lanes, SymbolLookup symbols, IntPredicate led) {}
 
   private final Cluster cluster;
   private final Cursor cursor;

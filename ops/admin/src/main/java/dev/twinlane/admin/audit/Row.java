@@ -78,7 +78,8 @@ public final class Row {
       report.order.tag,
       orNull(report.details.venueOrderId()),
       orNull(report.details.fields()),
-      request == null ? null : request.operator()
+      request == null ? null : request.operator(),
+orNull(index.symbols.venue(report.order.symbol))
     };
     @Nullable Object[] all = Arrays.copyOf(own, own.length + shared.length);
     System.arraycopy(shared, 0, all, own.length, shared.length);

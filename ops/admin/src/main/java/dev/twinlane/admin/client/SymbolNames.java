@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The market's symbols, by name and by number. */
-public final class SymbolNames {
+public final class SymbolNames implements SymbolLookup {
   private final List<Venue.Listing> listings;
   private final Map<String, Integer> numbers = new HashMap<>();
   private final int count;
@@ -135,7 +135,12 @@ public final class SymbolNames {
     return name == null ? Integer.toString(number) : name;
   }
 
-  /** Returns the name of a symbol's FIX venue, or nothing. */
+  @Override
+  public String apply(int number) {
+return name(number);
+}
+
+  @Override
   public String venue(int number) {
     int place = VenueSymbols.venueOf(number);
     return place < listings.size() ? listings.get(place).venue() : "";

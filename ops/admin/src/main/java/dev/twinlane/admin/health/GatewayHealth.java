@@ -1,5 +1,11 @@
 package dev.twinlane.admin.health;
 
+import dev.twinlane.node.admin.AdminMessage.StrategyStatus;
+import dev.twinlane.gateway.state.GatewayState;
+import dev.twinlane.wire.VenueSymbols;
+import java.util.stream.IntStream;
+import java.util.function.Predicate;
+import java.util.Optional;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.gateway.GatewayControl;
 import dev.twinlane.gateway.GatewayControl.LoginStage;
@@ -18,14 +24,14 @@ public final class GatewayHealth {
   private static final String LEADERLESS = "the gateway has no leader";
 
   /**
-   * One login at the venue.
+   * One login at a venue.
    *
    * @param use "orders" or "data"
    * @param stage "idle", "connecting", "open", "silent" or "stopped"
    * @param holder the site that has its socket, or empty
    * @param problem why it is not open, or empty
    */
-  public record Login(
+  public record Login(String venue,
       String name,
       String use,
       String stage,
@@ -47,7 +53,7 @@ public final class GatewayHealth {
     return statuses().stream()
         .map(
             login ->
-                new Login(
+                new Login(venues().get(login.venue()),
                     login.name(),
                     login.forData() ? "data" : "orders",
                     login.stage().name().toLowerCase(Locale.ROOT),
@@ -60,32 +66,59 @@ public final class GatewayHealth {
   }
 
   /** Returns what in the gateway keeps a strategy from trading, or nothing. */
-  String obstacle(int strategy) {
+  String obstacle(StrategyStatus strategy) {
     if (status == null) {
       return exists ? LEADERLESS : "";
-    } else if (!anyOpen(false)
-        && status.logins().stream().anyMatch(GatewayHealth::isWantedForOrders)) {
-      return "no login for orders is open";
-    } else if (status.open() && lacksData()) {
-      return "no login for market data is open";
     }
-    if (status.keptReports() >= GatewayControl.MOST_KEPT_REPORTS) {
-      return "the gateway waits for a lane to log its reports";
+    List<String> obstacles = obstacles(strategy, status).toList();
+    if (!obstacles.isEmpty() && !obstacles.contains("")) {
+      return obstacles.get(0);
     }
-    if (status.held().stream().noneMatch(held -> held.strategy() == strategy)) {
-      return "";
-    }
-    return delay(strategy).isEmpty() ? "it waits for an answer of the venue" : delay(strategy);
+    return status.keptReports() >= GatewayControl.MOST_KEPT_REPORTS
+        ? "the gateway waits for a lane to log its reports"
+        : "";
   }
 
   /** Returns what a strategy waits for in the gateway while its orders may pass, or nothing. */
-  String delay(int strategy) {
-    return Stream.ofNullable(status)
-        .flatMap(known -> known.overdue().stream())
-        .filter(request -> request.strategy() == strategy)
-        .map(request -> "the venue has not answered " + request.clientOrderId())
+  String delay(StrategyStatus strategy) {
+    if (status == null) {
+      return "";
+    }
+    return obstacles(strategy, status)
+        .filter(words -> !words.isEmpty())
         .findFirst()
-        .orElse("");
+        .orElse(unanswered(strategy.strategy(), status, login -> true).orElse(""));
+  }
+
+  /** Returns for each of a strategy's venues why it can send nothing there, or nothing. */
+  private Stream<String> obstacles(StrategyStatus strategy, GatewayControl.Status known) {
+    return IntStream.range(0, known.venues().size())
+        .filter(venue -> VenueSymbols.isAmong(venue, strategy.emission().venues()))
+        .mapToObj(venue -> obstacleAt(venue, strategy.strategy(), known));
+  }
+
+  private String obstacleAt(int venue, int strategy, GatewayControl.Status known) {
+    if (lacks(venue, false)) {
+      return at(venue) + "no login for orders is open";
+    } else if (known.open() && lacks(venue, true)) {
+      return at(venue) + "no login for market data is open";
+    } else if (!known.held().contains(new GatewayState.Held(strategy, venue))) {
+      return "";
+    }
+    Predicate<String> here = name -> loginsAt(venue, false).anyMatch(one -> one.name().equals(name));
+    return at(venue) + unanswered(strategy, known, here).orElse("it waits for an answer of the venue");
+  }
+
+  private static Optional<String> unanswered(int strategy, GatewayControl.Status known, Predicate<String> login) {
+    return known.overdue().stream()
+        .filter(request -> request.strategy() == strategy && login.test(request.login()))
+        .map(request -> "the venue has not answered " + request.clientOrderId())
+        .findFirst();
+  }
+
+  /** Begins a remark with its venue, if there are several. */
+  private String at(int venue) {
+    return venues().size() > 1 ? "at " + venues().get(venue) + ", " : "";
   }
 
   List<Alert> alerts(List<Health.StrategyHealth> strategies) {
@@ -96,16 +129,16 @@ public final class GatewayHealth {
     List<Alert> alerts = new ArrayList<>();
     for (LoginStatus login : status.logins()) {
       // One login for data is enough, and none is needed while the market is closed.
-      boolean needed = isWantedForOrders(login) || (status.open() && lacksData());
+      boolean needed = isWantedForOrders(login) || (login.forData() && status.open() && lacks(login.venue(), true));
       if (login.stage() == LoginStage.STOPPED) {
-        alerts.add(Alert.of(AlertKind.LOGIN_STOPPED, login.name(), login.problem()));
+        alerts.add(Alert.of(AlertKind.LOGIN_STOPPED, login.name(), at(login.venue()) + login.problem()));
       } else if (needed && login.stage() != LoginStage.OPEN) {
         String why = login.problem().isEmpty() ? "" : ": " + login.problem();
         alerts.add(
             Alert.of(
                 AlertKind.LOGIN_DOWN,
                 login.name(),
-                (login.stage() == LoginStage.SILENT ? "it is of no use" : "it is not logged on")
+                at(login.venue()) + (login.stage() == LoginStage.SILENT ? "it is of no use" : "it is not logged on")
                     + why));
       }
     }
@@ -129,7 +162,8 @@ public final class GatewayHealth {
               .map(Health.StrategyHealth::name)
               .findAny()
               .orElse("strategy " + request.strategy());
-      String text = "it was sent on " + request.login() + " for " + strategy;
+      String place = status.logins().stream().filter(login -> login.name().equals(request.login())).map(login -> at(login.venue())).findAny().orElse("");
+      String text = place + "it was sent on " + request.login() + " for " + strategy;
       alerts.add(Alert.of(AlertKind.ORDER_UNANSWERED, request.clientOrderId(), text));
     }
     return alerts;
@@ -139,13 +173,18 @@ public final class GatewayHealth {
     return !login.forData() && login.stage() != LoginStage.IDLE;
   }
 
-  private boolean lacksData() {
-    return statuses().stream().anyMatch(LoginStatus::forData) && !anyOpen(true);
+  /** Returns whether a venue should have such a login open, and has none. */
+  private boolean lacks(int venue, boolean forData) {
+    return loginsAt(venue, forData).anyMatch(login -> login.stage() != LoginStage.IDLE)
+        && loginsAt(venue, forData).noneMatch(login -> login.stage() == LoginStage.OPEN);
   }
 
-  private boolean anyOpen(boolean forData) {
-    return statuses().stream()
-        .anyMatch(login -> login.forData() == forData && login.stage() == LoginStage.OPEN);
+  private Stream<LoginStatus> loginsAt(int venue, boolean forData) {
+    return statuses().stream().filter(login -> login.venue() == venue && login.forData() == forData);
+  }
+
+  private List<String> venues() {
+    return status == null ? List.of() : status.venues();
   }
 
   private List<LoginStatus> statuses() {

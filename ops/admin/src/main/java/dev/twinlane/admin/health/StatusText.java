@@ -121,12 +121,12 @@ public final class StatusText {
   }
 
   private static void addLogins(Health health, List<String> lines) {
-    String row = "%-18s %-6s %-10s %-6s %10s %10s %10s";
+    String row = "%-18s %-6s %-10s %-6s %10s %10s %10s  %s";
     if (!health.logins().isEmpty()) {
       lines.addAll(
           List.of(
               "",
-              format(row, "login", "for", "stage", "holder", "next out", "next in", "unanswered")));
+              format(row, "login", "for", "stage", "holder", "next out", "next in", "unanswered", "venue")));
     }
     for (GatewayHealth.Login login : health.logins()) {
       lines.add(
@@ -138,7 +138,7 @@ public final class StatusText {
               login.holder(),
               login.nextOutgoing(),
               login.nextIncoming(),
-              login.unanswered()));
+              login.unanswered(), login.venue()));
     }
   }
 

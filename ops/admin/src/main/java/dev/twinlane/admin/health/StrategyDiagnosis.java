@@ -162,8 +162,8 @@ final class StrategyDiagnosis {
     String leader = Names.nodeOf(log.getKey()) + ", the leader of lane " + lane;
     if (member.has(Trouble.Kind.DISK_FULL)) {
       return Wait.held(false, leader + ", has a full disk, and logs no ticks");
-    } else if (!gateway.obstacle(status.strategy()).isEmpty()) {
-      return Wait.held(false, gateway.obstacle(status.strategy()));
+    } else if (!gateway.obstacle(status).isEmpty()) {
+      return Wait.held(false, gateway.obstacle(status));
     } else if (!log.getValue().hasInputs()) {
       return Wait.held(flowing && !feedSilent, leader + ", does not hear the exchange");
     } else if (feedSilent) {
@@ -179,8 +179,8 @@ final class StrategyDiagnosis {
     if (status.emission().expiring()) {
       return Wait.held(false, "all its intents for over a second have been cancelled unsent");
     }
-    if (standbyReady(status, lane) && !gateway.delay(status.strategy()).isEmpty()) {
-      return Wait.held(true, gateway.delay(status.strategy()));
+    if (standbyReady(status, lane) && !gateway.delay(status).isEmpty()) {
+      return Wait.held(true, gateway.delay(status));
     }
     return new Wait(
         false,

@@ -395,7 +395,7 @@ class HealthTest {
 
   @Test
   void strategyWhoseIntentsAllExpireIsNotTradingThoughNothingIsInItsWayNow() {
-    Emission expiring = new Emission(0, "", true, "", false, true);
+    Emission expiring = new Emission(0, "", true, "", false, true, 0);
     lanes.put("south.log/0", lane("leader", 9, "", strategy(0, true, true, "", "", expiring)));
 
     assertOnly(StrategyState.WAITING, Map.of());

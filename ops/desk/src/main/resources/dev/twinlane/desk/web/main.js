@@ -18,6 +18,7 @@ import { exposureDetails, fillDetails, strategyDetails } from "./details.js";
 import { duration, plain } from "./format.js";
 import { groups } from "./groups.js";
 import { Timeline, alertList } from "./lists.js";
+import { logins } from "./logins.js";
 import { Signals } from "./signals.js";
 import { actionButton, badge, otherDesks } from "./parts.js";
 import { lanes, sites } from "./sites.js";
@@ -139,6 +140,7 @@ function panels(board, stale, confirm) {
     summary(board, points, stale),
     h(Cancelled, { board, confirm }),
     groups(board, confirm),
+    logins(board),
     h(Signals, { path: "/api/signals" }),
     h(
       "div",

@@ -18,6 +18,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 public final class FeedServer extends StreamServer {
   private static final long KEPT_BYTES = 16 << 20;
 
+  private static final int KEPT_GAPS = 4096;
+
   /** What a run costs in memory besides its bytes. */
   private static final int RUN_OVERHEAD_BYTES = 80;
 
@@ -26,11 +28,21 @@ public final class FeedServer extends StreamServer {
   /** Whether it has no ticks, and gives a feed handler only the days and the time. */
   private final boolean onlyDays;
 
+  /** By their numbers, the latest gaps that concern only one of several venues. */
+  private final TreeMap<Long, Integer> venueOfGap = new TreeMap<>();
+
   private long bytes;
 
   public FeedServer(Replica replica, Topology topology) {
     super(replica, topology.settings());
     onlyDays = topology.hasFeed();
+  }
+
+  public void onGap(long sequence, int venue) {
+    venueOfGap.put(sequence, venue);
+    if (venueOfGap.size() > KEPT_GAPS) {
+      venueOfGap.pollFirstEntry();
+    }
   }
 
   public void onTicks(byte[] encoded) {
@@ -72,6 +84,11 @@ public final class FeedServer extends StreamServer {
     if (run != null && sequence < Ticks.nextSequence(run.getValue(), 0)) {
       sendTicks(link, run.getValue(), Ticks.count(run.getValue().capacity()));
       return Ticks.nextSequence(run.getValue(), 0);
+    }
+    Integer venue = venueOfGap.get(sequence);
+    if (venue != null) {
+      StreamMessage.CODEC.send(link, new StreamMessage.Gap(sequence, sequence + 1, 1 << venue));
+      return sequence + 1;
     }
     long kept = Objects.requireNonNullElse(runs.ceilingKey(sequence), published());
     long end = Math.min(kept, day.closeSequence());

@@ -1,5 +1,6 @@
 package dev.twinlane.node.admin;
 
+import dev.twinlane.io.Since;
 /**
  * How a strategy's orders get to the exchange.
  *
@@ -10,6 +11,7 @@ package dev.twinlane.node.admin;
  * @param away why it does not emit from home, or empty
  * @param feedSilent whether the log has the feed as silent, so that its ordinary orders are denied
  * @param expiring whether all its outcomes for over a second have been cancellations
+ * @param venues those of its symbols, as bits, or 0 if they are unknown
  */
 public record Emission(
     long delayNs,
@@ -17,6 +19,6 @@ public record Emission(
     boolean flowing,
     String away,
     boolean feedSilent,
-    boolean expiring) {
-  public static final Emission NONE = new Emission(-1, "", false, "", false, false);
+    boolean expiring, int venues) {
+  public static final Emission NONE = new Emission(-1, "", false, "", false, false, 0);
 }

@@ -1,6 +1,7 @@
 package dev.twinlane.node.lane;
 
 import dev.twinlane.io.MoveReason;
+import dev.twinlane.wire.VenueSymbols;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.Emission;
@@ -49,7 +50,7 @@ record EmissionReport(LaneState state, WorkerHealth seats, long nowNs) {
         flowing,
         right.holder() == 0 || right.site() == hosted.deployment.home() ? "" : whyAway(hosted),
         state.feedSilentSinceNs != 0,
-        hosted.expiries.goOn(state.timeNs));
+        hosted.expiries.goOn(state.timeNs), VenueSymbols.venuesOf(hosted.deployment.symbols()));
   }
 
   private String obstacle(StrategyRecord hosted) {

@@ -62,10 +62,10 @@ abstract class Intake implements Source.Consumer {
   /** Takes the news that items cannot be supplied, if the next is among them. */
   void take(StreamMessage.Gap gap) {
     if (gap.from() <= next && next < gap.to()) {
-      onGap(gap.to());
+      onGap(gap.to(), gap.venues());
     }
   }
 
   /** Logs the loss and moves the cursor on, or halts the lane if it cannot do without them. */
-  abstract void onGap(long to);
+  abstract void onGap(long to, int venues);
 }

@@ -110,7 +110,7 @@ final class LaneReport {
     Emission emission =
         present
             ? new EmissionReport(state, seats, nowNs).of(hosted, flowing)
-            : new Emission(-1, "the log node is catching up", flowing, "", false, false);
+            : new Emission(-1, "the log node is catching up", flowing, "", false, false, 0);
     return new AdminMessage.StrategyStatus(
         deployment.strategy(),
         hosted.listedName(),

@@ -448,8 +448,8 @@ final class Sequencer {
     }
 
     @Override
-    void onGap(long to) {
-      appender.add(new Entry.FeedGap(next, to));
+    void onGap(long to, int venues) {
+      appender.add(new Entry.FeedGap(next, to, venues));
       next = to;
     }
 
@@ -524,7 +524,7 @@ final class Sequencer {
     }
 
     @Override
-    void onGap(long to) {
+    void onGap(long to, int venues) {
       if (deployed || !state.strategies().isEmpty()) {
         halt("the exchange cannot supply reports " + Sequences.range(next, to));
       } else {
