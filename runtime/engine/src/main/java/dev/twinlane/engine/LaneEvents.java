@@ -140,9 +140,9 @@ final class LaneEvents {
       if (gap.to() > gap.from()) {
         ledger.noteFeedGap(gap);
       }
-if (ledger.subscription.hasAnyAt(gap.venues())) {
-      runner.run(Callback.FEED_GAP, gap.to() - gap.from());
-}
+      if (ledger.subscription.hasAnyAt(gap.venues())) {
+        runner.run(Callback.FEED_GAP, gap.to() - gap.from());
+      }
     } else if (entry instanceof FeedSilence silence) {
       // The strategy hears of it before the next event, such as the clock entry that follows.
       runner.setFeedSilent(!silence.isOver());

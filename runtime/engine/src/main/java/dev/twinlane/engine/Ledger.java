@@ -223,8 +223,8 @@ public final class Ledger {
         symbol < subscription.symbolCount() && fields.follows(Rule.MISSED_TICKS_SPOIL_PRICES);
         symbol++) {
       if (gap.concerns(subscription.symbolId(symbol))) {
-      prices.noteMissedTicks(symbol);
-      books.forget(symbol);
+        prices.noteMissedTicks(symbol);
+        books.forget(symbol);
       }
     }
   }

@@ -1,11 +1,11 @@
 package dev.twinlane.engine;
 
-import dev.twinlane.wire.VenueSymbols;
 import dev.twinlane.api.Configuration;
 import dev.twinlane.api.Parameters;
 import dev.twinlane.engine.sandbox.ParameterUse;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Instrument;
+import dev.twinlane.wire.VenueSymbols;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;

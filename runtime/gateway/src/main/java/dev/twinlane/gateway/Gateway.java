@@ -118,8 +118,8 @@ public final class Gateway implements Agent {
 
     @Override
     public void onGap(long sequence, int venue) {
-feed.onGap(sequence, venue);
-}
+      feed.onGap(sequence, venue);
+    }
 
     @Override
     public void onTicks(byte[] run) {

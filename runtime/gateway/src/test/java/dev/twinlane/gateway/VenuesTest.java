@@ -1,6 +1,5 @@
 package dev.twinlane.gateway;
 
-import dev.twinlane.wire.StreamMessage;
 import static dev.twinlane.gateway.Rig.MS;
 import static dev.twinlane.gateway.Rig.SECOND;
 import static dev.twinlane.wire.Order.NEVER_EXPIRES;
@@ -16,6 +15,7 @@ import dev.twinlane.io.Site;
 import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
+import dev.twinlane.wire.StreamMessage;
 import dev.twinlane.wire.VenueSymbols;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -118,7 +118,8 @@ public sealed interface Entry
     }
   }
 
-  /** The feed could not supply its items from {@code from} up to but excluding {@code to}.
+  /**
+   * The feed could not supply its items from {@code from} up to but excluding {@code to}.
    *
    * @param venues those whose ticks they were, as bits, or 0 for all
    */

@@ -1,7 +1,7 @@
 package dev.twinlane.wire;
 
-import dev.twinlane.io.Since;
 import dev.twinlane.io.Codec;
+import dev.twinlane.io.Since;
 import dev.twinlane.io.Site;
 import dev.twinlane.io.Tag;
 import java.util.List;
@@ -77,7 +77,8 @@ public sealed interface StreamMessage {
   @Tag(21)
   record Ping(long sentNs) implements StreamMessage {}
 
-  /** The items from {@code from} up to but excluding {@code to} cannot be supplied.
+  /**
+   * The items from {@code from} up to but excluding {@code to} cannot be supplied.
    *
    * @param venues see {@link Entry.FeedGap}
    */

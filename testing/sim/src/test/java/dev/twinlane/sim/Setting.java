@@ -1,6 +1,5 @@
 package dev.twinlane.sim;
 
-import java.util.function.IntFunction;
 import static dev.twinlane.fakes.World.MILLISECOND_NS;
 import static dev.twinlane.fakes.World.SECOND_NS;
 
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -180,7 +180,7 @@ final class Setting {
                 "16384",
                 Strategies.SKIPS_TICKS,
                 Boolean.toString(skippingTicks.contains(strategy)))),
-symbols.apply(strategy),
+        symbols.apply(strategy),
         32 << 10,
         new Deployment.Limits(maxAgeNs, 1_000_000, 100_000_000, 64, 256).with(guards));
   }

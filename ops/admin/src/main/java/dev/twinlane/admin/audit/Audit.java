@@ -1,8 +1,8 @@
 package dev.twinlane.admin.audit;
 
-import dev.twinlane.admin.client.SymbolLookup;
 import dev.twinlane.admin.client.Operator;
 import dev.twinlane.admin.client.Survey;
+import dev.twinlane.admin.client.SymbolLookup;
 import dev.twinlane.io.Disk;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage.LaneStatus;

@@ -1,7 +1,7 @@
 package dev.twinlane.admin.audit;
 
-import dev.twinlane.admin.client.SymbolLookup;
 import dev.twinlane.admin.audit.Dossier.Logged;
+import dev.twinlane.admin.client.SymbolLookup;
 import dev.twinlane.api.Reason;
 import dev.twinlane.node.lane.state.HaltState;
 import dev.twinlane.trail.DayIndex;
@@ -24,7 +24,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -149,7 +148,8 @@ final class Explainer {
         Spelling.word(order.kind),
         Spelling.word(order.side),
         order.quantity,
-        symbols.apply(order.symbol), symbols.venue(order.symbol),
+        symbols.apply(order.symbol),
+        symbols.venue(order.symbol),
         Spelling.price(order.price),
         order.immediate,
         order.fillOrKill,

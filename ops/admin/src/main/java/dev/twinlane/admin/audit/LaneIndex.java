@@ -6,7 +6,6 @@ import dev.twinlane.trail.StrategyHistory;
 import dev.twinlane.wire.Entry;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.IntFunction;
 
 /** What a lane's rare entries say about its reports: the strategies, their grants, and the days. */
 final class LaneIndex {

@@ -1,8 +1,8 @@
 package dev.twinlane.admin.audit;
 
-import dev.twinlane.admin.client.SymbolLookup;
 import dev.twinlane.admin.client.Operator;
 import dev.twinlane.admin.client.Survey;
+import dev.twinlane.admin.client.SymbolLookup;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.trail.TrailMessage;
@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Opens a desk's streams, and follows the log nodes for as long as one is open. */

@@ -79,7 +79,7 @@ public final class Row {
       orNull(report.details.venueOrderId()),
       orNull(report.details.fields()),
       request == null ? null : request.operator(),
-orNull(index.symbols.venue(report.order.symbol))
+      orNull(index.symbols.venue(report.order.symbol))
     };
     @Nullable Object[] all = Arrays.copyOf(own, own.length + shared.length);
     System.arraycopy(shared, 0, all, own.length, shared.length);

@@ -137,8 +137,8 @@ public final class SymbolNames implements SymbolLookup {
 
   @Override
   public String apply(int number) {
-return name(number);
-}
+    return name(number);
+  }
 
   @Override
   public String venue(int number) {

@@ -1,20 +1,20 @@
 package dev.twinlane.admin.health;
 
-import dev.twinlane.node.admin.AdminMessage.StrategyStatus;
-import dev.twinlane.gateway.state.GatewayState;
-import dev.twinlane.wire.VenueSymbols;
-import java.util.stream.IntStream;
-import java.util.function.Predicate;
-import java.util.Optional;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.gateway.GatewayControl;
 import dev.twinlane.gateway.GatewayControl.LoginStage;
 import dev.twinlane.gateway.GatewayControl.LoginStatus;
+import dev.twinlane.gateway.state.GatewayState;
+import dev.twinlane.node.admin.AdminMessage.StrategyStatus;
 import dev.twinlane.wire.Topology;
+import dev.twinlane.wire.VenueSymbols;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +31,8 @@ public final class GatewayHealth {
    * @param holder the site that has its socket, or empty
    * @param problem why it is not open, or empty
    */
-  public record Login(String venue,
+  public record Login(
+      String venue,
       String name,
       String use,
       String stage,
@@ -53,7 +54,8 @@ public final class GatewayHealth {
     return statuses().stream()
         .map(
             login ->
-                new Login(venues().get(login.venue()),
+                new Login(
+                    venues().get(login.venue()),
                     login.name(),
                     login.forData() ? "data" : "orders",
                     login.stage().name().toLowerCase(Locale.ROOT),
@@ -105,11 +107,14 @@ public final class GatewayHealth {
     } else if (!known.held().contains(new GatewayState.Held(strategy, venue))) {
       return "";
     }
-    Predicate<String> here = name -> loginsAt(venue, false).anyMatch(one -> one.name().equals(name));
-    return at(venue) + unanswered(strategy, known, here).orElse("it waits for an answer of the venue");
+    Predicate<String> here =
+        name -> loginsAt(venue, false).anyMatch(one -> one.name().equals(name));
+    return at(venue)
+        + unanswered(strategy, known, here).orElse("it waits for an answer of the venue");
   }
 
-  private static Optional<String> unanswered(int strategy, GatewayControl.Status known, Predicate<String> login) {
+  private static Optional<String> unanswered(
+      int strategy, GatewayControl.Status known, Predicate<String> login) {
     return known.overdue().stream()
         .filter(request -> request.strategy() == strategy && login.test(request.login()))
         .map(request -> "the venue has not answered " + request.clientOrderId())
@@ -129,16 +134,22 @@ public final class GatewayHealth {
     List<Alert> alerts = new ArrayList<>();
     for (LoginStatus login : status.logins()) {
       // One login for data is enough, and none is needed while the market is closed.
-      boolean needed = isWantedForOrders(login) || (login.forData() && status.open() && lacks(login.venue(), true));
+      boolean needed =
+          isWantedForOrders(login)
+              || (login.forData() && status.open() && lacks(login.venue(), true));
       if (login.stage() == LoginStage.STOPPED) {
-        alerts.add(Alert.of(AlertKind.LOGIN_STOPPED, login.name(), at(login.venue()) + login.problem()));
+        alerts.add(
+            Alert.of(AlertKind.LOGIN_STOPPED, login.name(), at(login.venue()) + login.problem()));
       } else if (needed && login.stage() != LoginStage.OPEN) {
         String why = login.problem().isEmpty() ? "" : ": " + login.problem();
         alerts.add(
             Alert.of(
                 AlertKind.LOGIN_DOWN,
                 login.name(),
-                at(login.venue()) + (login.stage() == LoginStage.SILENT ? "it is of no use" : "it is not logged on")
+                at(login.venue())
+                    + (login.stage() == LoginStage.SILENT
+                        ? "it is of no use"
+                        : "it is not logged on")
                     + why));
       }
     }
@@ -162,7 +173,12 @@ public final class GatewayHealth {
               .map(Health.StrategyHealth::name)
               .findAny()
               .orElse("strategy " + request.strategy());
-      String place = status.logins().stream().filter(login -> login.name().equals(request.login())).map(login -> at(login.venue())).findAny().orElse("");
+      String place =
+          status.logins().stream()
+              .filter(login -> login.name().equals(request.login()))
+              .map(login -> at(login.venue()))
+              .findAny()
+              .orElse("");
       String text = place + "it was sent on " + request.login() + " for " + strategy;
       alerts.add(Alert.of(AlertKind.ORDER_UNANSWERED, request.clientOrderId(), text));
     }
@@ -180,7 +196,8 @@ public final class GatewayHealth {
   }
 
   private Stream<LoginStatus> loginsAt(int venue, boolean forData) {
-    return statuses().stream().filter(login -> login.venue() == venue && login.forData() == forData);
+    return statuses().stream()
+        .filter(login -> login.venue() == venue && login.forData() == forData);
   }
 
   private List<String> venues() {

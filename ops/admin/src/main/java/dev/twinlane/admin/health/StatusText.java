@@ -126,7 +126,16 @@ public final class StatusText {
       lines.addAll(
           List.of(
               "",
-              format(row, "login", "for", "stage", "holder", "next out", "next in", "unanswered", "venue")));
+              format(
+                  row,
+                  "login",
+                  "for",
+                  "stage",
+                  "holder",
+                  "next out",
+                  "next in",
+                  "unanswered",
+                  "venue")));
     }
     for (GatewayHealth.Login login : health.logins()) {
       lines.add(
@@ -138,7 +147,8 @@ public final class StatusText {
               login.holder(),
               login.nextOutgoing(),
               login.nextIncoming(),
-              login.unanswered(), login.venue()));
+              login.unanswered(),
+              login.venue()));
     }
   }
 

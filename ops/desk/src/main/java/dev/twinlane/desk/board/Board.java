@@ -1,7 +1,7 @@
 package dev.twinlane.desk.board;
 
-import dev.twinlane.admin.health.GatewayHealth;
 import dev.twinlane.admin.client.Survey;
+import dev.twinlane.admin.health.GatewayHealth;
 import dev.twinlane.admin.health.Health;
 import dev.twinlane.admin.health.RiskHealth;
 import dev.twinlane.admin.health.SiteLoss;
@@ -27,7 +27,8 @@ public record Board(
     List<Place> sites,
     Node witness,
     List<Link> links,
-    List<Lane> lanes, List<GatewayHealth.Login> logins,
+    List<Lane> lanes,
+    List<GatewayHealth.Login> logins,
     List<RiskHealth.Halt> idleHalts,
     List<String> columns,
     List<Row> rows) {
@@ -81,7 +82,8 @@ public record Board(
         Arrays.stream(Site.values()).map(s -> place(topology, s, nodes, survey, health)).toList(),
         Node.of(Names.WITNESS, topology.settings(), health),
         Link.all(topology, survey),
-lanes, health.logins(),
+        lanes,
+        health.logins(),
         RiskHealth.overNobody(survey, topology.lanes()),
         Row.COLUMNS,
         health.strategies().stream()

@@ -155,7 +155,10 @@ public final class Metrics {
   }
 
   private void addGateway() {
-    var logins = by(health.logins(), login -> Labels.of("login", login.name(), "use", login.use(), "venue", login.venue()));
+    var logins =
+        by(
+            health.logins(),
+            login -> Labels.of("login", login.name(), "use", login.use(), "venue", login.venue()));
     out.gauge("login_open", "Whether a login is open.", logins, l -> bit(l.stage().equals("open")));
     out.gauge("login_unanswered", "Its requests that have no answer.", logins, l -> l.unanswered());
     out.gauge("login_next_outgoing", "Our next sequence number.", logins, l -> l.nextOutgoing());

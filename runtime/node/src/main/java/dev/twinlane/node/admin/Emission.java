@@ -1,6 +1,6 @@
 package dev.twinlane.node.admin;
 
-import dev.twinlane.io.Since;
+
 /**
  * How a strategy's orders get to the exchange.
  *
@@ -19,6 +19,7 @@ public record Emission(
     boolean flowing,
     String away,
     boolean feedSilent,
-    boolean expiring, int venues) {
+    boolean expiring,
+    int venues) {
   public static final Emission NONE = new Emission(-1, "", false, "", false, false, 0);
 }

@@ -1,7 +1,6 @@
 package dev.twinlane.node.lane;
 
 import dev.twinlane.io.MoveReason;
-import dev.twinlane.wire.VenueSymbols;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.Emission;
@@ -10,6 +9,7 @@ import dev.twinlane.node.lane.state.GrantState;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.node.link.Renewal;
+import dev.twinlane.wire.VenueSymbols;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -50,7 +50,8 @@ record EmissionReport(LaneState state, WorkerHealth seats, long nowNs) {
         flowing,
         right.holder() == 0 || right.site() == hosted.deployment.home() ? "" : whyAway(hosted),
         state.feedSilentSinceNs != 0,
-        hosted.expiries.goOn(state.timeNs), VenueSymbols.venuesOf(hosted.deployment.symbols()));
+        hosted.expiries.goOn(state.timeNs),
+        VenueSymbols.venuesOf(hosted.deployment.symbols()));
   }
 
   private String obstacle(StrategyRecord hosted) {
