@@ -11,10 +11,6 @@
   <description>Runs scenarios on real processes.</description>
   <dependencies>
     <dependency>
-      <groupId>com.paritytrading.nassau</groupId>
-      <artifactId>nassau-core</artifactId>
-    </dependency>
-    <dependency>
       <groupId>dev.twinlane</groupId>
       <artifactId>twinlane-desk</artifactId>
       <version>${project.version}</version>

@@ -48,7 +48,7 @@ class Scenario:
 
     def at_a_fix_venue(self) -> Scenario:
         """Leaves out what that venue cannot play, and adds time to resume after a slow takeover."""
-        exchange = {**self.tables.get("exchange", {}), "protocol": "fix"}
+        exchange = {"feed": "venue", **self.tables.get("exchange", {}), "protocol": "fix"}
         tables = {**self.tables, "exchange": exchange}
         faults = [f for f in self.faults if f.target != "exchange" or f.do in AT_A_FIX_VENUE]
         return replace(self, tables=tables, faults=faults, days=1, grace=self.grace + 4)

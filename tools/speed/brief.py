@@ -1,10 +1,10 @@
 """Plays a scenario with a new seed, and prints its figures in a few lines.
 
-python3 PATH/brief.py [FILE.toml [CALM_SECONDS PEAK_SECONDS]]
+python3 PATH/brief.py [FILE.toml [CALM_SECONDS PEAK_SECONDS]] [KEY=VALUE...]
 
 Run it from the root of the checkout to be timed, which may be of an older release. With the two times, the scenario ends
 after that much of its first two rates, and its faults come two thirds into the second. The default is scenarios/open.toml 8 15.
-The evidence stays in runs/brief.
+Each KEY=VALUE, such as protocol=fix, is added to its [exchange]. The evidence stays in runs/brief.
 """
 
 import json
@@ -72,8 +72,9 @@ def describe(report: dict[str, Any]) -> None:
     print("MiB:", *(f"{name} {processes[name]['peak_memory_bytes'] >> 20}" for name in ("north.log", "north.worker1", "witness")))
 
 
-def main(scenario: str, *times: str) -> int:
-    text = Path(scenario).read_text()
+def main(exchange: dict[str, str], scenario: str, *times: str) -> int:
+    added = "".join(f'\n{key} = "{value}"' for key, value in exchange.items())
+    text = Path(scenario).read_text().replace("[exchange]", "[exchange]" + added)
     seed = random.randrange(1000, 1_000_000)
     text = re.sub(r"(?m)^seed = .*", f"seed = {seed}", cut(text, *map(int, times)) if times else text)
     OUT.parent.mkdir(exist_ok=True)
@@ -88,10 +89,14 @@ def main(scenario: str, *times: str) -> int:
     print(*re.findall(r"The lab itself.*\n", played.stdout), end="")
     if (OUT / "report.json").exists():
         describe(json.loads((OUT / "report.json").read_text()))
+    if (OUT / "logins.csv").exists():
+        subprocess.run([sys.executable, Path(__file__).with_name("resumption.py"), OUT], check=False)
     return played.returncode
 
 
 if __name__ == "__main__":
-    if len(sys.argv) not in (1, 2, 4):
+    plain = [word for word in sys.argv[1:] if "=" not in word]
+    if len(plain) not in (0, 1, 3):
         sys.exit(__doc__)
-    sys.exit(main(*(sys.argv[1:] or ["scenarios/open.toml", "8", "15"])))
+    keys = dict(word.split("=", 1) for word in sys.argv[1:] if "=" in word)
+    sys.exit(main(keys, *(plain or ["scenarios/open.toml", "8", "15"])))

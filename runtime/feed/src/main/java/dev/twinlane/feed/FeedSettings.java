@@ -29,14 +29,18 @@ public record FeedSettings(
 
   public FeedSettings {
     for (String symbol : symbols) {
-      if (symbol.length() > ItchDecoder.SYMBOL_BYTES
-          || !symbol.chars().allMatch(c -> c >= ' ' && c <= '~')) {
+      if (!canCarry(symbol)) {
         throw new BadInputException(
             "the symbol "
                 + symbol
                 + " cannot be in an ITCH feed, where it has at most 8 ASCII characters");
       }
     }
+  }
+
+  public static boolean canCarry(String symbol) {
+    return symbol.length() <= ItchDecoder.SYMBOL_BYTES
+        && symbol.chars().allMatch(c -> c >= ' ' && c <= '~');
   }
 
   public Access at(Site site) {

@@ -25,15 +25,14 @@ public final class Evidence {
   }
 
   /**
-   * Replays the log, writes all the evidence but {@code exchange.csv} into {@code directory}, and
-   * {@linkplain #judge judges} it. Strategies that do not fit in memory together take turns.
+   * Replays the log, and writes all the evidence but {@code exchange.csv} into {@code directory}.
+   * Strategies that do not fit in memory together take turns.
    */
-  public static Judgement finish(Run run, Path directory) throws IOException {
+  public static void write(Run run, Path directory) throws IOException {
     new Recorder(run, directory).write();
     if (run.conditions().fix()) {
       Causes.addToExchangeRecord(directory);
     }
-    return judge(directory);
   }
 
   /**

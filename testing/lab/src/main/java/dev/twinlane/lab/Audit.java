@@ -78,7 +78,8 @@ public final class Audit {
     try (Workspace space = Workspace.claim(out)) {
       Run run = play(space);
       console.print("All is gathered, so the nodes may be stopped.");
-      return Lab.judge(run, space, console, keep);
+      Lab.replay(run, space, console);
+      return Lab.judge(space, console, keep);
     }
   }
 

@@ -42,7 +42,9 @@ final class Demo {
       String text = new String(file.readAllBytes(), StandardCharsets.UTF_8);
       Scenario scenario =
           Scenario.parse(
-              fix ? text.replace("[exchange]", "[exchange]\nprotocol = 'fix'") : text,
+              fix
+                  ? text.replace("[exchange]", "[exchange]\nprotocol = 'fix'\nfeed = 'venue'")
+                  : text,
               Path.of("demo.toml"));
       Path directory = Files.createTempDirectory("twinlane-demo-");
       console.println(fix ? INTRODUCTION + "\n" + AT_A_FIX_VENUE : INTRODUCTION);

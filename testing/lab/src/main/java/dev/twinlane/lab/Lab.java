@@ -89,6 +89,7 @@ public final class Lab {
     try (Workspace space = claim(out)) {
       Conditions.IdleSync idleSync = Resources.idleSync(space.root());
       Run run = withCluster(space, true, trial -> trial.play(idleSync, progressEveryNs));
+      replay(run, space, console);
       new StageTable(
               space.traces(), run.openNs(), run.conditions().logNodes(), workload.deployments())
           .write(space.root());
@@ -98,16 +99,21 @@ public final class Lab {
           space.openNanoTime(),
           workload.scenario().venue().market().bursts(),
           durationNs);
-      return judge(run, space, console, keep) ? 0 : 1;
+      return judge(space, console, keep) ? 0 : 1;
     } catch (IOException | InterruptedException e) {
       return failed(e);
     }
   }
 
-  /** Writes a run's evidence and prints the verdicts. Returns whether it passed. */
-  static boolean judge(Run run, Workspace space, Console console, boolean keep) throws IOException {
+  /** Writes a run's evidence. */
+  static void replay(Run run, Workspace space, Console console) throws IOException {
     console.print("Replaying the log from its start, and checking the promises.\n");
-    Judgement judgement = Evidence.finish(run, space.root());
+    Evidence.write(run, space.root());
+  }
+
+  /** Prints the verdicts, and returns whether the run passed. */
+  static boolean judge(Workspace space, Console console, boolean keep) throws IOException {
+    Judgement judgement = Evidence.judge(space.root());
     judgement.lines().forEach(console::print);
     if (judgement.passed() && !keep) {
       space.removeBulk();

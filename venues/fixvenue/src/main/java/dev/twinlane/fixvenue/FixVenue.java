@@ -11,16 +11,18 @@ import dev.twinlane.wire.Order;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import quickfix.ApplicationAdapter;
 import quickfix.FieldNotFound;
@@ -33,7 +35,8 @@ import quickfix.field.ResetSeqNumFlag;
 
 /**
  * The running venue. The engine's threads bring requests and a thread of its own plays the market,
- * each under one lock. A login's orders are cancelled when it disconnects, and all at a restart.
+ * each under one lock. Another sends the replies. A login's orders are cancelled when it
+ * disconnects, and all at a restart.
  */
 public final class FixVenue implements Closeable {
   /** Beside the simulated exchange's tables: when each login came and went, and from where. */
@@ -42,12 +45,10 @@ public final class FixVenue implements Closeable {
   /** Orders that have the same value in this field do not trade with each other. */
   public static final int SELF_TRADE_TAG = 7928;
 
-  private static final int TICKS_PER_MESSAGE = 512;
-  private static final long LEAST_SLEEP_NS = 100_000;
-  private static final long MOST_SLEEP_NS = 5_000_000;
+  /** The simulated exchange gathers its ticks for as long. */
+  private static final long BATCH_NS = 100_000;
 
-  /** Ticks that it was too slow, or not there, to send within this time are left out. */
-  private static final long LATEST_TICK_NS = 250_000_000;
+  private static final long MOST_SLEEP_NS = 5_000_000;
 
   /**
    * The venue's state.
@@ -58,33 +59,34 @@ public final class FixVenue implements Closeable {
   public record Status(long timeNs, long openNs, boolean closed, boolean idle, long ticks) {}
 
   private final VenueConfig config;
-  private final Market market;
+  private final DueTicks ticks;
   private final Sessions sessions;
   private final VenueJournal journal;
   private final OrderEntry orders;
   private final Quotes quotes;
-  private final Thread ticker = new Thread(this::play, "market");
+  private final Thread ticker = new Thread(() -> repeat(this::publish), "market");
+  private final Thread replier = new Thread(() -> repeat(this::reply), "replies");
 
   /** Fair, so that a market that is behind does not keep orders waiting. */
   private final ReentrantLock lock = new ReentrantLock(true);
 
-  private final ArrayDeque<Happening> unsent;
+  private final Queue<Happening> unsent;
   private final EndedOrders ended;
 
   /** Each login's last known site. The engine may hand over messages after their socket closed. */
   private final Map<String, String> sites;
 
   private final Set<String> connected;
-  private long openNs;
-  private long nextTick;
+  private volatile long openNs;
   private long ticksSent;
   private boolean closed;
-  private boolean stopped;
+  private volatile boolean stopped;
 
   /** Starts the venue, where an earlier one in its directory left off. */
   public FixVenue(VenueConfig config, Consumer<String> log) throws IOException {
     this.config = config;
-    market = config.exchange().loadMarket();
+    Market market = config.exchange().loadMarket();
+    ticks = new DueTicks(market);
     Map<String, Integer> symbols = new HashMap<>();
     config.symbols().forEach(name -> symbols.put(name, symbols.size()));
     WarmUp.run(config, symbols, market);
@@ -94,7 +96,7 @@ public final class FixVenue implements Closeable {
     restart.catchUpStores();
     openNs = restart.openNs;
     ticksSent = restart.ticksSent;
-    unsent = restart.unsent;
+    unsent = new ConcurrentLinkedQueue<>(restart.unsent);
     ended = restart.ended;
     sites = restart.connected;
     connected = new TreeSet<>(sites.keySet());
@@ -117,6 +119,7 @@ public final class FixVenue implements Closeable {
       lock.unlock();
     }
     ticker.start();
+    replier.start();
   }
 
   /** Starts the market's schedule, unless it has been started. */
@@ -175,26 +178,21 @@ public final class FixVenue implements Closeable {
     } finally {
       lock.unlock();
     }
+    try {
+      replier.join();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
     sessions.close();
     journal.close();
   }
 
-  private void play() {
-    while (true) {
-      long dueNs;
-      lock.lock();
-      try {
-        if (stopped) {
-          return;
-        }
-        long nowNs = Wire.nowNs();
-        dueNs = Math.min(publish(nowNs), reply(nowNs));
-      } finally {
-        lock.unlock();
-      }
-      long sleepNs = dueNs - Wire.nowNs();
+  /** Repeats a step, which returns when it is next due, until the venue stops. */
+  private void repeat(LongUnaryOperator step) {
+    while (!stopped) {
+      long sleepNs = step.applyAsLong(Wire.nowNs()) - Wire.nowNs();
       if (sleepNs > 0) {
-        LockSupport.parkNanos(Math.min(MOST_SLEEP_NS, Math.max(LEAST_SLEEP_NS, sleepNs)));
+        LockSupport.parkNanos(Math.min(MOST_SLEEP_NS, sleepNs));
       }
     }
   }
@@ -206,33 +204,42 @@ public final class FixVenue implements Closeable {
     }
     long durationNs = config.exchange().durationNs();
     long untilNs = Math.min(nowNs - openNs, durationNs);
-    if (market.timeNs(nextTick) < untilNs - LATEST_TICK_NS) {
-      nextTick = market.ticksBefore(untilNs - LATEST_TICK_NS);
+    ticks.draw(untilNs);
+    lock.lock();
+    try {
+      if (stopped) {
+        return nowNs;
+      }
+      ticks.deal(this::onTick);
+      quotes.flush();
+      if (untilNs == durationNs && ticks.nextNs() >= durationNs) {
+        closed = true;
+        orders.matcher().close(nowNs);
+      }
+    } finally {
+      lock.unlock();
     }
-    for (int i = 0; i < TICKS_PER_MESSAGE && market.timeNs(nextTick) < untilNs; i++, nextTick++) {
-      long sinceOpenNs = market.timeNs(nextTick);
-      long firstWord = market.firstWord(nextTick, sinceOpenNs);
-      quotes.onTick(openNs + sinceOpenNs, firstWord, market.size(nextTick));
-      orders.matcher().onTick(openNs + sinceOpenNs, firstWord, market.size(nextTick));
-      ticksSent++;
-    }
-    quotes.flush();
-    if (untilNs == durationNs && market.timeNs(nextTick) >= durationNs) {
-      closed = true;
-      orders.matcher().close(nowNs);
-    }
-    return openNs + Math.min(durationNs, market.timeNs(nextTick));
+    long nextNs = ticks.nextNs();
+    return openNs
+        + Math.min(durationNs, nextNs < untilNs ? nextNs : Math.max(nextNs, untilNs + BATCH_NS));
   }
 
-  /** Sends the replies that are due, and returns when the next is. */
+  private void onTick(long sinceOpenNs, long firstWord, long size) {
+    quotes.onTick(openNs + sinceOpenNs, firstWord, size);
+    orders.matcher().onTick(openNs + sinceOpenNs, firstWord, size);
+    ticksSent++;
+  }
+
+  /** Sends the next reply if it is due, and returns when to look again. It needs no lock. */
   private long reply(long nowNs) {
-    long delayNs = config.exchange().reportDelayNs();
-    while (!unsent.isEmpty() && unsent.element().timeNs() + delayNs <= nowNs) {
-      Happening next = unsent.remove();
+    Happening next = unsent.peek();
+    long dueNs = next == null ? Long.MAX_VALUE : next.timeNs() + config.exchange().reportDelayNs();
+    if (next != null && dueNs <= nowNs) {
       (isOdd(next) ? Replies.oddlyTo(next) : List.of(Replies.to(next)))
           .forEach(sessions.of(next.login())::send);
+      unsent.remove();
     }
-    return unsent.isEmpty() ? Long.MAX_VALUE : unsent.element().timeNs() + delayNs;
+    return dueNs;
   }
 
   private boolean isOdd(Happening happening) {
@@ -266,6 +273,7 @@ public final class FixVenue implements Closeable {
       sessions.of(login).send(Replies.outOfTurn(happening));
     } else if (happening.hasReply()) {
       unsent.add(happening);
+      LockSupport.unpark(replier);
     }
     return happening;
   }
@@ -332,7 +340,6 @@ public final class FixVenue implements Closeable {
           }
           default -> throw new UnsupportedMessageType();
         }
-        reply(Wire.nowNs());
       } finally {
         lock.unlock();
       }

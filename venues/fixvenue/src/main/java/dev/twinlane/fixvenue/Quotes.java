@@ -93,6 +93,9 @@ final class Quotes {
       prices[slot] = Ticks.price(firstWord);
       sizes[slot] = size;
     }
+    if (subscribers.isEmpty()) {
+      return;
+    }
     for (Subscriber subscriber : subscribers.values()) {
       if (subscriber.wants[symbol]) {
         subscriber.refresh.add(

@@ -1,17 +1,20 @@
 package dev.twinlane.feed.book;
 
 import dev.twinlane.feed.mold.RecentMessages;
-import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import org.agrona.ExpandableArrayBuffer;
 
 /**
  * Writes ITCH 5.0 messages for tests and the lab, each behind its length, field by field as the
  * specification lists them.
  */
 public final class ItchWriter {
-  private final ByteArrayOutputStream file = new ByteArrayOutputStream();
+  private final ExpandableArrayBuffer file = new ExpandableArrayBuffer();
+  private final byte[] padded = new byte[ItchDecoder.SYMBOL_BYTES];
   private final ByteBuffer message = ByteBuffer.allocate(300);
+  private int length;
   public long timeNs = 1000;
 
   public ItchWriter add(long id, char side, int shares, String symbol, int price) {
@@ -75,13 +78,13 @@ public final class ItchWriter {
   }
 
   public byte[] bytes() {
-    return file.toByteArray();
+    return Arrays.copyOf(file.byteArray(), length);
   }
 
   /** Moves the messages written so far into a store. */
   public void drainTo(RecentMessages store) {
-    ByteBuffer all = ByteBuffer.wrap(bytes());
-    file.reset();
+    ByteBuffer all = ByteBuffer.wrap(file.byteArray(), 0, length);
+    length = 0;
     for (int at = 0; at < all.limit(); at += Short.BYTES + all.getChar(at)) {
       store.add(all.array(), at, Short.BYTES + all.getChar(at));
     }
@@ -93,14 +96,17 @@ public final class ItchWriter {
   }
 
   private ItchWriter end() {
-    file.write(message.position() >> 8);
-    file.write(message.position());
-    file.write(message.array(), 0, message.position());
+    file.putShort(length, (short) message.position(), ByteOrder.BIG_ENDIAN);
+    file.putBytes(length + Short.BYTES, message.array(), 0, message.position());
+    length += Short.BYTES + message.position();
     return this;
   }
 
-  private static byte[] pad(String symbol) {
-    return (symbol + " ".repeat(ItchDecoder.SYMBOL_BYTES - symbol.length()))
-        .getBytes(StandardCharsets.US_ASCII);
+  private byte[] pad(String symbol) {
+    Arrays.fill(padded, (byte) ' ');
+    for (int i = 0; i < symbol.length(); i++) {
+      padded[i] = (byte) symbol.charAt(i);
+    }
+    return padded;
   }
 }

@@ -3,8 +3,10 @@ package dev.twinlane.lab.child;
 import dev.twinlane.exchange.ExchangeControl;
 import dev.twinlane.fixvenue.FixVenue;
 import dev.twinlane.fixvenue.VenueConfig;
+import dev.twinlane.io.Milestone;
 import dev.twinlane.io.Names;
 import dev.twinlane.lab.shaper.Shaper;
+import dev.twinlane.lab.stages.Trace;
 import dev.twinlane.server.Json;
 import dev.twinlane.server.NodeProcess;
 import dev.twinlane.wire.StreamMessage;
@@ -12,6 +14,8 @@ import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -20,8 +24,10 @@ import java.util.function.Consumer;
  * The FIX venue as a process of the lab. It is no node of the cluster, so the lab reaches it at the
  * port after its own, with one {@link ExchangeControl} request on each connection.
  */
-public record FixVenueMain(FixVenue venue, VenueConfig config, Path evidence) {
-  /** Takes the file of the venue's configuration, and the directory for its record. */
+public record FixVenueMain(FixVenue venue, VenueConfig config, Path evidence, Trace trace) {
+  /**
+   * Takes the file of the venue's configuration, and the directories for its record and its trace.
+   */
   public static void main(String[] args) {
     Patient.listen();
     NodeProcess.run(
@@ -29,7 +35,9 @@ public record FixVenueMain(FixVenue venue, VenueConfig config, Path evidence) {
         (console, onFailure) -> {
           Consumer<String> log = line -> console.note(Names.EXCHANGE, line);
           VenueConfig config = Json.read(Path.of(args[0]), VenueConfig.class);
-          FixVenueMain main = new FixVenueMain(new FixVenue(config, log), config, Path.of(args[1]));
+          Trace trace = Trace.open(Path.of(args[2]), Names.EXCHANGE);
+          FixVenueMain main =
+              new FixVenueMain(new FixVenue(config, log), config, Path.of(args[1]), trace);
           try (ServerSocket door = new ServerSocket()) {
             door.setReuseAddress(true);
             door.bind(Shaper.loopback(controlPort(config.port())));
@@ -76,6 +84,7 @@ public record FixVenueMain(FixVenue venue, VenueConfig config, Path evidence) {
                                   strategy, config.symbols().indexOf(symbol), quantity))));
     }
     FixVenue.Status status = venue.status();
+    trace.passed(Milestone.CLOCK, ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now()));
     return new ExchangeControl.Status(
         new StreamMessage.Source(0),
         status.timeNs(),

@@ -3,6 +3,7 @@ package dev.twinlane.lab.feed;
 import dev.twinlane.exchange.ExchangeConfig;
 import dev.twinlane.feed.FeedSettings;
 import dev.twinlane.feed.mold.RecentMessages;
+import dev.twinlane.host.Affinity;
 import dev.twinlane.io.Site;
 import dev.twinlane.lab.faults.Timeline;
 import dev.twinlane.lab.scenario.Scenario;
@@ -10,6 +11,7 @@ import dev.twinlane.market.Market;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -22,8 +24,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MoldFeed implements AutoCloseable {
   private static final int KEPT_MESSAGES = 1 << 20;
-  private static final int TICKS_PER_TURN = 400;
-  private static final long TURN_NS = 50_000;
+  private static final int TICKS_PER_TURN = 800;
+
+  /** The simulated exchange gathers its ticks for as long. */
+  private static final long TURN_NS = 100_000;
 
   /** The messages below {@code end} left the exchange at a {@link System#nanoTime}. */
   private record Batch(long sentNs, long end) {}
@@ -37,9 +41,13 @@ public final class MoldFeed implements AutoCloseable {
   private volatile @Nullable Day day;
   private volatile boolean running = true;
 
-  /** Starts to send heartbeats. */
+  /** Starts to send heartbeats, on {@code ownCore} unless that is empty. */
   public MoldFeed(
-      Scenario scenario, ExchangeConfig exchange, FeedSettings settings, Consumer<String> onFailure)
+      Scenario scenario,
+      ExchangeConfig exchange,
+      FeedSettings settings,
+      BitSet ownCore,
+      Consumer<String> onFailure)
       throws IOException {
     market = exchange.loadMarket();
     durationNs = exchange.durationNs();
@@ -50,10 +58,10 @@ public final class MoldFeed implements AutoCloseable {
               : scenario.links().southExchangeNs();
       ways.add(
           new Way(
-              new MoldSite(settings.at(site), "LAB", messages, scenario.seed() + site.ordinal()),
+              new MoldSite(settings.at(site), messages, scenario.seed() + site.ordinal()),
               (roundTripNs + 1) / 2));
     }
-    Thread thread = new Thread(() -> run(onFailure), "feed");
+    Thread thread = new Thread(() -> run(ownCore, onFailure), "feed");
     thread.setDaemon(true);
     thread.start();
   }
@@ -68,19 +76,29 @@ public final class MoldFeed implements AutoCloseable {
     running = false;
   }
 
-  private void run(Consumer<String> onFailure) {
+  private void run(BitSet ownCore, Consumer<String> onFailure) {
+    if (!ownCore.isEmpty()) {
+      Affinity.confineThisThread(ownCore);
+    }
     try {
       while (running) {
         long before = messages.next();
+        long turnNs = Math.floorDiv(System.nanoTime(), TURN_NS) * TURN_NS;
         Day open = day;
         if (open != null) {
-          open.market.tell(Math.min(open.timeline.nowNs(), durationNs), TICKS_PER_TURN, messages);
+          open.market.tell(
+              Math.min(turnNs - open.timeline.openNanoTime(), durationNs),
+              TICKS_PER_TURN,
+              messages);
         }
         for (Way way : ways) {
-          way.send(new Batch(System.nanoTime(), messages.next()));
+          way.send(new Batch(turnNs, messages.next()));
         }
-        if (messages.next() - before < TICKS_PER_TURN / 2) {
-          LockSupport.parkNanos(TURN_NS);
+        while (messages.next() - before < TICKS_PER_TURN && System.nanoTime() < turnNs + TURN_NS) {
+          if (ownCore.isEmpty()) {
+            LockSupport.parkNanos(TURN_NS);
+          }
+          Thread.onSpinWait();
         }
       }
     } catch (IOException | RuntimeException e) {
@@ -106,7 +124,7 @@ public final class MoldFeed implements AutoCloseable {
       while (!underWay.isEmpty() && latest.sentNs - underWay.getFirst().sentNs >= delayNs) {
         arrived = underWay.remove().end;
       }
-      site.sendBelow(arrived);
+      site.sendBelow(arrived, latest.sentNs);
     }
   }
 }

@@ -1,14 +1,13 @@
 package dev.twinlane.lab.feed;
 
-import com.paritytrading.nassau.moldudp64.MoldUDP64DownstreamPacket;
-import com.paritytrading.nassau.moldudp64.MoldUDP64RequestServer;
-import com.paritytrading.nassau.moldudp64.MoldUDP64Server;
 import dev.twinlane.feed.FeedSettings;
+import dev.twinlane.feed.mold.MoldPacket;
 import dev.twinlane.feed.mold.RecentMessages;
 import dev.twinlane.io.Datagrams;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.PortUnreachableException;
+import java.net.SocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.util.ArrayList;
@@ -17,60 +16,57 @@ import java.util.SplittableRandom;
 import org.agrona.CloseHelper;
 
 /**
- * One site's lines and re-request server, on Nassau. Each line drops packets by chance, and now and
- * then all drop the same one, so that every run has repairs in it.
+ * One site's lines and re-request server. Each line drops packets by chance, and now and then all
+ * drop the same one, so that every run has repairs in it.
  */
-public final class MoldSite implements AutoCloseable {
+final class MoldSite implements AutoCloseable {
+  private static final String SESSION = "LAB       ";
   private static final int LOST_ON_ONE_LINE = 100;
   private static final int LOST_ON_ALL_LINES = 2000;
   private static final int PACKETS_PER_TURN = 16;
+  private static final long HEARTBEAT_NS = 1_000_000_000;
+
+  /** A jumbo frame. In ordinary ones, the reference load takes 200,000 system calls a second. */
+  private static final int PACKET_BYTES = 8972;
 
   private final RecentMessages messages;
   private final SplittableRandom random;
-  private final List<MoldUDP64Server> lines = new ArrayList<>();
-  private final MoldUDP64RequestServer requests;
-  private final MoldUDP64DownstreamPacket packet = new MoldUDP64DownstreamPacket();
-  private final ByteBuffer message = ByteBuffer.allocate(packet.remaining());
+  private final List<DatagramChannel> lines = new ArrayList<>();
+  private final DatagramChannel requests;
+  private final ByteBuffer packet = ByteBuffer.allocateDirect(PACKET_BYTES);
   private long next = 1;
+  private long sentNs = System.nanoTime();
 
-  public MoldSite(FeedSettings.Access access, String session, RecentMessages messages, long seed)
-      throws IOException {
+  MoldSite(FeedSettings.Access access, RecentMessages messages, long seed) throws IOException {
     this.messages = messages;
     random = new SplittableRandom(seed);
     for (Datagrams.Place line : access.lines()) {
-      lines.add(new MoldUDP64Server(DatagramChannel.open().connect(address(line)), session));
+      lines.add(DatagramChannel.open().connect(address(line)));
     }
-    DatagramChannel door = DatagramChannel.open().bind(address(access.rerequest().get(0)));
-    door.configureBlocking(false);
-    requests = new MoldUDP64RequestServer(door);
+    requests = DatagramChannel.open().bind(address(access.rerequest().get(0)));
+    requests.configureBlocking(false);
   }
 
-  /** Answers a request, and sends some messages. Returns whether all below {@code end} are sent. */
-  public boolean sendBelow(long end) throws IOException {
-    requests.serve(messages::copy);
+  /** Answers a request, and sends some of the messages below {@code end}. */
+  void sendBelow(long end, long nowNs) throws IOException {
+    SocketAddress asker = requests.receive(packet.clear());
+    if (asker != null && packet.position() == MoldPacket.HEADER_BYTES) {
+      fill(packet.getLong(MoldPacket.NUMBER_AT), packet.getChar(MoldPacket.COUNT_AT));
+      requests.send(packet, asker);
+    }
     next = Math.max(next, messages.oldest());
-    for (int packets = 0; packets < PACKETS_PER_TURN && next < end; packets++) {
-      long first = next;
-      packet.clear();
-      while (next < end
-          && messages.copy(message.clear(), next, 1) == 1
-          && message.position() <= packet.remaining()) {
-        packet.put(message.flip().position(Short.BYTES));
-        next++;
-      }
-      int length = packet.payload().position();
+    for (int packets = 0;
+        packets < PACKETS_PER_TURN && (next < end || nowNs - sentNs >= HEARTBEAT_NS);
+        packets++) {
+      next += fill(next, (int) (end - next));
+      sentNs = nowNs;
       boolean lost = random.nextInt(LOST_ON_ALL_LINES) == 0;
-      for (MoldUDP64Server line : lines) {
+      for (DatagramChannel line : lines) {
         if (!lost && random.nextInt(LOST_ON_ONE_LINE) != 0) {
-          packet.payload().position(length);
-          send(line, first, true);
+          send(line);
         }
       }
     }
-    for (MoldUDP64Server line : lines) {
-      send(line, next, false);
-    }
-    return next >= end;
   }
 
   @Override
@@ -79,14 +75,16 @@ public final class MoldSite implements AutoCloseable {
     CloseHelper.quietClose(requests);
   }
 
-  private void send(MoldUDP64Server line, long number, boolean withPacket) throws IOException {
-    line.setNextSequenceNumber(Math.toIntExact(number));
+  /** Makes a packet, and returns how many messages fit it. */
+  private int fill(long from, int most) {
+    int count = messages.copy(MoldPacket.start(packet, SESSION, from, 0), from, most);
+    packet.putShort(MoldPacket.COUNT_AT, (short) count).flip();
+    return count;
+  }
+
+  private void send(DatagramChannel line) throws IOException {
     try {
-      if (withPacket) {
-        line.send(packet);
-      } else {
-        line.keepAlive();
-      }
+      line.write(packet.rewind());
     } catch (PortUnreachableException down) {
       // A feed goes on whether or not anyone listens.
     }

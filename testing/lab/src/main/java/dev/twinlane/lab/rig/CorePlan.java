@@ -36,10 +36,14 @@ final class CorePlan implements AutoCloseable {
   /** A worker with fewer cores has none to spare for its emitting lane alone. */
   private static final int WORKER_CORES_TO_SPARE = 3;
 
+  /** The FIX engine makes its own threads, so its process gets cores for all of them. */
+  private static final int FIX_VENUE_CORES = 2;
+
   private record Seat(String process, String thread) {}
 
   private final Map<String, Map<String, Integer>> byProcess = new HashMap<>();
-  private final Map<String, BitSet> coresByWorker = new HashMap<>();
+  private final Map<String, BitSet> coresByProcess = new HashMap<>();
+  private final BitSet ofFeed = new BitSet();
   private final @Nullable ServerSocket claim;
   private final BitSet all;
 
@@ -62,12 +66,12 @@ final class CorePlan implements AutoCloseable {
     }
     all = claim == null ? new BitSet() : Affinity.ofThisThread();
     BitSet shared = (BitSet) all.clone();
-    workers.forEach(worker -> setAside(worker, workerCores, shared));
+    workers.forEach(worker -> coresByProcess.put(worker, take(workerCores, shared)));
     int spare = shared.cardinality() - (shared.cardinality() + SHARED_ONE_IN - 1) / SHARED_ONE_IN;
     List<List<Seat>> groups =
         scenario.cluster().ownCores() ? byUrgency(topology, shaper) : List.of();
     for (List<Seat> group : groups) {
-      if (group.stream().anyMatch(seat -> coresByWorker.containsKey(seat.process))) {
+      if (group.stream().anyMatch(seat -> coresByProcess.containsKey(seat.process))) {
         group.forEach(this::seatWithinItsWorker);
         continue;
       }
@@ -78,22 +82,34 @@ final class CorePlan implements AutoCloseable {
         byProcess.computeIfAbsent(seat.process, any -> new TreeMap<>()).put(seat.thread, core);
       }
     }
+    if (!groups.isEmpty() && topology.hasFeed() && spare > 0) {
+      spare--;
+      ofFeed.or(take(1, shared));
+    }
+    if (!groups.isEmpty() && topology.hasGateway() && spare >= FIX_VENUE_CORES) {
+      coresByProcess.put(Names.EXCHANGE, take(FIX_VENUE_CORES, shared));
+    }
     if (claim != null) {
       Affinity.confineProcess(shared);
     }
   }
 
-  private void setAside(String worker, int count, BitSet shared) {
+  private static BitSet take(int count, BitSet shared) {
     BitSet cores = new BitSet();
     for (int i = 0; i < count; i++) {
       cores.set(shared.length() - 1);
       shared.clear(shared.length() - 1);
     }
-    coresByWorker.put(worker, cores);
+    return cores;
+  }
+
+  /** Returns the core of the lab's own feed, or none. */
+  BitSet ofFeed() {
+    return ofFeed;
   }
 
   private void seatWithinItsWorker(Seat seat) {
-    int[] cores = Objects.requireNonNull(coresByWorker.get(seat.process)).stream().toArray();
+    int[] cores = Objects.requireNonNull(coresByProcess.get(seat.process)).stream().toArray();
     Map<String, Integer> seats = byProcess.computeIfAbsent(seat.process, any -> new TreeMap<>());
     if (cores.length - seats.size() >= WORKER_CORES_TO_SPARE) {
       seats.put(seat.thread, cores[seats.size()]);
@@ -104,7 +120,7 @@ final class CorePlan implements AutoCloseable {
    * Returns what must stand before a process's command, so that its JVM sees only its own cores.
    */
   List<String> prefix(String process) {
-    BitSet cores = coresByWorker.get(process);
+    BitSet cores = coresByProcess.get(process);
     return cores == null
         ? List.of()
         : List.of(

@@ -8,6 +8,7 @@ import dev.twinlane.admin.fleet.FleetFile;
 import dev.twinlane.admin.toml.ClusterTable;
 import dev.twinlane.admin.toml.Listings;
 import dev.twinlane.admin.toml.Section;
+import dev.twinlane.feed.FeedSettings;
 import dev.twinlane.market.FileOptions;
 import dev.twinlane.market.Market;
 import dev.twinlane.market.MarketConfig;
@@ -66,11 +67,6 @@ final class ScenarioReader {
         exchange.has("protocol")
             && exchange.choice("protocol", List.of("direct", "fix")).equals("fix");
     top.require(!fix || days.count() == 1, "days", "the lab's FIX venue plays one day");
-    boolean feed =
-        exchange.has("feed")
-            && exchange.choice("feed", List.of("venue", "moldudp64")).equals("moldudp64");
-    top.require(!feed || days.count() == 1, "days", "the lab's MoldUDP64 feed plays one day");
-    Scenario.Cluster cluster = cluster(top.table("cluster"), links, fix, feed);
 
     Section market = top.table("market");
     MarketConfig unlisted = market.has("file") ? recorded(market, reading) : generated(market);
@@ -84,6 +80,13 @@ final class ScenarioReader {
           "listings",
           "the file has no ticks of " + listed.name());
     }
+    // FIX market data goes through the gateway's log, and suits only low rates.
+    boolean feed =
+        exchange.has("feed")
+            ? exchange.choice("feed", List.of("venue", "moldudp64")).equals("moldudp64")
+            : fix && ticks.symbols().stream().allMatch(FeedSettings::canCarry);
+    top.require(!feed || days.count() == 1, "days", "the lab's MoldUDP64 feed plays one day");
+    Scenario.Cluster cluster = cluster(top.table("cluster"), links, fix, feed);
     long reportDelayNs = exchange.duration("report_delay", 0, 30 * SECOND_NS, 0);
     double rejectRatio = exchange.number("reject_ratio", 0, 1, 0);
     List<StrategyGroup> groups = StrategyReader.read(top, ticks.symbols().size());

@@ -1,0 +1,50 @@
+package dev.twinlane.fixvenue;
+
+import dev.twinlane.market.Market;
+
+/** The market's next ticks. They are drawn before the book is locked, so that no order waits. */
+final class DueTicks {
+  private static final int MOST = 512;
+
+  /** Ticks that the venue was too slow, or not there, to send within this time are left out. */
+  private static final long LATEST_NS = 250_000_000;
+
+  private final Market market;
+  private final long[] timesNs = new long[MOST];
+  private final long[] firstWords = new long[MOST];
+  private final long[] sizes = new long[MOST];
+  private int count;
+  private long next;
+
+  interface Taker {
+    void onTick(long sinceOpenNs, long firstWord, long size);
+  }
+
+  DueTicks(Market market) {
+    this.market = market;
+  }
+
+  /** Draws one message's worth of those before a time since the open. */
+  void draw(long untilNs) {
+    if (nextNs() < untilNs - LATEST_NS) {
+      next = market.ticksBefore(untilNs - LATEST_NS);
+    }
+    long timeNs;
+    for (count = 0; count < MOST && (timeNs = nextNs()) < untilNs; count++, next++) {
+      timesNs[count] = timeNs;
+      firstWords[count] = market.firstWord(next, timeNs);
+      sizes[count] = market.size(next);
+    }
+  }
+
+  void deal(Taker taker) {
+    for (int i = 0; i < count; i++) {
+      taker.onTick(timesNs[i], firstWords[i], sizes[i]);
+    }
+  }
+
+  /** Returns the time since the open of the first that is not drawn. */
+  long nextNs() {
+    return market.timeNs(next);
+  }
+}
