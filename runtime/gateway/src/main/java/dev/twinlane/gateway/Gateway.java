@@ -5,6 +5,7 @@ import dev.twinlane.gateway.serve.FeedServer;
 import dev.twinlane.gateway.serve.OperatorLinks;
 import dev.twinlane.gateway.serve.ReportServer;
 import dev.twinlane.gateway.serve.WorkerLinks;
+import dev.twinlane.gateway.session.EarlyWriter;
 import dev.twinlane.gateway.session.Holder;
 import dev.twinlane.gateway.session.Means;
 import dev.twinlane.gateway.session.Schedule;
@@ -38,6 +39,7 @@ public final class Gateway implements Agent {
   private final List<Schedule> schedules;
   private final List<Holder> holders = new ArrayList<>();
   private final OldFills oldFills;
+  private final EarlyWriter writer;
   private final WorkerLinks workers;
   private final FeedServer feed;
   private final ReportServer reports;
@@ -62,7 +64,8 @@ public final class Gateway implements Agent {
       holders.add(new Holder(means, site, usualLeader));
     }
     oldFills = new OldFills(environment, replica.proposer());
-    workers = new WorkerLinks(replica, clock, venues);
+    writer = new EarlyWriter(site, replica, holders);
+    workers = new WorkerLinks(replica, writer, clock, venues);
     feed = new FeedServer(replica, topology);
     reports = new ReportServer(replica, topology);
     operators = new OperatorLinks(replica, holders, clock, venues);
@@ -75,9 +78,13 @@ public final class Gateway implements Agent {
     network.listen(GatewayControl.SERVICE, Names::mayOperate, operators);
   }
 
-  /** One round: apply what is committed, write and serve what that gave, and log what is new. */
+  /**
+   * One round: send the early writes, apply what is committed, write and serve what that gave, and
+   * log what is new.
+   */
   @Override
   public long poll(long nowNs) {
+    holders.forEach(Holder::flush);
     replica.log().setPeerGoneThrough(reports.otherSiteGone() ? replica.state().position() : 0);
     replica.log().setFit(!reports.inMaintenance().contains(site));
     long deadlineNs = replica.poll(nowNs);
@@ -160,6 +167,7 @@ public final class Gateway implements Agent {
     public void onTenureEnded() {
       holders.forEach(Holder::closeAll);
       workers.closeAll();
+      writer.onTenureEnded();
     }
   }
 }

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Stands in for a lane's log and its replicas. It books each report at once, and checks it. */
@@ -48,6 +49,7 @@ final class FakeLane {
     /** By root, what rests or may. */
     final TreeMap<Long, Long> leaves = new TreeMap<>();
 
+    final TreeSet<Long> epochs = new TreeSet<>();
     long epoch;
     long fencedEpoch;
 
@@ -72,6 +74,7 @@ final class FakeLane {
   Grant grant(int number) {
     Strategy strategy = strategy(number);
     strategy.epoch = ++position;
+    strategy.epochs.add(position);
     strategy.released = false;
     return new Grant(number, strategy.epoch);
   }

@@ -1,5 +1,6 @@
 package dev.twinlane.gateway;
 
+import dev.twinlane.gateway.state.OrderBytes;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.Dialer;
 import dev.twinlane.io.Environment;
@@ -8,6 +9,7 @@ import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.CancelScope;
 import dev.twinlane.wire.Order;
+import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Submission;
 import dev.twinlane.wire.VenueMessage;
 import java.util.List;
@@ -18,8 +20,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Emits by the rules of a real worker, but has no lease and never hears that it was replaced. It
- * cancels no intent for its age, which leaves that to the gateway.
+ * Emits by the rules of a real worker, but has no lease and learns that it was replaced only by
+ * replaying the next grant. It cancels no intent for its age, which leaves that to the gateway.
  */
 final class FakeWorker implements Agent, LinkHandler {
   private final FakeLane lane;
@@ -83,6 +85,10 @@ final class FakeWorker implements Agent, LinkHandler {
     FakeLane.Strategy strategy = lane.strategy(grant.strategy());
     if (!emitter.fenceSent) {
       emitter.fenceSent = true;
+      for (Order order : strategy.outbox.values()) {
+        VenueMessage.CODEC.send(
+            link, new VenueMessage.Declare(grant.epoch(), OrderBytes.of(order)));
+      }
       VenueMessage.CODEC.send(
           link,
           new VenueMessage.Fence(
@@ -93,6 +99,12 @@ final class FakeWorker implements Agent, LinkHandler {
       return;
     }
     for (Order order : List.copyOf(strategy.outbox.tailMap(emitter.decidedId, false).values())) {
+      if (!strategy
+          .epochs
+          .subSet(grant.epoch() + 1, Math.max(grant.epoch() + 1, OrderIds.position(order.id)))
+          .isEmpty()) {
+        return;
+      }
       emitter.decidedId = order.id;
       if (inherited.awaits(order)) {
         continue;

@@ -308,8 +308,8 @@ class OrdersTest {
     String id = rig.resting();
     rig.world.network().cutOneWay(Rig.VENUE, "south.log");
     rig.world.network().cutOneWay(Rig.VENUE, "north.log");
-    rig.world.after(2 * SECOND, () -> rig.world.network().heal(Rig.VENUE, "north.log"));
     rig.world.runFor(10 * MS);
+    rig.world.after(2 * SECOND, () -> rig.world.network().heal(Rig.VENUE, "north.log"));
     long filledNs = rig.timeNs();
     fill(id, 100, 100, 0);
     rig.await(() -> story.size() == 2);

@@ -149,7 +149,7 @@ class SessionTest {
 
   @Test
   void aVenueThatIsSlowToReportMovesNoOrderToAnotherLogin() {
-    rig.grant(1, Site.NORTH);
+    rig.grant(1, Site.SOUTH);
     rig.place(Order.Kind.NEW, "", 100);
     rig.world.runFor(300 * MS);
     rig.lane.save(1, Order.Kind.NEW, 0, 100, rig.timeNs(), 50 * MS);
@@ -386,10 +386,11 @@ class SessionTest {
   }
 
   @Test
-  void aSideWithoutAMajorityWritesNothingAndClosesItsSockets() {
+  void aSideWithoutAMajoritySoonWritesNothingAndClosesItsSockets() {
     for (String other : List.of("north.log", Names.WITNESS)) {
       rig.world.network().cut("south.log", other);
     }
+    rig.world.runFor(10 * MS);
     String id = rig.save(Order.Kind.NEW, "", 100);
     rig.await(
         () -> rig.login("A").holder().equals("north") && rig.login("A").stage() == LoginStage.OPEN);

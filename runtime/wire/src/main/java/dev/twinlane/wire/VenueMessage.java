@@ -30,6 +30,14 @@ public sealed interface VenueMessage {
   record Fence(int strategy, long epoch, int series, String name) implements VenueMessage {}
 
   /**
+   * Tells a gateway, before the fence, of an intent in the outbox. An earlier emitter may have had
+   * it written.
+   */
+  @Tag(29)
+  @SuppressWarnings("ArrayRecordComponent")
+  record Declare(long epoch, byte[] order) implements VenueMessage {}
+
+  /**
    * Tells the sender of a fence that has taken effect the highest order ID taken before it, or 0.
    * It only saves the wait for {@code FENCED}, so a venue may leave it out.
    */

@@ -93,7 +93,10 @@ class LabTest {
         .anyMatch(row -> row.matches("\\d+,order,market-maker-\\d,0,south,.*,tick,\\d+,accepted"));
     assertThat(out.resolve("logins.csv"))
         .content()
-        .contains("logon,ORDERS1,south", "logon,ORDERS2,south");
+        .contains("logon,ORDERS1,south", "logon,ORDERS2,south")
+        .as("the logins beside an ITCH feed")
+        .doesNotContain("DATA");
+    assertThat(Files.readAllLines(out.resolve("stages.csv"))).hasSizeGreaterThan(1);
   }
 
   @Test

@@ -38,6 +38,11 @@ public final class Replica implements Agent {
   /** Pulses move the feed's time on, so they come this often whatever the failure timeout. */
   private static final long PULSE_GAP_NS = 10_000_000L;
 
+  /**
+   * On an open market they come sooner, so that a successor finds a low ceiling of early writes.
+   */
+  private static final long TRADING_PULSE_GAP_NS = 4_000_000L;
+
   private static final long READING_GAP_NS = 100_000_000L;
   private static final long SUMMARY_GAP_NS = 5_000_000_000L;
   private static final int APPLY_SLICE_BYTES = 1 << 20;
@@ -61,9 +66,11 @@ public final class Replica implements Agent {
   private long pulseAtNs;
   private boolean pulsing;
   private long pulsedNs;
+  private long pulseSentNs;
   private long readingAtNs;
   private long otherSilentNs;
   private long summaryAtNs;
+  private long unsummedBytes;
   private boolean summing;
 
   /** The rest of the site's member. */
@@ -119,6 +126,11 @@ public final class Replica implements Agent {
   /** Returns whether its inputs commit in good time, so that what it serves is current. */
   public boolean current() {
     return proposer.joined() && state.timeNs() > 0 && proposer.stalledNs() < patienceNs / 4;
+  }
+
+  /** Returns whether it has committed so lately that a further input is unlikely to be lost. */
+  public boolean prompt() {
+    return proposer.joined() && environment.nowNs() - pulsedNs < patienceNs / 10;
   }
 
   /** Applies what is committed. The member then acts on that, and calls {@link #flush}. */
@@ -177,6 +189,7 @@ public final class Replica implements Agent {
     Batch batch;
     while (bytes < APPLY_SLICE_BYTES && (batch = reader.next()) != null) {
       bytes += batch.length();
+      unsummedBytes += batch.length();
       // An effect may propose, and an append would end the view.
       byte[] payload = new byte[batch.length()];
       batch.buffer().getBytes(batch.offset(), payload);
@@ -265,10 +278,20 @@ public final class Replica implements Agent {
     }
     if (!pulsing && nowNs >= pulseAtNs) {
       pulsing = true;
-      pulseAtNs = nowNs + PULSE_GAP_NS;
-      proposer.propose(new Input.Pulse(member.reportsLogged()), refusal -> onPulsed());
+      pulse(nowNs);
     }
     return pulsing ? nowNs + PULSE_GAP_NS : pulseAtNs;
+  }
+
+  /** The ceiling must last until the next pulse is committed. */
+  private void pulse(long nowNs) {
+    boolean hasSuccessor = state.tenure(site.other()).present();
+    long gapNs = state.feed().isOpen() && hasSuccessor ? TRADING_PULSE_GAP_NS : PULSE_GAP_NS;
+    long commitNs = Math.max(0, Math.min(pulsedNs - pulseSentNs, patienceNs / 10));
+    long ceilingNs = member.clock().timeNs() + Math.max(gapNs, commitNs) + commitNs;
+    pulseSentNs = nowNs;
+    pulseAtNs = nowNs + gapNs;
+    proposer.propose(new Input.Pulse(member.reportsLogged(), ceilingNs), refusal -> onPulsed());
   }
 
   /** A time in which this site could commit nothing either does not count against the other. */
@@ -297,10 +320,16 @@ public final class Replica implements Agent {
 
   private void summarize(long nowNs) {
     long position = state.position();
-    if (summing || nowNs < summaryAtNs || position == 0 || position > log.applicablePosition()) {
+    // A small disk may not last until the next is due, and a full one has no room for it.
+    boolean crowded = unsummedBytes > Math.max(settings.segmentBytes(), log.dataRoomBytes() / 2);
+    if (summing
+        || (nowNs < summaryAtNs && !crowded)
+        || position == 0
+        || position > log.applicablePosition()) {
       return;
     }
     summaryAtNs = nowNs + SUMMARY_GAP_NS;
+    unsummedBytes = 0;
     summing = true;
     Supplier<byte[]> summary = state.summary();
     summaries.submit(

@@ -4,6 +4,7 @@ import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.gateway.GatewayClock;
 import dev.twinlane.gateway.log.Proposer;
 import dev.twinlane.gateway.log.Replica;
+import dev.twinlane.gateway.session.EarlyWriter;
 import dev.twinlane.gateway.state.Input;
 import dev.twinlane.gateway.state.OrderBytes;
 import dev.twinlane.io.Codec;
@@ -11,6 +12,7 @@ import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.wire.CancelScope;
+import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Submission;
 import dev.twinlane.wire.VenueMessage;
@@ -28,6 +30,7 @@ import org.agrona.DirectBuffer;
  */
 public final class WorkerLinks implements LinkHandler {
   private final Replica replica;
+  private final EarlyWriter writer;
   private final GatewayClock clock;
   private final List<FixSettings> venues;
   private final Map<Link, VenueMessage.Login> logins = new LinkedHashMap<>();
@@ -42,9 +45,11 @@ public final class WorkerLinks implements LinkHandler {
 
   private record Fenced(Link link, long epoch) {}
 
-  public WorkerLinks(Replica replica, GatewayClock clock, List<FixSettings> venues) {
+  public WorkerLinks(
+      Replica replica, EarlyWriter writer, GatewayClock clock, List<FixSettings> venues) {
     this.venues = venues;
     this.replica = replica;
+    this.writer = writer;
     this.clock = clock;
   }
 
@@ -54,7 +59,9 @@ public final class WorkerLinks implements LinkHandler {
       submission.read(buffer, offset, length);
       MalformedException.check(submission.order.id >= 0, "an order's ID is negative");
       checkStrategy(link, submission.order.strategy);
-      propose(link, new Input.Submit(submission.epoch, OrderBytes.of(submission.order)));
+      if (keeps(link)) {
+        writer.submit(submission.epoch, submission.order);
+      }
       return;
     }
     VenueMessage message = VenueMessage.CODEC.decode(buffer, offset, length);
@@ -66,6 +73,8 @@ public final class WorkerLinks implements LinkHandler {
       }
     } else if (message instanceof VenueMessage.Fence fence) {
       onFence(link, fence);
+    } else if (message instanceof VenueMessage.Declare intent) {
+      onDeclare(link, intent);
     } else if (message instanceof VenueMessage.CancelAll all) {
       checkStrategy(link, all.strategy());
       haltsDue.add(new Input.Halt(all.strategy(), all.scope()));
@@ -121,6 +130,14 @@ public final class WorkerLinks implements LinkHandler {
     emitters.clear();
   }
 
+  private void onDeclare(Link link, VenueMessage.Declare intent) {
+    MalformedException.check(intent.order().length == Order.BYTES, "a declared intent is no order");
+    checkStrategy(link, OrderBytes.read(intent.order()).strategy);
+    if (keeps(link)) {
+      replica.proposer().propose(new Input.Declare(intent.epoch(), intent.order()));
+    }
+  }
+
   private void onFence(Link link, VenueMessage.Fence fence) {
     VenueMessage.Login login = checkStrategy(link, fence.strategy());
     checkRange(fence.series(), OrderIds.CLUSTER_IDS, "a fence's series is out of range");
@@ -129,8 +146,11 @@ public final class WorkerLinks implements LinkHandler {
         new Fenced(link, fence.epoch()),
         (old, next) -> next.epoch > old.epoch ? next : old);
     int series = OrderIds.series(login.clusterId(), fence.series());
-    propose(
-        link,
+    if (!keeps(link)) {
+      return;
+    }
+    writer.propose(
+        fence.strategy(),
         new Input.Fence(
             login.lane(),
             fence.strategy(),
@@ -140,13 +160,13 @@ public final class WorkerLinks implements LinkHandler {
             venues.stream().map(one -> one.orders().profileNumbersOf(fence.name())).toList()));
   }
 
-  private void propose(Link link, Input input) {
-    if (replica.proposer().joined()) {
-      replica.proposer().propose(input);
-    } else {
+  /** Closes the link, and returns false, unless there is a tenure to take what it brings. */
+  private boolean keeps(Link link) {
+    if (!replica.proposer().joined()) {
       link.close();
       onClose(link);
     }
+    return replica.proposer().joined();
   }
 
   private VenueMessage.Login checkStrategy(Link link, int strategy) {

@@ -6,9 +6,11 @@ import dev.twinlane.gateway.fix.FixValues;
 import dev.twinlane.gateway.fix.FixWriter;
 import dev.twinlane.gateway.fix.MsgTypes;
 import dev.twinlane.gateway.fix.Tags;
+import dev.twinlane.gateway.log.Proposer;
 import dev.twinlane.gateway.session.WrittenRequests.Written;
 import dev.twinlane.gateway.state.Execution;
 import dev.twinlane.gateway.state.Input;
+import dev.twinlane.gateway.state.OrderBytes;
 import dev.twinlane.gateway.state.Outgoing;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.wire.Order;
@@ -20,8 +22,8 @@ import java.util.Set;
 import org.agrona.collections.LongArrayQueue;
 
 /**
- * One connection of an order login. It writes only what the log has numbered for it, in that order,
- * and passes the venue's messages to the log in theirs.
+ * One connection of an order login. It writes what the log has numbered for it, in that order, and
+ * early writes between those. It passes the venue's messages to the log in theirs.
  */
 final class OrderConnection extends Connection implements Arrivals.Taker<OrderConnection.Arrival> {
   private static final int MAX_FIELDS = 512;
@@ -31,12 +33,21 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
   private static final Set<String> THROTTLED = Set.of("8", "9", "10");
 
   private final Transcript transcript;
-  private final ArrayDeque<Outgoing> numbered = new ArrayDeque<>();
+  private final ArrayDeque<Numbered> numbered = new ArrayDeque<>();
   private Arrivals<Arrival> arrivals = new Arrivals<>(1, this);
   private final WrittenRequests written = new WrittenRequests();
   private final LongArrayQueue requestTimesNs = new LongArrayQueue();
   private long resetNs;
   private long logonNumber;
+  private long nextNumber;
+
+  // Below these, the log has been told of every early write, and has committed that.
+  private long toldBelow;
+  private long exactBelow;
+
+  /** How many of the venue's ResendRequests the log has yet to answer. */
+  private int resendsDue;
+
   private Stage stage = Stage.AWAITING_CUT;
   private long progressNs;
 
@@ -46,6 +57,9 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
   private boolean withdrawing;
   private String farewell = "";
   private boolean leaving;
+
+  /** {@code number} is the message's own, plus the early writes that the log lacked at the time. */
+  private record Numbered(Outgoing message, long number) {}
 
   private enum Stage {
     AWAITING_CUT,
@@ -91,11 +105,47 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
     if (message instanceof Outgoing.Withdrawal withdrawal) {
       blank(withdrawal.strategy());
       return;
+    } else if (message instanceof Outgoing.RollCall call) {
+      mark(call.number());
+      return;
     } else if (message instanceof Outgoing.Logon logon) {
+      nextNumber = logon.number();
       logonNumber = logon.number();
       arrivals = new Arrivals<>(logon.nextIncoming(), this);
     }
-    numbered.add(message);
+    numbered.add(new Numbered(message, takesNumber(message) ? nextNumber++ : message.number()));
+  }
+
+  private static boolean takesNumber(Outgoing message) {
+    return !(message instanceof Outgoing.GapFill || message instanceof Outgoing.Resend);
+  }
+
+  private void mark(long position) {
+    long number = nextNumber;
+    toldBelow = number;
+    means
+        .proposer()
+        .propose(
+            new Input.Mark(id, number, position),
+            refusal -> exactBelow = refusal.isEmpty() ? number : exactBelow);
+  }
+
+  /** See {@link Holder#writeEarly}. */
+  boolean writeEarly(Outgoing.Request request, long epoch, Proposer.Outcome outcome) {
+    boolean idle =
+        stage == Stage.OPEN && !ended() && !leaving && resendsDue == 0 && numbered.isEmpty();
+    if (!idle || isAtItsRate() || isTooOld(request.intent())) {
+      return false;
+    }
+    long number = nextNumber++;
+    toldBelow = nextNumber;
+    means
+        .proposer()
+        .propose(
+            new Input.Wrote(id, number, request.id(), epoch, OrderBytes.of(request.intent())),
+            outcome);
+    write(new Numbered(request, number));
+    return true;
   }
 
   /** Before the cut nothing may take the number that the GapFill is to name. */
@@ -122,6 +172,9 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
 
   @Override
   void work(long nowNs) {
+    if (stage == Stage.OPEN && toldBelow < nextNumber) {
+      mark(0);
+    }
     boolean wrote = false;
     while (!withdrawing && !ended() && !numbered.isEmpty() && mayWrite(numbered.element())) {
       write(numbered.remove());
@@ -144,11 +197,13 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
   }
 
   /**
-   * An order that has grown too old since it was numbered must first be declared dead in the log.
+   * An order that has grown too old since it was numbered must first be declared dead in the log. A
+   * count of answers would miss any other message, so that waits until the log has its exact
+   * number.
    */
-  private boolean mayWrite(Outgoing message) {
-    if (!(message instanceof Outgoing.Request request)) {
-      return true;
+  private boolean mayWrite(Numbered next) {
+    if (!(next.message instanceof Outgoing.Request request)) {
+      return toldBelow == 0 || next.number < exactBelow || !takesNumber(next.message);
     }
     Order intent = request.intent();
     if (isAtItsRate()) {
@@ -156,7 +211,7 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
     }
     withdrawing = isTooOld(intent);
     if (withdrawing) {
-      means.proposer().propose(new Input.Withdraw(id, intent.strategy, request.number()));
+      means.proposer().propose(new Input.Withdraw(id, intent.strategy, next.number));
     }
     return !withdrawing;
   }
@@ -165,27 +220,30 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
   private void blank(int strategy) {
     withdrawing = false;
     for (int left = numbered.size(); left > 0; left--) {
-      Outgoing message = numbered.remove();
+      Numbered next = numbered.remove();
       boolean dead =
-          message instanceof Outgoing.Request request && request.intent().strategy == strategy;
+          next.message instanceof Outgoing.Request request && request.intent().strategy == strategy;
       numbered.add(
-          dead ? new Outgoing.Said(message.number(), Outgoing.Word.HEARTBEAT, "") : message);
+          dead
+              ? new Numbered(
+                  new Outgoing.Said(next.number, Outgoing.Word.HEARTBEAT, ""), next.number)
+              : next);
     }
   }
 
-  private void write(Outgoing message) {
+  private void write(Numbered next) {
+    Outgoing message = next.message;
     if (message instanceof Outgoing.Resend resend) {
       writeAgain(resend);
       return;
     }
     try {
       FixWriter encoded = encode(message);
-      byte[] bytes = write(encoded, message.number());
+      byte[] bytes = write(encoded, next.number);
       if (message instanceof Outgoing.Request request) {
         requestTimesNs.addLong(means.environment().nowNs());
-        transcript.onSent(request.id(), request.number(), bytes);
-        written.add(
-            new Written(request.number(), encoded, request.intent(), means.clock().timeNs()));
+        transcript.onSent(request.id(), next.number, bytes);
+        written.add(new Written(next.number, encoded, request.intent(), means.clock().timeNs()));
       }
     } catch (MalformedException e) {
       end(Cause.NEEDS_OPERATOR, String.valueOf(e.getMessage()));
@@ -224,7 +282,7 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
 
   private void fillGap(long from, long end) {
     if (from < end) {
-      write(new Outgoing.GapFill(from, end));
+      write(new Numbered(new Outgoing.GapFill(from, end), from));
     }
   }
 
@@ -351,9 +409,12 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
     if (stage == Stage.AWAITING_CUT && from < logonNumber) {
       cut(from);
     } else if (stage == Stage.OPEN) {
+      resendsDue++;
       means
           .proposer()
-          .propose(new Input.Resend(id, from, message.count(Tags.END_SEQ_NO), !arrivals.hasGap()));
+          .propose(
+              new Input.Resend(id, from, message.count(Tags.END_SEQ_NO), !arrivals.hasGap()),
+              refusal -> resendsDue--);
     } else {
       end(Cause.BROKEN, "the venue asked for our messages from " + from + " again");
     }

@@ -1,5 +1,6 @@
 package dev.twinlane.gateway.state;
 
+import dev.twinlane.io.Site;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.VenueMessage;
@@ -20,6 +21,11 @@ final class Account {
 
   /** By the ID of their first intent. */
   final TreeMap<Long, LiveOrder> orders = new TreeMap<>();
+
+  final Heritage heritage;
+
+  /** Where its last fence came from. */
+  Site site = Site.NORTH;
 
   int lane;
   int series;
@@ -59,10 +65,13 @@ final class Account {
       boolean gaveBack,
       List<Long> firsts,
       long lateId,
-      List<Track.Saved> tracks) {}
+      List<Track.Saved> tracks,
+      Site site,
+      Heritage.Saved heritage) {}
 
   Account(int strategy) {
     this.strategy = strategy;
+    heritage = new Heritage(Heritage.Saved.EMPTY);
   }
 
   Account(Saved saved) {
@@ -76,6 +85,8 @@ final class Account {
     gaveBack = saved.gaveBack;
     firsts.addAll(saved.firsts);
     lateId = saved.lateId;
+    site = saved.site;
+    heritage = new Heritage(saved.heritage);
     saved.tracks.forEach(track -> tracks.add(new Track(this, track)));
   }
 
@@ -91,12 +102,27 @@ final class Account {
         gaveBack,
         List.copyOf(firsts),
         lateId,
-        tracks.stream().map(Track::saved).toList());
+        tracks.stream().map(Track::saved).toList(),
+        site,
+        heritage.saved());
   }
 
   /** A cancel or a replace has the symbol of its order, and so its track. */
   Track trackOf(Order order) {
-    int venue = Math.min(VenueSymbols.venueOf(order.symbol), VenueSymbols.MAX_VENUES);
+    return track(venueOf(order));
+  }
+
+  /** Like {@link #trackOf}, but it changes nothing. */
+  Track peekTrackOf(Order order) {
+    int venue = venueOf(order);
+    return venue < tracks.size() ? tracks.get(venue) : new Track(this, venue);
+  }
+
+  private static int venueOf(Order order) {
+    return Math.min(VenueSymbols.venueOf(order.symbol), VenueSymbols.MAX_VENUES);
+  }
+
+  Track track(int venue) {
     while (tracks.size() <= venue) {
       tracks.add(new Track(this, tracks.size()));
     }
@@ -106,6 +132,7 @@ final class Account {
   /** Lets the epoch trade, and returns what it takes over from earlier ones. */
   VenueMessage.Inherited beginTrading() {
     right = Right.TRADING;
+    heritage.begin(epoch, site);
     gaveBack = false;
     lateId = -1;
     tracks.forEach(track -> track.seenId = track.awaited().reduce(track.answeredId, Math::max));
@@ -117,15 +144,26 @@ final class Account {
   }
 
   void enqueue(Order intent, byte[] bytes, long timeNs) {
+    long firstId = see(intent);
+    if (firstId != lateId) {
+      trackOf(intent).queue.add(intent, firstId, bytes, timeNs);
+    }
+  }
+
+  /** All that its emitter sent before this is logged too. */
+  void onWrittenEarly(Order intent) {
+    see(intent);
+    heritage.doubtful.headMap(intent.id, true).clear();
+  }
+
+  /** Notes its emitter's next intent, and returns the ID of that one's first leg. */
+  private long see(Order intent) {
     long firstId =
         intent.linked ? Objects.requireNonNullElse(firsts.lower(intent.id), intent.id) : intent.id;
     firsts.headSet(firstId).clear();
     firsts.add(firstId);
-    Track track = trackOf(intent);
-    track.seenId = intent.id;
-    if (firstId != lateId) {
-      track.queue.add(intent, firstId, bytes, timeNs);
-    }
+    trackOf(intent).seenId = intent.id;
+    return firstId;
   }
 
   void dropLaterLegs(long firstId) {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** Turns what the venue says into reports: one outcome for each intent, and its {@link Trades}. */
 final class Answers {
   /** A request that has no answer for this long is asked after, and shown to the operator. */
-  private static final long OVERDUE_NS = 2_000_000_000L;
+  static final long OVERDUE_NS = 2_000_000_000L;
 
   /** How long the members may search their disks for a fill. */
   private static final long SEARCH_NS = 120_000_000_000L;
@@ -154,7 +154,10 @@ final class Answers {
    * comes soon.
    */
   private void onNothingToChange(LiveOrder order, Request request, Occasion at) {
-    if (!request.isOwn() || request.kind() != Order.Kind.CANCEL || !order.rests()) {
+    if (!request.isOwn()
+        || request.kind() != Order.Kind.CANCEL
+        || !order.rests()
+        || order.chainBroken) {
       reject(order, request, at);
       return;
     }
@@ -216,7 +219,11 @@ final class Answers {
   }
 
   private void reject(LiveOrder order, Request request, Occasion at) {
+    boolean askAgain = request.isOwn() && order.chainBroken;
     book.stopAwaiting(order, request);
+    if (askAgain) {
+      return;
+    }
     order.chainBroken = !order.requests.isEmpty();
     if (request.kind() == Order.Kind.NEW) {
       order.setLeaves(0);

@@ -1,14 +1,17 @@
 package dev.twinlane.gateway.state;
 
 import dev.twinlane.io.BadInputException;
+import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +28,9 @@ final class Book {
   /** Some may have ended since they vanished. They are sorted by their first ID. */
   private final TreeMap<String, LiveOrder> vanished = new TreeMap<>();
 
+  /** The strategies whose {@link Heritage} has news parked. */
+  final Set<Integer> parking = new HashSet<>();
+
   final Executions executions;
 
   /** {@code orders} ends with the finished ones, oldest first. */
@@ -36,6 +42,9 @@ final class Book {
   Book(Saved saved, Map<String, Login> logins, Effects effects) {
     executions = new Executions(saved.executions, effects);
     saved.accounts.forEach(account -> accounts.put(account.strategy(), new Account(account)));
+    accounts.values().stream()
+        .filter(one -> !one.heritage.parked.isEmpty())
+        .forEach(one -> parking.add(one.strategy));
     for (LiveOrder.Saved stored : saved.orders) {
       LiveOrder order = new LiveOrder(stored, Objects.requireNonNull(logins.get(stored.login())));
       add(order);
@@ -74,6 +83,10 @@ final class Book {
     return accounts.computeIfAbsent(strategy, Account::new);
   }
 
+  @Nullable Account knownAccount(int strategy) {
+    return accounts.get(strategy);
+  }
+
   Account accountOf(LiveOrder order) {
     return account(order.root.strategy);
   }
@@ -102,15 +115,20 @@ final class Book {
   }
 
   private Optional<OrderIds.Parts> sentId(String text) {
+    return parse(text)
+        .filter(
+            id -> {
+              Account account = accounts.get(id.strategy());
+              return account != null
+                  && account.series == id.series()
+                  && account.lane == id.lane()
+                  && account.hasSent(id.id());
+            });
+  }
+
+  static Optional<OrderIds.Parts> parse(String text) {
     try {
-      OrderIds.Parts id = OrderIds.parse(text);
-      Account account = accounts.get(id.strategy());
-      boolean sent =
-          account != null
-              && account.series == id.series()
-              && account.lane == id.lane()
-              && account.hasSent(id.id());
-      return sent ? Optional.of(id) : Optional.empty();
+      return Optional.of(OrderIds.parse(text));
     } catch (BadInputException foreign) {
       return Optional.empty();
     }
@@ -144,15 +162,46 @@ final class Book {
     }
   }
 
+  /** Returns the order of a change, as an unfinished one. If it is forgotten, it has ended. */
+  LiveOrder reviveRoot(Order change, Login login) {
+    Account account = account(change.strategy);
+    LiveOrder order = account.orders.get(change.rootId);
+    if (order != null) {
+      // If the gateway's own cancel has missed it, this change may be why.
+      order.doomed |= order.vanishedNs != 0;
+      return order;
+    }
+    Order root = new Order();
+    root.copyFrom(change);
+    root.id = change.rootId;
+    root.kind = Order.Kind.NEW;
+    order = find(account.clientOrderId(root));
+    if (order == null) {
+      order = new LiveOrder(root, account.clientOrderId(root), account.name, login);
+      order.setLeaves(0);
+      order.recounted = true;
+    }
+    revive(order);
+    return order;
+  }
+
   void add(LiveOrder order) {
     accountOf(order).orders.put(order.root.id, order);
     order.login.liveOrders++;
+    trackOf(order).liveOrders++;
     order.ids.forEach(id -> byId.put(id, order));
   }
 
   /** Notes that a request has its number. */
   void await(LiveOrder order, LiveOrder.Request request) {
     order.requests.add(request);
+    index(order, request);
+  }
+
+  /** Notes a request that was written before any that the order has, which thus refer amiss. */
+  void awaitFirst(LiveOrder order, LiveOrder.Request request) {
+    order.chainBroken = !order.requests.isEmpty();
+    order.requests.add(0, request);
     index(order, request);
   }
 
@@ -197,6 +246,7 @@ final class Book {
   private boolean unlist(LiveOrder order) {
     boolean listed = accountOf(order).orders.remove(order.root.id, order);
     order.login.liveOrders -= listed ? 1 : 0;
+    trackOf(order).liveOrders -= listed ? 1 : 0;
     return listed;
   }
 

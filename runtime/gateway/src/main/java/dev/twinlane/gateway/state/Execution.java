@@ -33,6 +33,25 @@ public record Execution(
     Report.Details details) {
   public static final long UNSTATED = -1;
 
+  /** Returns it for a message whose number the log does not know exactly. */
+  Execution withoutNumber() {
+    return new Execution(
+        kind,
+        clientOrderId,
+        originalId,
+        0,
+        timeNs,
+        resent,
+        symbol,
+        side,
+        lastQuantity,
+        lastPrice,
+        filledQuantity,
+        leavesQuantity,
+        reason,
+        details);
+  }
+
   ReportStream.Occasion occasion() {
     return new ReportStream.Occasion(timeNs, reason, details);
   }

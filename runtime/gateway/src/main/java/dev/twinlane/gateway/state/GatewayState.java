@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -49,6 +50,8 @@ public final class GatewayState {
   private final Book book;
   private final Router router;
   private final Answers answers;
+  private final EarlyWrites earlyWrites;
+  private final Counts counts;
   private long position;
   private long timeNs;
   private long identity;
@@ -72,6 +75,7 @@ public final class GatewayState {
       Feed.Saved feed,
       ReportStream.Saved reports,
       Book.Saved book,
+      List<Count.Saved> counts,
       long ownCancels,
       boolean awaitsAuction) {
     static final Summary EMPTY =
@@ -85,6 +89,7 @@ public final class GatewayState {
             Feed.Saved.EMPTY,
             ReportStream.Saved.EMPTY,
             Book.Saved.EMPTY,
+            List.of(),
             0,
             false);
 
@@ -124,6 +129,8 @@ public final class GatewayState {
     book = new Book(saved.book, logins, effects);
     router = new Router(this, book, saved.ownCancels, effects);
     answers = new Answers(this, book, router, effects);
+    earlyWrites = new EarlyWrites(this, book, router, effects);
+    counts = new Counts(this, book, router, answers, saved.counts);
   }
 
   /** Throws {@link MalformedException} if a summary cannot be read. */
@@ -144,6 +151,7 @@ public final class GatewayState {
             feed.saved(),
             reports.saved(),
             book.saved(),
+            counts.saved(),
             router.ownCancels(),
             awaitsAuction);
     return copy::pack;
@@ -196,6 +204,18 @@ public final class GatewayState {
     return known == null ? Holding.free(login) : known.holding();
   }
 
+  Login login(String name) {
+    return Objects.requireNonNull(logins.get(name));
+  }
+
+  public EarlyWrites earlyWrites() {
+    return earlyWrites;
+  }
+
+  Counts counts() {
+    return counts;
+  }
+
   public Feed feed() {
     return feed;
   }
@@ -215,7 +235,9 @@ public final class GatewayState {
 
   /** Returns whether no intent is queued, unanswered or resting. */
   public boolean isIdle() {
-    return book.accounts().stream().allMatch(one -> !one.hasQueued() && one.orders.isEmpty());
+    return book.parking.isEmpty()
+        && counts.doubts().findAny().isEmpty()
+        && book.accounts().stream().allMatch(one -> !one.hasQueued() && one.orders.isEmpty());
   }
 
   /** Returns who has waited a while for an answer or a login. */
@@ -232,20 +254,39 @@ public final class GatewayState {
             .forEach(one -> held.add(new Held(one.order().root.strategy, login.venue())));
       }
     }
+    counts
+        .doubts()
+        .filter(doubt -> timeNs - doubt.sinceNs() > HELD_NS)
+        .forEach(
+            doubt ->
+                held.add(new Held(doubt.account().strategy, login(doubt.count().login).venue())));
     return List.copyOf(held);
   }
 
   /** Returns the requests that the venue should have answered by now. */
   public Stream<Unanswered> overdue() {
-    return logins.values().stream()
-        .flatMap(answers::overdue)
-        .map(
-            one ->
-                new Unanswered(
-                    one.request().id(),
-                    one.order().root.strategy,
-                    one.order().login.name(),
-                    one.request().sentNs()));
+    Stream<Unanswered> unlogged =
+        counts
+            .doubts()
+            .filter(doubt -> timeNs - doubt.sinceNs() > Answers.OVERDUE_NS)
+            .map(
+                doubt ->
+                    new Unanswered(
+                        doubt.id(),
+                        doubt.account().strategy,
+                        doubt.count().login,
+                        doubt.sinceNs()));
+    Stream<Unanswered> logged =
+        logins.values().stream()
+            .flatMap(answers::overdue)
+            .map(
+                one ->
+                    new Unanswered(
+                        one.request().id(),
+                        one.order().root.strategy,
+                        one.order().login.name(),
+                        one.request().sentNs()));
+    return Stream.concat(logged, unlogged);
   }
 
   /** Moves on to a position of the log. What stands there is applied next, if anything. */
@@ -293,17 +334,20 @@ public final class GatewayState {
   /** Applies an input that was {@linkplain #admit admitted}. Returns a refusal, or empty. */
   public String apply(Site site, Input input) {
     if (input instanceof Input.OnConnection news) {
-      return onConnection(news);
+      return onConnection(site, news);
     } else if (input instanceof Input.Submit submit) {
       router.submit(submit);
     } else if (input instanceof Input.Pulse pulse) {
+      earlyWrites.raiseCeiling(site, pulse.ceilingNs());
       onPulse(pulse);
     } else if (input instanceof Input.Fence fence) {
-      router.fence(fence);
+      router.fence(site, fence);
+    } else if (input instanceof Input.Declare intent) {
+      book.account(OrderBytes.read(intent.order()).strategy).heritage.declare(intent);
     } else if (input instanceof Input.Halt halt) {
       router.halt(halt);
     } else if (input instanceof Input.Found found) {
-      answers.onFound(Objects.requireNonNull(logins.get(found.fill().login())), found.fill());
+      answers.onFound(login(found.fill().login()), found.fill());
     } else if (input instanceof Input.Evict evict) {
       evict(site.other(), evict.generation());
     } else if (input instanceof Input.Connect connect) {
@@ -321,12 +365,13 @@ public final class GatewayState {
   /** Only a cancel can show which orders have outlived a reset. */
   private String connect(Site site, Input.Connect connect) {
     Login login = logins.get(connect.login());
-    if (login == null || !login.holding().isFree()) {
+    if (login == null || !login.holding().isFree() || login.licence != null) {
       return "the login is not free";
     } else if (login.countsFromBefore(connect.resetNs())) {
       if (!login.followReset(connect.resetNs())) {
         return "the login has stopped";
       }
+      counts.onRenumbered(login);
       doomAllOf(login);
     }
     login.connect(site, connect.connection(), connect.resetFlag());
@@ -359,7 +404,7 @@ public final class GatewayState {
     } else if (input instanceof Input.CloseDay close) {
       return closeDay(close.day(), close.byCalendar());
     } else if (input instanceof Input.Settle settle) {
-      return answers.settle(settle.clientOrderId(), settle.accepted());
+      return counts.settle(settle.clientOrderId(), settle.accepted());
     } else if (input instanceof Input.Restart restart) {
       return restart(restart);
     }
@@ -374,8 +419,15 @@ public final class GatewayState {
     }
     boolean renumbered =
         restart.nextIncoming() != 0 && restart.nextIncoming() != login.nextIncoming();
-    String refusal = login.restart(restart.nextOutgoing(), restart.nextIncoming(), timeNs);
-    if (refusal.isEmpty() && renumbered) {
+    String refusal = login.restartRefusal(restart.nextOutgoing(), restart.nextIncoming());
+    if (!refusal.isEmpty()) {
+      return refusal;
+    } else if (restart.nextOutgoing() > 0) {
+      counts.onLost(login);
+      counts.onRenumbered(login);
+    }
+    login.restart(restart.nextOutgoing(), restart.nextIncoming(), timeNs);
+    if (renumbered) {
       doomAllOf(login);
     }
     return refusal;
@@ -431,6 +483,9 @@ public final class GatewayState {
 
   private void free(Site site, String why) {
     logins.values().stream()
+        .filter(login -> login.licence != null && login.licence.site() == site)
+        .forEach(counts::onLost);
+    logins.values().stream()
         .filter(login -> login.holding().isAt(site))
         .forEach(login -> login.disconnect(why));
     for (int venue = 0; venue < venues.size(); venue++) {
@@ -440,7 +495,7 @@ public final class GatewayState {
     }
   }
 
-  private String onConnection(Input.OnConnection news) {
+  private String onConnection(Site site, Input.OnConnection news) {
     for (int venue = 0; venue < venues.size(); venue++) {
       if (feed.holding(venue).connection() == news.connection()) {
         onDataConnection(venue, news);
@@ -448,6 +503,7 @@ public final class GatewayState {
       }
     }
     for (Login login : logins.values()) {
+      earlyWrites.apply(site, login, news);
       if (login.holding().connection() == news.connection()) {
         onOrderConnection(login, news);
         return "";
@@ -480,7 +536,7 @@ public final class GatewayState {
     } else if (news instanceof Input.Cut cut) {
       login.cut(cut.firstUnconsumed());
     } else if (news instanceof Input.Opened && login.holding().stage() == Holding.Stage.CUT) {
-      router.giveBack(login.open(timeNs));
+      counts.open(login);
       router.advanceAll();
       noteOpen(login.holding());
     } else if (news instanceof Input.Resend resend) {
@@ -507,7 +563,7 @@ public final class GatewayState {
     if (received.execution().isPresent()) {
       timeNs = Math.max(timeNs, received.execution().get().timeNs());
       login.onReport(received.execution().get().timeNs(), received.sentNs());
-      answers.apply(login, received.execution().get());
+      counts.apply(login, received.execution().get());
     }
     login.onReadUpTo(received.sentNs());
   }
@@ -519,14 +575,15 @@ public final class GatewayState {
 
   boolean takesOrders() {
     return IntStream.range(0, venues.size())
-        .anyMatch(venue -> loginForNewOrders(venue, true) != null);
+        .anyMatch(venue -> loginForNewOrders(venue, any -> true, true) != null);
   }
 
   /** Returns the login for a strategy that has nothing unanswered, or null if none may be used. */
-  @Nullable Login loginForNewOrders(int venue, boolean urgent) {
+  @Nullable Login loginForNewOrders(int venue, Predicate<Login> preferred, boolean urgent) {
     if (reports.isFull()) {
       return null;
     }
+    Login other = null;
     Login full = null;
     Login silent = null;
     for (Login login : loginsAt(venue)) {
@@ -534,13 +591,15 @@ public final class GatewayState {
         long holderSilentNs = timeNs - tenure(login.holding().holder().orElseThrow()).heardNs();
         if (Math.max(holderSilentNs, login.delayNs(timeNs)) > LIVELY_NS) {
           silent = silent == null ? login : silent;
-        } else if (login.throttle.hasRoom(urgent)) {
+        } else if (!login.throttle.hasRoom(urgent)) {
+          full = login;
+        } else if (preferred.test(login)) {
           return login;
         } else {
-          full = login;
+          other = other == null ? login : other;
         }
       }
     }
-    return full == null ? silent : full;
+    return other != null ? other : full != null ? full : silent;
   }
 }

@@ -32,9 +32,11 @@ public sealed interface Input {
 
   /**
    * Shows that a site lives, and moves time on. Every lane has logged the reports below a number.
+   *
+   * @param ceilingNs see {@link Licence#ceilingNs}
    */
   @Tag(3)
-  record Pulse(long reportsLogged) implements Input {}
+  record Pulse(long reportsLogged, long ceilingNs) implements Input {}
 
   /** What a site's clock reads, for the other site's. See {@link GatewayClock#onReading}. */
   @Tag(4)
@@ -52,6 +54,10 @@ public sealed interface Input {
   /** An intent, as {@link OrderBytes} writes it. */
   @Tag(11)
   record Submit(long epoch, byte[] order) implements Input {}
+
+  /** An intent in the outbox of an emitter whose fence follows. */
+  @Tag(18)
+  record Declare(long epoch, byte[] order) implements Input {}
 
   /** Gives back a strategy's queue, and perhaps cancels its resting orders. */
   @Tag(12)
@@ -139,6 +145,18 @@ public sealed interface Input {
   /** The venue has refused a message because too many came. */
   @Tag(33)
   record Throttled(long connection) implements OnConnection {}
+
+  /** An intent that the holder has written {@linkplain EarlyWrites early}. */
+  @Tag(38)
+  record Wrote(long connection, long number, String id, long epoch, byte[] order)
+      implements OnConnection {}
+
+  /**
+   * Asks for a {@link Licence}, or moves it on: no further early write has a lower number, or an
+   * epoch that was fenced up to the position.
+   */
+  @Tag(39)
+  record Mark(long connection, long number, long position) implements OnConnection {}
 
   /** Opens the market. */
   @Tag(40)

@@ -52,7 +52,7 @@ final class LiveOrder {
   /** Its unanswered requests, oldest first. Each refers to the one before. */
   final List<Request> requests = new ArrayList<>(1);
 
-  /** Whether one of those refers to a request that the venue has refused. */
+  /** Whether one of those refers to an ID that the venue has refused or replaced. */
   boolean chainBroken;
 
   /**
@@ -202,6 +202,11 @@ final class LiveOrder {
   Optional<String> moveTo(String id) {
     ids.add(id);
     return ids.size() > RECENT_IDS + 1 ? Optional.of(ids.remove(1)) : Optional.empty();
+  }
+
+  Outgoing.Request request(long number, String id, Order intent) {
+    long toRest = intent.kind == Order.Kind.CANCEL ? leavesQuantity : intent.quantity;
+    return new Outgoing.Request(number, id, subject(), intent, filledQuantity + toRest);
   }
 
   Outgoing.Subject subject() {

@@ -1,11 +1,14 @@
 package dev.twinlane.gateway.state;
 
 import dev.twinlane.io.Site;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One order login's numbers, and the takeover that each of its connections goes through. */
 public final class Login {
@@ -28,6 +31,7 @@ public final class Login {
   private final int venue;
   private final Effects effects;
   private Holding holding;
+  @Nullable Licence licence;
 
   /** Whether the last site to join has it in its settings. */
   boolean listed = true;
@@ -93,7 +97,8 @@ public final class Login {
       long reportDelayNs,
       long reportedNs,
       boolean unused,
-      Throttle.Saved throttle) {}
+      Throttle.Saved throttle,
+      Optional<Licence> licence) {}
 
   Login(int venue, String name, Effects effects) {
     this.venue = venue;
@@ -123,6 +128,7 @@ public final class Login {
     reportDelayNs = saved.reportDelayNs;
     reportedNs = saved.reportedNs;
     unused = saved.unused;
+    licence = saved.licence.orElse(null);
     throttle = new Throttle(saved.throttle);
   }
 
@@ -147,7 +153,8 @@ public final class Login {
         reportDelayNs,
         reportedNs,
         unused,
-        throttle.saved());
+        throttle.saved(),
+        Optional.ofNullable(licence));
   }
 
   public String name() {
@@ -305,12 +312,35 @@ public final class Login {
     }
   }
 
+  /** Returns where the present takeover has found the earlier connections to end. */
+  long firstUnconsumed() {
+    return cut == NONE ? Long.MAX_VALUE : Math.max(cut, consumedBelow);
+  }
+
+  /** Makes room for an early write. What was numbered meanwhile is written behind it. */
+  void insert(long number) {
+    for (Awaited one : List.copyOf(unanswered.tailMap(number, true).descendingMap().values())) {
+      LiveOrder.Request old = one.request();
+      LiveOrder.Request moved =
+          new LiveOrder.Request(
+              old.number() + 1, old.id(), old.intent(), old.epoch(), old.sentNs());
+      Collections.replaceAll(one.order().requests, old, moved);
+      unanswered.remove(old.number());
+      unanswered.put(moved.number(), new Awaited(one.order(), moved));
+    }
+    throttle.onSent();
+    nextOutgoing++;
+  }
+
+  /** The next hole must lie above all that the lost holder may have written. */
+  void loseLicence() {
+    licence = null;
+    nextOutgoing += EarlyWrites.MOST_UNLOGGED;
+  }
+
   /** Ends a takeover. Returns the requests that the venue can no longer consume. */
   List<Awaited> open(long timeNs) {
-    List<Awaited> dead =
-        cut == NONE
-            ? List.of()
-            : List.copyOf(unanswered.tailMap(Math.max(cut, consumedBelow)).values());
+    List<Awaited> dead = List.copyOf(unanswered.tailMap(firstUnconsumed()).values());
     consumedBelow = filledTo + 1;
     hole = NONE;
     cut = NONE;
@@ -425,8 +455,8 @@ public final class Login {
     effects.onAlarm("the login " + name() + " has stopped, and needs an operator: " + problem);
   }
 
-  /** Returns a refusal, or empty. */
-  String restart(long newOutgoing, long newIncoming, long timeNs) {
+  /** Returns why it cannot {@link #restart}, or empty. */
+  String restartRefusal(long newOutgoing, long newIncoming) {
     if (newOutgoing < 0 || newIncoming < 0) {
       return "a sequence number is at least 1";
     } else if (newOutgoing > 0 && !unanswered.isEmpty()) {
@@ -435,7 +465,12 @@ public final class Login {
           + " unanswered requests of "
           + name()
           + "; settle them first";
-    } else if (newOutgoing > 0) {
+    }
+    return "";
+  }
+
+  void restart(long newOutgoing, long newIncoming, long timeNs) {
+    if (newOutgoing > 0) {
       countFrom(newOutgoing, nextIncoming);
       numberedNs = timeNs;
       unused = false;
@@ -443,7 +478,6 @@ public final class Login {
     restartedNs = timeNs;
     nextIncoming = newIncoming > 0 ? newIncoming : nextIncoming;
     disconnect("an operator restarted it");
-    return "";
   }
 
   private void countFrom(long outgoing, long incoming) {

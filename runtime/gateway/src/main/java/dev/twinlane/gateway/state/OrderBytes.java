@@ -13,7 +13,7 @@ public final class OrderBytes {
     return bytes;
   }
 
-  static Order read(byte[] bytes) {
+  public static Order read(byte[] bytes) {
     Order order = new Order();
     order.read(new UnsafeBuffer(bytes), 0);
     return order;

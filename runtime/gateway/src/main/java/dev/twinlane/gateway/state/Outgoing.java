@@ -4,8 +4,8 @@ import dev.twinlane.wire.Order;
 import java.util.List;
 
 /**
- * A message that has its number. It is written under no other, and only on the connection that it
- * is for.
+ * A message that has its number. It is written only on the connection that it is for, and its
+ * number moves only for an {@linkplain EarlyWrites early write} before it.
  */
 public sealed interface Outgoing {
   long number();
@@ -40,6 +40,9 @@ public sealed interface Outgoing {
    * end}.
    */
   record Resend(long number, long end, List<Long> requests) implements Outgoing {}
+
+  /** Is no message: the holder is to {@linkplain Input.Mark mark} that it has seen a position. */
+  record RollCall(long number) implements Outgoing {}
 
   /** See {@link Word}. */
   record Said(long number, Word word, String argument) implements Outgoing {}

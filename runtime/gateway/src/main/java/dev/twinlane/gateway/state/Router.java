@@ -1,6 +1,7 @@
 package dev.twinlane.gateway.state;
 
 import dev.twinlane.api.Reason;
+import dev.twinlane.io.Site;
 import dev.twinlane.wire.CancelScope;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +38,8 @@ final class Router {
   private long ownCancels;
   private long turns;
 
+  record Objection(Reason reason, String words) {}
+
   Router(GatewayState state, Book book, long ownCancels, Effects effects) {
     this.state = state;
     this.book = book;
@@ -52,7 +56,7 @@ final class Router {
     return ownCancels;
   }
 
-  void fence(Input.Fence fence) {
+  void fence(Site site, Input.Fence fence) {
     Account account = book.account(fence.strategy());
     if (fence.epoch() > account.epoch) {
       if (account.series != fence.series()) {
@@ -63,8 +67,12 @@ final class Router {
       account.name = fence.name();
       account.profiles = fence.profiles();
       account.epoch = fence.epoch();
+      account.site = site;
       account.right = Account.Right.FENCING;
       account.clearQueues();
+      account.heritage.onFence(account, state.position(), state.timeNs());
+      state.earlyWrites().callRoll(account);
+      state.counts().bookParked(account);
       advance(account);
     }
   }
@@ -89,6 +97,7 @@ final class Router {
    */
   void halt(Input.Halt halt) {
     Account account = book.account(halt.strategy());
+    account.heritage.onCancel(halt.cancels());
     if (account.hasQueued() && halt.cancels() != CancelScope.QUOTES) {
       revoke(account);
     }
@@ -179,7 +188,11 @@ final class Router {
     account.tracks.forEach(this::rest);
     // While no login is open the intents are best left with the emitter. At night it has none.
     boolean idle = !state.feed().isOpen() && !account.gaveBack;
-    if (account.right == Account.Right.FENCING && (idle || state.takesOrders())) {
+    if (account.right == Account.Right.FENCING
+        && (idle || state.takesOrders())
+        && !state.earlyWrites().holds(account)
+        && !state.counts().holds(account)) {
+      state.counts().onTrading(account);
       effects.onAnswer(account.beginTrading());
       Order named = new Order();
       named.strategy = account.strategy;
@@ -212,17 +225,12 @@ final class Router {
     // Some venues refuse a change to an order that is pending, so it waits while it can afford to.
     if (order != null && chained && !(track.queue.isPressed(state.timeNs()) && order.mayChain())) {
       return false;
-    } else if (bygone || (intent.kind == Order.Kind.NEW) != (order == null)) {
-      String reason =
-          bygone ? "the gateway found its day over" : "the gateway knows no such resting order";
-      return refuse(track, Reason.NONE, reason);
-    } else if (track.venue >= state.venues().size()) {
-      return refuse(track, Reason.NONE, "the gateway has no venue for its symbol");
-    } else if (!account.hasProfile(track.venue, intent.profile)) {
-      String words = "the venue's settings give " + account.name + " no profile " + intent.profile;
-      return refuse(track, Reason.NONE, words);
-    } else if (intent.auction == Order.Auction.CLOSE && !state.feed().isOpen()) {
-      return refuse(track, Reason.AUCTION_OVER, "the market has closed");
+    }
+    Objection objection = objection(track, intent, order);
+    if (objection != null) {
+      return track.refusals.add(
+          new Track.Refusal(
+              head.id(), head.intent(), account.epoch, objection.reason, objection.words));
     }
     Login login = loginFor(track, intent, order);
     if (login == null) {
@@ -233,11 +241,7 @@ final class Router {
     }
 
     String id = account.clientOrderId(intent);
-    if (order == null) {
-      order = new LiveOrder(intent, id, account.name, login);
-      order.doomed = !state.feed().isOpen();
-      book.add(order);
-    }
+    order = order == null ? open(intent, id, login) : order;
     // This cancel fails if the request before it does, and the order must end all the same.
     order.doomed |= chained && intent.kind == Order.Kind.CANCEL;
     send(order, id, intent, head.intent(), account.epoch);
@@ -245,32 +249,82 @@ final class Router {
     return true;
   }
 
+  /** Returns why the gateway itself rejects an intent, if it does. It changes nothing. */
+  @Nullable Objection objection(Track track, Order intent, @Nullable LiveOrder order) {
+    Account account = track.account;
+    if (intent.causeTimeNs < state.feed().dayEndedNs()) {
+      return new Objection(Reason.NONE, "the gateway found its day over");
+    } else if ((intent.kind == Order.Kind.NEW) != (order == null)) {
+      return new Objection(Reason.NONE, "the gateway knows no such resting order");
+    } else if (track.venue >= state.venues().size()) {
+      return new Objection(Reason.NONE, "the gateway has no venue for its symbol");
+    } else if (!account.hasProfile(track.venue, intent.profile)) {
+      String words = "the venue's settings give " + account.name + " no profile " + intent.profile;
+      return new Objection(Reason.NONE, words);
+    } else if (intent.auction == Order.Auction.CLOSE && !state.feed().isOpen()) {
+      return new Objection(Reason.AUCTION_OVER, "the market has closed");
+    }
+    return null;
+  }
+
+  private LiveOrder open(Order intent, String id, Login login) {
+    LiveOrder order = new LiveOrder(intent, id, book.account(intent.strategy).name, login);
+    order.doomed = !state.feed().isOpen();
+    book.add(order);
+    return order;
+  }
+
+  /** Books a request that is written already, whatever has become of its order since. */
+  LiveOrder addWritten(Login login, LiveOrder.Request request) {
+    Order intent = OrderBytes.read(request.intent());
+    LiveOrder order =
+        intent.kind == Order.Kind.NEW
+            ? open(intent, request.id(), login)
+            : book.reviveRoot(intent, login);
+    book.awaitFirst(order, request);
+    book.trackOf(order).turn = ++turns;
+    return order;
+  }
+
   /** Returns the login that could take an intent now, if any. It changes nothing. */
-  private @Nullable Login loginFor(Track track, Order intent, @Nullable LiveOrder order) {
+  @Nullable Login loginFor(Track track, Order intent, @Nullable LiveOrder order) {
     boolean bound = !track.unanswered.isEmpty();
     boolean urgent = track.queue.isUrgent();
     Login login =
         order != null
             ? order.login
-            : bound ? track.login : state.loginForNewOrders(track.venue, urgent);
+            : bound ? track.login : state.loginForNewOrders(track.venue, preference(track), urgent);
     // Two logins share no order of arrival.
     if (login == null || !login.holding().isOpen() || (bound && login != track.login)) {
       return null;
     }
     boolean heard = intent.kind == Order.Kind.CANCEL || !login.isSilent(state.timeNs());
-    return heard && login.throttle.hasRoom(urgent) ? login : null;
+    boolean blocked = bound && state.counts().blocks(track);
+    return heard && !blocked && login.throttle.hasRoom(urgent) ? login : null;
+  }
+
+  /**
+   * A login at the emitter's site can write early. But each change of login costs a round trip, so
+   * a strategy stays where its orders rest, unless that holder has missed its pulses.
+   */
+  private Predicate<Login> preference(Track track) {
+    if (track.liveOrders > 0) {
+      Login last =
+          track.account.orders.descendingMap().values().stream()
+              .map(order -> order.login)
+              .filter(login -> login.venue() == track.venue)
+              .findFirst()
+              .orElse(null);
+      if (last != null && last.licence != null && !last.licence.hasLapsed(state.timeNs())) {
+        return login -> login == last;
+      }
+    }
+    return login -> login.holding().isAt(track.account.site);
   }
 
   private void onLate(Account account, long id) {
     effects.onAnswer(new VenueMessage.TooLate(account.strategy, account.epoch, id));
     account.dropLaterLegs(id);
-  }
-
-  /** Rejects the head of a queue, and returns true. */
-  private static boolean refuse(Track track, Reason reason, String words) {
-    IntentQueue.Queued head = track.queue.first();
-    return track.refusals.add(
-        new Track.Refusal(head.id(), head.intent(), track.account.epoch, reason, words));
   }
 
   /** A refusal counts as taken. An earlier request that then died would be sent behind it. */
@@ -327,17 +381,13 @@ final class Router {
   }
 
   private void send(LiveOrder order, String id, Order intent, byte[] bytes, long epoch) {
-    long total =
-        order.filledQuantity
-            + (intent.kind == Order.Kind.CANCEL ? order.leavesQuantity : intent.quantity);
-    long number =
-        order.login.send(next -> new Outgoing.Request(next, id, order.subject(), intent, total));
+    long number = order.login.send(next -> order.request(next, id, intent));
     order.login.onAsked(state.timeNs());
     book.await(order, new LiveOrder.Request(number, id, bytes, epoch, state.timeNs()));
   }
 
   /** An epoch that awaits {@code FENCED} has sent nothing, and will find all in its outbox. */
-  private void revoke(Account account) {
+  void revoke(Account account) {
     if (account.right == Account.Right.TRADING) {
       account.right = Account.Right.REVOKED;
       account.gaveBack = true;

@@ -47,7 +47,12 @@ final class Throttle {
   }
 
   boolean hasRoom(boolean urgent) {
-    return !pausing && (rate == 0 || count < (urgent ? rate : rate - rate / RESERVE));
+    return hasRoomBehind(urgent ? -rate / RESERVE : 0);
+  }
+
+  /** Returns whether an ordinary message has room behind some that are not counted yet. */
+  boolean hasRoomBehind(int uncounted) {
+    return !pausing && (rate == 0 || count + uncounted < rate - rate / RESERVE);
   }
 
   void onSent() {

@@ -21,6 +21,9 @@ final class Track {
 
   @Nullable Login login;
 
+  /** How many of its orders are not finished. */
+  int liveOrders;
+
   /** The highest ID that has an outcome. */
   long answeredId = -1;
 

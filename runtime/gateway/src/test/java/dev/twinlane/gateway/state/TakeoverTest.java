@@ -183,7 +183,7 @@ class TakeoverTest implements Effects {
   void reportsAreNotCompleteBeyondAnUnansweredRequestWhateverElseTheVenueSends() {
     state.moveTo(1, 1000);
     submit(1, 1);
-    apply(new Input.Received(A, 1, 2, 9000, Optional.empty()), new Input.Pulse(0));
+    apply(new Input.Received(A, 1, 2, 9000, Optional.empty()), new Input.Pulse(0, 0));
     assertThat(state.reports().completeUpToNs()).isEqualTo(1000);
   }
 
@@ -225,7 +225,7 @@ class TakeoverTest implements Effects {
     reconnect();
     submit(1, 1);
     state.moveTo(1, 1_000_000_001);
-    apply(new Input.Pulse(0));
+    apply(new Input.Pulse(0, 0));
     assertThat(answers).containsExactly(new VenueMessage.Revoked(0, 1));
     fence(2);
     assertThat(reports()).as("while no login is open").hasSize(1);
@@ -238,7 +238,7 @@ class TakeoverTest implements Effects {
     }
     submit(ReportStream.MOST_KEPT, 1);
     assertThat(unanswered()).isZero();
-    apply(new Input.Pulse(10));
+    apply(new Input.Pulse(10, 0));
     assertThat(unanswered()).isEqualTo(1);
     assertThat(state.reports().firstKept()).isEqualTo(10);
   }

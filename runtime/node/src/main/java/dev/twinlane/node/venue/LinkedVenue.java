@@ -1,5 +1,6 @@
 package dev.twinlane.node.venue;
 
+import dev.twinlane.gateway.state.OrderBytes;
 import dev.twinlane.io.About;
 import dev.twinlane.io.Dialer;
 import dev.twinlane.io.Environment;
@@ -8,6 +9,7 @@ import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Milestone;
 import dev.twinlane.wire.CancelScope;
+import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Submission;
@@ -75,6 +77,11 @@ public final class LinkedVenue implements Venue, LinkHandler {
   @Override
   public boolean isGateway() {
     return toGateway;
+  }
+
+  @Override
+  public void declare(long epoch, Order intent) {
+    VenueMessage.CODEC.send(dialer.link(), new VenueMessage.Declare(epoch, OrderBytes.of(intent)));
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.twinlane.node.venue;
 
 import dev.twinlane.io.Agent;
 import dev.twinlane.wire.CancelScope;
+import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Submission;
 import dev.twinlane.wire.VenueMessage;
 import java.util.function.Consumer;
@@ -35,6 +36,9 @@ public interface Venue extends Agent {
   default boolean isGateway() {
     return false;
   }
+
+  /** See {@link VenueMessage.Declare}. */
+  default void declare(long epoch, Order intent) {}
 
   /** Names who hears the direct answers to fences and to late orders. */
   void onAnswer(Consumer<VenueMessage.Answer> listener);

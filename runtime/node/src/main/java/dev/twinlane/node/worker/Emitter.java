@@ -135,6 +135,7 @@ final class Emitter {
         return false;
       }
       fenceSent = true;
+      declareOutbox();
       means.venue.fence(
           replica.strategy(), epoch, replica.deployment().series(), replica.deployment().name());
     }
@@ -163,6 +164,12 @@ final class Emitter {
       lastFirstId = order.linked ? lastFirstId : order.id;
     }
     return true;
+  }
+
+  private void declareOutbox() {
+    for (long id = 0; means.venue.isGateway() && replica.outbox().next(id, leg); id = leg.id) {
+      means.venue.declare(epoch, leg);
+    }
   }
 
   /**

@@ -1,0 +1,133 @@
+package dev.twinlane.gateway.state;
+
+import dev.twinlane.io.Site;
+import dev.twinlane.wire.Order;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets a holder write its own site's intents at once, and log them afterwards. The lanes' logs
+ * already have them, so all that a lost holder takes with it is which of them it wrote. {@link
+ * Counts} finds that.
+ */
+public final class EarlyWrites {
+  /** The most that one connection has written and the log lacks. */
+  public static final int MOST_UNLOGGED = 256;
+
+  private final GatewayState state;
+  private final Book book;
+  private final Router router;
+  private final Effects effects;
+
+  /** A request that lacks only its number, and the connection that may write it now. */
+  public record Plan(long connection, int venue, Outgoing.Request request) {}
+
+  EarlyWrites(GatewayState state, Book book, Router router, Effects effects) {
+    this.state = state;
+    this.book = book;
+    this.router = router;
+    this.effects = effects;
+  }
+
+  /**
+   * Returns how a site may write an intent, or null if the log must decide. It changes nothing.
+   *
+   * @param unlogged how many early writes of the site are on their way to the log
+   */
+  public @Nullable Plan plan(Site site, long epoch, Order intent, int unlogged) {
+    Account account = book.knownAccount(intent.strategy);
+    if (account == null
+        || account.epoch != epoch
+        || account.right != Account.Right.TRADING
+        || account.site != site
+        || account.hasQueued()) {
+      return null;
+    }
+    Track track = account.peekTrackOf(intent);
+    LiveOrder order = account.orders.get(intent.rootId);
+    if (intent.id <= track.seenId
+        || (order != null && !order.requests.isEmpty())
+        || router.objection(track, intent, order) != null) {
+      return null;
+    }
+    Login login = router.loginFor(track, intent, order);
+    if (login == null
+        || login.licence == null
+        || login.licence.site() != site
+        || intent.causeTimeNs > login.licence.ceilingNs()
+        || !login.throttle.hasRoomBehind(unlogged)) {
+      return null;
+    }
+    String id = account.clientOrderId(intent);
+    LiveOrder subject = order == null ? new LiveOrder(intent, id, account.name, login) : order;
+    return new Plan(login.licence.connection(), track.venue, subject.request(0, id, intent));
+  }
+
+  /** Takes what concerns a licence, which outlasts a connection that the log has ended. */
+  void apply(Site site, Login login, Input.OnConnection news) {
+    Licence licence = login.licence;
+    if (licence == null
+        && news instanceof Input.Mark
+        && login.holding().isOpen()
+        && login.holding().connection() == news.connection()) {
+      // The holder writes early only once it has applied this entry, and so all fences before it.
+      licence = new Licence(news.connection(), site, 0, state.position(), 0);
+    }
+    if (licence == null || licence.connection() != news.connection()) {
+      return;
+    } else if (news instanceof Input.Mark mark) {
+      login.licence = licence.movedTo(mark.number(), mark.position());
+      if (mark.position() > 0) {
+        router.advanceAll();
+      }
+    } else if (news instanceof Input.Wrote wrote) {
+      login.licence = licence.movedTo(wrote.number() + 1, 0);
+      book(login, wrote);
+    } else if (news instanceof Input.Disconnect) {
+      login.licence = null;
+    }
+  }
+
+  void raiseCeiling(Site site, long timeNs) {
+    for (Login login : state.logins()) {
+      if (login.licence != null && login.licence.site() == site) {
+        login.licence = login.licence.raisedTo(timeNs);
+      }
+    }
+  }
+
+  private void book(Login login, Input.Wrote wrote) {
+    login.insert(wrote.number());
+    login.onAsked(state.timeNs());
+    router.addWritten(
+        login,
+        new LiveOrder.Request(
+            wrote.number(), wrote.id(), wrote.order(), wrote.epoch(), state.timeNs()));
+    Order intent = OrderBytes.read(wrote.order());
+    book.account(intent.strategy).onWrittenEarly(intent);
+  }
+
+  /** Asks each holder that may still be writing for a fenced account to say that it has stopped. */
+  void callRoll(Account account) {
+    for (Login login : state.logins()) {
+      if (login.licence != null
+          && !account.heritage.doubtful.isEmpty()
+          && account.heritage.tradedAt(login.licence.site())) {
+        effects.onNumbered(login.licence.connection(), new Outgoing.RollCall(state.position()));
+      }
+    }
+  }
+
+  /** Returns whether an account's {@code FENCED} must wait. */
+  boolean holds(Account account) {
+    return state.logins().stream()
+        .anyMatch(login -> login.licence != null && mayWriteFor(account, login.licence));
+  }
+
+  private static boolean mayWriteFor(Account account, Licence licence) {
+    Heritage heritage = account.heritage;
+    return heritage.tradedAt(licence.site())
+        && heritage.reign.endPosition() > licence.seenPosition()
+        && heritage.doubtful.values().stream()
+            .anyMatch(intent -> OrderBytes.read(intent).causeTimeNs <= licence.ceilingNs());
+  }
+}
