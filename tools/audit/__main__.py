@@ -40,7 +40,7 @@ SHORT_LEAST = {
     "intents with a healthy way": 20_000, "takeovers": 50, "whole listings amid faults": 100,
     "listings that admitted a gap": 20, "commands confirmed": 10, "changes logged": 3, "halts": 2,
     "takeovers of the login": 1, "signals confirmed": 2_000, "tallies of signals": 500,
-    "tallies of known ticks": 500, "runs with an ITCH feed": 1,
+    "tallies of known ticks": 500, "runs with an ITCH feed": 1, "orders by hand": 10,
 }  # fmt: skip
 QUICK_LEAST = {
     "commands confirmed": 60, "changes logged": 20, "halts": 8,

@@ -164,7 +164,7 @@ def statuses_are_true(record: Record) -> Iterator[str]:
         if row["event"] == "fence":
             fences[row["strategy"]].append((time, int(row["epoch"])))
         elif row["kind"] == "new" and time < seconds(row["cause_time_ns"]) + BEAT_S:
-            fresh[row["strategy"]].append(time)
+            fresh[row["strategy"]] += [time] * (row["cause"] != "manual")
     for name, time, epoch in _grants(record) if record.fix else ():
         fences[name].append((time, epoch))
     cancelled = Counter(i["strategy"] for i in record.intents if i["outcome"] == "cancelled-unsent")
@@ -233,7 +233,8 @@ def _restrained(record: Record, name: str, state: str, start: float, end: float)
     if state == "halted":
         given = [(h.start, h.answered) for h in halts.logged_by(record, name, end)]
     else:
-        pauses = (c for c in record.commands if list(c.words[:2]) == ["pause", name])
+        pauses = (c for c in record.commands if c.words[0] in ("pause", "flatten"))
+        pauses = (command for command in pauses if command.words[1] == name)
         given = [(c.start, c.end) for c in pauses if c.code == 0 and state == "paused"]
     return any(asked <= end and start <= answered for asked, answered in given)
 

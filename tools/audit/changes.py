@@ -22,6 +22,7 @@ ACTIONS = {
     "rollback": ("ROLLBACK",),
     "set-positions": ("SET_POSITIONS",),
     "pause": ("PAUSE", "CANCEL_ORDERS"),
+    "flatten": ("PAUSE",),
     "resume": ("RESUME",),
 }
 # As in Probe.java.
@@ -71,7 +72,7 @@ class State:
 
     def asked(self, command: Command) -> State:
         """Returns this state with all that a command asks for."""
-        verb = command.words[0]
+        verb = command.words[0].replace("flatten", "pause")
         if verb in ("pause", "resume"):
             suspect = self.suspect and (verb == "pause" or self.limits.runaway_denials == 1)
             return replace(self, paused=verb == "pause", suspect=suspect)
@@ -188,7 +189,7 @@ def saved(record: Record) -> Iterator[tuple[Row, State]]:
 
 def stopped_means_stopped(record: Record) -> Iterator[str]:
     for intent, state in saved(record):
-        if state.paused or state.retired:
+        if (state.paused and intent["cause"] != "manual") or state.retired:
             yield f"{intent['strategy']} saved {intent['order_id']} while paused or retired"
 
 

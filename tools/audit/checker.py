@@ -6,7 +6,7 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 
 from . import availability, books, changes, days, fates, firm, halts, inputs, limits, logins
-from . import overload, reductions, safety, stream, sweep, timing, trail
+from . import manual, overload, reductions, safety, stream, sweep, timing, trail
 from .faults import SITES
 from .operators import READS
 from .record import Record, seconds
@@ -36,6 +36,8 @@ CHECKS: dict[str, tuple[Callable[[Record], Iterator[str]], ...]] = {
     "signals": (inputs.repeats_get_one_answer, inputs.signals_count_once),
     "skipping": (overload.skippers_hold_the_latest_prices, overload.skippers_hedge_in_time),
     "late quotes": (overload.late_quotes_are_pulled,),
+    "by hand": (manual.orders_count_once,),
+    "flatten": (manual.flat_means_flat, manual.flattening_only_closes),
     "linked": (fates.legs_share_one_fate,),
     "late start": (fates.latecomers_wait_for_an_emitter,),
     "states": (changes.stopped_is_never_shown_trading,),
@@ -139,6 +141,9 @@ def hazards(record: Record) -> dict[str, int]:
         "tallies after lost ticks": sum(tally.band != inputs.TICK_BANDS[0] for tally in known),
         "hedges after skipped ticks": len(list(inputs.tallies(record, overload.BANDS[1:]))),
         "late strategies whose quotes were due": len(list(overload.lapses(record))),
+        "orders by hand": len(manual.intents(record, flattening=False)),
+        "orders that flatten": len(manual.intents(record, flattening=True)),
+        "strategies flattened": sum(c.words[0] == "flatten" and not c.code for c in record.commands),
         "runs with an ITCH feed": int(record.itch),
         "rogues' orders": sum(i["strategy"].startswith(limits.ROGUE) for i in tested),
         "runaways reset": sum(s.startswith(limits.ROGUE) and p != "100" for s, p in latches),

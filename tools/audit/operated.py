@@ -50,7 +50,8 @@ def operated(seed: int, cluster: Table, peak_ticks_per_second: int) -> Scenario:
     scenario = with_probes(
         under_load(name, seed, duration, WORKERS, faults, settings, peak_ticks_per_second, days)
     )
-    return replace(scenario, shifts=draw_shifts(rng, scenario, logs))
+    shifts = [*draw_shifts(rng, scenario, logs), _draw_flattening(rng, scenario)]
+    return replace(scenario, shifts=shifts, trades_by_hand=True)
 
 
 def grouped(seed: int, peak_ticks_per_second: int) -> Scenario:
@@ -72,7 +73,7 @@ def grouped(seed: int, peak_ticks_per_second: int) -> Scenario:
         risk.append(Step(at + 2, ("restrict", firm.POSITION_GROUP, "S1", *undo)))
         member = f"{firm.GLUTTON}-{rng.randrange(GLUTTONS)}"
         others.append(Step(at + rng.random(), ("move", member, str(rng.randint(1, WORKERS)))))
-    return replace(scenario, shifts=[risk, others])
+    return replace(scenario, shifts=[risk, others], trades_by_hand=True)
 
 
 def firm_file() -> str:
@@ -234,6 +235,15 @@ def _draw_steps(
     steps = [Step(at, (verb, *words[verb]))]
     if verb in undoing:
         steps.append(Step(at + rng.uniform(1, 3), undoing[verb]))
+    return steps
+
+
+def _draw_flattening(rng: random.Random, scenario: Scenario) -> list[Step]:
+    """It spares the probes, whose positions may have been set by hand."""
+    steps = []
+    for at in range(2, int(scenario.duration - CALM_END_S), 7):
+        name, aimed = rng.choice(scenario.names()[:-PROBES]), _aim(rng, at, scenario.faults, (0.5, 1))
+        steps += [Step(aimed, ("flatten", name, "--yes")), Step(at + 4, ("resume", name))]
     return steps
 
 

@@ -197,10 +197,10 @@ def _post_halt(
 ) -> tuple[int, str]:
     strategy = "*" if "--all" in words else words[1]
     body = {"strategy": strategy, "cancelOrders": "--cancel-orders" in words, "reason": author}
-    return post(cluster, words[-1], "halt", body, credentials, PATIENCE_S)
+    return call(cluster, words[-1], "halt", body, credentials, PATIENCE_S)
 
 
-def post(
+def call(
     cluster: Path, name: str, route: str, body: object, credentials: str, patience: float
 ) -> tuple[int, str]:
     """Asks one desk, which in a split reaches only its own side. Returns as a command would."""
@@ -209,7 +209,8 @@ def post(
     headers = {"Authorization": f"Basic {basic}", "Content-Type": "application/json"}
     connection = http.client.HTTPConnection(desk["host"], desk["listen"]["port"], patience)
     try:
-        connection.request("POST", f"/api/{route}", json.dumps(body), headers)
+        method, text = ("POST", json.dumps(body)) if body else ("GET", None)
+        connection.request(method, f"/api/{route}", text, headers)
         response = connection.getresponse()
         return {2: 0, 4: 2}.get(response.status // 100, 1), response.read().decode()
     except (OSError, http.client.HTTPException) as error:

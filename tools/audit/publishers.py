@@ -13,7 +13,7 @@ from dataclasses import asdict, dataclass
 from pathlib import Path
 
 from .faults import SITES
-from .operators import await_open, post
+from .operators import await_open, call
 
 SIGNALS = "signals.jsonl"
 SOURCES = 3
@@ -52,7 +52,7 @@ def publish(
         body = {"strategy": strategy, "source": source, "sequence": sequence, "timeoutSeconds": 1}
         body["signals"] = [{"value": value} for value in values]
         start, desk, wait = now(), f"{random.choice(SITES)}.desk", random.choice(PATIENCE_S)
-        code, answer = post(directory, desk, "signal", body, credentials, wait)
+        code, answer = call(directory, desk, "signal", body, credentials, wait)
         first = json.loads(answer)["first"] if code == 0 else 0
         return Attempt(strategy, source, sequence, values, start, now(), code, first, answer)
 

@@ -17,6 +17,7 @@ from .faults import ALLOWANCE_S, Fault, merged
 from .inquiry import FILLS, FINAL, STORY
 from .operators import COMMANDS, EXPORT, OPENED, Command
 from .publishers import SIGNALS, Attempt
+from .trader import TICKETS, Ticket
 from .watcher import ANSWERS, LOOKS, STREAMED, Answer, Look
 
 Row = dict[str, str]
@@ -144,6 +145,7 @@ class Record:
     # A day's ticks, if the audit wrote the market, and whether they came through the feed handlers.
     ticks: list[recording.Tick] = field(default_factory=list)
     itch: bool = False
+    tickets: list[Ticket] = field(default_factory=list)
 
     @cached_property
     def written(self) -> dict[str, list[wire.Write]]:
@@ -277,6 +279,7 @@ def read(directory: Path, grace: float) -> Record:
         [Attempt(**json.loads(line)) for line in _lines(directory / SIGNALS)],
         recording.read(market) if market.exists() else [],
         any(answer.body.get("feeds") for answer in answers),
+        [Ticket(**json.loads(line)) for line in _lines(directory / TICKETS)],
     )
 
 

@@ -16,7 +16,7 @@ from pathlib import Path
 from statistics import median
 
 from .. import shares
-from . import checker, inquiry, operated, operators, publishers, record, recording, watcher
+from . import checker, inquiry, operated, operators, publishers, record, recording, trader, watcher
 from .operators import TWINLANE
 from .scenario import Scenario
 
@@ -99,6 +99,8 @@ def play(scenario: Scenario, out: Path, cluster: Path | None = None) -> dict[str
         if cluster == directory:
             pool.submit(watcher.watch, lab, directory, asks)
             pool.submit(publishers.publish, scenario.probes(), scenario.duration, lab, directory)
+            if scenario.trades_by_hand:
+                pool.submit(trader.trade, scenario.duration, lab, directory)
         try:
             if scenario.shifts:
                 operators.operate(scenario.shifts, scenario.duration, lab, directory, cluster)

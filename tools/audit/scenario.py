@@ -41,6 +41,7 @@ class Scenario:
     # What its lab is given, where several share a machine.
     cores: int = 8
     recording: Recording | None = None
+    trades_by_hand: bool = False
 
     def names(self) -> list[str]:
         labels = (g.get("kind") or g["class"] for g in self.strategies for _ in range(g["count"]))
