@@ -41,7 +41,7 @@ final class HostJobPool implements JobPool {
   @Override
   public void submit(Job job, Priority priority) {
     add(submitted.get(priority.ordinal()), job);
-    threads.get(priority.ordinal()).wakeOne();
+    threads.get(priority.ordinal()).wakeOne(priority);
   }
 
   @Override
@@ -60,7 +60,7 @@ final class HostJobPool implements JobPool {
 
   @Override
   public void recruit(Priority priority) {
-    threads.get(priority.ordinal()).wakeOne();
+    threads.get(priority.ordinal()).wakeOne(priority);
   }
 
   @Override
@@ -92,14 +92,14 @@ final class HostJobPool implements JobPool {
   }
 
   /** Runs one job of some priority, and returns whether there was one. For the pool's threads. */
-  boolean runOne(int priority) {
-    Job job = submitted.get(priority).poll();
-    job = job != null ? job : offered.get(priority).poll();
+  boolean runOne(Priority priority) {
+    Job job = submitted.get(priority.ordinal()).poll();
+    job = job != null ? job : offered.get(priority.ordinal()).poll();
     if (job == null) {
       return false;
     }
-    if (offered.get(priority).size() >= OFFERS_WORTH_A_THREAD) {
-      threads.get(priority).wakeOne();
+    if (offered.get(priority.ordinal()).size() >= OFFERS_WORTH_A_THREAD) {
+      threads.get(priority.ordinal()).wakeOne(priority);
     }
     try {
       job.run();

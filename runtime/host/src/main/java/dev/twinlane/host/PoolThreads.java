@@ -20,6 +20,9 @@ final class PoolThreads {
 
   private final Priority[] priorities;
 
+  /** Who is woken for a job that both may take, if all of these are busy. */
+  private @Nullable PoolThreads helpers;
+
   private final Thread[] threads;
 
   /** A bit for each thread that sleeps, or is about to. Whoever clears it unparks the thread. */
@@ -48,7 +51,8 @@ final class PoolThreads {
       // first race, in the first burst, would discard the compiled code of all that polls them.
       BusySpinIdleStrategy.INSTANCE.idle();
       // The agents compute too, so the threads that would not give way leave one core to them.
-      PoolThreads urgent = new PoolThreads("pool", OwnCores.shared() - 1, () -> {}, Priority.HIGH);
+      PoolThreads urgent =
+          new PoolThreads("pool", OwnCores.shared() - 1, () -> {}, Priority.HIGH, Priority.LOW);
       PoolThreads rest =
           new PoolThreads(
               "low pool",
@@ -57,8 +61,9 @@ final class PoolThreads {
               Priority.NORMAL,
               Priority.LOW,
               Priority.LOWEST);
+      urgent.helpers = rest;
       Stream.of(urgent.threads, rest.threads).flatMap(Stream::of).forEach(Thread::start);
-      ofProcess = List.of(urgent, rest, rest, rest);
+      ofProcess = List.of(urgent, rest, urgent, rest);
     }
     return ofProcess;
   }
@@ -72,12 +77,15 @@ final class PoolThreads {
   }
 
   /** Wakes the lowest thread that sleeps, whose core's cache is the most likely to be of use. */
-  void wakeOne() {
+  void wakeOne(Priority priority) {
     for (long bits = idle.get(); bits != 0; bits = idle.get()) {
       if (idle.compareAndSet(bits, bits & (bits - 1))) {
         LockSupport.unpark(threads[Long.numberOfTrailingZeros(bits)]);
         return;
       }
+    }
+    if (helpers != null && priority == Priority.LOW) {
+      helpers.wakeOne(priority);
     }
   }
 
@@ -91,14 +99,23 @@ final class PoolThreads {
     }
   }
 
-  /** Within a priority, the agents take turns to be asked first. */
   private boolean runOne(int turn) {
-    HostJobPool[] all = agents;
     for (Priority priority : priorities) {
-      for (int i = 0; i < all.length; i++) {
-        if (all[(turn + i) % all.length].runOne(priority.ordinal())) {
-          return true;
-        }
+      // Otherwise these jobs would keep those that go before them off the cores.
+      boolean yields = priority == Priority.LOW && hasJob(priority);
+      if ((yields && runOne(Priority.NORMAL, turn)) || runOne(priority, turn)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Within a priority, the agents take turns to be asked first. */
+  private boolean runOne(Priority priority, int turn) {
+    HostJobPool[] all = agents;
+    for (int i = 0; i < all.length; i++) {
+      if (all[(turn + i) % all.length].runOne(priority)) {
+        return true;
       }
     }
     return false;
@@ -119,11 +136,18 @@ final class PoolThreads {
   }
 
   private boolean hasJob() {
+    for (Priority priority : priorities) {
+      if (hasJob(priority)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean hasJob(Priority priority) {
     for (HostJobPool agent : agents) {
-      for (Priority priority : priorities) {
-        if (agent.hasJob(priority.ordinal())) {
-          return true;
-        }
+      if (agent.hasJob(priority.ordinal())) {
+        return true;
       }
     }
     return false;

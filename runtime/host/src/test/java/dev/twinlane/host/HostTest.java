@@ -60,7 +60,7 @@ class HostTest extends TwoPeers {
       @Override
       public void done() {
         JobPool pool = witness.host.jobPool();
-        JobPool.Priority priority = JobPool.Priority.values()[rounds % 3];
+        JobPool.Priority priority = JobPool.Priority.values()[rounds / 2 % 4];
         if (++rounds == 2000) {
           ended.add(runs + " " + Thread.currentThread().getName());
         } else if (rounds % 2 == 0) {

@@ -12,8 +12,10 @@ public interface JobPool {
 
   /** A free thread takes the oldest job of the first priority that has any. */
   enum Priority {
+    /** Orders wait for it. */
     HIGH,
     NORMAL,
+    /** Orders wait for it, but are late already. */
     LOW,
     LOWEST
   }

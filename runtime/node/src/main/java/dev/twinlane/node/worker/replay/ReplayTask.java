@@ -219,8 +219,13 @@ public final class ReplayTask {
     return (long) (queued() * entryNs);
   }
 
+  /** One that accepts a ration is soon level again, and must get to that ration first. */
+  boolean givesWay() {
+    return (overloaded || yields) && !ticks.acceptsRation();
+  }
+
   Priority priority() {
-    if (!level || ((overloaded || yields) && !ticks.acceptsRation())) {
+    if (!level || givesWay()) {
       return emits ? Priority.LOW : Priority.LOWEST;
     }
     return emits ? Priority.HIGH : Priority.NORMAL;

@@ -2,6 +2,8 @@ package dev.twinlane.node.worker.replay;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -16,11 +18,17 @@ final class StreamGroups {
   private static final int MAIN = 0;
   private static final int JUST_LOADED = 1;
 
+  /** Those that accept a ration are soon level again, so they share no stream with the rest. */
+  private static final int RATIONED = 2;
+
   /**
    * A task holds up the main group if it has this much work queued. A whole budget of cheap entries
    * is less, so a group that is behind as a whole stays together.
    */
   private static final long HEAVY_BACKLOG_NS = 40_000_000;
+
+  /** So do many that have this much between them. */
+  private static final long HEAVY_BACKLOGS_NS = 4 * HEAVY_BACKLOG_NS;
 
   /** The members of other groups are behind anyway, and bear so many times more. */
   private static final int PATIENCE_OF_OTHERS = 10;
@@ -140,32 +148,56 @@ final class StreamGroups {
     if (group.tasks().size() == 1 || group.tasks().stream().noneMatch(ReplayTask::isIdle)) {
       return;
     }
-    List<ReplayTask> heavy =
-        group.tasks().stream()
-            .filter(task -> task.queued() > group.meanQueued())
-            .filter(task -> task.overloaded() || task.predictedNs() > patience * HEAVY_BACKLOG_NS)
-            .toList();
-    StreamGroup target = heavy.isEmpty() ? group : spareGroup();
-    if (!target.equals(group) && (group.equals(main()) || target.tasks().isEmpty())) {
-      group.remove(heavy);
-      target.add(heavy);
-      for (ReplayTask task : heavy) {
-        task.evictedNs = nowNs;
-        replay.environment.note(name(task) + " is behind, and reads the log apart from the others");
-      }
+    List<ReplayTask> longest =
+        group.tasks().stream().filter(task -> task.queued() > group.meanQueued()).toList();
+    boolean isMain = group.equals(main());
+    boolean holdUpBetters =
+        group.tasks().stream().anyMatch(task -> task.isIdle() && !task.givesWay());
+    boolean heavyTogether =
+        isMain && longest.stream().mapToLong(ReplayTask::predictedNs).sum() > HEAVY_BACKLOGS_NS;
+    Map<Boolean, List<ReplayTask>> byAcceptance =
+        longest.stream()
+            .filter(
+                task ->
+                    heavyTogether
+                        || task.overloaded()
+                        || (holdUpBetters && task.givesWay())
+                        || task.predictedNs() > patience * HEAVY_BACKLOG_NS)
+            .collect(Collectors.partitioningBy(task -> isMain && task.ticks().acceptsRation()));
+    byAcceptance.forEach(
+        (accepts, heavy) -> {
+          if (!heavy.isEmpty()) {
+            StreamGroup target = accepts ? group(RATIONED) : spareGroup();
+            if (isMain || target.tasks().isEmpty()) {
+              move(heavy, group, target, nowNs);
+            }
+          }
+        });
+  }
+
+  private void move(List<ReplayTask> heavy, StreamGroup from, StreamGroup to, long nowNs) {
+    from.remove(heavy);
+    to.add(heavy);
+    for (ReplayTask task : heavy) {
+      task.evictedNs = nowNs;
+      replay.environment.note(name(task) + " is behind, and reads the log apart from the others");
     }
   }
 
   private StreamGroup spareGroup() {
-    for (int i = JUST_LOADED + 1; i < groups.size(); i++) {
-      if (groups.get(i).tasks().isEmpty()) {
-        return groups.get(i);
+    for (int i = RATIONED + 1; i < MAX_GROUPS - 1; i++) {
+      if (group(i).tasks().isEmpty()) {
+        return group(i);
       }
     }
-    if (groups.size() < MAX_GROUPS) {
+    return group(MAX_GROUPS - 1);
+  }
+
+  private StreamGroup group(int number) {
+    while (groups.size() <= number) {
       groups.add(new StreamGroup(replay, logEndpoint, windowBytes));
     }
-    return groups.get(groups.size() - 1);
+    return groups.get(number);
   }
 
   private static String name(ReplayTask task) {
