@@ -133,6 +133,19 @@ class SessionTest {
   }
 
   @Test
+  void withNoMarketDataAnEchoAtTheOtherSiteShowsThatAWayIsSlow() {
+    Rig noData = new Rig(1, "A", "B");
+    noData.session("DATA1").refusal = "no data";
+    noData.session("DATA2").refusal = "no data";
+    noData.awaitLogins();
+    noData.command(new GatewayControl.Open(1));
+    noData.grant(0, Site.SOUTH);
+    noData.world.network().delay("south.log", Rig.VENUE, 350 * MS, 0);
+    noData.save(Order.Kind.NEW, "", 100);
+    noData.await(() -> noData.login("A").holder().equals("north"));
+  }
+
+  @Test
   void aSlowWayToTheVenueIsAvoidedAndThenGivenUp() {
     rig.market().answering = true;
     rig.grant(1, Site.NORTH);

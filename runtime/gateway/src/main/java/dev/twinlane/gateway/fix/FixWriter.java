@@ -1,13 +1,15 @@
 package dev.twinlane.gateway.fix;
 
 import java.nio.charset.StandardCharsets;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** The type and the body of one outgoing message. Its connection adds the header and trailer. */
 public final class FixWriter {
   private static final char SEPARATOR = 1;
+  private static final int USUAL_LENGTH = 256;
 
   private final char type;
-  private final StringBuilder fields = new StringBuilder();
+  private final StringBuilder fields = new StringBuilder(USUAL_LENGTH);
 
   public FixWriter(char type) {
     this.type = type;
@@ -55,8 +57,18 @@ public final class FixWriter {
             .add(Tags.BODY_LENGTH, rest.length())
             .fields
             .append(rest);
-    String checksum = Integer.toString(1000 + all.chars().sum() % 256).substring(1);
-    all.append(Tags.CHECK_SUM).append('=').append(checksum).append(SEPARATOR);
-    return all.toString().getBytes(StandardCharsets.ISO_8859_1);
+    int end = all.length();
+    byte[] bytes =
+        all.append(Tags.CHECK_SUM)
+            .append("=000")
+            .append(SEPARATOR)
+            .toString()
+            .getBytes(StandardCharsets.ISO_8859_1);
+    int sum = 0;
+    for (int i = 0; i < end; i++) {
+      sum += bytes[i];
+    }
+    new UnsafeBuffer(bytes).putNaturalPaddedIntAscii(bytes.length - "000|".length(), 3, sum & 0xff);
+    return bytes;
   }
 }

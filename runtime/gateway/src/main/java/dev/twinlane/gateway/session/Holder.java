@@ -135,14 +135,13 @@ public final class Holder {
     return means.schedule().wantsLogin(means.schedule().trades(state.feed()) || login.hasOrders());
   }
 
-  /** The venue serves the other site its data, so the fault is likely on this site's way to it. */
+  /** The venue serves the other site, so the fault is likely on this site's way to it. */
   private void giveWayIfUnheard(Slot slot, Login login, GatewayState state) {
     Holding data = state.feed().holding(means.venue().number());
     if (slot.connection != null
-        && login.holding().isOpen()
-        && (login.isSilent(state.timeNs()) || login.isSlow(state.timeNs()))
-        && data.isOpen()
-        && data.isAt(site.other())) {
+        && login.isUnheard(state.timeNs())
+        && ((data.isOpen() && data.isAt(site.other()))
+            || state.echoesAt(site.other(), login.venue()))) {
       slot.connection.end(Connection.Cause.BROKEN, "the venue does not answer in time");
     }
   }

@@ -385,9 +385,10 @@ public final class GatewayState {
   private void onPulse(Input.Pulse pulse) {
     reports.dropBelow(pulse.reportsLogged());
     long readUpToNs = timeNs;
+    boolean anyUnheard = logins.values().stream().anyMatch(login -> login.isUnheard(timeNs));
     for (Login login : logins.values()) {
       answers.query(login);
-      login.onTime(timeNs);
+      login.onTime(timeNs, anyUnheard);
       readUpToNs = Math.min(readUpToNs, login.readUpToNs());
     }
     reports.onCompleteUpTo(readUpToNs);
@@ -571,6 +572,16 @@ public final class GatewayState {
   private void noteOpen(Holding holding) {
     effects.onNote(
         "the login " + holding.login() + " is open at " + holding.holder().orElseThrow().label());
+  }
+
+  /** Returns whether a venue has just answered a site in good time. */
+  public boolean echoesAt(Site site, int venue) {
+    return loginsAt(venue).stream()
+        .anyMatch(
+            login ->
+                login.holding().isAt(site)
+                    && login.hasJustEchoed(timeNs)
+                    && login.delayNs(timeNs) <= LIVELY_NS);
   }
 
   boolean takesOrders() {

@@ -405,8 +405,17 @@ public final class Login {
   }
 
   /** Returns whether two echoes in a row have been too slow for the usual age limit. */
-  public boolean isSlow(long timeNs) {
+  private boolean isSlow(long timeNs) {
     return Math.min(probe.roundTripNs(), probe.waitedNs(timeNs)) > SLOW_NS;
+  }
+
+  /** Returns whether it is open, and yet of no use. */
+  public boolean isUnheard(long timeNs) {
+    return holding.isOpen() && (isSilent(timeNs) || isSlow(timeNs));
+  }
+
+  boolean hasJustEchoed(long timeNs) {
+    return holding.isOpen() && timeNs - probe.echoedNs() < QUIET_NS;
   }
 
   private void onAnswered() {
@@ -420,15 +429,17 @@ public final class Login {
   /**
    * Only the venue's next message shows that no fill is on its way, so a quiet login with orders
    * asks for one. A login without orders has no reports to wait for. An echo also tells a request
-   * that is slow from a venue that does not hear.
+   * that is slow from a venue that does not hear, and shows whether a login that is unheard would
+   * fare better here.
    */
-  void onTime(long timeNs) {
+  void onTime(long timeNs, boolean anyUnheard) {
     throttle.onTime(timeNs);
     if (liveOrders == 0) {
       onReadUpTo(timeNs);
     }
     boolean doubtful =
-        timeNs - readUpToNs > QUIET_NS
+        anyUnheard
+            || timeNs - readUpToNs > QUIET_NS
             || Math.max(silentNs(timeNs), probe.roundTripNs()) > DOUBT_NS
             || unansweredBefore(timeNs - DOUBT_NS).findAny().isPresent();
     if (holding.isOpen()
