@@ -70,8 +70,8 @@ def move(firm: Firm, to: int = 1) -> None:
     books = firm.books()
     for name, lane in (("s0", to), ("s1", to), ("s2", to), ("s2", 0)):
         firm.run(f"move {name} --lane {lane}", f"{name} is in lane {lane}")
-    if firm.books() != books:
-        raise Failure("the moves have changed the positions")
+    if changed := firm.books() ^ books:
+        raise Failure("the moves have changed the positions:\n" + "\n".join(sorted(changed)[:10]))
     firm.run("show s1", "drill")
     firm.run("lift s1")
     firm.run(f"apply {firm.directory}/fleet.toml --yes", "Nothing")

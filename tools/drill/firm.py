@@ -178,8 +178,8 @@ class Firm(Stage):
             raise Failure(f"{figures}; {json.dumps(late)}")
         return figures
 
-    def books(self) -> list[str]:
-        return sorted(self.run("positions", quiet=True).splitlines())
+    def books(self) -> set[str]:
+        return set(self.run("positions", quiet=True).splitlines())
 
     def export(self, what: str) -> list[dict[str, str]]:
         file = self.directory / "export.csv"
