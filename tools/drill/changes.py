@@ -74,7 +74,7 @@ def move(firm: Firm, to: int = 1) -> None:
         raise Failure("the moves have changed the positions:\n" + "\n".join(sorted(changed)[:10]))
     firm.run("show s1", "drill")
     firm.run("lift s1")
-    firm.run(f"apply {firm.directory}/fleet.toml --yes", "Nothing")
+    firm.run(f"apply {firm.directory}/fleet.toml --yes", "is as the file says")
     firm.run("open-market")
     firm.await_ready()
     firm.step("the next day")

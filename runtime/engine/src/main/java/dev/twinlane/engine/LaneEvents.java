@@ -158,6 +158,8 @@ final class LaneEvents {
       fields.set(Field.SUCCESSOR, left.successor());
     } else if (entry instanceof Entry.LateStart start) {
       runner.waitForPrices(start.pricesByNs());
+// Only one that comes from another lane has prices, and it has missed ticks on the way.
+ledger.noteFeedGap();
     } else if (entry instanceof Entry.Rules rules) {
       rules.requireKnown();
       if (!fields.follows(Rule.FEED_TIME)) {

@@ -137,7 +137,7 @@ public final class Luggage {
       case COST -> positions.cost(symbol);
       case REALIZED -> positions.realized(symbol);
       case DAY_PNL -> positions.dayPnl(symbol, ledger.prices.last(symbol));
-      case LAST_PRICE -> ledger.prices.last(symbol);
+      case LAST_PRICE -> ledger.prices.portableLast(symbol);
       case PRICED_NS -> ledger.prices.pricedNs(symbol);
     };
   }
@@ -174,7 +174,7 @@ public final class Luggage {
               word(saved, place(symbol, Column.COST)),
               word(saved, place(symbol, Column.REALIZED)));
       ledger.positions.takeOver(
-          symbol, books, word(saved, place(symbol, Column.DAY_PNL)), lastPrice);
+          symbol, books, word(saved, place(symbol, Column.DAY_PNL)), Math.abs(lastPrice));
       ledger.prices.takeOver(symbol, lastPrice, word(saved, place(symbol, Column.PRICED_NS)));
     }
     ledger.manual.takeOver(index -> word(saved, MANUAL + index));

@@ -121,11 +121,12 @@ public final class MarketPrices {
     return true;
   }
 
-  /**
-   * Takes a last price that was noted elsewhere. It marks positions, and no order is judged by it.
-   */
+  /** Returns the last price as {@link #takeOver} takes it: negated if it is old. */
+public long portableLast(int symbol) { return rows[symbol * WIDTH + LAST]; }
+
+/** Takes a last price that was noted in another lane. */
   public void takeOver(int symbol, long lastPrice, long pricedNs) {
-    rows[symbol * WIDTH + LAST] = -lastPrice;
+    rows[symbol * WIDTH + LAST] = lastPrice;
     rows[symbol * WIDTH + PRICED_NS] = pricedNs;
     markChanged(symbol);
   }
