@@ -1,5 +1,6 @@
 package dev.twinlane.engine;
 
+import java.util.stream.IntStream;
 import dev.twinlane.api.OrderEvent;
 import dev.twinlane.api.Signal;
 import dev.twinlane.engine.ReplicaFields.Field;
@@ -159,7 +160,7 @@ final class LaneEvents {
     } else if (entry instanceof Entry.LateStart start) {
       runner.waitForPrices(start.pricesByNs());
 // Only one that comes from another lane has prices, and it has missed ticks on the way.
-ledger.noteFeedGap();
+IntStream.range(0, ledger.subscription.symbolCount()).forEach(ledger.prices::noteMissedTicks);
     } else if (entry instanceof Entry.Rules rules) {
       rules.requireKnown();
       if (!fields.follows(Rule.FEED_TIME)) {

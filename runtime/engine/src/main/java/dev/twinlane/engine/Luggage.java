@@ -1,5 +1,6 @@
 package dev.twinlane.engine;
 
+import dev.twinlane.engine.orders.SignalTally;
 import dev.twinlane.api.DataSet;
 import dev.twinlane.engine.ReplicaFields.Field;
 import dev.twinlane.engine.orders.Holding;
@@ -32,12 +33,10 @@ public final class Luggage {
 
   private static final int MARK = 1;
   private static final int RULES = 2;
-  private static final int SIGNALS_HEARD = 3;
-  private static final int SIGNALS_MISSED = 4;
-  private static final int FIRST_FIELD = 5;
-  private static final int TIMERS = FIRST_FIELD + FIELDS.size();
-  private static final long MANUAL = TIMERS + (long) Timers.WORDS;
-  private static final long BOOKS = MANUAL + ManualBooks.PORTABLE_WORDS;
+  private static final int FIRST_FIELD = 3;
+  private static final int SIGNALS = FIRST_FIELD + FIELDS.size();
+  private static final int TIMERS = SIGNALS + SignalTally.PORTABLE_WORDS;
+  private static final long MANUAL = TIMERS + (long) Timers.WORDS; private static final long BOOKS = MANUAL + ManualBooks.PORTABLE_WORDS;
 
   private enum Column {
     HELD,
@@ -114,20 +113,19 @@ public final class Luggage {
     } else if (index >= MANUAL) {
       return ledger.manual.portableWord(index - MANUAL);
     }
-    return index >= TIMERS ? ledger.timers.words().get(index - TIMERS) : head()[(int) index];
+    return index >= TIMERS ? ledger.timers.words().get(index - TIMERS) : head((int) index);
   }
 
-  private long[] head() {
-    long mark = SavedState.markWithSizes(replica.deployment());
-    return LongStream.concat(
-            LongStream.of(
-                FORMAT,
-                mark,
-                ledger.fields.get(Field.RULES),
-                ledger.signals.heard(),
-                ledger.signals.missed()),
-            FIELDS.stream().mapToLong(ledger.fields::get))
-        .toArray();
+  private long head(int index) {
+    if (index >= SIGNALS) {
+      return ledger.signals.portableWord(index - SIGNALS);
+    }
+    return switch (index) {
+      case 0 -> FORMAT;
+      case MARK -> SavedState.markWithSizes(replica.deployment());
+      case RULES -> ledger.fields.get(Field.RULES);
+      default -> ledger.fields.get(FIELDS.get(index - FIRST_FIELD));
+    };
   }
 
   private long book(int symbol, Column column) {
@@ -158,7 +156,7 @@ public final class Luggage {
     }
     // The first rules would count all that it holds by then as its own fills.
     ledger.adopt((int) word(saved, RULES), replica.deployment().carried());
-    ledger.signals.takeOver(word(saved, SIGNALS_HEARD), word(saved, SIGNALS_MISSED));
+    ledger.signals.takeOver(index -> word(saved, SIGNALS + index));
     for (int i = 0; i < FIELDS.size(); i++) {
       ledger.fields.set(FIELDS.get(i), word(saved, FIRST_FIELD + i));
     }

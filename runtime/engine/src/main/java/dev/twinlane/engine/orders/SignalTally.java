@@ -1,5 +1,6 @@
 package dev.twinlane.engine.orders;
 
+import java.util.function.IntToLongFunction;
 import dev.twinlane.engine.Region;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +24,9 @@ public final class SignalTally {
   private static final int RUN_WIDTH = 2;
   public static final long RUN_WORDS = SortedRows.words(RUNS, RUN_WIDTH);
 
-  private final Region counts;
+  public static final int PORTABLE_WORDS = COUNT_WORDS + RUNS * RUN_WIDTH;
+
+private final Region counts;
   private final SortedRows runs;
 
   public SignalTally(Region counts, Region runs) {
@@ -49,12 +52,23 @@ public final class SignalTally {
     runs.set(run, RUN_END, number);
   }
 
-  /** Goes on from another tally's counts. Which signals that one missed is forgotten. */
-  public void takeOver(long heard, long missed) {
-    counts.set(HEARD, heard);
-    counts.set(MISSED, missed);
-    counts.set(LAST_NUMBER, heard + missed);
-    counts.set(FORGOTTEN_THROUGH, missed == 0 ? 0 : heard + missed);
+  /** Returns one of its {@link #PORTABLE_WORDS}: the counts, and then the ends of each run. */
+  public long portableWord(int index) {
+    if (index < COUNT_WORDS) {
+      return counts.get(index);
+    }
+    int run = (index - COUNT_WORDS) / RUN_WIDTH;
+    return run < runs.size() ? runs.get(run, (index - COUNT_WORDS) % RUN_WIDTH) : 0;
+  }
+
+  /** Fills an empty tally from another's {@link #portableWord}s. */
+  public void takeOver(IntToLongFunction words) {
+    for (int i = 0; i < COUNT_WORDS; i++) {
+      counts.set(i, words.applyAsLong(i));
+    }
+    for (int at = COUNT_WORDS; at < PORTABLE_WORDS && words.applyAsLong(at) != 0; at += RUN_WIDTH) {
+      runs.set(runs.append(words.applyAsLong(at)), RUN_END, words.applyAsLong(at + RUN_END));
+    }
   }
 
   public long heard() {

@@ -181,8 +181,7 @@ final class Leadership {
         others.add(entry);
       }
     }
-    if (others.stream().anyMatch(LaneChange.Arrive.class::isInstance)) {
-      sequencer.deploy(deploys, halts.haltOfAll(), others);
+    if (!others.isEmpty() && others.get(0) instanceof LaneChange.Arrive arrive) { sequencer.arrive(entries, arrive.baggage(), halts.haltOfAll());
     } else {
       sequencer.deploy(deploys, halts.haltOfAll());
       others.forEach(sequencer::command);

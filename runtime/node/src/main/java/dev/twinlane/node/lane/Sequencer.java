@@ -1,5 +1,6 @@
 package dev.twinlane.node.lane;
 
+import dev.twinlane.wire.LaneChange;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.node.lane.feed.RecentFeed;
@@ -118,29 +119,45 @@ final class Sequencer {
    * could keep it and lose them.
    */
   void deploy(List<Entry.Deploy> deploys, Optional<Entry.Halt> haltOfAll) {
-    deploy(deploys, haltOfAll, List.of());
-  }
-
-  /** Likewise, with further entries that must share the batch of each. */
-  void deploy(List<Entry.Deploy> deploys, Optional<Entry.Halt> haltOfAll, List<Entry> behind) {
     for (int i = 0; i < deploys.size(); i++) {
-      Deployment deployment = deploys.get(i).deployment();
-      appender.addLeavingOpen(deploys.get(i));
-      deployed = true;
-      inputs.wanted.onLogged(appender.lastPosition(), deployment);
-      if (isOpen()) {
-        appender.addLeavingOpen(
-            new Entry.LateStart(deployment.strategy(), logTimeNs() + WAIT_FOR_PRICES_NS));
-      }
-      binder.behind(deploys.get(i)).ifPresent(appender::addLeavingOpen);
-      behind.forEach(appender::addLeavingOpen);
-      haltOfAll.ifPresent(halt -> appender.addLeavingOpen(halt.repeatedFor(deployment.name())));
-      reduceAll.ifPresent(order -> appender.addLeavingOpen(order.repeatedFor(deployment.name())));
+      addDeployment(deploys.get(i));
+      repeatFor(deploys.get(i).deployment().name(), haltOfAll, reduceAll);
       if (appender.full() || i == deploys.size() - 1) {
         addRulesAndOpen();
       }
     }
     inputs.wanted.publish();
+  }
+
+  /** Likewise for the entries of an arrival from another lane, of which the first deploys it. */
+  void arrive(List<Entry> entries, LaneChange.Baggage baggage, Optional<Entry.Halt> haltOfAll) {
+    Entry.Deploy deploy = (Entry.Deploy) entries.get(0);
+    addDeployment(deploy);
+    entries.stream().skip(1).forEach(appender::addLeavingOpen);
+    boolean lifted = state.halts.all().standsOnlyBy(baggage.haltsLifted());
+    repeatFor(
+        deploy.deployment().name(),
+        haltOfAll.filter(halt -> !lifted || !baggage.haltsLifted().contains(halt.id())),
+        reduceAll.filter(any -> !baggage.reduceAllUndone()));
+    addRulesAndOpen();
+    inputs.wanted.publish();
+  }
+
+  private void addDeployment(Entry.Deploy deploy) {
+    Deployment deployment = deploy.deployment();
+    appender.addLeavingOpen(deploy);
+    deployed = true;
+    inputs.wanted.onLogged(appender.lastPosition(), deployment);
+    if (isOpen()) {
+      appender.addLeavingOpen(
+          new Entry.LateStart(deployment.strategy(), logTimeNs() + WAIT_FOR_PRICES_NS));
+    }
+    binder.behind(deploy).ifPresent(appender::addLeavingOpen);
+  }
+
+  private void repeatFor(String name, Optional<Entry.Halt> halt, Optional<Entry.ReduceOnly> reduce) {
+    halt.ifPresent(order -> appender.addLeavingOpen(order.repeatedFor(name)));
+    reduce.ifPresent(order -> appender.addLeavingOpen(order.repeatedFor(name)));
   }
 
   private void addRulesAndOpen() {
