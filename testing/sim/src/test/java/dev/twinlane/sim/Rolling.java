@@ -25,7 +25,9 @@ final class Rolling {
           Script.SOUTH_WORKER,
           Script.SOUTH_LOG);
 
-  private final Script script;
+  private static final long LONGEST_WAIT_NS = 100 * MILLISECOND_NS;
+
+private final Script script;
   private final Topology topology;
   private final List<Fault> faults = new ArrayList<>();
   private final long startNs;
@@ -58,7 +60,10 @@ final class Rolling {
   void assertUnnoticed() {
     long[] waitsNs = script.stage.checks.orders().waits().between(startNs, script.nowNs());
     assertThat(waitsNs).hasSizeGreaterThan(100);
-    assertThat(Arrays.stream(waitsNs).max().orElseThrow()).isLessThan(100 * MILLISECOND_NS);
+    for (long fromNs = startNs; fromNs < script.nowNs(); fromNs += LONGEST_WAIT_NS) {
+      long[] some = script.stage.checks.orders().waits().between(fromNs, fromNs + LONGEST_WAIT_NS);
+      assertThat(Arrays.stream(some).max().orElse(0)).as("a wait at %.1f s", fromNs / 1e9).isLessThan(LONGEST_WAIT_NS);
+    }
     assertThat(script.stage.checks.orders().waits().cancelled()).isZero();
   }
 
