@@ -1,6 +1,5 @@
 package dev.twinlane.engine;
 
-import java.util.stream.IntStream;
 import dev.twinlane.api.OrderEvent;
 import dev.twinlane.api.Signal;
 import dev.twinlane.engine.ReplicaFields.Field;
@@ -18,6 +17,7 @@ import dev.twinlane.wire.RationEntry;
 import dev.twinlane.wire.ReportsLate;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.SignalEntry;
+import java.util.stream.IntStream;
 
 /**
  * Applies to one replica what is neither a tick nor a report: the clock, the trading day, the
@@ -159,8 +159,8 @@ final class LaneEvents {
       fields.set(Field.SUCCESSOR, left.successor());
     } else if (entry instanceof Entry.LateStart start) {
       runner.waitForPrices(start.pricesByNs());
-// Only one that comes from another lane has prices, and it has missed ticks on the way.
-IntStream.range(0, ledger.subscription.symbolCount()).forEach(ledger.prices::noteMissedTicks);
+      // Only one that comes from another lane has prices, and it has missed ticks on the way.
+      IntStream.range(0, ledger.subscription.symbolCount()).forEach(ledger.prices::noteMissedTicks);
     } else if (entry instanceof Entry.Rules rules) {
       rules.requireKnown();
       if (!fields.follows(Rule.FEED_TIME)) {

@@ -1,16 +1,15 @@
 package dev.twinlane.engine;
 
-import dev.twinlane.engine.orders.SignalTally;
 import dev.twinlane.api.DataSet;
 import dev.twinlane.engine.ReplicaFields.Field;
 import dev.twinlane.engine.orders.Holding;
 import dev.twinlane.engine.orders.ManualBooks;
 import dev.twinlane.engine.orders.Positions;
+import dev.twinlane.engine.orders.SignalTally;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.LongStream;
 
 /**
  * What a frozen replica takes to another lane, where it is its successor's {@link
@@ -36,7 +35,8 @@ public final class Luggage {
   private static final int FIRST_FIELD = 3;
   private static final int SIGNALS = FIRST_FIELD + FIELDS.size();
   private static final int TIMERS = SIGNALS + SignalTally.PORTABLE_WORDS;
-  private static final long MANUAL = TIMERS + (long) Timers.WORDS; private static final long BOOKS = MANUAL + ManualBooks.PORTABLE_WORDS;
+  private static final long MANUAL = TIMERS + (long) Timers.WORDS;
+  private static final long BOOKS = MANUAL + ManualBooks.PORTABLE_WORDS;
 
   private enum Column {
     HELD,

@@ -56,13 +56,15 @@ public sealed interface LaneChange extends Entry {
    *
    * @param formerCode what a rollback returns to
    * @param signals the last batch of each source, the oldest first
- * @param haltsLifted the IDs of the halts of all that stand, but were lifted for this strategy
- * @param reduceAllUndone likewise for reduce-only
- */
+   * @param haltsLifted the IDs of the halts of all that stand, but were lifted for this strategy
+   * @param reduceAllUndone likewise for reduce-only
+   */
   record Baggage(
       List<Entry.Halt> halts,
       boolean paused,
       boolean reduceOnly,
       Optional<Deployment.Code> formerCode,
-      List<SignalEntry.Published> signals, List<Long> haltsLifted, boolean reduceAllUndone) {}
+      List<SignalEntry.Published> signals,
+      List<Long> haltsLifted,
+      boolean reduceAllUndone) {}
 }

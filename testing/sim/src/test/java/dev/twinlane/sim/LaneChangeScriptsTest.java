@@ -122,7 +122,8 @@ class LaneChangeScriptsTest {
     assertThat(arrived.paused() && arrived.reduceOnly()).isTrue();
     assertThat(signal(mover, 1, 4).through()).as("the number of a repeat").isOne();
     moveUntilDone(script, mover, 0, 4);
-    assertThat(replica(script, 4).ledger().signals.hasPassed(1)).isTrue(); var restraints = replica(script, 4).ledger().restraints;
+    assertThat(replica(script, 4).ledger().signals.hasPassed(1)).isTrue();
+    var restraints = replica(script, 4).ledger().restraints;
     assertThat(List.of(restraints.isHalted(), restraints.isReduceOnly(), restraints.awaitsResume()))
         .containsOnly(true);
   }
@@ -135,7 +136,8 @@ class LaneChangeScriptsTest {
     mover.askLane(0, latch, AdminMessage.Latched.class);
     mover.askLane(1, latch, AdminMessage.Latched.class);
     script.command(new Entry.ReduceOnly(Entry.Halt.ALL, true, false, "ann"));
-    script.submit(new Entry.Lift(NAME, script.stage.checks.facts().position(0), "ann"), Operator.Files.NONE);
+    script.submit(
+        new Entry.Lift(NAME, script.stage.checks.facts().position(0), "ann"), Operator.Files.NONE);
     script.submit(new Entry.ReduceOnly(NAME, false, false, "ann"), Operator.Files.NONE);
 
     moveUntilDone(script, mover, 0, 4);

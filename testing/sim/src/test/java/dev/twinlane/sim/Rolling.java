@@ -27,7 +27,7 @@ final class Rolling {
 
   private static final long LONGEST_WAIT_NS = 100 * MILLISECOND_NS;
 
-private final Script script;
+  private final Script script;
   private final Topology topology;
   private final List<Fault> faults = new ArrayList<>();
   private final long startNs;
@@ -62,7 +62,9 @@ private final Script script;
     assertThat(waitsNs).hasSizeGreaterThan(100);
     for (long fromNs = startNs; fromNs < script.nowNs(); fromNs += LONGEST_WAIT_NS) {
       long[] some = script.stage.checks.orders().waits().between(fromNs, fromNs + LONGEST_WAIT_NS);
-      assertThat(Arrays.stream(some).max().orElse(0)).as("a wait at %.1f s", fromNs / 1e9).isLessThan(LONGEST_WAIT_NS);
+      assertThat(Arrays.stream(some).max().orElse(0))
+          .as("a wait at %.1f s", fromNs / 1e9)
+          .isLessThan(LONGEST_WAIT_NS);
     }
     assertThat(script.stage.checks.orders().waits().cancelled()).isZero();
   }

@@ -1,7 +1,5 @@
 package dev.twinlane.admin.fleet;
 
-import java.util.stream.Collectors;
-import java.util.function.Predicate;
 import dev.twinlane.admin.client.Basis;
 import dev.twinlane.admin.client.Operator;
 import dev.twinlane.admin.client.Parallel;
@@ -21,6 +19,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The groups and their members' stakes, as one node of each lane has them. */
@@ -35,10 +35,18 @@ public final class GroupStanding {
     policy = deciding().policy().orElseThrow();
     bindsAll = bindsAll(policy, lanes);
     List<Stake> stakes = lanes.stream().flatMap(lane -> lane.stakes().stream()).toList();
-    // A strategy that has changed lanes has left a stake behind, which counts only if it uses something.
-    Map<String, Integer> numbers = stakes.stream().collect(Collectors.toMap(Stake::name, Stake::strategy, Math::max));
-    Predicate<Stake> counts = stake -> numbers.getOrDefault(stake.name(), 0) == stake.strategy() || stake.usage().used().values().stream().anyMatch(used -> used != 0);
-    books = new Membership(policy).books(stakes.stream().filter(counts).sorted(Comparator.comparing(Stake::name)).toList());
+    // A strategy that has changed lanes has left a stake behind, which counts only if it uses
+    // something.
+    Map<String, Integer> numbers =
+        stakes.stream().collect(Collectors.toMap(Stake::name, Stake::strategy, Math::max));
+    Predicate<Stake> counts =
+        stake ->
+            numbers.getOrDefault(stake.name(), 0) == stake.strategy()
+                || stake.usage().used().values().stream().anyMatch(used -> used != 0);
+    books =
+        new Membership(policy)
+            .books(
+                stakes.stream().filter(counts).sorted(Comparator.comparing(Stake::name)).toList());
   }
 
   /** Asks each lane's leader in a survey, or failing that its other node. */

@@ -122,9 +122,11 @@ public final class MarketPrices {
   }
 
   /** Returns the last price as {@link #takeOver} takes it: negated if it is old. */
-public long portableLast(int symbol) { return rows[symbol * WIDTH + LAST]; }
+  public long portableLast(int symbol) {
+    return rows[symbol * WIDTH + LAST];
+  }
 
-/** Takes a last price that was noted in another lane. */
+  /** Takes a last price that was noted in another lane. */
   public void takeOver(int symbol, long lastPrice, long pricedNs) {
     rows[symbol * WIDTH + LAST] = lastPrice;
     rows[symbol * WIDTH + PRICED_NS] = pricedNs;

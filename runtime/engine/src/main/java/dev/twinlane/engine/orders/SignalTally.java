@@ -1,10 +1,10 @@
 package dev.twinlane.engine.orders;
 
-import java.util.function.IntToLongFunction;
 import dev.twinlane.engine.Region;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntToLongFunction;
 
 /**
  * Which of its signals a strategy has heard. The log cannot know that, since only a replica sees a
@@ -26,7 +26,7 @@ public final class SignalTally {
 
   public static final int PORTABLE_WORDS = COUNT_WORDS + RUNS * RUN_WIDTH;
 
-private final Region counts;
+  private final Region counts;
   private final SortedRows runs;
 
   public SignalTally(Region counts, Region runs) {

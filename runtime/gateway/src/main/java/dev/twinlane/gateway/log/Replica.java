@@ -60,6 +60,10 @@ public final class Replica implements Agent {
   private @Nullable LogReader reader;
   private @Nullable Sequencer sequencer;
   private long term;
+
+  /** Once this position is applied, a new leader takes proposals, so the lost ones go again. */
+  private long leaderWorksAt = Long.MAX_VALUE;
+
   private long polledNs;
   private long joiningLife;
   private long joinAtNs;
@@ -241,7 +245,11 @@ public final class Replica implements Agent {
     if (begins) {
       sequencer = new Sequencer(log, state, settings.segmentBytes());
     }
-    boolean changed = begins || log.term() != term;
+    boolean changed = begins || log.term() != term || state.position() >= leaderWorksAt;
+    if (changed) {
+      // A term is known from its vote, when nobody takes proposals yet. Its first entry is empty.
+      leaderWorksAt = log.term() == term ? Long.MAX_VALUE : log.lastPosition() + 2;
+    }
     term = log.term();
     proposer.repeatAfter(changed ? 0 : settings.failureTimeoutNs() / 2);
   }

@@ -181,7 +181,8 @@ final class Leadership {
         others.add(entry);
       }
     }
-    if (!others.isEmpty() && others.get(0) instanceof LaneChange.Arrive arrive) { sequencer.arrive(entries, arrive.baggage(), halts.haltOfAll());
+    if (!others.isEmpty() && others.get(0) instanceof LaneChange.Arrive arrive) {
+      sequencer.arrive(entries, arrive.baggage(), halts.haltOfAll());
     } else {
       sequencer.deploy(deploys, halts.haltOfAll());
       others.forEach(sequencer::command);

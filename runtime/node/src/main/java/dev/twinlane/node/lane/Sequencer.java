@@ -1,6 +1,5 @@
 package dev.twinlane.node.lane;
 
-import dev.twinlane.wire.LaneChange;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.node.lane.feed.RecentFeed;
@@ -13,6 +12,7 @@ import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.FeedSilence;
 import dev.twinlane.wire.Finalize;
 import dev.twinlane.wire.Input;
+import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.LimitEntry;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Sequences;
@@ -155,7 +155,8 @@ final class Sequencer {
     binder.behind(deploy).ifPresent(appender::addLeavingOpen);
   }
 
-  private void repeatFor(String name, Optional<Entry.Halt> halt, Optional<Entry.ReduceOnly> reduce) {
+  private void repeatFor(
+      String name, Optional<Entry.Halt> halt, Optional<Entry.ReduceOnly> reduce) {
     halt.ifPresent(order -> appender.addLeavingOpen(order.repeatedFor(name)));
     reduce.ifPresent(order -> appender.addLeavingOpen(order.repeatedFor(name)));
   }

@@ -3,6 +3,7 @@ package dev.twinlane.sim.check;
 import dev.twinlane.sim.Events;
 import dev.twinlane.sim.Plan;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Report;
@@ -46,6 +47,13 @@ final class ReductionCheck {
                   reducing
                       .computeIfAbsent(one.strategy(), unused -> new TreeMap<>())
                       .put(position, order.on()));
+    } else if (entry instanceof LaneChange.Arrive arrive) {
+      boolean reduces =
+          at(
+              reducing.getOrDefault(arrive.predecessor(), Collections.emptyNavigableMap()),
+              Long.MAX_VALUE,
+              false);
+      reducing.put(arrive.successor().strategy(), new TreeMap<>(Map.of(0L, reduces)));
     } else if (entry instanceof Entry.Change change && !change.deployment().carried().isEmpty()) {
       adjusted.add(change.deployment().strategy());
     }

@@ -559,7 +559,10 @@ public final class LaneState {
       change(
           number,
           hosted -> {
-            hosted.crossing = Crossing.ARRIVED; if (hosted.hold.standsOnlyBy(arrive.baggage().haltsLifted())) { hosted.hold = HaltState.NONE; }
+            hosted.crossing = Crossing.ARRIVED;
+            if (hosted.hold.standsOnlyBy(arrive.baggage().haltsLifted())) {
+              hosted.hold = HaltState.NONE;
+            }
             hosted.changes =
                 ChangeHistory.none(
                     hosted.deployedAt, arrive.operator(), arrive.baggage().formerCode());
@@ -574,7 +577,12 @@ public final class LaneState {
             hosted.changes.paused(),
             hosted.reduceOnly,
             hosted.changes.formerCode(),
-            signals.latestOf(hosted.strategy(), MOST_SOURCES_CARRIED), halts.all().halt().stream().filter(any -> !hosted.hold.stands()).map(Entry.Halt::id).toList(), reduceAll.isPresent() && !hosted.reduceOnly);
+            signals.latestOf(hosted.strategy(), MOST_SOURCES_CARRIED),
+            halts.all().halt().stream()
+                .filter(any -> !hosted.hold.stands())
+                .map(Entry.Halt::id)
+                .toList(),
+            reduceAll.isPresent() && !hosted.reduceOnly);
     boolean saved =
         Stream.of(SITES).allMatch(site -> site == gone || hosted.held(site).trusted() > 0);
     return new AdminMessage.Passage(
