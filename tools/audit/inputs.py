@@ -118,7 +118,9 @@ def no_tick_is_lost(record: Record) -> Iterator[str]:
     for tally in tallies(record, TICK_BANDS) if record.ticks else ():
         strategy, symbol = tally.intent["strategy"], tally.intent["symbol"]
         said = f"at {tally.time:.3f} s, {strategy}"
-        open_ns = days.open_ns(record, tally.intent)
+        # A gateway opens its day a moment after the lab has opened the venue's.
+        logged_ns = days.open_ns(record, tally.intent)
+        open_ns = 0 if record.fix else logged_ns
         end = counts.get((symbol, int(tally.intent["cause_time_ns"]) - open_ns), 0)
         if (start := end - tally.count) < 0 or tally.digest != digests[symbol].of(start, end):
             yield f"{said} had heard other ticks of {symbol} than the market's"
@@ -131,7 +133,7 @@ def no_tick_is_lost(record: Record) -> Iterator[str]:
             yield from [f"{said} had been told of lost ticks"] * (not may_lose(record, tally))
         elif start != began:
             missed = seconds(open_ns + 1000 * market[symbol][start - 1].time_us)
-            if not _may_begin(record, tally, missed):
+            if missed >= seconds(logged_ns) and not _may_begin(record, tally, missed):
                 yield f"{said} had missed the tick of {symbol} at {missed:.3f} s, untold"
 
 
