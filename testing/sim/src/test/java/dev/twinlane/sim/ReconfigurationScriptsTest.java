@@ -66,7 +66,7 @@ class ReconfigurationScriptsTest {
     long grants = script.count("grant");
     script.runUntil(() -> script.count("grant") > grants);
     // North's last lease began at most a quarter of its length before the cut.
-    assertThat(script.nowNs() - cutNs).isGreaterThan(750_000_000);
+    assertThat(script.nowNs() - cutNs).as("the wait for North's leases").isGreaterThan(750_000_000);
   }
 
   @ParameterizedTest(name = "seed {0}, FIX {1}, faults {2}")
