@@ -1,13 +1,16 @@
 package dev.twinlane.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.twinlane.admin.backup.ClusterCopy;
+import dev.twinlane.admin.client.Operator;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.server.ClusterFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -90,6 +93,15 @@ class PlacementTest {
     cluster.run("move first --lane 2").refused("there is no lane 2");
     cluster.run("close-market").succeeded();
     cluster.run("halt --all --reason earlier").succeeded();
+    try (Operator outdated = new Operator(directory)) {
+      addLane(cluster, toml);
+      assertThatThrownBy(() -> outdated.halt("*", false, "ann", "", Duration.ofSeconds(5)))
+          .hasMessageContaining("has not reached the newest lanes");
+    }
+    moveToTheNewLane(cluster);
+  }
+
+  private static void addLane(LocalCluster cluster, String toml) throws Exception {
     cluster
         .configure(
             toml.replaceAll("(logs|workers) = \\[", "$0\"127.0.0.1\", ")
@@ -105,7 +117,9 @@ class PlacementTest {
     cluster.await(DEPLOY + " --name fourth --home north", "in lane 2");
     assertThat(cluster.run("show fourth").out()).contains("earlier");
     cluster.awaitStatus("4 with a ready standby");
+  }
 
+  private void moveToTheNewLane(LocalCluster cluster) throws Exception {
     String positions = cluster.run("positions first").succeeded();
     cluster.run("move first --lane 2").succeeded();
     cluster.run("move first --lane 2").succeeded();

@@ -98,7 +98,12 @@ final class Halting {
   }
 
   private HaltOutcome outcome() throws IOException {
-    if (liftedBefore()) {
+    boolean mayConcernAnyLane = halt.strategy().equals(Halt.ALL) || unknownForSure();
+    if (mayConcernAnyLane
+        && answers.values().stream().anyMatch(one -> one.lanes() > config.topology().lanes())) {
+      throw new IOException(
+          "the halt has not reached the newest lanes, since " + Survey.LACKS_LANES);
+    } else if (liftedBefore()) {
       throw new BadInputException(
           "NOT HALTED: this halt was given before, with the same key, and has been lifted."
               + " Give it with a new key, or with none");

@@ -22,6 +22,11 @@ record LaneOpening(Operator operator, int lane, Duration timeout) {
     }
     Basis seen = Basis.now(operator);
     StandingOrders model = ordersIn(0);
+    if (model.lanes() <= lane) {
+      // That leader shares out the groups' limits, and would leave this lane's strategies unbound.
+      throw new IOException(
+          "lane " + lane + " can take no strategy until lane 0's log nodes are restarted");
+    }
     List<Entry> commands = model.commands().stream().map(Entry.CODEC::fromBytes).toList();
     operator.command(Map.of(lane, commands), seen, timeout);
     for (Entry.Halt halt : model.halts()) {
@@ -42,7 +47,7 @@ record LaneOpening(Operator operator, int lane, Duration timeout) {
     if (!own.halts().containsAll(model.halts())) {
       return "it lacks a halt that stands in lane 0";
     } else if (own.policy() < model.policy()) {
-      return "it has not heard of the groups; restart lane 0's log nodes with the new cluster.json";
+      return "it has not heard of the groups";
     }
     return own.timeNs() < model.timeNs() ? "it is still reading the day so far" : "";
   }

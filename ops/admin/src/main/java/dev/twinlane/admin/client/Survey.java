@@ -40,6 +40,9 @@ public record Survey(
     Map<String, String> unreachable,
     Map<String, GatewayControl.Status> gateways,
     Map<String, FeedControl.Status> feeds) {
+  public static final String LACKS_LANES =
+      "the cluster has more lanes than this cluster.json; copy the newest here";
+
   private static final long LATE_SECONDS = 2;
 
   /** Makes the survey of a cluster that has no gateway. */

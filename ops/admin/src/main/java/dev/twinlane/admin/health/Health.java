@@ -10,6 +10,7 @@ import dev.twinlane.node.admin.AdminMessage.LaneStatus;
 import dev.twinlane.node.admin.AdminMessage.ReplicaStatus;
 import dev.twinlane.node.admin.AdminMessage.WorkerStatus;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.Topology;
 import java.util.ArrayList;
@@ -119,7 +120,11 @@ public record Health(
     Set<String> handedOver = new TreeSet<>();
     Set<Integer> retired = new TreeSet<>();
     StrategyDiagnosis diagnosis = new StrategyDiagnosis(topology, survey);
-    boolean allLanesKnown = true;
+    boolean allLanesKnown =
+        topology.lanes() == OrderIds.MAX_LANES || survey.atWitness(topology.lanes()).isEmpty();
+    if (!allLanesKnown) {
+      waiting.add(Survey.LACKS_LANES);
+    }
     for (int lane = 0; lane < topology.lanes(); lane++) {
       LaneStatus view = survey.lane(lane).orElse(null);
       if (view == null) {

@@ -242,10 +242,21 @@ public sealed interface AdminMessage {
    * @param leads whether it leads its lane, and so knows every strategy and every lifting
    * @param cancelAsked whether it has asked the exchange to cancel resting orders
    * @param problem why the halt holds in memory only, or empty
+   * @param lanes how many lanes the cluster has by a log node's files, or 0
    */
   @Tag(35)
-  record Latched(HaltStage stage, boolean known, boolean leads, boolean cancelAsked, String problem)
-      implements AdminMessage {}
+  record Latched(
+      HaltStage stage, boolean known, boolean leads, boolean cancelAsked, String problem, int lanes)
+      implements AdminMessage {
+    public Latched(
+        HaltStage stage, boolean known, boolean leads, boolean cancelAsked, String problem) {
+      this(stage, known, leads, cancelAsked, problem, 0);
+    }
+
+    public Latched withLanes(int count) {
+      return new Latched(stage, known, leads, cancelAsked, problem, count);
+    }
+  }
 
   /** Asks a log node when the strategies that a halt would name were {@link Freed}. */
   @Tag(75)
@@ -581,6 +592,7 @@ public sealed interface AdminMessage {
   /**
    * What a strategy would come under if it were deployed in a lane now.
    *
+   * @param lanes how many lanes the cluster has by the node's files
    * @param used whether the lane has ever had a strategy
    * @param timeNs log time
    * @param policy the number of the groups' policy
@@ -588,7 +600,12 @@ public sealed interface AdminMessage {
    */
   @Tag(98)
   record StandingOrders(
-      boolean used, long timeNs, long policy, List<Entry.Halt> halts, List<byte[]> commands)
+      int lanes,
+      boolean used,
+      long timeNs,
+      long policy,
+      List<Entry.Halt> halts,
+      List<byte[]> commands)
       implements AdminMessage {}
 
   /** Asks a leader to log signals. */

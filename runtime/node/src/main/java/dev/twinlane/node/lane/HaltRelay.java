@@ -68,7 +68,7 @@ final class HaltRelay implements LinkHandler {
     this.proposer = proposer;
   }
 
-  void onRequest(AdminMessage.Latch request, boolean leads, Consumer<AdminMessage> answer) {
+  void onRequest(AdminMessage.Latch request, boolean leads, Consumer<Latched> answer) {
     Halt halt = request.halt();
     PendingHalts.check(halt);
     boolean known = halt.strategy().equals(Halt.ALL) || named(halt).findAny().isPresent();

@@ -297,7 +297,7 @@ public final class LogLane implements Agent {
     } else if (request instanceof AdminMessage.GetPassage get) {
       AdminMessage.CODEC.send(link, passage(get.strategy()));
     } else if (request instanceof AdminMessage.GetStandingOrders) {
-      AdminMessage.CODEC.send(link, state.standingOrders());
+      AdminMessage.CODEC.send(link, state.standingOrders(topology.lanes()));
     } else if (request instanceof AdminMessage.GetVersion) {
       AdminMessage.CODEC.send(link, new AdminMessage.Version(state.versionToLead()));
     } else if (request instanceof AdminMessage.GetSignals) {
@@ -312,7 +312,10 @@ public final class LogLane implements Agent {
           new AdminMessage.Claims(
               get.names().stream().map(state.claims::get).filter(Objects::nonNull).toList()));
     } else if (request instanceof AdminMessage.Latch latch) {
-      halts.onRequest(latch, leadership != null, answer -> AdminMessage.CODEC.send(link, answer));
+      halts.onRequest(
+          latch,
+          leadership != null,
+          answer -> AdminMessage.CODEC.send(link, answer.withLanes(topology.lanes())));
     } else if (request instanceof AdminMessage.GetFreed get) {
       AdminMessage.CODEC.send(link, halts.freed(get.strategy()));
     } else if (request instanceof AdminMessage.Vouch vouch) {

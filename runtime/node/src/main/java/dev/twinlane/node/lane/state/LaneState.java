@@ -246,12 +246,13 @@ public final class LaneState {
     }
   }
 
-  public AdminMessage.StandingOrders standingOrders() {
+  public AdminMessage.StandingOrders standingOrders(int lanes) {
     List<Entry> commands = new ArrayList<>(absences.handovers);
     absences.maintenance.stream().filter(order -> order.worker() > 0).forEach(commands::add);
     retired.forEach(worker -> commands.add(new Entry.DrainWorker(worker, true)));
     reduceAll.ifPresent(commands::add);
     return new AdminMessage.StandingOrders(
+        lanes,
         !strategies.isEmpty(),
         timeNs,
         stakes.policy.number(),
