@@ -88,6 +88,8 @@ final class BookWatch {
       case LEVELS_END -> {
         return levels.end(tick.symbol);
       }
+      case BID_LEVEL_AND_MORE -> levels.set(tick.symbol, Side.BUY, tick.price(), tick.size());
+      case ASK_LEVEL_AND_MORE -> levels.set(tick.symbol, Side.SELL, tick.price(), tick.size());
       default -> {
         Side side = kind == BookNews.BID_LEVEL ? Side.BUY : Side.SELL;
         return levels.set(tick.symbol, side, tick.price(), tick.size());

@@ -212,6 +212,8 @@ public final class Ledger {
     for (int symbol = 0; symbol < common; symbol++) {
       if (fields.follows(Rule.MISSED_TICKS_SPOIL_PRICES) && !other.isSubscribed(symbol)) {
         prices.noteMissedTicks(symbol);
+      }
+      if (!other.isSubscribed(symbol) || !subscription.isSubscribed(symbol)) {
         books.forget(symbol);
       }
     }

@@ -329,7 +329,7 @@ class FeedHandlerTest {
         followed = followed == null ? new TreeMap<>(repeated) : followed;
         assertThat(followed).isNotEmpty().isEqualTo(repeated);
         comparisons++;
-      } else if (news.kind() == BookNews.BID_LEVEL) {
+      } else if (news.kind() == BookNews.BID_LEVEL || news.kind() == BookNews.BID_LEVEL_AND_MORE) {
         repeated.put(news.price(), news.size());
         if (followed != null) {
           followed.compute(news.price(), (price, size) -> news.size() == 0 ? null : news.size());

@@ -11,6 +11,9 @@ public enum BookNews {
   /** The total size at a price, which is 0 once that is no longer among the best. */
   BID_LEVEL,
   ASK_LEVEL,
+  /** Likewise, where the same event has changed a level that is still to come. */
+  BID_LEVEL_AND_MORE,
+  ASK_LEVEL_AND_MORE,
   /** The levels so far no longer hold. */
   LEVELS_VOID,
   /** All levels follow, up to {@link #LEVELS_END}. */

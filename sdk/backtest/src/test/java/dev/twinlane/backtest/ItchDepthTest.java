@@ -7,7 +7,6 @@ import dev.twinlane.api.Depth;
 import dev.twinlane.api.Setup;
 import dev.twinlane.api.Side;
 import dev.twinlane.api.Strategy;
-import dev.twinlane.api.Tick;
 import dev.twinlane.api.TradingStatus;
 import dev.twinlane.engine.LocalLane;
 import dev.twinlane.engine.Replica;
@@ -42,7 +41,7 @@ class ItchDepthTest {
     }
 
     @Override
-    public void onTrade(Context context, Tick trade) {
+    public void onDepth(Context context, int symbol) {
       for (Side side : Side.values()) {
         String text = "";
         for (int level = 0; level < depth.levels(0, side); level++) {
@@ -61,7 +60,7 @@ class ItchDepthTest {
   @Test
   void aStrategySeesTheBestLevelsOfAPlainBookAndEveryStatus() throws IOException {
     ItchWriter writer = new ItchWriter();
-    List<String> expected = new ArrayList<>(List.of("TRADING"));
+    List<String> expected = new ArrayList<>(List.of("BUY", "SELL", "TRADING"));
     SplittableRandom random = new SplittableRandom(1);
     TreeMap<Integer, Integer> sizes = new TreeMap<>();
     int[] prices = new int[80];
@@ -76,9 +75,13 @@ class ItchDepthTest {
         sizes.compute(prices[id], (price, size) -> size == id ? null : size - id);
         prices[id] = 0;
       }
-      writer.hiddenTrade(1, "AAA", MIDDLE).timeNs += 1000;
-      expected.add("BUY" + best(sizes.headMap(MIDDLE, false).descendingMap()));
-      expected.add("SELL" + best(sizes.tailMap(MIDDLE)));
+      List<String> book =
+          List.of(
+              "BUY" + best(sizes.headMap(MIDDLE, false).descendingMap()),
+              "SELL" + best(sizes.tailMap(MIDDLE)));
+      if (!book.equals(expected.subList(expected.size() - 2, expected.size()))) {
+        expected.addAll(book);
+      }
     }
     "HQTP".chars().forEach(state -> writer.tradingAction("AAA", (char) state));
     expected.addAll(List.of("HALTED", "QUOTATION_ONLY", "TRADING", "PAUSED"));

@@ -23,6 +23,7 @@ public enum AlertKind {
   GROUP_STOPPED(Severity.CRITICAL, 0, "Check its positions, and decide whether to resume it."),
   LOGIN_STOPPED(Severity.CRITICAL, 0, "Reconcile with the venue, then restart the login."),
   ORDER_UNANSWERED(Severity.CRITICAL, 2, "Ask the venue what became of it, then settle it."),
+  FEED_TIME_WRONG(Severity.CRITICAL, 0, "Check the feed's zone, and the log nodes' clocks."),
   SITE_LOST(Severity.CRITICAL, 0.25, "Check that the other site trades, then bring this one back."),
   SITE_CANNOT_BE_LOST(Severity.CRITICAL, 5, "Start no maintenance, and mend what the text names."),
   DISK_FULL(Severity.CRITICAL, 0, "Free space on its data disk, or mend what holds the log."),
@@ -37,7 +38,6 @@ public enum AlertKind {
   LOGIN_DOWN(Severity.WARNING, 5, "Check the venue, and the way to it from both sites."),
   FEED_LINE_SILENT(Severity.WARNING, 2, "Check the way from the feed to that site."),
   FEED_BEHIND(Severity.WARNING, 2, "Check the re-request server, and the link between the sites."),
-  FEED_TIME_WRONG(Severity.CRITICAL, 0, "Check the feed's zone, and the log nodes' clocks."),
   FEED_BOOKS_PARTIAL(Severity.WARNING, 0, "Decide whether strategies may trade on such quotes."),
   REPORTS_UNLOGGED(
       Severity.WARNING, 0, "Mend the lane that has no leader, is halted or is behind."),
