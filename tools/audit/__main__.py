@@ -14,6 +14,7 @@ from pathlib import Path
 from . import runner
 from .drawn import drawn
 from .operated import across, grouped, maintained, operated, rebuilt, with_probes, with_skippers
+from .operated import with_subscriptions
 from .scenario import Scenario
 from .stories import late_reports, sick_leaders, storm, surge, takeovers
 from .sweep import swept, untimed
@@ -168,7 +169,7 @@ def _chosen(options: argparse.Namespace) -> list[Scenario]:
     if options.surprises:
         scenarios = [scenario.with_surprises() for scenario in scenarios]
     if options.probed or options.itch:
-        scenarios = [s if s.probes() else with_probes(s) for s in scenarios]
+        scenarios = [s if s.probes() else with_subscriptions(s) for s in scenarios]
     if options.itch:
         scenarios = [scenario.by_itch() for scenario in scenarios]
     scenarios = [s.recorded() if _keeps_ticks(s) else s for s in scenarios]

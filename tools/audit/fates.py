@@ -17,7 +17,7 @@ PAIRED = "pairs-hedger"
 def legs_share_one_fate(record: Record) -> Iterator[str]:
     for strategy in (name for name in record.workers if name.startswith(PAIRED)):
         own = (i for i in record.intents if i["strategy"] == strategy and i["kind"] == "new")
-        own = (intent for intent in own if intent["cause"] != "manual")
+        own = (intent for intent in own if intent.get("cause") != "manual")
         for first in own:
             if not first["max_age_ns"]:
                 continue

@@ -8,6 +8,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 
 from . import changes, days
+from .availability import RECOVERY_S
 from .faults import SITES
 from .operators import CLOCK_ERROR_S
 from .publishers import Attempt
@@ -147,4 +148,7 @@ def _may_begin(record: Record, tally: Tally, missed: float) -> bool:
     """Whether a command that adds symbols may have taken effect only after a tick's time."""
     delays = {"deploy": changes.START_LIMIT_S, "subscribe": CLOCK_ERROR_S, "apply": CLOCK_ERROR_S}
     own = (c for c in record.commands if tally.intent["strategy"] in c.words and c.code != 2)
+    number = tally.intent["symbol"].removeprefix("S")
+    own = (c for c in own if c.words[0] != "subscribe" or c.option("--add") == number)
+    own = (command for command in own if command.start < tally.time + RECOVERY_S)
     return any(c.code or missed < c.end + delays[c.words[0]] for c in own if c.words[0] in delays)

@@ -177,6 +177,19 @@ def with_probes(scenario: Scenario) -> Scenario:
     return replace(scenario, strategies=[*scenario.strategies, probe, slow])
 
 
+def with_subscriptions(scenario: Scenario) -> Scenario:
+    """Adds probes, and two operators who add and drop their symbols as faults strike."""
+    rng, probed = random.Random(f"subscriptions {scenario.seed}"), with_probes(scenario)
+    shifts: list[list[Step]] = [[], []]
+    for steps, at in itertools.product(shifts, range(0, int(scenario.duration) - 8, 4)):
+        probe = rng.choice(probed.probes())
+        symbol = str(rng.randrange(scenario.tables["market"]["symbols"]))
+        for after, option in ((0, "--add"), (2, "--drop"))[: rng.randint(1, 2)]:
+            aimed = _aim(rng, at + after, scenario.faults, (0.5, 1.5))
+            steps.append(Step(aimed, ("subscribe", probe, option, symbol)))
+    return replace(probed, shifts=[*scenario.shifts, *shifts])
+
+
 def with_skippers(scenario: Scenario, work: int) -> Scenario:
     skipper = {"jar": PROBE_JAR, "class": "Skipper", "count": 2, "symbols": 4, "hot_symbols": 6}
     skipper |= {"max_notional": PROBE_NOTIONAL, "parameters": {"work": work}}

@@ -57,7 +57,7 @@ class TickTest(unittest.TestCase):
         record = self.hears([tick for tick in self.market if tick.time_us > 2_000_000])
         self.assertTrue(self.breaks(record))
         for end, late in ((1, True), (2, False)):
-            record.commands = [Command("op", ["subscribe", "Probe-0"], 0, end, 0, "")]
+            record.commands = [Command("op", ["apply", "Probe-0"], 0, end, 0, "")]
             self.assertEqual(late, self.breaks(record))
 
     def test_a_told_gap_needs_the_loss_of_both_feed_handlers(self) -> None:
