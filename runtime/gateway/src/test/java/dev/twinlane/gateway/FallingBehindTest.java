@@ -137,22 +137,51 @@ class FallingBehindTest {
     assertThat(rig.market().consumed).hasSize(2);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "SLOWLOGIN: a busy strategy stays on a slow login, and its intents expire",
-      withExceptions = AssertionError.class)
-  void aBusyStrategyLosesNoIntentToASlowLoginBesideASoundOne() {
-    Rig two = Rig.scripted("A", "B");
-    two.market().answering = true;
-    two.world.network().slowOneWay(Names.logNode(Site.SOUTH), Rig.VENUE, 700 * MS);
+  /** No order may pass those on the slow way, so a delay past the age limit costs a few. */
+  @ParameterizedTest
+  @CsvSource({"150,0", "300,0", "700,15"})
+  void aBusyStrategyLeavesASlowLoginAfterOneRoundTrip(long delayMs, int mayExpire) {
+    Rig two = slowAtSouth(delayMs);
     for (int sent = 0; sent < 200; sent++) {
       two.lane.save(0, Order.Kind.NEW, 0, 100, two.timeNs(), MAX_AGE_NS);
       two.world.runFor(20 * MS);
-      if (two.lane.strategy(0).released) {
-        two.grant(0, Site.SOUTH);
-      }
     }
+    assertThat(two.session("A").heard("D")).hasSizeBetween(1, 10);
+    assertThat(two.market().consumed).hasSizeBetween(200 - mayExpire, 200);
+  }
+
+  @Test
+  void aStrategyThatReplacesOnASlowLoginDoesNotGoToAndFro() {
+    Rig two = slowAtSouth(200);
+    two.market().fillRatio = 0;
+    long root = OrderIds.parse(two.place(Order.Kind.NEW, "", 100)).id();
+    for (int sent = 0; sent < 100; sent++) {
+      two.lane.save(0, Order.Kind.REPLACE, root, 101 + sent, two.timeNs(), MAX_AGE_NS);
+      two.lane.save(0, Order.Kind.NEW, 0, 100, two.timeNs(), MAX_AGE_NS);
+      two.world.runFor(20 * MS);
+    }
+    two.await(() -> two.lane.strategy(0).outbox.isEmpty());
     assertThat(two.lane.outcomes.values()).containsOnly(Report.Type.ACCEPTED);
+  }
+
+  @Test
+  void aSiteThatGivesUpASlowLoginDoesNotTakeItBack() {
+    Rig two = slowAtSouth(700);
+    two.market().fillRatio = 0;
+    two.place(Order.Kind.NEW, "", 100);
+    two.await(() -> two.login("A").stage() == GatewayControl.LoginStage.CONNECTING);
+    // South could now be first, as it is when the venue refuses North until the old line ends.
+    two.world.network().slowOneWay(Names.logNode(Site.SOUTH), Rig.VENUE, 0);
+    two.world.network().hiccup(Names.logNode(Site.NORTH), Rig.VENUE, SECOND);
+    two.awaitLogins();
+    assertThat(two.login("A").holder()).isEqualTo("north");
+  }
+
+  private static Rig slowAtSouth(long delayMs) {
+    Rig two = Rig.scripted("A", "B");
+    two.market().answering = true;
+    two.world.network().slowOneWay(Names.logNode(Site.SOUTH), Rig.VENUE, delayMs * MS);
+    return two;
   }
 
   private void delayVenue() {

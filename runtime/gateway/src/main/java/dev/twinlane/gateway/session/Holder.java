@@ -37,7 +37,7 @@ public final class Holder {
 
   private static final long LONGEST_OFFER_GAP_NS = 600 * Connection.SECOND_NS;
 
-  /** The head start against a site in maintenance, which covers a few refused Logons. */
+  /** The head start against a site that is slow or in maintenance, which covers a few refused Logons. */
   private static final long LAST_RESORT_NS = 3 * Connection.SECOND_NS;
 
   private final Means means;
@@ -143,6 +143,8 @@ public final class Holder {
         && ((data.isOpen() && data.isAt(site.other()))
             || state.echoesAt(site.other(), login.venue()))) {
       slot.connection.end(Connection.Cause.BROKEN, "the venue does not answer in time");
+      // The venue frees the login only once that has come the slow way, just ahead of a new Logon.
+      slot.yielded = true;
     }
   }
 
@@ -227,6 +229,7 @@ public final class Holder {
     private @Nullable Connection connection;
     private long takenNs;
     private boolean otherHeldLast;
+    private boolean yielded;
     private long retryAtNs;
     private long refusedRetryNs = RETRY_NS;
     private String problem = "";
@@ -243,6 +246,7 @@ public final class Holder {
       takenNs = free && takenNs > 0 ? takenNs : nowNs;
       otherHeldLast = wanted && (holding.isAt(site.other()) || (otherHeldLast && holding.isFree()));
       if (holding.isOpen()) {
+yielded &= holding.isAt(site);
         problem = "";
         refusedRetryNs = RETRY_NS;
       }
@@ -253,6 +257,7 @@ public final class Holder {
         tend(connection, holding, nowNs);
       } else if (free && nowNs >= retryAtNs && nowNs - takenNs >= othersHeadStartNs(state)) {
         connection = dial.apply(holding);
+yielded = false;
       }
     }
 
@@ -261,7 +266,7 @@ public final class Holder {
       Tenure other = state.tenure(site.other());
       if (inMaintenance.contains(site.other()) || (!other.present() && other.generation() > 0)) {
         return 0;
-      } else if (inMaintenance.contains(site)) {
+      } else if (inMaintenance.contains(site) || yielded) {
         return LAST_RESORT_NS;
       }
       // A site that has just lost the login needs no head start.

@@ -584,6 +584,18 @@ public final class GatewayState {
                     && login.delayNs(timeNs) <= LIVELY_NS);
   }
 
+  /** Returns whether an open login is slow beside a lively one, and the venue itself is not. */
+  boolean isWorthLeaving(Login login) {
+    return !isLively(login)
+        && login.reportDelayNs() <= LIVELY_NS
+        && loginsAt(login.venue()).stream().anyMatch(one -> one.holding().isOpen() && isLively(one));
+  }
+
+  private boolean isLively(Login open) {
+    long holderSilentNs = timeNs - tenure(open.holding().holder().orElseThrow()).heardNs();
+    return Math.max(holderSilentNs, open.delayNs(timeNs)) <= LIVELY_NS;
+  }
+
   boolean takesOrders() {
     return IntStream.range(0, venues.size())
         .anyMatch(venue -> loginForNewOrders(venue, any -> true, true) != null);
@@ -599,8 +611,7 @@ public final class GatewayState {
     Login silent = null;
     for (Login login : loginsAt(venue)) {
       if (login.holding().isOpen() && !login.isSilent(timeNs)) {
-        long holderSilentNs = timeNs - tenure(login.holding().holder().orElseThrow()).heardNs();
-        if (Math.max(holderSilentNs, login.delayNs(timeNs)) > LIVELY_NS) {
+if (!isLively(login)) {
           silent = silent == null ? login : silent;
         } else if (!login.throttle.hasRoom(urgent)) {
           full = login;

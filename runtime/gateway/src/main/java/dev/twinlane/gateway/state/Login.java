@@ -223,6 +223,10 @@ public final class Login {
         : Math.min(upToNs, unanswered.firstEntry().getValue().request().sentNs());
   }
 
+  long reportDelayNs() {
+return reportDelayNs;
+}
+
   void onReport(long eventNs, long sentNs) {
     reportDelayNs = Math.max(0, sentNs - eventNs);
     reportedNs = sentNs;

@@ -33,13 +33,16 @@ final class Track {
   /** Its place in the order in which tracks last sent a request. */
   long turn;
 
+  /** When it last sent a replace. */
+  long replacedNs;
+
   record Refusal(long id, byte[] intent, long epoch, Reason reason, String words) {}
 
   record Saved(
       int venue,
       long answeredId,
       long seenId,
-      long turn,
+      long turn, long replacedNs,
       IntentQueue.Saved queue,
       List<Refusal> refusals) {}
 
@@ -55,12 +58,13 @@ final class Track {
     answeredId = saved.answeredId;
     seenId = saved.seenId;
     turn = saved.turn;
+replacedNs = saved.replacedNs;
     queue = new IntentQueue(saved.queue);
     refusals.addAll(saved.refusals);
   }
 
   Saved saved() {
-    return new Saved(venue, answeredId, seenId, turn, queue.saved(), List.copyOf(refusals));
+    return new Saved(venue, answeredId, seenId, turn, replacedNs, queue.saved(), List.copyOf(refusals));
   }
 
   /** Returns the IDs that have left the queue, and whose outcomes are still to come. */
