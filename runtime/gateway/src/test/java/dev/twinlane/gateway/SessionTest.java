@@ -154,9 +154,9 @@ class SessionTest {
       rig.save(Order.Kind.NEW, "", 100);
       rig.world.runFor(20 * MS);
     }
-    rig.lane.save(1, Order.Kind.NEW, 0, 100, rig.timeNs(), 50 * MS);
+    Order other = rig.lane.save(1, Order.Kind.NEW, 0, 100, rig.timeNs(), 50 * MS);
     rig.world.runFor(20 * MS);
-    assertThat(rig.session("B").heard("D")).hasSize(1);
+    assertThat(rig.session("B").heard("D")).extracting(one -> one.get(11)).containsOnlyOnce(FakeLane.text(other));
     rig.await(() -> rig.login("A").holder().equals("north"));
   }
 
