@@ -107,7 +107,7 @@ class FixClusterTest {
     Matcher filled = ORDER_ID.matcher(Outcome.of("export fills --log DIR", directory).succeeded());
     assertThat(filled.find()).isTrue();
     assertThat(Outcome.of("explain --log DIR " + filled.group(), directory).succeeded())
-        .contains("maker", "|35=D|", "|1=HOUSE|", "|150=F|");
+        .contains("maker", "broker", "|35=D|", "|1=HOUSE|", "|150=F|");
     Outcome.of("replay maker --cluster DIR --out DIR/replay", directory).succeeded();
     assertThat(Outcome.of("replay maker --log DIR/data/north.log/gateway", directory).err())
         .contains("is the gateway's");

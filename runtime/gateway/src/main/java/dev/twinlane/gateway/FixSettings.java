@@ -94,7 +94,11 @@ public record FixSettings(
   }
 
   public ByteStream.Target address() {
-    return new ByteStream.Target(host, port, tls, trustedPem);
+    return address(Passwords.NONE);
+}
+
+public ByteStream.Target address(Passwords secrets) {
+    return new ByteStream.Target(host, port, tls, trustedPem, secrets.identityFile(name));
   }
 
   /** Returns the same venue as a site that has its own way to it sees it. */

@@ -8,4 +8,9 @@ public interface Passwords {
 
   /** Returns a login's password, if it has one. It must not block. */
   Optional<String> of(String login);
+
+  /** Returns the file of the client certificate for a venue, or nothing. It must not block. */
+  default String identityFile(String venue) {
+    return "";
+  }
 }

@@ -1,5 +1,6 @@
 package dev.twinlane.host;
 
+import java.io.File;
 import dev.twinlane.io.Background;
 import dev.twinlane.io.ByteStream;
 import io.netty.channel.Channel;
@@ -92,9 +93,13 @@ final class SocketStreams {
         tls.trustManager(
             new ByteArrayInputStream(target.trustedPem().getBytes(StandardCharsets.UTF_8)));
       }
+      if (!target.identityFile().isEmpty()) {
+        File both = new File(target.identityFile());
+        tls.keyManager(both, both);
+      }
       return new Route(address, tls.build(), "");
     } catch (SSLException | IllegalArgumentException e) {
-      return new Route(address, null, "the trusted certificates are unusable: " + e.getMessage());
+      return new Route(address, null, "the certificates are unusable: " + e.getMessage());
     }
   }
 

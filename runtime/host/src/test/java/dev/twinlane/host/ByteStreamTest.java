@@ -1,5 +1,10 @@
 package dev.twinlane.host;
 
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslProvider;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslContext;
+import javax.net.ssl.SSLServerSocket;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -35,7 +40,23 @@ class ByteStreamTest extends TwoPeers implements ByteStream.Handler {
   @Test
   void tlsTakesAHostThatATrustedAuthorityVouchesFor() throws Exception {
     try (ServerSocket server = tlsServer("127.0.0.1")) {
-      converse(server, new ByteStream.Target("127.0.0.1", server.getLocalPort(), true, trusted()));
+      converse(server, new ByteStream.Target("127.0.0.1", server.getLocalPort(), true, trusted(), ""));
+    }
+  }
+
+  @Test
+  void tlsShowsAClientCertificateToAHostThatDemandsOne() throws Exception {
+    Certificates.generate(venue, 1, List.of("witness")).issue("venue", List.of("127.0.0.1"), venue, venue);
+    Path identity = venue.resolve("both.pem");
+    Files.writeString(identity, Files.readString(CertificateFiles.certificateFile(venue, "witness")) + Files.readString(CertificateFiles.keyFile(venue, "witness")));
+    SslContext tls =
+        SslContextBuilder.forServer(CertificateFiles.certificateFile(venue, "venue").toFile(), CertificateFiles.keyFile(venue, "venue").toFile())
+            .trustManager(CertificateFiles.read(venue, CertificateFiles.AUTHORITY))
+            .sslProvider(SslProvider.JDK)
+            .build();
+    try (var server = (SSLServerSocket) ((JdkSslContext) tls).context().getServerSocketFactory().createServerSocket(0, 1, LOOPBACK)) {
+      server.setNeedClientAuth(true);
+      converse(server, new ByteStream.Target("127.0.0.1", server.getLocalPort(), true, trusted(), identity.toString()));
     }
   }
 
@@ -43,7 +64,7 @@ class ByteStreamTest extends TwoPeers implements ByteStream.Handler {
   void tlsRefusesAnotherNameAndAnUnknownAuthority() throws Exception {
     try (ServerSocket server = tlsServer("venue.example")) {
       for (String trusted : List.of(trusted(), "")) {
-        open(new ByteStream.Target("127.0.0.1", server.getLocalPort(), true, trusted));
+        open(new ByteStream.Target("127.0.0.1", server.getLocalPort(), true, trusted, ""));
         try (SSLSocket socket = (SSLSocket) server.accept()) {
           socket.startHandshake();
         } catch (IOException refused) {

@@ -22,8 +22,34 @@ public final class PasswordFile {
 
   private PasswordFile() {}
 
-  /** Reads the file if there is one, or throws {@link BadInputException}. */
+  /** Reads the file if there is one, and finds the client certificates beside it, or throws {@link BadInputException}. */
   public static Passwords read(Path directory, List<FixSettings> venues) {
+    Map<String, String> identities = new HashMap<>();
+    for (FixSettings venue : venues) {
+      Path file = directory.resolve("venue-" + venue.name() + ".pem");
+      if (Files.exists(file)) {
+        if (!venue.tls()) {
+          throw new BadInputException(file + " is a client certificate, which needs tls = true");
+        }
+        identities.put(venue.name(), file.toString());
+      }
+    }
+    return new Secrets(passwords(directory, venues), identities);
+  }
+
+  private record Secrets(Passwords passwords, Map<String, String> identities) implements Passwords {
+    @Override
+    public Optional<String> of(String login) {
+      return passwords.of(login);
+    }
+
+    @Override
+    public String identityFile(String venue) {
+      return identities.getOrDefault(venue, "");
+    }
+  }
+
+  private static Passwords passwords(Path directory, List<FixSettings> venues) {
     Path file = directory.resolve(NAME);
     if (venues.isEmpty() || Files.notExists(file)) {
       return Passwords.NONE;

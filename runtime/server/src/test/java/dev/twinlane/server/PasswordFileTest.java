@@ -37,6 +37,12 @@ class PasswordFileTest {
   }
 
   @Test
+  void aClientCertificateWithoutTlsIsRefused() throws IOException {
+    Files.writeString(directory.resolve("venue-broker.pem"), "");
+    assertThatThrownBy(() -> read("")).hasMessageEndingWith("needs tls = true");
+  }
+
+  @Test
   void badLineIsNamedButNotShown() {
     assertThatThrownBy(() -> read("A=x\nsecret\n"))
         .hasMessageEndingWith(":2: a line starts with a login of broker")

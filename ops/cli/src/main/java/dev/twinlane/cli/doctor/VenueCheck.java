@@ -1,5 +1,6 @@
 package dev.twinlane.cli.doctor;
 
+import dev.twinlane.gateway.Passwords;
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.host.Host;
 import dev.twinlane.host.HostConfig;
@@ -25,8 +26,14 @@ final class VenueCheck implements ByteStream.Handler {
 
   static List<Finding> of(Path directory, ClusterConfig config, String node, Identity identity) {
     List<Finding> findings = new ArrayList<>();
+    Passwords secrets = Passwords.NONE;
+    try {
+      secrets = PasswordFile.read(directory, config.venuesOf(node));
+    } catch (BadInputException e) {
+      findings.add(Finding.fail(SUBJECT, String.valueOf(e.getMessage())));
+    }
     for (FixSettings venue : config.venuesOf(node)) {
-      ByteStream.Target target = venue.address();
+      ByteStream.Target target = venue.address(secrets);
       String failure = new VenueCheck().connect(node, identity, target);
       String place = venue.name() + " at " + target;
       // Venues close their ports overnight.
@@ -40,11 +47,6 @@ final class VenueCheck implements ByteStream.Handler {
             Finding.warn(
                 SUBJECT, venue.name() + " has no self_trade_tag, so no self-trade is prevented"));
       }
-    }
-    try {
-      PasswordFile.read(directory, config.venuesOf(node));
-    } catch (BadInputException e) {
-      findings.add(Finding.fail(SUBJECT, String.valueOf(e.getMessage())));
     }
     return findings;
   }

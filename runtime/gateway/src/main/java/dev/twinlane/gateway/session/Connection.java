@@ -68,7 +68,7 @@ abstract class Connection implements ByteStream.Handler {
     heartbeatNs = means.venue().heartbeatSeconds() * SECOND_NS;
     heardNs = means.environment().nowNs();
     means.venue().session().headerTags().forEach(field -> header.add(field.tag(), field.value()));
-    stream = means.environment().openStream(means.venue().address(), this);
+    stream = means.environment().openStream(means.venue().address(means.passwords()), this);
   }
 
   /** Returns the input that asks for the login. */
