@@ -95,9 +95,9 @@ public record FixSettings(
 
   public ByteStream.Target address() {
     return address(Passwords.NONE);
-}
+  }
 
-public ByteStream.Target address(Passwords secrets) {
+  public ByteStream.Target address(Passwords secrets) {
     return new ByteStream.Target(host, port, tls, trustedPem, secrets.identityFile(name));
   }
 

@@ -156,7 +156,9 @@ class SessionTest {
     }
     Order other = rig.lane.save(1, Order.Kind.NEW, 0, 100, rig.timeNs(), 50 * MS);
     rig.world.runFor(20 * MS);
-    assertThat(rig.session("B").heard("D")).extracting(one -> one.get(11)).containsOnlyOnce(FakeLane.text(other));
+    assertThat(rig.session("B").heard("D"))
+        .extracting(one -> one.get(11))
+        .containsOnlyOnce(FakeLane.text(other));
     rig.await(() -> rig.login("A").holder().equals("north"));
   }
 

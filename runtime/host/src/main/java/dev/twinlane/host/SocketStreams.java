@@ -1,6 +1,5 @@
 package dev.twinlane.host;
 
-import java.io.File;
 import dev.twinlane.io.Background;
 import dev.twinlane.io.ByteStream;
 import io.netty.channel.Channel;
@@ -10,6 +9,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import java.io.ByteArrayInputStream;
+import java.io.File;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;

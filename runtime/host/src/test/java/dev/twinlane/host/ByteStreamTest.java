@@ -1,15 +1,14 @@
 package dev.twinlane.host;
 
-import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslProvider;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslContext;
-import javax.net.ssl.SSLServerSocket;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.io.ByteStream;
 import dev.twinlane.io.MalformedException;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -19,6 +18,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import javax.net.ssl.SSLServerSocket;
 import javax.net.ssl.SSLSocket;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -40,23 +40,38 @@ class ByteStreamTest extends TwoPeers implements ByteStream.Handler {
   @Test
   void tlsTakesAHostThatATrustedAuthorityVouchesFor() throws Exception {
     try (ServerSocket server = tlsServer("127.0.0.1")) {
-      converse(server, new ByteStream.Target("127.0.0.1", server.getLocalPort(), true, trusted(), ""));
+      converse(
+          server, new ByteStream.Target("127.0.0.1", server.getLocalPort(), true, trusted(), ""));
     }
   }
 
   @Test
   void tlsShowsAClientCertificateToAHostThatDemandsOne() throws Exception {
-    Certificates.generate(venue, 1, List.of("witness")).issue("venue", List.of("127.0.0.1"), venue, venue);
+    Certificates.generate(venue, 1, List.of("witness"))
+        .issue("venue", List.of("127.0.0.1"), venue, venue);
     Path identity = venue.resolve("both.pem");
-    Files.writeString(identity, Files.readString(CertificateFiles.certificateFile(venue, "witness")) + Files.readString(CertificateFiles.keyFile(venue, "witness")));
+    Files.writeString(
+        identity,
+        Files.readString(CertificateFiles.certificateFile(venue, "witness"))
+            + Files.readString(CertificateFiles.keyFile(venue, "witness")));
     SslContext tls =
-        SslContextBuilder.forServer(CertificateFiles.certificateFile(venue, "venue").toFile(), CertificateFiles.keyFile(venue, "venue").toFile())
+        SslContextBuilder.forServer(
+                CertificateFiles.certificateFile(venue, "venue").toFile(),
+                CertificateFiles.keyFile(venue, "venue").toFile())
             .trustManager(CertificateFiles.read(venue, CertificateFiles.AUTHORITY))
             .sslProvider(SslProvider.JDK)
             .build();
-    try (var server = (SSLServerSocket) ((JdkSslContext) tls).context().getServerSocketFactory().createServerSocket(0, 1, LOOPBACK)) {
+    try (var server =
+        (SSLServerSocket)
+            ((JdkSslContext) tls)
+                .context()
+                .getServerSocketFactory()
+                .createServerSocket(0, 1, LOOPBACK)) {
       server.setNeedClientAuth(true);
-      converse(server, new ByteStream.Target("127.0.0.1", server.getLocalPort(), true, trusted(), identity.toString()));
+      converse(
+          server,
+          new ByteStream.Target(
+              "127.0.0.1", server.getLocalPort(), true, trusted(), identity.toString()));
     }
   }
 

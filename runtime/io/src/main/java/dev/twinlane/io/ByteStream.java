@@ -30,7 +30,8 @@ public interface ByteStream {
    *
    * @param trustedPem with TLS, the certificates that may vouch for the host, or an empty text for
    *     the JDK's own authorities. The host's name is always checked.
-   * @param identityFile a PEM file with the certificates and the key to show if the host asks, or empty. Each connection reads it anew
+   * @param identityFile a PEM file with the certificates and the key to show if the host asks, or
+   *     empty. Each connection reads it anew
    */
   record Target(String host, int port, boolean tls, String trustedPem, String identityFile) {
     public static Target plain(String host, int port) {

@@ -22,7 +22,10 @@ public final class PasswordFile {
 
   private PasswordFile() {}
 
-  /** Reads the file if there is one, and finds the client certificates beside it, or throws {@link BadInputException}. */
+  /**
+   * Reads the file if there is one, and finds the client certificates beside it, or throws {@link
+   * BadInputException}.
+   */
   public static Passwords read(Path directory, List<FixSettings> venues) {
     Map<String, String> identities = new HashMap<>();
     for (FixSettings venue : venues) {

@@ -6,6 +6,7 @@ import dev.twinlane.gateway.GatewayControl;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
+import dev.twinlane.sim.check.LogFacts;
 import dev.twinlane.wire.StreamMessage;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -24,6 +25,7 @@ final class GatewayLine implements VenueLine {
   private final ExchangeConfig days;
   private final List<FixVenueNode> venues;
   private final Events events;
+  private final LogFacts facts;
   private final long stepNs;
   private final List<Member> members;
   private final Map<String, GatewayControl.Status> statuses = new TreeMap<>();
@@ -37,7 +39,13 @@ final class GatewayLine implements VenueLine {
   private record Member(
       String endpoint, AdminLine<GatewayControl> looks, AdminLine<GatewayControl> commands) {}
 
-  GatewayLine(Environment environment, Plan plan, List<FixVenueNode> venues, Events events) {
+  GatewayLine(
+      Environment environment,
+      Plan plan,
+      List<FixVenueNode> venues,
+      Events events,
+      LogFacts facts) {
+    this.facts = facts;
     this.venues = venues;
     this.events = events;
     days = plan.exchange();
@@ -154,6 +162,7 @@ final class GatewayLine implements VenueLine {
 
   private void onStatus(Member member, GatewayControl.Status status) {
     statuses.put(member.endpoint, status);
+    facts.onOpened(status.openTimeNs());
     if (status.current() && (latest == null || status.timeNs() >= latest.timeNs())) {
       latest = status;
       seenOpenNs = status.open() ? status.timeNs() : seenOpenNs;

@@ -68,7 +68,9 @@ final class Stage {
       fix.stream().skip(1).forEach(one -> world.start(one.settings.host(), one::start));
       operator =
           Operator.start(
-              world, cluster.adminEndpoints(), env -> new GatewayLine(env, plan, fix, events));
+              world,
+              cluster.adminEndpoints(),
+              env -> new GatewayLine(env, plan, fix, events, checks.facts()));
       venueFaults =
           fix.stream().flatMap(one -> new FixFaults(this, drawn, one).all().stream()).toList();
     }

@@ -1,7 +1,7 @@
 package dev.twinlane.cli.doctor;
 
-import dev.twinlane.gateway.Passwords;
 import dev.twinlane.gateway.FixSettings;
+import dev.twinlane.gateway.Passwords;
 import dev.twinlane.host.Host;
 import dev.twinlane.host.HostConfig;
 import dev.twinlane.host.Identity;

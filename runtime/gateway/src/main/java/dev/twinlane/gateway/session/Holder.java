@@ -37,7 +37,10 @@ public final class Holder {
 
   private static final long LONGEST_OFFER_GAP_NS = 600 * Connection.SECOND_NS;
 
-  /** The head start against a site that is slow or in maintenance, which covers a few refused Logons. */
+  /**
+   * The head start against a site that is slow or in maintenance, which covers a few refused
+   * Logons.
+   */
   private static final long LAST_RESORT_NS = 3 * Connection.SECOND_NS;
 
   private final Means means;
@@ -246,7 +249,7 @@ public final class Holder {
       takenNs = free && takenNs > 0 ? takenNs : nowNs;
       otherHeldLast = wanted && (holding.isAt(site.other()) || (otherHeldLast && holding.isFree()));
       if (holding.isOpen()) {
-yielded &= holding.isAt(site);
+        yielded &= holding.isAt(site);
         problem = "";
         refusedRetryNs = RETRY_NS;
       }
@@ -257,7 +260,7 @@ yielded &= holding.isAt(site);
         tend(connection, holding, nowNs);
       } else if (free && nowNs >= retryAtNs && nowNs - takenNs >= othersHeadStartNs(state)) {
         connection = dial.apply(holding);
-yielded = false;
+        yielded = false;
       }
     }
 

@@ -1,6 +1,5 @@
 package dev.twinlane.gateway.state;
 
-import dev.twinlane.wire.Order;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
@@ -213,9 +212,9 @@ final class Book {
       Track track = trackOf(order);
       track.unanswered.add(request.intentId());
       track.login = order.login;
-if (!request.id().equals(order.ids.get(0)) && request.kind() == Order.Kind.REPLACE) {
-track.replacedNs = Math.max(track.replacedNs, request.sentNs());
-}
+      if (!request.id().equals(order.ids.get(0)) && request.kind() == Order.Kind.REPLACE) {
+        track.replacedNs = Math.max(track.replacedNs, request.sentNs());
+      }
     }
   }
 

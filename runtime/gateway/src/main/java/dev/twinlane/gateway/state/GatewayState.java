@@ -588,7 +588,8 @@ public final class GatewayState {
   boolean isWorthLeaving(Login login) {
     return !isLively(login)
         && login.reportDelayNs() <= LIVELY_NS
-        && loginsAt(login.venue()).stream().anyMatch(one -> one.holding().isOpen() && isLively(one));
+        && loginsAt(login.venue()).stream()
+            .anyMatch(one -> one.holding().isOpen() && isLively(one));
   }
 
   private boolean isLively(Login open) {
@@ -611,7 +612,7 @@ public final class GatewayState {
     Login silent = null;
     for (Login login : loginsAt(venue)) {
       if (login.holding().isOpen() && !login.isSilent(timeNs)) {
-if (!isLively(login)) {
+        if (!isLively(login)) {
           silent = silent == null ? login : silent;
         } else if (!login.throttle.hasRoom(urgent)) {
           full = login;

@@ -224,8 +224,8 @@ public final class Login {
   }
 
   long reportDelayNs() {
-return reportDelayNs;
-}
+    return reportDelayNs;
+  }
 
   void onReport(long eventNs, long sentNs) {
     reportDelayNs = Math.max(0, sentNs - eventNs);

@@ -300,7 +300,10 @@ final class Router {
     }
     // A busy strategy always has a request unanswered, and must pause to get off a slow login. One
     // that keeps replacing its orders there would have to come back, and pause again each time.
-    if (order == null && bound && state.timeNs() - track.replacedNs > LONGEST_WAIT_NS && state.isWorthLeaving(login)) {
+    if (order == null
+        && bound
+        && state.timeNs() - track.replacedNs > LONGEST_WAIT_NS
+        && state.isWorthLeaving(login)) {
       return null;
     }
     boolean heard = intent.kind == Order.Kind.CANCEL || !login.isSilent(state.timeNs());

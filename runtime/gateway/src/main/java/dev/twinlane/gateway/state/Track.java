@@ -42,7 +42,8 @@ final class Track {
       int venue,
       long answeredId,
       long seenId,
-      long turn, long replacedNs,
+      long turn,
+      long replacedNs,
       IntentQueue.Saved queue,
       List<Refusal> refusals) {}
 
@@ -58,13 +59,14 @@ final class Track {
     answeredId = saved.answeredId;
     seenId = saved.seenId;
     turn = saved.turn;
-replacedNs = saved.replacedNs;
+    replacedNs = saved.replacedNs;
     queue = new IntentQueue(saved.queue);
     refusals.addAll(saved.refusals);
   }
 
   Saved saved() {
-    return new Saved(venue, answeredId, seenId, turn, replacedNs, queue.saved(), List.copyOf(refusals));
+    return new Saved(
+        venue, answeredId, seenId, turn, replacedNs, queue.saved(), List.copyOf(refusals));
   }
 
   /** Returns the IDs that have left the queue, and whose outcomes are still to come. */

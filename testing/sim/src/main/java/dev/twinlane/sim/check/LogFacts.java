@@ -97,6 +97,11 @@ public final class LogFacts {
     return lastOpenNs;
   }
 
+  /** A gateway tells the emitters of a new day, perhaps before any lane has logged it. */
+  public void onOpened(long timeNs) {
+    lastOpenNs = Math.max(lastOpenNs, timeNs);
+  }
+
   /** Returns the position of the latest grant. */
   public long epoch(int strategy) {
     return epochs[strategy];
@@ -251,7 +256,7 @@ public final class LogFacts {
     checkFeed(lane, position, entry);
     if (entry instanceof Entry.Session session) {
       if (session.open() && Sequences.day(session.feedSequence()) > 1) {
-        lastOpenNs = Math.max(lastOpenNs, session.timeNs());
+        onOpened(session.timeNs());
       }
       events.reach(Events.Moment.DAY, endpoint);
     }
