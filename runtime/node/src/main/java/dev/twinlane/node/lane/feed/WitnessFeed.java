@@ -61,13 +61,20 @@ public final class WitnessFeed implements LinkHandler {
     return known;
   }
 
-  @Override
+  @Override public void onOpen(Link link) {
+FromNode node = of(link.peer());
+if (node.link != null) { node.link.close(); }
+node.link = link;
+node.moves.clear();
+}
+
+@Override
   public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
     FromNode node = of(link.peer());
-    node.link = link;
+    
     int kind = (int) in.wrap(buffer, offset, length).get(PING);
     if (kind == RUNS) {
-      takeRuns(node.ring);
+      takeRuns(node);
     } else if (kind == PING) {
       link.send(buffer, offset, length);
     } else {
@@ -78,7 +85,7 @@ public final class WitnessFeed implements LinkHandler {
     }
   }
 
-  private void takeRuns(FeedRing ring) {
+  private void takeRuns(FromNode node) {
     long end = 0;
     long baseNs = 0;
     while (in.hasMore()) {
@@ -90,7 +97,7 @@ public final class WitnessFeed implements LinkHandler {
       MalformedException.check(first >= 0 && end > first, "a run of ticks has no range");
       Ticks.putHeader(run, 0, baseNs, first, covered);
       columns.read(in, run, 0, count);
-      ring.add(first, end, run, 0, Ticks.at(0, count));
+      node.moves.toPrices(run, count); node.ring.add(first, end, run, 0, Ticks.at(0, count));
     }
   }
 
@@ -101,7 +108,7 @@ public final class WitnessFeed implements LinkHandler {
   }
 
   private static final class FromNode implements SuppliedInput {
-    final FeedRing ring;
+    final FeedRing ring; final PriceMoves moves = new PriceMoves();
 
     /** By lane. */
     final AtomicReferenceArray<Symbols> symbols = new AtomicReferenceArray<>(Long.SIZE);
