@@ -62,9 +62,11 @@ public record Workload(Scenario scenario, List<Deployment> deployments, Map<Stri
         drafts.add(new Draft(group, jarHash, symbols));
       }
     }
-    List<Placement.Seat> seats =
+    double zipf = scenario.venue().market().zipf();
+double[] rates = IntStream.range(0, scenario.symbols().size()).mapToDouble(symbol -> Math.pow(symbol + 1, -zipf)).toArray();
+List<Placement.Seat> seats =
         Placement.place(
-            drafts.stream().map(draft -> need(scenario, draft)).toList(),
+            drafts.stream().map(draft -> need(rates, draft)).toList(), rates,
             scenario.cluster().workersPerSite(),
             scenario.cluster().lanes());
     IntFunction<Optional<Instrument>> directory =
@@ -96,11 +98,9 @@ public record Workload(Scenario scenario, List<Deployment> deployments, Map<Stri
     return symbols.stream().mapToInt(Integer::intValue).toArray();
   }
 
-  private static Placement.Need need(Scenario scenario, Draft draft) {
-    double zipf = scenario.venue().market().zipf();
-    double ticks = Arrays.stream(draft.symbols).mapToDouble(s -> Math.pow(s + 1, -zipf)).sum();
+  private static Placement.Need need(double[] rates, Draft draft) { double ticks = Arrays.stream(draft.symbols).mapToDouble(symbol -> rates[symbol]).sum();
     return new Placement.Need(
-        draft.group.home(), ticks * (TICK_NS + (double) draft.group.workNs()), draft.stateBytes());
+        draft.group.home(), ticks * (TICK_NS + (double) draft.group.workNs()), draft.stateBytes(), draft.symbols);
   }
 
   private static Deployment deployment(
