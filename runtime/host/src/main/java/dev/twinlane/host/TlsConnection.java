@@ -1,5 +1,6 @@
 package dev.twinlane.host;
 
+import io.netty.channel.EventLoop;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -18,12 +19,14 @@ final class TlsConnection {
   /** What its frames have held, both ways. */
   long carriedBytes;
 
-  TlsConnection(Channel channel, SslHandler tls, TlsLink link) {
+  /** Frames are read on the host's {@code loop}, whichever thread has the socket. */
+@SuppressWarnings("deprecation") // Netty 4.2 has nothing else that keeps a handler's events in order
+TlsConnection(Channel channel, SslHandler tls, TlsLink link, EventLoop loop) {
     this.channel = channel;
     this.tls = tls;
     writer = new FrameWriter(channel);
     reader = new FrameReader(link);
-    channel.pipeline().addLast(tls, reader);
+    channel.pipeline().addLast(tls).addLast(loop, reader);
   }
 
   /** Shows the link the frames that the reader has held back. */

@@ -86,7 +86,7 @@ public final class TlsLink implements Link {
     this.hello = hello;
     this.handler = handler;
     SslHandler tls = network.identity().newHandler(channel.alloc(), hello != null);
-    connection = new TlsConnection(channel, tls, this);
+    connection = new TlsConnection(channel, tls, this, network.loop);
     if (hello != null) {
       peer = Names.nodeOf(hello.endpoint());
     }

@@ -1,5 +1,6 @@
 package dev.twinlane.host;
 
+import io.netty.channel.EventLoopGroup;
 import dev.twinlane.io.Background;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
@@ -38,7 +39,7 @@ final class TlsNetwork implements Network {
 
   private final Host host;
   private final HostConfig config;
-  private final EventLoop loop;
+  final EventLoop loop;
   private final Sockets sockets = new Sockets();
   private final AlarmLimiter alarms;
   private final Map<String, Service> services = new HashMap<>();
@@ -48,7 +49,7 @@ final class TlsNetwork implements Network {
   private final Map<String, LongAdder> sentBytes = new ConcurrentHashMap<>();
   private @Nullable Background resolver;
   private @Nullable Channel listener;
-  private long sweepAtNs;
+  private @Nullable EventLoopGroup socketThreads; private long sweepAtNs;
 
   /** RFC 8446 advises at most about 360 GiB for one key of AES-GCM. */
   long bytesPerKey = 64L << 30;
@@ -87,7 +88,9 @@ final class TlsNetwork implements Network {
     return link;
   }
 
-  /** Any thread may ask. */
+  void startSocketThreads(int count) { socketThreads = SocketThreads.start(config.endpoint(), count); }
+
+/** Any thread may ask. */
   @Override
   public Map<String, Long> sentBytes() {
     Map<String, Long> sums = new HashMap<>();
@@ -152,7 +155,7 @@ final class TlsNetwork implements Network {
     }
     if (listener != null) {
       listener.close();
-    }
+    } if (socketThreads != null) { socketThreads.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly(); }
   }
 
   /** Returns the handler for a dialer, or throws {@link MalformedException} with the refusal. */
@@ -221,8 +224,7 @@ final class TlsNetwork implements Network {
       Greeting.@Nullable Hello hello,
       @Nullable LinkHandler handler) {
     TlsLink link = new TlsLink(this, channel, address, hello, handler);
-    links.add(link);
-    loop.register(channel);
+    links.add(link); (socketThreads == null || hello != null ? loop : socketThreads).register(channel);
     return link;
   }
 

@@ -63,7 +63,15 @@ class KeyRenewalTest extends TwoPeers {
     }
   }
 
-  @Test
+  @Test void linkIsRenewedOntoSocketThreadsAndAmongThem() throws Exception {
+witness.run(() -> witness.host.startSocketThreads(3));
+
+busyLinkChangesConnectionsAndItsAgentsNoticeNothing();
+
+assertThat(Thread.getAllStackTraces().keySet()).anyMatch(thread -> thread.getName().equals("witness sockets-3"));
+}
+
+@Test
   void linkGoesOnWhileRenewalsFailAndIsRenewedLater() throws Exception {
     refusing = true;
     exchangeUntil(3);

@@ -21,6 +21,9 @@ public interface HostedVenue extends Venue {
 
   Agent start(Environment environment);
 
-  /** Returns whether a running cluster can go from these settings to those of {@code next}. */
+  /** Returns how many threads it needs for its sockets beside its own, to feed so many log nodes. */
+int socketThreads(int logNodes);
+
+/** Returns whether a running cluster can go from these settings to those of {@code next}. */
   boolean canBecome(HostedVenue next);
 }

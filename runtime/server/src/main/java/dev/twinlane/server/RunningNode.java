@@ -68,7 +68,8 @@ final class RunningNode implements Closeable {
       PageSupply.install(new KernelPages());
       MemoryBudget.limitTo(NodeJvm.stateBytes());
     }
-    List<String> endpoints = ClusterConfig.endpointsOf(config.topology(), node);
+    int socketThreads = node.equals(Names.EXCHANGE) ? HostedVenue.of(config).orElseThrow().socketThreads(2 * config.topology().logNodesPerSite()) : 0;
+List<String> endpoints = ClusterConfig.endpointsOf(config.topology(), node);
     for (String endpoint : endpoints) {
       HostConfig hostConfig =
           new HostConfig(
@@ -82,7 +83,7 @@ final class RunningNode implements Closeable {
       hosts.add(
           Host.start(
               hostConfig,
-              host -> {
+              host -> { if (socketThreads > 0) { host.startSocketThreads(socketThreads); }
                 HostEnvironment real =
                     new HostEnvironment(host, endpoint, directories.disks(endpoint), console);
                 Agent agent = agent(decorators.environment(endpoint, real), Names.laneOf(endpoint));

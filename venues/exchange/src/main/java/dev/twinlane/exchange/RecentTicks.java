@@ -5,23 +5,23 @@ import java.util.stream.LongStream;
 import org.agrona.BitUtil;
 
 /**
- * Remembers about a quarter of a second of ticks. Without it, readers that fall behind would each
+ * Remembers about a second of ticks. Without it, readers that fall behind would each
  * have every tick made again, just when the exchange has no time to spare.
  */
 final class RecentTicks {
-  private static final long KEPT_NS = 250_000_000;
+  private static final long KEPT_NS = 1_000_000_000;
   private static final int SPANS_LOOKED_AT = 500;
-  private static final int MOST_TICKS = 1 << 20;
+  private static final int MOST_TICKS = 1 << 22;
 
   /** A tick's sequence number, time since the open, first word and size. */
   static final int WORDS = 4;
 
   private final long[] words;
   private final int mask;
-  private int at;
+  private final long busiest; private int at;
 
   RecentTicks(Market market) {
-    long busiest =
+    busiest =
         LongStream.range(0, SPANS_LOOKED_AT)
             .map(i -> market.ticksBefore((i + 1) * KEPT_NS) - market.ticksBefore(i * KEPT_NS))
             .reduce(1, Math::max);
@@ -53,7 +53,10 @@ final class RecentTicks {
     System.arraycopy(made, fitting, words, 0, count * WORDS - fitting);
   }
 
-  int capacity() {
+  /** Returns the most ticks in one of the first seconds. */
+long busiestSecond() { return busiest; }
+
+int capacity() {
     return mask + 1;
   }
 

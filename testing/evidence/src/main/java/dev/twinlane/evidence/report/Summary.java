@@ -1,5 +1,6 @@
 package dev.twinlane.evidence.report;
 
+import java.util.Comparator;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.twinlane.evidence.Latencies;
 import dev.twinlane.evidence.Stages;
@@ -84,10 +85,10 @@ public final class Summary {
 
   private static List<String> labBehind(JsonNode report) {
     List<String> signs = new ArrayList<>();
-    JsonNode busy = report.at("/processes/exchange/busy_threads/exchange");
-    if (busy.asDouble() > LAB_FULL_SHARE) {
-      signs.add("its exchange was " + percent(busy) + "% busy");
-    }
+    for (String process : List.of("exchange", "shaper")) {
+report.at("/processes/" + process + "/busy_threads").valueStream().max(Comparator.comparingDouble(JsonNode::asDouble))
+.filter(busy -> busy.asDouble() > LAB_FULL_SHARE).ifPresent(busy -> signs.add("a thread of its " + process + " was " + percent(busy) + "% busy"));
+}
     JsonNode late = report.at("/shaper_error_us/p99");
     if (late.asDouble() > SHAPER_LATE_US) {
       signs.add("its shaper was " + Words.waited(late) + " late at p99");
