@@ -82,13 +82,15 @@ public final class Host implements AutoCloseable {
   }
 
   /**
- * Has other threads do the TLS and the socket calls of the links that it accepts from now on. That
- * delays each frame by a wake-up, and reads a peer's frames ahead without bound, so it is only for
- * the simulated exchange. For the host's thread alone.
- */
-public void startSocketThreads(int count) { network.startSocketThreads(count); }
+   * Has other threads do the TLS and the socket calls of the links that it accepts from now on.
+   * That delays each frame by a wake-up, and reads a peer's frames ahead without bound, so it is
+   * only for the simulated exchange. For the host's thread alone.
+   */
+  public void startSocketThreads(int count) {
+    network.startSocketThreads(count);
+  }
 
-/** Starts to connect to something outside the cluster. For the host's thread alone. */
+  /** Starts to connect to something outside the cluster. For the host's thread alone. */
   public ByteStream openStream(ByteStream.Target target, ByteStream.Handler handler) {
     return streams.open(target, handler);
   }

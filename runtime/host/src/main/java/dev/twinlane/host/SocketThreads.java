@@ -23,7 +23,7 @@ final class SocketThreads implements ThreadFactory {
   public Thread newThread(Runnable loop) {
     Runnable awayFromTheHost =
         () -> {
-          OwnCores.moveTo("");
+          OwnCores.leave();
           loop.run();
         };
     Thread thread =

@@ -1,9 +1,9 @@
 package dev.twinlane.host;
 
-import io.netty.channel.EventLoop;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslHandler;
 
 /**
@@ -20,8 +20,9 @@ final class TlsConnection {
   long carriedBytes;
 
   /** Frames are read on the host's {@code loop}, whichever thread has the socket. */
-@SuppressWarnings("deprecation") // Netty 4.2 has nothing else that keeps a handler's events in order
-TlsConnection(Channel channel, SslHandler tls, TlsLink link, EventLoop loop) {
+  @SuppressWarnings(
+      "deprecation") // Netty 4.2 has nothing else that keeps a handler's events in order
+  TlsConnection(Channel channel, SslHandler tls, TlsLink link, EventLoop loop) {
     this.channel = channel;
     this.tls = tls;
     writer = new FrameWriter(channel);

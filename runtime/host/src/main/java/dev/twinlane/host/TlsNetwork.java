@@ -1,6 +1,5 @@
 package dev.twinlane.host;
 
-import io.netty.channel.EventLoopGroup;
 import dev.twinlane.io.Background;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
@@ -13,6 +12,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
@@ -49,7 +49,8 @@ final class TlsNetwork implements Network {
   private final Map<String, LongAdder> sentBytes = new ConcurrentHashMap<>();
   private @Nullable Background resolver;
   private @Nullable Channel listener;
-  private @Nullable EventLoopGroup socketThreads; private long sweepAtNs;
+  private @Nullable EventLoopGroup socketThreads;
+  private long sweepAtNs;
 
   /** RFC 8446 advises at most about 360 GiB for one key of AES-GCM. */
   long bytesPerKey = 64L << 30;
@@ -88,9 +89,11 @@ final class TlsNetwork implements Network {
     return link;
   }
 
-  void startSocketThreads(int count) { socketThreads = SocketThreads.start(config.endpoint(), count); }
+  void startSocketThreads(int count) {
+    socketThreads = SocketThreads.start(config.endpoint(), count);
+  }
 
-/** Any thread may ask. */
+  /** Any thread may ask. */
   @Override
   public Map<String, Long> sentBytes() {
     Map<String, Long> sums = new HashMap<>();
@@ -155,7 +158,10 @@ final class TlsNetwork implements Network {
     }
     if (listener != null) {
       listener.close();
-    } if (socketThreads != null) { socketThreads.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly(); }
+    }
+    if (socketThreads != null) {
+      socketThreads.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
   }
 
   /** Returns the handler for a dialer, or throws {@link MalformedException} with the refusal. */
@@ -224,7 +230,8 @@ final class TlsNetwork implements Network {
       Greeting.@Nullable Hello hello,
       @Nullable LinkHandler handler) {
     TlsLink link = new TlsLink(this, channel, address, hello, handler);
-    links.add(link); (socketThreads == null || hello != null ? loop : socketThreads).register(channel);
+    links.add(link);
+    (socketThreads == null || hello != null ? loop : socketThreads).register(channel);
     return link;
   }
 

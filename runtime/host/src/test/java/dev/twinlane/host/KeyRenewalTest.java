@@ -63,15 +63,17 @@ class KeyRenewalTest extends TwoPeers {
     }
   }
 
-  @Test void linkIsRenewedOntoSocketThreadsAndAmongThem() throws Exception {
-witness.run(() -> witness.host.startSocketThreads(3));
+  @Test
+  void linkIsRenewedOntoSocketThreadsAndAmongThem() throws Exception {
+    witness.run(() -> witness.host.startSocketThreads(3));
 
-busyLinkChangesConnectionsAndItsAgentsNoticeNothing();
+    busyLinkChangesConnectionsAndItsAgentsNoticeNothing();
 
-assertThat(Thread.getAllStackTraces().keySet()).anyMatch(thread -> thread.getName().equals("witness sockets-3"));
-}
+    assertThat(Thread.getAllStackTraces().keySet())
+        .anyMatch(thread -> thread.getName().equals("witness sockets-3"));
+  }
 
-@Test
+  @Test
   void linkGoesOnWhileRenewalsFailAndIsRenewedLater() throws Exception {
     refusing = true;
     exchangeUntil(3);

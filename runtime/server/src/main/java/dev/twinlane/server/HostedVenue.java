@@ -21,9 +21,11 @@ public interface HostedVenue extends Venue {
 
   Agent start(Environment environment);
 
-  /** Returns how many threads it needs for its sockets beside its own, to feed so many log nodes. */
-int socketThreads(int logNodes);
+  /**
+   * Returns how many threads it needs for its sockets beside its own, to feed so many log nodes.
+   */
+  int socketThreads(int logNodes);
 
-/** Returns whether a running cluster can go from these settings to those of {@code next}. */
+  /** Returns whether a running cluster can go from these settings to those of {@code next}. */
   boolean canBecome(HostedVenue next);
 }

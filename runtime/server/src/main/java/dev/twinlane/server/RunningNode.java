@@ -68,8 +68,13 @@ final class RunningNode implements Closeable {
       PageSupply.install(new KernelPages());
       MemoryBudget.limitTo(NodeJvm.stateBytes());
     }
-    int socketThreads = node.equals(Names.EXCHANGE) ? HostedVenue.of(config).orElseThrow().socketThreads(2 * config.topology().logNodesPerSite()) : 0;
-List<String> endpoints = ClusterConfig.endpointsOf(config.topology(), node);
+    int socketThreads =
+        node.equals(Names.EXCHANGE)
+            ? HostedVenue.of(config)
+                .orElseThrow()
+                .socketThreads(2 * config.topology().logNodesPerSite())
+            : 0;
+    List<String> endpoints = ClusterConfig.endpointsOf(config.topology(), node);
     for (String endpoint : endpoints) {
       HostConfig hostConfig =
           new HostConfig(
@@ -83,7 +88,10 @@ List<String> endpoints = ClusterConfig.endpointsOf(config.topology(), node);
       hosts.add(
           Host.start(
               hostConfig,
-              host -> { if (socketThreads > 0) { host.startSocketThreads(socketThreads); }
+              host -> {
+                if (socketThreads > 0) {
+                  host.startSocketThreads(socketThreads);
+                }
                 HostEnvironment real =
                     new HostEnvironment(host, endpoint, directories.disks(endpoint), console);
                 Agent agent = agent(decorators.environment(endpoint, real), Names.laneOf(endpoint));

@@ -82,13 +82,14 @@ public final class Symbols {
   public int filter(DirectBuffer in, int run, int count, MutableDirectBuffer out, int copy) {
     byte[] target = Words.arrayOf(out, Ticks.at(copy, count));
 
+    byte[] wanted = bySymbol;
     int kept = 0;
     for (int i = 0; i < count; i++) {
       long first = in.getLong(Ticks.at(run, i));
       Words.put(target, Ticks.at(copy, kept), first);
       Words.put(
           target, Ticks.at(copy, kept) + Long.BYTES, in.getLong(Ticks.at(run, i) + Long.BYTES));
-      kept += oneIfHas(Ticks.symbol(first));
+      kept += wanted[Math.min(Ticks.symbol(first), wanted.length - 1)];
     }
     return kept;
   }

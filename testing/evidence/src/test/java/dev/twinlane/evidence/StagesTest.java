@@ -107,8 +107,9 @@ class StagesTest {
         100000000,200000000,exchange,exchange,50000000
         100000000,200000000,exchange,exchange sockets-1,95000000
         """);
-    assertThat(s.judge(directory).summary()).anyMatch(line -> line.contains("a thread of its exchange was 95"));
-assertThat(report().get("busy_cores").asDouble()).isEqualTo(0.3);
+    assertThat(s.judge(directory).summary())
+        .anyMatch(line -> line.contains("a thread of its exchange was 95"));
+    assertThat(report().get("busy_cores").asDouble()).isEqualTo(0.3);
     assertThat(report().at("/processes/witness/busy_cpu_seconds").asDouble()).isEqualTo(0.12);
   }
 

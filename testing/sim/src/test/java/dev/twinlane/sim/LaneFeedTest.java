@@ -111,7 +111,8 @@ class LaneFeedTest {
         Symbols symbols = share.symbols();
         Ticks.putHeader(logged, 0, Ticks.baseTimeNs(buffer, run), next, (int) (end - next));
         int kept = TickFilter.pick(symbols, buffer, run, Ticks.count(length), next, logged, 0, 0);
-        assertThat(IntStream.range(0, kept).mapToLong(i -> logged.getLong(Ticks.at(0, i))).toArray())
+        assertThat(
+                IntStream.range(0, kept).mapToLong(i -> logged.getLong(Ticks.at(0, i))).toArray())
             .isEqualTo(
                 LongStream.range(next - 1, end - 1)
                     .map(tick -> market.firstWord(tick, market.timeNs(tick)))

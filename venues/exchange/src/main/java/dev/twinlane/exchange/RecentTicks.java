@@ -5,8 +5,8 @@ import java.util.stream.LongStream;
 import org.agrona.BitUtil;
 
 /**
- * Remembers about a second of ticks. Without it, readers that fall behind would each
- * have every tick made again, just when the exchange has no time to spare.
+ * Remembers about a second of ticks. Without it, readers that fall behind would each have every
+ * tick made again, just when the exchange has no time to spare.
  */
 final class RecentTicks {
   private static final long KEPT_NS = 1_000_000_000;
@@ -18,7 +18,8 @@ final class RecentTicks {
 
   private final long[] words;
   private final int mask;
-  private final long busiest; private int at;
+  private final long busiest;
+  private int at;
 
   RecentTicks(Market market) {
     busiest =
@@ -54,9 +55,11 @@ final class RecentTicks {
   }
 
   /** Returns the most ticks in one of the first seconds. */
-long busiestSecond() { return busiest; }
+  long busiestSecond() {
+    return busiest;
+  }
 
-int capacity() {
+  int capacity() {
     return mask + 1;
   }
 

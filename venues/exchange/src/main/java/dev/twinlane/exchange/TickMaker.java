@@ -22,6 +22,9 @@ final class TickMaker {
 
   private static final int MOST_THREADS = 8;
 
+  /** With several in hand, a thread need not wait for a round of the exchange between two. */
+  private static final int BLOCKS_A_THREAD = 8;
+
   private final RecentTicks ticks;
   private final ArrayDeque<Block> idle = new ArrayDeque<>();
   private long next;
@@ -30,7 +33,11 @@ final class TickMaker {
     this.ticks = ticks;
     long threads = Math.min(MOST_THREADS, 1 + ticks.busiestSecond() / TICKS_A_THREAD);
     for (int i = 0; i < threads; i++) {
-      idle.add(new Block(environment.computingBackground("ticks-" + i), config.loadMarket()));
+      Background thread = environment.computingBackground("ticks-" + i);
+      Market market = config.loadMarket();
+      for (int block = 0; block < BLOCKS_A_THREAD; block++) {
+        idle.add(new Block(thread, market));
+      }
     }
   }
 
@@ -54,7 +61,7 @@ final class TickMaker {
     private final Background thread;
     private final long[] words = new long[BLOCK_TICKS * RecentTicks.WORDS];
 
-    /** A market serves one thread, so this one is another of the same kind. */
+    /** A market serves one thread, so each thread has another of the same kind. */
     private final Market market;
 
     private Market today;

@@ -1,6 +1,5 @@
 package dev.twinlane.evidence.report;
 
-import java.util.Comparator;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.twinlane.evidence.Latencies;
 import dev.twinlane.evidence.Stages;
@@ -8,6 +7,7 @@ import dev.twinlane.evidence.Table;
 import dev.twinlane.evidence.Words;
 import dev.twinlane.output.Spelling;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
@@ -86,9 +86,14 @@ public final class Summary {
   private static List<String> labBehind(JsonNode report) {
     List<String> signs = new ArrayList<>();
     for (String process : List.of("exchange", "shaper")) {
-report.at("/processes/" + process + "/busy_threads").valueStream().max(Comparator.comparingDouble(JsonNode::asDouble))
-.filter(busy -> busy.asDouble() > LAB_FULL_SHARE).ifPresent(busy -> signs.add("a thread of its " + process + " was " + percent(busy) + "% busy"));
-}
+      report
+          .at("/processes/" + process + "/busy_threads")
+          .valueStream()
+          .max(Comparator.comparingDouble(JsonNode::asDouble))
+          .filter(busy -> busy.asDouble() > LAB_FULL_SHARE)
+          .ifPresent(
+              busy -> signs.add("a thread of its " + process + " was " + percent(busy) + "% busy"));
+    }
     JsonNode late = report.at("/shaper_error_us/p99");
     if (late.asDouble() > SHAPER_LATE_US) {
       signs.add("its shaper was " + Words.waited(late) + " late at p99");

@@ -39,6 +39,9 @@ final class CorePlan implements AutoCloseable {
   /** The FIX engine makes its own threads, so its process gets cores for all of them. */
   private static final int FIX_VENUE_CORES = 2;
 
+  /** Each further log node has compilers and writers, and socket threads at the exchange. */
+  private static final int SHARED_A_FURTHER_LOG_NODE = 2;
+
   private record Seat(String process, String thread) {}
 
   private final Map<String, Map<String, Integer>> byProcess = new HashMap<>();
@@ -68,6 +71,7 @@ final class CorePlan implements AutoCloseable {
     BitSet shared = (BitSet) all.clone();
     workers.forEach(worker -> coresByProcess.put(worker, take(workerCores, shared)));
     int spare = shared.cardinality() - (shared.cardinality() + SHARED_ONE_IN - 1) / SHARED_ONE_IN;
+    spare -= SHARED_A_FURTHER_LOG_NODE * 2 * (topology.logNodesPerSite() - 1);
     List<List<Seat>> groups =
         scenario.cluster().ownCores() ? byUrgency(topology, shaper) : List.of();
     for (List<Seat> group : groups) {

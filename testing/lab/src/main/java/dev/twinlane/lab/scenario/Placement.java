@@ -8,10 +8,17 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Spreads strategies over workers and lanes, by expected load and by memory. Those that share busy symbols tend to share a lane, so that fewer lanes log those ticks. */
+/**
+ * Spreads strategies over workers and lanes, by expected load and by memory. Those that share busy
+ * symbols tend to share a lane, so that fewer lanes log those ticks.
+ */
 final class Placement {
-  /** What one strategy asks of its worker. {@code load} is its ticks times the nanoseconds that each takes. */
-  @SuppressWarnings("ArrayRecordComponent") record Need(@Nullable Site home, double load, long bytes, int[] symbols) {}
+  /**
+   * What one strategy asks of its worker. {@code load} is its ticks times the nanoseconds that each
+   * takes.
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Need(@Nullable Site home, double load, long bytes, int[] symbols) {}
 
   /** Where a strategy runs. */
   record Seat(Site home, int worker, int lane) {}
@@ -22,11 +29,12 @@ final class Placement {
   private Placement() {}
 
   /** Seats the largest first, each where it costs least. {@code rates} has each symbol's ticks. */
-  static List<Seat> place(List<Need> needs, double[] rates, int workers, int lanes) { 
+  static List<Seat> place(List<Need> needs, double[] rates, int workers, int lanes) {
     double loadShare = needs.stream().mapToDouble(Need::load).sum() / (workers * lanes);
     double bytesShare = needs.stream().mapToDouble(Need::bytes).sum() / workers;
     Tally tally = new Tally(workers, lanes, loadShare, bytesShare);
-    LaneTicks ticks = new LaneTicks(rates, lanes, loadShare); Comparator<Integer> bySize =
+    LaneTicks ticks = new LaneTicks(rates, lanes, loadShare);
+    Comparator<Integer> bySize =
         Comparator.comparingDouble(i -> tally.size(needs.get(i).load, needs.get(i).bytes));
     Site[] homes = homes(needs);
     // Given homes may leave some lanes idle, and the others then need every worker.
@@ -39,7 +47,9 @@ final class Placement {
       // Even lanes hold North's strategies, and odd lanes South's.
       int firstLane = home == Site.SOUTH && lanes > 1 ? 1 : 0;
       Seat best = new Seat(home, 1, firstLane);
-      double bestCost = Double.MAX_VALUE; double[] laneCosts = IntStream.range(0, lanes).mapToDouble(lane -> ticks.cost(lane, need.symbols)).toArray();
+      double bestCost = Double.MAX_VALUE;
+      double[] laneCosts =
+          IntStream.range(0, lanes).mapToDouble(lane -> ticks.cost(lane, need.symbols)).toArray();
       for (int worker = 0; worker < workers; worker++) {
         for (int lane = firstLane; lane < lanes; lane += 2) {
           double cost = laneCosts[lane] + tally.cost(worker + 1, lane, need.load, need.bytes);
@@ -51,7 +61,8 @@ final class Placement {
         }
       }
       tally.add(best.worker, best.lane, need.load, need.bytes);
-      ticks.add(best.lane, need.symbols); seats[i] = best;
+      ticks.add(best.lane, need.symbols);
+      seats[i] = best;
     }
     return List.of(seats);
   }

@@ -63,10 +63,14 @@ public record Workload(Scenario scenario, List<Deployment> deployments, Map<Stri
       }
     }
     double zipf = scenario.venue().market().zipf();
-double[] rates = IntStream.range(0, scenario.symbols().size()).mapToDouble(symbol -> Math.pow(symbol + 1, -zipf)).toArray();
-List<Placement.Seat> seats =
+    double[] rates =
+        IntStream.range(0, scenario.symbols().size())
+            .mapToDouble(symbol -> Math.pow(symbol + 1, -zipf))
+            .toArray();
+    List<Placement.Seat> seats =
         Placement.place(
-            drafts.stream().map(draft -> need(rates, draft)).toList(), rates,
+            drafts.stream().map(draft -> need(rates, draft)).toList(),
+            rates,
             scenario.cluster().workersPerSite(),
             scenario.cluster().lanes());
     IntFunction<Optional<Instrument>> directory =
@@ -98,9 +102,13 @@ List<Placement.Seat> seats =
     return symbols.stream().mapToInt(Integer::intValue).toArray();
   }
 
-  private static Placement.Need need(double[] rates, Draft draft) { double ticks = Arrays.stream(draft.symbols).mapToDouble(symbol -> rates[symbol]).sum();
+  private static Placement.Need need(double[] rates, Draft draft) {
+    double ticks = Arrays.stream(draft.symbols).mapToDouble(symbol -> rates[symbol]).sum();
     return new Placement.Need(
-        draft.group.home(), ticks * (TICK_NS + (double) draft.group.workNs()), draft.stateBytes(), draft.symbols);
+        draft.group.home(),
+        ticks * (TICK_NS + (double) draft.group.workNs()),
+        draft.stateBytes(),
+        draft.symbols);
   }
 
   private static Deployment deployment(

@@ -52,19 +52,24 @@ class WorkloadTest {
   }
 
   /** Placed by their load alone, four lanes would log 1.55 times what two do. */
-@Test void strategiesThatShareBusySymbolsShareALane() {
-Topology four = new Topology(1, 4, Topology.crossedLanes(4), Settings.DEFAULTS);
+  @Test
+  void strategiesThatShareBusySymbolsShareALane() {
+    Topology four = new Topology(1, 4, Topology.crossedLanes(4), Settings.DEFAULTS);
 
-List<Deployment> placed = Workload.of(Scenario.load(OPEN).on(four)).deployments();
+    List<Deployment> placed = Workload.of(Scenario.load(OPEN).on(four)).deployments();
 
-assertThat(ticksLogged(placed)).isLessThan(1.4 * ticksLogged(open));
-}
+    assertThat(ticksLogged(placed)).isLessThan(1.4 * ticksLogged(open));
+  }
 
-private static double ticksLogged(List<Deployment> deployments) {
-return deployments.stream().flatMap(d -> Arrays.stream(d.symbols()).mapToObj(symbol -> List.of(d.lane(), symbol))).distinct().mapToDouble(pair -> 1.0 / (pair.get(1) + 1)).sum();
-}
+  private static double ticksLogged(List<Deployment> deployments) {
+    return deployments.stream()
+        .flatMap(d -> Arrays.stream(d.symbols()).mapToObj(symbol -> List.of(d.lane(), symbol)))
+        .distinct()
+        .mapToDouble(pair -> 1.0 / (pair.get(1) + 1))
+        .sum();
+  }
 
-@Test
+  @Test
   void manyWorkersAreSharedOutAmongTheLanes() {
     Topology wide = new Topology(1, 64, Topology.crossedLanes(4), Settings.DEFAULTS);
 

@@ -35,13 +35,14 @@ public record SimulatedExchange(ExchangeConfig config, @Nullable PinnedFile pinn
     implements HostedVenue {
   private static final String PINNED = "pinnedFile";
   private static final long LOOK_EVERY_NS = 20_000_000;
+
   /** The ticks a second, over all log nodes, that the exchange's thread has time to send itself. */
-private static final double SENT_ALONE = 5e6;
+  private static final double SENT_ALONE = 5e6;
 
-/** Links are dealt out before it is known which carry ticks. With so many, few share a thread. */
-private static final int THREADS_A_LOG_NODE = 5;
+  /** Links are dealt out before it is known which carry ticks. With so many, few share a thread. */
+  private static final int THREADS_A_LOG_NODE = 5;
 
-private static final ExchangeControl GET_STATUS = new ExchangeControl.GetStatus(false);
+  private static final ExchangeControl GET_STATUS = new ExchangeControl.GetStatus(false);
 
   /**
    * It is stored only if it is not 0, so that the settings of earlier releases stay as they are.
@@ -127,10 +128,14 @@ private static final ExchangeControl GET_STATUS = new ExchangeControl.GetStatus(
         .max();
   }
 
-  @Override public int socketThreads(int logNodes) {
-return logNodes * peakTicksPerSecond().orElse(0) > SENT_ALONE ? THREADS_A_LOG_NODE * logNodes : 0; }
+  @Override
+  public int socketThreads(int logNodes) {
+    return logNodes * peakTicksPerSecond().orElse(0) > SENT_ALONE
+        ? THREADS_A_LOG_NODE * logNodes
+        : 0;
+  }
 
-@Override
+  @Override
   public boolean canBecome(HostedVenue next) {
     return next instanceof SimulatedExchange other
         && config.hasSameMarket(other.config)

@@ -40,7 +40,8 @@ final class PackingWarmup {
     VarintWriter packed = new VarintWriter();
     VarintWriter unpacked = new VarintWriter();
     int run = Records.body(0);
-    PriceMoves moves = new PriceMoves(); long sequence = 1;
+    PriceMoves moves = new PriceMoves();
+    long sequence = 1;
     for (int round = 0; round < ROUNDS; round++) {
       int count = 1 + random.nextInt(round % 7 == 0 ? MOST_TICKS : MOST_TICKS / 8);
       Ticks.putHeader(heard, 0, round, sequence, count);
@@ -49,7 +50,9 @@ final class PackingWarmup {
         heard.putLong(Ticks.at(0, i), first);
         heard.putLong(Ticks.at(0, i) + Long.BYTES, Ticks.secondWord(random.nextInt(9), i, i));
       }
-      moves.toMoves(heard, count); moves.toPrices(heard, count); Ticks.checkFeedRun(heard, 0, Ticks.at(0, count));
+      moves.toMoves(heard, count);
+      moves.toPrices(heard, count);
+      Ticks.checkFeedRun(heard, 0, Ticks.at(0, count));
       feed.ring.add(sequence, sequence + count, heard, 0, Ticks.at(0, count));
       Ticks.putHeader(batch, run, round, sequence, count);
       int kept = TickFilter.pick(wanted, heard, 0, count, sequence, batch, run, 0);

@@ -61,17 +61,20 @@ public final class WitnessFeed implements LinkHandler {
     return known;
   }
 
-  @Override public void onOpen(Link link) {
-FromNode node = of(link.peer());
-if (node.link != null) { node.link.close(); }
-node.link = link;
-node.moves.clear();
-}
+  @Override
+  public void onOpen(Link link) {
+    FromNode node = of(link.peer());
+    if (node.link != null) {
+      node.link.close();
+    }
+    node.link = link;
+    node.moves.clear();
+  }
 
-@Override
+  @Override
   public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
     FromNode node = of(link.peer());
-    
+
     int kind = (int) in.wrap(buffer, offset, length).get(PING);
     if (kind == RUNS) {
       takeRuns(node);
@@ -97,7 +100,8 @@ node.moves.clear();
       MalformedException.check(first >= 0 && end > first, "a run of ticks has no range");
       Ticks.putHeader(run, 0, baseNs, first, covered);
       columns.read(in, run, 0, count);
-      node.moves.toPrices(run, count); node.ring.add(first, end, run, 0, Ticks.at(0, count));
+      node.moves.toPrices(run, count);
+      node.ring.add(first, end, run, 0, Ticks.at(0, count));
     }
   }
 
@@ -108,7 +112,8 @@ node.moves.clear();
   }
 
   private static final class FromNode implements SuppliedInput {
-    final FeedRing ring; final PriceMoves moves = new PriceMoves();
+    final FeedRing ring;
+    final PriceMoves moves = new PriceMoves();
 
     /** By lane. */
     final AtomicReferenceArray<Symbols> symbols = new AtomicReferenceArray<>(Long.SIZE);

@@ -35,14 +35,14 @@ final class WitnessSupply implements Agent, LinkHandler, Job {
   private final RecentFeed recent;
   private final Dialer dialer;
   private final Background thread;
-  
-/** By lane. It is empty until the present link is first used. */
-private final Int2ObjectHashMap<Symbols> told = new Int2ObjectHashMap<>();
+
+  /** By lane. It is empty until the present link is first used. */
+  private final Int2ObjectHashMap<Symbols> told = new Int2ObjectHashMap<>();
 
   // The agent leaves these alone while it is packing.
   private final FeedItem item = new FeedItem();
   private final PriceMoves moves = new PriceMoves();
-private final TickColumns columns = new TickColumns();
+  private final TickColumns columns = new TickColumns();
   private final VarintWriter frame = new VarintWriter();
 
   /** The link that a frame is being packed for. */
@@ -68,7 +68,10 @@ private final TickColumns columns = new TickColumns();
       recent.demand.restart(answers);
     }
     if (link != null && packingFor == null && link.backlogBytes() < FRAME_BYTES) {
-      if (told.isEmpty()) { moves.clear(); } tellSymbols(link);
+      if (told.isEmpty()) {
+        moves.clear();
+      }
+      tellSymbols(link);
       if (nowNs >= pingAtNs) {
         pingAtNs = nowNs + PING_NS;
         link.send(frame.clear().put(WitnessFeed.PING).buffer(), 0, 1);
@@ -113,7 +116,8 @@ private final TickColumns columns = new TickColumns();
         int count = Ticks.count(item.length);
         frame.put(count).put(item.end - item.first - count);
         frame.put(item.first - end).put(Ticks.baseTimeNs(run, 0) - baseNs);
-        moves.toMoves(item.buffer, count); columns.write(run, 0, count, frame);
+        moves.toMoves(item.buffer, count);
+        columns.write(run, 0, count, frame);
         end = item.end;
         baseNs = Ticks.baseTimeNs(run, 0);
       }

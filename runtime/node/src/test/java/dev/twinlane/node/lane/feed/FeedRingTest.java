@@ -13,7 +13,7 @@ class FeedRingTest {
 
   @Test
   void findsOnlyWhatItHolds() {
-    for (int i = 0; i < 100; i++) {
+    for (long i = 0; i < 100; i++) {
       ring.add(10 * i, 10 * i + 7, bytes, 0, 8);
     }
     for (int sequence = 0; sequence < 1010; sequence++) {
