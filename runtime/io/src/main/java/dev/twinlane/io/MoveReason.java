@@ -1,5 +1,7 @@
 package dev.twinlane.io;
 
+import java.util.Locale;
+
 /** Why a lane's lead or a strategy's right to emit changes hands. Grants store it by position. */
 public enum MoveReason {
   /** It stays. In a grant of an older version, the reason is not known. */
@@ -20,6 +22,11 @@ public enum MoveReason {
 
   MoveReason(String text) {
     this.text = text;
+  }
+
+  /** Returns its name as files spell it, such as {@code lease-ran-out}. */
+  public String label() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 
   public String text() {

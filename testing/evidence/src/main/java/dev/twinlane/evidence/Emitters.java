@@ -1,5 +1,6 @@
 package dev.twinlane.evidence;
 
+import dev.twinlane.io.MoveReason;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
@@ -16,8 +17,9 @@ public final class Emitters implements Arrivals.Listener {
    * A fence that raised a strategy's epoch.
    *
    * @param from the site of the epoch before, if there was one
+   * @param reason that of its grant
    */
-  public record Change(long timeNs, String strategy, @Nullable Site from, Site to) {}
+  public record Change(long timeNs, String strategy, @Nullable Site from, Site to, String reason) {}
 
   /** A worker process. */
   public record Worker(Site site, int number) {
@@ -36,7 +38,8 @@ public final class Emitters implements Arrivals.Listener {
   public void onFence(Arrival fence) {
     if (fence.result().equals(Words.ACCEPTED) && fence.epoch() > fence.fencedEpoch()) {
       Site before = siteByStrategy.put(fence.strategy().index(), fence.site());
-      changes.add(new Change(fence.timeNs(), fence.strategy().plainName(), before, fence.site()));
+      String reason = fence.strategy().grantReasons().getOrDefault(fence.epoch(), MoveReason.NONE.label());
+      changes.add(new Change(fence.timeNs(), fence.strategy().plainName(), before, fence.site(), reason));
     }
   }
 
@@ -53,12 +56,12 @@ public final class Emitters implements Arrivals.Listener {
     return changes.stream().filter(change -> change.from != null && change.timeNs >= 0).toList();
   }
 
-  /** Gathers the moves that go the same way in quick succession, in the order of their first. */
+  /** Gathers the moves that go the same way for one reason in quick succession, in the order of their first. */
   public static List<List<Change>> inWaves(List<Change> moves) {
     List<List<Change>> waves = new ArrayList<>();
     Map<String, List<Change>> latestByWay = new HashMap<>();
     for (Change move : moves) {
-      String way = move.from + " " + move.to;
+      String way = move.from + " " + move.to + " " + move.reason;
       List<Change> wave = latestByWay.get(way);
       if (wave == null || move.timeNs - wave.get(wave.size() - 1).timeNs > WAVE_GAP_NS) {
         wave = new ArrayList<>();
@@ -72,9 +75,10 @@ public final class Emitters implements Arrivals.Listener {
 
   void writeTo(ObjectNode report) {
     List<Change> moves = moves();
-    report
+    ObjectNode reasons = report
         .putObject("emitter_moves")
         .put("count", moves.size())
-        .put("changed_site", moves.stream().filter(move -> move.from != move.to).count());
+        .put("changed_site", moves.stream().filter(move -> move.from != move.to).count()).putObject("reasons");
+    moves.forEach(move -> reasons.put(move.reason, reasons.path(move.reason).asInt() + 1));
   }
 }

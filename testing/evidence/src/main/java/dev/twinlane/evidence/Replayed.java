@@ -34,7 +34,7 @@ public final class Replayed {
       long finalPosition,
       String fault,
       String contradiction,
-      Map<Long, Emitters.Worker> grants) {
+      Map<Long, Emitters.Worker> grants, Map<Long, String> grantReasons) {
     public String workerAt(Site site) {
       return Names.worker(site, worker);
     }
@@ -104,6 +104,9 @@ public final class Replayed {
       Row.read(directory, Table.RATIONS, this::addRation);
     }
     Row.readSome(directory, Table.GRANTS, this::addGrant);
+    if (Files.exists(directory.resolve(Table.GRANT_REASONS.file))) {
+      Row.read(directory, Table.GRANT_REASONS, row -> strategy(row).grantReasons.put(row.number("epoch"), row.text("reason")));
+    }
     long[] lastIds = new long[strategies.size()];
     Row.readSome(directory, Table.INTENTS, row -> addIntent(row, lastIds));
   }
@@ -178,7 +181,7 @@ public final class Replayed {
             row.number("final_position"),
             row.text("fault"),
             row.text("contradiction"),
-            new HashMap<>());
+            new HashMap<>(), new HashMap<>());
     if (byName.put(strategy.name, strategy) != null) {
       throw row.malformed("two strategies are named \"" + strategy.name + "\"");
     }

@@ -25,6 +25,7 @@ public enum Table {
   STRATEGIES(
       "strategies.csv", "strategy,lane,worker,state_bytes,final_position,fault,contradiction"),
   GRANTS("grants.csv", "strategy,epoch,site,worker"),
+  GRANT_REASONS("grant-reasons.csv", "strategy,epoch,reason"),
   DAYS("days.csv", "lane,day,event,position,time_ns"),
   HALTS("halts.csv", "lane,strategy,position,time_ns"),
   REPLAY_HASHES("replay-hashes.csv", "strategy,position,hash"),

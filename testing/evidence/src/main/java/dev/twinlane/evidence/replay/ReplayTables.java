@@ -28,6 +28,7 @@ public final class ReplayTables implements Closeable {
   private final TableWriter days;
   private final TableWriter halts;
   private final TableWriter grants;
+  private final TableWriter reasons;
   private final TableWriter strategies;
   private final TableWriter rations;
   private final TableWriter intents;
@@ -42,6 +43,7 @@ public final class ReplayTables implements Closeable {
     days = Table.DAYS.writerIn(directory);
     halts = Table.HALTS.writerIn(directory);
     grants = Table.GRANTS.writerIn(directory);
+    reasons = Table.GRANT_REASONS.writerIn(directory);
     rations = Table.RATIONS.writerIn(directory);
     strategies = Table.STRATEGIES.writerIn(directory);
     intents = Table.INTENTS.writerIn(directory);
@@ -68,6 +70,7 @@ public final class ReplayTables implements Closeable {
     int worker =
         movedTo.getOrDefault(grant.strategy(), deployment == null ? 0 : deployment.worker());
     grants.row(name(grant.strategy()), epoch, grant.site().label(), worker);
+    reasons.row(name(grant.strategy()), epoch, grant.reason().label());
   }
 
   void session(int lane, long position, Entry.Session session) {
@@ -139,7 +142,7 @@ public final class ReplayTables implements Closeable {
   @Override
   public void close() throws IOException {
     for (TableWriter table :
-        List.of(lanes, days, halts, grants, strategies, rations, intents, hashes)) {
+        List.of(lanes, days, halts, grants, reasons, strategies, rations, intents, hashes)) {
       table.close();
     }
   }

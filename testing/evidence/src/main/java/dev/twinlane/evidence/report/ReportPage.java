@@ -116,13 +116,14 @@ final class ReportPage {
             + " row, a stronger colour is more orders and a gap is none.");
     Sheet.add(
         section,
-        List.of("Change of emitter", "Strategies"),
+        List.of("Change of emitter", "Reason", "Strategies"),
         List.of("Count", "First", "Last"),
         Emitters.inWaves(moves),
         (wave, row) -> {
           Emitters.Change first = wave.get(0);
           List<String> names = wave.stream().limit(3).map(Emitters.Change::strategy).toList();
           row.text(Objects.requireNonNull(first.from()).label() + " to " + first.to().label())
+.text(first.reason())
               .text(String.join(", ", names) + (wave.size() > names.size() ? ", …" : ""))
               .number(Spelling.count(wave.size()))
               .number(Words.seconds(first.timeNs()))

@@ -165,9 +165,9 @@ public final class Summary {
     if (moves.path("count").asLong() > 0) {
       lines.add(
           String.format(
-              "Changes of emitter after the open: %s, of which %s to the other site.",
+              "Changes of emitter after the open: %s, of which %s to the other site. Reasons: %s.",
               Spelling.count(moves.path("count").asLong()),
-              Spelling.count(moves.path("changed_site").asLong())));
+              Spelling.count(moves.path("changed_site").asLong()), moves.path("reasons").properties().stream().map(reason -> reason.getKey() + " " + Spelling.count(reason.getValue().asLong())).collect(Collectors.joining(", "))));
     }
     return lines;
   }
