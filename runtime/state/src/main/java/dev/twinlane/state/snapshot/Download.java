@@ -45,6 +45,10 @@ final class Download {
     return receivedBytes;
   }
 
+  long leftBytes() {
+    return header.imageBytes() - receivedBytes;
+  }
+
   /** Returns how many pieces wait for this disk. */
   int storing() {
     return storing;

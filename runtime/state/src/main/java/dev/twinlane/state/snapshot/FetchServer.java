@@ -46,7 +46,7 @@ final class FetchServer implements LinkHandler {
   FetchServer(SnapshotContext context, IntConsumer doubt) {
     this.doubt = doubt;
     this.context = context;
-    pace = new Pace(context.config.bytesPerSecond());
+    pace = context.config.sending();
   }
 
   /** Returns until when the twin is reading a snapshot, or 0. */
@@ -164,7 +164,7 @@ final class FetchServer implements LinkHandler {
     public void done() {
       busy = false;
       link.send(frame, 0, frameBytes);
-      pace.charge(startedNs, scannedBytes, frameBytes);
+      pace.add(startedNs, scannedBytes, frameBytes);
       if (message instanceof Read read && scannedBytes > 0 && stillNeeded == null) {
         int strategy = read.header().strategy();
         if (!served.add(strategy)) {

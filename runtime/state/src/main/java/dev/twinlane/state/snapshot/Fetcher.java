@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Pulls snapshots from the twin or another donor, one at a time, over a link that exists only for
- * that long.
+ * that long. A large one makes way for smaller ones, so that most strategies have a standby soon.
  */
 final class Fetcher implements LinkHandler {
   /** How long a twin may take to answer. All the restores that wait share one such wait. */
@@ -43,9 +43,8 @@ final class Fetcher implements LinkHandler {
   private long requestedBytes;
   private @Nullable Download download;
 
-  // Of the first restore in the queue.
-  private int downloads;
-  private long damagedPosition = Long.MAX_VALUE;
+  /** Restores that find nothing are tried again and again, so a download goes on between them. */
+  private boolean lastFoundNothing;
 
   /** {@code ended} gets each restore, with a result if the twin had one. */
   Fetcher(SnapshotContext context, Consumer<Restore> ended) {
@@ -100,8 +99,45 @@ final class Fetcher implements LinkHandler {
         : Math.max(progressNs, download.storedNs()) + PROGRESS_LIMIT_NS;
   }
 
+  /** Returns the restore with the least left to fetch, which is nothing until it is offered. */
+  private Restore shortest(Download current) {
+    Restore shortest = queue.element();
+    long leastBytes = current.leftBytes() - (long) FetchMessage.WINDOW * FetchMessage.PIECE_BYTES;
+    for (Restore restore : queue) {
+      if (leastBytes <= 0) {
+        break;
+      }
+      long leftBytes = restore.parked == null ? 0 : restore.parked.leftBytes();
+      if (leftBytes < leastBytes && restore.donor.equals(donor) && !restore.equals(queue.element())) {
+        shortest = restore;
+        leastBytes = leftBytes;
+      }
+    }
+    return shortest;
+  }
+
+  private void resume() {
+    download = queue.element().parked;
+    queue.element().parked = null;
+    nextTurn();
+  }
+
   private void request(Link link) {
+    if (download != null && queue.size() > 1 && !lastFoundNothing) {
+      Restore shortest = shortest(download);
+      if (!shortest.equals(queue.element())) {
+        if (download.receivedBytes() < requestedBytes) {
+          return;
+        }
+        queue.element().parked = download;
+        queue.remove(shortest);
+        queue.addFirst(shortest);
+        progressNs = context.nowNs();
+        resume();
+      }
+    }
     if (download != null) {
+      lastFoundNothing = false;
       Header header = download.header();
       long room = (long) (FetchMessage.WINDOW - download.storing()) * FetchMessage.PIECE_BYTES;
       long limit = Math.min(header.imageBytes(), download.receivedBytes() + room);
@@ -118,7 +154,7 @@ final class Fetcher implements LinkHandler {
               context.config.clusterId(),
               wanted.strategy(),
               wanted.minPosition(),
-              damagedPosition - 1,
+              queue.element().damagedPosition - 1,
               wanted.there()));
     }
   }
@@ -177,10 +213,10 @@ final class Fetcher implements LinkHandler {
             && header.strategy() == wanted.strategy()
             && header.trusted()
             && header.proof().reaches(wanted.there())
-            && header.fits(wanted.minPosition(), damagedPosition - 1),
+            && header.fits(wanted.minPosition(), queue.element().damagedPosition - 1),
         "the twin offered a snapshot that does not fit");
     download = new Download(context, header, queue.element());
-    downloads++;
+    queue.element().downloads++;
     progressNs = context.nowNs();
     nextTurn();
   }
@@ -216,7 +252,7 @@ final class Fetcher implements LinkHandler {
       context.environment.alarm(
           About.numbered(header.strategy()),
           "the twin's snapshot of strategy " + header.strategy() + " does not match its hash");
-      damagedPosition = header.position();
+      queue.element().damagedPosition = header.position();
       retry();
     } else {
       restore.result =
@@ -229,7 +265,7 @@ final class Fetcher implements LinkHandler {
   }
 
   private void retry() {
-    if (downloads < MAX_DOWNLOADS) {
+    if (queue.element().downloads < MAX_DOWNLOADS) {
       dropDownload();
     } else {
       end();
@@ -238,11 +274,12 @@ final class Fetcher implements LinkHandler {
 
   private void end() {
     dropDownload();
-    downloads = 0;
-    damagedPosition = Long.MAX_VALUE;
+    lastFoundNothing = queue.element().result == null;
     ended.accept(queue.remove());
     if (queue.isEmpty()) {
       dialer.redial();
+    } else {
+      resume();
     }
   }
 

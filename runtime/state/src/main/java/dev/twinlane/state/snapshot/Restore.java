@@ -17,6 +17,12 @@ final class Restore {
   /** When this disk turned out to have nothing. */
   long missedNs;
 
+  /** A download that has made way for smaller ones. */
+  @Nullable Download parked;
+
+  int downloads;
+  long damagedPosition = Long.MAX_VALUE;
+
   Snapshots.@Nullable Restored result;
 
   Restore(

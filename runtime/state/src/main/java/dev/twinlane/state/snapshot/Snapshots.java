@@ -28,8 +28,15 @@ public final class Snapshots implements Agent {
    * Settings.
    *
    * @param twin the endpoint of the same worker and lane at the other site
+   * @param bytesPerSecond the pace at which snapshots are written and checked
+   * @param sending the pace at which they are sent, which a worker's lanes share
    */
-  public record Config(int clusterId, String twin, long intervalNs, long bytesPerSecond) {
+  public record Config(int clusterId, String twin, long intervalNs, long bytesPerSecond, Pace sending) {
+    /** Makes settings that send as fast as they write. */
+    public Config(int clusterId, String twin, long intervalNs, long bytesPerSecond) {
+      this(clusterId, twin, intervalNs, bytesPerSecond, new Pace(bytesPerSecond));
+    }
+
     public Config {
       if (intervalNs <= 0 || bytesPerSecond <= 0) {
         throw new BadInputException("the snapshot interval and pace must be above zero");
