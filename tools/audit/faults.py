@@ -118,6 +118,13 @@ class Phase:
         own = f"{worker.split('.')[0]}.{log}"
         return self.talk(worker, own) and any(self.talk(own, m) for m in members(log) if m != own)
 
+    def may_be_guest(self, worker: str, log: str) -> bool:
+        """Whether a worker reaches the other site's log node, whose majority misses its own."""
+        own = f"{worker.split('.')[0]}.{log}"
+        (host,) = {f"{site}.{log}" for site in SITES} - {own}
+        missed = not self.talk(own, host) and not self.talk(own, "witness")
+        return missed and self.talk(worker, host) and self.talk(host, "witness")
+
     def parts_all(self, logs: Sequence[str]) -> bool:
         """Whether each site runs one of these log nodes, and none can talk with the other's."""
         north, south = ([f"{s}.{log}" for log in logs if self.runs(f"{s}.{log}")] for s in SITES)

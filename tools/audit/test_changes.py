@@ -159,7 +159,8 @@ class ChangesTest(unittest.TestCase):
         self.assert_broken(record, "maintenance")
 
     def test_a_worker_is_cut_off_by_its_own_lanes_log_node(self) -> None:
-        record = sound(Fault("kill", "north.log2", 2, 9), south_from=6)
+        no_host = Fault("cut", "north.worker1", 2, 9, peer="south.log2")
+        record = sound(Fault("kill", "north.log2", 2, 9), no_host, south_from=6)
         record.logs = ("log", "log2")
         self.assert_broken(record)
         record.lanes = {"a": 1}

@@ -32,7 +32,11 @@ def stop_times(record: Record) -> Iterator[tuple[str, float]]:
     for order in record.orders():
         by_sender[record.sender(order), record.log(order)].append(order)
     for (worker, log), orders in by_sender.items():
-        cut_off = (p for p in phases(record.faults) if not p.has_majority(worker, log))
+        cut_off = (
+            p
+            for p in phases(record.faults)
+            if not p.has_majority(worker, log) and not p.may_be_guest(worker, log)
+        )
         for start, end in merged([(p.start, p.end) for p in cut_off]):
             # An order that arrived after the span may have been sent after it.
             during = (o for o in orders if start < seconds(o["time_ns"]) < end)

@@ -1,5 +1,6 @@
 package dev.twinlane.io;
 
+import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -8,16 +9,23 @@ public final class Dialer implements Agent {
   private static final long RETRY_NS = 50_000_000L;
 
   private final Environment environment;
-  private final String endpoint;
+  private final Supplier<String> endpoint;
   private final String service;
   private final LinkHandler handler;
   private final LinkHandler events = new Events();
   private @Nullable Link link;
+  private String dialed = "";
   private boolean open;
   private long dialAtNs;
   private long heardNs;
 
   public Dialer(Environment environment, String endpoint, String service, LinkHandler handler) {
+    this(environment, () -> endpoint, service, handler);
+  }
+
+  /** Makes one that turns to another endpoint as soon as it is given one. */
+  public Dialer(
+      Environment environment, Supplier<String> endpoint, String service, LinkHandler handler) {
     this.environment = environment;
     this.endpoint = endpoint;
     this.service = service;
@@ -44,8 +52,13 @@ public final class Dialer implements Agent {
 
   @Override
   public long poll(long nowNs) {
+    if (!dialed.equals(endpoint.get())) {
+      redial();
+      dialed = endpoint.get();
+      dialAtNs = nowNs;
+    }
     if (link == null && nowNs >= dialAtNs) {
-      link = environment.network().connect(endpoint, service, events);
+      link = environment.network().connect(dialed, service, events);
     }
     return link == null ? dialAtNs : Long.MAX_VALUE;
   }

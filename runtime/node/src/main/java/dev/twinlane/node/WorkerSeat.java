@@ -5,7 +5,7 @@ import dev.twinlane.wire.Topology;
 
 /** One lane of one worker. */
 public record WorkerSeat(Site site, int worker, int lane) {
-  /** Returns the endpoint of the log node that feeds it. */
+  /** Returns the endpoint of its own site's log node. */
   public String logEndpoint(Topology topology) {
     return topology.logNodes().endpoint(site, lane);
   }

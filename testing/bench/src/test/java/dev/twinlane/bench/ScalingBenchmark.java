@@ -74,7 +74,7 @@ final class ScalingBenchmark implements Agent, Network, Replay.Owner {
                       case "network" -> this;
                       default -> method.invoke(real, arguments);
                     });
-    replay = new Replay(environment, "log", Settings.DEFAULTS, new WorkerHooks() {}, this);
+    replay = new Replay(environment, () -> "log", Settings.DEFAULTS, new WorkerHooks() {}, this);
     Random random = new Random(1);
     BitSet wanted = new BitSet();
     for (int i = 0; i < count; i++) {

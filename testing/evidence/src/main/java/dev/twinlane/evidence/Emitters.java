@@ -1,7 +1,7 @@
 package dev.twinlane.evidence;
 
-import dev.twinlane.io.MoveReason;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.twinlane.io.MoveReason;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import java.util.ArrayList;
@@ -38,8 +38,10 @@ public final class Emitters implements Arrivals.Listener {
   public void onFence(Arrival fence) {
     if (fence.result().equals(Words.ACCEPTED) && fence.epoch() > fence.fencedEpoch()) {
       Site before = siteByStrategy.put(fence.strategy().index(), fence.site());
-      String reason = fence.strategy().grantReasons().getOrDefault(fence.epoch(), MoveReason.NONE.label());
-      changes.add(new Change(fence.timeNs(), fence.strategy().plainName(), before, fence.site(), reason));
+      String reason =
+          fence.strategy().grantReasons().getOrDefault(fence.epoch(), MoveReason.NONE.label());
+      changes.add(
+          new Change(fence.timeNs(), fence.strategy().plainName(), before, fence.site(), reason));
     }
   }
 
@@ -56,7 +58,10 @@ public final class Emitters implements Arrivals.Listener {
     return changes.stream().filter(change -> change.from != null && change.timeNs >= 0).toList();
   }
 
-  /** Gathers the moves that go the same way for one reason in quick succession, in the order of their first. */
+  /**
+   * Gathers the moves that go the same way for one reason in quick succession, in the order of
+   * their first.
+   */
   public static List<List<Change>> inWaves(List<Change> moves) {
     List<List<Change>> waves = new ArrayList<>();
     Map<String, List<Change>> latestByWay = new HashMap<>();
@@ -75,10 +80,12 @@ public final class Emitters implements Arrivals.Listener {
 
   void writeTo(ObjectNode report) {
     List<Change> moves = moves();
-    ObjectNode reasons = report
-        .putObject("emitter_moves")
-        .put("count", moves.size())
-        .put("changed_site", moves.stream().filter(move -> move.from != move.to).count()).putObject("reasons");
+    ObjectNode reasons =
+        report
+            .putObject("emitter_moves")
+            .put("count", moves.size())
+            .put("changed_site", moves.stream().filter(move -> move.from != move.to).count())
+            .putObject("reasons");
     moves.forEach(move -> reasons.put(move.reason, reasons.path(move.reason).asInt() + 1));
   }
 }

@@ -64,7 +64,23 @@ public final class Reach {
 
   /** Returns the spans in which a node was down or without a majority, joined where they touch. */
   public List<Span> cutOffSpans(String node, int lane) {
-    return Span.union(steadySpans().filter(span -> cutOff(node, lane, span.fromNs())).toList());
+    return Span.union(
+        steadySpans()
+            .filter(
+                span -> cutOff(node, lane, span.fromNs()) && !mayBeGuest(node, lane, span.fromNs()))
+            .toList());
+  }
+
+  /** Returns whether a worker reaches the other site's log node, whose majority misses its own. */
+  private boolean mayBeGuest(String node, int lane, long timeNs) {
+    if (Names.workerOf(node) == 0) {
+      return false;
+    }
+    Site site = Names.siteOf(node).orElseThrow();
+    String host = logNodes.name(site.other(), lane);
+    return cutOff(logNodes.name(site, lane), lane, timeNs)
+        && talk(node, host, timeNs)
+        && talk(host, Names.WITNESS, timeNs);
   }
 
   /**

@@ -34,7 +34,8 @@ public final class Replayed {
       long finalPosition,
       String fault,
       String contradiction,
-      Map<Long, Emitters.Worker> grants, Map<Long, String> grantReasons) {
+      Map<Long, Emitters.Worker> grants,
+      Map<Long, String> grantReasons) {
     public String workerAt(Site site) {
       return Names.worker(site, worker);
     }
@@ -105,7 +106,10 @@ public final class Replayed {
     }
     Row.readSome(directory, Table.GRANTS, this::addGrant);
     if (Files.exists(directory.resolve(Table.GRANT_REASONS.file))) {
-      Row.read(directory, Table.GRANT_REASONS, row -> strategy(row).grantReasons.put(row.number("epoch"), row.text("reason")));
+      Row.read(
+          directory,
+          Table.GRANT_REASONS,
+          row -> strategy(row).grantReasons.put(row.number("epoch"), row.text("reason")));
     }
     long[] lastIds = new long[strategies.size()];
     Row.readSome(directory, Table.INTENTS, row -> addIntent(row, lastIds));
@@ -181,7 +185,8 @@ public final class Replayed {
             row.number("final_position"),
             row.text("fault"),
             row.text("contradiction"),
-            new HashMap<>(), new HashMap<>());
+            new HashMap<>(),
+            new HashMap<>());
     if (byName.put(strategy.name, strategy) != null) {
       throw row.malformed("two strategies are named \"" + strategy.name + "\"");
     }

@@ -25,7 +25,10 @@ class BadEvidenceTest {
   }
 
   @ParameterizedTest
-  @EnumSource(value = Table.class, mode = EnumSource.Mode.EXCLUDE, names = {"RATIONS", "GRANT_REASONS"})
+  @EnumSource(
+      value = Table.class,
+      mode = EnumSource.Mode.EXCLUDE,
+      names = {"RATIONS", "GRANT_REASONS"})
   void aMissingOrEmptyFileFails(Table table) throws IOException {
     Sample halted = new Sample().fault("kill", "witness", 9000, 9500);
     halted.failureTimeoutMs = 40;

@@ -138,7 +138,8 @@ class FiguresTest {
     s.grant("twap", 5, "north", -200).grant("maker", 20, "north", 1000);
     s.grant("maker", 30, "south", 2000).fence("maker", 30, "south", 2100);
     s.add(Table.GRANTS, "twap,40,north,2").add(Table.GRANT_REASONS, "maker,30,slower");
-    assertThat(terse(report().get("emitter_moves"))).isEqualTo("{count:2,changed_site:1,reasons:{none:1,slower:1}}");
+    assertThat(terse(report().get("emitter_moves")))
+        .isEqualTo("{count:2,changed_site:1,reasons:{none:1,slower:1}}");
   }
 
   @Test

@@ -37,7 +37,8 @@ class ReportPageTest {
             "Failover waitnever sentthe rest: 150.00 ms", "Changes of emitter22 changed site");
     assertThat(texts(PAGE, "//td"))
         .containsSequence("kill north", "5.00 s", "never sent; else 150.00 ms", "9.00 s", "none")
-        .containsSequence("north to south", "none", "maker", "1", "5.15 s", "5.15 s", "south to north")
+        .containsSequence(
+            "north to south", "none", "maker", "1", "5.15 s", "5.15 s", "south to north")
         .containsSequence("witness", "1.5 s", "1 MiB");
     assertThat(texts("latency.svg", "//text"))
         .contains("kill north", "never sent", "floor 3.15 ms", "measure window");

@@ -26,10 +26,14 @@ class TimeBreachTest {
             lost,
             s -> s.fault("isolate", "north", 1000, 9000, "exchange").north(4000, 4002)),
         new Plant(
-            "its own lane's log node is down",
+            "its own lane's log node is down, and the other site's out of its reach",
             "P5",
             "3,002.00 ms after south.worker2 lost the majority",
-            s -> s.twoLogNodes().fault("kill", "south.log2", 1000, 9000).south(4000, 4002)),
+            s ->
+                s.twoLogNodes()
+                    .fault("kill", "south.log2", 1000, 9000)
+                    .cut("south.worker2", "north.log2", false, 1000, 9000)
+                    .south(4000, 4002)),
         new Plant(
             "the worker that it moved to is isolated",
             "P5",
@@ -49,10 +53,13 @@ class TimeBreachTest {
             lost,
             s -> s.fault("isolate", "north.worker1", 1000, 9000, "exchange").north(4000, 4002)),
         new Plant(
-            "dead log node",
+            "dead log node, and no way to the other",
             "P5",
             lost,
-            s -> s.fault("kill", "north.log", 1000, 9000).north(4000, 4002)),
+            s ->
+                s.fault("kill", "north.log", 1000, 9000)
+                    .cut("north", "south", false, 1000, 9000)
+                    .north(4000, 4002)),
         new Plant(
             "both peers gone",
             "P5",
@@ -74,7 +81,7 @@ class TimeBreachTest {
             "P5",
             lost,
             s ->
-                s.fault("pause", "north.log", 1000, 3000)
+                s.fault("pause", "north.worker1", 1000, 3000)
                     .fault("isolate", "north", 2500, 5000, "exchange")
                     .north(4000, 4002)),
         new Plant(

@@ -159,7 +159,10 @@ class RetentionScriptsTest {
     script.runMs(1000);
 
     replaceMachine(script, NORTH_LOG);
-    script.awaitHealth();
+    script.runMs(1500);
+    assertThat(script.lane(NORTH_LOG).strategies())
+        .isNotEmpty()
+        .allMatch(one -> one.trading() && one.standbyReady());
     assertThat(script.health()).matches(health -> !health.ready());
     assertThat(alerts(script, AlertKind.FILE_MISSING))
         .extracting(Alert::subject)

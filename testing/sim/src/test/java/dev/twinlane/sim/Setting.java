@@ -42,6 +42,9 @@ final class Setting {
   /** Strategies are dealt to the lanes in turn. Each is at home away from its lane's leader. */
   List<Site> leaders = Topology.crossedLanes(2);
 
+  /** Later lanes stay empty. */
+  int lanesUsed = Integer.MAX_VALUE;
+
   /** Every strategy starts on worker 1, and the log nodes know of no other. */
   int workers = 1;
 
@@ -64,6 +67,9 @@ final class Setting {
 
   /** The tick rates that follow the first. */
   List<MarketConfig.Rate> laterRates = List.of();
+
+  /** How much more state the hedger has than the others. */
+  int extraStateBytes;
 
   int days = 1;
   long nightNs;
@@ -163,7 +169,8 @@ final class Setting {
           .withNumber(strategy)
           .withLane(successorLanes.get(strategy - KINDS.size()));
     }
-    int lane = strategy % leaders.size();
+    int lane = strategy % Math.min(lanesUsed, leaders.size());
+    int extraBytes = strategy == 2 ? extraStateBytes : 0;
     return new Deployment(
         strategy,
         KINDS.get(strategy) + "-" + strategy,
@@ -177,11 +184,11 @@ final class Setting {
                 "orders_per_second",
                 "0:50",
                 "model_bytes",
-                "16384",
+                String.valueOf(16_384 + extraBytes),
                 Strategies.SKIPS_TICKS,
                 Boolean.toString(skippingTicks.contains(strategy)))),
         symbols.apply(strategy),
-        32 << 10,
+        (32 << 10) + extraBytes,
         new Deployment.Limits(maxAgeNs, 1_000_000, 100_000_000, 64, 256).with(guards));
   }
 }

@@ -7,6 +7,7 @@ import static dev.twinlane.sim.Script.SOUTH_LOG;
 import static dev.twinlane.sim.Script.SOUTH_WORKER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.io.MoveReason;
 import dev.twinlane.io.Names;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.WorkerPath;
@@ -37,7 +38,8 @@ class SicknessStatusTest {
     slow(NORTH_WORKER, Names.EXCHANGE, 200);
     assertThat(strategy().trading()).isTrue();
     assertThat(strategy().emission().away())
-        .startsWith("the link between north.worker1 and the exchange");
+        .startsWith("the link between north.worker1 and the exchange")
+        .endsWith(MoveReason.SLOWER.text());
   }
 
   @Test

@@ -32,6 +32,7 @@ public final class Judge {
   private static final double MOST_LOSS_OF_A_SPELL = 0.36;
 
   private final long timeoutNs;
+  private final long graceNs;
   private final Hiccups hiccups = new Hiccups();
   private final Place home = new Place(0);
   private final Place away = new Place(1);
@@ -84,6 +85,12 @@ public final class Judge {
 
   /** A move is taken to cost half of {@code timeoutNs}, and the margin is an eleventh of it. */
   public Judge(long timeoutNs) {
+    this(timeoutNs, timeoutNs);
+  }
+
+  /** Makes one that lets a lone spell last for {@code graceNs}, and others for the timeout. */
+  public Judge(long timeoutNs, long graceNs) {
+    this.graceNs = graceNs;
     this.timeoutNs = timeoutNs;
   }
 
@@ -104,6 +111,9 @@ public final class Judge {
       }
       movedNs = nowNs;
       keptUntilNs = failedReturns > 0 && left.troubleNs > 0 ? nowNs + LONGEST_REST_NS / 2 : 0;
+    }
+    if (!held && !isAtHome) {
+      trouble(home, nowNs);
     }
     held = true;
     atHome = isAtHome;
@@ -229,9 +239,10 @@ public final class Judge {
   }
 
   private boolean outdone(Place place, Place other) {
+    long leastNs = place.earlierLoss < MOST_LOSS_OF_A_SPELL / 2 ? graceNs : timeoutNs;
     return place.slower
         && place.spellLoss >= 1
-        && place.spellNs > Math.max(timeoutNs, hiccups.expectedNs(other.index, weighedNs));
+        && place.spellNs > Math.max(leastNs, hiccups.expectedNs(other.index, weighedNs));
   }
 
   private static boolean erratic(Place place, Place other) {

@@ -12,7 +12,7 @@ class JudgeTest {
   private static final long MS = 1_000_000;
   private static final long USUAL_MS = 3;
 
-  private final Judge judge = new Judge(40 * MS);
+  private Judge judge = new Judge(40 * MS);
   private boolean atHome = true;
   private boolean swollen;
   private long nowNs = 1000 * MS;
@@ -94,6 +94,25 @@ class JudgeTest {
     run(35, USUAL_MS, 35);
     run(USUAL_MS, USUAL_MS, 5000);
     assertThat(moved).isFalse();
+  }
+
+  @Test
+  void loneSpellHasItsGraceAndTheNextHasNot() {
+    judge = new Judge(40 * MS, 100 * MS);
+    run(60, USUAL_MS, 90);
+    run(USUAL_MS, USUAL_MS, 1000);
+    assertThat(moved).isFalse();
+    run(60, USUAL_MS, 45);
+    assertThat(moved).isTrue();
+  }
+
+  @Test
+  void jobThatStartsAwayWaitsForHomeToRest() {
+    atHome = false;
+    run(USUAL_MS, USUAL_MS, 1900);
+    assertThat(moved).isFalse();
+    run(USUAL_MS, USUAL_MS, 200);
+    assertThat(judge.verdict(Long.MAX_VALUE)).isEqualTo(MoveReason.HOME_IS_BACK);
   }
 
   /** Returns how often the lane changed sites. Each new leader is in time for a moment. */

@@ -70,6 +70,7 @@ final class EmitterChoice {
     if (!holder.speaking(nowNs)
         || !twin.speaking(nowNs)
         || !twin.able(strategy, nowNs)
+        || (twin.guest && !holder.tooLateFor(hosted))
         || !soonAtItsGrant(hosted, twin, holder, nowNs)) {
       return MoveReason.NONE;
     }
@@ -164,15 +165,21 @@ final class EmitterChoice {
     if (silentNs >= Math.max(2 * settings.readyLagNs(), Math.min(inTimeNs, WAIT_NS))) {
       return steady || twin.heardTwiceSince(holder.heardNs() + settings.leaseNs());
     }
-    return steady && twin.costNs(strategy) - commitWaitNs < holder.costNs(strategy) + silentNs;
+    return steady
+        && !twin.guest
+        && twin.costNs(strategy) - commitWaitNs < holder.costNs(strategy) + silentNs;
   }
 
-  /** A large lane weighs each strategy so seldom that it misses stalls. The seats miss none. */
+  /**
+   * A large lane weighs each strategy so seldom that it misses stalls. The seats miss none. A guest
+   * is only a standby, since it will have to change log nodes again.
+   */
   private MoveReason verdict(StrategyRecord hosted, long nowNs) {
     Site from = hosted.right.site();
-    long steadyNs = seat(hosted, from.other()).steadyNs();
+    WorkerHealth.Seat twin = seat(hosted, from.other());
+    long steadyNs = twin.steadyNs();
     boolean stalledAlone = seat(hosted, from).steadyNs() > steadyNs + settings.leaseNs();
-    return judge(hosted, nowNs).verdict(stalledAlone ? steadyNs : Long.MAX_VALUE);
+    return judge(hosted, nowNs).verdict(twin.guest ? 0 : stalledAlone ? steadyNs : Long.MAX_VALUE);
   }
 
   /** Returns where a right goes that nobody recalled. It stays away until home has rested. */
@@ -192,7 +199,7 @@ final class EmitterChoice {
   private Judge judge(StrategyRecord hosted, long nowNs) {
     Judge judge = judges.get(hosted.strategy());
     if (judge == null) {
-      judge = new Judge(settings.failureTimeoutNs());
+      judge = new Judge(settings.failureTimeoutNs(), settings.readyLagNs());
       judges.put(hosted.strategy(), judge);
     }
     if (hosted.right.epoch() != 0) {

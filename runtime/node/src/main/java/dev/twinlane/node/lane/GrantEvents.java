@@ -69,9 +69,11 @@ final class GrantEvents {
       interval.why = MoveReason.NEW;
     } else if (suspended || right.holder() != 0 || interval.why == MoveReason.NONE) {
       MoveReason lapse = right.recalled() ? MoveReason.RECALL_IGNORED : MoveReason.LEASE_RAN_OUT;
-      interval.why =
+      MoveReason why =
           suspended ? MoveReason.SUSPENDED : right.holder() == 0 ? MoveReason.RELEASED : lapse;
-      group(Event.Kind.PAUSE, interval.why, right.site(), nowNs).add(hosted, 0);
+      boolean recallStands = why == MoveReason.RECALL_IGNORED && interval.why != MoveReason.NONE;
+      interval.why = recallStands ? interval.why : why;
+      group(Event.Kind.PAUSE, why, right.site(), nowNs).add(hosted, 0);
     }
   }
 

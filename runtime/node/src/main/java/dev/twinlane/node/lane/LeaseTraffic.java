@@ -52,10 +52,11 @@ final class LeaseTraffic {
   /**
    * Takes a frame if it is a renewal or a confirmation, and returns whether it was.
    *
-   * @param worker the worker of this site that sent it, or 0 for the other site's log node
+   * @param worker the worker at {@code from} that sent it, or 0 for the other site's log node
    * @param leases those of the present term, if this node leads
    */
   boolean offer(
+      Site from,
       int worker,
       DirectBuffer buffer,
       int offset,
@@ -71,13 +72,13 @@ final class LeaseTraffic {
     }
     renewal.read(buffer, offset, length);
     MalformedException.check(
-        renewal.site == (worker == 0 ? here.other() : here)
-            && Proposals.fits(renewal.worker, worker),
+        renewal.site == from && Proposals.fits(renewal.worker, worker),
         "a renewal names another worker");
     WorkerHealth.Seat seat = seats.at(renewal.site, renewal.worker);
     seat.renew(buffer, offset, length, nowNs);
     seats.venueNs = Math.max(seats.venueNs, renewal.venueNs);
-    if (worker != 0) {
+    seat.guest = worker != 0 && from != here;
+    if (from == here) {
       log.forward(buffer, offset, length);
     }
     if (leases != null && renewal.holder != 0) {
@@ -86,10 +87,10 @@ final class LeaseTraffic {
     return true;
   }
 
-  /** Sends a confirmation of this node's, as leader, to the log node of the worker's site. */
+  /** Sends a confirmation of this node's, as leader, to the log node that feeds the worker. */
   void route(Site site, Confirmation confirmation) {
     confirmation.write(frame);
-    if (site == here) {
+    if (site == here || seats.at(site, confirmation.worker).guest) {
       relay.hold(frame, 0, Confirmation.BYTES);
     } else {
       log.forward(frame, 0, Confirmation.BYTES);

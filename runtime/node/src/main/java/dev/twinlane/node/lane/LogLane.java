@@ -37,7 +37,6 @@ import dev.twinlane.wire.Input;
 import dev.twinlane.wire.Topology;
 import java.io.IOException;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.Predicate;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -60,6 +59,7 @@ public final class LogLane implements Agent {
   private final WorkerHealth seats;
   private final LeaseTraffic traffic;
   private final WorkerControls controls;
+  private final GuestPolicy guests;
   private final WorkerStreams streams;
   private final HaltRelay halts;
   private final Proposals proposals;
@@ -110,20 +110,20 @@ public final class LogLane implements Agent {
     PeerLog peerLog = housekeeping.peerLog;
     controls = new WorkerControls(site, log, peerLog, housekeeping.retention, this::onWorkerFrame);
     traffic = new LeaseTraffic(() -> state, site, log, seats, controls::send);
+    guests = new GuestPolicy(log, topology.settings().readyLagNs());
     halts =
         new HaltRelay(
             environment,
             lane,
             topology.settings().renewalNs(),
             () -> state,
-            message -> controls.send(0, message),
+            controls::sendToAll,
             this::propose);
     streams = new WorkerStreams(site, log, peerLog, topology.settings().streamFramesPerSecond());
     state = new LaneState(new byte[0], events);
     limits = new LimitService(environment, topology, lane, () -> state);
 
-    Predicate<String> workers =
-        node -> Names.workerOf(node) > 0 && Names.siteOf(node).equals(Optional.of(site));
+    Predicate<String> workers = node -> Names.workerOf(node) > 0;
     Network network = environment.network();
     network.listen(Control.SERVICE, workers, controls);
     network.listen(Streaming.SERVICE, workers, streams);
@@ -158,7 +158,8 @@ public final class LogLane implements Agent {
     deadlineNs = Math.min(deadlineNs, halts.poll(nowNs));
     deadlineNs = Math.min(deadlineNs, lead(nowNs));
     if (log.serving()) {
-      controls.brief(state, halts);
+      boolean mayAdmit = leadership != null && state.gone != site.other();
+      controls.brief(state, halts, guests.admits(mayAdmit, nowNs));
       controls.tellTime(state.timeNs);
       traffic.poll(state, nowNs);
       deadlineNs = Math.min(deadlineNs, streams.pump(state, nowNs));
@@ -240,23 +241,24 @@ public final class LogLane implements Agent {
 
   private void propose(Entry entry) {
     byte[] bytes = Entry.CODEC.toBytes(entry);
-    onProposal(0, new UnsafeBuffer(bytes), 0, bytes.length);
+    onProposal(site, 0, new UnsafeBuffer(bytes), 0, bytes.length);
   }
 
-  private void onWorkerFrame(int worker, DirectBuffer buffer, int offset, int length) {
-    if (!offerToLeases(worker, buffer, offset, length)) {
-      onProposal(worker, buffer, offset, length);
+  private void onWorkerFrame(Site from, int worker, DirectBuffer buffer, int offset, int length) {
+    if (!offerToLeases(from, worker, buffer, offset, length)) {
+      onProposal(from, worker, buffer, offset, length);
       halts.onProposal(buffer, offset, length);
     }
   }
 
-  private boolean offerToLeases(int worker, DirectBuffer buffer, int offset, int length) {
+  private boolean offerToLeases(
+      Site from, int worker, DirectBuffer buffer, int offset, int length) {
     Leases leases = leadership != null && leadership.current() ? leadership.leases() : null;
-    return traffic.offer(worker, buffer, offset, length, leases, environment.nowNs());
+    return traffic.offer(from, worker, buffer, offset, length, leases, environment.nowNs());
   }
 
-  private void onProposal(int worker, DirectBuffer buffer, int offset, int length) {
-    if (!offerToLeadership(site, worker, buffer, offset, length)) {
+  private void onProposal(Site from, int worker, DirectBuffer buffer, int offset, int length) {
+    if (!offerToLeadership(from, worker, buffer, offset, length) && from == site) {
       log.forward(buffer, offset, length);
     }
   }
@@ -407,16 +409,16 @@ public final class LogLane implements Agent {
 
     @Override
     public void onCancelled(StrategyRecord hosted, long id) {
-      if (hosted.right.site() == site) {
-        controls.send(
-            hosted.worker(), new Control.Cancelled(hosted.strategy(), hosted.right.epoch(), id));
-      }
+      controls.send(
+          hosted.right.site(),
+          hosted.worker(),
+          new Control.Cancelled(hosted.strategy(), hosted.right.epoch(), id));
     }
 
     @Override
     public void onPassing(Entry entry) {
-      if (entry instanceof Entry.TakeSnapshots wish && wish.site() == site) {
-        controls.send(wish.worker(), new Control.SnapshotsDue(state.position));
+      if (entry instanceof Entry.TakeSnapshots wish) {
+        controls.send(wish.site(), wish.worker(), new Control.SnapshotsDue(state.position));
       } else if (entry instanceof Entry.Unanswered waiting) {
         files.trail().keep(waiting, state.position);
       } else if (entry instanceof Entry.Halt halt) {
@@ -503,7 +505,7 @@ public final class LogLane implements Agent {
 
     @Override
     public void onForwarded(DirectBuffer buffer, int offset, int length) {
-      if (!offerToLeases(0, buffer, offset, length)) {
+      if (!offerToLeases(site.other(), 0, buffer, offset, length)) {
         offerToLeadership(site.other(), 0, buffer, offset, length);
       }
     }

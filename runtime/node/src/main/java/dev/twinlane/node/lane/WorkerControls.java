@@ -1,5 +1,6 @@
 package dev.twinlane.node.lane;
 
+import dev.twinlane.io.Codec;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.Names;
@@ -12,22 +13,31 @@ import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.Placement;
 import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.node.link.Control;
+import dev.twinlane.node.link.Renewal;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Object2IntHashMap;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** The log node's end of its workers' {@link Control} links. */
 final class WorkerControls implements LinkHandler {
   private static final long SILENT_NS = 20_000_000;
 
+  private static final DirectBuffer RUNNING =
+      new UnsafeBuffer(Control.CODEC.toBytes(new Control.Running()));
+
   /** Takes a worker's proposal. */
   interface Proposer {
-    void propose(int worker, DirectBuffer buffer, int offset, int length);
+    void propose(Site from, int worker, DirectBuffer buffer, int offset, int length);
   }
 
-  private final Site site;
+  private final Site here;
   private final ReplicatedLog log;
   private final PeerLog peerLog;
   private final LogRetention retention;
@@ -39,11 +49,14 @@ final class WorkerControls implements LinkHandler {
   private final List<Link> briefed = new ArrayList<>();
   private final Object2IntHashMap<Link> workers = new Object2IntHashMap<>(0);
 
+  /** The links of the other site's workers. */
+  private final Set<Link> guests = new HashSet<>();
+
   /** By strategy, what its workers were last told. */
   private final Int2ObjectHashMap<Told> told = new Int2ObjectHashMap<>();
 
-  /** By worker, for how long it has sent nothing. */
-  private final Int2ObjectHashMap<Silence> silences = new Int2ObjectHashMap<>();
+  /** For how long each worker has sent nothing. */
+  private final Map<String, Silence> silences = new HashMap<>();
 
   private long logTimeNs;
 
@@ -51,28 +64,39 @@ final class WorkerControls implements LinkHandler {
   private static final class Silence {
     long sinceNs;
     long tellAfterNs;
+    boolean awaitsLease;
   }
 
   private record Told(Placement hosting, GrantState right, HaltState hold) {}
 
   WorkerControls(
-      Site site, ReplicatedLog log, PeerLog peerLog, LogRetention retention, Proposer proposer) {
+      Site here, ReplicatedLog log, PeerLog peerLog, LogRetention retention, Proposer proposer) {
     this.retention = retention;
-    this.site = site;
+    this.here = here;
     this.log = log;
     this.peerLog = peerLog;
     this.proposer = proposer;
   }
 
-  /** Tells the whole state to workers that have not had it. */
-  void brief(LaneState state, HaltRelay halts) {
-    while (!waiting.isEmpty()) {
-      Link link = waiting.remove(0);
+  /** Tells the whole state to workers that have not had it. Guests wait until they are admitted. */
+  void brief(LaneState state, HaltRelay halts, boolean admitsGuests) {
+    for (int i = briefed.size() - 1; !admitsGuests && !guests.isEmpty() && i >= 0; i--) {
+      Link link = briefed.get(i);
+      if (guests.contains(link)) {
+        link.close();
+        onClose(link);
+      }
+    }
+    for (int i = waiting.size() - 1; i >= 0; i--) {
+      if (!admitsGuests && guests.contains(waiting.get(i))) {
+        continue;
+      }
+      Link link = waiting.remove(i);
       briefed.add(link);
       for (StrategyRecord hosted : state.strategies()) {
         if (hosted.hosting().concerns(workers.getValue(link))) {
           Control.CODEC.send(link, assignment(hosted));
-          Control.CODEC.send(link, standing(state, hosted, workers.getValue(link)));
+          Control.CODEC.send(link, standing(state, hosted, link));
         }
       }
       halts.briefing().forEach(message -> Control.CODEC.send(link, message));
@@ -95,7 +119,7 @@ final class WorkerControls implements LinkHandler {
   }
 
   private Silence silence(Link link) {
-    return silences.computeIfAbsent(workers.getValue(link), worker -> new Silence());
+    return silences.computeIfAbsent(link.peer(), worker -> new Silence());
   }
 
   /** The state has jumped over entries, so every worker needs all of it again. */
@@ -122,34 +146,45 @@ final class WorkerControls implements LinkHandler {
         if (rehosted) {
           Control.CODEC.send(link, assignment(hosted));
         }
-        Control.CODEC.send(link, standing(state, hosted, worker));
+        Control.CODEC.send(link, standing(state, hosted, link));
       }
     }
   }
 
-  /** Sends to one worker, or to all if {@code worker} is 0. */
-  void send(int worker, Control message) {
+  void sendToAll(Control message) {
+    briefed.forEach(link -> Control.CODEC.send(link, message));
+  }
+
+  /** Sends to one worker of a site, or to all of them if {@code worker} is 0. */
+  void send(Site site, int worker, Control message) {
     for (Link link : briefed) {
-      if (worker == 0 || workers.getValue(link) == worker) {
+      if (siteOf(link) == site && (worker == 0 || workers.getValue(link) == worker)) {
         Control.CODEC.send(link, message);
       }
     }
   }
 
-  /** Sends an encoded frame to one worker. */
+  /** Sends an encoded confirmation to a worker and its twin, of which the wrong one ignores it. */
   void send(int worker, DirectBuffer frame, int length) {
     for (int i = 0; i < briefed.size(); i++) {
       if (workers.getValue(briefed.get(i)) == worker) {
+        silence(briefed.get(i)).awaitsLease = false;
         briefed.get(i).send(frame, 0, length);
       }
     }
+  }
+
+  private Site siteOf(Link link) {
+    return guests.contains(link) ? here.other() : here;
   }
 
   private static Control assignment(StrategyRecord hosted) {
     return new Control.Assigned(hosted.deployment, hosted.deployedAt);
   }
 
-  private Control standing(LaneState state, StrategyRecord hosted, int worker) {
+  private Control standing(LaneState state, StrategyRecord hosted, Link link) {
+    Site site = siteOf(link);
+    int worker = workers.getValue(link);
     Placement hosting = hosted.hosting();
     long oldest = peerLog.oldestPosition();
     return new Control.Standing(
@@ -191,6 +226,9 @@ final class WorkerControls implements LinkHandler {
   @Override
   public void onOpen(Link link) {
     workers.put(link, Names.workerOf(link.peer()));
+    if (Names.siteOf(link.peer()).orElseThrow() != here) {
+      guests.add(link);
+    }
     waiting.add(link);
   }
 
@@ -199,7 +237,13 @@ final class WorkerControls implements LinkHandler {
     Silence silence = silence(link);
     silence.sinceNs = logTimeNs;
     silence.tellAfterNs = SILENT_NS;
-    proposer.propose(workers.getValue(link), buffer, offset, length);
+    if (Codec.tag(buffer, offset) == Renewal.TAG) {
+      if (silence.awaitsLease && briefed.contains(link)) {
+        link.send(RUNNING, 0, RUNNING.capacity());
+      }
+      silence.awaitsLease = true;
+    }
+    proposer.propose(siteOf(link), workers.getValue(link), buffer, offset, length);
   }
 
   @Override
@@ -207,5 +251,6 @@ final class WorkerControls implements LinkHandler {
     waiting.remove(link);
     briefed.remove(link);
     workers.removeKey(link);
+    guests.remove(link);
   }
 }

@@ -91,6 +91,9 @@ final class WorkerHealth {
     /** A worker whose renewals have waited for this many ready lags is cut off from the log. */
     private static final int CUT_OFF_LAGS = 10;
 
+    /** Whether it is of the other site, and yet is fed by this node. */
+    boolean guest;
+
     private final Settings settings;
     private final Site site;
 

@@ -9,9 +9,9 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * A worker's control link to its site's log node. It overtakes the worker's backlog of ticks. The
- * worker sends proposals, which are encoded entries, reports or {@link Renewal}s; the log node
- * sends {@link Confirmation}s and these messages, in the order of the committed log.
+ * A worker's control link to a log node. It overtakes the worker's backlog of ticks. The worker
+ * sends proposals, which are encoded entries, reports or {@link Renewal}s; the log node sends
+ * {@link Confirmation}s and these messages, in the order of the committed log.
  */
 public sealed interface Control {
   String SERVICE = "control";
@@ -127,6 +127,12 @@ public sealed interface Control {
   /** Tells a worker that has gone quiet what time it is, in case its own clock stands still. */
   @Tag(22)
   record LogTime(long timeNs) implements Control {}
+
+  /**
+   * The log node has no lease to give, but runs, so the worker is not to turn to the other site.
+   */
+  @Tag(85)
+  record Running() implements Control {}
 
   /** The cancellation of an intent is committed, and counts. Only the holder hears of it. */
   @Tag(21)

@@ -7,6 +7,7 @@ import dev.twinlane.io.LinkHandler;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 
 /** Pulls data sets from a log node into an intake, and asks again until it has them. */
@@ -26,7 +27,7 @@ public final class DataClient implements ArtifactClient, LinkHandler {
   private long askAtNs;
   private boolean answered;
 
-  public DataClient(Environment environment, String endpoint, DataIntake intake) {
+  public DataClient(Environment environment, Supplier<String> endpoint, DataIntake intake) {
     this.environment = environment;
     this.dialer = new Dialer(environment, endpoint, DataMessage.SERVICE, this);
     this.intake = intake;

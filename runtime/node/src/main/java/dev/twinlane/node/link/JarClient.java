@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 
 /** Fetches jars by hash from a log node, and asks again until it is told to forget them. */
@@ -42,7 +43,8 @@ public final class JarClient implements ArtifactClient, LinkHandler {
   private final Set<String> asked = new HashSet<>();
   private long askAtNs;
 
-  public JarClient(Environment environment, String endpoint, BiConsumer<String, byte[]> arrived) {
+  public JarClient(
+      Environment environment, Supplier<String> endpoint, BiConsumer<String, byte[]> arrived) {
     this.dialer = new Dialer(environment, endpoint, SERVICE, this);
     this.arrived = arrived;
   }

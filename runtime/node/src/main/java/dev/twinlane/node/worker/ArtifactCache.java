@@ -7,7 +7,6 @@ import dev.twinlane.io.Agent;
 import dev.twinlane.io.Background;
 import dev.twinlane.io.Environment;
 import dev.twinlane.node.WorkerHooks;
-import dev.twinlane.node.WorkerSeat;
 import dev.twinlane.node.link.DataClient;
 import dev.twinlane.node.link.DataIntake;
 import dev.twinlane.node.link.JarClient;
@@ -21,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The jars and data sets that one lane of a worker has fetched. Its strategies share them. */
@@ -79,7 +79,7 @@ final class ArtifactCache implements Agent {
   ArtifactCache(
       Environment environment,
       Topology topology,
-      WorkerSeat seat,
+      Supplier<String> log,
       WorkerHooks hooks,
       Predicate<String> inUse,
       Predicate<LoadedData> isRead) {
@@ -87,7 +87,6 @@ final class ArtifactCache implements Agent {
     this.environment = environment;
     this.hooks = hooks;
     this.inUse = inUse;
-    String log = seat.logEndpoint(topology);
     background = environment.bulkBackground("data");
     jarClient = new JarClient(environment, log, this::onJar);
     intake =

@@ -1,7 +1,6 @@
 package dev.twinlane.node.worker;
 
 import dev.twinlane.io.About;
-import dev.twinlane.io.Dialer;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Event;
 
@@ -9,13 +8,13 @@ import dev.twinlane.io.Event;
 final class Pauses {
   private final Environment environment;
   private final Emitter.Means means;
-  private final Dialer control;
+  private final LogLinks control;
   private boolean heldRights;
 
   /** When the lease ran out, or 0 unless orders are being held back. */
   private long sinceNs;
 
-  Pauses(Emitter.Means means, Dialer control) {
+  Pauses(Emitter.Means means, LogLinks control) {
     this.environment = means.environment();
     this.means = means;
     this.control = control;

@@ -2,7 +2,6 @@ package dev.twinlane.node.worker;
 
 import dev.twinlane.api.Ticket;
 import dev.twinlane.engine.orders.Outbox;
-import dev.twinlane.io.Dialer;
 import dev.twinlane.io.Link;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Order;
@@ -15,11 +14,11 @@ import org.jspecify.annotations.Nullable;
 final class Proposer {
   private static final long MAX_BACKLOG_BYTES = 1 << 20;
 
-  private final Dialer control;
+  private final LogLinks control;
   private final UnsafeBuffer frame = new UnsafeBuffer(new byte[Report.legAt(Ticket.MAX_LEGS)]);
   private final Order leg = new Order();
 
-  Proposer(Dialer control) {
+  Proposer(LogLinks control) {
     this.control = control;
   }
 

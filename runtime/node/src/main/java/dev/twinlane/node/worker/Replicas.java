@@ -29,6 +29,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +56,13 @@ final class Replicas implements Agent {
   /** Slots whose replicas were found wrong at a moment when they could not be unloaded. */
   private final ArrayDeque<ReplicaSlot> damaged = new ArrayDeque<>();
 
-  Replicas(Topology topology, WorkerSeat seat, WorkerHooks hooks, Emitter.Means means) {
+  Replicas(
+      Topology topology,
+      WorkerSeat seat,
+      Supplier<String> logEndpoint,
+      WorkerLoad load,
+      WorkerHooks hooks,
+      Emitter.Means means) {
     this.environment = means.environment();
     this.seat = seat;
     this.hooks = hooks;
@@ -72,10 +79,12 @@ final class Replicas implements Agent {
                 clusterId,
                 twin,
                 TimeUnit.MILLISECONDS.toNanos(settings.snapshotIntervalMs()),
-                settings.snapshotBytesPerSecond() / topology.lanes()),
+                settings.snapshotBytesPerSecond() / topology.lanes(),
+                load.sendingPace(settings.snapshotBytesPerSecond())),
             events);
     Background background = environment.background("load");
-    artifacts = new ArtifactCache(environment, topology, seat, hooks, this::mayNeed, this::mayRead);
+    artifacts =
+        new ArtifactCache(environment, topology, logEndpoint, hooks, this::mayNeed, this::mayRead);
     loader =
         new ReplicaLoader(
             environment,
@@ -88,7 +97,7 @@ final class Replicas implements Agent {
             this::onLoaded,
             (slot, kept) -> run(slot, kept, true),
             this::makeRoomFor);
-    replay = new Replay(environment, seat.logEndpoint(topology), settings, hooks, events);
+    replay = new Replay(environment, logEndpoint, settings, hooks, events);
     hashes = new HashPublisher(seat.site(), means.proposer());
     faultTraces = new FaultTraces(environment, background);
     reviser =

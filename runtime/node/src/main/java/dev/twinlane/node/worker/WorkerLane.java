@@ -3,7 +3,6 @@ package dev.twinlane.node.worker;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Codec;
-import dev.twinlane.io.Dialer;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
@@ -35,7 +34,7 @@ public final class WorkerLane implements Agent {
 
   private final Settings settings;
   private final Venue venue;
-  private final Dialer control;
+  private final LogLinks control;
   private final Emitter.Means means;
   private final Replicas replicas;
   private final Questions questions;
@@ -60,11 +59,10 @@ public final class WorkerLane implements Agent {
       Venue venue) {
     this.settings = topology.settings();
     this.venue = venue;
-    control =
-        new Dialer(environment, seat.logEndpoint(topology), Control.SERVICE, new ControlEvents());
+    control = new LogLinks(environment, topology, seat, ControlEvents::new, this::onControlLost);
     means =
         new Emitter.Means(environment, venue, new Lease(environment, venue), new Proposer(control));
-    replicas = new Replicas(topology, seat, hooks, means);
+    replicas = new Replicas(topology, seat, control::endpoint, load, hooks, means);
     questions = new Questions(replicas);
     renewer = new Renewer(seat, means, load, settings);
     pauses = new Pauses(means, control);
@@ -74,6 +72,10 @@ public final class WorkerLane implements Agent {
     venue.onAnswer(this::onAnswer);
     AdminService.listen(environment, this::onRequest);
     InsightService.listen(environment, replicas);
+  }
+
+  private void onControlLost() {
+    replicas.replay().redial();
   }
 
   private void onAnswer(VenueMessage.Answer answer) {
@@ -145,6 +147,7 @@ public final class WorkerLane implements Agent {
     questions.poll(nowNs);
     if (nowNs >= renewAtNs) {
       renewAtNs = nowNs + (replicas.slots().isEmpty() ? EMPTY_RENEWAL_NS : settings.renewalNs());
+      control.onAsked(nowNs);
       renewer.ask(replicas.slots(), nowNs);
       boolean holdsRights = emitsForAny();
       means.environment().setUrgent(holdsRights);
@@ -220,11 +223,6 @@ public final class WorkerLane implements Agent {
         snapshotsDueAt = due.position();
         replicas.snapshots().takeAll();
       }
-    }
-
-    @Override
-    public void onClose(Link link) {
-      replicas.replay().redial();
     }
   }
 }

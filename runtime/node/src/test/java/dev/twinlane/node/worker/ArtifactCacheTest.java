@@ -9,7 +9,6 @@ import dev.twinlane.io.Agent;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.WorkerHooks;
-import dev.twinlane.node.WorkerSeat;
 import dev.twinlane.node.link.JarClient;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Settings;
@@ -61,7 +60,7 @@ class ArtifactCacheTest {
     return new ArtifactCache(
         environment,
         new Topology(1, 1, List.of(Site.SOUTH), Settings.DEFAULTS),
-        new WorkerSeat(Site.NORTH, 1, 0),
+        () -> "north.log/0",
         new WorkerHooks() {},
         StrategyCode.hash(RUNNING)::equals,
         data -> false);

@@ -14,7 +14,6 @@ import dev.twinlane.io.Agent;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.WorkerHooks;
-import dev.twinlane.node.WorkerSeat;
 import dev.twinlane.node.link.DataClient;
 import dev.twinlane.node.link.DataIntake;
 import dev.twinlane.node.link.DataMessage;
@@ -56,7 +55,7 @@ class FetchingTest {
             env ->
                 new DataClient(
                     env,
-                    LOG,
+                    () -> LOG,
                     new DataIntake(env, env.background("data"), 1 << 20, new Cramped(arrived))));
     client.call(one -> one.want(StrategyCode.hash(LARGE)));
     world.runFor(2 * World.SECOND_NS);
@@ -70,7 +69,7 @@ class FetchingTest {
   void fewJarsAreAskedForAtOnceAndEachInTurn() {
     answersJars = false;
     FakeEndpoint<JarClient> client =
-        world.start("north.worker1/0", env -> new JarClient(env, LOG, (hash, bytes) -> {}));
+        world.start("north.worker1/0", env -> new JarClient(env, () -> LOG, (hash, bytes) -> {}));
     client.call(one -> IntStream.range(0, 40).forEach(i -> one.want("jar" + i)));
     world.runFor(World.SECOND_NS / 4);
     assertThat(askedJars).hasSizeBetween(1, 4);
@@ -101,7 +100,7 @@ class FetchingTest {
             new ArtifactCache(
                 env,
                 new Topology(1, 1, List.of(Site.SOUTH), Settings.DEFAULTS),
-                new WorkerSeat(Site.NORTH, 1, 0),
+                () -> LOG,
                 new WorkerHooks() {},
                 hash -> true,
                 copy -> false));

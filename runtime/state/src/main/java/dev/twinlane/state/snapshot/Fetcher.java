@@ -108,7 +108,9 @@ final class Fetcher implements LinkHandler {
         break;
       }
       long leftBytes = restore.parked == null ? 0 : restore.parked.leftBytes();
-      if (leftBytes < leastBytes && restore.donor.equals(donor) && !restore.equals(queue.element())) {
+      if (leftBytes < leastBytes
+          && restore.donor.equals(donor)
+          && !restore.equals(queue.element())) {
         shortest = restore;
         leastBytes = leftBytes;
       }

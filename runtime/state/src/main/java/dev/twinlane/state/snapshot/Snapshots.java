@@ -31,7 +31,8 @@ public final class Snapshots implements Agent {
    * @param bytesPerSecond the pace at which snapshots are written and checked
    * @param sending the pace at which they are sent, which a worker's lanes share
    */
-  public record Config(int clusterId, String twin, long intervalNs, long bytesPerSecond, Pace sending) {
+  public record Config(
+      int clusterId, String twin, long intervalNs, long bytesPerSecond, Pace sending) {
     /** Makes settings that send as fast as they write. */
     public Config(int clusterId, String twin, long intervalNs, long bytesPerSecond) {
       this(clusterId, twin, intervalNs, bytesPerSecond, new Pace(bytesPerSecond));

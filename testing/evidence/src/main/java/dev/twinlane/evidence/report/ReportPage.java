@@ -123,7 +123,7 @@ final class ReportPage {
           Emitters.Change first = wave.get(0);
           List<String> names = wave.stream().limit(3).map(Emitters.Change::strategy).toList();
           row.text(Objects.requireNonNull(first.from()).label() + " to " + first.to().label())
-.text(first.reason())
+              .text(first.reason())
               .text(String.join(", ", names) + (wave.size() > names.size() ? ", …" : ""))
               .number(Spelling.count(wave.size()))
               .number(Words.seconds(first.timeNs()))

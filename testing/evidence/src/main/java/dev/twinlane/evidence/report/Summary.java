@@ -167,7 +167,10 @@ public final class Summary {
           String.format(
               "Changes of emitter after the open: %s, of which %s to the other site. Reasons: %s.",
               Spelling.count(moves.path("count").asLong()),
-              Spelling.count(moves.path("changed_site").asLong()), moves.path("reasons").properties().stream().map(reason -> reason.getKey() + " " + Spelling.count(reason.getValue().asLong())).collect(Collectors.joining(", "))));
+              Spelling.count(moves.path("changed_site").asLong()),
+              moves.path("reasons").properties().stream()
+                  .map(reason -> reason.getKey() + " " + Spelling.count(reason.getValue().asLong()))
+                  .collect(Collectors.joining(", "))));
     }
     return lines;
   }

@@ -12,6 +12,8 @@ import dev.twinlane.io.Disk;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.store.DiskReserve;
+import dev.twinlane.node.link.Control;
+import dev.twinlane.node.link.Renewal;
 import dev.twinlane.sim.Events;
 import dev.twinlane.sim.Plan;
 import dev.twinlane.wire.Order;
@@ -19,6 +21,7 @@ import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Submission;
 import dev.twinlane.wire.VenueMessage;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
@@ -48,6 +51,12 @@ public final class EmitterCheck {
   /** By node, the clock of the present life of the exchange or of a member of the gateway. */
   private final Map<String, ExchangeClock> presentClocks = new HashMap<>();
 
+  /** By a worker's endpoint and a log node, when it last asked there for a lease. */
+  private final Map<List<String>, Long> renewedNs = new HashMap<>();
+
+  /** By site, when its log node last lacked a majority. */
+  private final long[] strandedNs = new long[2];
+
   private final SplitCheck split;
 
   EmitterCheck(World world, Plan plan, Events events, LogFacts facts, OrderCheck orders) {
@@ -62,6 +71,9 @@ public final class EmitterCheck {
   void onSend(Observer.Route route, DirectBuffer buffer, int offset, int length) {
     int tag = Codec.tag(buffer, offset);
     if (!route.service().equals(VenueMessage.SERVICE)) {
+      if (tag == Renewal.TAG && route.service().equals(Control.SERVICE)) {
+        renewedNs.put(List.of(route.from(), Names.nodeOf(route.to())), world.nowNs());
+      }
       if (tag == Report.TAG
           && length >= Report.BYTES
           && Names.workerOf(Names.nodeOf(route.from())) > 0) {
@@ -98,9 +110,12 @@ public final class EmitterCheck {
     for (Site site : Site.values()) {
       String log = Names.logNode(site);
       boolean hasMajority = joined(log, Names.WITNESS) || joined(log, Names.logNode(site.other()));
+      strandedNs[site.ordinal()] = stranded(site) ? world.nowNs() : strandedNs[site.ordinal()];
       mark(log, hasMajority);
       for (int i = 1; i <= plan.topology().workersPerSite(); i++) {
-        mark(Names.worker(site, i), joined(Names.worker(site, i), log));
+        for (Site at : Site.values()) {
+          mark(Names.worker(at, i) + " " + log, joined(Names.worker(at, i), log));
+        }
       }
     }
     String north = Names.logNode(Site.NORTH);
@@ -145,16 +160,36 @@ public final class EmitterCheck {
       throw violation(
           "P5:", endpoint, "sends", what, "after the grant at", facts.epoch(order.strategy));
     }
-    Site site = Names.siteOf(endpoint).orElseThrow();
-    long workerSinceNs = cutOffSinceNs.getOrDefault(Names.nodeOf(endpoint), nowNs);
-    long siteSinceNs = cutOffSinceNs.getOrDefault(Names.logNode(site), nowNs);
-    long cutOffNs = nowNs - Math.min(workerSinceNs, siteSinceNs);
     // A lease should do better than the promise. The worker's own margin must cover any drift.
     long leaseNs = facts.leaseNs(plan.deployments().get(order.strategy).lane());
-    if (cutOffNs > Math.min(PROMISED_NS, leaseNs * 102 / 100)) {
+    long allowedNs = Math.min(PROMISED_NS, leaseNs * 102 / 100);
+    Site site = Names.siteOf(endpoint).orElseThrow();
+    long cutOffNs = cutOffNs(endpoint, site);
+    Long askedThereNs = renewedNs.get(List.of(endpoint, Names.logNode(site.other())));
+    boolean guest = askedThereNs != null && nowNs - askedThereNs <= allowedNs;
+    if (guest) {
+      events.count("order sent by a guest of the other site's log node");
+      cutOffNs = Math.min(cutOffNs, cutOffNs(endpoint, site.other()));
+    }
+    if (cutOffNs > allowedNs) {
       throw violation("P5:", endpoint, "sends", what, "though cut off for", cutOffNs, "ns");
     }
-    split.onOrder(site, leaseNs, nowNs);
+    // A guest trades for its host's side, until its own log node has long been part of a split.
+    if (!guest || (!stranded(site) && nowNs - strandedNs[site.ordinal()] > PROMISED_NS)) {
+      split.onOrder(site, leaseNs, nowNs);
+    }
+  }
+
+  /** Returns for how long a worker has had no way to a majority through a site's log node. */
+  private long cutOffNs(String endpoint, Site through) {
+    long nowNs = world.nowNs();
+    String log = Names.logNode(through);
+    long workerSinceNs = cutOffSinceNs.getOrDefault(Names.nodeOf(endpoint) + " " + log, nowNs);
+    return nowNs - Math.min(workerSinceNs, cutOffSinceNs.getOrDefault(log, nowNs));
+  }
+
+  private boolean stranded(Site site) {
+    return cutOffSinceNs.containsKey(Names.logNode(site));
   }
 
   private boolean joined(String a, String b) {

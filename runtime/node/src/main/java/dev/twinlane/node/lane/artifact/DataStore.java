@@ -43,7 +43,7 @@ public final class DataStore extends FileStore {
         new Relay(environment, peerEndpoint, DataMessage.SERVICE, bytesPerSecond),
         sweeper);
     intake = new DataIntake(environment, background, bytesPerSecond, new Incoming());
-    peer = new DataClient(environment, peerEndpoint, intake);
+    peer = new DataClient(environment, () -> peerEndpoint, intake);
   }
 
   @Override

@@ -38,7 +38,7 @@ public final class JarStore extends FileStore {
         Integer.BYTES,
         new Relay(environment, peerEndpoint, JarClient.SERVICE, bytesPerSecond),
         sweeper);
-    peer = new JarClient(environment, peerEndpoint, (hash, jar) -> onFetched(jar));
+    peer = new JarClient(environment, () -> peerEndpoint, (hash, jar) -> onFetched(jar));
     for (String hash : new TreeSet<>(stored)) {
       if (read(PREFIX + hash).isEmpty()) {
         doubt(hash);

@@ -4,6 +4,7 @@ import dev.twinlane.engine.RecordRouter;
 import dev.twinlane.node.link.Streaming;
 import dev.twinlane.wire.Records;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 
@@ -28,7 +29,7 @@ final class StreamGroup implements StreamInbox.Reader {
   private long queued;
   private long clockDealtNs;
 
-  StreamGroup(Replay replay, String logEndpoint, int windowBytes) {
+  StreamGroup(Replay replay, Supplier<String> logEndpoint, int windowBytes) {
     this.replay = replay;
     inbox = new StreamInbox(replay.environment, logEndpoint, windowBytes, this);
     budgetEntries = windowBytes / 16;

@@ -3,6 +3,7 @@ package dev.twinlane.node.worker.replay;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -40,12 +41,12 @@ final class StreamGroups {
   private static final long NEAR_NS = 6_000_000;
 
   private final Replay replay;
-  private final String logEndpoint;
+  private final Supplier<String> logEndpoint;
   private final int windowBytes;
   private final List<StreamGroup> groups = new ArrayList<>();
   private long judgeAtNs;
 
-  StreamGroups(Replay replay, String logEndpoint, int windowBytes) {
+  StreamGroups(Replay replay, Supplier<String> logEndpoint, int windowBytes) {
     this.replay = replay;
     this.logEndpoint = logEndpoint;
     this.windowBytes = windowBytes;

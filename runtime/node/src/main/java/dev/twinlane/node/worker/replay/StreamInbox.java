@@ -10,6 +10,7 @@ import dev.twinlane.io.Milestone;
 import dev.twinlane.node.link.Streaming;
 import dev.twinlane.wire.Records;
 import dev.twinlane.wire.ReplicaEntries;
+import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -43,7 +44,8 @@ final class StreamInbox implements LinkHandler {
   private int writeAt;
   private int uncreditedBytes;
 
-  StreamInbox(Environment environment, String logEndpoint, int windowBytes, Reader reader) {
+  StreamInbox(
+      Environment environment, Supplier<String> logEndpoint, int windowBytes, Reader reader) {
     this.environment = environment;
     this.dialer = new Dialer(environment, logEndpoint, Streaming.SERVICE, this);
     this.reader = reader;
