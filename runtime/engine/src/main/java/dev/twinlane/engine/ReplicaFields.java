@@ -76,7 +76,7 @@ public final class ReplicaFields {
     FROZEN_AT(44),
     /** The number under which it goes on in another lane, or 0. */
     SUCCESSOR(45),
-    /** While a flatten is under way, the log time at which it gives up. Otherwise 0. */
+    /** The log time at which the latest flatten gives up, or 0 if it was resumed since. */
     FLATTEN_UNTIL_NS(48),
     /** While reports are late, the time before which it has them all. Otherwise 0. */
     REPORTS_LATE_NS(49),

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.api.Context;
 import dev.twinlane.api.Denial;
+import dev.twinlane.api.Reason;
 import dev.twinlane.api.Side;
 import dev.twinlane.api.TickKind;
 import dev.twinlane.engine.orders.ManualResult;
@@ -203,16 +204,31 @@ class ManualTest {
   }
 
   @Test
-  void keysGoAlongToAnotherLane() {
-    var order = new ManualEntry.ManualOrder(request(), 20, Side.BUY, 5, PRICE, false, false);
-    give(order);
-    Rig former = rig;
-    rig = open(new Rig());
-    rig.replica.ledger().manual.takeOver(former.replica.ledger().manual::portableWord);
-    give(order);
-
-    assertThat(fate()).isEqualTo(Fate.IN_FORMER_LANE);
-    assertThat(rig.intents).isEmpty();
+  void aFlattenThatMeetsTheFirmsOwnBidRestsAtTheOfferForAWhile() {
+    rig.market(TickKind.ASK, 1, PRICE + 200, 100);
+    adjust(20, 50);
+    flatten();
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThat(rig.last().immediate).isTrue();
+      rig.report(Report.Type.ACCEPTED, rig.last());
+      rig.log.reason = Reason.SELF_TRADE;
+      rig.report(Report.Type.CANCELLED, rig.last());
+      rig.log.reason = Reason.NONE;
+      round();
+      assertThat(List.of(rig.last().price, rig.last().immediate))
+          .isEqualTo(List.of(PRICE + 200, false));
+      rig.report(Report.Type.ACCEPTED, rig.last());
+      if (attempt == 0) {
+        IntStream.range(0, 10).forEach(any -> round());
+      } else {
+        rig.change(Entry.Change.Action.RESUME, draft -> {});
+        round();
+      }
+      assertThat(rig.last().kind).isEqualTo(Order.Kind.CANCEL);
+      rig.report(Report.Type.ACCEPTED, rig.last());
+      round();
+    }
+    assertThat(result().openOrders()).isZero();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.twinlane.engine;
 
+import dev.twinlane.api.Reason;
 import dev.twinlane.api.Strategy;
 import dev.twinlane.api.TickKind;
 import dev.twinlane.io.Site;
@@ -25,6 +26,7 @@ final class TestLog {
 
   final List<byte[]> records = new ArrayList<>();
   long position = 1;
+  Reason reason = Reason.NONE;
   long timeNs = 1_000;
 
   private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[4096]);
@@ -90,6 +92,7 @@ final class TestLog {
     report.timeNs = ++timeNs;
     report.epoch = epoch;
     report.fillQuantity = filled;
+    report.reason = reason;
     report.fillPrice = order.price;
     report.leavesQuantity = leaves;
     report.order.copyFrom(order);

@@ -66,5 +66,6 @@ public sealed interface LaneChange extends Entry {
       Optional<Deployment.Code> formerCode,
       List<SignalEntry.Published> signals,
       List<Long> haltsLifted,
-      boolean reduceAllUndone) {}
+      boolean reduceAllUndone,
+      List<ManualEntry.Key> manualKeys) {}
 }

@@ -8,10 +8,7 @@ import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Tag;
 import java.util.concurrent.TimeUnit;
 
-/**
- * What an operator does by hand in a strategy's books. The log may hold a request several times,
- * and replicas act on the first. Symbols are feed numbers.
- */
+/** What an operator does by hand in a strategy's books. Symbols are feed numbers. */
 public sealed interface ManualEntry extends Entry, Entry.Addressed {
   /** The cluster version that brought these entries. */
   int SINCE = 3;
@@ -33,6 +30,9 @@ public sealed interface ManualEntry extends Entry, Entry.Addressed {
    */
   record Request(
       int strategy, String operator, String reason, long timeNs, long key, long digest) {}
+
+  /** What a lane remembers of a request. */
+  record Key(int strategy, long key, long digest, long timeNs) {}
 
   Request request();
 
@@ -58,7 +58,7 @@ public sealed interface ManualEntry extends Entry, Entry.Addressed {
 
   /** Sends one order. A price of 0 stands for the market's. */
   @Tag(107)
-  @Handling(from = OPERATOR, replicas = ONE, laneState = false, audited = true)
+  @Handling(from = OPERATOR, replicas = ONE, laneState = true, audited = true)
   record ManualOrder(
       Request request,
       int symbol,
@@ -79,7 +79,7 @@ public sealed interface ManualEntry extends Entry, Entry.Addressed {
 
   /** Cancels one order, whoever sent it. */
   @Tag(108)
-  @Handling(from = OPERATOR, replicas = ONE, laneState = false, audited = true)
+  @Handling(from = OPERATOR, replicas = ONE, laneState = true, audited = true)
   record ManualCancel(Request request, long order) implements ManualEntry {
     @Override
     public void checkTerms() {
@@ -94,7 +94,7 @@ public sealed interface ManualEntry extends Entry, Entry.Addressed {
    * @param slippageBps how far from each symbol's price at its start it may trade
    */
   @Tag(109)
-  @Handling(from = OPERATOR, replicas = ONE, laneState = false, audited = true)
+  @Handling(from = OPERATOR, replicas = ONE, laneState = true, audited = true)
   record Flatten(Request request, int seconds, int slippageBps) implements ManualEntry {
     @Override
     public long lastsNs() {
@@ -114,7 +114,7 @@ public sealed interface ManualEntry extends Entry, Entry.Addressed {
 
   /** Books a trade that no report will tell of. A price of 0 stands for the symbol's last. */
   @Tag(110)
-  @Handling(from = OPERATOR, replicas = ONE, laneState = false, audited = true)
+  @Handling(from = OPERATOR, replicas = ONE, laneState = true, audited = true)
   record Adjust(Request request, int symbol, long shares, long price) implements ManualEntry {
     @Override
     public void checkTerms() {
@@ -124,6 +124,14 @@ public sealed interface ManualEntry extends Entry, Entry.Addressed {
       require(!request.reason().isBlank(), "an adjustment needs a reason");
       checkPrice(price);
     }
+  }
+
+  /** The leader logs this in place of a request whose key it knows, so that replicas can answer. */
+  @Tag(111)
+  @Handling(from = Handling.Origin.LEADER, replicas = ONE, laneState = false, audited = true)
+  record ManualRepeat(Request request) implements ManualEntry {
+    @Override
+    public void checkTerms() {}
   }
 
   private static void checkPrice(long price) {

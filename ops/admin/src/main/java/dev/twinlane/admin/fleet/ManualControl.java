@@ -150,7 +150,7 @@ public final class ManualControl {
     }
     if (result.digest() != entry.request().digest()) {
       throw new BadInputException("the key " + asker.key + " was used for another request");
-    } else if (result.verdict().fate() == Fate.IN_FORMER_LANE) {
+    } else if (result.verdict().fate() == Fate.FORGOTTEN) {
       throw new BadInputException(ManualText.obstacle(result.verdict()));
     } else if (ManualText.isRefusal(result.verdict())) {
       throw new BadInputException(

@@ -76,7 +76,7 @@ final class ManualText {
       case FILLED -> "its limits let it close only so much at a time";
       case CANCELLED ->
           verdict.reason() == Reason.SELF_TRADE
-              ? "its orders meet another of the firm's"
+              ? "its orders meet another strategy's; flatten that one too, or pause it with --cancel-orders"
               : "the market did not take it at its price";
       case REJECTED -> "the venue rejects its orders; export orders says why";
       case CANCELLED_UNSENT -> "its orders did not reach the venue";
@@ -89,8 +89,8 @@ final class ManualText {
       case BEING_FLATTENED -> "it is being flattened";
       case BOOKS_IN_DOUBT ->
           "a report has contradicted its books; check them with reconcile, and close by single orders";
-      case IN_FORMER_LANE ->
-          "this repeats a request from before the strategy changed lanes; the actions and exports say what came of that";
+      case FORGOTTEN ->
+          "this repeats an earlier request, so nothing new was done; the actions and exports say what came of that";
       case TIME_UP -> "the time is up";
       case RESUMED -> "it was resumed meanwhile";
       case SUPERSEDED -> "a later flatten has taken over";

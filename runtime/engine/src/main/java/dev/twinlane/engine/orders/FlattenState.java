@@ -1,5 +1,6 @@
 package dev.twinlane.engine.orders;
 
+import dev.twinlane.api.Reason;
 import dev.twinlane.engine.Ledger;
 import dev.twinlane.engine.Region;
 import dev.twinlane.engine.ReplicaFields.Field;
@@ -13,10 +14,13 @@ final class FlattenState {
   private static final int SLIPPAGE_BPS = 1;
   private static final int NEXT_ROUND_NS = 2;
   private static final int NEXT_SYMBOL = 3;
-  private static final int SYMBOLS = 4;
+  private static final int UNDER_WAY = 4;
+  private static final int SYMBOLS = 5;
 
-  // A symbol's word holds a verdict, the rejections in a row, and its price at the start.
-  private static final int REJECTIONS_SHIFT = Verdict.BITS;
+  // A symbol's word holds a verdict, whether its last order was immediate and has got nothing, the
+  // rejections in a row, and its price at the start.
+  private static final long EMPTY_HANDED = 1L << Verdict.BITS;
+  private static final int REJECTIONS_SHIFT = Verdict.BITS + 1;
   private static final int PRICE_SHIFT = REJECTIONS_SHIFT + 4;
   private static final int MOST_REJECTIONS = 10;
 
@@ -37,12 +41,13 @@ final class FlattenState {
       words.update(word, 0);
     }
     words.set(ID, id);
+    words.set(UNDER_WAY, 1);
     words.set(SLIPPAGE_BPS, slippageBps);
     ledger.fields.set(Field.FLATTEN_UNTIL_NS, untilNs);
   }
 
   void end() {
-    ledger.fields.set(Field.FLATTEN_UNTIL_NS, 0);
+    words.set(UNDER_WAY, 0);
   }
 
   /** Returns that of its request, below which no order is its own. */
@@ -59,7 +64,7 @@ final class FlattenState {
   }
 
   boolean isUnderWay() {
-    return untilNs() != 0;
+    return words.get(UNDER_WAY) != 0;
   }
 
   long nextRoundNs() {
@@ -85,6 +90,16 @@ final class FlattenState {
 
   boolean hasGivenUp(int symbol) {
     return rejections(symbol) >= MOST_REJECTIONS;
+  }
+
+  void setEmptyHanded(int symbol, boolean empty) {
+    words.update(words(symbol), (word(symbol) & ~EMPTY_HANDED) | (empty ? EMPTY_HANDED : 0));
+  }
+
+  /** Returns whether another order of the firm kept the last one from taking anything. */
+  boolean isBlocked(int symbol) {
+    return (word(symbol) & EMPTY_HANDED) != 0
+        && Verdict.in(word(symbol)).reason() == Reason.SELF_TRADE;
   }
 
   void note(int symbol, Verdict verdict) {
@@ -128,7 +143,11 @@ final class FlattenState {
   private void write(int symbol, Verdict verdict, long rejections) {
     long price = word(symbol) >>> PRICE_SHIFT;
     words.update(
-        words(symbol), price << PRICE_SHIFT | rejections << REJECTIONS_SHIFT | verdict.word());
+        words(symbol),
+        price << PRICE_SHIFT
+            | rejections << REJECTIONS_SHIFT
+            | (word(symbol) & EMPTY_HANDED)
+            | verdict.word());
   }
 
   private long word(int symbol) {

@@ -21,6 +21,9 @@ final class Flattener {
   /** How far one order reaches into the book. */
   private static final long REACH_BPS = 100;
 
+  /** How long an order waits at its own side of the book, if the firm itself holds the other. */
+  private static final long REST_NS = 500_000_000;
+
   private static final long BPS = 10_000;
 
   private final Runner runner;
@@ -38,8 +41,8 @@ final class Flattener {
   }
 
   void begin(long id, ManualEntry.Flatten order) {
-    if (books.requests.has(state.id(), Fate.CLOSING)) {
-      end(Verdict.of(state.isUnderWay() ? Fate.SUPERSEDED : Fate.RESUMED));
+    if (state.isUnderWay()) {
+      end(Verdict.of(Fate.SUPERSEDED));
     }
     state.begin(
         id, order.slippageBps(), runner.timeNs() + TimeUnit.SECONDS.toNanos(order.seconds()));
@@ -55,6 +58,8 @@ final class Flattener {
             && state.left().isEmpty();
     books.requests.judge(state.id(), flat ? Verdict.of(Fate.FLAT) : otherwise);
     state.end();
+    books.cancelBelow(ledger.fields.firstIdAt(runner.cursor().position));
+    runner.expectNews();
   }
 
   void step() {
@@ -64,12 +69,24 @@ final class Flattener {
     } else if (nowNs >= state.nextRoundNs() && !hasWork()) {
       end(Verdict.of(Fate.REJECTED));
     } else if (nowNs >= state.nextRoundNs()) {
+      cancelRested(nowNs);
       int symbol = state.nextSymbol();
       int symbols = ledger.subscription.symbolCount();
       while (symbol < symbols && tryToClose(symbol)) {
         symbol++;
       }
       state.goOnAt(symbol == symbols ? nowNs + ROUND_NS : 0, symbol % symbols);
+    }
+  }
+
+  private void cancelRested(long nowNs) {
+    OpenOrders.Row order = books.orders.view();
+    for (int row = 0;
+        row < books.orders.size() && order.at(row).createdNs() + REST_NS <= nowNs;
+        row++) {
+      if (!order.isPending()) {
+        desk.cancelByHand(order.orderId());
+      }
     }
   }
 
@@ -113,13 +130,18 @@ final class Flattener {
     if (side.sign() * (market - worst) >= ledger.subscription.tickSize(symbol)) {
       return Verdict.of(Fate.PRICE_TOO_FAR);
     }
-    long reach = worse(symbol, side, market, Math.min(REACH_BPS, desk.risk.priceBandBps()));
+    long ownSide = state.isBlocked(symbol) ? ledger.prices.facing(symbol, side.opposite()) : 0;
+    long reach =
+        ownSide != 0
+            ? worse(symbol, side, ownSide, 0)
+            : worse(symbol, side, market, Math.min(REACH_BPS, desk.risk.priceBandBps()));
     long price = side == Side.BUY ? Math.min(reach, worst) : Math.max(reach, worst);
     long most = Math.min(Math.abs(held), desk.risk.largestOrder(Math.max(price, market)));
+    state.setEmptyHanded(symbol, ownSide == 0);
     while (true) {
       long lot = ledger.subscription.lotSize(symbol);
       long quantity = most < lot ? most : most / lot * lot;
-      Denial denial = desk.sendByHand(symbol, side, quantity, price, true, false);
+      Denial denial = desk.sendByHand(symbol, side, quantity, price, ownSide == 0, false);
       // Closing one side of a hedged book raises its net value, so the sides go down in turns.
       if (denial != Denial.GROUP_NET || quantity <= lot) {
         return Verdict.of(denial);

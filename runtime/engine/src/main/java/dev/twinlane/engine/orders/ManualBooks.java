@@ -17,7 +17,7 @@ import java.util.function.LongUnaryOperator;
  * lie in a table of their own: the strategy does not see them, and cannot use up their room.
  */
 public final class ManualBooks {
-  public static final int PORTABLE_WORDS = 1 + 2 * ManualRequests.KEPT;
+  public static final int PORTABLE_WORDS = 1;
   private static final int MAX_OPEN_ORDERS = 100;
 
   /** The manual orders whose IDs are below this are to be cancelled. */
@@ -57,13 +57,12 @@ public final class ManualBooks {
   }
 
   public long portableWord(long index) {
-    return index == 0 ? words.get(UNTOLD) : requests.portableWord((int) index - 1);
+    return words.get(UNTOLD + index);
   }
 
   /** Goes on from the {@link #portableWord}s of a replica in another lane. */
   public void takeOver(LongUnaryOperator portable) {
     words.set(UNTOLD, portable.applyAsLong(0));
-    requests.takeOver(index -> portable.applyAsLong(index + 1));
   }
 
   public boolean isFlattening() {
@@ -103,6 +102,7 @@ public final class ManualBooks {
     Verdict verdict = new Verdict(fate(event, update), Denial.NONE, update.reason);
     if (filled != 0) {
       onTrade(update.symbol, order.side.sign() * filled);
+      flatten.setEmptyHanded(update.symbol, false);
     }
     if (requests.isOpen(order.id)) {
       requests.judge(order.id, verdict);
@@ -132,11 +132,11 @@ public final class ManualBooks {
     if (id == 0) {
       return Optional.empty();
     }
-    boolean resumed = requests.has(id, Fate.CLOSING) && !flatten.isUnderWay();
+
     return Optional.of(
         requests.result(
             id,
-            resumed ? Verdict.of(Fate.RESUMED) : requests.verdict(id),
+            requests.verdict(id),
             orders.size() + ledger.orders.size(),
             id <= flatten.id() || requests.has(id, Fate.TOO_LATE) ? flatten.left() : List.of()));
   }

@@ -34,6 +34,7 @@ public final class ManualDesk {
   }
 
   public void apply(ManualEntry entry) {
+    review();
     if (books.requests.find(entry.request().key()) == 0) {
       long id = ledger.fields.firstIdAt(runner.cursor().position);
       books.requests.add(id, entry.request().key(), entry.request().digest());
@@ -60,14 +61,18 @@ public final class ManualDesk {
   /** Ends a flatten that something has come to bar, so that it does not wake up later. */
   public void review() {
     if (flattening && books.flatten.isUnderWay()) {
-      bar()
-          .or(
-              () ->
-                  Optional.of(Verdict.of(Fate.BOOKS_IN_DOUBT))
-                      .filter(any -> !ledger.fields.contradiction().isEmpty()))
-          .ifPresent(flattener::end);
+      flattensBar().ifPresent(flattener::end);
     }
     flattening = flattening && books.flatten.isUnderWay();
+  }
+
+  private Optional<Verdict> flattensBar() {
+    if (books.flatten.untilNs() == 0) {
+      return Optional.of(Verdict.of(Fate.RESUMED));
+    }
+    return ledger.fields.contradiction().isEmpty()
+        ? bar()
+        : Optional.of(Verdict.of(Fate.BOOKS_IN_DOUBT));
   }
 
   private Optional<Verdict> bar() {
@@ -81,7 +86,9 @@ public final class ManualDesk {
   }
 
   private Verdict carryOut(long id, ManualEntry entry) {
-    if (entry instanceof ManualEntry.ManualCancel cancel) {
+    if (entry instanceof ManualEntry.ManualRepeat) {
+      return Verdict.of(Fate.FORGOTTEN);
+    } else if (entry instanceof ManualEntry.ManualCancel cancel) {
       return Verdict.of(desk.cancelByHand(cancel.order()));
     } else if (runner.timeNs() - entry.request().timeNs() > entry.lastsNs()) {
       return Verdict.of(Fate.TOO_LATE);

@@ -2,14 +2,13 @@ package dev.twinlane.engine.orders;
 
 import dev.twinlane.engine.Region;
 import java.util.List;
-import java.util.function.LongUnaryOperator;
 
 /**
  * A strategy's latest manual requests, and what became of each. A row has the first ID of its
  * entry, which is that of its intent.
  */
 final class ManualRequests {
-  static final int KEPT = 100;
+  private static final int KEPT = 100;
   private static final int KEY = 1;
   private static final int DIGEST = 2;
   private static final int VERDICT = 3;
@@ -74,18 +73,5 @@ final class ManualRequests {
     int row = rows.find(id);
     return new ManualResult(
         id, rows.get(row, DIGEST), verdict, rows.get(row, SHARES), openOrders, left);
-  }
-
-  /** Returns the key and the digest of one request after another, and then zeros. */
-  long portableWord(int index) {
-    return index / 2 < rows.size() ? rows.get(index / 2, index % 2 == 0 ? KEY : DIGEST) : 0;
-  }
-
-  /** Their IDs lie below any of a log. */
-  void takeOver(LongUnaryOperator words) {
-    for (long i = 0; i < KEPT && words.applyAsLong(2 * i) != 0; i++) {
-      add(i + 1, words.applyAsLong(2 * i), words.applyAsLong(2 * i + 1));
-      judge(i + 1, Verdict.of(Verdict.Fate.IN_FORMER_LANE));
-    }
   }
 }

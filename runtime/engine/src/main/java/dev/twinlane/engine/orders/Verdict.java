@@ -11,7 +11,7 @@ import dev.twinlane.api.Reason;
  */
 public record Verdict(Fate fate, Denial denial, Reason reason) {
   /** How many low bits {@link #word} takes. */
-  static final int BITS = 20;
+  static final int BITS = 19;
 
   private static final int DENIAL_SHIFT = 6;
   private static final int REASON_SHIFT = 14;
@@ -45,8 +45,8 @@ public record Verdict(Fate fate, Denial denial, Reason reason) {
     SUPERSEDED,
     PRICE_OLD,
     PRICE_TOO_FAR,
-    /** The strategy had the request before it changed lanes, and took only its key along. */
-    IN_FORMER_LANE
+    /** It repeats a request whose result is no longer kept. */
+    FORGOTTEN
   }
 
   static Verdict of(Fate fate) {

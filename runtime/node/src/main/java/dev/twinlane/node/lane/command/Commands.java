@@ -131,17 +131,10 @@ public final class Commands {
           continue;
         }
       } else if (entry instanceof ManualEntry manual) {
-        StrategyRecord hosted = check(manual, state);
-        if (manual instanceof ManualEntry.Flatten) {
-          require(changed.add(hosted.strategy()), "a command changes a strategy once");
-          // Even over a pause, so that a resume which has not seen the flatten cannot end it.
-          entries.add(
-              new Entry.Change(
-                  Entry.Change.Action.PAUSE,
-                  hosted.current(),
-                  hosted.changes.count() + 1,
-                  manual.request().operator()));
-        }
+        checkOperator(manual.request().operator());
+        require(changed.add(manual.strategy()), "a command changes a strategy once");
+        entries.addAll(ManualCommands.check(manual, state));
+        continue;
       } else if (entry instanceof Entry.ReduceOnly order) {
         require(!order.operator().isBlank(), "reduce-only needs its operator's name");
         checkOperator(order.operator());
@@ -279,25 +272,6 @@ public final class Commands {
     require(!hosted.agreement.isAbandoned(), name + " has no replica left");
     require(hosted.hold.stands(), name + " must be halted before a replica is adopted");
     require(state.gone != order.site(), order.site().label() + " is declared gone");
-  }
-
-  private StrategyRecord check(ManualEntry manual, LaneState state) {
-    require(
-        state.versionToLead() >= ManualEntry.SINCE,
-        "manual control needs the cluster's new version; run cluster finalize first");
-    StrategyRecord hosted = state.find(manual.strategy());
-    if (hosted == null) {
-      throw new BadInputException("no such strategy in lane " + lane);
-    }
-    require(!manual.request().operator().isBlank(), "a manual request needs its operator's name");
-    checkOperator(manual.request().operator());
-    manual.check();
-    String suspension = state.suspension(hosted);
-    require(
-        suspension.isEmpty(),
-        "%s is suspended (%s), so its books may be wrong and it sends nothing"
-            .formatted(hosted.deployment.name(), suspension));
-    return hosted;
   }
 
   private void check(LimitEntry.Policy policy, LaneState state) {

@@ -15,6 +15,7 @@ import dev.twinlane.wire.FeedSilence;
 import dev.twinlane.wire.Input;
 import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.LimitEntry;
+import dev.twinlane.wire.ManualEntry;
 import dev.twinlane.wire.PeakLoad;
 import dev.twinlane.wire.Records;
 import dev.twinlane.wire.Report;
@@ -87,7 +88,8 @@ public final class LaneState {
       @Since(4) long feedSilentSinceNs,
       @Since(4) List<String> changedJars,
       @Since(4) Stakes.Saved stakes,
-      @Since(4) SignalSources.Saved signals) {}
+      @Since(4) SignalSources.Saved signals,
+      @Since(4) List<ManualEntry.Key> manualKeys) {}
 
   private final Listener listener;
   private final Report report = new Report();
@@ -98,6 +100,7 @@ public final class LaneState {
   public final Decisions decisions = new Decisions();
   public final Stakes stakes = new Stakes();
   public final SignalSources signals = new SignalSources();
+  public final ManualKeys manualKeys = new ManualKeys();
 
   /** The workers that take no further strategies. */
   public final Set<Integer> retired = new TreeSet<>();
@@ -165,6 +168,7 @@ public final class LaneState {
       decisions.load(saved.decisions());
       stakes.load(saved.stakes());
       signals.load(saved.signals());
+      saved.manualKeys().forEach(manualKeys::add);
       retired.addAll(saved.retired());
       changedJars.addAll(saved.changedJars());
       saved.claims().forEach(this::apply);
@@ -213,7 +217,8 @@ public final class LaneState {
             feedSilentSinceNs,
             List.copyOf(changedJars),
             stakes.save(),
-            signals.save());
+            signals.save(),
+            manualKeys.save());
     return () -> CODEC.toBytes(summary);
   }
 
@@ -391,6 +396,8 @@ public final class LaneState {
       stakes.apply(limit, this);
     } else if (entry instanceof SignalEntry.Published batch) {
       signals.apply(batch);
+    } else if (entry instanceof ManualEntry manual) {
+      manualKeys.apply(manual, timeNs);
     } else if (entry instanceof Entry.Commanded command) {
       decisions.remember(command);
     } else if (entry instanceof Entry.LeaseLimit limit) {
@@ -557,6 +564,7 @@ public final class LaneState {
     } else if (step instanceof LaneChange.Arrive arrive) {
       int number = arrive.successor().strategy();
       arrive.baggage().signals().forEach(batch -> signals.apply(batch.forStrategy(number)));
+      manualKeys.takeOver(number, arrive.baggage().manualKeys(), timeNs);
       change(
           number,
           hosted -> {
@@ -583,7 +591,8 @@ public final class LaneState {
                 .filter(any -> !hosted.hold.stands())
                 .map(Entry.Halt::id)
                 .toList(),
-            reduceAll.isPresent() && !hosted.reduceOnly);
+            reduceAll.isPresent() && !hosted.reduceOnly,
+            manualKeys.latestOf(hosted.strategy()));
     boolean saved =
         Stream.of(SITES).allMatch(site -> site == gone || hosted.held(site).trusted() > 0);
     return new AdminMessage.Passage(

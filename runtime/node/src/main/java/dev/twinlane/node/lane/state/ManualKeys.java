@@ -1,0 +1,65 @@
+package dev.twinlane.node.lane.state;
+
+import dev.twinlane.wire.ManualEntry;
+import dev.twinlane.wire.ManualEntry.Key;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * The keys of a lane's latest manual orders and adjustments. A cancel or a flatten does no harm
+ * twice, and so never needs room here.
+ */
+public final class ManualKeys {
+  public static final int MOST = 16_384;
+  private static final int MOST_CARRIED = 2_048;
+  private static final long KEPT_AT_LEAST_NS = 3_600_000_000_000L;
+
+  private record Name(int strategy, long key) {}
+
+  /** The oldest first. */
+  private final Map<Name, Key> keys = new LinkedHashMap<>();
+
+  public Optional<Key> find(ManualEntry.Request request) {
+    return Optional.ofNullable(keys.get(new Name(request.strategy(), request.key())));
+  }
+
+  /** Returns whether an entry would push out no key that was used within the hour. */
+  public boolean hasRoom(ManualEntry entry, long timeNs) {
+    return !isKept(entry)
+        || keys.size() < MOST
+        || timeNs - keys.values().iterator().next().timeNs() > KEPT_AT_LEAST_NS;
+  }
+
+  void apply(ManualEntry entry, long timeNs) {
+    if (isKept(entry)) {
+      add(new Key(entry.strategy(), entry.request().key(), entry.request().digest(), timeNs));
+    }
+  }
+
+  void add(Key key) {
+    keys.put(new Name(key.strategy(), key.key()), key);
+    if (keys.size() > MOST) {
+      keys.remove(keys.keySet().iterator().next());
+    }
+  }
+
+  List<Key> save() {
+    return List.copyOf(keys.values());
+  }
+
+  /** Returns those that a strategy takes to another lane. */
+  List<Key> latestOf(int strategy) {
+    List<Key> own = keys.values().stream().filter(key -> key.strategy() == strategy).toList();
+    return own.subList(Math.max(0, own.size() - MOST_CARRIED), own.size());
+  }
+
+  void takeOver(int strategy, List<Key> carried, long timeNs) {
+    carried.forEach(old -> add(new Key(strategy, old.key(), old.digest(), timeNs)));
+  }
+
+  private static boolean isKept(ManualEntry entry) {
+    return entry instanceof ManualEntry.ManualOrder || entry instanceof ManualEntry.Adjust;
+  }
+}
