@@ -47,6 +47,7 @@ class SignalsTest extends DashboardRig {
       assertThat(research("signal adder n=1000 --source m --sequence 5").succeeded())
           .contains("heard signal 1");
     }
+    assertThat(cluster.run("actions").succeeded()).doesNotContain("signal");
     refusesMistakes();
     tradesAndExplains();
     outlastsADeskAndALeader();
@@ -105,6 +106,8 @@ class SignalsTest extends DashboardRig {
     signIn(page, "south.desk", Credentials.read(directory.resolve(Credentials.FILE)));
     awaitText("#signals tr:has-text('book')", "note=<b>bold</b>");
     awaitText("#signals tr:has-text('adder')", "research");
+    assertThat((String) page.evaluate("fetch('/metrics').then(answer => answer.text())"))
+        .contains("twinlane_strategy_signals_heard_total{strategy=\"adder\"} 1.0");
     assertThat(chromium.mishaps).isEmpty();
   }
 

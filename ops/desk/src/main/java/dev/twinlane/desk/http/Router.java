@@ -65,7 +65,9 @@ public final class Router {
       }
       Request request = new Request(user, values, body);
       Reply.Format.of(request);
-      if (method.equals(Route.GET) || route.kind() == Route.Kind.UPLOAD) {
+      if (method.equals(Route.GET)
+          || route.kind() == Route.Kind.UPLOAD
+          || route.kind() == Route.Kind.SIGNAL) {
         return route.handler().handle(request);
       }
       String action = path.replaceFirst("^/api/", "").replace('/', ' ');
