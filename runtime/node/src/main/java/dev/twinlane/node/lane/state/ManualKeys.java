@@ -1,7 +1,6 @@
 package dev.twinlane.node.lane.state;
 
 import dev.twinlane.wire.ManualEntry;
-import dev.twinlane.wire.ManualEntry.Key;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,9 +18,9 @@ public final class ManualKeys {
   private record Name(int strategy, long key) {}
 
   /** The oldest first. */
-  private final Map<Name, Key> keys = new LinkedHashMap<>();
+  private final Map<Name, ManualEntry.Key> keys = new LinkedHashMap<>();
 
-  public Optional<Key> find(ManualEntry.Request request) {
+  public Optional<ManualEntry.Key> find(ManualEntry.Request request) {
     return Optional.ofNullable(keys.get(new Name(request.strategy(), request.key())));
   }
 
@@ -34,29 +33,32 @@ public final class ManualKeys {
 
   void apply(ManualEntry entry, long timeNs) {
     if (isKept(entry)) {
-      add(new Key(entry.strategy(), entry.request().key(), entry.request().digest(), timeNs));
+      add(
+          new ManualEntry.Key(
+              entry.strategy(), entry.request().key(), entry.request().digest(), timeNs));
     }
   }
 
-  void add(Key key) {
+  void add(ManualEntry.Key key) {
     keys.put(new Name(key.strategy(), key.key()), key);
     if (keys.size() > MOST) {
       keys.remove(keys.keySet().iterator().next());
     }
   }
 
-  List<Key> save() {
+  List<ManualEntry.Key> save() {
     return List.copyOf(keys.values());
   }
 
   /** Returns those that a strategy takes to another lane. */
-  List<Key> latestOf(int strategy) {
-    List<Key> own = keys.values().stream().filter(key -> key.strategy() == strategy).toList();
+  List<ManualEntry.Key> latestOf(int strategy) {
+    List<ManualEntry.Key> own =
+        keys.values().stream().filter(key -> key.strategy() == strategy).toList();
     return own.subList(Math.max(0, own.size() - MOST_CARRIED), own.size());
   }
 
-  void takeOver(int strategy, List<Key> carried, long timeNs) {
-    carried.forEach(old -> add(new Key(strategy, old.key(), old.digest(), timeNs)));
+  void takeOver(int strategy, List<ManualEntry.Key> carried, long timeNs) {
+    carried.forEach(old -> add(new ManualEntry.Key(strategy, old.key(), old.digest(), timeNs)));
   }
 
   private static boolean isKept(ManualEntry entry) {
