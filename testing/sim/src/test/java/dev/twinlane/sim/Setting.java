@@ -61,6 +61,9 @@ final class Setting {
   /** How many of the last strategies the script deploys itself, if at all. */
   int leftOut;
 
+  /** How many further strategies there are, in the first lane, whose symbol never ticks. */
+  int quiet;
+
   int subscribed = SYMBOLS;
   IntFunction<int[]> symbols = strategy -> IntStream.range(0, subscribed).toArray();
   long ticksPerSecond = 300;
@@ -161,6 +164,10 @@ final class Setting {
             leaders.subList(0, leaders.size() - lanesToAdd),
             plan().topology().settings());
     return fix == null ? first : first.withGateway();
+  }
+
+  private Deployment quiet(int strategy) {
+    return new Deployment(strategy, "quiet-" + strategy, 0, leaders.get(0).other(), 1, StrategyCode.hash(Strategies.jar()), "momentum", new TreeMap<>(), new int[] {SYMBOLS}, 1 << 10, new Deployment.Limits(maxAgeNs, 1, 1, 8, 8));
   }
 
   private Deployment deployment(int strategy) {

@@ -1,5 +1,6 @@
 package dev.twinlane.node.lane;
 
+import org.agrona.collections.LongArrayList;
 import dev.twinlane.io.MoveReason;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.lane.state.GrantState;
@@ -41,8 +42,15 @@ final class Granter {
 
   private final SlicedPass pass;
 
-  /** When every strategy must be looked at, as a lease may end or a right is free. */
+  /** When every strategy must be looked at, as a right is free or about to be. */
   private long decideAtNs;
+
+  private long restUntilNs;
+
+  /** Who holds any right, and when the first of their leases ends unless it is renewed. */
+  private final LongArrayList holders = new LongArrayList();
+
+  private long firstEndNs = Long.MAX_VALUE;
 
   /** A recall of {@code epoch}, after which its holder may send until {@code endNs} at most. */
   private record Recalled(long epoch, long endNs, @Nullable Site toward) {}
@@ -74,14 +82,27 @@ final class Granter {
     }
     List<StrategyRecord> strategies = state.strategies();
     int count = pass.advance(strategies.size(), nowNs);
-    if (nowNs >= decideAtNs) {
+    if (nowNs >= Math.max(decideAtNs, restUntilNs) || anyLeaseHasEnded(nowNs)) {
       decideAtNs = Long.MAX_VALUE;
+      firstEndNs = Long.MAX_VALUE;
+      holders.clear();
+      restUntilNs = nowNs + SlicedPass.restAfterNs(strategies.size());
       count = strategies.size();
     }
     for (int i = 0; i < count; i++) {
       decide(pass.get(strategies, i), nowNs);
     }
-    return Math.min(decideAtNs, pass.deadlineNs());
+    return Math.min(Math.min(Math.max(decideAtNs, restUntilNs), firstEndNs), pass.deadlineNs());
+  }
+
+  private boolean anyLeaseHasEnded(long nowNs) {
+    if (nowNs >= firstEndNs) {
+      firstEndNs = Long.MAX_VALUE;
+      for (int i = 0; i < holders.size(); i++) {
+        firstEndNs = Math.min(firstEndNs, leases.endNs(holders.getLong(i)));
+      }
+    }
+    return nowNs >= firstEndNs;
   }
 
   private void lookAgainSoon(long nowNs) {
@@ -100,8 +121,14 @@ final class Granter {
       return;
     }
     events.onHeld(hosted, nowNs);
-    decideAtNs = Math.min(decideAtNs, endNs);
+    if (!right.recalled() && !holders.containsLong(right.holder())) {
+      holders.addLong(right.holder());
+      firstEndNs = Math.min(firstEndNs, endNs);
+    }
     MoveReason why = right.recalled() ? MoveReason.NONE : choice.whyMove(hosted, nowNs);
+    if (right.recalled() || why != MoveReason.NONE) {
+      decideAtNs = Math.min(decideAtNs, endNs);
+    }
     if (why != MoveReason.NONE) {
       log(hosted, new Entry.Recall(hosted.strategy(), right.epoch()));
       recalls.put(hosted.strategy(), new Recalled(right.epoch(), endNs, right.site().other()));

@@ -1,5 +1,6 @@
 package dev.twinlane.node.lane;
 
+import dev.twinlane.node.lane.state.SlicedPass;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Site;
@@ -30,6 +31,7 @@ final class LeaseTraffic {
   private final Renewal renewal = new Renewal();
   private final UnsafeBuffer frame = new UnsafeBuffer(new byte[Confirmation.BYTES]);
   private long judgeAtNs;
+  private long countAtNs;
   private boolean ableHere;
 
   LeaseTraffic(
@@ -108,9 +110,12 @@ final class LeaseTraffic {
 
   /** Returns whether this site's workers could emit for every strategy, were they confirmed. */
   boolean ableHere(LaneState state, long nowNs) {
+    if (nowNs >= countAtNs) {
+      countAtNs = nowNs + Math.max(settings.renewalNs(), SlicedPass.restAfterNs(state.strategies().size()));
+      ableHere = seats.ableForAll(here, state.strategies(), nowNs);
+    }
     if (nowNs >= judgeAtNs) {
       judgeAtNs = nowNs + settings.renewalNs();
-      ableHere = seats.ableForAll(here, state.strategies(), nowNs);
       pace.judge(state, nowNs);
       catchUp.judge(state, nowNs);
     }

@@ -1,5 +1,6 @@
 package dev.twinlane.node.lane;
 
+import dev.twinlane.node.lane.state.SlicedPass;
 import dev.twinlane.node.lane.state.GrantState;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
@@ -21,7 +22,7 @@ final class OrderFlows {
 
   private final WorkerHealth seats;
   private final Int2ObjectHashMap<Flow> flows = new Int2ObjectHashMap<>();
-  private long lookAtNs;
+  private final SlicedPass pass = new SlicedPass(LOOK_EVERY_NS);
 
   private static final class Flow {
     /** When the ticks came about that its emitter had reached, on this node's clock. */
@@ -37,11 +38,9 @@ final class OrderFlows {
 
   /** The state must reflect all that is committed. */
   void poll(LaneState state, long nowNs) {
-    if (nowNs >= lookAtNs) {
-      lookAtNs = nowNs + LOOK_EVERY_NS;
-      for (int i = 0; i < state.strategies().size(); i++) {
-        look(state.strategies().get(i));
-      }
+    int count = pass.advance(state.strategies().size(), nowNs);
+    for (int i = 0; i < count; i++) {
+      look(pass.get(state.strategies(), i));
     }
   }
 
@@ -69,7 +68,7 @@ final class OrderFlows {
     if (reachedNs >= flow.reachedNs + LEAST_STEP_NS) {
       flow.reachedNs = reachedNs;
       flow.epoch = right.epoch();
-      flow.flowsUntilNs = seat.heardNs() + LONGEST_BREAK_NS;
+      flow.flowsUntilNs = seat.heardNs() + Math.max(LONGEST_BREAK_NS, 3 * pass.passNs());
     }
   }
 }

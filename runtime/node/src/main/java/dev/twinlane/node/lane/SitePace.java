@@ -60,13 +60,13 @@ final class SitePace {
 
   private boolean anyIsLate(LaneState state, long nowNs) {
     boolean measuring = false;
-    for (int i = 0; i < state.strategies().size(); i++) {
+    int suspects = anyWorkerLags(nowNs) ? state.strategies().size() : 0;
+    for (int i = 0; i < suspects; i++) {
       StrategyRecord hosted = state.strategies().get(i);
       WorkerHealth.Seat seat = seats.at(here, hosted.worker());
-      long lagNs = logTimeNs - seat.latest().reachedNs - (nowNs - seat.heardNs());
       long allowedNs = Math.min(hosted.current().limits().maxAgeNs(), LONGEST_LAG_NS);
       if (seat.able(hosted.strategy(), nowNs)
-          && lagNs > Math.max(allowedNs, seats.settings().readyLagNs())
+          && lagNs(seat, nowNs) > Math.max(allowedNs, seats.settings().readyLagNs())
           && !twinIsNoBetter(seat, seats.at(here.other(), hosted.worker()))) {
         if (nowNs - inTimeNs >= MEASURING_NS || !mayBeOneSlowStrategy(seat.latest())) {
           return true;
@@ -76,6 +76,20 @@ final class SitePace {
     }
     inTimeNs = measuring ? inTimeNs : nowNs;
     return false;
+  }
+
+  private boolean anyWorkerLags(long nowNs) {
+    for (int worker = 1; worker <= seats.workers(); worker++) {
+      WorkerHealth.Seat seat = seats.at(here, worker);
+      if (seat.fresh(nowNs) && seat.latest().readyForAny() && lagNs(seat, nowNs) > seats.settings().readyLagNs()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private long lagNs(WorkerHealth.Seat seat, long nowNs) {
+    return logTimeNs - seat.latest().reachedNs - (nowNs - seat.heardNs());
   }
 
   private boolean mayBeOneSlowStrategy(Renewal renewal) {

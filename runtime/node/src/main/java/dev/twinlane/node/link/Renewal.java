@@ -87,6 +87,14 @@ public final class Renewal {
     }
   }
 
+  /** Adds strategies that have the delay {@link #delayNs}, given a bit for each. */
+  public void addReady(long[] bits) {
+    growTo(bits.length);
+    for (int i = 0; i < bits.length; i++) {
+      ready[i] |= bits[i];
+    }
+  }
+
   /** Adds a strategy that it emits for, though it has not read that epoch's fence in the log. */
   public void addEarly(int strategy, long epoch) {
     early.put(strategy, epoch);

@@ -1,5 +1,6 @@
 package dev.twinlane.node.worker;
 
+import dev.twinlane.wire.FeedSilence;
 import dev.twinlane.node.worker.replay.ReplayTask;
 import java.util.List;
 
@@ -24,11 +25,16 @@ final class LateWatch {
   }
 
   /** Returns when it next looks. */
-  long poll(List<ReplicaSlot> slots, long nowNs) {
+  long poll(Replicas replicas, long nowNs) {
+    List<ReplicaSlot> slots = replicas.slots();
     if (nowNs >= lookAtNs) {
       lookAtNs = nowNs + LOOK_EVERY_NS;
+      long restingLagNs = means.venue().arrivalTimeNs(nowNs) - replicas.replay().restingTimeNs();
       for (int i = 0; i < slots.size(); i++) {
-        look(slots.get(i), nowNs);
+        ReplicaSlot slot = slots.get(i);
+        if (slot.stirred || slot.watched || restingLagNs > FeedSilence.AFTER_NS) {
+          look(slot, nowNs);
+        }
       }
     }
     return slots.isEmpty() ? Long.MAX_VALUE : lookAtNs;
@@ -38,10 +44,11 @@ final class LateWatch {
     UnattendedOrders orders = slot.right.unattended;
     orders.look(nowNs);
     ReplayTask task = slot.task();
+    long venueNs = means.venue().arrivalTimeNs(nowNs);
+    slot.watched = slot.isTooLate(venueNs) || slot.standing.suspended() || (task != null && task.ticks().acceptsRation());
     if (task == null || !slot.ready() || task.timeNs() == 0) {
       return;
     }
-    long venueNs = means.venue().arrivalTimeNs(nowNs);
     // An emitter keeps its place until it has hedged the last fills of its quotes.
     task.setYields(
         slot.right.named() ? orders.arePulledBefore(task.timeNs()) : slot.isTooLate(venueNs));

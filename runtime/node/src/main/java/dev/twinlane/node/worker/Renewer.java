@@ -1,5 +1,6 @@
 package dev.twinlane.node.worker;
 
+import dev.twinlane.node.worker.replay.Replay;
 import dev.twinlane.node.WorkerSeat;
 import dev.twinlane.node.link.Renewal;
 import dev.twinlane.node.venue.Venue;
@@ -19,6 +20,7 @@ final class Renewer {
   private final WorkerLoad load;
   private final int lane;
   private final long clockGapNs;
+  private final DelayMeter restingMeter = new DelayMeter();
   private final Renewal renewal = new Renewal();
   private final ExpandableArrayBuffer frame = new ExpandableArrayBuffer();
 
@@ -31,7 +33,7 @@ final class Renewer {
     renewal.worker = seat.worker();
   }
 
-  void ask(List<ReplicaSlot> slots, long nowNs) {
+  void ask(Replicas replicas, long nowNs) {
     Venue venue = means.venue();
     Lease lease = means.lease();
     renewal.holder = venue.session();
@@ -41,16 +43,20 @@ final class Renewer {
     renewal.waitingNs = lease.renewals().presentNs(nowNs);
     renewal.echoNs = venue.echoes().presentNs(nowNs);
     renewal.venueNs = venue.clock().lastEchoNs();
-    measure(slots, nowNs);
+    measure(replicas.stirred, replicas.replay(), nowNs);
+    replicas.stirred.settle();
     lease.renewals().onSent(nowNs);
     means.proposer().propose(frame, renewal.write(frame));
   }
 
-  private void measure(List<ReplicaSlot> slots, long nowNs) {
+  private void measure(StirredSlots stirred, Replay replay, long nowNs) {
     // An echo that is overdue may be held up on the way out, and then so is an order.
     long arrivalNs = means.venue().arrivalTimeNs(nowNs) + means.venue().echoes().overdueNs(nowNs);
-    long leastNs = Long.MAX_VALUE;
-    int ready = 0;
+    List<ReplicaSlot> slots = stirred.list();
+    int ready = stirred.restingCount();
+    restingMeter.reached(replay.restingTimeNs(), replay.restingReachedNs());
+    long restingNs = restingMeter.read(arrivalNs, clockGapNs, nowNs);
+    long leastNs = ready == 0 ? Long.MAX_VALUE : restingNs;
     int overloaded = 0;
     for (int i = 0; i < slots.size(); i++) {
       if (slots.get(i).ready()) {
@@ -63,6 +69,7 @@ final class Renewer {
     renewal.reachedNs = arrivalNs - renewal.delayNs;
     renewal.overload = load.report(lane, ready, overloaded);
     renewal.clearStrategies();
+    stirred.addRestingTo(renewal);
     for (int i = 0; i < slots.size(); i++) {
       ReplicaSlot slot = slots.get(i);
       if (slot.ready()) {

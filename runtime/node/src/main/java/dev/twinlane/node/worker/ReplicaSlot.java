@@ -108,6 +108,12 @@ final class ReplicaSlot {
   /** Whether it is in the worker's list of slots that may have something to emit. */
   boolean due;
 
+  /** Whether it is among the {@link StirredSlots}. */
+  boolean stirred;
+
+  /** Whether the {@link LateWatch} must look at it even while it rests. */
+  boolean watched;
+
   /** Whether it was asked to emit while another thread had the replica. */
   boolean emitMissed;
 
@@ -268,6 +274,11 @@ final class ReplicaSlot {
         && (Math.max(contradictedAt, strayedAt) <= vouchedThrough || standing.windsUp())
         && !condemned
         && role() != Control.Role.NONE;
+  }
+
+  /** Returns whether a renewal has nothing to say of it but that it is ready and level. */
+  boolean rests() {
+    return task != null && task.restsWithTheRest() && ready() && !due && !standing.suspended() && !cost.overloaded() && right.earlyEpoch() == 0;
   }
 
   /** Returns the lowest position from which a replica may start. */

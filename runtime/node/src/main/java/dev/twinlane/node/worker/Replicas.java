@@ -25,7 +25,6 @@ import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Topology;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -35,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A worker's replicas in one lane: it has them loaded, replayed, saved and emitted for. */
 final class Replicas implements Agent {
+  /** In a larger lane the slots take turns, so that the cost stays the same. */
+  private static final int MOST_REPEATS_AT_ONCE = 512;
+
   private final Environment environment;
   private final WorkerSeat seat;
   private final WorkerHooks hooks;
@@ -52,6 +54,10 @@ final class Replicas implements Agent {
   private final List<ReplicaSlot> slots = new ArrayList<>();
   private final Int2ObjectHashMap<ReplicaSlot> byNumber = new Int2ObjectHashMap<>();
   private final EmitQueue emitQueue;
+  final StirredSlots stirred = new StirredSlots();
+
+  /** The slot whose proposals were last repeated. */
+  private int repeated;
 
   /** Slots whose replicas were found wrong at a moment when they could not be unloaded. */
   private final ArrayDeque<ReplicaSlot> damaged = new ArrayDeque<>();
@@ -159,8 +165,7 @@ final class Replicas implements Agent {
   }
 
   void add(ReplicaSlot slot) {
-    slots.add(slot);
-    slots.sort(Comparator.comparingInt(ReplicaSlot::strategy));
+    slots.add(slots.size() - Paging.from(slots, slot.strategy()).size(), slot);
     byNumber.put(slot.strategy(), slot);
     reviser.prospects.drop(slot.deployment.name());
     loader.logStartsAt(slot.standing.archiveStart());
@@ -238,6 +243,7 @@ final class Replicas implements Agent {
   /** Has a slot look at its standing and its outbox soon. */
   void wake(ReplicaSlot slot) {
     emitQueue.add(slot);
+    stirred.add(slot);
   }
 
   @Override
@@ -261,8 +267,9 @@ final class Replicas implements Agent {
 
   /** Proposes again whatever the log does not show yet. */
   void repeatProposals() {
-    for (int i = 0; i < slots.size(); i++) {
-      ReplicaSlot slot = slots.get(i);
+    for (int i = Math.min(slots.size(), MOST_REPEATS_AT_ONCE); i > 0; i--) {
+      repeated = (repeated + 1) % slots.size();
+      ReplicaSlot slot = slots.get(repeated);
       slot.repeatProposals();
       if (slot.takeWishForSnapshot()) {
         snapshots.take(slot.strategy());
@@ -318,7 +325,17 @@ final class Replicas implements Agent {
   }
 
   private void replay(ReplicaSlot slot, Replica replica) {
-    slot.start(replay, (task, nowNs) -> onTurnEnded(slot, task, nowNs));
+    slot.start(replay, new ReplayTask.Owner() {
+      @Override
+      public void onTurnEnded(ReplayTask task, long nowNs) {
+        Replicas.this.onTurnEnded(slot, task, nowNs);
+      }
+
+      @Override
+      public void onStirred() {
+        stirred.add(slot);
+      }
+    });
     onCondition(slot, replica);
   }
 

@@ -46,6 +46,8 @@ public final class WorkerLane implements Agent {
   private final LateWatch lateWatch;
   private Control.@Nullable Assigned assigned;
   private long session;
+  private boolean holdsRights;
+  private boolean rightsChanged;
   private long renewAtNs;
   private long repeatAtNs;
   private long snapshotsDueAt;
@@ -133,6 +135,7 @@ public final class WorkerLane implements Agent {
     long deadlineNs = Math.min(resting ? renewAtNs : venue.poll(nowNs), control.poll(nowNs));
     if (venue.session() != session) {
       session = venue.session();
+      rightsChanged = true;
       replicas.slots().forEach(replicas::wake);
       renewAtNs = 0;
     }
@@ -143,13 +146,14 @@ public final class WorkerLane implements Agent {
       watch.poll(replicas.slots(), nowNs);
     }
     deadlineNs = Math.min(deadlineNs, replicas.poll(nowNs));
-    deadlineNs = Math.min(deadlineNs, lateWatch.poll(replicas.slots(), nowNs));
+    deadlineNs = Math.min(deadlineNs, lateWatch.poll(replicas, nowNs));
     questions.poll(nowNs);
     if (nowNs >= renewAtNs) {
       renewAtNs = nowNs + (replicas.slots().isEmpty() ? EMPTY_RENEWAL_NS : settings.renewalNs());
       control.onAsked(nowNs);
-      renewer.ask(replicas.slots(), nowNs);
-      boolean holdsRights = emitsForAny();
+      renewer.ask(replicas, nowNs);
+      holdsRights = rightsChanged ? emitsForAny() : holdsRights;
+      rightsChanged = false;
       means.environment().setUrgent(holdsRights);
       pauses.look(holdsRights, nowNs);
     }
@@ -174,6 +178,7 @@ public final class WorkerLane implements Agent {
 
   private void onStanding(Control.Standing standing) {
     ReplicaSlot slot = replicas.find(standing.strategy());
+    rightsChanged |= slot == null || slot.standing.holder() != standing.holder();
     if (slot == null) {
       if (assigned == null || assigned.deployment().strategy() != standing.strategy()) {
         throw new MalformedException("a standing came before its assignment");

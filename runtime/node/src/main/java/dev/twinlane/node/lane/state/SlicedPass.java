@@ -12,12 +12,23 @@ public final class SlicedPass {
   /** A lane of more slices than this has its pass drawn out. */
   private static final int SLICES_A_PERIOD = 8;
 
+  /** About ten times as long as a look at the strategies of one period takes. */
+  private static final long REST_NS = 1_500_000;
+
   private final long periodNs;
   private long takenNs;
 
   private long passNs;
   private int from;
   private int count;
+
+  /**
+   * Returns how long to rest after work for so many strategies that cannot be sliced, so that it
+   * takes a bounded share of its thread. A small lane needs no rest.
+   */
+  public static long restAfterNs(int strategies) {
+    return strategies / (SLICE * SLICES_A_PERIOD) * REST_NS;
+  }
 
   public SlicedPass(long periodNs) {
     this.periodNs = periodNs;

@@ -1,5 +1,6 @@
 package dev.twinlane.node.lane.stream;
 
+import dev.twinlane.node.lane.state.SlicedPass;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.Batch;
@@ -61,7 +62,7 @@ final class Subscription {
   /** Returns whether one of its strategies lately had the right to emit from here. */
   boolean emits(LaneState state, Site site, long nowNs) {
     if (nowNs >= judgeAtNs) {
-      judgeAtNs = nowNs + JUDGE_EVERY_NS;
+      judgeAtNs = nowNs + JUDGE_EVERY_NS + SlicedPass.restAfterNs(request.strategies().length);
       emits = false;
       for (int i = 0; i < request.strategies().length && !emits; i++) {
         StrategyRecord hosted = state.find(request.strategies()[i]);

@@ -17,6 +17,9 @@ public final class ReplayTask {
   public interface Owner {
     /** A turn has ended, and the replica has not moved since. */
     void onTurnEnded(ReplayTask task, long nowNs);
+
+    /** It may no longer {@linkplain #restsWithTheRest rest with the rest}. */
+    void onStirred();
   }
 
   private enum State {
@@ -136,7 +139,13 @@ public final class ReplayTask {
     backlog.catchUp();
   }
 
+  /** Returns whether it has nothing to do, and so stands wherever the main stream does. */
+  public boolean restsWithTheRest() {
+    return backlog.rests() && replay.isMain(group) && replay.restingTimeNs() != 0;
+  }
+
   void wake() {
+    owner.onStirred();
     followClock();
     backlog.wake();
   }
@@ -206,6 +215,10 @@ public final class ReplayTask {
     return state == State.HELD;
   }
 
+  boolean hasEnded() {
+    return state == State.ENDED;
+  }
+
   boolean isWaiting() {
     return state == State.WAITING;
   }
@@ -236,6 +249,7 @@ public final class ReplayTask {
       followClock();
       freeNs = free ? replay.nowNs : freeNs;
       free = false;
+      owner.onStirred();
       state = State.WAITING;
       replay.scheduler.add(this);
     }

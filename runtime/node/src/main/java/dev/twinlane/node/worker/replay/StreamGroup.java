@@ -1,5 +1,7 @@
 package dev.twinlane.node.worker.replay;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.twinlane.engine.RecordRouter;
 import dev.twinlane.node.link.Streaming;
 import dev.twinlane.wire.Records;
@@ -89,7 +91,8 @@ final class StreamGroup implements StreamInbox.Reader {
   }
 
   void remove(List<ReplayTask> leaving) {
-    regroup(tasks.stream().filter(task -> !leaving.contains(task)).toList());
+    Set<ReplayTask> gone = new HashSet<>(leaving);
+    regroup(tasks.stream().filter(task -> !gone.contains(task)).toList());
   }
 
   /** Changes the members, which keep their backlogs, and goes on from the one furthest behind. */

@@ -1,5 +1,6 @@
 package dev.twinlane.node.worker.replay;
 
+import dev.twinlane.node.lane.state.SlicedPass;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,9 @@ final class StreamGroups {
   /** The members of other groups are behind anyway, and bear so many times more. */
   private static final int PATIENCE_OF_OTHERS = 10;
 
+  /** Joining a group costs about as much as so many looks at each member. */
+  private static final int PASSES_A_JOINING = 40;
+
   private static final long JUDGE_EVERY_NS = 2_000_000;
   private static final long EVICTED_FOR_NS = 1_000_000_000;
 
@@ -45,6 +49,12 @@ final class StreamGroups {
   private final int windowBytes;
   private final List<StreamGroup> groups = new ArrayList<>();
   private long judgeAtNs;
+
+  /** Those that were just loaded, and have yet to join a group. */
+  private final List<ReplayTask> newcomers = new ArrayList<>();
+
+  private long admitAtNs;
+  private long rejoinAtNs;
 
   StreamGroups(Replay replay, Supplier<String> logEndpoint, int windowBytes) {
     this.replay = replay;
@@ -71,8 +81,28 @@ final class StreamGroups {
   /** One that has only paused for a change must not wait for those that are hours behind. */
   void add(ReplayTask task) {
     StreamGroup loaded = groups.get(JUST_LOADED);
-    (task.serving() && !loaded.tasks().isEmpty() ? spareGroup() : loaded).add(List.of(task));
+    if (task.serving()) {
+      (loaded.tasks().isEmpty() ? loaded : spareGroup()).add(List.of(task));
+    } else {
+      newcomers.add(task);
+    }
     judgeAtNs = 0;
+  }
+
+  private void admitNewcomers(long nowNs) {
+    StreamGroup loaded = groups.get(JUST_LOADED);
+    if (!newcomers.isEmpty() && nowNs >= admitAtNs) {
+      newcomers.removeIf(ReplayTask::hasEnded);
+      loaded.add(newcomers);
+      newcomers.clear();
+      admitAtNs = nowNs + restAfterJoiningNs();
+    }
+  }
+
+  /** Each change of members wakes them all and starts their stream over. */
+  private long restAfterJoiningNs() {
+    int members = main().tasks().size() + groups.get(JUST_LOADED).tasks().size();
+    return PASSES_A_JOINING * SlicedPass.restAfterNs(members);
   }
 
   void redial() {
@@ -89,10 +119,11 @@ final class StreamGroups {
   }
 
   long poll(long nowNs) {
+    admitNewcomers(nowNs);
     if (nowNs >= judgeAtNs) {
       judgeAtNs = nowNs + JUDGE_EVERY_NS;
       for (int i = 0; i < groups.size(); i++) {
-        if (i != MAIN && isNearMain(groups.get(i))) {
+        if (i != MAIN && nowNs >= rejoinAtNs && isNearMain(groups.get(i))) {
           rejoin(groups.get(i), nowNs);
         }
         groups.get(i).shedHeld();
@@ -134,6 +165,7 @@ final class StreamGroups {
     if (!level.isEmpty()) {
       group.remove(level);
       main().add(level);
+      rejoinAtNs = nowNs + restAfterJoiningNs();
       for (ReplayTask task : level) {
         task.markLevel();
         if (task.evictedNs != 0) {
