@@ -6,7 +6,7 @@ import org.junit.jupiter.api.Test;
 
 /** A lane has so many strategies that its passes over them are paced, and most of them rest. */
 class CrowdedLaneTest {
-  private static final int QUIET = 800;
+  private static final int QUIET = 520;
   private static final int ALL = QUIET + Setting.KINDS.size();
 
   @Test
@@ -28,6 +28,6 @@ class CrowdedLaneTest {
     script.runMs(100);
     assertThat(script.count("grant")).isEqualTo(grants + ALL);
     script.awaitHealth();
-    assertThat(script.tap.subscriptions - subscriptions).isLessThan(QUIET / 2);
+    assertThat(script.tap.subscriptions - subscriptions).isLessThan(QUIET * 2 / 3);
   }
 }

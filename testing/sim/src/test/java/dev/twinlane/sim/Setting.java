@@ -125,9 +125,9 @@ final class Setting {
             snapshotBytesPerSecond,
             Settings.MAX_STREAM_RATE,
             false);
+    int busy = KINDS.size() + successorLanes.size();
     List<Deployment> deployments =
-        IntStream.range(0, KINDS.size() + successorLanes.size())
-            .mapToObj(this::deployment)
+        IntStream.range(0, busy + quiet).mapToObj(n -> n < busy ? deployment(n) : quiet(n))
             .toList();
     ExchangeConfig exchange =
         new ExchangeConfig(

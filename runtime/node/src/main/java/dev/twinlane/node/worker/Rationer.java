@@ -17,7 +17,7 @@ final class Rationer {
   private static final long STEP_NS = 200_000_000;
 
   /** It ends after so much log time in which no tick had to wait. */
-  private static final long CALM_NS = 1_000_000_000;
+  private static final long CALM_NS = 500_000_000;
 
   private static final double FEWEST_A_SECOND = 10;
 
@@ -32,8 +32,8 @@ final class Rationer {
    */
   private static final double LEAST_SHARE_FOR_STANDBY = 1.0 / 16;
 
-  /** Each rise in a row is greater than the last by this share of the ration. */
-  private static final double RISE = 0.05;
+  /** Rises in a row grow with their square, so three seconds undo any cut. */
+  private static final double FIRST_RISE = 0.02;
 
   /** The grant under which {@link #ration} was last proposed. */
   private long epoch;
@@ -70,7 +70,8 @@ final class Rationer {
     } else if (rises > 0 && task.timeNs() - task.ticks().lastHeldNs() > CALM_NS) {
       ration = Ration.EVERY_TICK;
     } else {
-      ration = bounded(Math.ceil((double) before * (1 + RISE * ++rises)));
+      rises++;
+      ration = bounded(Math.ceil((double) before * (1 + FIRST_RISE * rises * rises)));
     }
     steppedNs = nowNs;
     means.proposer().propose(new Ration(slot.strategy(), epoch, ration));
