@@ -3,7 +3,7 @@ package dev.twinlane.wire;
 /** Which of a strategy's resting orders a venue cancels without the strategy's asking. */
 public enum CancelScope {
   NONE,
-  /** Those that need looking after. A hedge or an order for an auction does not. */
+  /** Those that need looking after. A hedge, an order for an auction or an operator's does not. */
   QUOTES,
   ALL;
 
@@ -11,7 +11,10 @@ public enum CancelScope {
   public boolean covers(Order root) {
     return switch (this) {
       case NONE -> false;
-      case QUOTES -> root.maxAgeNs != Order.NEVER_EXPIRES && root.auction == Order.Auction.NONE;
+      case QUOTES ->
+          root.maxAgeNs != Order.NEVER_EXPIRES
+              && root.auction == Order.Auction.NONE
+              && root.cause != Order.Cause.MANUAL;
       case ALL -> true;
     };
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.twinlane.evidence.check.Verdict;
+import dev.twinlane.evidence.report.Summary;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.stream.Stream;
@@ -169,6 +170,17 @@ class FiguresTest {
 
   private static String terse(JsonNode json) {
     return json.toString().replace("\"", "");
+  }
+
+  @Test
+  void aRunThatSkippedTicksSaysThatItCountsTowardNoTarget() throws IOException {
+    assertThat(Summary.of(report())).noneMatch(line -> line.contains("no target"));
+    s.add(Table.RATIONS, "maker,9,7");
+    s.add(Table.RATIONS, "twap,2,1");
+
+    assertThat(report().get("ticks_skipped").asLong()).isEqualTo(8);
+    assertThat(Summary.of(report()))
+        .anyMatch(line -> line.contains("skipped 8 ticks, so this run counts toward no target"));
   }
 
   private JsonNode report() throws IOException {

@@ -2,6 +2,7 @@ package dev.twinlane.sim;
 
 import static dev.twinlane.fakes.World.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import org.junit.jupiter.api.Test;
 
 /** A lane has so many strategies that its passes over them are paced, and most of them rest. */
@@ -21,7 +22,9 @@ class CrowdedLaneTest {
     long grants = script.count("grant");
     script.runMs(1000);
     assertThat(script.count("grant")).isEqualTo(grants);
-    assertThat(script.lane(Script.SOUTH_LOG).strategies()).hasSize(ALL).allMatch(one -> one.trading() && one.standbyReady() && one.emission().flowing());
+    assertThat(script.lane(Script.SOUTH_LOG).strategies())
+        .hasSize(ALL)
+        .allMatch(one -> one.trading() && one.standbyReady() && one.emission().flowing());
 
     int subscriptions = script.tap.subscriptions;
     script.powerOff(500, Script.NORTH_WORKER);

@@ -127,7 +127,8 @@ final class Setting {
             false);
     int busy = KINDS.size() + successorLanes.size();
     List<Deployment> deployments =
-        IntStream.range(0, busy + quiet).mapToObj(n -> n < busy ? deployment(n) : quiet(n))
+        IntStream.range(0, busy + quiet)
+            .mapToObj(n -> n < busy ? deployment(n) : quiet(n))
             .toList();
     ExchangeConfig exchange =
         new ExchangeConfig(
@@ -167,7 +168,18 @@ final class Setting {
   }
 
   private Deployment quiet(int strategy) {
-    return new Deployment(strategy, "quiet-" + strategy, 0, leaders.get(0).other(), 1, StrategyCode.hash(Strategies.jar()), "momentum", new TreeMap<>(), new int[] {SYMBOLS}, 1 << 10, new Deployment.Limits(maxAgeNs, 1, 1, 8, 8));
+    return new Deployment(
+        strategy,
+        "quiet-" + strategy,
+        0,
+        leaders.get(0).other(),
+        1,
+        StrategyCode.hash(Strategies.jar()),
+        "momentum",
+        new TreeMap<>(),
+        new int[] {SYMBOLS},
+        1 << 10,
+        new Deployment.Limits(maxAgeNs, 1, 1, 8, 8));
   }
 
   private Deployment deployment(int strategy) {

@@ -1,6 +1,5 @@
 package dev.twinlane.node.lane;
 
-import org.agrona.collections.LongArrayList;
 import dev.twinlane.io.MoveReason;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.lane.state.GrantState;
@@ -13,6 +12,7 @@ import dev.twinlane.wire.Settings;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,11 +1,11 @@
 package dev.twinlane.node.lane;
 
-import dev.twinlane.node.lane.state.SlicedPass;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.ReplicatedLog;
 import dev.twinlane.node.lane.state.LaneState;
+import dev.twinlane.node.lane.state.SlicedPass;
 import dev.twinlane.node.link.Confirmation;
 import dev.twinlane.node.link.Renewal;
 import dev.twinlane.wire.Settings;
@@ -111,7 +111,8 @@ final class LeaseTraffic {
   /** Returns whether this site's workers could emit for every strategy, were they confirmed. */
   boolean ableHere(LaneState state, long nowNs) {
     if (nowNs >= countAtNs) {
-      countAtNs = nowNs + Math.max(settings.renewalNs(), SlicedPass.restAfterNs(state.strategies().size()));
+      countAtNs =
+          nowNs + Math.max(settings.renewalNs(), SlicedPass.restAfterNs(state.strategies().size()));
       ableHere = seats.ableForAll(here, state.strategies(), nowNs);
     }
     if (nowNs >= judgeAtNs) {

@@ -1,8 +1,8 @@
 package dev.twinlane.node.lane;
 
-import dev.twinlane.node.lane.state.SlicedPass;
 import dev.twinlane.node.lane.state.GrantState;
 import dev.twinlane.node.lane.state.LaneState;
+import dev.twinlane.node.lane.state.SlicedPass;
 import dev.twinlane.node.lane.state.StrategyRecord;
 import org.agrona.collections.Int2ObjectHashMap;
 

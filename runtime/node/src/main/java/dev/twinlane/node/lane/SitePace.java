@@ -81,7 +81,9 @@ final class SitePace {
   private boolean anyWorkerLags(long nowNs) {
     for (int worker = 1; worker <= seats.workers(); worker++) {
       WorkerHealth.Seat seat = seats.at(here, worker);
-      if (seat.fresh(nowNs) && seat.latest().readyForAny() && lagNs(seat, nowNs) > seats.settings().readyLagNs()) {
+      if (seat.fresh(nowNs)
+          && seat.latest().readyForAny()
+          && lagNs(seat, nowNs) > seats.settings().readyLagNs()) {
         return true;
       }
     }

@@ -1,7 +1,7 @@
 package dev.twinlane.node.worker;
 
-import dev.twinlane.wire.FeedSilence;
 import dev.twinlane.node.worker.replay.ReplayTask;
+import dev.twinlane.wire.FeedSilence;
 import java.util.List;
 
 /**
@@ -45,7 +45,10 @@ final class LateWatch {
     orders.look(nowNs);
     ReplayTask task = slot.task();
     long venueNs = means.venue().arrivalTimeNs(nowNs);
-    slot.watched = slot.isTooLate(venueNs) || slot.standing.suspended() || (task != null && task.ticks().acceptsRation());
+    slot.watched =
+        slot.isTooLate(venueNs)
+            || slot.standing.suspended()
+            || (task != null && task.ticks().acceptsRation());
     if (task == null || !slot.ready() || task.timeNs() == 0) {
       return;
     }

@@ -1,9 +1,9 @@
 package dev.twinlane.node.worker;
 
-import dev.twinlane.node.worker.replay.Replay;
 import dev.twinlane.node.WorkerSeat;
 import dev.twinlane.node.link.Renewal;
 import dev.twinlane.node.venue.Venue;
+import dev.twinlane.node.worker.replay.Replay;
 import dev.twinlane.wire.Settings;
 import java.util.List;
 import org.agrona.ExpandableArrayBuffer;

@@ -278,7 +278,13 @@ final class ReplicaSlot {
 
   /** Returns whether a renewal has nothing to say of it but that it is ready and level. */
   boolean rests() {
-    return task != null && task.restsWithTheRest() && ready() && !due && !standing.suspended() && !cost.overloaded() && right.earlyEpoch() == 0;
+    return task != null
+        && task.restsWithTheRest()
+        && ready()
+        && !due
+        && !standing.suspended()
+        && !cost.overloaded()
+        && right.earlyEpoch() == 0;
   }
 
   /** Returns the lowest position from which a replica may start. */

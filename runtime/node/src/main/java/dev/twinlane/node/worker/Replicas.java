@@ -325,17 +325,19 @@ final class Replicas implements Agent {
   }
 
   private void replay(ReplicaSlot slot, Replica replica) {
-    slot.start(replay, new ReplayTask.Owner() {
-      @Override
-      public void onTurnEnded(ReplayTask task, long nowNs) {
-        Replicas.this.onTurnEnded(slot, task, nowNs);
-      }
+    slot.start(
+        replay,
+        new ReplayTask.Owner() {
+          @Override
+          public void onTurnEnded(ReplayTask task, long nowNs) {
+            Replicas.this.onTurnEnded(slot, task, nowNs);
+          }
 
-      @Override
-      public void onStirred() {
-        stirred.add(slot);
-      }
-    });
+          @Override
+          public void onStirred() {
+            stirred.add(slot);
+          }
+        });
     onCondition(slot, replica);
   }
 

@@ -1,10 +1,10 @@
 package dev.twinlane.node.worker;
 
+import dev.twinlane.node.link.Renewal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.agrona.collections.ArrayListUtil;
-import dev.twinlane.node.link.Renewal;
 
 /**
  * The slots that a renewal must look at. All others are ready and rest together, so one figure

@@ -1,11 +1,11 @@
 package dev.twinlane.node.lane.stream;
 
-import dev.twinlane.node.lane.state.SlicedPass;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.Batch;
 import dev.twinlane.log.LogReader;
 import dev.twinlane.node.lane.state.LaneState;
+import dev.twinlane.node.lane.state.SlicedPass;
 import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.node.link.Streaming;
 import dev.twinlane.wire.Records;

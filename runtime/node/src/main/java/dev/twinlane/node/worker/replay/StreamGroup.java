@@ -1,11 +1,11 @@
 package dev.twinlane.node.worker.replay;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.twinlane.engine.RecordRouter;
 import dev.twinlane.node.link.Streaming;
 import dev.twinlane.wire.Records;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
