@@ -19,7 +19,7 @@ public final class ReplayTask {
     void onTurnEnded(ReplayTask task, long nowNs);
 
     /** It may no longer {@linkplain #restsWithTheRest rest with the rest}. */
-    void onStirred();
+    default void onStirred() {}
   }
 
   private enum State {
