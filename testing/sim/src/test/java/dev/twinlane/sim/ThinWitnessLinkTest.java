@@ -8,6 +8,7 @@ import dev.twinlane.admin.health.Alert;
 import dev.twinlane.admin.health.AlertKind;
 import dev.twinlane.io.Names;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ThinWitnessLinkTest {
@@ -30,6 +31,15 @@ class ThinWitnessLinkTest {
               assertThat(alert.subject()).isEqualTo("north");
               assertThat(alert.text()).contains("from south to the witness carries");
             });
+    var growth =
+        Stream.of(NORTH_LOG, SOUTH_LOG)
+            .map(node -> script.lane(node).member().growth())
+            .filter(leader -> leader.bytesPerSecond() > 0)
+            .findAny()
+            .orElseThrow();
+    assertThat((double) growth.sentBytesPerSecond() / growth.bytesPerSecond())
+        .as("two lanes share their ticks")
+        .isBetween(0.5, 0.9);
     assertThat(script.stage.checks.orders().waits().cancelled()).isZero();
 
     script.network.throttle(SOUTH_LOG, Names.WITNESS, 0);

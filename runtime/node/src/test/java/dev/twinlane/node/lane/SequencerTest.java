@@ -7,6 +7,8 @@ import dev.twinlane.api.TickKind;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.venue.Source;
+import dev.twinlane.wire.ChangeEntry;
+import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.FeedSilence;
 import dev.twinlane.wire.Finalize;
@@ -322,6 +324,30 @@ class SequencerTest {
   }
 
   @Test
+  void aChangeOfLeaderEarlyInASilenceDoesNotRestartTheCount() {
+    heartbeat(1000 * MS, 0);
+    feed.silentSinceNs = 1000 * MS;
+    sequencer = newLeader();
+    hearOnlyReports(1400, 1550);
+    assertThat(log.state.feedSilentSinceNs).isEqualTo(1000 * MS);
+  }
+
+  @Test
+  void symbolThatAChangeDropsIsLoggedUntilTheChangeHasSucceeded() {
+    Deployment without = log.hosted(0).current().with(draft -> draft.unsubscribe(1));
+    long at = log.commit(new Entry.Change(Entry.Change.Action.REVISE, without, 1, "kim"));
+    sequencer = newLeader();
+    feed.give(ticks(0, 1));
+    log.commit(new ChangeEntry.Outcome(0, at, 0, Optional.empty()));
+    assertThat(log.state.ticks).isOne();
+
+    sequencer = newLeader();
+    feed.give(ticks(1, 1));
+    log.commit();
+    assertThat(log.state.ticks).isOne();
+  }
+
+  @Test
   void aNewLeaderTakesReportsWithoutTheFeed() {
     heartbeat(1000 * MS, 0);
     feed.heard = false;
@@ -403,11 +429,17 @@ class SequencerTest {
     long from;
     int day = 1;
     boolean heard = true;
+    long silentSinceNs = Long.MAX_VALUE;
     StreamMessage.Life life = new StreamMessage.Life(10, 0);
 
     @Override
     public StreamMessage.Life life() {
       return life;
+    }
+
+    @Override
+    public long unheardNs(long nowNs) {
+      return Math.max(0, nowNs - silentSinceNs);
     }
 
     @Override

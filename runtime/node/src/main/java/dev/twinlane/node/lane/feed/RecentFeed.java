@@ -89,11 +89,14 @@ public final class RecentFeed {
     return seats;
   }
 
-  int leaders() {
+  /** Returns whether the lanes that the node leads log more ticks together than its ring takes. */
+  boolean sharingSaves() {
+    Seat[] all = seats;
     int leaders = 0;
-    for (Seat seat : seats) {
+    for (Seat seat : all) {
       leaders += seat.leads ? 1 : 0;
     }
-    return leaders;
+    // After a standstill the count of copies is too low, just when the link is needed most.
+    return leaders > 1 && (leaders == all.length || copies * leaders > all.length);
   }
 }

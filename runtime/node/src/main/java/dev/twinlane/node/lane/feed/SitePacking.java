@@ -55,10 +55,9 @@ public final class SitePacking extends RecordPacking {
     return inputInTime;
   }
 
-  /** A lane that leads alone has nothing to share, and its own ticks are fewer than the node's. */
   @Override
   public long supplyWitness(Batch batch) {
-    if (share.recent.leaders() < 2) {
+    if (!share.recent.sharingSaves()) {
       return NOT_SUPPLIED;
     }
     DirectBuffer in = batch.buffer();
