@@ -60,7 +60,7 @@ final class LaneReport {
             state.absences.maintenance(),
             List.copyOf(state.retired),
             from == 0 ? retention.report(state, nowNs) : Retention.NONE,
-            shortestAgeNs(all),
+            from == 0 ? shortestAgeNs(all) : 0,
             from == 0 ? new EmissionReport(state, seats, nowNs).paths() : List.of(),
             all.subList(from, to).stream()
                 .filter(StrategyRecord::isListed)

@@ -5,6 +5,7 @@ import dev.twinlane.engine.Replica;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.link.Control;
 import dev.twinlane.node.worker.replay.Replay;
+import dev.twinlane.state.snapshot.Snapshots;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -23,6 +24,10 @@ final class WorkerReport {
   private final long exchangeTimeNs;
   private final Consumer<AdminMessage> done;
   private final List<AdminMessage.ReplicaStatus> statuses = new ArrayList<>();
+
+  /** Only that has the figures which take a pass over the whole lane. */
+  private boolean isFirstPart;
+
   private int next;
   private int loading;
   private int awaited = 1;
@@ -42,6 +47,7 @@ final class WorkerReport {
       long exchangeTimeNs,
       Consumer<AdminMessage> done) {
     WorkerReport report = new WorkerReport(replicas, get.withPositions(), exchangeTimeNs, done);
+    report.isFirstPart = get.from() == 0;
     List<ReplicaSlot> slots = Paging.from(replicas.slots(), get.from());
     if (slots.size() > get.most()) {
       report.next = slots.get(get.most()).strategy();
@@ -114,18 +120,18 @@ final class WorkerReport {
   private void finish() {
     if (--awaited == 0) {
       Replay replay = replicas.replay();
-      long timeNs = replay.timeNs();
+      long timeNs = isFirstPart ? replay.timeNs() : 0;
       statuses.sort(Comparator.comparingInt(AdminMessage.ReplicaStatus::strategy));
       AdminMessage status =
           new AdminMessage.WorkerStatus(
-              replay.position(),
+              isFirstPart ? replay.position() : 0,
               timeNs == 0 ? 0 : Math.max(0, exchangeTimeNs - timeNs),
               replay.longestStepNs(),
               replay.deliveries(),
               loading,
               replicas.memoryBytes(),
-              replicas.dataBytes(),
-              replicas.snapshotCounts(),
+              isFirstPart ? replicas.dataBytes() : 0,
+              isFirstPart ? replicas.snapshotCounts() : Snapshots.Counts.NONE,
               statuses,
               exchangeTimeNs);
       done.accept(

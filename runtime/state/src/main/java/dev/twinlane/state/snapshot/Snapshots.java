@@ -307,6 +307,8 @@ public final class Snapshots implements Agent {
    */
   public record Counts(
       long taken, long fetched, long bytesWritten, int pending, int unread, long longestStallNs) {
+    public static final Counts NONE = new Counts(0, 0, 0, 0, 0, 0);
+
     public Counts plusUnread(int more) {
       return new Counts(taken, fetched, bytesWritten, pending, unread + more, longestStallNs);
     }
