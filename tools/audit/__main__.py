@@ -16,7 +16,7 @@ from .drawn import drawn
 from .operated import across, grouped, maintained, operated, rebuilt, with_probes, with_skippers
 from .operated import with_subscriptions
 from .scenario import Scenario
-from .stories import late_reports, sick_leaders, storm, surge, takeovers
+from .stories import guests, late_reports, sick_leaders, storm, surge, takeovers
 from .sweep import swept, untimed
 from .systematic import systematic
 
@@ -145,6 +145,7 @@ def _chosen(options: argparse.Namespace) -> list[Scenario]:
         scenarios += systematic({"failure_timeout": "40ms"}, PEAK_TICKS_PER_SECOND)
         scenarios += maintained({"failure_timeout": "40ms"}, SHORT_TICKS_PER_SECOND)
         scenarios += rebuilt({"failure_timeout": "40ms"}, SHORT_TICKS_PER_SECOND)
+        scenarios += guests({"failure_timeout": "40ms"}, SHORT_TICKS_PER_SECOND)
         scenarios += [*late_reports({"failure_timeout": "40ms"}), *sick_leaders()]
     if options.operated:
         first, last = options.operated

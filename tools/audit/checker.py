@@ -74,7 +74,11 @@ CHECKS: dict[str, tuple[Callable[[Record], Iterator[str]], ...]] = {
     ),
     "stream": (stream.has_the_venues_fills, stream.has_each_outcome_once),
     "actions": (trail.actions_are_recorded,),
-    "failover": (timing.trades_through_faults, timing.ready_means_a_site_can_be_lost),
+    "failover": (
+        timing.trades_through_faults,
+        timing.guests_trade,
+        timing.ready_means_a_site_can_be_lost,
+    ),
     "resume": (timing.trades_again,),
 }
 

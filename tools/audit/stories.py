@@ -15,6 +15,7 @@ from .faults import SITES, Fault
 from .operated import with_skippers
 from .operators import PROBE_JAR
 from .scenario import Scenario, Table, under_load
+from .timing import GUEST
 
 AFTER_S = 7.0
 STALL_S = 1.5
@@ -47,6 +48,20 @@ def sick_leaders() -> Iterator[Scenario]:
     for (name, faults), timeout in itertools.product(stories.items(), ("40ms", "200ms")):
         cluster = {"failure_timeout": timeout}
         yield _story(f"{SICK_LEADER}-{name}-{timeout}", faults, cluster, 2000, 200, "500ms")
+
+
+def guests(cluster: Table, ticks: int) -> Iterator[Scenario]:
+    """One site keeps only its worker, and the other only its log node. Then more may happen."""
+    for site, other in itertools.permutations(SITES):
+        both = [Fault("kill", f"{site}.log", 2, 14), Fault("kill", f"{other}.worker1", 3, 14)]
+        for name, faults in {
+            "alone": both,
+            "wiped": [replace(fault, do="wipe") for fault in both],
+            "then-isolated": [*both, Fault("isolate", site, 9, 14, keep=("exchange",))],
+            "then-halted": [*both, Fault("halt", other, 9, 18)],
+        }.items():
+            title = f"{GUEST}-{site}-{name}"
+            yield under_load(title, zlib.crc32(title.encode()), 23, 1, faults, cluster, ticks)
 
 
 def takeovers(cluster: Table, ticks: int) -> Iterator[Scenario]:

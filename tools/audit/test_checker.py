@@ -89,6 +89,13 @@ class CheckerTest(unittest.TestCase):
         self.assert_broken(sound(SPLIT, south_from=3))
         self.assert_broken(sound(ISOLATION, south_from=3))
 
+    def test_a_guest_must_trade(self) -> None:
+        record = sound(Fault("kill", "north.log", 2, 9), Fault("kill", "south.worker1", 3, 9))
+        record.name = timing.GUEST
+        self.assertFalse(any(timing.guests_trade(record)))
+        expire(record, "a", 3, 9)
+        self.assertTrue(any(timing.guests_trade(record)))
+
     def test_missing_files_fail(self) -> None:
         with tempfile.TemporaryDirectory() as empty:
             self.assertIn("record", runner.judge(Path(empty)).breaches)

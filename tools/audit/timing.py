@@ -21,6 +21,8 @@ RESUME_LIMIT_S = 7.0
 ORDER_GAP_S = 1.0
 # Cancels and hedges arrive however late, so an older order does not show that a strategy trades.
 FRESH_S = 0.5
+# How the names of the stories begin in which a worker must read from the other site's log node.
+GUEST = "guest"
 
 
 def stop_times(record: Record) -> Iterator[tuple[str, float]]:
@@ -149,6 +151,14 @@ def trades_through_faults(record: Record) -> Iterator[str]:
         if phase.faults and one_side and end - phase.start >= FAILOVER_LIMIT_S:
             for strategy in _idle(record, phase.start + FAILOVER_LIMIT_S - ORDER_GAP_S, end):
                 yield f"{strategy} did not trade from {phase.start:.2f} s to {end:.2f} s"
+
+
+def guests_trade(record: Record) -> Iterator[str]:
+    """A worker sends only to its own site's gateway, which is lost with that log node."""
+    if record.name.startswith(GUEST) and not record.fix:
+        end = sorted(fault.start for fault in record.faults)[1] + FAILOVER_LIMIT_S
+        for strategy in _idle(record, end - ORDER_GAP_S, end):
+            yield f"{strategy} did not trade from the worker that was left"
 
 
 def ready_means_a_site_can_be_lost(record: Record) -> Iterator[str]:
