@@ -86,7 +86,7 @@ class GroupScriptsTest {
                       .allMatch(level -> level < one.share(Measures.GROSS)));
     }
 
-    assertThat(script.count("share raised") + script.count("share lowered")).isBetween(4L, 12L);
+    assertThat(script.count("share raised") + script.count("share lowered")).isEqualTo(4);
   }
 
   @Test

@@ -26,6 +26,11 @@ final class Division {
   private static final double WANT_WEIGHT = 4;
 
   /**
+   * Below this part of a limit, use and want weigh less, so that an ample limit moves no shares.
+   */
+  private static final double AMPLE = 0.1;
+
+  /**
    * A share is set to hold this much of its spare part, and raised once it holds under the next.
    */
   private static final double AIM = 0.75;
@@ -181,11 +186,14 @@ final class Division {
 
   private static void weigh(Pool pool) {
     long wanting = pool.claims.stream().filter(claim -> claim.lack > 0).count();
+    double needed =
+        (double) pool.used + pool.claims.stream().mapToDouble(claim -> claim.lack).sum();
+    double pressure = Math.min(1, needed / (AMPLE * Math.max(1, needed + (double) pool.free)));
     for (Claim claim : pool.claims) {
       double weight =
           EQUAL_WEIGHT / pool.claims.size()
-              + USE_WEIGHT * (double) claim.used / (double) Math.max(1, pool.used)
-              + (claim.lack > 0 ? WANT_WEIGHT / (double) wanting : 0);
+              + pressure * USE_WEIGHT * (double) claim.used / (double) Math.max(1, pool.used)
+              + (claim.lack > 0 ? pressure * WANT_WEIGHT / (double) wanting : 0);
       // The member of a small group is not to outweigh the others in a large one.
       claim.weight = claim.weight == 0 ? weight : Math.min(claim.weight, weight);
     }
