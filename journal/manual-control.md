@@ -28,6 +28,10 @@ The leader logs an ordinary pause before it, so status, backups and stale resume
 - **Immediate orders seemed enough.** In an audit run, 6 of 13 symbols stayed open: another strategy of the firm held the best bid, and self-trade prevention cancelled every order. A blocked flatten now rests at its own side for 0.5 s between tries.
   Against a strategy that always outbids the market, 3,200 shares then closed in under 3.5 s, by 4 resting orders among 9 blocked ones.
 
+## Figures
+
+By the command, with its start of about 0.8 s, once each on a busy machine: a group of 300 strategies was flat in 2.1 s, and one strategy with 2,000 positions in 2.8 s. `reconcile` took 1.0 s for 3 rows and 3.0 s for 200,000.
+
 ## Files
 
 Of 72 variants of a broker's file, 67 gave the same result. A code fence, a row of units, `1.300` between semicolons and an empty file were refused. A file with only its header means that nothing is held.
