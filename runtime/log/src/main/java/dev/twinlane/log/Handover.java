@@ -17,12 +17,16 @@ final class Handover {
   /** No handover waits for the failure timeout, so a longer one than this makes none dearer. */
   private static final long TIMEOUT_NS = 40_000_000;
 
+  /** For so long after a start, workers that cannot trade yet are taken to be starting too. */
+  private static final long STARTING_NS = 30_000_000_000L;
+
   private final Member member;
   private final Limits limits;
   private final Peer other;
   private final Peer witness;
   private final Judge judge = new Judge(TIMEOUT_NS);
   private final Surge surge = new Surge();
+  private final long startedNs;
   private long weighAtNs;
   private long otherUnwellNs;
   private MoveReason reason = MoveReason.NONE;
@@ -32,6 +36,7 @@ final class Handover {
     this.limits = member.limits;
     this.other = member.peers[0];
     this.witness = member.peers[1];
+    startedNs = member.nowNs;
   }
 
   /** Returns why the lane should go to the other site now, or {@code NONE}. */
@@ -58,6 +63,7 @@ final class Handover {
     judge.weigh(home ? ownNs : otherNs, home ? otherNs : ownNs, surging, nowNs);
     // A new leader asks for its inputs anew, so a move between two late sites stalls for as long.
     if (leader == null
+        || starting()
         || otherNs > Hiccups.LONGEST_NS
         || lagNs > limits.timeoutNs
         || limits.slowerDisk(other.diskNs, member.timings.diskNs())) {
@@ -73,7 +79,14 @@ final class Handover {
         || member.store.writer.unwrittenBytes() > 2L * limits.windowBytes) {
       return MoveReason.DISK_STALLED;
     }
-    return judge.verdict(member.nowNs - otherUnwellNs);
+    return starting() ? MoveReason.NONE : judge.verdict(member.nowNs - otherUnwellNs);
+  }
+
+  /** Cold processes are slow by turns, and each new term would delay the first grants. */
+  private boolean starting() {
+    return member.nowNs - startedNs < STARTING_NS
+        && !member.seat.useful()
+        && !other.has(Flags.USEFUL);
   }
 
   /** Takes the fresher of the other site's own word and the witness's report of it. */

@@ -33,7 +33,7 @@ class StoredFuzzTest {
 
   private static void trial(Fuzz fuzz) throws IOException {
     Setting setting = Setting.northTrades(fuzz.seed);
-    setting.marketNs = 6 * SECOND_NS;
+    setting.marketNs = 10 * SECOND_NS;
     Script script = new Script(setting);
     script.runMs(fuzz.dice.between(1, 2000));
     String node = fuzz.dice.pick(NODES);
