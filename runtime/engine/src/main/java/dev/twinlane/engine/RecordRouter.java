@@ -10,6 +10,9 @@ import org.agrona.collections.Int2ObjectHashMap;
 
 /** Deals one stream of {@link Records} out to the backlogs of the replicas that need each. */
 public final class RecordRouter {
+  /** Waking thousands for a checkpoint in one go would keep the thread from its lease. */
+  private static final int MEMBERS_AT_ONCE = 256;
+
   private static final int RULES = Entry.CODEC.tagOf(Entry.Rules.class);
 
   private final Backlog[] backlogs;
@@ -23,6 +26,9 @@ public final class RecordRouter {
   private long clockPosition;
   private long timeNs;
   private long dealt;
+
+  /** Who is next to get a record for all. */
+  private int nextMember;
 
   /** Starts after the position that the backlog furthest behind has been given. */
   public RecordRouter(List<Backlog> members) {
@@ -65,7 +71,8 @@ public final class RecordRouter {
 
   /**
    * Deals a record, and returns whether it is done with it. It stops within a run of ticks once
-   * {@link #dealt} has reached {@code limit}, and goes on there when given the record again.
+   * {@link #dealt} has reached {@code limit}, or after some of many members, and goes on there when
+   * given the record again.
    */
   public boolean deal(DirectBuffer records, int record, long limit) {
     int tag = Records.tag(records, record);
@@ -75,8 +82,8 @@ public final class RecordRouter {
     } else if (at <= position) {
       return true;
     }
-    position = at;
     if (tag == ReplicaEntries.CLOCK) {
+      position = at;
       dealClock(records, record);
       return true;
     } else if (tag == RULES) {
@@ -85,12 +92,18 @@ public final class RecordRouter {
     }
     int addressee = ReplicaEntries.addressee(records, record);
     if (addressee == ReplicaEntries.ALL) {
-      for (Backlog backlog : backlogs) {
-        give(backlog, records, record);
+      int end = Math.min(backlogs.length, nextMember + MEMBERS_AT_ONCE);
+      while (nextMember < end) {
+        give(backlogs[nextMember++], records, record);
       }
+      if (end < backlogs.length) {
+        return false;
+      }
+      nextMember = 0;
     } else if (addressee != ReplicaEntries.NONE && byStrategy.containsKey(addressee)) {
       give(byStrategy.get(addressee), records, record);
     }
+    position = at;
     return true;
   }
 
@@ -108,7 +121,7 @@ public final class RecordRouter {
   }
 
   private void give(Backlog backlog, DirectBuffer records, int record) {
-    if (position > backlog.givenThrough) {
+    if (Records.position(records, record) > backlog.givenThrough) {
       backlog.addRecord(records, record);
       dealt++;
     }

@@ -106,7 +106,9 @@ public final class TickRation {
   }
 
   public Summary summary() {
-    return new Summary(ticksPerSecond(), skippedTicks(), lastHeldNs());
+    return !runner.rationed && lastHeldNs() == 0
+        ? Summary.NONE
+        : new Summary(ticksPerSecond(), skippedTicks(), lastHeldNs());
   }
 
   /** Returns whether it has read a {@link RationEntry.StandbyLate} since the last call. */

@@ -13,12 +13,14 @@ import java.time.Instant;
  * @param runaway whether it is latched off
  */
 public record Denials(long count, Denial last, long lastNs, boolean runaway) {
+  private static final Denial[] KINDS = Denial.values();
+
   public static final Denials NONE = new Denials(0, Denial.NONE, 0, false);
 
   public static Denials in(ReplicaFields fields) {
     return new Denials(
         fields.get(ReplicaFields.Field.DENIALS),
-        Denial.values()[(int) fields.get(ReplicaFields.Field.LAST_DENIAL)],
+        KINDS[(int) fields.get(ReplicaFields.Field.LAST_DENIAL)],
         fields.get(ReplicaFields.Field.LAST_DENIAL_NS),
         fields.get(ReplicaFields.Field.RUNAWAY) != 0);
   }

@@ -13,6 +13,12 @@ import org.jspecify.annotations.Nullable;
  * each on any thread. From the start of a turn to its end, the agent may not touch the replica.
  */
 public final class ReplayTask {
+  /**
+   * With ticks this far apart, the next entry is most likely a clock entry, which is not worth a
+   * turn.
+   */
+  private static final long RARE_TICKS_NS = 15_000_000;
+
   /** The replica's keeper, which is called on the agent's thread. */
   public interface Owner {
     /** A turn has ended, and the replica has not moved since. */
@@ -55,6 +61,7 @@ public final class ReplayTask {
   private long position;
   private long timeNs;
   private long reachedNs;
+  private long tickedNs;
   private long deliveries;
   private double entryNs;
   private boolean overloaded;
@@ -284,7 +291,9 @@ public final class ReplayTask {
     level |= overloaded;
     queueUp();
     free = isIdle() && isDealt();
-    if (isIdle() && !gotTicks) {
+    boolean ticksAreRare = nowNs - tickedNs > RARE_TICKS_NS && !events.outboxChanged();
+    tickedNs = gotTicks ? nowNs : tickedNs;
+    if (isIdle() && (!gotTicks || ticksAreRare)) {
       reader.rest();
     }
     owner.onTurnEnded(this, nowNs);
