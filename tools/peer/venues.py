@@ -92,6 +92,18 @@ class Trial:
         self.deploy("far", "both", "hedger")
         self.await_trading(EVERYWHERE, "at a venue that was added")
 
+    def certify(self) -> None:
+        self.cluster.run("venue", "certify", "--symbol", "AAA@b", "--jar", examples(), "--yes")
+
+    def reconcile(self, name: str) -> None:
+        held: Counter[str] = Counter()
+        for row in _table(self.cluster.out / name / "positions.csv"):
+            held[row["symbol"]] += int(row["position"])
+        file = self.cluster.out / f"{name}.csv"
+        rows = "".join(f"{symbol},{shares}\n" for symbol, shares in held.items())
+        file.write_text("symbol,quantity\n" + rows, "utf-8")
+        self.cluster.run("reconcile", file, "--venue", name)
+
     def stall(self) -> None:
         self.cluster.processes["b"].send_signal(signal.SIGSTOP)
         time.sleep(3)
@@ -117,6 +129,7 @@ class Trial:
         for name in "ab":
             self.cluster.processes[name].terminate()
             self.cluster.processes.pop(name).wait()
+            self.reconcile(name)
             taken[name] = _table(self.cluster.out / name / "exchange.csv")
             books[name] = _table(self.cluster.out / name / "book.csv")
         print(f"a took {len(taken['a']):,} and b {len(taken['b']):,}, of {len(orders):,} intents.")
@@ -160,6 +173,7 @@ def _play(out: Path, port: int) -> list[str]:
         trial = Trial(cluster, port)
         trial.open()
         trial.add_venue()
+        trial.certify()
         trial.stall()
         return trial.close()
 

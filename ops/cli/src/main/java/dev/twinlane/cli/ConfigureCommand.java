@@ -85,6 +85,9 @@ final class ConfigureCommand implements Callable<Integer> {
           "It trades at %s, %s:%d, %s TLS.%n",
           venue.name(), venue.host(), venue.port(), venue.tls() ? "with" : "without");
     }
+    if (config.venues().size() > 1 && !result.created()) {
+      out.println("If another venue now lists a restricted ticker, restrict that ticker again.");
+    }
     out.printf(
         "Copy each %s to its host, and keep the rest of %s to yourself.%n",
         Setup.nodeDirectory(cluster, "NAME"), cluster);

@@ -1,5 +1,6 @@
 package dev.twinlane.desk;
 
+import dev.twinlane.io.BadInputException;
 import dev.twinlane.admin.backup.BrokerFile;
 import dev.twinlane.admin.client.SymbolNames;
 import dev.twinlane.admin.health.Health;
@@ -39,24 +40,28 @@ record Reconciliation(Desk desk, Stocktaking stocktaking) {
             BrokerFile.MAX_BYTES,
             request -> compare(request).to(request),
             "file",
-            "strategy",
+            "strategy", "venue",
             "format"));
   }
 
   private Reply compare(Request request) throws IOException {
     SymbolNames symbols = desk.symbols();
+    String venue = request.text("venue");
+    if (!venue.isEmpty() && desk.config().venues().stream().noneMatch(one -> one.name().equals(venue))) {
+      throw new BadInputException("this cluster has no venue named " + venue);
+    }
     List<BrokerFile.Position> stated =
         BrokerFile.read(
             request.values().getOrDefault("file", "the file"),
             request.body(),
-            text -> symbols.ticker(text).isPresent());
+            text -> symbols.ticker(text, venue).isPresent());
     boolean byStrategy = stated.stream().anyMatch(row -> !row.strategy().isEmpty());
     Predicate<String> chosen = chosen(request.text("strategy"));
     Map<Place, Sides> all =
         new TreeMap<>(Comparator.comparing(Place::strategy).thenComparing(Place::symbol));
     for (BrokerFile.Position row : stated) {
       if (!byStrategy || chosen.test(row.strategy())) {
-        Place place = new Place(row.strategy(), symbols.ticker(row.symbol()).orElse(row.symbol()));
+        Place place = new Place(row.strategy(), symbols.ticker(row.symbol(), venue).orElse(row.symbol()));
         all.merge(place, new Sides(0, row.quantity().add(BigDecimal.ZERO)), Sides::plus);
       }
     }
@@ -66,6 +71,9 @@ record Reconciliation(Desk desk, Stocktaking stocktaking) {
       if (chosen.test(book.name())) {
         openOrders += book.valuation().openOrders();
         for (Inventory.Marked held : book.inventory(desk.operator()).positions()) {
+          if (!venue.isEmpty() && !venue.equals(symbols.venue(held.holding().symbolId()))) {
+            continue;
+          }
           Place place =
               new Place(byStrategy ? book.name() : "", symbols.name(held.holding().symbolId()));
           all.merge(place, new Sides(held.holding().quantity(), BigDecimal.ZERO), Sides::plus);

@@ -1,5 +1,8 @@
 package dev.twinlane.admin.client;
 
+import java.util.stream.IntStream;
+import java.util.Collection;
+import java.util.Set;
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.server.ClusterConfig;
@@ -69,15 +72,34 @@ public final class SymbolNames implements SymbolLookup {
    * commas between, unless it is a ticker as it stands.
    */
   public int[] numbers(String option, List<String> symbols) {
+    return split(symbols).mapToInt(symbol -> number(option, symbol)).distinct().toArray();
+  }
+
+  /** Like {@link #numbers}, but a ticker that names no venue stands for itself at every venue. */
+  public IntStream everywhere(String option, List<String> symbols) {
+    return split(symbols)
+        .flatMapToInt(text -> namesakes(text.strip()).isEmpty() ? IntStream.of(number(option, text)) : namesakes(text.strip()).stream().mapToInt(number -> number));
+  }
+
+  /** Returns what {@link #everywhere} reads as these symbols. */
+  public List<String> spellingEverywhere(Collection<Integer> symbols) {
+    Set<Integer> all = Set.copyOf(symbols);
+    return symbols.stream().map(number -> {
+      if (listings.size() == 1 || listed(number) == null) {
+        return spelling(number);
+      }
+      String ticker = FixSettings.plain(venue(number), name(number));
+      return all.containsAll(namesakes(ticker)) ? ticker : FixSettings.qualified(venue(number), ticker);
+    }).distinct().toList();
+  }
+
+  private List<Integer> namesakes(String ticker) {
+    return listings.stream().flatMap(listing -> Stream.ofNullable(numbers.get(FixSettings.qualified(listing.venue(), ticker)))).toList();
+  }
+
+  private Stream<String> split(List<String> symbols) {
     return symbols.stream()
-        .flatMap(
-            text ->
-                numbers.containsKey(text.strip())
-                    ? Stream.of(text)
-                    : Stream.of(text.split(",", -1)))
-        .mapToInt(symbol -> number(option, symbol))
-        .distinct()
-        .toArray();
+        .flatMap(text -> numbers.containsKey(text.strip()) ? Stream.of(text) : Stream.of(text.split(",", -1)));
   }
 
   public int number(String option, String given) {
@@ -127,7 +149,16 @@ public final class SymbolNames implements SymbolLookup {
 
   /** Returns the ticker that a text is, if need be in capitals. */
   public Optional<String> ticker(String text) {
-    return Stream.of(text, text.toUpperCase(Locale.ROOT)).filter(numbers::containsKey).findFirst();
+    return ticker(text, "");
+  }
+
+  /** Likewise, by the names that one venue uses, unless that is empty. */
+  public Optional<String> ticker(String text, String atVenue) {
+    return Stream.of(text, text.toUpperCase(Locale.ROOT))
+        .map(plain -> atVenue.isEmpty() ? plain : FixSettings.qualified(atVenue, plain))
+        .flatMap(known -> Stream.ofNullable(numbers.get(known)))
+        .map(this::name)
+        .findFirst();
   }
 
   public String name(int number) {

@@ -46,7 +46,7 @@ public record GroupSpec(
         ifSet(group.maxNet()),
         positions,
         ifSet(group.maxDayLoss()),
-        group.restricted().stream().map(symbols::spelling).toList(),
+        symbols.spellingEverywhere(group.restricted()),
         group.selfTrade() == RiskGroup.SelfTrade.UNSAID
             ? ""
             : group.selfTrade().name().toLowerCase(Locale.ROOT));
@@ -121,8 +121,8 @@ public record GroupSpec(
   private List<Integer> restrictedOver(
       RiskGroup base, List<String> unrestricted, SymbolNames symbols) {
     Set<Integer> listed = new TreeSet<>(base.restricted());
-    Arrays.stream(symbols.numbers("unrestricted", unrestricted)).forEach(listed::remove);
-    Arrays.stream(symbols.numbers("restricted", restricted)).forEach(listed::add);
+    symbols.everywhere("unrestricted", unrestricted).forEach(listed::remove);
+    symbols.everywhere("restricted", restricted).forEach(listed::add);
     return List.copyOf(listed);
   }
 

@@ -81,6 +81,11 @@ class VenueTableTest {
         .containsExactly(new Instrument("AAA@b", 100, 10), new Instrument("CCC", 100, 1));
     assertThat(names.numbers("--symbols", List.of("AAA,AAA@broker,AAA@b,CCC,CCC@b")))
         .containsExactly(0, 65536, 65537);
+    assertThat(names.everywhere("restricted", List.of("AAA"))).containsExactly(0, 65536);
+    assertThat(names.everywhere("restricted", List.of("AAA@broker"))).containsExactly(0);
+    assertThat(names.spellingEverywhere(List.of(0, 65536))).containsExactly("AAA");
+    assertThat(names.spellingEverywhere(List.of(0, 65537))).containsExactly("AAA@broker", "CCC");
+    assertThat(names.ticker("aaa", "b")).contains("AAA@b");
     assertThat(names.name(65536)).isEqualTo("AAA@b");
     assertThatThrownBy(() -> names.number("--symbols", "CCC@broker"))
         .isInstanceOf(BadInputException.class);

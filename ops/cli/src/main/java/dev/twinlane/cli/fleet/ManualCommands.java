@@ -254,6 +254,9 @@ public final class ManualCommands {
         description = "The strategies or patterns that the file covers (default: all).")
     String strategy = "";
 
+    @Option(names = "--venue", paramLabel = "NAME", description = "The venue that the file covers, by that venue's tickers (default: all).")
+    String venue = "";
+
     public Reconcile(PrintStream out) {
       super(out, 30);
     }
@@ -265,7 +268,7 @@ public final class ManualCommands {
           desks
               .best()
               .ask(
-                  target(Route.UPLOADS + "reconcile", "file", file, "strategy", strategy),
+                  target(Route.UPLOADS + "reconcile", "file", file, "strategy", strategy, "venue", venue),
                   content,
                   patience()));
     }
