@@ -1,6 +1,5 @@
 package dev.twinlane.desk;
 
-import dev.twinlane.io.BadInputException;
 import dev.twinlane.admin.backup.BrokerFile;
 import dev.twinlane.admin.client.SymbolNames;
 import dev.twinlane.admin.health.Health;
@@ -9,6 +8,7 @@ import dev.twinlane.desk.http.Reply;
 import dev.twinlane.desk.http.Request;
 import dev.twinlane.desk.http.Route;
 import dev.twinlane.engine.orders.Inventory;
+import dev.twinlane.io.BadInputException;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.Comparator;
@@ -40,14 +40,16 @@ record Reconciliation(Desk desk, Stocktaking stocktaking) {
             BrokerFile.MAX_BYTES,
             request -> compare(request).to(request),
             "file",
-            "strategy", "venue",
+            "strategy",
+            "venue",
             "format"));
   }
 
   private Reply compare(Request request) throws IOException {
     SymbolNames symbols = desk.symbols();
     String venue = request.text("venue");
-    if (!venue.isEmpty() && desk.config().venues().stream().noneMatch(one -> one.name().equals(venue))) {
+    if (!venue.isEmpty()
+        && desk.config().venues().stream().noneMatch(one -> one.name().equals(venue))) {
       throw new BadInputException("this cluster has no venue named " + venue);
     }
     List<BrokerFile.Position> stated =
@@ -61,7 +63,8 @@ record Reconciliation(Desk desk, Stocktaking stocktaking) {
         new TreeMap<>(Comparator.comparing(Place::strategy).thenComparing(Place::symbol));
     for (BrokerFile.Position row : stated) {
       if (!byStrategy || chosen.test(row.strategy())) {
-        Place place = new Place(row.strategy(), symbols.ticker(row.symbol(), venue).orElse(row.symbol()));
+        Place place =
+            new Place(row.strategy(), symbols.ticker(row.symbol(), venue).orElse(row.symbol()));
         all.merge(place, new Sides(0, row.quantity().add(BigDecimal.ZERO)), Sides::plus);
       }
     }

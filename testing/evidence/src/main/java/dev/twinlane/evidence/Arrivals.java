@@ -44,8 +44,8 @@ public final class Arrivals {
   private void onRow(Row row) {
     String event = row.choice("event", EVENTS);
     if (event.equals("cancel-all")) {
-      // The gateway cancels what rests by itself, with IDs that no intent has.
-      row.choice("kind", List.of(Words.CANCEL));
+      // The gateway cancels or trims what rests by itself, with IDs that no intent has.
+      row.choice("kind", List.of(Words.CANCEL, "replace"));
       return;
     }
     Replayed.Deployed strategy = log.strategy(row);

@@ -22,6 +22,9 @@ class FixVenueTest {
     s.failureTimeoutMs = 40;
     s.add(
         Table.EXCHANGE, 300 * MS + ",cancel-all,maker,0,north,X1,,,cancel,AAPL,buy,0,0,,,accepted");
+    s.add(
+        Table.EXCHANGE,
+        300 * MS + ",cancel-all,maker,0,north,X2,,,replace,AAPL,buy,5,1,,,accepted");
 
     assertThat(broken()).isEmpty();
   }

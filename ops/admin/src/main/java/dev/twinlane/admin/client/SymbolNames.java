@@ -1,8 +1,5 @@
 package dev.twinlane.admin.client;
 
-import java.util.stream.IntStream;
-import java.util.Collection;
-import java.util.Set;
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.server.ClusterConfig;
@@ -11,11 +8,14 @@ import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.Ticks;
 import dev.twinlane.wire.VenueSymbols;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -78,28 +78,46 @@ public final class SymbolNames implements SymbolLookup {
   /** Like {@link #numbers}, but a ticker that names no venue stands for itself at every venue. */
   public IntStream everywhere(String option, List<String> symbols) {
     return split(symbols)
-        .flatMapToInt(text -> namesakes(text.strip()).isEmpty() ? IntStream.of(number(option, text)) : namesakes(text.strip()).stream().mapToInt(number -> number));
+        .flatMapToInt(
+            text ->
+                namesakes(text.strip()).isEmpty()
+                    ? IntStream.of(number(option, text))
+                    : namesakes(text.strip()).stream().mapToInt(number -> number));
   }
 
   /** Returns what {@link #everywhere} reads as these symbols. */
   public List<String> spellingEverywhere(Collection<Integer> symbols) {
     Set<Integer> all = Set.copyOf(symbols);
-    return symbols.stream().map(number -> {
-      if (listings.size() == 1 || listed(number) == null) {
-        return spelling(number);
-      }
-      String ticker = FixSettings.plain(venue(number), name(number));
-      return all.containsAll(namesakes(ticker)) ? ticker : FixSettings.qualified(venue(number), ticker);
-    }).distinct().toList();
+    return symbols.stream()
+        .map(
+            number -> {
+              if (listings.size() == 1 || listed(number) == null) {
+                return spelling(number);
+              }
+              String ticker = FixSettings.plain(venue(number), name(number));
+              return all.containsAll(namesakes(ticker))
+                  ? ticker
+                  : FixSettings.qualified(venue(number), ticker);
+            })
+        .distinct()
+        .toList();
   }
 
   private List<Integer> namesakes(String ticker) {
-    return listings.stream().flatMap(listing -> Stream.ofNullable(numbers.get(FixSettings.qualified(listing.venue(), ticker)))).toList();
+    return listings.stream()
+        .flatMap(
+            listing ->
+                Stream.ofNullable(numbers.get(FixSettings.qualified(listing.venue(), ticker))))
+        .toList();
   }
 
   private Stream<String> split(List<String> symbols) {
     return symbols.stream()
-        .flatMap(text -> numbers.containsKey(text.strip()) ? Stream.of(text) : Stream.of(text.split(",", -1)));
+        .flatMap(
+            text ->
+                numbers.containsKey(text.strip())
+                    ? Stream.of(text)
+                    : Stream.of(text.split(",", -1)));
   }
 
   public int number(String option, String given) {

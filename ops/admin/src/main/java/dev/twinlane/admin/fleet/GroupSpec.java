@@ -7,7 +7,6 @@ import dev.twinlane.admin.client.SymbolNames;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.node.lane.limits.PolicyCheck;
 import dev.twinlane.wire.RiskGroup;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;

@@ -254,7 +254,10 @@ public final class ManualCommands {
         description = "The strategies or patterns that the file covers (default: all).")
     String strategy = "";
 
-    @Option(names = "--venue", paramLabel = "NAME", description = "The venue that the file covers, by that venue's tickers (default: all).")
+    @Option(
+        names = "--venue",
+        paramLabel = "NAME",
+        description = "The venue that the file covers, by that venue's tickers (default: all).")
     String venue = "";
 
     public Reconcile(PrintStream out) {
@@ -268,7 +271,14 @@ public final class ManualCommands {
           desks
               .best()
               .ask(
-                  target(Route.UPLOADS + "reconcile", "file", file, "strategy", strategy, "venue", venue),
+                  target(
+                      Route.UPLOADS + "reconcile",
+                      "file",
+                      file,
+                      "strategy",
+                      strategy,
+                      "venue",
+                      venue),
                   content,
                   patience()));
     }

@@ -298,12 +298,7 @@ final class Router {
     if (login == null || !login.holding().isOpen() || (bound && login != track.login)) {
       return null;
     }
-    // A busy strategy always has a request unanswered, and must pause to get off a slow login. One
-    // that keeps replacing its orders there would have to come back, and pause again each time.
-    if (order == null
-        && bound
-        && state.timeNs() - track.replacedNs > LONGEST_WAIT_NS
-        && state.isWorthLeaving(login)) {
+    if (order == null && bound && isLeaving(track, login, urgent)) {
       return null;
     }
     boolean heard = intent.kind == Order.Kind.CANCEL || !login.isSilent(state.timeNs());
@@ -312,20 +307,38 @@ final class Router {
   }
 
   /**
+   * Returns whether a new order should wait for a track's answers, and then use another login. A
+   * busy strategy always has a request unanswered, and would otherwise never leave.
+   */
+  private boolean isLeaving(Track track, Login login, boolean urgent) {
+    Login newest = loginOfNewestOrder(track);
+    if (newest != null && newest != login) {
+      // With orders on two logins it waits at each change between them, so the older must drain.
+      return newest == state.loginForNewOrders(track.venue, preference(track), urgent);
+    }
+    // One that keeps replacing its orders would have to come back, and wait again each time.
+    return state.timeNs() - track.replacedNs > LONGEST_WAIT_NS && state.isWorthLeaving(login);
+  }
+
+  private static @Nullable Login loginOfNewestOrder(Track track) {
+    if (track.liveOrders > 0) {
+      for (LiveOrder order : track.account.orders.descendingMap().values()) {
+        if (order.login.venue() == track.venue) {
+          return order.login;
+        }
+      }
+    }
+    return null;
+  }
+
+  /**
    * A login at the emitter's site can write early. But each change of login costs a round trip, so
    * a strategy stays where its orders rest, unless that holder has missed its pulses.
    */
   private Predicate<Login> preference(Track track) {
-    if (track.liveOrders > 0) {
-      Login last =
-          track.account.orders.descendingMap().values().stream()
-              .map(order -> order.login)
-              .filter(login -> login.venue() == track.venue)
-              .findFirst()
-              .orElse(null);
-      if (last != null && last.licence != null && !last.licence.hasLapsed(state.timeNs())) {
-        return login -> login == last;
-      }
+    Login last = loginOfNewestOrder(track);
+    if (last != null && last.licence != null && !last.licence.hasLapsed(state.timeNs())) {
+      return login -> login == last;
     }
     return login -> login.holding().isAt(track.account.site);
   }

@@ -203,6 +203,21 @@ class TakeoverTest implements Effects {
   }
 
   @Test
+  void newOrdersDoNotFollowAChangeBackToTheLoginThatTheirStrategyHasLeft() {
+    submit(1, 1);
+    accept(1);
+    reconnect();
+    apply(new Input.Connect("B", B, 0, false), new Input.Cut(B, 1), test(B), new Input.Opened(B));
+    apply(new Input.Mark(B, 4, 0));
+    submit(1, 2);
+    apply(new Input.Received(B, 1, 2, 0, Optional.of(acceptance(2))));
+    apply(
+        new Input.Cut(connection, 5), test(connection), new Input.Opened(connection), cancel(3, 1));
+    submit(1, 4);
+    assertThat(state.logins()).extracting(Login::unansweredCount).containsExactly(1, 0);
+  }
+
+  @Test
   void aMessageOutOfTurnIsNotBooked() {
     submit(1, 1);
     apply(new Input.Received(A, 2, 3, 0, Optional.of(acceptance(1))));
