@@ -57,3 +57,7 @@ No slowing shows, and the scenario asks for 37,800 intents. The allotter's threa
 Tight limits were not timed. One run of 2,000 strategies in 100,000 symbols under tight limits, on six cores of an overloaded machine, fell far behind and failed. It logged 57,000 shares and 190,000 usages in about 80 s. It was not repeated without groups, so it does not tell whose fault that was.
 
 **Tests.** `DivisionTest`, `GroupLimitsTest`, `GroupScriptsTest`, `GroupsTest`, `RestoreTest`, and one simulated seed in four, where `ShareLogCheck` reads the logs and `GroupCheck` the exchange's reports.
+
+## Ample limits
+
+Spare room was first weighted by use and want at any level of use. A group that used a thousandth of its limit then moved shares 17 times in 3.5 s, one of them sixfold. Those weights now fade below a tenth of the limit, and the same script moves each of its 4 shares once.

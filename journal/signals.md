@@ -55,4 +55,16 @@ A second cluster, with a load average near 12, also timed the order that a signa
 So the goal of 10 ms is met at the median in seven runs of eight, but at p99 in only two. Cold code is the likely cause in the first 20 s, as nothing warms this path; it was not profiled.
 No run had a quiet machine, or more than 500 ticks a second.
 
+With the answer from a replica, and a load average near 50, four runs of 8 s followed each other at 10,000 a second:
+
+| | Heard and confirmed, p50 and p99, ms | At the exchange, p50 and p99, ms |
+|---|---|---|
+| From a cold start | 738, 1,284 | 737, 1,283 |
+| Second | 4.4, 53 | 3.0, 52 |
+| Third | 4.1, 13.7 | 2.8, 13.7 |
+| Fourth | 3.6, 10.5 | 2.5, 8.3 |
+
+Another cold start gave 3.6 and 349. The desk used 14.4, 11.2, 8.0 and 5.3 s of CPU in the four, and its profile has no peak: Jetty, JSON and the list of users each take 10 to 25%. So cold code is the cause. Warming the desk at its start was not tried.
+A desk also wrote each batch to its record of actions, by mistake; these runs are without that.
+
 **Tests.** `SignalsTest` (real processes and a browser), `SignalScriptsTest` with a planted repeat and loss, one simulated seed in three, `SignalSourcesTest`, `SignalTest`, `SignalFileTest` and `BacktestSignalsTest`.

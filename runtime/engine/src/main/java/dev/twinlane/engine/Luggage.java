@@ -15,8 +15,8 @@ import java.util.List;
  * What a frozen replica takes to another lane, where it is its successor's {@link
  * SavedState#DATA_SET}. It holds no order ID, epoch or position of the log.
  *
- * <p>It is little-endian words: a head, the timers, the keys of manual requests, a row of books for
- * each symbol, the linked groups, and the strategy's own state. Zeros at the end may be left out.
+ * <p>It is little-endian words: a head, the timers, untold manual trades, a row of books for each
+ * symbol, the linked groups, and the strategy's own state. Zeros at the end may be left out.
  */
 public final class Luggage {
   private static final long FORMAT = 0x31_4755_4c4c_54L; // "TLLUG1"

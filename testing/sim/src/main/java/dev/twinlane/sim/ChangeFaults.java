@@ -32,7 +32,11 @@ final class ChangeFaults {
     return List.of(
         new Fault(CHANGE, this::strike),
         new Fault("reduce-only", this::reduceOnly),
-        new Fault("manual control", this::tradeByHand));
+        manualControl());
+  }
+
+  Fault manualControl() {
+    return new Fault("manual control", this::tradeByHand);
   }
 
   boolean mayChange(int strategy) {

@@ -105,6 +105,9 @@ final class Nemesis {
       Fault overload = new ProcessFaults(stage).overload();
       enabled.addAll(Collections.nCopies(1 + enabled.size() / 3, overload));
     }
+    if (Math.floorMod(stage.plan.exchange().seed(), 5) == 0) {
+      enabled.addAll(Collections.nCopies(1 + enabled.size() / 2, changeFaults.manualControl()));
+    }
     boolean membersOnly = dice.oneIn(3);
     targets =
         stage.cluster.nodes().stream()
