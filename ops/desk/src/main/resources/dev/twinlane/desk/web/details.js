@@ -127,7 +127,7 @@ export function strategyDetails(strategy, board, problem, confirm, onClose) {
     key: "orderId",
     format: (id) => actionButton(confirm, cancel(id), "Cancel…", { key: id }),
   };
-  const openOrders = [...OPEN_ORDERS, cancelling].filter(Boolean);
+  const openOrders = [cancelling, ...OPEN_ORDERS].filter(Boolean);
   const from = emitter
     ? `${capital(emitter)}, worker ${worker}${away && `, since ${away}`}`
     : "nowhere";
