@@ -50,8 +50,8 @@ Three traps were found by reading:
 | **A successor under a new number, which starts from a data set** | Chosen. Data sets are already stored at both sites, checked, archived and replayed. |
 
 The steps are `Leave`, `Left`, `Arrive` and `Vacate`, in `LaneChange`. All that can be refused, a trial start included, comes before `Left`, and only until then can the move be called off.
-So the two can never both run. The old replicas keep their state until both new ones have a trusted snapshot, so a repeat can always fetch it again. The price is that positions are listed twice in between.
-Listing them nowhere for that time was the other choice, and would have freed a group's limit.
+So the two can never both run. The old replicas keep their state until both new ones have a trusted snapshot, so a repeat can always fetch it again. So for a while both hold the same books.
+Listings first showed them twice, and now leave the older out. A group's limit is charged for both: charging neither would have freed it.
 
 The old record stays, as a retired strategy with empty books that listings leave out. Removing it was tempting, but a dozen passes over a lane's strategies assume that the list only grows, and a late bust needs somewhere to go.
 

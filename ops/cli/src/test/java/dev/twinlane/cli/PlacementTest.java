@@ -4,10 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.twinlane.admin.backup.ClusterCopy;
+import dev.twinlane.admin.client.LaneMove;
+import dev.twinlane.admin.client.LaneMover;
 import dev.twinlane.admin.client.Operator;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.server.ClusterFiles;
+import dev.twinlane.wire.LaneChange;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -121,6 +126,11 @@ class PlacementTest {
 
   private void moveToTheNewLane(LocalCluster cluster) throws Exception {
     String positions = cluster.run("positions first").succeeded();
+    String exposure = cluster.run("exposure").succeeded();
+    moveAllButTheLastStep();
+    cluster.await("strategies", "first~0");
+    assertThat(cluster.run("positions first").succeeded()).isEqualTo(positions);
+    assertThat(cluster.run("exposure").succeeded()).isEqualTo(exposure);
     cluster.run("move first --lane 2").succeeded();
     cluster.run("move first --lane 2").succeeded();
     assertThat(cluster.run("positions first").succeeded()).isEqualTo(positions);
@@ -139,6 +149,24 @@ class PlacementTest {
     Replica saved = copy.open("first");
     assertThat(saved.deployment().lane()).isEqualTo(2);
     saved.memory().free();
+  }
+
+  private void moveAllButTheLastStep() throws IOException {
+    try (Operator operator = new Operator(directory)) {
+      LaneMover real = new LaneMover(operator, Duration.ofMinutes(1));
+      InvocationHandler cut =
+          (self, method, arguments) -> {
+            if (Stream.of(arguments).anyMatch(LaneChange.Vacate.class::isInstance)) {
+              throw new IOException("cut off");
+            }
+            return method.invoke(real, arguments);
+          };
+      Object cluster =
+          Proxy.newProxyInstance(
+              getClass().getClassLoader(), new Class<?>[] {LaneMove.Cluster.class}, cut);
+      assertThatThrownBy(new LaneMove((LaneMove.Cluster) cluster, 0, 0, 2, "ann")::run)
+          .hasMessage("cut off");
+    }
   }
 
   private static void addSecondPair(LocalCluster cluster, String toml) throws Exception {

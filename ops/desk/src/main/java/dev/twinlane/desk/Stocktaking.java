@@ -6,8 +6,10 @@ import dev.twinlane.admin.client.Survey;
 import dev.twinlane.admin.health.Alert;
 import dev.twinlane.admin.health.Health.StrategyHealth;
 import dev.twinlane.admin.health.StatusText;
+import dev.twinlane.admin.health.StrategyState;
 import dev.twinlane.desk.http.Refusal;
 import dev.twinlane.engine.orders.Inventory;
+import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Topology;
 import java.time.Duration;
@@ -100,7 +102,9 @@ final class Stocktaking {
       throw new Refusal(404, "no strategy is named " + name);
     }
     List<StrategyHealth> missing =
-        chosen.stream().filter(one -> !taken.books.containsKey(one.number())).toList();
+        chosen.stream()
+            .filter(one -> !taken.books.containsKey(one.number()) && !isSuperseded(one, taken))
+            .toList();
     if (!missing.isEmpty()) {
       gaps.add("no replica in reach has caught up with " + StatusText.names(missing));
     }
@@ -112,6 +116,13 @@ final class Stocktaking {
     }
     long ageMs = (oldestNs + System.nanoTime() - taken.atNs) / 1_000_000;
     return new Stock(chosen, books, taken.marks, ageMs, taken.view.ageMs(), gaps);
+  }
+
+  private static boolean isSuperseded(StrategyHealth strategy, Taken taken) {
+    String name = LaneChange.nameIn(strategy.name());
+    return strategy.state() != StrategyState.RETIRED
+        && !name.equals(strategy.name())
+        && taken.books.values().stream().anyMatch(one -> one.value().name().equals(name));
   }
 
   private static List<String> behind(List<Aged<Book>> all, Settings settings) {

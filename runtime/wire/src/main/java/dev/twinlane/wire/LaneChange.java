@@ -26,7 +26,7 @@ public sealed interface LaneChange extends Entry {
 
   /** Returns the strategy's own name, given that or an {@link #alias}. */
   static String nameIn(String listed) {
-    return listed.replaceFirst("~[0-9]{1,6}$", "");
+    return listed.contains("~") ? listed.replaceFirst("~[0-9]{1,6}$", "") : listed;
   }
 
   /** Its code gets no more events, so its state can be copied. Naming its own lane ends that. */

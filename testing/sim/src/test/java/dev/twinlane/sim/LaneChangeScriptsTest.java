@@ -70,6 +70,8 @@ class LaneChangeScriptsTest {
     ScriptedMover mover = new ScriptedMover(script, () -> {});
     assertThatThrownBy(new LaneMove(mover, 0, 0, 0, "ann")::run)
         .hasMessageContaining("is on its way to lane 1");
+    assertThat(script.health().alerts())
+        .anyMatch(alert -> alert.line().contains("on its way to lane 1"));
     long openNs = script.nowNs();
     openNextDay(script);
     script.runMs(1500);

@@ -5,15 +5,20 @@ import dev.twinlane.engine.orders.Valuation;
 import dev.twinlane.io.Names;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.AdminMessage.Inventories;
+import dev.twinlane.node.admin.AdminMessage.StrategyStatus;
 import dev.twinlane.node.admin.AdminMessage.Valuations;
 import dev.twinlane.node.admin.AdminMessage.WorkerStatus;
+import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.Settings;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Gathers every strategy's position and profit from the workers. */
 public final class Appraisal {
@@ -38,6 +43,13 @@ public final class Appraisal {
                 Valuation::strategy),
             (one, worker) -> one.value());
     all.values().removeIf(one -> one.isOld(operator.config().topology().settings()));
+    dropSuperseded(
+        all,
+        survey,
+        listed(survey)
+            .collect(
+                Collectors.toMap(
+                    StrategyStatus::strategy, StrategyStatus::name, (one, twin) -> one)));
     return all.entrySet().stream()
         .collect(Collectors.toMap(Map.Entry::getKey, one -> one.getValue().value()));
   }
@@ -51,18 +63,43 @@ public final class Appraisal {
       Survey survey,
       Duration timeout,
       BiFunction<Aged<Inventory>, String, K> keep) {
-    return freshest(
-        operator,
-        survey,
-        timeout,
-        new Canvass.Question<Inventory>(
-            AdminMessage.GetInventories::new,
-            answer ->
-                answer instanceof Inventories page
-                    ? new Canvass.Page<>(page.inventories(), page.ages(), page.next())
-                    : null,
-            one -> one.valuation().strategy()),
-        keep);
+    Map<Integer, String> names = new ConcurrentHashMap<>();
+    Map<Integer, Aged<K>> all =
+        freshest(
+            operator,
+            survey,
+            timeout,
+            new Canvass.Question<Inventory>(
+                AdminMessage.GetInventories::new,
+                answer ->
+                    answer instanceof Inventories page
+                        ? new Canvass.Page<>(page.inventories(), page.ages(), page.next())
+                        : null,
+                one -> one.valuation().strategy()),
+            (one, worker) -> {
+              names.put(one.value().valuation().strategy(), one.value().name());
+              return keep.apply(one, worker);
+            });
+    dropSuperseded(all, survey, names);
+    return all;
+  }
+
+  /**
+   * Until a change of lanes is finished, a strategy and its successor hold the same books. What the
+   * former holds once it is retired has come later, and counts.
+   */
+  private static void dropSuperseded(
+      Map<Integer, ?> books, Survey survey, Map<Integer, String> names) {
+    Map<String, Integer> latest = new HashMap<>();
+    names.forEach((number, name) -> latest.merge(LaneChange.nameIn(name), number, Math::max));
+    listed(survey)
+        .filter(one -> one.strategy() < latest.getOrDefault(LaneChange.nameIn(one.name()), 0))
+        .filter(one -> !one.stopped().equals("retired"))
+        .forEach(one -> books.remove(one.strategy()));
+  }
+
+  private static Stream<StrategyStatus> listed(Survey survey) {
+    return survey.lanes().values().stream().flatMap(lane -> lane.strategies().stream());
   }
 
   private static <T, K> Map<Integer, Aged<K>> freshest(

@@ -5,6 +5,7 @@ import dev.twinlane.engine.Ledger;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.engine.ReplicaFields;
 import dev.twinlane.engine.insight.Unhedged;
+import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.OrderIds;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,7 +73,9 @@ public record Inventory(
     boolean flat = orders.isEmpty() && holdings.stream().allMatch(held -> held.quantity() == 0);
     List<LinkedGroup> groups = flat ? List.of() : ledger.groups().list();
     return new Inventory(
-        replica.deployment().name(),
+        replica.successor() == 0
+            ? replica.deployment().name()
+            : LaneChange.alias(replica.deployment()),
         replica.deployment().lane(),
         replica.deployment().series(),
         Valuation.of(replica),

@@ -101,7 +101,7 @@ final class LaneReport {
       long flowAtNs,
       long nowNs) {
     WorkerHealth seats = traffic.seats;
-    boolean flowing = traffic.flows.flowing(hosted, flowAtNs);
+    boolean flowing = !hosted.isBetweenLanes() && traffic.flows.flowing(hosted, flowAtNs);
     Deployment deployment = hosted.current();
     GrantState right = hosted.right;
     WorkerHealth.Seat emitter = seats.at(right.site(), hosted.worker());
