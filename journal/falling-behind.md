@@ -54,6 +54,11 @@ In the third run 69% of the deliveries were skipped, the market makers' p99 was 
 With 100 that skip beside 100 that do not, the first lost no intent in the overload, and their hedges waited 354 ms at most.
 On a machine with a load average above 100, where each worker got one or two of its three cores, the third case let 393 intents expire in its first two seconds, and a hedge waited 1.4 s.
 
+Two more runs had two cores a worker, on a shared machine:
+
+- At 1.5 times the capacity, with North killed after 6 s, nothing expired and no hedge waited over 485 ms. The last ration ended 0.9 s after the load fell. **168 rights moved** in the overload's first 4 s.
+- At three times, with callbacks of 64 µs, nothing expired in the overload, but **the last ration ended 5.2 s after the load fell**. Cold code had put them on rations from the open on, and 148 intents expired then.
+
 Through the FIX gateway, with a feed of three times what one core can do, a strategy's eight quotes were cancelled at the venue 0.94 s after the load rose. Its neighbour that skips had a longest hedge or cancel of 0.51 s.
 
 **Tests.** `LateStrategyTest`, `SkippedTicksTest`, `CancelScopeTest`, `OrdersTest.pullingQuotesLeavesHedgesAndTheEpoch`, and the fault `overload` in a third of the simulator's seeds.
