@@ -64,7 +64,16 @@ With the answer from a replica, and a load average near 50, four runs of 8 s fol
 | Third | 4.1, 13.7 | 2.8, 13.7 |
 | Fourth | 3.6, 10.5 | 2.5, 8.3 |
 
-Another cold start gave 3.6 and 349. The desk used 14.4, 11.2, 8.0 and 5.3 s of CPU in the four, and its profile has no peak: Jetty, JSON and the list of users each take 10 to 25%. So cold code is the cause. Warming the desk at its start was not tried.
+The same four, once, with the machine to themselves and 4.9 s withheld by the host:
+
+| | Heard and confirmed | At the exchange |
+|---|---|---|
+| From a cold start | 3.3, 195 | 2.0, 193 |
+| Second | 3.2, 5.9 | 1.9, 4.6 |
+| Third | 2.7, 5.3 | 1.6, 3.8 |
+| Fourth | 3.0, 5.8 | 1.8, 4.4 |
+
+A further cold start on the busy machine gave 3.6 and 349. There the desk used 14.4, 11.2, 8.0 and 5.3 s of CPU in the four runs, and its profile has no peak: Jetty, JSON and the list of users each take 10 to 25%. So cold code is the cause. Warming the desk at its start was not tried.
 A desk also wrote each batch to its record of actions, by mistake; these runs are without that.
 
 **Tests.** `SignalsTest` (real processes and a browser), `SignalScriptsTest` with a planted repeat and loss, one simulated seed in three, `SignalSourcesTest`, `SignalTest`, `SignalFileTest` and `BacktestSignalsTest`.
