@@ -30,17 +30,46 @@ South was then stopped on the old release, and the cluster was finalized without
 | 150 to 200 | 95,521 | 0 | 7.9 ms | 60 ms | 153 | 355 ms |
 | 100 to 120 | 69,732 | 0 | 3.0 ms | 20 ms | 23 | 213 ms |
 
-The times are from cause to outcome, and include the loss of South. The goal that none waits over 100 ms was not met on this busy machine, and has yet to be measured on a quiet one.
+The times are from cause to outcome, and include the loss of South. The goal that none waits over 100 ms was not met on this busy machine.
 In the second run all 23 came at one moment: as a log node entered maintenance, one lane was handed over three times in 80 ms, once back to that node. The cause of that is not known.
 
 South's old log node stopped on its return, and named the release that it needed. On the new one it caught up, and all 40 strategies' hashes agreed.
 The new release replayed a strategy across the change to all its logged hashes, and the old one refused to.
 
+## Two releases in the simulator
+
+Making the version a parameter would only have let this build pretend to be an older one. So the test compiles `tools/drill/next-release.toml`, a few edits that add a version, an entry and a rule, and loads that beside the present classes.
+The two share only the environment and the strategies. The checks see the second release's log, intents, outcomes and hashes through proxies. They cannot plant damage in its replicas, and do not check its limits or changes.
+
+- A worker that was left on the old release stopped with "no Entry has the tag 103". It sorts records ahead of its replicas, and so met the new entry before any replica had read the rules. It now checks the rules as it sorts.
+- At a FIX venue, orders waited 109 ms as a log node entered maintenance. The gateway repeated its lost proposals when it learned of the new term, which is at its own vote, when nobody leads. The next repeat came half a timeout later. It now also repeats at the new leader's first entry.
+
+## The drill on a quiet machine
+
+`python3 -m tools.drill.changes`, with the default failure timeout of 40 ms. Two drills ran at once, each with all its processes on 16 cores, and with no delay on the links. At the FIX test venue there were 20,000 ticks a second, not 200,000.
+The host withheld 14, 29 and 6 s of CPU time from the three pairs. Times are from cause to outcome, in ms. No intent expired, and all hashes agreed.
+
+| Drill | Venue | Requests | Median | 99% | Over 100 ms | Longest |
+|---|---|---|---|---|---|---|
+| `upgrade` | exchange | 42,479 | 2.6 | 14.0 | 0 | 78.2 |
+| `upgrade` | exchange | 42,070 | 2.6 | 13.0 | 8 | 100.4 |
+| `grow` | exchange | 22,667 | 3.3 | 18.7 | 0 | 86.1 |
+| `upgrade` | FIX | 43,919 | 8.2 | 40.7 | 165 | 244.6 |
+| `upgrade` | FIX | 43,485 | 8.1 | 45.2 | 110 | 259.6 |
+| `grow` | FIX | 23,357 | 9.9 | 39.5 | 17 | 136.4 |
+
+So the waits of 213 and 355 ms did not come back at the exchange. The machine was quiet, and work now returns to a restarted node only after 2 s; these runs do not tell the two causes apart.
+The one miss there has a cause. A worker had read from the other site while its log node restarted, and got its emitters 4 ms after it went back to that cold node.
+
+**At a FIX venue the goal is missed.** Nearly all long waits come as a log node enters maintenance, when its logins log out and on again at the other site. In one such handover the lanes moved within 15 ms, and in another the order logins opened 85 ms after the data login.
+The simulator, whose code is never cold, stays under 100 ms. The likely cause is that a restarted gateway has never held a login when it must take them all, but that was not measured.
+
 ## Open
 
-- The simulator runs one build, so it has no mixed cluster yet. CI checks the parts, and that `finalize` changes nothing when there is nothing to raise.
+- A node that is stopped by a signal hands nothing over. `maintenance begin` does that.
 - Nothing checks that a release leaves its new components zero until the version is raised. A run against the former release's archive would.
-- `finalize` cannot see the other desk's release, the gateway's own log has no version, and the status leaves releases to `cluster releases`.
+- `finalize` cannot see the other desk's release.
+- The gateway's log has no version, and the second release changes nothing in it. The first release that does must add an input for that, which `finalize` logs. A log without one is then at version 3.
 
 ## Seams that were left out
 

@@ -1,5 +1,6 @@
 package dev.twinlane.desk;
 
+import dev.twinlane.wire.LaneChange;
 import dev.twinlane.admin.backup.BrokerFile;
 import dev.twinlane.admin.client.SymbolNames;
 import dev.twinlane.admin.health.Health;
@@ -71,14 +72,16 @@ record Reconciliation(Desk desk, Stocktaking stocktaking) {
     Stock stock = stocktaking.of("", true);
     long openOrders = 0;
     for (Book book : stock.books().values()) {
-      if (chosen.test(book.name())) {
+      // The broker knows nothing of lanes.
+String name = LaneChange.nameIn(book.name());
+if (chosen.test(name)) {
         openOrders += book.valuation().openOrders();
         for (Inventory.Marked held : book.inventory(desk.operator()).positions()) {
           if (!venue.isEmpty() && !venue.equals(symbols.venue(held.holding().symbolId()))) {
             continue;
           }
           Place place =
-              new Place(byStrategy ? book.name() : "", symbols.name(held.holding().symbolId()));
+              new Place(byStrategy ? name : "", symbols.name(held.holding().symbolId()));
           all.merge(place, new Sides(held.holding().quantity(), BigDecimal.ZERO), Sides::plus);
         }
       }
@@ -94,7 +97,7 @@ record Reconciliation(Desk desk, Stocktaking stocktaking) {
     Set<String> names =
         new FleetRoutes(desk)
             .roster(0).select(selection).stream()
-                .map(Health.StrategyHealth::name)
+                .map(one -> LaneChange.nameIn(one.name()))
                 .collect(Collectors.toSet());
     return names::contains;
   }
