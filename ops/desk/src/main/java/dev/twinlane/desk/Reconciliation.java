@@ -1,15 +1,14 @@
 package dev.twinlane.desk;
 
-import dev.twinlane.wire.LaneChange;
 import dev.twinlane.admin.backup.BrokerFile;
 import dev.twinlane.admin.client.SymbolNames;
-import dev.twinlane.admin.health.Health;
 import dev.twinlane.desk.Stocktaking.Stock;
 import dev.twinlane.desk.http.Reply;
 import dev.twinlane.desk.http.Request;
 import dev.twinlane.desk.http.Route;
 import dev.twinlane.engine.orders.Inventory;
 import dev.twinlane.io.BadInputException;
+import dev.twinlane.wire.LaneChange;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.Comparator;
@@ -73,15 +72,14 @@ record Reconciliation(Desk desk, Stocktaking stocktaking) {
     long openOrders = 0;
     for (Book book : stock.books().values()) {
       // The broker knows nothing of lanes.
-String name = LaneChange.nameIn(book.name());
-if (chosen.test(name)) {
+      String name = LaneChange.nameIn(book.name());
+      if (chosen.test(name)) {
         openOrders += book.valuation().openOrders();
         for (Inventory.Marked held : book.inventory(desk.operator()).positions()) {
           if (!venue.isEmpty() && !venue.equals(symbols.venue(held.holding().symbolId()))) {
             continue;
           }
-          Place place =
-              new Place(byStrategy ? name : "", symbols.name(held.holding().symbolId()));
+          Place place = new Place(byStrategy ? name : "", symbols.name(held.holding().symbolId()));
           all.merge(place, new Sides(held.holding().quantity(), BigDecimal.ZERO), Sides::plus);
         }
       }
