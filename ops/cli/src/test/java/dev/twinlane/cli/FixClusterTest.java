@@ -2,7 +2,10 @@ package dev.twinlane.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.microsoft.playwright.Page;
+import dev.twinlane.admin.client.Credentials;
 import dev.twinlane.lab.rig.Ports;
+import dev.twinlane.server.ClusterFiles;
 import dev.twinlane.server.NodeJvm;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -62,6 +65,9 @@ class FixClusterTest {
       Process venue = startVenue(directory);
       try {
         trade(cluster);
+        if (Chromium.find().isPresent()) {
+          showLogins(cluster, Chromium.find().orElseThrow());
+        }
       } finally {
         venue.destroy();
         venue.waitFor();
@@ -196,6 +202,22 @@ class FixClusterTest {
     cluster.run("resume maker").succeeded();
     cluster.awaitStatus("waiting for the market to open");
     cluster.await("show maker", " 0 open");
+  }
+
+  private void showLogins(LocalCluster cluster, Path browser)
+      throws IOException, InterruptedException {
+    cluster.start("node --print-command", "north.desk");
+    cluster.awaitStatus("from north.desk");
+    Credentials credentials = Credentials.read(directory.resolve("credentials"));
+    try (Chromium chromium = new Chromium(browser)) {
+      Page page = chromium.window();
+      page.navigate(ClusterFiles.read(directory).desk("north.desk").url() + "/");
+      page.getByLabel("Name").fill(credentials.name());
+      page.getByLabel("Secret").fill(credentials.secret());
+      page.keyboard().press("Enter");
+      assertThat(page.locator("#logins").innerText())
+          .containsPattern("broker\\s+ORDERS1\\s+orders");
+    }
   }
 
   private static Process startVenue(Path directory) throws IOException {
