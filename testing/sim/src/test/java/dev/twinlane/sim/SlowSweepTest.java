@@ -17,6 +17,7 @@ class SlowSweepTest {
     "2, process north.worker1 25ms",
     "3, link south.worker1>exchange 1000ms",
     "2, process north.log rising 25ms",
+    "3, process south.log rising 25ms",
     "2, outage worker",
     "3, outage handover",
     "2, outage witness 100ms",

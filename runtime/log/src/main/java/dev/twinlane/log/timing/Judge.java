@@ -83,7 +83,7 @@ public final class Judge {
     }
   }
 
-  /** A move is taken to cost half of {@code timeoutNs}, and the margin is an eleventh of it. */
+  /** A move is taken to cost half of {@code timeoutNs}, and the margin is a thirteenth of it. */
   public Judge(long timeoutNs) {
     this(timeoutNs, timeoutNs);
   }
@@ -221,7 +221,7 @@ public final class Judge {
       if (outdone(place, other) || erratic(place, other)) {
         trouble(place, weighedNs);
       }
-    } else if (place.spellSinceNs != 0 && weighedNs - place.slowerAtNs > timeoutNs / 2) {
+    } else if (place.spellSinceNs != 0 && weighedNs - place.slowerAtNs > timeoutNs) {
       if (place.spellNs > hiccups.expectedNs(other.index, weighedNs) && place.spellNs < REST_NS) {
         place.earlierLoss += Math.min(place.spellLoss, MOST_LOSS_OF_A_SPELL);
       }
@@ -250,7 +250,7 @@ public final class Judge {
   }
 
   private long excessNs(long figureNs, long otherNs) {
-    return figureNs - otherNs - Math.max(timeoutNs / 11, otherNs / 4);
+    return figureNs - otherNs - Math.max(timeoutNs / 13, otherNs / 4);
   }
 
   private Place holder() {

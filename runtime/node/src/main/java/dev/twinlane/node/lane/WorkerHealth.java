@@ -226,7 +226,9 @@ final class WorkerHealth {
       long paceNs = Math.min(heardNs - heardBeforeNs, settings.leaseNs() / 2);
       long overdueNs = Math.max(0, nowNs - heardNs - Math.max(paceNs, settings.renewalNs()));
       boolean hosts = latest.holder != 0 && latest.ready(strategy);
-      return hosts ? costNs(strategy) + overdueNs : Judge.NEVER_NS;
+      // A renewal times only two clock entries, which may both have been lucky.
+      long costNs = Math.max(costNs(strategy), costNs(previous, previous.delayNs(strategy)));
+      return hosts ? costNs + overdueNs : Judge.NEVER_NS;
     }
 
     /** Returns whether its last two renewals both say that a strategy's orders would expire. */
