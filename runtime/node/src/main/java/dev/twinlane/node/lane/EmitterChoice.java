@@ -70,7 +70,7 @@ final class EmitterChoice {
     if (!holder.speaking(nowNs)
         || !twin.speaking(nowNs)
         || !twin.able(strategy, nowNs)
-        || (twin.guest && !holder.tooLateFor(hosted))
+        || (twin.guest() && !holder.tooLateFor(hosted))
         || !soonAtItsGrant(hosted, twin, holder, nowNs)) {
       return MoveReason.NONE;
     }
@@ -166,7 +166,7 @@ final class EmitterChoice {
       return steady || twin.heardTwiceSince(holder.heardNs() + settings.leaseNs());
     }
     return steady
-        && !twin.guest
+        && !twin.guest()
         && twin.costNs(strategy) - commitWaitNs < holder.costNs(strategy) + silentNs;
   }
 
@@ -179,7 +179,7 @@ final class EmitterChoice {
     WorkerHealth.Seat twin = seat(hosted, from.other());
     long steadyNs = twin.steadyNs();
     boolean stalledAlone = seat(hosted, from).steadyNs() > steadyNs + settings.leaseNs();
-    return judge(hosted, nowNs).verdict(twin.guest ? 0 : stalledAlone ? steadyNs : Long.MAX_VALUE);
+    return judge(hosted, nowNs).verdict(twin.guest() ? 0 : stalledAlone ? steadyNs : Long.MAX_VALUE);
   }
 
   /** Returns where a right goes that nobody recalled. It stays away until home has rested. */

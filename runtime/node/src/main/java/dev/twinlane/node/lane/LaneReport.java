@@ -122,7 +122,7 @@ final class LaneReport {
         right.holder() == 0 ? "" : right.site().label(),
         right.epoch(),
         emission.obstacle().isEmpty(),
-        present && !standby.guest && standby.ready(deployment.strategy(), nowNs),
+        present && !standby.guest() && standby.ready(deployment.strategy(), nowNs),
         emission,
         twins(hosted, present, emitter, standby, nowNs),
         hosted.mishaps,

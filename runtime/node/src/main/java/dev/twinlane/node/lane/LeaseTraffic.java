@@ -79,7 +79,7 @@ final class LeaseTraffic {
     WorkerHealth.Seat seat = seats.at(renewal.site, renewal.worker);
     seat.renew(buffer, offset, length, nowNs);
     seats.venueNs = Math.max(seats.venueNs, renewal.venueNs);
-    seat.guest = worker != 0 && from != here;
+    seat.setGuest(worker != 0 && from != here, nowNs);
     if (from == here) {
       log.forward(buffer, offset, length);
     }
@@ -92,7 +92,7 @@ final class LeaseTraffic {
   /** Sends a confirmation of this node's, as leader, to the log node that feeds the worker. */
   void route(Site site, Confirmation confirmation) {
     confirmation.write(frame);
-    if (site == here || seats.at(site, confirmation.worker).guest) {
+    if (site == here || seats.at(site, confirmation.worker).guest()) {
       relay.hold(frame, 0, Confirmation.BYTES);
     } else {
       log.forward(frame, 0, Confirmation.BYTES);

@@ -91,9 +91,6 @@ final class WorkerHealth {
     /** A worker whose renewals have waited for this many ready lags is cut off from the log. */
     private static final int CUT_OFF_LAGS = 10;
 
-    /** Whether it is of the other site, and yet is fed by this node. */
-    boolean guest;
-
     private final Settings settings;
     private final Site site;
 
@@ -107,6 +104,7 @@ final class WorkerHealth {
     private long steadySinceNs;
     private long promptSinceNs;
     private long copedNs;
+    private boolean guest;
 
     private Seat(Settings settings, Site site, Hiccups silences) {
       this.site = site;
@@ -141,6 +139,17 @@ final class WorkerHealth {
     /** Returns whether the holder has the answer to its fence, from the log or the exchange. */
     boolean fenced(StrategyRecord hosted) {
       return hosted.right.fenced() || latest.early(hosted.strategy(), hosted.right.epoch());
+    }
+
+    /** Returns whether it is of the other site, and yet is fed by this node. */
+    boolean guest() {
+      return guest;
+    }
+
+    /** A worker that goes back to its own log node has yet to show that it is steady there. */
+    void setGuest(boolean value, long nowNs) {
+      steadySinceNs = guest && !value ? nowNs : steadySinceNs;
+      guest = value;
     }
 
     Renewal latest() {
