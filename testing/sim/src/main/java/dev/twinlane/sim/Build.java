@@ -50,8 +50,11 @@ public interface Build {
     @Override
     public Agent workerLane(
         Environment env, Topology topology, WorkerSeat seat, WorkerHooks hooks) {
+      // It dies with its process, whose clock a reboot may set back.
       WorkerLoad load =
-          loads.computeIfAbsent(Names.worker(seat.site(), seat.worker()), any -> new WorkerLoad());
+          loads.compute(
+              Names.worker(seat.site(), seat.worker()),
+              (name, shared) -> shared == null || seat.lane() == 0 ? new WorkerLoad() : shared);
       return Nodes.workerLane(env, topology, seat, load, hooks);
     }
   }
