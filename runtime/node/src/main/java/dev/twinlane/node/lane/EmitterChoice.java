@@ -179,7 +179,8 @@ final class EmitterChoice {
     WorkerHealth.Seat twin = seat(hosted, from.other());
     long steadyNs = twin.steadyNs();
     boolean stalledAlone = seat(hosted, from).steadyNs() > steadyNs + settings.leaseNs();
-    return judge(hosted, nowNs).verdict(twin.guest() ? 0 : stalledAlone ? steadyNs : Long.MAX_VALUE);
+    return judge(hosted, nowNs)
+        .verdict(twin.guest() ? 0 : stalledAlone ? steadyNs : Long.MAX_VALUE);
   }
 
   /** Returns where a right goes that nobody recalled. It stays away until home has rested. */
