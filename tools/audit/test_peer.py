@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import unittest
 
+from ..peer import venues
 from ..peer.verdict import breaches
 
 
@@ -30,3 +31,25 @@ class PeerTest(unittest.TestCase):
         self.assertEqual({"F3"}, broken(booked="abb"))
         self.assertEqual({"P1"}, broken(traded="abx", booked="abx"))
         self.assertEqual({"P8"}, broken(held=1))
+
+
+class TwoVenuesTest(unittest.TestCase):
+    def test_an_order_that_is_lost_repeated_misrouted_or_reordered(self) -> None:
+        common = {"event": "order", "strategy": "s", "ordinal": "0"}
+        common |= {"result": "accepted", "outcome": "accepted"}
+        orders = [common | {"order_id": n, "position": n, "venue": v} for n, v in zip("123", "aba")]
+        one, two, three = orders
+        self.assertEqual([], [*venues._order_breaches({"a": [one, three], "b": [two]}, orders)])
+        for at_a, at_b in (
+            ([one], [two]),
+            ([one, three], [two, two]),
+            ([one], [two, three]),
+            ([three, one], [two]),
+        ):
+            self.assertTrue(any(venues._order_breaches({"a": at_a, "b": at_b}, orders)))
+
+    def test_a_fill_that_is_not_booked(self) -> None:
+        held = {"order_id": "1", "strategy": "s", "symbol": "AAA@b"}
+        books = {"b": [held | {"bought": "5"}]}
+        self.assertFalse(any(venues._position_breaches(books, [held], [held | {"quantity": 5}])))
+        self.assertTrue(any(venues._position_breaches(books, [held], [])))
