@@ -8,7 +8,7 @@ import math
 from collections import defaultdict
 from collections.abc import Iterator
 
-from . import inputs
+from . import days, inputs
 from .faults import ALLOWANCE_S
 from .record import Record, Row, seconds
 from .recording import KINDS
@@ -26,7 +26,8 @@ def skippers_hold_the_latest_prices(record: Record) -> Iterator[str]:
     hedges = list(inputs.tallies(record, BANDS))
     times: dict[str, list[int]] = defaultdict(list)
     views: dict[str, list[dict[str, int]]] = defaultdict(lambda: [dict.fromkeys(KINDS, 0)])
-    for tick in record.ticks if hedges else ():
+    open_ns = days.open_ns(record, hedges[0].intent) if hedges else math.inf
+    for tick in (tick for tick in record.ticks if 1000 * tick.time_us >= open_ns):
         times[tick.symbol].append(1000 * tick.time_us)
         views[tick.symbol].append(views[tick.symbol][-1] | {tick.kind: inputs.as_number(tick)})
     for hedge in (h for h in hedges if record.ticks and not inputs.may_lose(record, h)):

@@ -20,6 +20,7 @@ def hedged(count: int, bid: int, taken: float = 1.5) -> list[str]:
     hedge |= {"strategy": "Skipper-0", "order_id": "h", "quantity": str(1 + count)}
     order = hedge | {"event": "order", "result": "accepted", "time_ns": str(int(taken * SECOND))}
     record = Record(5, [], {}, [order], [hedge], [], [], [], ticks=TICKS)
+    record.days = [{"lane": "0", "event": "open", "position": "0", "time_ns": "0"}]
     checks = (overload.skippers_hold_the_latest_prices, overload.skippers_hedge_in_time)
     return [breach for check in checks for breach in check(record)]
 

@@ -78,7 +78,7 @@ final class Checker {
     List<Check> checks =
         new ArrayList<>(
             List.of(
-                new NothingLostCheck(log, run.fix()),
+                new NothingLostCheck(log, run.fix(), new Busts(directory, run)),
                 run.fix() ? new NoRepeatCheck() : new AtMostOnceCheck(),
                 new LogOrderCheck(log),
                 sameState,

@@ -32,7 +32,7 @@ class BadEvidenceTest {
   void aMissingOrEmptyFileFails(Table table) throws IOException {
     Sample halted = new Sample().fault("kill", "witness", 9000, 9500);
     halted.failureTimeoutMs = 40;
-    if (table == Table.LOGINS) {
+    if (table == Table.LOGINS || table == Table.BOOK) {
       halted.atAFixVenue();
     }
     halted.save("maker", "report", 1000, Sample.NEVER, "cancelled-unsent");

@@ -67,7 +67,7 @@ class FixVenueTest {
   }
 
   @Test
-  void aReplaceMayRestLessButNeverMore() throws IOException {
+  void aReplaceMayRestLessAndMoreOnlyByWhatWasBusted() throws IOException {
     s.edit(Table.EXCHANGE, ",buy,100,", ",buy,60,");
     assertThat(broken()).containsExactly("P1");
 
@@ -75,6 +75,15 @@ class FixVenueTest {
     assertThat(broken()).isEmpty();
 
     s.edit(Table.EXCHANGE, ",buy,60,", ",buy,101,");
+    assertThat(broken()).containsExactly("P1");
+
+    for (String strategy : List.of("maker", "twap")) {
+      s.add(Table.BOOK, "0,%1$s,of-%1$s,AAPL,5,0".formatted(strategy));
+      s.add(Table.BOOK, "1,%1$s,of-%1$s,AAPL,-1,0".formatted(strategy));
+    }
+    assertThat(broken()).isEmpty();
+
+    s.edit(Table.EXCHANGE, ",buy,101,", ",buy,102,");
     assertThat(broken()).containsExactly("P1");
   }
 

@@ -73,6 +73,7 @@ final class Sample {
 
   /** Makes the record so far that of a FIX venue, whose login North holds. */
   Sample atAFixVenue() {
+    add(Table.BOOK, "0,maker,ID0,AAPL,0,100");
     fix = true;
     return edit(Table.EXCHANGE, ".*,fence,.*", "")
         .edit(Table.EXCHANGE, ",1[01],\\w+th,", ",0,north,")

@@ -1,6 +1,7 @@
 package dev.twinlane.evidence.check;
 
 import dev.twinlane.evidence.Arrival;
+import dev.twinlane.evidence.Busts;
 import dev.twinlane.evidence.Replayed;
 import dev.twinlane.evidence.Table;
 import dev.twinlane.evidence.Words;
@@ -15,14 +16,16 @@ import java.util.TreeMap;
 public final class NothingLostCheck extends Check {
   private final Replayed log;
   private final boolean fix;
+  private final Busts busts;
   private final BitSet taken = new BitSet();
 
   /** By strategy and index, how long each cancelled intent with no age limit had to last. */
   private final Map<Integer, TreeMap<Integer, Long>> lasting = new HashMap<>();
 
-  public NothingLostCheck(Replayed log, boolean fix) {
+  public NothingLostCheck(Replayed log, boolean fix, Busts busts) {
     super(Promise.P1);
     this.fix = fix;
+    this.busts = busts;
     this.log = log;
     for (Replayed.Intent intent : log.intents) {
       if (intent.maxAgeNs() == Order.NEVER_EXPIRES
@@ -65,12 +68,16 @@ public final class NothingLostCheck extends Check {
     }
   }
 
-  /** In FIX, a cancel has neither. A replace names a total, so a fill on its way leaves less. */
+  /**
+   * In FIX, a cancel has neither. A replace names a total, so a fill on its way leaves less, and a
+   * bust more.
+   */
   private boolean hasItsQuantityAndPrice(Arrival at, Replayed.Intent intent) {
     long excess = at.row().number("quantity") - intent.quantity();
     boolean priced = at.row().number("price") == intent.price();
     if (fix && !intent.kind().equals(Words.NEW)) {
-      return intent.kind().equals(Words.CANCEL) || (priced && excess <= 0);
+      return intent.kind().equals(Words.CANCEL)
+          || (priced && (excess <= 0 || busts.explain(at, excess)));
     }
     return priced && excess == 0;
   }
