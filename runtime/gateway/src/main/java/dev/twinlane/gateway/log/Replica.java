@@ -145,8 +145,7 @@ public final class Replica implements Agent {
     }
     polledNs = nowNs;
     proposer.setTime(nowNs);
-    flushSequencer();
-    long deadlineNs = log.poll(nowNs);
+    flushSequencer(nowNs); long deadlineNs = log.poll(nowNs);
     boolean applying = log.serving() || log.applicablePosition() > 0;
     if (applying && follow()) {
       deadlineNs = nowNs;
@@ -161,8 +160,7 @@ public final class Replica implements Agent {
   /** Appends and sends what this round has proposed. Returns when the log is due, if it has. */
   public long flush(long nowNs) {
     long lastPosition = log.lastPosition();
-    flushSequencer();
-    return log.lastPosition() == lastPosition ? Long.MAX_VALUE : pollAgain(nowNs);
+    long dueNs = flushSequencer(nowNs); return log.lastPosition() == lastPosition ? dueNs : pollAgain(nowNs);
   }
 
   private long pollAgain(long nowNs) {
@@ -170,10 +168,7 @@ public final class Replica implements Agent {
     return log.commitPosition() > state.position() && log.serving() ? nowNs : deadlineNs;
   }
 
-  private void flushSequencer() {
-    if (sequencer != null) {
-      sequencer.flush();
-    }
+  private long flushSequencer(long nowNs) { return sequencer == null ? Long.MAX_VALUE : sequencer.flushUnlessSyncing(nowNs);
   }
 
   /** Returns whether more is ready. */
@@ -349,6 +344,13 @@ public final class Replica implements Agent {
   }
 
   private final class Owner implements ReplicatedLog.Owner {
+    @Override
+    public void onSyncEnded() {
+      if (sequencer != null) {
+        sequencer.flush();
+      }
+    }
+
     @Override
     public boolean useful() {
       return member.reachesVenue();

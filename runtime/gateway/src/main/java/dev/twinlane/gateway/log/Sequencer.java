@@ -9,6 +9,8 @@ import org.agrona.ExpandableArrayBuffer;
 
 /** Puts both sites' proposals into the log, for one term. It judges nothing but their order. */
 final class Sequencer {
+  private static final long LONGEST_HOLD_NS = 1_000_000;
+
   private final ReplicatedLog log;
   private final long term;
   private final int fullBytes;
@@ -16,7 +18,7 @@ final class Sequencer {
   private final long[] nextNumbers = new long[Site.values().length];
   private final ExpandableArrayBuffer batch = new ExpandableArrayBuffer();
   private int length;
-  private int entries;
+  private int entries; private long flushByNs = Long.MAX_VALUE;
 
   /** The state must reflect the whole log. */
   Sequencer(ReplicatedLog log, GatewayState state, int segmentBytes) {
@@ -60,8 +62,21 @@ final class Sequencer {
     }
   }
 
+  /**
+   * Gathers on while the disk is busy, which saves each site most of its packets. A leader without
+   * room may be about to hand over. Returns by when it must be called again.
+   */
+  long flushUnlessSyncing(long nowNs) {
+    flushByNs = Math.min(flushByNs, nowNs + LONGEST_HOLD_NS);
+    if (entries == 0 || !log.syncing() || !log.hasRoom() || nowNs >= flushByNs) {
+      flush();
+    }
+    return flushByNs;
+  }
+
   /** Appends what was gathered. If the term is over it is dropped, like any uncommitted entry. */
   void flush() {
+ flushByNs = Long.MAX_VALUE;
     if (entries > 0 && current()) {
       log.append(batch, 0, length, entries);
     }

@@ -1,5 +1,6 @@
 package dev.twinlane.gateway.state;
 
+import java.util.Objects;
 import dev.twinlane.io.Site;
 import java.util.Collections;
 import java.util.Comparator;
@@ -323,13 +324,13 @@ public final class Login {
 
   /** Makes room for an early write. What was numbered meanwhile is written behind it. */
   void insert(long number) {
-    for (Awaited one : List.copyOf(unanswered.tailMap(number, true).descendingMap().values())) {
+    for (Long last = unanswered.lowerKey(nextOutgoing); last != null && last >= number; last = unanswered.lowerKey(last)) {
+      Awaited one = Objects.requireNonNull(unanswered.remove(last));
       LiveOrder.Request old = one.request();
       LiveOrder.Request moved =
           new LiveOrder.Request(
               old.number() + 1, old.id(), old.intent(), old.epoch(), old.sentNs());
       Collections.replaceAll(one.order().requests, old, moved);
-      unanswered.remove(old.number());
       unanswered.put(moved.number(), new Awaited(one.order(), moved));
     }
     throttle.onSent();
