@@ -30,7 +30,13 @@ record FixVenueLine(Operator operator, GatewayVenue gateway) {
     if (request instanceof ExchangeControl.Open) {
       gateway.openDay(operator::ask, timeout);
     }
-    return answer instanceof Status venue ? join(venue, followClose(venue, timeout)) : answer;
+    long answeredNs = System.nanoTime();
+    if (answer instanceof Status venue) {
+      Optional<GatewayControl.Status> ours = followClose(venue, timeout);
+      // The lab sets its clock by this, and its feed would be late by the gateway's answer.
+      return join(venue, venue.timeNs() + System.nanoTime() - answeredNs, ours);
+    }
+    return answer;
   }
 
   private void awaitLogins(Duration timeout) throws IOException {
@@ -61,13 +67,13 @@ record FixVenueLine(Operator operator, GatewayVenue gateway) {
     }
   }
 
-  private static Status join(Status venue, Optional<GatewayControl.Status> gateway) {
+  private static Status join(Status venue, long timeNs, Optional<GatewayControl.Status> gateway) {
     return gateway
         .map(
             ours ->
                 new Status(
                     venue.source(),
-                    venue.timeNs(),
+                    timeNs,
                     venue.openTimeNs(),
                     venue.closed(),
                     venue.settled() && ours.settled(),
@@ -80,7 +86,7 @@ record FixVenueLine(Operator operator, GatewayVenue gateway) {
             () ->
                 new Status(
                     venue.source(),
-                    venue.timeNs(),
+                    timeNs,
                     venue.openTimeNs(),
                     venue.closed(),
                     false,

@@ -45,8 +45,8 @@ public final class FixVenue implements Closeable {
   /** Orders that have the same value in this field do not trade with each other. */
   public static final int SELF_TRADE_TAG = 7928;
 
-  /** The simulated exchange gathers its ticks for as long. */
-  private static final long BATCH_NS = 100_000;
+  /** Ticks gather for this long, since the engine takes tens of microseconds for each message. */
+  private static final long BATCH_NS = 250_000;
 
   private static final long MOST_SLEEP_NS = 5_000_000;
 

@@ -24,10 +24,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MoldFeed implements AutoCloseable {
   private static final int KEPT_MESSAGES = 1 << 20;
-  private static final int TICKS_PER_TURN = 800;
+  private static final int TICKS_PER_TURN = 2000;
 
-  /** The simulated exchange gathers its ticks for as long. */
-  private static final long TURN_NS = 100_000;
+  /** Each turn costs a handler several system calls, whatever it brings. */
+  private static final long TURN_NS = 250_000;
 
   /** The messages below {@code end} left the exchange at a {@link System#nanoTime}. */
   private record Batch(long sentNs, long end) {}
@@ -92,13 +92,16 @@ public final class MoldFeed implements AutoCloseable {
               messages);
         }
         for (Way way : ways) {
-          way.send(new Batch(turnNs, messages.next()));
+          way.underWay.add(new Batch(turnNs, messages.next()));
+ way.send(System.nanoTime());
         }
         while (messages.next() - before < TICKS_PER_TURN && System.nanoTime() < turnNs + TURN_NS) {
           if (ownCore.isEmpty()) {
             LockSupport.parkNanos(TURN_NS);
           }
-          Thread.onSpinWait();
+          for (Way way : ways) {
+            way.send(System.nanoTime());
+          }
         }
       }
     } catch (IOException | RuntimeException e) {
@@ -119,12 +122,11 @@ public final class MoldFeed implements AutoCloseable {
       this.delayNs = delayNs;
     }
 
-    void send(Batch latest) throws IOException {
-      underWay.add(latest);
-      while (!underWay.isEmpty() && latest.sentNs - underWay.getFirst().sentNs >= delayNs) {
+    void send(long nowNs) throws IOException {
+      while (!underWay.isEmpty() && nowNs - underWay.getFirst().sentNs >= delayNs) {
         arrived = underWay.remove().end;
       }
-      site.sendBelow(arrived, latest.sentNs);
+      site.sendBelow(arrived, nowNs);
     }
   }
 }

@@ -51,8 +51,13 @@ final class MoldSite implements AutoCloseable {
   void sendBelow(long end, long nowNs) throws IOException {
     SocketAddress asker = requests.receive(packet.clear());
     if (asker != null && packet.position() == MoldPacket.HEADER_BYTES) {
-      fill(packet.getLong(MoldPacket.NUMBER_AT), packet.getChar(MoldPacket.COUNT_AT));
-      requests.send(packet, asker);
+      long from = packet.getLong(MoldPacket.NUMBER_AT);
+      long until = from + packet.getChar(MoldPacket.COUNT_AT);
+      for (int packets = 0, count = 1; packets < PACKETS_PER_TURN && count > 0 && from < until; packets++) {
+        count = fill(from, (int) (until - from));
+        from += count;
+        requests.send(packet, asker);
+      }
     }
     next = Math.max(next, messages.oldest());
     for (int packets = 0;
