@@ -162,6 +162,11 @@ final class Ticker implements MoldReceiver.Listener, TickSink {
   }
 
   @Override
+  public void expect(ByteBuffer packet, int offset, int length) {
+    decoder.expect(packet, offset, length);
+  }
+
+  @Override
   public int number(String symbol) {
     return numbers.getOrDefault(symbol, UNLISTED);
   }

@@ -193,6 +193,10 @@ public final class Books {
     return levels;
   }
 
+  void expect(long id) {
+    orders.fetch(id);
+  }
+
   public int liveOrders() {
     return orders.count();
   }

@@ -34,6 +34,13 @@ public final class ItchDecoder {
     books.sink().onWholeBooks();
   }
 
+  /** Fetches the order that a message may name into the cache. */
+  public void expect(ByteBuffer bytes, int offset, int length) {
+    if (length >= 11 + Long.BYTES) {
+      books.expect(bytes.getLong(offset + 11));
+    }
+  }
+
   /** Applies the message at {@code offset}, or throws {@link MalformedException}. */
   public void decode(ByteBuffer bytes, int offset, int length) {
     buffer = bytes;

@@ -32,6 +32,13 @@ final class LiveOrders {
   private int countInTable;
   private long highestInTable = Long.MIN_VALUE;
 
+  /** Keeps the compiler from dropping the reads of {@link #fetch}. */
+  long fetched;
+
+  void fetch(long id) {
+    fetched += id(ringSlot(id)) + (id > highestInTable ? 0 : id(home(id)));
+  }
+
   int count() {
     return count;
   }

@@ -17,6 +17,9 @@ public final class MoldReceiver {
   /** Takes a message, valid only during the call. */
   public interface Listener {
     void onMessage(ByteBuffer packet, int offset, int length);
+
+    /** Sees all of a packet's messages first, so that their cache misses can overlap. */
+    default void expect(ByteBuffer packet, int offset, int length) {}
   }
 
   /** What became of a packet. */
@@ -152,6 +155,9 @@ public final class MoldReceiver {
 
   private void deliver(ByteBuffer whole) {
     long end = MoldPacket.number(whole) + MoldPacket.messages(whole);
+    for (int at = MoldPacket.HEADER_BYTES; next() < end && at < whole.limit(); at += Short.BYTES + whole.getChar(at)) {
+      listener.expect(whole, at + Short.BYTES, whole.getChar(at));
+    }
     int at = MoldPacket.HEADER_BYTES;
     for (long number = MoldPacket.number(whole); next() < end; number++) {
       int length = whole.getChar(at);
