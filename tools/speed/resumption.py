@@ -2,11 +2,12 @@
 
 python3 PATH/resumption.py RUN_DIRECTORY
 
-An intent is held if it expired or took over 40 ms. A strategy is back when its last held intent has arrived, or was decided
-if it expired.
+An intent is held if it expired or took over 40 ms. A strategy is back at the end of its last run of held intents that began
+before the venue freed a login. An expired intent ends when it was decided.
 """
 
 import csv
+import math
 import sys
 from collections import defaultdict
 from pathlib import Path
@@ -29,16 +30,22 @@ def main(run: Path) -> None:
     def since(time_ns: str) -> float:
         return (int(time_ns) - int(faults[0]["time_ns"])) / 1e6
 
-    later = (row for row in rows(run, "logins") if since(row["time_ns"]) > 0)
+    later = [row for row in rows(run, "logins") if since(row["time_ns"]) > 0]
+    freed = since(later[0]["time_ns"]) if later else math.inf
     print("logins, ms:", *(f"{row['event']} {row['login']} {since(row['time_ns']):.0f}" for row in later))
     arrivals = {row["order_id"]: since(row["time_ns"]) for row in rows(run, "exchange")}
+    held: set[str] = set()
     why: dict[str, str] = {}
     back: dict[str, float] = defaultdict(float)
     for intent in rows(run, "intents"):
         cause = since(intent["cause_time_ns"])
         end = arrivals.get(intent["order_id"], cause)
-        if end > -HELD_MS and (end - cause > HELD_MS or intent["outcome"] == "cancelled-unsent"):
-            strategy = intent["strategy"]
+        strategy = intent["strategy"]
+        if end - cause <= HELD_MS and intent["outcome"] != "cancelled-unsent":
+            if intent["order_id"] in arrivals:
+                held.discard(strategy)
+        elif end > -HELD_MS and (cause < freed or strategy in held):
+            held.add(strategy)
             back[strategy] = max(back[strategy], end)
             if cause < UNDER_WAY_MS or intent["kind"] != "new":
                 why.setdefault(strategy, "under way" if cause < UNDER_WAY_MS else "a change")

@@ -155,7 +155,9 @@ public final class MoldReceiver {
 
   private void deliver(ByteBuffer whole) {
     long end = MoldPacket.number(whole) + MoldPacket.messages(whole);
-    for (int at = MoldPacket.HEADER_BYTES; next() < end && at < whole.limit(); at += Short.BYTES + whole.getChar(at)) {
+    for (int at = MoldPacket.HEADER_BYTES;
+        next() < end && at < whole.limit();
+        at += Short.BYTES + whole.getChar(at)) {
       listener.expect(whole, at + Short.BYTES, whole.getChar(at));
     }
     int at = MoldPacket.HEADER_BYTES;

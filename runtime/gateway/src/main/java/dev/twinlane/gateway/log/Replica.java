@@ -145,7 +145,8 @@ public final class Replica implements Agent {
     }
     polledNs = nowNs;
     proposer.setTime(nowNs);
-    flushSequencer(nowNs); long deadlineNs = log.poll(nowNs);
+    flushSequencer(nowNs);
+    long deadlineNs = log.poll(nowNs);
     boolean applying = log.serving() || log.applicablePosition() > 0;
     if (applying && follow()) {
       deadlineNs = nowNs;
@@ -160,7 +161,8 @@ public final class Replica implements Agent {
   /** Appends and sends what this round has proposed. Returns when the log is due, if it has. */
   public long flush(long nowNs) {
     long lastPosition = log.lastPosition();
-    long dueNs = flushSequencer(nowNs); return log.lastPosition() == lastPosition ? dueNs : pollAgain(nowNs);
+    long dueNs = flushSequencer(nowNs);
+    return log.lastPosition() == lastPosition ? dueNs : pollAgain(nowNs);
   }
 
   private long pollAgain(long nowNs) {
@@ -168,7 +170,8 @@ public final class Replica implements Agent {
     return log.commitPosition() > state.position() && log.serving() ? nowNs : deadlineNs;
   }
 
-  private long flushSequencer(long nowNs) { return sequencer == null ? Long.MAX_VALUE : sequencer.flushUnlessSyncing(nowNs);
+  private long flushSequencer(long nowNs) {
+    return sequencer == null ? Long.MAX_VALUE : sequencer.flushUnlessSyncing(nowNs);
   }
 
   /** Returns whether more is ready. */

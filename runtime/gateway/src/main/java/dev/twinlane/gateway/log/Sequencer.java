@@ -18,7 +18,8 @@ final class Sequencer {
   private final long[] nextNumbers = new long[Site.values().length];
   private final ExpandableArrayBuffer batch = new ExpandableArrayBuffer();
   private int length;
-  private int entries; private long flushByNs = Long.MAX_VALUE;
+  private int entries;
+  private long flushByNs = Long.MAX_VALUE;
 
   /** The state must reflect the whole log. */
   Sequencer(ReplicatedLog log, GatewayState state, int segmentBytes) {
@@ -76,7 +77,7 @@ final class Sequencer {
 
   /** Appends what was gathered. If the term is over it is dropped, like any uncommitted entry. */
   void flush() {
- flushByNs = Long.MAX_VALUE;
+    flushByNs = Long.MAX_VALUE;
     if (entries > 0 && current()) {
       log.append(batch, 0, length, entries);
     }

@@ -597,6 +597,13 @@ public final class GatewayState {
     return Math.max(holderSilentNs, open.delayNs(timeNs)) <= LIVELY_NS;
   }
 
+  /** Returns whether a site is back, and the other has orders on all of a venue's logins. */
+  boolean awaitsLogin(Site site, int venue) {
+    return tenure(site).present()
+        && loginsAt(venue).stream()
+            .allMatch(login -> login.holding().isAt(site.other()) && login.hasOrders());
+  }
+
   boolean takesOrders() {
     return IntStream.range(0, venues.size())
         .anyMatch(venue -> loginForNewOrders(venue, any -> true, true) != null);

@@ -1,10 +1,10 @@
 package dev.twinlane.gateway.state;
 
-import java.util.Objects;
 import dev.twinlane.io.Site;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -324,7 +324,9 @@ public final class Login {
 
   /** Makes room for an early write. What was numbered meanwhile is written behind it. */
   void insert(long number) {
-    for (Long last = unanswered.lowerKey(nextOutgoing); last != null && last >= number; last = unanswered.lowerKey(last)) {
+    for (Long last = unanswered.lowerKey(nextOutgoing);
+        last != null && last >= number;
+        last = unanswered.lowerKey(last)) {
       Awaited one = Objects.requireNonNull(unanswered.remove(last));
       LiveOrder.Request old = one.request();
       LiveOrder.Request moved =

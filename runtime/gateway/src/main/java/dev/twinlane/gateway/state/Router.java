@@ -333,11 +333,15 @@ final class Router {
 
   /**
    * A login at the emitter's site can write early. But each change of login costs a round trip, so
-   * a strategy stays where its orders rest, unless that holder has missed its pulses.
+   * a strategy stays where its orders rest, unless that holder has missed its pulses, or must drain
+   * a login to hand it back.
    */
   private Predicate<Login> preference(Track track) {
     Login last = loginOfNewestOrder(track);
-    if (last != null && last.licence != null && !last.licence.hasLapsed(state.timeNs())) {
+    if (last != null
+        && last.licence != null
+        && !last.licence.hasLapsed(state.timeNs())
+        && !state.awaitsLogin(last.licence.site().other(), track.venue)) {
       return login -> login == last;
     }
     return login -> login.holding().isAt(track.account.site);

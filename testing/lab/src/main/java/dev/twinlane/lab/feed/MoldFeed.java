@@ -93,7 +93,7 @@ public final class MoldFeed implements AutoCloseable {
         }
         for (Way way : ways) {
           way.underWay.add(new Batch(turnNs, messages.next()));
- way.send(System.nanoTime());
+          way.send(System.nanoTime());
         }
         while (messages.next() - before < TICKS_PER_TURN && System.nanoTime() < turnNs + TURN_NS) {
           if (ownCore.isEmpty()) {

@@ -53,7 +53,9 @@ final class MoldSite implements AutoCloseable {
     if (asker != null && packet.position() == MoldPacket.HEADER_BYTES) {
       long from = packet.getLong(MoldPacket.NUMBER_AT);
       long until = from + packet.getChar(MoldPacket.COUNT_AT);
-      for (int packets = 0, count = 1; packets < PACKETS_PER_TURN && count > 0 && from < until; packets++) {
+      for (int packets = 0, count = 1;
+          packets < PACKETS_PER_TURN && count > 0 && from < until;
+          packets++) {
         count = fill(from, (int) (until - from));
         from += count;
         requests.send(packet, asker);
