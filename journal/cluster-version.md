@@ -59,10 +59,11 @@ The host withheld 14, 29 and 6 s of CPU time from the three pairs. Times are fro
 | `grow` | FIX | 23,357 | 9.9 | 39.5 | 17 | 136.4 |
 
 So the waits of 213 and 355 ms did not come back at the exchange. The machine was quiet, and work now returns to a restarted node only after 2 s; these runs do not tell the two causes apart.
-The one miss there has a cause. A worker had read from the other site while its log node restarted, and got its emitters 4 ms after it went back to that cold node.
+The one miss there has a cause. A worker had read from the other site while its log node restarted, and got its emitters 4 ms after it went back to that cold node. It now waits 2 s from then; the drill has not been run again since.
 
 **At a FIX venue the goal is missed.** Nearly all long waits come as a log node enters maintenance, when its logins log out and on again at the other site. In one such handover the lanes moved within 15 ms, and in another the order logins opened 85 ms after the data login.
-The simulator, whose code is never cold, stays under 100 ms. The likely cause is that a restarted gateway has never held a login when it must take them all, but that was not measured.
+The simulator, whose code is never cold, stays under 100 ms. The cause is code that the new holder has never run. On a busy machine, with a timeout of 100 ms, the first handover to each process took 103, 143 and 140 ms, and five later ones 18 to 36 ms.
+In the second of one such first handover, the process loaded 309 classes, of which 82 were lambdas. A rehearsal of a takeover at the start, like the one that workers make of a strategy, should mend it. It is not built.
 
 ## Open
 
