@@ -58,7 +58,9 @@ The median order took 60 ms in that run, so more strategies had a request under 
 The other nine sent no new order in the 4 s that were left. 3,042 intents expired, which is about all of those 3 s, so even the first 19 cannot have gone on for long.
 The likely cause is that a change to an order on the lost login holds up all that its strategy sends after it.
 
-## The price, which is still high
+## The price
+
+[The gateway's price](gateway-price.md) goes on from here.
 
 A tenth of `open.toml` at the FIX test venue, 8 s calm and 10 s at 200,000 ticks a second, in turn on a quiet machine of 32 cores. All runs passed, with nothing expired.
 

@@ -1,0 +1,76 @@
+# The gateway's price
+
+At a tenth of `open.toml`, the median FIX order took 12 to 18 ms and p99 was 147 to 245 ms, against about 3 and 5 on the direct path. The whole load did not run.
+The aim was a p50 within 1.3 ms of the direct path's at the whole load. **That is met at half of its ticks, and missed at the whole, which overloads the one machine.**
+
+## The design
+
+A second commit costs 1.1 ms from the site that leads the gateway's log, and 2.1 ms from the other.
+
+| Option | Adds to the floor | Verdict |
+|---|---|---|
+| Two crossed logs | 1.1 ms | Not built. With the gateway's hop and a real sync it would miss the aim. A strategy's account would lie in two states, and each log would need its own spare login. |
+| One log, and all emitters at its leader | 1.1 ms | Not built. Only one site would trade. |
+| Two logs merged by time into one state | 2.1 ms | No gain: a site cannot apply the other's entry before its own earlier ones are committed. |
+| Write first, log behind, and count answers after a loss | Nothing | Built. |
+
+Counting had been turned down because a successor could not name the orders in flight, so one lost Reject stopped a whole login. But the next emitter can name them: they are in its outbox.
+Once it declares that, the login opens at once, a late answer is booked with its intent's exact terms, and a count that stays short holds only the strategies with an intent in doubt.
+Whatever is not plain still takes the second commit, so queues, throttles and refusals are as they were.
+
+`counting.pml` came first. It holds in 5,484,096 states, and in 28,024,150 with a rising ceiling. Each of its ten broken rules is caught.
+
+### What was wrong at first
+
+- **Every intent up to the new grant was in doubt.** That is 60 to 90 ms after a site dies, so each busy strategy would have waited 3 s for the login. A committed ceiling on cause times cuts it to about 5 ms.
+- **Pulses every 4 ms filled small disks** in two simulated seeds. They now come that often only while the other site is there, and a crowded disk gets its summary early.
+- **New orders always went to the emitter's own login.** A strategy that had moved then had orders on two, and paid a round trip at each change. It now stays where its orders rest.
+  That in turn kept a site from ever draining a login to hand it back, so it does not hold while the other site waits for one.
+- **The gateway's own cancel can be passed by an early replace.** The venue refuses it, and the order would have counted as cancelled while it rested. It is now asked again.
+
+### What it costs
+
+Each site trades on its own login. Before, one site's loss held nobody and the other's held all; now either holds some of its own strategies.
+A Reject that is lost together with its unlogged order needs `settle` for every intent in doubt, not just that one.
+
+## The lab's method
+
+These change what is measured, not the gateway.
+
+- `protocol = "fix"` now takes its ticks by ITCH. FIX market data is `feed = "venue"`.
+- The lab's ITCH feed fell 288 ms behind at the whole load, in frames of 1,400 bytes. It now sends jumbo frames every 250 µs from a core of its own.
+- It was also about 3 ms late throughout, since the lab read the venue's clock and then waited for the gateway's status before it noted the time.
+- The test venue sent about three ticks a message, and drew ticks and wrote replies under the lock that orders need.
+
+## Runs
+
+One run each, with a new seed, on 32 hardware threads. States were cut to at most 128 MB, the calm to 6 to 15 s and the peak to 6 to 16 s. Rows are in the order of time.
+
+| Run | Family | Ticks, orders a second | p50, ms | p99, ms | Expired | Withheld, s |
+|---|---|---|---|---|---|---|
+| Direct | 25 | 2,000,000, 3,000 | never sent | | 17,638 | 495 |
+| Direct with ITCH in small frames | 25 | the same | never sent | | 26,401 | 2.0 |
+| Early writes, feed late; not judged | 26 | the same | 4.4 to 7.1 by second | 14 to 253 | | not read |
+| Second commit, feed late | 25 | the same | no result in 90 s | | | 3.2 |
+| Early writes, feed late | 25 | the same | 28 | 348 | 56 | 13.8 |
+| Direct | 25 | the same | 3.48 | 6.7 | 0 | 0.9 |
+| Early writes, FIX market data | 25 | 200,000, 300 | 7.19 | 13.9 | 0 | 0.2 |
+| Early writes, feed late | 25 | 2,000,000, 30,000 | never sent | | 89,285 | 0.2 |
+| Early writes, feed late | 26 | 2,000,000, 3,000 | never sent | | 22,363 | 9.7 |
+| Early writes | 25 | the same | 205 | never sent | 9,590 | 7.0 |
+| Direct | 25 | the same | 3.53 | 6.1 | 0 | 0.7 |
+| Early writes, until a site's loss | 25 | 500,000, 3,000 | 3.87 | 7.3 | 0 | 0.3 |
+| Early writes | 25 | 1,000,000, 3,000 | 4.16 | 9.4 | 0 | 0.3 |
+
+Five more runs gave nothing: four met a race that had just been put into the test venue, and one ran out of time.
+From the emitter to the venue's record, the last row took 0.91 ms and the direct path 0.57, of which 0.5 is the link. That includes QuickFIX/J.
+
+## Where the time goes
+
+The direct path keeps 17 threads busy. Two handlers, two members of the gateway, the feed and the venue leave the standbys 10 shared cores in place of 14. Workers then paused for up to 180 ms in collections.
+A handler was 85 to 94% busy at the whole load, so it also has no room for a burst. Which of the two starts the collapse is not known, and separate machines were not tried.
+
+A third of a handler's decoding is the cache miss for an order's slot. Reading a packet's slots ahead gave 3.7 to 5.8 million messages a second against 4.3 to 4.8, on a busy machine. It was kept, with no gain shown.
+
+The gateway's thread is about 60% busy at 3,000 orders a second, and makes about 36 MB of garbage a second at half of that. Its profile is flat: sockets and TLS take over a third, applying the log a quarter.
+Its leader now gathers entries during a sync, which was not timed alone. With FIX market data, parsing and books take 40% of the thread, and a tick takes 4.4 ms to reach its lane's leader, since it is committed first.
