@@ -85,7 +85,7 @@ def move(firm: Firm, to: int = 1) -> None:
         raise Failure("the export of s0 lacks a lane")
     for order_id in {lane: order_id for order_id, lane in lanes_by_id.items()}.values():
         firm.run(f"explain {order_id}", "s0")
-    fills = {f"{fill['order_id']},{fill['strategy']},{fill['lane']},{fill['fill_position']}" for fill in firm.export("fills")}
+    fills = {",".join(list(fill.values())[:4]) for fill in firm.export("fills")}
 
     def stream_has_each_once() -> bool:
         lines = (firm.directory / "reader.out").read_text().splitlines()

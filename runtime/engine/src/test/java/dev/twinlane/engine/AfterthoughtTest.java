@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.twinlane.api.Context;
 import dev.twinlane.api.Reason;
 import dev.twinlane.api.Side;
+import dev.twinlane.engine.orders.Holding;
+import dev.twinlane.wire.Draft;
+import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Records;
 import dev.twinlane.wire.Report;
@@ -67,6 +71,24 @@ class AfterthoughtTest {
     bust(rig, first);
 
     assertThat(books(rig)).startsWith(300L).endsWith(300 * 500L, 0L);
+  }
+
+  @Test
+  void aBustAfterAChangeOfLanesLeavesJustTheDifferenceInTheOldBooks() {
+    trade(rig, Side.BUY, 30, 700);
+    Order doomed = trade(rig, Side.BUY, 100, 500);
+    int strategy = rig.replica.strategy();
+    rig.apply(rig.log.entry(new LaneChange.Leave(strategy, 5, "ann")));
+    rig.apply(rig.log.entry(new LaneChange.Left(strategy, 1, strategy + 1, "ann")));
+    rig.change(Entry.Change.Action.REVISE, Draft::retire);
+    assertThat(rig.replica.holdings().get(0).quantity()).isZero();
+    bust(rig, doomed);
+
+    Holding left = rig.replica.holdings().get(0);
+    assertThat(left.quantity()).isEqualTo(-100);
+    assertThat(left.realizedPnl() - left.cost())
+        .as("the cash that comes back")
+        .isEqualTo(100 * 500);
   }
 
   @Test

@@ -112,7 +112,8 @@ final class Rig implements Replayer.Listener {
 
   void change(Entry.Change.Action action, Consumer<Draft> edit) {
     apply(log.entry(new Entry.Change(action, replica.deployment().with(edit), 1, "")));
-    replica = replica.revise(new Artifacts(Scripted::new, Map.of()));
+    boolean retires = replica.deployment().with(edit).retired();
+    replica = replica.revise(retires ? Artifacts.NONE : new Artifacts(Scripted::new, Map.of()));
     replayer = new Replayer(List.of(replica), this);
   }
 
