@@ -64,17 +64,6 @@ class GuestWorkerTest {
   }
 
   @Test
-  void restsAtItsOwnLogNodeBeforeItEmitsAgain() {
-    script.powerOff(2000, SOUTH_LOG);
-    script.runMs(500);
-    long fromNs = script.nowNs();
-    script.runMs(4200);
-
-    assertThat(script.tap.sentSince(fromNs)).allMatch(seen -> seen.site() == Site.NORTH);
-    script.awaitHealth();
-  }
-
-  @Test
   void stopsWhenItsLogNodeComesBackIntoASplit() {
     script.powerOff(9000, NORTH_WORKER);
     script.powerOff(1000, SOUTH_LOG);

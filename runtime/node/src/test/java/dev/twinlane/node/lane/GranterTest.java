@@ -245,6 +245,19 @@ class GranterTest {
   }
 
   @Test
+  void guestRestsAtItsOwnLogNodeBeforeItEmitsAgain() {
+    lagsMs.remove(Site.NORTH);
+    runMs(1000);
+    lagsMs.put(Site.NORTH, 0L);
+    seats.at(Site.NORTH, 1).setGuest(true, nowNs);
+    runMs(5000);
+    assertThat(recalls()).isZero();
+
+    seats.at(Site.NORTH, 1).setGuest(false, nowNs);
+    assertThat(msUntilMove()).isBetween(1900L, 2100L);
+  }
+
+  @Test
   void eachReturnThatFailsLengthensTheWait() {
     for (long restMs : List.of(2000L, 8000L, 16_000L, 16_000L)) {
       lagsMs.put(Site.NORTH, 500L);
