@@ -25,7 +25,7 @@ A replica with rare ticks now rests straight after one, which saves the turn for
 | The status and the hashes | 56 to 57% | 3 to 57 ms | 5,558 |
 | The checkpoint and the rest | 48 to 50% | 7 to 27 ms | 6,242 |
 
-All three were READY at the end, and nothing expired in the last two.
+All three were READY at the end, and nothing expired in the last two. That is a worker's share of 16,000 strategies in two lanes, but half a log node's. **The whole 16,000 has not been run since.**
 
 **What is left.** Rights still move, most of them while the fleet is deployed, when a growing heap had a full collection of 459 ms. Afterwards a lease still lapses every few seconds.
 A worker's young collections take 7 to 26 ms at this size, about twice a second, and most of the garbage is the status that the desks ask for. Each checkpoint still gives every replica a turn.
