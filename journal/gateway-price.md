@@ -1,7 +1,7 @@
 # The gateway's price
 
 At a tenth of `open.toml`, the median FIX order took 12 to 18 ms and p99 was 147 to 245 ms, against about 3 and 5 on the direct path. The whole load did not run.
-The aim was a p50 within 1.3 ms of the direct path's at the whole load. **That is met at half of its ticks, and missed at the whole, which overloads the one machine.**
+The aim was a p50 within 1.3 ms of the direct path's at the whole load. **That is missed, since the whole load overloads the one machine.** The gateway itself now adds about 0.35 ms.
 
 ## The design
 
@@ -64,6 +64,25 @@ One run each, with a new seed, on 32 hardware threads. States were cut to at mos
 
 Five more runs gave nothing: four met a race that had just been put into the test venue, and one ran out of time.
 From the emitter to the venue's record, the last row took 0.91 ms and the direct path 0.57, of which 0.5 is the link. That includes QuickFIX/J.
+
+### The two designs
+
+58 strategies, 200,000 ticks and 3,000 orders a second. For the second commit, `EarlyWriter` was made to plan nothing and `Router` to take the first login. One run each.
+
+| Design | Family | p50, ms | p99, ms | Emitter to venue, p50 | Withheld, s | Verdict |
+|---|---|---|---|---|---|---|
+| Second commit | 26 | 5.41 | 8.4 | 3.33 | 7.5 | Passed. Its partner ran out of time. |
+| Second commit | 25 | 6.70 | 14.7 | 3.91 | 6.2 | Failed: 953 expired before the measured window. |
+| Early writes | 25 | 5.05 | 13.9 | 0.88 | 2.7 | **Failed with nothing expired. The reason was not kept.** |
+| Direct | 25 | 2.91 | 3.5 | 0.55 | 3.2 | Passed |
+
+In the third run most orders left from the site that led their lane, which cost 1.2 ms. Why a lane had moved is not known.
+
+### A site's loss
+
+[Performance](../docs/performance.md#at-a-fix-venue) has the figures of the second run, in which the host withheld 7.5 s. In the first, 955 intents expired, and the login was back 39 ms after it was freed.
+Of the 94 strategies that waited, about 72 had nothing unanswered at the loss, and later cancelled or replaced an order on the lost login. Such a change holds its queue, or P3 would break.
+The other strategies of that site miss 150 ms. A fence and its `FENCED` each add a commit by way of the witness to the failover, but the time was not split up.
 
 ## Where the time goes
 

@@ -44,6 +44,9 @@ def main(run: Path) -> None:
         if end - cause <= HELD_MS and intent["outcome"] != "cancelled-unsent":
             if intent["order_id"] in arrivals:
                 held.discard(strategy)
+            elif 0 < cause < freed:
+                # The gateway rejects a change whose order ended with the lost login.
+                why.setdefault(strategy, "a change")
         elif end > -HELD_MS and (cause < freed or strategy in held):
             held.add(strategy)
             back[strategy] = max(back[strategy], end)
