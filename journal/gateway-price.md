@@ -77,6 +77,7 @@ From the emitter to the venue's record, the last row took 0.91 ms and the direct
 | Direct | 25 | 2.91 | 3.5 | 0.55 | 3.2 | Passed |
 
 In the third run most orders left from the site that led their lane, which cost 1.2 ms. Why a lane had moved is not known.
+This load opens at its full rate, and the gateway has no warm-up. A repeat of the third on a busy machine broke only P9, from its first intent on. That is the likely reason, but it is not shown.
 
 ### A site's loss
 
