@@ -20,7 +20,15 @@ final class FeedWatch {
   private long feedNs;
   private long venueNs;
   private long steppedNs;
-  private long stoodNs;
+
+  /**
+   * How long the feed has stood by each clock. They are summed apart: word of the venue's time
+   * comes by ways of unequal length, so the lesser of each two steps would add up to far too
+   * little.
+   */
+  private long stoodAtVenueNs;
+
+  private long stoodHereNs;
 
   /** When the feed first moved in this term, or since it last faltered. */
   private long flowingSinceNs;
@@ -38,14 +46,16 @@ final class FeedWatch {
    */
   void look(long newProgress, long newVenueNs, long nowNs) {
     if (newProgress != progress) {
-      if (stoodNs >= FALTERS_AFTER_NS || (flowingSinceNs == 0 && progress != 0)) {
+      if (stoodNs() >= FALTERS_AFTER_NS || (flowingSinceNs == 0 && progress != 0)) {
         flowingSinceNs = nowNs;
       }
       progress = newProgress;
-      stoodNs = 0;
+      stoodAtVenueNs = 0;
+      stoodHereNs = 0;
       steppedNs = nowNs;
     } else if (newVenueNs > venueNs) {
-      stoodNs += Math.min(Math.min(newVenueNs - venueNs, nowNs - steppedNs), longestStepNs);
+      stoodAtVenueNs += Math.min(newVenueNs - venueNs, longestStepNs);
+      stoodHereNs += Math.min(nowNs - steppedNs, longestStepNs);
       steppedNs = nowNs;
     }
     venueNs = Math.max(venueNs, newVenueNs);
@@ -53,15 +63,20 @@ final class FeedWatch {
 
   /** The lead often moves when both sites lose the feed, which must not restart the count. */
   void inherit(long standstillNs) {
-    stoodNs = Math.max(stoodNs, standstillNs);
+    stoodAtVenueNs = Math.max(stoodAtVenueNs, standstillNs);
+    stoodHereNs = Math.max(stoodHereNs, standstillNs);
+  }
+
+  private long stoodNs() {
+    return Math.min(stoodAtVenueNs, stoodHereNs);
   }
 
   boolean feedStands() {
-    return stoodNs >= FeedSilence.AFTER_NS;
+    return stoodNs() >= FeedSilence.AFTER_NS;
   }
 
   boolean feedFlowsSteadily() {
-    return stoodNs < FALTERS_AFTER_NS
+    return stoodNs() < FALTERS_AFTER_NS
         && flowingSinceNs != 0
         && steppedNs - flowingSinceNs >= STEADY_AFTER_NS;
   }

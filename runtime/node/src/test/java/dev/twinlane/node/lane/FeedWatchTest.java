@@ -1,0 +1,26 @@
+package dev.twinlane.node.lane;
+
+import static dev.twinlane.fakes.World.MILLISECOND_NS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class FeedWatchTest {
+  private final FeedWatch watch = new FeedWatch(100 * MILLISECOND_NS);
+
+  @Test
+  void silenceIsNoticedInTimeThoughOneWorkersWordIsOlderThanTheOthers() {
+    look(0, 0);
+    long ms = 0;
+    while (!watch.feedStands()) {
+      ms += 10;
+      look(ms - 8, ms);
+      look(ms + 1, ms + 1);
+    }
+    assertThat(ms).isEqualTo(500);
+  }
+
+  private void look(long venueMs, long nowMs) {
+    watch.look(1, venueMs * MILLISECOND_NS, nowMs * MILLISECOND_NS);
+  }
+}
