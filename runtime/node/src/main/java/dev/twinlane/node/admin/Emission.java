@@ -1,6 +1,5 @@
 package dev.twinlane.node.admin;
 
-
 /**
  * How a strategy's orders get to the exchange.
  *
