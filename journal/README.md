@@ -33,6 +33,8 @@ so it may name classes and figures that have since changed. [The manual](../READ
 - [The present is taken from the last echo, not the greatest heartbeat](staleness-clock.md)
 - [Workers are told their standing, not the entries that made it](control-as-state.md)
 - [Restarting with no order cancelled](planned-restarts.md)
+- [A worker reads from the other site's log node](guest-workers.md)
+- [One judge of where things run](one-judge.md)
 
 ## Replay and state
 
@@ -49,12 +51,16 @@ so it may name classes and figures that have since changed. [The manual](../READ
 - [Log time goes on without the feed](time-without-the-feed.md)
 - [A faulted or suspended strategy's orders](orders-of-a-stopped-strategy.md)
 - [Hidden state is found when it changes, and a replica can be adopted](hidden-state.md)
+- [A strategy that falls behind](falling-behind.md)
+- [Ten thousand resting orders, and thousands of requests on one tick](large-books.md)
+- [Small snapshots are fetched first](small-snapshots-first.md)
 
 ## Formats and upgrades
 
 - [One table of the kinds of entry](kinds-of-entry.md)
 - [Letting orders and reports gain fields](fields-of-orders-and-reports.md)
 - [Upgrading the runtime while it trades](cluster-version.md)
+- [Changing a running cluster's settings and lanes](growing-a-cluster.md)
 
 ## A real venue
 
@@ -65,6 +71,9 @@ so it may name classes and figures that have since changed. [The manual](../READ
 - [Busts, and fills that follow their order's end](busts-and-late-fills.md)
 - [Dialects, raw messages and certification](dialects.md)
 - [The simulator trades at a FIX venue](fix-in-the-simulator.md)
+- [The feed handler](feed-handler.md)
+- [The gateway's price](gateway-price.md)
+- [Several venues, and answers that are late](several-venues.md)
 
 ## Speed
 
@@ -85,6 +94,9 @@ so it may name classes and figures that have since changed. [The manual](../READ
 - [The trail's deletions stalled the log](appending-to-the-trail.md)
 - [Judging by busy time and by cause](busy-time-and-causes.md)
 - [A concurrent collector for the log, and a serial one for workers](choosing-the-collector.md)
+- [Why a cluster gains less than one thread](cores-of-a-cluster.md)
+- [Thousands of light strategies](crowded-lanes.md)
+- [One subscription for each log node, and one copy for the witness](partitioned-feed.md)
 
 ## Operating
 
@@ -113,6 +125,8 @@ so it may name classes and figures that have since changed. [The manual](../READ
 - [Starting and stopping a node](node-processes.md)
 - [Limits over groups, and self-trade prevention](group-limits.md)
 - [A stream of orders and fills](stream-of-fills.md)
+- [Manual control](manual-control.md)
+- [Signals](signals.md)
 
 ## Authors, and the simulated exchange
 
@@ -146,6 +160,7 @@ so it may name classes and figures that have since changed. [The manual](../READ
 - [Tests that were changed](changed-tests.md)
 - [Judging a FIX run as strictly as its promises](strict-fix-checks.md)
 - [Checking groups and the stream](checking-groups-and-the-stream.md)
+- [Auditing what strategies hear](auditing-inputs.md)
 
 ## Bugs
 

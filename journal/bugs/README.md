@@ -256,3 +256,5 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [A move copied state that no twin had checked](a-move-copied-unchecked-state.md)
 - [An intent that only one of two differing replicas made](one-sided-intents.md)
 - [What an event or a status is about](status-by-outcomes.md)
+- [A bust that crosses a replace](bust-crosses-replace.md)
+- [A handover early in a silence started its count again](silence-across-a-handover.md)
