@@ -166,6 +166,52 @@ class EarlyWritesTest {
     assertThat(consumed()).isEqualTo(ids);
   }
 
+  @Test
+  void aFillOfAnEarlierLostConnectionsOrderBalancesNoLaterCount() {
+    // An order rests on B, so that South gets A back.
+    String onB = saveFor(1);
+    rig.await(() -> consumed().contains(onB));
+    rig.send("B", "8", "11=" + onB + "|150=0|14=0|151=100|");
+    rig.world.runFor(200 * MS);
+    String first = writeUnlogged();
+    accept(first);
+    awaitTakeover();
+    rig.world.network().healAll();
+    rig.await(() -> rig.login("A").holder().equals("south"));
+    rig.awaitLogins();
+    rig.grant(2, Site.SOUTH);
+    rig.world.runFor(200 * MS);
+    cutSouthFromTheLog();
+    String second = saveFor(2);
+    rig.await(() -> rig.session("A").heard("D").size() == 2);
+    rig.grant(2, Site.NORTH);
+    awaitTakeover();
+
+    rig.send("A", "8", "11=" + first + "|17=E1|150=F|32=10|31=100|14=10|151=90|");
+    rig.world.runFor(500 * MS);
+
+    assertThat(consumed()).containsExactly(onB, first, second);
+    accept(second);
+    rig.await(() -> rig.lane.outcomes.containsKey(second));
+  }
+
+  @Test
+  void aRefusedQuestionBalancesNoCount() {
+    String resting = rig.resting();
+    String unlogged = writeUnlogged();
+    rig.workers.get(Site.NORTH).call(worker -> worker.cancelAll(0));
+    rig.grant(0, Site.NORTH);
+    rig.await(() -> !rig.session("A").heard("H").isEmpty());
+    var question = rig.session("A").heard("H").get(0);
+
+    rig.send("A", "j", "45=" + question.get(34) + "|372=H|379=" + question.get(11) + "|380=1|");
+    rig.world.runFor(500 * MS);
+
+    assertThat(consumed()).containsOnlyOnce(resting, unlogged);
+    accept(unlogged);
+    rig.await(() -> rig.lane.outcomes.containsKey(unlogged));
+  }
+
   private String saveFor(int strategy) {
     return FakeLane.text(
         rig.lane.save(strategy, Order.Kind.NEW, 0, 100, rig.timeNs(), Order.NEVER_EXPIRES));

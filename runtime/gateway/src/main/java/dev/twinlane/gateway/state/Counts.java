@@ -58,9 +58,8 @@ final class Counts {
     }
     List<Count.Suspect> suspects = new ArrayList<>();
     for (Account account : book.accounts()) {
-      long endPosition = account.heritage.reign.endPosition();
-      if (account.heritage.tradedAt(licence.site())
-          && (endPosition == 0 || endPosition > licence.seenPosition())) {
+      // News of an earlier connection's unlogged orders would balance this count too soon.
+      if (account.heritage.mayHaveUsed(licence)) {
         long seenId = account.track(login.venue()).seenId;
         suspects.add(
             new Count.Suspect(account.strategy, account.series, seenId, licence.ceilingNs()));

@@ -27,8 +27,11 @@ final class Heritage {
   /** The widest that was asked for since then. */
   CancelScope cancelled;
 
-  /** {@code endPosition} and {@code endNs} are those of the next fence, or 0 until that comes. */
-  record Reign(long epoch, Site site, long endPosition, long endNs) {}
+  /**
+   * {@code stopPosition} is where it was revoked or fenced. {@code endPosition} and {@code endNs}
+   * are those of the next fence. Each is 0 until then.
+   */
+  record Reign(long epoch, Site site, long stopPosition, long endPosition, long endNs) {}
 
   record Parked(String login, Execution news) {}
 
@@ -40,7 +43,7 @@ final class Heritage {
       CancelScope cancelled) {
     static final Saved EMPTY =
         new Saved(
-            List.of(), List.of(), List.of(), new Reign(0, Site.NORTH, 0, 0), CancelScope.NONE);
+            List.of(), List.of(), List.of(), new Reign(0, Site.NORTH, 0, 0, 0), CancelScope.NONE);
   }
 
   Heritage(Saved saved) {
@@ -64,6 +67,18 @@ final class Heritage {
     return reign.epoch != 0 && reign.site == site;
   }
 
+  /** Returns whether a holder may have written for the reign since it last told the log of all. */
+  boolean mayHaveUsed(Licence licence) {
+    return tradedAt(licence.site())
+        && (reign.stopPosition == 0 || reign.stopPosition > licence.seenPosition());
+  }
+
+  void onStopped(long position) {
+    if (reign.stopPosition == 0) {
+      reign = new Reign(reign.epoch, reign.site, position, 0, 0);
+    }
+  }
+
   void declare(Input.Declare intent) {
     declared.merge(
         OrderBytes.read(intent.order()).id,
@@ -74,7 +89,8 @@ final class Heritage {
   /** Only the first fence since a reign counts, since nothing was written under a later epoch. */
   void onFence(Account account, long position, long timeNs) {
     if (reign.endPosition == 0) {
-      reign = new Reign(reign.epoch, reign.site, position, timeNs);
+      onStopped(position);
+      reign = new Reign(reign.epoch, reign.site, reign.stopPosition, position, timeNs);
       for (Input.Declare one : declared.values()) {
         Order intent = OrderBytes.read(one.order());
         if (one.epoch() >= account.epoch && intent.id > account.trackOf(intent).seenId) {
@@ -90,7 +106,7 @@ final class Heritage {
   }
 
   void begin(long epoch, Site site) {
-    reign = new Reign(epoch, site, 0, 0);
+    reign = new Reign(epoch, site, 0, 0, 0);
     doubtful.clear();
     cancelled = CancelScope.NONE;
   }

@@ -415,6 +415,7 @@ final class Router {
   void revoke(Account account) {
     if (account.right == Account.Right.TRADING) {
       account.right = Account.Right.REVOKED;
+      account.heritage.onStopped(state.position());
       account.gaveBack = true;
       account.clearQueues();
       effects.onAnswer(new VenueMessage.Revoked(account.strategy, account.epoch));
