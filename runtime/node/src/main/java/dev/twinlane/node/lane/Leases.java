@@ -217,7 +217,9 @@ final class Leases {
 
   /** The next leader starts to wait no sooner than now, so a limit need only cover what is left. */
   private void endPeriod(long nowNs) {
-    if (limitOfAllNs > settings.leaseNs() && nowNs >= inheritedEndNs) {
+    // A holder's limit is dropped in favour of the usual length, so the log must have that first.
+    boolean tooShort = limitOfAllNs < settings.leaseNs() && !limitsNs.isEmpty();
+    if (tooShort || (limitOfAllNs > settings.leaseNs() && nowNs >= inheritedEndNs)) {
       logUsualLength();
     }
     if (!limitsNs.isEmpty()) {

@@ -58,6 +58,16 @@ class GranterTest {
   }
 
   @Test
+  void leaderWithALongerTimeoutLeavesAnInheritedLeaseCoveredByTheLog() {
+    log.commit(
+        new Entry.LeaseLimit(LEASE_MS / 2 * MS, 0), new Entry.LeaseLimit((100 + LEASE_MS) * MS, 1));
+    lagsMs.clear();
+    newLeader();
+    runMs(100);
+    assertThat(log.state.leaseLimits.longestNs()).isGreaterThanOrEqualTo(leases.endNs(1) - nowNs);
+  }
+
+  @Test
   void grantWaitsForNoCommitOfAnotherStrategy() {
     lagsMs.remove(Site.NORTH);
     runMs(LEASE_MS - 1);
