@@ -104,6 +104,24 @@ class LaneChangeScriptsTest {
   }
 
   @Test
+  void moveThatAnotherOperatorHasRedirectedGoesNoFurther() {
+    Script script = afterTheClose(10, false);
+    ScriptedMover other = new ScriptedMover(script, () -> {});
+    ScriptedMover mover =
+        new ScriptedMover(
+            script,
+            () -> {
+              if (script.count("entry Leave") == 1) {
+                other.command(0, new LaneChange.Leave(0, 0, "bob"), false);
+                other.command(0, new LaneChange.Leave(0, 2, "bob"), false);
+              }
+              assertThat(script.count("entry Arrive")).as("arrivals in the wrong lane").isZero();
+            });
+    assertThatThrownBy(new LaneMove(mover, 0, 0, 1, "ann")::run).hasMessageContaining("overtaken");
+    assertThat(script.count("entry Left")).isZero();
+  }
+
+  @Test
   void restraintsAndTheKeysOfSignalsGoAlong() throws IOException {
     Script script = afterTheClose(8, false);
     ScriptedMover mover = new ScriptedMover(script, () -> {});

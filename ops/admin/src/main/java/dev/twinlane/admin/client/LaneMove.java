@@ -75,7 +75,9 @@ public final class LaneMove {
     Deployment successor = cluster.renumber(present.withLane(to), LaneChange.alias(present));
     leaveFor(to);
     old = passage(from, strategy);
-    if (!old.crossing().hasLeft()) {
+    if (old.crossing().lane() != to) {
+      throw new BadInputException("the move of " + present.name() + " was called off or overtaken");
+    } else if (!old.crossing().hasLeft()) {
       arrive(depart(old, successor));
     } else if (!hasArrived(old.crossing())) {
       arrive(ship(old, successor.withNumber(old.crossing().successor())));
