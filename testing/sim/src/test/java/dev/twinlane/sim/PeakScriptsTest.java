@@ -17,6 +17,7 @@ import dev.twinlane.market.MarketConfig;
 import dev.twinlane.wire.Order;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Ticks reach both sites ever later, and workers stall, as on machines that lack cores. */
 class PeakScriptsTest {
@@ -76,6 +77,15 @@ class PeakScriptsTest {
 
     script.runMs(3500);
     assertThat(term(script)).as("once its leader is late with no peak").isEqualTo(term + 1);
+  }
+
+  @Test
+  @ExpectedToFail("EM24: a lane that is late with no peak tries its other site again every 8 s")
+  void laneThatMakesEitherLeaderLateStaysWhereItIs() {
+    Script script = overloaded(1);
+    long term = term(script);
+    delayOnlyTheLeadersFeed(script, 10_000);
+    assertThat(term(script)).isEqualTo(term);
   }
 
   /** With no peak to explain it, only a trial at South shows whether North alone is late. */

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A slice of {@code twinlane sim --slow}. Its times are simulated, so no machine affects them. */
 class SlowSweepTest {
@@ -29,5 +31,13 @@ class SlowSweepTest {
     PrintStream out = new PrintStream(lines, true, StandardCharsets.UTF_8);
     boolean held = SlowSweep.run(seed, seed, words, false, out);
     assertThat(held).as(lines.toString(StandardCharsets.UTF_8)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "SLOW: a lane leaves a log node whose process slows down later than the bound allows",
+      withExceptions = AssertionError.class)
+  void aLogNodeThatSlowsDownCostsNoMoreThanTheWayByTheWitness() {
+    oneSickPartCostsNoOrders(5, "process south.log rising 12ms");
   }
 }

@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class JudgeTest {
   private static final long MS = 1_000_000;
@@ -78,6 +79,13 @@ class JudgeTest {
     overload(400, 4000);
     run(800, USUAL_MS, 500);
     assertThat(moved).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("PR8: in a peak, a site that turns late by itself keeps a lane that has bounced")
+  void laneThatHasBouncedInAPeakLeavesASiteThatAloneIsLateFromThenOn() {
+    swollen = true;
+    laneThatHasBouncedTwiceLeavesASiteThatAloneIsLateFromThenOn();
   }
 
   @Test
