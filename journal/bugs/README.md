@@ -258,3 +258,4 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [What an event or a status is about](status-by-outcomes.md)
 - [A bust that crosses a replace](bust-crosses-replace.md)
 - [A handover early in a silence started its count again](silence-across-a-handover.md)
+- [Acting on an earlier round](acting-on-an-earlier-round.md)
