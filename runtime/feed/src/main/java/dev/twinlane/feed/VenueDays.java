@@ -57,6 +57,10 @@ final class VenueDays implements LinkHandler, Agent {
       return 0;
     } else if (timeNs > reachedNs + READ_CLOCK_PAST_NS) {
       reachedNs = environment.nowNs() + offsetNs;
+      // A gateway that has just restarted tells the time at which it stopped.
+      return timeNs <= reachedNs
+          ? timeNs - reachedNs
+          : Math.max(0, timeNs - Math.max(reachedNs, environment.wallClockNs()));
     }
     return timeNs - reachedNs;
   }

@@ -266,6 +266,19 @@ class FeedHandlerTest {
   }
 
   @Test
+  void aVenueThatTellsAnOldTimeAfterARestartChangesNoTick() {
+    rig.setVenueBack(TimeUnit.SECONDS.toNanos(14));
+    rig.world.node("north.log").crash();
+    rig.world.node("north.log").restart();
+    rig.run(600);
+    rig.setVenueBack(0);
+    rig.run(400);
+
+    closeAndExpect("open", "close");
+    expectTicksOfUnbrokenBooks(NORTH);
+  }
+
+  @Test
   void oneMessageFromTheFutureMovesNoTime() {
     rig.timeErrorNs = TimeUnit.MINUTES.toNanos(30);
     rig.run(2);

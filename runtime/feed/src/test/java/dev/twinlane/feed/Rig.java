@@ -89,6 +89,10 @@ final class Rig {
     return venue.environment.wallClockNs();
   }
 
+  void setVenueBack(long byNs) {
+    venue.calendar.behindNs = byNs;
+  }
+
   void open() {
     days.add(new StreamMessage.Hours(days.size() + 1, timeNs(), StreamMessage.Hours.OPEN));
   }
@@ -154,6 +158,7 @@ final class Rig {
   }
 
   static final class Calendar extends StreamService {
+    private long behindNs;
     private final Environment environment;
     private final List<StreamMessage.Hours> days;
 
@@ -179,7 +184,7 @@ final class Rig {
       return new StreamMessage.Heartbeat(
           new StreamMessage.Source(1),
           StreamMessage.Life.UNKNOWN,
-          environment.wallClockNs(),
+          environment.wallClockNs() - behindNs,
           published(),
           false);
     }

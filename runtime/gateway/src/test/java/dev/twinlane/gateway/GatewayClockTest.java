@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.twinlane.fakes.World;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.Site;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -62,6 +63,23 @@ class GatewayClockTest {
     rig.world.runFor(3 * SECOND);
     assertThat(rig.status(wrong).timeNs() - rig.timeNs()).isBetween(-50 * MS, MS);
     assertThat(rig.node(wrong).alarms()).anyMatch(alarm -> alarm.contains("wall clock is"));
+  }
+
+  @Test
+  void noWorkerIsToldATimeThatNothingHasConfirmed() {
+    Rig rig = Rig.scripted("A");
+    for (Site site : Site.values()) {
+      rig.world.network().cut(site.label() + ".log", Rig.VENUE);
+      rig.node(site).crash();
+      rig.node(site).jumpWallClock((site.ordinal() + 1) * 86_400_000L);
+    }
+    rig.world.runFor(10 * SECOND);
+    Stream.of(Site.values()).forEach(site -> rig.node(site).restart());
+    rig.world.runFor(3 * SECOND);
+    assertThat(rig.worker(Site.NORTH).connected()).isFalse();
+
+    rig.world.network().healAll();
+    rig.await(rig.worker(Site.NORTH)::connected);
   }
 
   @Test

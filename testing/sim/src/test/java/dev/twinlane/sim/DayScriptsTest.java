@@ -107,7 +107,8 @@ class DayScriptsTest {
   }
 
   private static Script retainingBriefly(long seed) {
-    Setting setting = days(seed, 6);
+    // Log expires by the segment, so trading must go on until the last upgrade's is full.
+    Setting setting = days(seed, 7);
     setting.archiveRetentionMs = 1000;
     setting.journalKeptNs = 3 * SECOND_NS;
     return new Script(setting);

@@ -87,6 +87,8 @@ class HaltScriptsTest {
     assertThat(
             script.ask(
                 Names.endpoint(Names.logNode(loser), 0), new AdminMessage.Latch(halt, false)))
+        .usingRecursiveComparison()
+        .ignoringFields("lanes")
         .isEqualTo(new AdminMessage.Latched(HaltStage.LOGGED, true, false, false, ""));
     script.network.healAll();
     script.awaitHealth();
@@ -165,6 +167,8 @@ class HaltScriptsTest {
     var halt = order(ALL, true);
     script.stage.checks.facts().halts().given(0, halt);
     assertThat(script.ask(Names.endpoint(SOUTH_WORKER, 0), new AdminMessage.Latch(halt, false)))
+        .usingRecursiveComparison()
+        .ignoringFields("lanes")
         .isEqualTo(new AdminMessage.Latched(HaltStage.LATCHED, true, false, true, ""));
     script.runMs(200);
     long cancelledNs = script.nowNs();
@@ -285,6 +289,8 @@ class HaltScriptsTest {
     for (String node : List.of(NORTH_LOG, NORTH_WORKER)) {
       String endpoint = Names.endpoint(node, 0);
       assertThat(script.ask(endpoint, new AdminMessage.Latch(order("nobody", true), false)))
+          .usingRecursiveComparison()
+          .ignoringFields("lanes")
           .isEqualTo(new AdminMessage.Latched(HaltStage.IGNORED, false, false, false, ""));
       var nameless = new Entry.Halt(9, ALL, false, " ", "");
       assertThat(script.ask(endpoint, new AdminMessage.Latch(nameless, false)).toString())

@@ -66,7 +66,8 @@ public final class WorkerLinks implements LinkHandler {
     }
     VenueMessage message = VenueMessage.CODEC.decode(buffer, offset, length);
     if (message instanceof VenueMessage.Ping ping) {
-      if (replica.current() && !replica.proposer().busy()) {
+      // A clock that is not set would make old books and old intents look young.
+      if (replica.current() && !replica.proposer().busy() && clock.isSet()) {
         long dayEndedNs = replica.state().feed().dayEndedNs();
         VenueMessage.CODEC.send(
             link, new VenueMessage.Echo(ping.sentNs(), clock.timeNs(), dayEndedNs));
