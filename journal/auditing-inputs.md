@@ -42,7 +42,10 @@ The unit tests plant the same breaches in records.
 
 ## What the checks found
 
-They found no lost or repeated input. The wrong answers came from following the manual by hand, where two features meet:
+They found no lost or repeated input, and one tick with a wrong time. After both log nodes had restarted at a FIX venue, it bore that of an earlier message, and listings gave their age as 2 s when it was 14.
+By reading, the gateway had told its time before its clock was set. One of two runs of `--fix --itch --operated 990125..990125` showed it.
+
+The other wrong answers came from following the manual by hand, where two features meet:
 
 - A feed with the wrong time zone lost every tick under a READY status, and one message from the future moved log time for good.
 - Old quotes outlived a lost message or a new session.
