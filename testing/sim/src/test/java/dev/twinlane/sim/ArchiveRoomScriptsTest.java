@@ -144,6 +144,8 @@ class ArchiveRoomScriptsTest {
     script.node(SOUTH_LOG).data().setCapacityBytes(1L << 30);
     SmallDisks.fill(script.node(NORTH_LOG).archive());
     script.node(NORTH_LOG).pauseFor(15 * SECOND_NS);
+    // Or its worker would read from South meanwhile, and need none of the backlog.
+    script.network.cut(Script.NORTH_WORKER, SOUTH_LOG);
     script.runMs(15_000 + 8000);
     assertThat(script.lane(NORTH_LOG).retention().unrestorable()).isEmpty();
     assertThat(ordersIn(script, 2000)).isGreaterThan(100);
@@ -160,6 +162,8 @@ class ArchiveRoomScriptsTest {
     script.node(SOUTH_LOG).data().setCapacityBytes(1L << 30);
     SmallDisks.fill(script.node(NORTH_LOG).archive());
     script.node(NORTH_LOG).pauseFor(15 * SECOND_NS);
+    // Or its worker would read from South meanwhile, and need none of the backlog.
+    script.network.cut(Script.NORTH_WORKER, SOUTH_LOG);
     script.runMs(15_000 + 20_000);
 
     assertNorthIsLevel(script);
