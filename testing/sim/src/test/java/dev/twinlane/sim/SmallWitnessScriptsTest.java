@@ -5,6 +5,7 @@ import static dev.twinlane.sim.Script.NORTH_LOG;
 import static dev.twinlane.sim.Script.NORTH_WORKER;
 import static dev.twinlane.sim.Script.SOUTH_LOG;
 
+import java.util.List;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.Entry;
@@ -24,6 +25,27 @@ class SmallWitnessScriptsTest {
     script.powerOff(100_000, NORTH_LOG, NORTH_WORKER);
     script.runMs(15_000);
     script.node(node).crash();
+    script.runMs(3000);
+
+    script.command(new Entry.SiteGone(Site.NORTH));
+    script.awaitTradingFrom(Site.SOUTH);
+  }
+
+  @Seeds
+  void siteGoneFreesItOfTheGatewaysLogToo(long seed) {
+    Setting setting = Setting.northTrades(seed);
+    setting.fix = new FixPlan(1, List.of("ORDERS1", "ORDERS2"), List.of("DATA1"), true, 0);
+    setting.witnessQuotaBytes = 64 << 10;
+    // The lane logs few of the ticks, so the room that it gives back is too little for the gateway.
+    setting.ticksPerSecond = 5000;
+    setting.symbols = strategy -> new int[] {2, 3};
+    setting.marketNs = 60 * SECOND_NS;
+    Script script = new Script(setting);
+    script.powerOff(100_000, NORTH_LOG, NORTH_WORKER);
+    script.runUntil(
+        () ->
+            script.node(Names.WITNESS).alarms().stream()
+                .anyMatch(alarm -> alarm.contains("at its quota")));
     script.runMs(3000);
 
     script.command(new Entry.SiteGone(Site.NORTH));

@@ -52,6 +52,7 @@ public final class LinkedSource implements Source, LinkHandler {
 
   private final boolean toGateway;
   private long acknowledgeAtNs;
+  private boolean toldGone;
 
   public LinkedSource(Environment environment, String endpoint, String service, Settings settings) {
     this.dialer = new Dialer(environment, endpoint, service, this);
@@ -125,7 +126,10 @@ public final class LinkedSource implements Source, LinkHandler {
   /** The simulated exchange keeps its reports by their age, and needs no word. */
   @Override
   public void onLogged(int lane, long next, boolean otherSiteGone, Predicate<Site> inMaintenance) {
-    if (toGateway && dialer.heardNs() >= acknowledgeAtNs) {
+    // A gateway that waits for a full witness is silent, and only this news can free it.
+    boolean isNews = otherSiteGone != toldGone && dialer.link() != null;
+    if (toGateway && (isNews || dialer.heardNs() >= acknowledgeAtNs)) {
+      toldGone = otherSiteGone;
       acknowledgeAtNs = dialer.heardNs() + settings.readyLagNs();
       StreamMessage.CODEC.send(dialer.link(), new StreamMessage.Logged(lane, next, otherSiteGone));
       List<Site> sites = Stream.of(Site.values()).filter(inMaintenance).toList();
@@ -170,6 +174,7 @@ public final class LinkedSource implements Source, LinkHandler {
   @Override
   public void onOpen(Link link) {
     pingAtNs = 0;
+    toldGone = false;
     earlierLives = List.of();
     echoes.withdrawAbove(0);
     unconfirmed = 0;
