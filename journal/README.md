@@ -161,6 +161,7 @@ so it may name classes and figures that have since changed. [The manual](../READ
 - [Judging a FIX run as strictly as its promises](strict-fix-checks.md)
 - [Checking groups and the stream](checking-groups-and-the-stream.md)
 - [Auditing what strategies hear](auditing-inputs.md)
+- [Checking signals, manual control, the feed and several venues](checking-inputs-and-venues.md)
 
 ## Bugs
 
