@@ -113,7 +113,7 @@ final class LeaseTraffic {
     if (nowNs >= countAtNs) {
       countAtNs =
           nowNs + Math.max(settings.renewalNs(), SlicedPass.restAfterNs(state.strategies().size()));
-      ableHere = seats.ableForAll(here, state.strategies(), nowNs);
+      ableHere = seats.ableForAll(here, state.strategies(), !log.peerActive(), nowNs);
     }
     if (nowNs >= judgeAtNs) {
       judgeAtNs = nowNs + settings.renewalNs();

@@ -47,11 +47,13 @@ final class WorkerHealth {
   }
 
   /** Returns whether a site's workers reach the exchange, and could emit for all of these. */
-  boolean ableForAll(Site site, List<StrategyRecord> strategies, long nowNs) {
+  boolean ableForAll(Site site, List<StrategyRecord> strategies, boolean alone, long nowNs) {
     for (int i = 0; i < strategies.size(); i++) {
       StrategyRecord hosted = strategies.get(i);
       Seat seat = at(site, hosted.worker());
-      if (!seat.able(hosted.strategy(), nowNs) || seat.latest.echoNs > 2 * settings.readyLagNs()) {
+      // A new strategy may still be loading, and a site that is cut off has not even heard of it.
+      boolean loading = alone && hosted.right.epoch() == 0 && seat.holder() != 0 && nowNs - seat.heardNs < settings.longestLeaseNs();
+      if (!(loading || seat.able(hosted.strategy(), nowNs)) || seat.latest.echoNs > 2 * settings.readyLagNs()) {
         return false;
       }
     }

@@ -62,17 +62,18 @@ final class ShareLogCheck {
                 } else if (before != null && amount > before) {
                   events.count("share raised");
                   holder.highest.merge(measure, amount, Math::max);
-                  checkGroups(lane, share.strategy(), measure);
+                  checkGroups(lane, share.strategy(), measure, amount);
                 }
               });
     }
   }
 
-  private void checkGroups(int lane, int strategy, int measure) {
+  /** The others count with all that they may still hold, and this one with what it is given. */
+  private void checkGroups(int lane, int strategy, int measure, long amount) {
     for (RiskGroup group : Objects.requireNonNull(policies.get(lane)).groups()) {
-      long given =
+      long given = amount +
           plan.deployments().stream()
-              .filter(one -> has(group, one))
+              .filter(one -> has(group, one) && one.strategy() != strategy)
               .mapToLong(one -> holders.get(one.strategy()).highest.getOrDefault(measure, 0L))
               .sum();
       if (has(group, plan.deployments().get(strategy))
