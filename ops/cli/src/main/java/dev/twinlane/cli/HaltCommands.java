@@ -41,7 +41,7 @@ final class HaltCommands {
       sortOptions = false,
       description = {
         "Stops a strategy's orders, or all, at every node in reach. It needs no majority.",
-        "Exits with 1 if a node that it did not reach may still be trading."
+        "Exits with 1 if a node that it did not reach, or the FIX gateway, may still be trading."
       })
   static final class Halt extends DeskAction {
     @Mixin Scope scope = new Scope();

@@ -47,6 +47,13 @@ public sealed interface GatewayControl {
   record Vouch(boolean moved) implements GatewayControl {}
 
   /**
+   * Takes back what workers have handed over of a strategy, or of all. Once a member has answered
+   * with its status, it writes none of that.
+   */
+  @Tag(25)
+  record Recall(String strategy) implements GatewayControl {}
+
+  /**
    * The request had no effect, unless {@code mayRetry}: then ask again, here or at the other site.
    */
   @Tag(21)

@@ -223,6 +223,10 @@ final class Rig {
   }
 
   GatewayControl command(GatewayControl request) {
+    return command(Site.NORTH, request);
+  }
+
+  GatewayControl command(Site site, GatewayControl request) {
     List<GatewayControl> answers = new ArrayList<>();
     LinkHandler handler =
         new LinkHandler() {
@@ -242,7 +246,7 @@ final class Rig {
             caller
                 .environment
                 .network()
-                .connect(TOPOLOGY.gatewayEndpoint(Site.NORTH), GatewayControl.SERVICE, handler));
+                .connect(TOPOLOGY.gatewayEndpoint(site), GatewayControl.SERVICE, handler));
     await(() -> !answers.isEmpty());
     return answers.get(0);
   }

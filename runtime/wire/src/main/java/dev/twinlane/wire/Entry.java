@@ -344,7 +344,8 @@ public sealed interface Entry
     }
   }
 
-  private static boolean names(String scope, String name) {
+  /** Returns whether a scope, which is a name or {@link Halt#ALL}, covers a strategy. */
+  static boolean names(String scope, String name) {
     return scope.equals(Halt.ALL) || scope.equals(name);
   }
 

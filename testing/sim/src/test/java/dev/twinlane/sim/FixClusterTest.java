@@ -95,6 +95,27 @@ class FixClusterTest {
         .allMatch(order -> order.type().equals("F"));
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aGatewayThatIsBehindWritesNothingAfterItsRecallAndLosesNothing(long seed) {
+    FixCluster cluster = FixCluster.trading(seed);
+    String north = Names.logNode(Site.NORTH);
+    cluster.world.network().hiccup(north, Names.logNode(Site.SOUTH), 300 * MILLISECOND_NS);
+    cluster.world.runFor(100 * MILLISECOND_NS);
+    cluster.haltAll();
+    cluster.world.runFor(10 * MILLISECOND_NS);
+    for (Site site : Site.values()) {
+      cluster.command(site, new GatewayControl.Recall(Entry.Halt.ALL));
+    }
+    int before = cluster.market.consumed.size();
+    cluster.world.runFor(2 * SECOND_NS);
+    assertThat(cluster.market.consumed.stream().skip(before))
+        .allMatch(order -> order.type().equals("F"));
+    cluster.inAllLanes(new Entry.Lift(Entry.Halt.ALL, Long.MAX_VALUE, "ann"));
+    cluster.awaitOrdersOfAll();
+    cluster.closeAndJudge();
+  }
+
   @Test
   void strategiesHearOfAFeedThatIsSilentAndNotOfOneThatIsQuiet() {
     FixCluster cluster = FixCluster.trading(2);

@@ -13,6 +13,7 @@ import java.util.Map;
  * @param cancelAsked whether a worker has asked the exchange to cancel resting orders
  * @param nameUnchecked whether no node could tell yet that there is a strategy of that name
  * @param liftedSince whether someone saw it and lifted it before this answer
+ * @param gatewayUnconfirmed whether a FIX gateway may still write orders that workers gave it
  * @param ids by which it can be lifted alone. Copies that took several ways may have one each
  */
 public record HaltOutcome(
@@ -22,9 +23,15 @@ public record HaltOutcome(
     boolean cancelAsked,
     boolean nameUnchecked,
     boolean liftedSince,
+    boolean gatewayUnconfirmed,
     List<String> ids) {
   /** Returns whether no node can go on sending, though some may be out of reach. */
   public boolean complete() {
+    return bindsWorkers() && !gatewayUnconfirmed;
+  }
+
+  /** Returns whether no worker can go on sending. */
+  public boolean bindsWorkers() {
     return !liftedSince && (logged || unreachable.isEmpty());
   }
 
@@ -33,6 +40,11 @@ public record HaltOutcome(
     List<String> lines = new ArrayList<>();
     lines.add("Halted at " + String.join(", ", reached) + ".");
     unreachable.forEach((node, why) -> lines.add("NOT REACHED: " + node + " (" + why + ")"));
+    if (gatewayUnconfirmed) {
+      lines.add(
+          "NOT CONFIRMED BY THE GATEWAY: orders that it already has may still go to the venue."
+              + " Give the halt again to confirm it.");
+    }
     if (nameUnchecked) {
       lines.add("No node in reach knows that name yet. If it is misspelt, nothing is halted.");
     }
@@ -43,11 +55,13 @@ public record HaltOutcome(
       lines.add("The exchange was asked to cancel resting orders.");
     }
     if (logged && !liftedSince) {
-      lines.add("The log holds the halt, so it binds every node.");
+      lines.add(
+          "The log holds the halt, so it binds every "
+              + (gatewayUnconfirmed ? "worker." : "node."));
     } else if (!logged) {
       lines.add("The log does not hold the halt yet. It will once these nodes reach a majority.");
     }
-    if (!logged && !complete()) {
+    if (!logged && !bindsWorkers()) {
       lines.add(
           "Until then the nodes not reached may be trading: give the halt from their side too.");
     }

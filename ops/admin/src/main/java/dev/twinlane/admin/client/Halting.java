@@ -32,6 +32,9 @@ final class Halting {
 
   private static final Duration GRACE = Duration.ofMillis(50);
 
+  /** It covers the takeover of a silent site's logins. */
+  private static final Duration GATEWAY_WAIT = Duration.ofSeconds(1);
+
   private final Calls calls;
   private final ClusterConfig config;
 
@@ -77,7 +80,7 @@ final class Halting {
     asked.keySet().stream()
         .filter(endpoint -> !answers.containsKey(endpoint))
         .forEach(endpoint -> unreachable.putIfAbsent(Names.nodeOf(endpoint), "no answer in time"));
-    return outcome();
+    return outcome(inReach);
   }
 
   /** Lists the workers first, since they are the ones that send. */
@@ -97,7 +100,7 @@ final class Halting {
     return endpoints;
   }
 
-  private HaltOutcome outcome() throws IOException {
+  private HaltOutcome outcome(Predicate<String> inReach) throws IOException {
     boolean mayConcernAnyLane = halt.strategy().equals(Halt.ALL) || unknownForSure();
     if (mayConcernAnyLane
         && answers.values().stream().anyMatch(one -> one.lanes() > config.topology().lanes())) {
@@ -125,6 +128,7 @@ final class Halting {
                 "it has had this key before, and that halt may have been lifted; give the halt with a new key, or none");
           }
         });
+    boolean gatewayUnconfirmed = config.topology().hasGateway() && !recall(inReach);
     Set<String> reached = new TreeSet<>();
     answers.keySet().forEach(endpoint -> reached.add(Names.nodeOf(endpoint)));
     reached.removeAll(unreachable.keySet());
@@ -135,7 +139,17 @@ final class Halting {
         answers.values().stream().anyMatch(Latched::cancelAsked),
         answers.values().stream().noneMatch(Latched::known),
         lifted(),
+        gatewayUnconfirmed,
         List.of(halt.label()));
+  }
+
+  /** Returns whether the gateway will write no more. A worker that is not bound can refill it. */
+  private boolean recall(Predicate<String> inReach) {
+    boolean workersBound = logged() || unreachable.isEmpty();
+    Map<String, String> unconfirmed =
+        new Recalling(calls, config.topology(), inReach, GATEWAY_WAIT).run(halt.strategy());
+    unconfirmed.forEach(unreachable::putIfAbsent);
+    return workersBound && unconfirmed.isEmpty();
   }
 
   private void start(List<String> endpoints, Duration timeout) {
@@ -178,7 +192,7 @@ final class Halting {
   }
 
   /** Pauses briefly, and returns whether there is time left. */
-  private static boolean waitUntil(long endNs) {
+  static boolean waitUntil(long endNs) {
     boolean timeLeft = System.nanoTime() < endNs && !Thread.currentThread().isInterrupted();
     LockSupport.parkNanos(timeLeft ? PAUSE_NS : 0);
     return timeLeft;

@@ -2,10 +2,12 @@ package dev.twinlane.admin.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.host.Address;
 import dev.twinlane.host.Host;
 import dev.twinlane.host.HostConfig;
 import dev.twinlane.host.Identity;
+import dev.twinlane.io.Codec;
 import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.Names;
 import dev.twinlane.node.admin.AdminMessage;
@@ -36,8 +38,12 @@ public abstract class ScriptedNodes {
 
   @BeforeEach
   public void open() throws IOException {
-    config = TestCluster.write(directory, 7);
+    config = TestCluster.write(directory, 7, venues());
     operator = new Operator(directory);
+  }
+
+  List<FixSettings> venues() {
+    return List.of();
   }
 
   @AfterEach
@@ -49,14 +55,19 @@ public abstract class ScriptedNodes {
   /** Runs an endpoint that answers as told, and not at all for null. */
   protected void serve(String endpoint, UnaryOperator<AdminMessage> script)
       throws InterruptedException {
+    serve(endpoint, AdminMessage.SERVICE, AdminMessage.CODEC, script);
+  }
+
+  <T> void serve(String endpoint, String service, Codec<T> codec, UnaryOperator<T> script)
+      throws InterruptedException {
     CountDownLatch listening = new CountDownLatch(1);
     LinkHandler handler =
         (link, buffer, offset, length) -> {
-          AdminMessage request = AdminMessage.CODEC.decode(buffer, offset, length);
+          T request = codec.decode(buffer, offset, length);
           heard.add(endpoint + " " + request.getClass().getSimpleName());
-          AdminMessage answer = script.apply(request);
+          T answer = script.apply(request);
           if (answer != null) {
-            AdminMessage.CODEC.send(link, answer);
+            codec.send(link, answer);
           }
         };
     Identity identity = ClusterFiles.identity(directory, config, Names.nodeOf(endpoint));
@@ -72,7 +83,7 @@ public abstract class ScriptedNodes {
                 alarm -> {},
                 Throwable::printStackTrace),
             host -> {
-              host.network().listen(AdminMessage.SERVICE, Names.OPERATOR::equals, handler);
+              host.network().listen(service, Names.OPERATOR::equals, handler);
               listening.countDown();
               return nowNs -> Long.MAX_VALUE;
             }));

@@ -2,6 +2,7 @@ package dev.twinlane.admin.client;
 
 import dev.twinlane.admin.setup.NewCluster;
 import dev.twinlane.exchange.ExchangeConfig;
+import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.host.Address;
 import dev.twinlane.market.MarketConfig;
 import dev.twinlane.server.ClusterConfig;
@@ -22,6 +23,11 @@ public final class TestCluster {
   private TestCluster() {}
 
   public static ClusterConfig write(Path directory, int clusterId) throws IOException {
+    return write(directory, clusterId, List.of());
+  }
+
+  static ClusterConfig write(Path directory, int clusterId, List<FixSettings> venues)
+      throws IOException {
     Settings usual = Settings.DEFAULTS;
     Settings settings =
         new Settings(
@@ -35,7 +41,8 @@ public final class TestCluster {
             usual.snapshotBytesPerSecond(),
             Settings.MAX_STREAM_RATE,
             false);
-    Topology topology = new Topology(clusterId, 1, Topology.crossedLanes(2), settings);
+    Topology plain = new Topology(clusterId, 1, Topology.crossedLanes(2), settings);
+    Topology topology = venues.isEmpty() ? plain : plain.withGateway();
     Map<String, ClusterConfig.Node> nodes = new TreeMap<>();
     Map<String, ClusterConfig.Endpoint> endpoints = new TreeMap<>();
     for (String node : ClusterConfig.nodeNames(topology)) {
@@ -53,7 +60,16 @@ public final class TestCluster {
         ExchangeConfig.of(
             1, MarketConfig.steady(10, 100), ExchangeConfig.ENDLESS, 0, 0, settings, List.of());
     ClusterConfig config =
-        new ClusterConfig(ClusterConfig.VERSION, topology, nodes, endpoints, Json.tree(exchange));
+        new ClusterConfig(
+            ClusterConfig.VERSION,
+            topology,
+            nodes,
+            endpoints,
+            venues.isEmpty() ? Json.tree(exchange) : null,
+            List.of(),
+            Map.of(),
+            venues,
+            List.of());
     NewCluster.write(directory, config);
     return config;
   }

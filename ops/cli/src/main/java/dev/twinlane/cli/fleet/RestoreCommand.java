@@ -351,7 +351,8 @@ public final class RestoreCommand extends RolloutCommand {
     HaltRoutes.Halt halt =
         HaltRoutes.Halt.once(scope, false, PendingHalts.fitReason(reason), timeoutSeconds);
     HaltOutcome outcome = new HaltCall(halt, patience()).send(desks);
-    if (!outcome.complete()) {
+    // Nothing has traded yet, so a gateway has no orders to take back.
+    if (!outcome.bindsWorkers()) {
       throw new IOException(
           "a halt is not certain, so the restore stops; give the same command again");
     }

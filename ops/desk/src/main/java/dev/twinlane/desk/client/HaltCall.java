@@ -83,6 +83,7 @@ public final class HaltCall {
         first.cancelAsked() || second.cancelAsked(),
         first.nameUnchecked() && second.nameUnchecked(),
         first.liftedSince() || second.liftedSince(),
+        first.gatewayUnconfirmed() && second.gatewayUnconfirmed(),
         Stream.concat(first.ids().stream(), second.ids().stream()).distinct().toList());
   }
 

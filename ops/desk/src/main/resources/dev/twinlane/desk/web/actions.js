@@ -56,22 +56,25 @@ export function linkedHalt(hash) {
   return strategy ? haltWith(strategy === "*" ? null : strategy, filledIn) : null;
 }
 
-function haltOutcome({ reached, unreachable, logged, cancelAsked, liftedSince }, body, board) {
+function haltOutcome(outcome, body, board) {
+  const { reached, unreachable, logged, cancelAsked, liftedSince, gatewayUnconfirmed } = outcome;
   if (liftedSince) return line("bad", "It was halted, but an operator has lifted that already.");
   const { cancelOrders } = body;
   const missed = Object.entries(unreachable);
-  const complete = logged || missed.length === 0;
+  const complete = (logged || missed.length === 0) && !gatewayUnconfirmed;
   return [
     line(
       complete ? "good" : "bad",
       complete ? "Halted." : "Halted only in part. The nodes not reached may be trading.",
     ),
+    gatewayUnconfirmed &&
+      line("bad", "The gateway has not confirmed it. Orders that it already has may still go out."),
     !complete && h("p", null, "Give the halt from their side too: ", haltAtOtherDesk(board, body)),
     h(
       "p",
       null,
       logged
-        ? "The log holds the halt, so it binds every node."
+        ? `The log holds the halt, so it binds every ${gatewayUnconfirmed ? "worker" : "node"}.`
         : "The log does not hold the halt yet.",
     ),
     h(

@@ -18,11 +18,13 @@ class HaltCallTest {
             true,
             false,
             false,
+            false,
             List.of("7"));
     HaltOutcome south =
         new HaltOutcome(
             List.of("south.log"),
             Map.of("north.log", "silent"),
+            false,
             false,
             false,
             false,
@@ -39,7 +41,26 @@ class HaltCallTest {
                 true,
                 false,
                 false,
+                false,
                 List.of("7")));
     assertThat(HaltCall.add(north, north).complete()).isFalse();
+  }
+
+  @Test
+  void oneWayToTheGatewayConfirmsALoggedHalt() {
+    assertThat(HaltCall.add(logged(true), logged(true)).complete()).isFalse();
+    assertThat(HaltCall.add(logged(true), logged(false)).complete()).isTrue();
+  }
+
+  private static HaltOutcome logged(boolean gatewayUnconfirmed) {
+    return new HaltOutcome(
+        List.of("north.log"),
+        Map.of(),
+        true,
+        false,
+        false,
+        false,
+        gatewayUnconfirmed,
+        List.of("7"));
   }
 }

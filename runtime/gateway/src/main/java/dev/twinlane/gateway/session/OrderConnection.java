@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongArrayQueue;
 
 /**
@@ -37,6 +38,10 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
   private Arrivals<Arrival> arrivals = new Arrivals<>(1, this);
   private final WrittenRequests written = new WrittenRequests();
   private final LongArrayQueue requestTimesNs = new LongArrayQueue();
+
+  /** By strategy, the number that was next at its last recall. */
+  private final Long2LongHashMap recalledBelow = new Long2LongHashMap(-1);
+
   private long resetNs;
   private long logonNumber;
   private long nextNumber;
@@ -104,6 +109,9 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
   void onNumbered(Outgoing message) {
     if (message instanceof Outgoing.Withdrawal withdrawal) {
       blank(withdrawal.strategy());
+      return;
+    } else if (message instanceof Outgoing.Recall recall) {
+      recalledBelow.put(recall.strategy(), nextNumber);
       return;
     } else if (message instanceof Outgoing.RollCall call) {
       mark(call.number());
@@ -197,9 +205,8 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
   }
 
   /**
-   * An order that has grown too old since it was numbered must first be declared dead in the log. A
-   * count of answers would miss any other message, so that waits until the log has its exact
-   * number.
+   * An order that is no longer wanted must first be declared dead in the log. A count of answers
+   * would miss any other message, so that waits until the log has its exact number.
    */
   private boolean mayWrite(Numbered next) {
     if (!(next.message instanceof Outgoing.Request request)) {
@@ -209,7 +216,7 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
     if (isAtItsRate()) {
       return false;
     }
-    withdrawing = isTooOld(intent);
+    withdrawing = isUnwanted(intent, next.number);
     if (withdrawing) {
       means.proposer().propose(new Input.Withdraw(id, intent.strategy, next.number));
     }
@@ -259,13 +266,13 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
 
   /**
    * No GapFill may cover an unanswered request, which the venue might have kept and consume all the
-   * same. So if one is too old to be written again, only a takeover can settle it.
+   * same. So if one may not be written again, only a takeover can settle it.
    */
   private void writeAgain(Outgoing.Resend resend) {
     List<Written> requests = new ArrayList<>();
     for (long number : resend.requests()) {
       Written request = written.get(number);
-      if (request == null || isTooOld(request.intent())) {
+      if (request == null || isUnwanted(request.intent(), number)) {
         end(Cause.BROKEN, "the venue asked too late for our message " + number + " again");
         return;
       }
@@ -300,6 +307,11 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
     }
     int rate = means.venue().session().rate();
     return rate > 0 && requestTimesNs.size() >= rate;
+  }
+
+  private boolean isUnwanted(Order intent, long number) {
+    return isTooOld(intent)
+        || (intent.kind != Order.Kind.CANCEL && number < recalledBelow.get(intent.strategy));
   }
 
   private boolean isTooOld(Order intent) {

@@ -346,6 +346,8 @@ public final class GatewayState {
       book.account(OrderBytes.read(intent.order()).strategy).heritage.declare(intent);
     } else if (input instanceof Input.Halt halt) {
       router.halt(halt);
+    } else if (input instanceof Input.Recall recall) {
+      router.recall(recall.strategy());
     } else if (input instanceof Input.Found found) {
       answers.onFound(login(found.fill().login()), found.fill());
     } else if (input instanceof Input.Evict evict) {

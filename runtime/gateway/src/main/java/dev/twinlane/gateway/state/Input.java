@@ -175,4 +175,8 @@ public sealed interface Input {
   /** Lets a login connect anew, with other numbers where these are not 0. */
   @Tag(43)
   record Restart(String login, long nextOutgoing, long nextIncoming) implements Input {}
+
+  /** Revokes a strategy, or all, and has the holders withdraw what has a number. */
+  @Tag(44)
+  record Recall(String strategy) implements Input {}
 }

@@ -368,6 +368,10 @@ public final class Login {
         .toList();
   }
 
+  void recall(int strategy) {
+    effects.onNumbered(holding.connection(), new Outgoing.Recall(nextOutgoing, strategy));
+  }
+
   /** Gives a message the next number, and returns that. */
   long send(Numbering message) {
     effects.onNumbered(holding.connection(), message.with(nextOutgoing));

@@ -35,6 +35,9 @@ public sealed interface Outgoing {
    */
   record Withdrawal(long number, int strategy) implements Outgoing {}
 
+  /** Is no message: a strategy's orders and replaces so far may not be written, now or again. */
+  record Recall(long number, int strategy) implements Outgoing {}
+
   /**
    * The requests with these numbers are written again, and GapFills cover the rest below {@code
    * end}.

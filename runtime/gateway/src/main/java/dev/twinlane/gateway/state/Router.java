@@ -3,6 +3,7 @@ package dev.twinlane.gateway.state;
 import dev.twinlane.api.Reason;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.CancelScope;
+import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.VenueMessage;
@@ -104,6 +105,16 @@ final class Router {
     account.orders.values().stream()
         .filter(order -> halt.cancels().covers(order.root))
         .forEach(this::doom);
+  }
+
+  /** It revokes even an empty queue, since intents may be on their way from a worker or a site. */
+  void recall(String scope) {
+    for (Account account : book.accounts()) {
+      if (Entry.names(scope, account.name)) {
+        revoke(account);
+        state.logins().forEach(login -> login.recall(account.strategy));
+      }
+    }
   }
 
   void doom(LiveOrder order) {

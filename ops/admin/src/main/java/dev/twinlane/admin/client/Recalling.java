@@ -1,0 +1,106 @@
+package dev.twinlane.admin.client;
+
+import dev.twinlane.gateway.GatewayControl;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import dev.twinlane.wire.Topology;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/**
+ * The last step of a halt at a FIX venue: both members of the gateway take back what the workers
+ * handed over before they stopped.
+ */
+final class Recalling {
+  private final Calls calls;
+  private final Topology topology;
+  private final Predicate<String> inReach;
+  private final Duration patience;
+  private final Map<Site, Calls.Call> asked = new EnumMap<>(Site.class);
+
+  /** By node, why its member may still write. */
+  private final Map<String, String> unconfirmed = new TreeMap<>();
+
+  Recalling(Calls calls, Topology topology, Predicate<String> inReach, Duration patience) {
+    this.inReach = inReach;
+    this.calls = calls;
+    this.topology = topology;
+    this.patience = patience;
+  }
+
+  /** Returns, by node, why its member may still write an order of the strategy. */
+  Map<String, String> run(String strategy) {
+    long endNs = System.nanoTime() + patience.toNanos();
+    for (Site site : Site.values()) {
+      if (inReach.test(node(site))) {
+        doubt(site, "no answer in time");
+        ask(site, new GatewayControl.Recall(strategy));
+      } else {
+        doubt(site, "not asked");
+      }
+    }
+    while (!unconfirmed.isEmpty() && !asked.isEmpty() && Halting.waitUntil(endNs)) {
+      for (Site site : Site.values()) {
+        Calls.Call call = asked.get(site);
+        if (call != null && call.done()) {
+          asked.remove(site);
+          take(site, call);
+        }
+      }
+    }
+    return unconfirmed;
+  }
+
+  private void take(Site site, Calls.Call call) {
+    String problem;
+    try {
+      GatewayControl answer = call.await(GatewayControl.CODEC);
+      if (answer instanceof GatewayControl.Status status) {
+        onConfirmed(site, status);
+        return;
+      }
+      problem = answer instanceof GatewayControl.Refused no ? no.reason() : "it answered " + answer;
+    } catch (IOException e) {
+      problem = String.valueOf(e.getMessage());
+    }
+    if (unconfirmed.containsKey(node(site))) {
+      doubt(site, problem);
+    }
+  }
+
+  /** A silent member may only be paused, so it counts until its logins have been taken over. */
+  private void onConfirmed(Site site, GatewayControl.Status status) {
+    unconfirmed.remove(node(site));
+    if (status.logins().stream().allMatch(login -> login.forData() || isOnlyAt(site, login))) {
+      unconfirmed.clear();
+    } else if (!unconfirmed.isEmpty() && inReach.test(node(site.other()))) {
+      ask(site, new GatewayControl.GetStatus());
+    }
+  }
+
+  private static boolean isOnlyAt(Site site, GatewayControl.LoginStatus login) {
+    return switch (login.stage()) {
+      case OPEN, SILENT -> login.holder().equals(site.label());
+      case IDLE -> !login.holder().equals(site.other().label());
+      case CONNECTING, STOPPED -> false;
+    };
+  }
+
+  private void ask(Site site, GatewayControl request) {
+    byte[] bytes = GatewayControl.CODEC.toBytes(request);
+    asked.put(
+        site, calls.start(topology.gatewayEndpoint(site), GatewayControl.SERVICE, bytes, patience));
+  }
+
+  private void doubt(Site site, String why) {
+    unconfirmed.put(node(site), "its gateway has not confirmed: " + why);
+  }
+
+  private String node(Site site) {
+    return Names.nodeOf(topology.gatewayEndpoint(site));
+  }
+}
