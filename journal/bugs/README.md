@@ -261,3 +261,4 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [Acting on an earlier round](acting-on-an-earlier-round.md)
 - [`site-gone` never reached a gateway that waited for the witness](site-gone-at-a-silent-gateway.md)
 - [A deployment in a split passed trading to the other site](deployment-turned-a-split.md)
+- [Orders passed a confirmed halt at a FIX venue](orders-passed-a-confirmed-halt.md)

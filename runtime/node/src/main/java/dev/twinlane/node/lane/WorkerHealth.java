@@ -52,8 +52,13 @@ final class WorkerHealth {
       StrategyRecord hosted = strategies.get(i);
       Seat seat = at(site, hosted.worker());
       // A new strategy may still be loading, and a site that is cut off has not even heard of it.
-      boolean loading = alone && hosted.right.epoch() == 0 && seat.holder() != 0 && nowNs - seat.heardNs < settings.longestLeaseNs();
-      if (!(loading || seat.able(hosted.strategy(), nowNs)) || seat.latest.echoNs > 2 * settings.readyLagNs()) {
+      boolean loading =
+          alone
+              && hosted.right.epoch() == 0
+              && seat.holder() != 0
+              && nowNs - seat.heardNs < settings.longestLeaseNs();
+      if (!(loading || seat.able(hosted.strategy(), nowNs))
+          || seat.latest.echoNs > 2 * settings.readyLagNs()) {
         return false;
       }
     }

@@ -71,11 +71,12 @@ final class ShareLogCheck {
   /** The others count with all that they may still hold, and this one with what it is given. */
   private void checkGroups(int lane, int strategy, int measure, long amount) {
     for (RiskGroup group : Objects.requireNonNull(policies.get(lane)).groups()) {
-      long given = amount +
-          plan.deployments().stream()
-              .filter(one -> has(group, one) && one.strategy() != strategy)
-              .mapToLong(one -> holders.get(one.strategy()).highest.getOrDefault(measure, 0L))
-              .sum();
+      long given =
+          amount
+              + plan.deployments().stream()
+                  .filter(one -> has(group, one) && one.strategy() != strategy)
+                  .mapToLong(one -> holders.get(one.strategy()).highest.getOrDefault(measure, 0L))
+                  .sum();
       if (has(group, plan.deployments().get(strategy))
           && given > group.bounds().getOrDefault(measure, Long.MAX_VALUE)) {
         throw Events.violation("groups:", given, "of measure", measure, "are given out in", group);
