@@ -21,6 +21,8 @@ FIX_SEEDS = 100
 SEEDS_PER_JOB = 250
 MUTANTS_FROM_CORES = 16
 RELEASE_CORES = 6
+# These judge how soon a cold cluster trades, so they do not run beside the seeds.
+JUDGE_DELAYS = ("lab.LabTest", "bench.MainTest")
 
 
 def _parser() -> argparse.ArgumentParser:
@@ -97,11 +99,13 @@ def _check(options: argparse.Namespace) -> list[Result]:
         return [j for j in every if any(fnmatch.fnmatchcase(j.name, g) for g in options.only)]
 
     with _step("Tests"):
-        queue = chosen(java.test_jobs()) + chosen(_python_tests())
+        tests = chosen(java.test_jobs()) + chosen(_python_tests())
+        later = [job for job in tests if options.all and job.name in JUDGE_DELAYS]
+        queue = [job for job in tests if job not in later]
         results = jobs.run_all(queue + (chosen(_seeds_and_mutants()) if options.all else []))
     if options.all:
         with _step("The release"):
-            results += jobs.run_all(chosen(_release()), RELEASE_CORES)
+            results += jobs.run_all(later + chosen(_release()), RELEASE_CORES)
         with _step("Faults on real processes"):
             for job in chosen(_timed()):
                 results += jobs.run_all([job], len(os.sched_getaffinity(0)))
