@@ -13,6 +13,7 @@
 A guest that went back got its emitters 4 ms later, from a cold node. It now rests for 2 s.
 
 The checks of P5 took a worker for cut off whenever its log node was. They now allow this one other way to a majority.
+The simulator's counts a guest from when it is admitted: in seed 1343 one sent under a lease that still ran, just before its first renewal there.
 
 **Result.** On real processes, two runs on a busy machine: nothing expired, and the longest waits were 215 and 211 ms.
 

@@ -51,7 +51,7 @@ public final class EmitterCheck {
   /** By node, the clock of the present life of the exchange or of a member of the gateway. */
   private final Map<String, ExchangeClock> presentClocks = new HashMap<>();
 
-  /** By a worker's endpoint and a log node, when it last asked there for a lease. */
+  /** By a worker's endpoint and a log node, when it last renewed or was served there. */
   private final Map<List<String>, Long> renewedNs = new HashMap<>();
 
   /** By site, when its log node last lacked a majority. */
@@ -73,6 +73,9 @@ public final class EmitterCheck {
     if (!route.service().equals(VenueMessage.SERVICE)) {
       if (tag == Renewal.TAG && route.service().equals(Control.SERVICE)) {
         renewedNs.put(List.of(route.from(), Names.nodeOf(route.to())), world.nowNs());
+      } else if (route.service().equals(Control.SERVICE)
+          && Names.isLogNode(Names.nodeOf(route.from()))) {
+        renewedNs.put(List.of(route.to(), Names.nodeOf(route.from())), world.nowNs());
       }
       if (tag == Report.TAG
           && length >= Report.BYTES
