@@ -22,7 +22,6 @@ import dev.twinlane.node.WorkerSeat;
 import dev.twinlane.node.lane.feed.RecentFeed;
 import dev.twinlane.node.worker.WorkerLoad;
 import dev.twinlane.state.MemoryBudget;
-import dev.twinlane.state.PageSupply;
 import dev.twinlane.trail.StoredTrail;
 import dev.twinlane.trail.TrailService;
 import dev.twinlane.wire.Topology;
@@ -65,7 +64,7 @@ final class RunningNode implements Closeable {
     directories = new NodeDirectories(config, node);
     addresses = new AddressBook(clusterDirectory, config, node, identity, console);
     if (Names.workerOf(node) > 0) {
-      PageSupply.install(new KernelPages());
+      KernelPages.installOnLinux();
       MemoryBudget.limitTo(NodeJvm.stateBytes());
     }
     int socketThreads =

@@ -3,6 +3,7 @@ package dev.twinlane.state;
 import dev.twinlane.io.Disk;
 import java.lang.ref.Cleaner;
 import java.lang.ref.Reference;
+import java.nio.ByteOrder;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.agrona.BitUtil;
 import org.agrona.UnsafeApi;
@@ -27,6 +28,9 @@ public final class Block {
    */
   private static final boolean ALL_OFF_HEAP = Boolean.getBoolean("twinlane.offHeap");
 
+  private static final int UPPER_HALF_AT =
+      ByteOrder.nativeOrder().equals(ByteOrder.LITTLE_ENDIAN) ? Integer.BYTES : 0;
+
   private static final int PIECE_BYTES = 1 << 20;
   private static final Cleaner CLEANER = Cleaner.create();
 
@@ -45,7 +49,8 @@ public final class Block {
   }
 
   /**
-   * Likewise, and takes {@code budgetBytes} from the {@link MemoryBudget} if it lies off the heap.
+   * Likewise for a memory's own words, which take {@code budgetBytes} from the {@link MemoryBudget}
+   * if they lie off the heap.
    */
   Block(long bytes, long zeroedBytes, long memoryBytes, long budgetBytes) {
     if (!ALL_OFF_HEAP && memoryBytes <= LARGEST_ON_HEAP_BYTES) {
@@ -54,33 +59,39 @@ public final class Block {
       cleanable = null;
       return;
     }
-    long address = allocate(bytes + BitUtil.CACHE_LINE_LENGTH, budgetBytes);
+    PageSupply supply = PageSupply.installed();
+    long roomBytes = bytes + BitUtil.CACHE_LINE_LENGTH;
+    long address = allocate(supply, roomBytes, budgetBytes);
     array = null;
     start = (address + BitUtil.CACHE_LINE_LENGTH - 1) & -BitUtil.CACHE_LINE_LENGTH;
-    cleanable =
-        CLEANER.register(
-            this,
-            () -> {
-              PageSupply.installed().discard(address, bytes);
-              UnsafeApi.freeMemory(address);
-              MemoryBudget.give(budgetBytes);
-            });
-    PageSupply.installed().populate(start, zeroedBytes);
+    cleanable = CLEANER.register(this, () -> free(supply, address, roomBytes, budgetBytes));
+    supply.populate(start, zeroedBytes);
     // In pieces, because a collection cannot start while any thread is inside the call.
     for (long at = 0; at < zeroedBytes; at += PIECE_BYTES) {
       UnsafeApi.setMemory(start + at, Math.min(PIECE_BYTES, zeroedBytes - at), (byte) 0);
     }
   }
 
-  private static long allocate(long bytes, long budgetBytes) {
-    if (budgetBytes > 0) {
-      MemoryBudget.take(budgetBytes);
-    }
-    try {
+  private static long allocate(PageSupply supply, long bytes, long budgetBytes) {
+    if (budgetBytes == 0) {
       return UnsafeApi.allocateMemory(bytes);
+    }
+    MemoryBudget.take(budgetBytes);
+    try {
+      return supply.allocateState(bytes);
     } catch (OutOfMemoryError e) {
       MemoryBudget.give(budgetBytes);
       throw e;
+    }
+  }
+
+  private static void free(PageSupply supply, long address, long bytes, long budgetBytes) {
+    supply.discard(address, bytes);
+    if (budgetBytes == 0) {
+      UnsafeApi.freeMemory(address);
+    } else {
+      supply.freeState(address, bytes);
+      MemoryBudget.give(budgetBytes);
     }
   }
 
@@ -89,6 +100,16 @@ public final class Block {
     long value = words == null ? UnsafeApi.getLong(start + offset) : words[(int) (offset >>> 3)];
     Reference.reachabilityFence(this);
     return value;
+  }
+
+  /** Returns a word's upper half, in fewer instructions than a shift of the whole takes. */
+  long upperHalf(long offset) {
+    if (!ALL_OFF_HEAP && array != null) {
+      return get(offset) >>> Integer.SIZE;
+    }
+    long half = Integer.toUnsignedLong(UnsafeApi.getInt(start + offset + UPPER_HALF_AT));
+    Reference.reachabilityFence(this);
+    return half;
   }
 
   long address(long offset) {

@@ -1,5 +1,7 @@
 package dev.twinlane.state;
 
+import org.agrona.UnsafeApi;
+
 /**
  * Has the kernel supply and take back a {@link Block}'s pages, in native calls.
  *
@@ -7,15 +9,8 @@ package dev.twinlane.state;
  * that stop first wait. One that is inside a page fault cannot stop, and in a virtual machine the
  * first touch of a huge page takes up to 10 ms. Nobody waits for a thread in a native call.
  */
-public abstract class PageSupply {
-  private static PageSupply installed =
-      new PageSupply() {
-        @Override
-        protected void populate(long address, long bytes) {}
-
-        @Override
-        protected void discard(long address, long bytes) {}
-      };
+public class PageSupply {
+  private static PageSupply installed = new PageSupply();
 
   /** Makes every block use {@code supply}. Call it before any other thread starts. */
   public static void install(PageSupply supply) {
@@ -27,8 +22,17 @@ public abstract class PageSupply {
   }
 
   /** Makes a range resident, and changes no byte of it. It may do nothing. */
-  protected abstract void populate(long address, long bytes);
+  protected void populate(long address, long bytes) {}
 
   /** Gives up the pages within a range that is about to be freed. It may do nothing. */
-  protected abstract void discard(long address, long bytes);
+  protected void discard(long address, long bytes) {}
+
+  /** Returns room for words that are read at random, or throws {@link OutOfMemoryError}. */
+  protected long allocateState(long bytes) {
+    return UnsafeApi.allocateMemory(bytes);
+  }
+
+  protected void freeState(long address, long bytes) {
+    UnsafeApi.freeMemory(address);
+  }
 }
