@@ -4,6 +4,7 @@ import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Records;
 import dev.twinlane.wire.ReplicaEntries;
 import dev.twinlane.wire.Ticks;
+import java.util.Arrays;
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -17,6 +18,10 @@ public final class RecordRouter {
 
   private final Backlog[] backlogs;
   private final Subscribers subscribers;
+
+  /** The backlog at each of the subscribers' places. */
+  private final Backlog[] byPlace;
+
   private final Int2ObjectHashMap<Backlog> byStrategy = new Int2ObjectHashMap<>();
 
   /** For each backlog, the time before which it needs no clock entry. */
@@ -34,6 +39,7 @@ public final class RecordRouter {
   public RecordRouter(List<Backlog> members) {
     backlogs = members.toArray(Backlog[]::new);
     subscribers = new Subscribers(members.stream().map(member -> member.symbols).toList());
+    byPlace = Arrays.stream(subscribers.replicas).mapToObj(members::get).toArray(Backlog[]::new);
     members.forEach(member -> byStrategy.put(member.strategy, member));
     position = members.stream().mapToLong(Backlog::givenThrough).min().orElse(0);
     quietUntilNs = new long[backlogs.length];
@@ -141,20 +147,25 @@ public final class RecordRouter {
         }
         position = at;
         long first = records.getLong(Ticks.at(run, i));
-        dealTick(baseTimeNs + Ticks.timeOffsetNs(second), first, Ticks.size(second));
+        dealt += dealTick(at, baseTimeNs + Ticks.timeOffsetNs(second), first, Ticks.size(second));
       }
     }
     return true;
   }
 
-  private void dealTick(long tickNs, long firstWord, long size) {
+  /** Returns how many got it. */
+  private int dealTick(long at, long tickNs, long firstWord, long size) {
     int id = Ticks.symbol(firstWord);
+    Backlog[] takers = byPlace;
+    int[] symbols = subscribers.symbols;
+    int count = 0;
     for (int place = subscribers.start(id), end = subscribers.start(id + 1); place < end; place++) {
-      Backlog backlog = backlogs[subscribers.replicas[place]];
-      if (position > backlog.givenThrough) {
-        backlog.addTick(position, tickNs, firstWord, size, subscribers.symbols[place]);
-        dealt++;
+      Backlog backlog = takers[place];
+      if (at > backlog.givenThrough) {
+        backlog.addTick(at, tickNs, firstWord, size, symbols[place]);
+        count++;
       }
     }
+    return count;
   }
 }

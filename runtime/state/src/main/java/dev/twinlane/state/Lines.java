@@ -22,10 +22,10 @@ public final class Lines {
   /** 2^64 / 56, rounded up. */
   private static final long PER_LINE = 0x0492492492492493L;
 
-  /** A seventh of 2^32, rounded up. It divides the words below {@link #NARROW_BYTES} exactly. */
+  /** A seventh of 2^32, rounded up. It divides the words below {@link #NARROW_WORDS} exactly. */
   private static final long SEVENTH = 613_566_757;
 
-  private static final long NARROW_BYTES = 1L << 33;
+  static final long NARROW_WORDS = 1L << 30;
 
   // One for each word of a line. They are odd, so multiplying by one loses no bit.
   private static final int W0 = 0x5bd1e995;
@@ -50,15 +50,20 @@ public final class Lines {
     return place((contentBytes + PAGE_BYTES - 1) / PAGE_BYTES * PAGE_BYTES);
   }
 
+  /** Only the optimizing compiler makes one instruction of a wide product. */
   static long place(long offset) {
-    return offset + line(offset) * Long.BYTES;
+    long word = offset >>> 3;
+    long line = word < NARROW_WORDS ? narrowLine(word) : Math.multiplyHigh(offset, PER_LINE);
+    return offset + line * Long.BYTES;
   }
 
-  /** Only the optimizing compiler makes one instruction of a wide product. */
-  private static long line(long offset) {
-    return offset < NARROW_BYTES
-        ? ((offset >>> 3) * SEVENTH) >>> 32
-        : Math.multiplyHigh(offset, PER_LINE);
+  /** Returns the place of a word, by its number, which is below {@link #NARROW_WORDS}. */
+  static long narrowPlace(long word) {
+    return (word + narrowLine(word)) * Long.BYTES;
+  }
+
+  private static long narrowLine(long word) {
+    return (word * SEVENTH) >>> 32;
   }
 
   /** Returns the storage, which the static methods take so that an access follows no pointer. */
@@ -81,13 +86,17 @@ public final class Lines {
   }
 
   private static long addUp(Block block, long line) {
-    return folded(block.get(line)) * W0
-        + folded(block.get(line + 8)) * W1
-        + folded(block.get(line + 16)) * W2
-        + folded(block.get(line + 24)) * W3
-        + folded(block.get(line + 32)) * W4
-        + folded(block.get(line + 40)) * W5
-        + folded(block.get(line + 48)) * W6;
+    return folded(block, line) * W0
+        + folded(block, line + 8) * W1
+        + folded(block, line + 16) * W2
+        + folded(block, line + 24) * W3
+        + folded(block, line + 32) * W4
+        + folded(block, line + 40) * W5
+        + folded(block, line + 48) * W6;
+  }
+
+  private static long folded(Block block, long place) {
+    return block.upperHalf(place) ^ block.get(place);
   }
 
   /** A product never carries a bit downwards, so two words' top bits would cancel without this. */

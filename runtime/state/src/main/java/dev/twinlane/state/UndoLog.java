@@ -52,9 +52,18 @@ final class UndoLog {
     return entries[2 * write + 1];
   }
 
+  /** Ends a transaction that has borrowed nothing, and returns whether it has. */
+  boolean endIfShort() {
+    boolean isShort = length <= OWN_LENGTH;
+    if (isShort) {
+      length = NOT_RECORDING;
+    }
+    return isShort;
+  }
+
   void end() {
-    length = NOT_RECORDING;
-    if (entries.length > OWN_LENGTH) {
+    if (!endIfShort()) {
+      length = NOT_RECORDING;
       SPARE.set(entries);
       entries = own;
     }

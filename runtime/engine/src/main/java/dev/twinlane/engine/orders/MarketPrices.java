@@ -31,6 +31,12 @@ public final class MarketPrices {
   /** A bit for each symbol whose prices in the memory may be out of date. */
   private final long[] changed;
 
+  /**
+   * A bit for each changed symbol whose row has a last price, and no price of an earlier day. A
+   * tick then only writes the row, and so does not wait for it to reach the cache.
+   */
+  private final long[] ticking;
+
   public MarketPrices(
       Region savedLast,
       Region savedQuotes,
@@ -43,6 +49,7 @@ public final class MarketPrices {
     this.savedTimes = savedTimes;
     this.fields = fields;
     changed = new long[(int) savedLast.length() / Long.SIZE + 1];
+    ticking = new long[changed.length];
     rows = new long[WIDTH * (int) savedLast.length()];
     for (int symbol = 0; symbol < savedLast.length(); symbol++) {
       rows[symbol * WIDTH + LAST] = savedLast.get(symbol);
@@ -61,15 +68,10 @@ public final class MarketPrices {
   public void note(int symbol, long firstWord, long secondWord, long timeNs) {
     long price = Ticks.size(secondWord) == 0 ? 0 : Ticks.price(firstWord);
     int row = symbol * WIDTH;
-    long signs = 0;
-    for (int kind = 0; kind < KINDS; kind++) {
-      signs |= rows[row + kind];
-    }
-    if (signs < 0 || rows[row + LAST] == 0) {
+    if ((ticking[symbol >>> 6] & (1L << symbol)) == 0) {
       noteFirst(symbol, price);
     }
     rows[row + Ticks.kindOrdinal(firstWord)] = price;
-    markChanged(symbol);
     if (price != 0) {
       rows[row + LAST] = price;
       rows[row + PRICED_NS] = timeNs;
@@ -84,10 +86,13 @@ public final class MarketPrices {
     if (price != 0 && last(symbol) == 0) {
       positions.onFirstPrice(symbol, price);
     }
+    markChanged(symbol);
+    ticking[symbol >>> 6] |= price == 0 ? 0 : 1L << symbol;
   }
 
   private void markChanged(int symbol) {
     changed[symbol >>> 6] |= 1L << symbol;
+    ticking[symbol >>> 6] &= ~(1L << symbol);
   }
 
   /** Returns the price of the last tick of any kind that had one, or 0. */
@@ -174,6 +179,7 @@ public final class MarketPrices {
       if (changed[word] != 0) {
         flush(word * Long.SIZE, changed[word]);
         changed[word] = 0;
+        ticking[word] = 0;
       }
     }
   }
