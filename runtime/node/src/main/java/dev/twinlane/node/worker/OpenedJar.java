@@ -7,6 +7,7 @@ import dev.twinlane.engine.artifact.Artifacts;
 import dev.twinlane.engine.artifact.LoadedData;
 import dev.twinlane.node.WorkerHooks;
 import dev.twinlane.wire.Deployment;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -19,9 +20,17 @@ import org.jspecify.annotations.Nullable;
  * loaded. Only the loader's thread makes strategies.
  */
 final class OpenedJar {
+  /**
+   * Which strategies of a class warm it. The first round goes mostly into loading classes, and the
+   * more strategies share the code, the less room there is to compile it at the open.
+   */
+  private static final Set<Integer> WARMED_AT = Set.of(1, 6, 9, 12);
+
   private final WorkerHooks hooks;
   private final Map<String, Function<String, Strategy>> loaded = new ConcurrentHashMap<>();
-  private final Set<String> warmed = new HashSet<>();
+
+  /** By class, how many strategies could have been used to warm it. */
+  private final Map<String, Integer> warmable = new HashMap<>();
 
   /** The classes that the agent has promised. */
   private final Set<String> promised = new HashSet<>();
@@ -70,7 +79,8 @@ final class OpenedJar {
 
   Strategy createWarm(Deployment deployment, Map<String, DataSet> sets) {
     String className = deployment.className();
-    if (deployment.stateBytes() <= Warmup.MAX_STATE_BYTES && warmed.add(className)) {
+    if (deployment.stateBytes() <= Warmup.MAX_STATE_BYTES
+        && WARMED_AT.contains(warmable.merge(className, 1, Integer::sum))) {
       hooks.warm(deployment, new Artifacts(() -> create(className), sets));
     }
     return create(className);
