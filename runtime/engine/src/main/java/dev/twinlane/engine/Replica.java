@@ -25,7 +25,6 @@ import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.ReportsLate;
 import java.io.IOException;
-import java.lang.reflect.Field;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -48,7 +47,7 @@ public final class Replica implements Stateful {
   private final Strategy code;
 
   /** What the code's fields held once it was set up. */
-  private Map<Field, Long> setUp = Map.of();
+  private long[] setUp = {};
 
   private final StrategyLog log = new StrategyLog();
   private final Gauges gauges = new Gauges();
@@ -392,7 +391,7 @@ public final class Replica implements Stateful {
 
   /** Returns whether its code has any field for {@link #hiddenState} to look at. */
   public boolean hasSetUpObjects() {
-    return !setUp.isEmpty();
+    return setUp.length > 0;
   }
 
   /**

@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
 
 /**
  * A process's output. Its own thread prints, so a stalled terminal or pipe never stalls an agent;
@@ -17,6 +18,7 @@ public final class Console implements AutoCloseable {
   static final int QUEUE_LINES = 8192;
   private static final int MAX_MESSAGE_CHARS = 2000;
   private static final long CLOSE_WAIT_MS = 1000;
+  private static final Pattern CONTROLS = Pattern.compile("\\p{Cntrl}+");
   private static final DateTimeFormatter TIME =
       DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSS'Z'", Locale.ROOT)
           .withZone(ZoneOffset.UTC);
@@ -94,6 +96,6 @@ public final class Console implements AutoCloseable {
     }
     String time = TIME.format(Instant.ofEpochMilli(line.timeMs));
     return String.join(
-        " ", time, line.source, line.level + ":", message.replaceAll("\\p{Cntrl}+", " "));
+        " ", time, line.source, line.level + ":", CONTROLS.matcher(message).replaceAll(" "));
   }
 }

@@ -11,7 +11,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.IdentityHashMap;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -49,6 +49,19 @@ public final class SetUpObjects {
         }
       };
 
+  /** A strategy's own fields, and then the statics that it shares with no other. */
+  private static final ClassValue<Field[]> ROOTS =
+      new ClassValue<>() {
+        @Override
+        protected Field[] computeValue(Class<?> type) {
+          Set<Field> roots = new LinkedHashSet<>(fields(type, false));
+          if (type.getClassLoader() instanceof JarLoader jar) {
+            jar.classesOfOneStrategy().forEach(own -> roots.addAll(fields(own, true)));
+          }
+          return roots.toArray(Field[]::new);
+        }
+      };
+
   private static final int HEADER_BYTES = 16;
   private static final int REFERENCE_BYTES = 4;
   private static final Map<Class<?>, Integer> NOT_FOUR_BYTES =
@@ -68,56 +81,51 @@ public final class SetUpObjects {
 
   private final Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
   private final Deque<Object> waiting = new ArrayDeque<>();
-  private final Map<Field, Long> digests = new LinkedHashMap<>();
-  private long bytes;
+  private final Field[] roots;
+
+  /** For each root, a digest of what it leads to. */
+  private final long[] digests;
+
+  private long bytes = HEADER_BYTES;
   private long digest;
 
-  private SetUpObjects() {}
-
-  private static SetUpObjects walk(Strategy strategy) {
-    SetUpObjects objects = new SetUpObjects();
-    objects.seen.add(strategy);
-    objects.bytes = HEADER_BYTES;
-    for (Field field : OF_OBJECTS.get(strategy.getClass())) {
-      objects.follow(field, strategy);
+  /** It runs several times a second for each strategy, so it makes little garbage. */
+  private SetUpObjects(Strategy strategy) {
+    roots = ROOTS.get(strategy.getClass());
+    digests = new long[roots.length];
+    seen.add(strategy);
+    for (int i = 0; i < roots.length; i++) {
+      digests[i] = follow(roots[i], strategy);
     }
-    if (strategy.getClass().getClassLoader() instanceof JarLoader jar) {
-      jar.classesOfOneStrategy().stream()
-          .flatMap(type -> fields(type, true).stream())
-          .distinct()
-          .forEach(field -> objects.follow(field, null));
-    }
-    return objects;
   }
 
   /** Estimates the heap that they take. */
   public static long bytes(Strategy strategy) {
-    return walk(strategy).bytes;
+    return new SetUpObjects(strategy).bytes;
   }
 
-  /** Returns, by field, a digest of what it leads to. It is good only within this process. */
-  public static Map<Field, Long> digests(Strategy strategy) {
-    return walk(strategy).digests;
+  /** Returns, for each field, a digest of what it leads to. It is good only within this process. */
+  public static long[] digests(Strategy strategy) {
+    return new SetUpObjects(strategy).digests;
   }
 
   /** Returns a field that leads to other values than it did, if there is one. */
-  public static Optional<Field> changedSince(Map<Field, Long> before, Strategy strategy) {
-    return digests(strategy).entrySet().stream()
-        .filter(now -> !now.getValue().equals(before.get(now.getKey())))
-        .map(Map.Entry::getKey)
-        .findFirst();
+  public static Optional<Field> changedSince(long[] before, Strategy strategy) {
+    SetUpObjects now = new SetUpObjects(strategy);
+    int changed = Arrays.mismatch(before, now.digests);
+    return changed < 0 ? Optional.empty() : Optional.of(now.roots[changed]);
   }
 
-  private void follow(Field field, @Nullable Object holder) {
+  private long follow(Field field, Object holder) {
     digest = 0;
     addField(field, holder);
     while (!waiting.isEmpty()) {
       add(waiting.pop());
     }
-    digests.put(field, digest);
+    return digest;
   }
 
-  private void addField(Field field, @Nullable Object holder) {
+  private void addField(Field field, Object holder) {
     bytes += width(field.getType());
     Object value = read(field, holder);
     if (field.getType().isPrimitive()) {
@@ -209,7 +217,7 @@ public final class SetUpObjects {
     return fields;
   }
 
-  private static @Nullable Object read(Field field, @Nullable Object holder) {
+  private static @Nullable Object read(Field field, Object holder) {
     try {
 
       return field.get(holder);
