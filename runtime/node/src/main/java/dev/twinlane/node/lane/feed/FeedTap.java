@@ -32,6 +32,10 @@ public final class FeedTap implements Agent, Source.Consumer {
   private final WitnessSupply supply;
   private final int hostLane;
   private final int window;
+
+  /** What the lane that runs the tap does after each new entry. */
+  Runnable onEntry = () -> {};
+
   private Symbols selected = Symbols.NONE;
 
   /** A heartbeat of the venue's life that the entries come from, or null before it subscribes. */
@@ -201,6 +205,7 @@ public final class FeedTap implements Agent, Source.Consumer {
     MalformedException.check(first <= next, "the feed left out items without saying so");
     if (end > next) {
       ring.add(next, end, buffer, offset, length);
+      onEntry.run();
     }
   }
 }

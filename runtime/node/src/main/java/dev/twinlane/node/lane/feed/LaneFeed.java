@@ -47,6 +47,25 @@ public final class LaneFeed implements Source {
     this.tap = tap;
     recent = share.recent;
     tapPatienceNs = settings.failureTimeoutNs() / 2;
+    if (tap != null) {
+      tap.onEntry = this::drawNewest;
+    }
+  }
+
+  /**
+   * A sync may end before the next poll, and ticks that missed its batch would wait for another.
+   */
+  private void drawNewest() {
+    Source.Consumer taker = consumer;
+    Cover cover = share.cover();
+    if (taker != null
+        && fetched == null
+        && taker.next() < until
+        && cover != null
+        && cover.isFrom(own.heartbeat())
+        && load(cover, taker.next())) {
+      taker.onItem(item.buffer, 0, item.length);
+    }
   }
 
   @Override
