@@ -96,10 +96,12 @@ final class Scheduler {
     }
     long ownNs = streamsWait ? 1 : OWN_SHARE_NS;
     long untilNs = replay.environment.nowNs() + ownNs;
+    TurnBatch previous = null;
     while (pool.takeBack() instanceof TurnBatch batch) {
       ownNs -= batch.predictedNs();
       runningOwn = true;
-      batch.run();
+      batch.runAfter(previous);
+      previous = batch;
       batch.done();
       runningOwn = false;
       pool.collect();

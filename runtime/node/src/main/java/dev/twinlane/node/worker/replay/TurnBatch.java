@@ -65,8 +65,14 @@ final class TurnBatch implements Job {
 
   @Override
   public void run() {
+    runAfter(null);
+  }
+
+  /** Reading a thread's processor time is a system call, which a batch just before it has made. */
+  void runAfter(@Nullable TurnBatch previous) {
     Prefetcher prefetcher = PREFETCHER.get();
-    cpuOffsetNs = replay.hooks.cpuNs() - replay.environment.nowNs();
+    cpuOffsetNs =
+        previous == null ? replay.hooks.cpuNs() - replay.environment.nowNs() : previous.cpuOffsetNs;
     int hinted = 0;
     for (int i = 0; i < tasks.size() && leftNs > 0; i++) {
       if (i == hinted) {
