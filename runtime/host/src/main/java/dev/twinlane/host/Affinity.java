@@ -16,6 +16,10 @@ public final class Affinity {
   private static final int THIS_THREAD = 0;
   private static final int NO_SUCH_THREAD = 3;
   private static final int SCHED_BATCH = 3;
+  private static final int PRIO_PROCESS = 0;
+
+  /** Such a thread gets a tenth of a core that an ordinary one wants. */
+  private static final int YIELDING_NICE = 10;
 
   static {
     Native.register(Platform.C_LIBRARY_NAME);
@@ -41,9 +45,9 @@ public final class Affinity {
     return sched_setscheduler(THIS_THREAD, SCHED_BATCH, new int[] {0}) == 0;
   }
 
-  /** Lets another thread have the core. The JVM does not wait for a thread in this call. */
-  static void giveWay() {
-    sched_yield();
+  /** Has the calling thread, for good, give way to all ordinary ones. */
+  static boolean giveWayOnThisThread() {
+    return wakeThisThreadGently() && setpriority(PRIO_PROCESS, THIS_THREAD, YIELDING_NICE) == 0;
   }
 
   /** Confines every thread that this process has now, and so all that they start. */
@@ -71,5 +75,5 @@ public final class Affinity {
 
   private static native int sched_setscheduler(int thread, int policy, int[] priority);
 
-  private static native int sched_yield();
+  private static native int setpriority(int kind, int thread, int nice);
 }

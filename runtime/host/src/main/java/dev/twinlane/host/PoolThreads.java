@@ -20,12 +20,6 @@ final class PoolThreads {
 
   private final Priority[] priorities;
 
-  /**
-   * Whether they offer their cores between jobs. With a lower priority they would lose them in
-   * mid-job, and a collection would then stop the whole process until they got them back.
-   */
-  private final boolean givesWay;
-
   /** Who is woken for a job that both may take, if all of these are busy. */
   private @Nullable PoolThreads helpers;
 
@@ -36,14 +30,13 @@ final class PoolThreads {
 
   private volatile HostJobPool[] agents = {};
 
-  private PoolThreads(String name, int cores, boolean givesWay, Priority... priorities) {
-    this.givesWay = givesWay;
+  private PoolThreads(String name, int cores, Runnable prepare, Priority... priorities) {
     this.priorities = priorities;
     int count = Math.min(Long.SIZE, Math.max(FEWEST, cores));
     threads = new Thread[count];
     for (int i = 0; i < count; i++) {
       long bit = 1L << i;
-      threads[i] = new Thread(() -> work(bit), name + " " + i);
+      threads[i] = new Thread(() -> work(prepare, bit), name + " " + i);
       threads[i].setDaemon(true);
     }
   }
@@ -59,10 +52,15 @@ final class PoolThreads {
       BusySpinIdleStrategy.INSTANCE.idle();
       // The agents compute too, so the threads that would not give way leave one core to them.
       PoolThreads urgent =
-          new PoolThreads("pool", OwnCores.shared() - 1, false, Priority.HIGH, Priority.LOW);
+          new PoolThreads("pool", OwnCores.shared() - 1, () -> {}, Priority.HIGH, Priority.LOW);
       PoolThreads rest =
           new PoolThreads(
-              "low pool", OwnCores.shared(), true, Priority.NORMAL, Priority.LOW, Priority.LOWEST);
+              "low pool",
+              OwnCores.shared(),
+              Affinity::giveWayOnThisThread,
+              Priority.NORMAL,
+              Priority.LOW,
+              Priority.LOWEST);
       urgent.helpers = rest;
       Stream.of(urgent.threads, rest.threads).flatMap(Stream::of).forEach(Thread::start);
       ofProcess = List.of(urgent, rest, urgent, rest);
@@ -91,16 +89,12 @@ final class PoolThreads {
     }
   }
 
-  private void work(long bit) {
+  private void work(Runnable prepare, long bit) {
     OwnCores.leave();
-    if (givesWay) {
-      Affinity.wakeThisThreadGently();
-    }
+    prepare.run();
     for (int turn = 0; true; turn = (turn + 1) & Short.MAX_VALUE) {
       if (!runOne(turn)) {
         sleep(bit);
-      } else if (givesWay) {
-        Affinity.giveWay();
       }
     }
   }
