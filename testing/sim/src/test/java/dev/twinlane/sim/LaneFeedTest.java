@@ -27,6 +27,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -63,12 +64,32 @@ class LaneFeedTest {
     assertThat(lanes).allMatch(lane -> lane.agent().next > 3.5 * TICKS_PER_SECOND);
   }
 
+  /** A batch is closed when a sync ends, which a host reports before it polls. */
+  @Test
+  void theLaneOfTheTapGetsTicksWithoutWaitingForItsPoll() {
+    Setting setting = new Setting(1);
+    setting.ticksPerSecond = TICKS_PER_SECOND;
+    Plan plan = setting.plan();
+    World world = new World(1);
+    world.start(Names.EXCHANGE, env -> new Exchange(env, plan.exchange()));
+    RecentFeed recent = new RecentFeed(plan.topology().settings());
+    FakeEndpoint<Lane> lane = world.start("north.log/0", env -> new Lane(env, plan, recent, 0));
+    Operator.start(world, List.of()).openMarket();
+    world.runFor(10 * MILLISECOND_NS);
+    lane.call(agent -> agent.share.want(Symbols.fromBytes(new byte[] {15})));
+    world.runFor(World.SECOND_NS);
+
+    assertThat(lane.agent().next).isGreaterThan(TICKS_PER_SECOND / 2);
+    assertThat(lane.agent().takenInPolls).isLessThan(TICKS_PER_SECOND / 10);
+  }
+
   private static final class Lane implements Agent, Source.Consumer {
     private final Market market;
     private final LaneShare share;
     private final LaneFeed feed;
     private final ExpandableArrayBuffer logged = new ExpandableArrayBuffer();
     private long next;
+    private long takenInPolls;
     private boolean stalled;
 
     Lane(Environment env, Plan plan, RecentFeed recent, int lane) {
@@ -97,7 +118,10 @@ class LaneFeedTest {
       if (!stalled) {
         feed.allow(next + 2000);
       }
-      return feed.poll(nowNs);
+      long before = next;
+      long dueNs = feed.poll(nowNs);
+      takenInPolls += next - before;
+      return dueNs;
     }
 
     @Override
