@@ -17,6 +17,7 @@ The aim is 6.5. These experiments rank the cures. **None of them is in the produ
 
 So the 32 share cores. The same work takes up to 1.3 times as long with 24 running, which is about a lab's peak, and 1.7 times with all. A thread that spins slows others, though it is not counted as busy.
 Page tables were a wrong guess: a delivery makes one random read, and huge pages save it 1 to 5 ns. The 110 ns were also measured on the faster family 26, so part of the gap is no gap.
+[A later try](pages-and-pauses.md) found that huge pages do matter.
 
 ## Method
 
