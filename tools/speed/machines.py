@@ -77,7 +77,7 @@ def counters(pids: list[int]) -> Counter[str]:
     hertz = os.sysconf("SC_CLK_TCK")
     user, nice, system, _, _, hard, soft, steal = map(int, Path("/proc/stat").read_text().split()[1:9])
     totals: Any = Counter({"time": time.time(), "cores": (user + nice + system + hard + soft) / hertz, "withheld": steal / hertz})
-    devices = [line.split(":")[1].split() for line in Path("/proc/net/dev").read_text().splitlines()[2:]]
+    devices = [line.split(":")[1].split() for line in Path("/proc/net/dev").read_text().splitlines()[2:] if " lo:" not in line]
     totals["MB in"], totals["MB out"] = (max(int(device[column]) for device in devices) / 1e6 for column in (0, 8))
     for pid in pids:
         with suppress(OSError):  # A node or a thread may end meanwhile.

@@ -28,8 +28,8 @@ public final class Evidence {
    * Replays the log, and writes all the evidence but {@code exchange.csv} into {@code directory}.
    * Strategies that do not fit in memory together take turns.
    */
-  public static void write(Run run, Path directory) throws IOException {
-    new Recorder(run, directory).write();
+  public static void write(Run run, Path directory, LaneSupply lanes) throws IOException {
+    new Recorder(run, directory, lanes).write();
     if (run.conditions().fix()) {
       Causes.addToExchangeRecord(directory);
     }

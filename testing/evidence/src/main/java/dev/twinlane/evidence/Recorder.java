@@ -29,8 +29,10 @@ final class Recorder {
 
   private final Run run;
   private final Path directory;
+  private final LaneSupply supply;
 
-  Recorder(Run run, Path directory) {
+  Recorder(Run run, Path directory, LaneSupply supply) {
+    this.supply = supply;
     this.run = run;
     this.directory = directory;
   }
@@ -57,6 +59,7 @@ final class Recorder {
     writeConditions(run.conditions(), directory);
     try (ReplayTables tables = new ReplayTables(run, directory)) {
       for (int lane = 0; lane < run.lanes().size(); lane++) {
+        supply.bring(lane);
         Run.LaneLog log = run.lanes().get(lane);
         Turns turns = new Turns(memoryBytes);
         boolean more = true;

@@ -150,7 +150,7 @@ class ReplayTest {
           reads.incrementAndGet();
           return batches.iterator();
         };
-    new Recorder(run(), other)
+    new Recorder(run(), other, LaneSupply.IN_PLACE)
         .write(lane -> counted, deployment -> new Artifacts(Pairs::new, Map.of()), 2, 1);
 
     assertThat(reads).hasValue(4);
@@ -186,7 +186,7 @@ class ReplayTest {
   @Test
   void aStrategyThatCannotBeLoadedBreaksEveryPromise() throws IOException {
     start(2);
-    new Recorder(run(), directory)
+    new Recorder(run(), directory, LaneSupply.IN_PLACE)
         .write(
             lane -> batches,
             deployment ->
@@ -283,7 +283,7 @@ class ReplayTest {
   }
 
   private void record(Path into, int groups) throws IOException {
-    new Recorder(run(), into)
+    new Recorder(run(), into, LaneSupply.IN_PLACE)
         .write(
             lane -> batches,
             deployment -> new Artifacts(Pairs::new, Map.of()),

@@ -10,7 +10,6 @@ import dev.twinlane.io.BadInputException;
 import dev.twinlane.lab.faults.Commands;
 import dev.twinlane.lab.faults.OutsideFaults;
 import dev.twinlane.lab.faults.Timeline;
-import dev.twinlane.lab.remote.Gatherer;
 import dev.twinlane.lab.remote.Meters;
 import dev.twinlane.lab.rig.Workspace;
 import dev.twinlane.lab.scenario.Scenario;
@@ -20,14 +19,12 @@ import dev.twinlane.server.HostedVenue;
 import dev.twinlane.wire.Sequences;
 import java.io.IOException;
 import java.io.PrintStream;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -40,6 +37,8 @@ public final class Audit {
 
   private static final Duration GLANCE = Duration.ofMillis(200);
   private static final long PROGRESS_EVERY_NS = 10_000_000_000L;
+
+  private record Played(Run run, Gatherer lanes) {}
 
   private final Operator operator;
   private final Scenario scenario;
@@ -76,14 +75,13 @@ public final class Audit {
   /** Returns whether the cluster settled and kept its promises. {@code keep} spares the log. */
   public boolean run(Path out, boolean keep) throws IOException, InterruptedException {
     try (Workspace space = Workspace.claim(out)) {
-      Run run = play(space);
-      console.print("All is gathered, so the nodes may be stopped.");
-      Lab.replay(run, space, console);
+      Played played = play(space, keep);
+      Lab.replay(played.run, played.lanes, space, console);
       return Lab.judge(space, console, keep);
     }
   }
 
-  private Run play(Workspace space) throws IOException, InterruptedException {
+  private Played play(Workspace space, boolean keep) throws IOException, InterruptedException {
     ExchangeDesk desk = new ExchangeDesk(operator);
     Opening opening = new Opening(workload, operator, console);
     opening.awaitNodes();
@@ -112,9 +110,12 @@ public final class Audit {
       Collector.Ending ending = collector.settle(monitor);
       Collector.Measured measured =
           new Collector.Measured(idleSync, new Conditions.ShaperError(0, 0, 0), meters.finish());
-      Gatherer gatherer = new Gatherer(operator, space);
-      gather(gatherer, ending.last());
-      return collector.collect(ending, gatherer.copies(), measured);
+      Gatherer gatherer = new Gatherer(operator, space, ending.last(), console, keep);
+      console.print("Copying the log and the exchange's record.");
+      if (ending.last().exchange().isPresent()) {
+        gatherer.copyExchangeCsv();
+      }
+      return new Played(collector.collect(ending, gatherer.copies(), measured), gatherer);
     }
   }
 
@@ -126,32 +127,6 @@ public final class Audit {
     }
     if (!outside.pending().isEmpty()) {
       console.fail(outside.pending());
-    }
-  }
-
-  private void gather(Gatherer gatherer, LastWords last) throws IOException {
-    console.print("Copying the log and the exchange's record.");
-    if (last.exchange().isPresent()) {
-      gatherer.copyExchangeCsv();
-    }
-    List<Run.LaneLog> logs = last.laneLogs(gatherer.copies());
-    try {
-      IntStream.range(0, logs.size())
-          .parallel()
-          .forEach(
-              lane -> {
-                List<String> members =
-                    last.membersOf(lane, operator.config().topology()).stream()
-                        .filter(last.survey().lanes()::containsKey)
-                        .toList();
-                try {
-                  gatherer.copyLane(members, logs.get(lane));
-                } catch (IOException e) {
-                  throw new UncheckedIOException(e);
-                }
-              });
-    } catch (UncheckedIOException e) {
-      throw e.getCause();
     }
   }
 }

@@ -4,6 +4,7 @@ import dev.twinlane.admin.client.Operator;
 import dev.twinlane.evidence.Conditions;
 import dev.twinlane.evidence.Evidence;
 import dev.twinlane.evidence.Judgement;
+import dev.twinlane.evidence.LaneSupply;
 import dev.twinlane.evidence.Run;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.lab.rig.Resources;
@@ -89,7 +90,7 @@ public final class Lab {
     try (Workspace space = claim(out)) {
       Conditions.IdleSync idleSync = Resources.idleSync(space.root());
       Run run = withCluster(space, true, trial -> trial.play(idleSync, progressEveryNs));
-      replay(run, space, console);
+      replay(run, LaneSupply.IN_PLACE, space, console);
       new StageTable(
               space.traces(), run.openNs(), run.conditions().logNodes(), workload.deployments())
           .write(space.root());
@@ -106,9 +107,10 @@ public final class Lab {
   }
 
   /** Writes a run's evidence. */
-  static void replay(Run run, Workspace space, Console console) throws IOException {
+  static void replay(Run run, LaneSupply lanes, Workspace space, Console console)
+      throws IOException {
     console.print("Replaying the log from its start, and checking the promises.\n");
-    Evidence.write(run, space.root());
+    Evidence.write(run, space.root(), lanes);
   }
 
   /** Prints the verdicts, and returns whether the run passed. */

@@ -10,7 +10,7 @@ import java.time.Duration;
 import java.util.Map;
 
 /** The audit's line to one endpoint of a node on another machine. */
-record AuditLine(Operator operator, String endpoint, Duration patience) {
+public record AuditLine(Operator operator, String endpoint, Duration patience) {
   <T extends AuditMessage> T ask(AuditMessage request, Class<T> expected) throws IOException {
     AuditMessage answer =
         operator.ask(endpoint, AuditMessage.SERVICE, AuditMessage.CODEC, request, patience);
@@ -21,16 +21,20 @@ record AuditLine(Operator operator, String endpoint, Duration patience) {
   }
 
   /** Brings the copies of a directory's files up to date, as far as they only grow. */
-  void mirror(AuditMessage.Shelf shelf, Path into) throws IOException {
+  public void mirror(AuditMessage.Shelf shelf, Path into) throws IOException {
     Map<String, Long> listed =
         ask(new AuditMessage.ListFiles(shelf), AuditMessage.Listing.class).bytesByName();
     for (Map.Entry<String, Long> file : listed.entrySet()) {
-      copy(shelf, file.getKey(), file.getValue(), into);
+      // A lane's prepared segments are up to 2 GB of zeros.
+      if (!file.getKey().contains(".spare")) {
+        copy(shelf, file.getKey(), file.getValue(), into);
+      }
     }
   }
 
   /** Appends to a file's copy what it lacks of the first {@code bytes}. */
-  void copy(AuditMessage.Shelf shelf, String name, long bytes, Path into) throws IOException {
+  public void copy(AuditMessage.Shelf shelf, String name, long bytes, Path into)
+      throws IOException {
     if (!name.matches("\\w[\\w.-]*")) {
       throw new IOException(endpoint + " lists a file with the odd name " + name);
     }
