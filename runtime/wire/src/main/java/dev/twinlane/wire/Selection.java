@@ -24,6 +24,11 @@ public final class Selection {
     StreamMessage.CODEC.send(link, new StreamMessage.Selected());
   }
 
+  /** Returns whether a symbol is chosen, or in the report stream a strategy. */
+  public boolean has(int number) {
+    return symbols == null || symbols.oneIfHas(number) == 1;
+  }
+
   /** Sends a run's chosen ticks. It goes even with none, so that the subscriber sees no gap. */
   public void send(DirectBuffer run, int count) {
     if (symbols == null) {

@@ -43,6 +43,9 @@ public sealed interface StreamMessage {
   /**
    * Asks the feed for only some {@link Symbols} from now on, and ends any subscription. Runs then
    * still cover every sequence number, and may hold no tick.
+   *
+   * <p>In the report stream the numbers are of strategies, and {@link OthersReports} may then stand
+   * for the rest.
    */
   @Tag(76)
   @SuppressWarnings("ArrayRecordComponent")

@@ -132,6 +132,7 @@ final class Reports {
     for (; entry < end; entry++) {
       offer(subscriber, journal.memory(), journal.offset(entry));
     }
+    subscriber.passedOver.flush(subscriber.link);
     return true;
   }
 
@@ -144,7 +145,12 @@ final class Reports {
     if (event.read(buffer, offset).kind == Event.Kind.REPORT
         && event.report.sequence == subscriber.next
         && subscriber.wants(published)) {
-      Event.sendReport(buffer, offset, subscriber.link);
+      if (subscriber.selection.has(event.report.order.strategy)) {
+        subscriber.passedOver.flush(subscriber.link);
+        Event.sendReport(buffer, offset, subscriber.link);
+      } else {
+        subscriber.passedOver.add(subscriber.next);
+      }
       subscriber.next++;
     }
   }
@@ -193,6 +199,7 @@ final class Reports {
       for (long entry = chunk.first(); entry < chunk.end(); entry++) {
         offer(subscriber, chunk.buffer(), chunk.offset(entry));
       }
+      subscriber.passedOver.flush(subscriber.link);
       if (!queue.isEmpty()) {
         start();
       }

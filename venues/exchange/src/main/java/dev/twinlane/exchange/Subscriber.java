@@ -1,6 +1,7 @@
 package dev.twinlane.exchange;
 
 import dev.twinlane.io.Link;
+import dev.twinlane.wire.OthersReports;
 import dev.twinlane.wire.Selection;
 import dev.twinlane.wire.StreamMessage;
 
@@ -14,6 +15,7 @@ final class Subscriber {
 
   final Link link;
   final Selection selection;
+  final OthersReports passedOver = new OthersReports();
   long next;
   long until;
 

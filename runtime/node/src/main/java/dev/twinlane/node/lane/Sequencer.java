@@ -6,6 +6,7 @@ import dev.twinlane.node.lane.feed.RecentFeed;
 import dev.twinlane.node.lane.feed.TickFilter;
 import dev.twinlane.node.lane.limits.Binder;
 import dev.twinlane.node.lane.state.LaneState;
+import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.node.venue.Source;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
@@ -14,6 +15,7 @@ import dev.twinlane.wire.Finalize;
 import dev.twinlane.wire.Input;
 import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.LimitEntry;
+import dev.twinlane.wire.OthersReports;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.Settings;
@@ -509,8 +511,25 @@ final class Sequencer {
     /** The number after the last report heard in this term. No later heartbeat can show less. */
     private long heardBelow;
 
+    private final OthersReports others = new OthersReports();
+
+    /** How many strategies the source has been told of. A lane's list of them only grows. */
+    private int selected;
+
     Reports(Inputs inputs, int window) {
       super(Input.REPORTS, inputs, window);
+    }
+
+    @Override
+    void start() {
+      selectStrategies();
+      super.start();
+    }
+
+    private void selectStrategies() {
+      List<StrategyRecord> all = state.strategies();
+      selected = all.size();
+      source.select(Symbols.of(all.stream().mapToInt(StrategyRecord::strategy).toArray()));
     }
 
     @Override
@@ -533,6 +552,13 @@ final class Sequencer {
         heardBelow = Math.max(heardBelow, report.sequence + 1);
         madeNs = report.timeNs;
         reportsNs = Math.max(reportsNs, madeNs);
+      } else if (Codec.tag(buffer, offset) == OthersReports.TAG) {
+        heardBelow = Math.max(heardBelow, others.read(buffer, offset, length).to);
+        if (selected != state.strategies().size()) {
+          // One of them may be a newer strategy's. The source now sends them again.
+          selectStrategies();
+          return;
+        }
       } else {
         StreamMessage.CODEC.decode(buffer, offset, length);
       }
@@ -570,6 +596,9 @@ final class Sequencer {
           }
           next++;
         }
+        return;
+      } else if (Codec.tag(buffer, offset) == OthersReports.TAG) {
+        next = others.read(buffer, offset, length).from <= next ? Math.max(next, others.to) : next;
         return;
       }
       StreamMessage message = StreamMessage.CODEC.decode(buffer, offset, length);

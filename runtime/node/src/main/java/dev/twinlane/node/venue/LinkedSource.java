@@ -137,9 +137,8 @@ public final class LinkedSource implements Source, LinkHandler {
     }
   }
 
-  /**
-   * Asks for only these symbols' ticks. No run that was made under an earlier choice is delivered.
-   */
+  /** No item that was made under an earlier choice is delivered. */
+  @Override
   public void select(Symbols symbols) {
     selected = symbols;
     resume();

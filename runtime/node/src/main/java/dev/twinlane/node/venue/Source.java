@@ -3,6 +3,7 @@ package dev.twinlane.node.venue;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.StreamMessage;
+import dev.twinlane.wire.Symbols;
 import java.util.function.Predicate;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,9 @@ public interface Source extends Agent {
   default StreamMessage.@Nullable Heartbeat heartbeat() {
     return null;
   }
+
+  /** Lets it leave out the items of all other symbols, or of all other strategies. */
+  default void select(Symbols numbers) {}
 
   /** Starts to deliver items from {@code from} to the end of its day. Others may come too. */
   void start(long from, Consumer consumer);
