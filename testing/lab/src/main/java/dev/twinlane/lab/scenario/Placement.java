@@ -39,7 +39,7 @@ final class Placement {
     Site[] homes = homes(needs);
     // Given homes may leave some lanes idle, and the others then need every worker.
     boolean even = needs.stream().allMatch(need -> need.home == null);
-    int reach = even ? Math.max(WORKERS_A_LANE, (workers + lanes - 1) / lanes) : workers;
+    int reach = even ? reach(workers, lanes) : workers;
     Seat[] seats = new Seat[needs.size()];
     for (int i : IntStream.range(0, needs.size()).boxed().sorted(bySize.reversed()).toList()) {
       Need need = needs.get(i);
@@ -65,6 +65,17 @@ final class Placement {
       seats[i] = best;
     }
     return List.of(seats);
+  }
+
+  /**
+   * Returns how many workers a lane gets. Each one more is sent the lane's busy symbols again, so
+   * it is half the usual number where that still leaves every worker two lanes.
+   */
+  private static int reach(int workers, int lanes) {
+    int few = WORKERS_A_LANE / 2;
+    return few * lanes >= 2 * workers
+        ? few
+        : Math.max(WORKERS_A_LANE, (workers + lanes - 1) / lanes);
   }
 
   /** Takes strategies with no home two at a time, and gives the heavier to the lighter site. */

@@ -70,6 +70,16 @@ class WorkloadTest {
   }
 
   @Test
+  void withManyLanesEachHasFourWorkers() {
+    Topology eight = new Topology(1, 8, Topology.crossedLanes(8), Settings.DEFAULTS);
+
+    List<Deployment> spread = Workload.of(Scenario.load(OPEN).on(eight)).deployments();
+
+    assertThat(spread.stream().map(Deployment::worker).distinct()).hasSize(8);
+    assertThat(spread).allMatch(d -> Math.floorMod(d.worker() - 1 - d.lane(), 8) < 4);
+  }
+
+  @Test
   void manyWorkersAreSharedOutAmongTheLanes() {
     Topology wide = new Topology(1, 64, Topology.crossedLanes(4), Settings.DEFAULTS);
 
