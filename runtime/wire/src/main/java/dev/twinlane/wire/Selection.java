@@ -29,13 +29,18 @@ public final class Selection {
     return symbols == null || symbols.oneIfHas(number) == 1;
   }
 
-  /** Sends a run's chosen ticks. It goes even with none, so that the subscriber sees no gap. */
-  public void send(DirectBuffer run, int count) {
+  /**
+   * Sends a run's chosen ticks. It goes even with none, so that the subscriber sees no gap. Returns
+   * how many it sent.
+   */
+  public int send(DirectBuffer run, int count) {
     if (symbols == null) {
       link.send(run, 0, Ticks.at(0, count));
-    } else {
-      part.putBytes(0, run, 0, Ticks.HEADER_BYTES);
-      link.send(part, 0, Ticks.at(0, symbols.filter(run, 0, count, part, 0)));
+      return count;
     }
+    part.putBytes(0, run, 0, Ticks.HEADER_BYTES);
+    int kept = symbols.filter(run, 0, count, part, 0);
+    link.send(part, 0, Ticks.at(0, kept));
+    return kept;
   }
 }

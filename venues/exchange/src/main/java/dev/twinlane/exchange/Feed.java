@@ -19,8 +19,16 @@ final class Feed {
   /** What one cursor gets in one poll, so that a reader far behind holds up nothing for long. */
   private static final int TICKS_PER_POLL = 4000;
 
+  private static final int PACKED_TICKS_PER_POLL = 4 * TICKS_PER_POLL;
+
   /** Ticks further back than this passed while the exchange was down, and fill nothing. */
   private static final long MATCHED_PAST_NS = 250_000_000;
+
+  /**
+   * For fewer, to pack a run once takes longer than to filter it for each. Those that are down or
+   * behind count too, since they will need packed runs to catch up.
+   */
+  private static final int PACKED_FROM_NODES = 4;
 
   private static final long WARMING_TICKS = 1_000_000;
   private static final int WARMING_RUN_TICKS = 64;
@@ -78,6 +86,7 @@ final class Feed {
     for (long next = day.firstTickSequence(); next < end; next += run.count()) {
       run.encode(day, next, Math.min(end, next + WARMING_RUN_TICKS));
       matcher.onTicks(run.buffer(), run.length());
+      run.packed();
       day.firstFrom(day.timeNs(next));
     }
     return market;
@@ -132,25 +141,37 @@ final class Feed {
 
   /** Moves every cursor on, and returns how soon there is more to do, or {@code Long.MAX_VALUE}. */
   long serve() {
+    PackedFrames packed =
+        maker != null && subscribers.nodesSeen() >= PACKED_FROM_NODES ? maker.packed : null;
+    for (int i = 0; i < subscribers.size(); i++) {
+      beginTurn(subscribers.get(i), packed == null ? TICKS_PER_POLL : PACKED_TICKS_PER_POLL);
+    }
+    // Each gets one run at a time, so that those who are level share its encoding.
+    for (boolean more = true; more; ) {
+      more = false;
+      for (int i = 0; i < subscribers.size(); i++) {
+        more |= sendRun(subscribers.get(i), packed);
+      }
+    }
+
     long waitNs = Long.MAX_VALUE;
     for (int i = 0; i < subscribers.size(); i++) {
       Subscriber subscriber = subscribers.get(i);
-      if (subscriber.wants(released) && !subscriber.isBackedUp()) {
-        send(subscriber);
-        subscriber.link.flush();
-      }
       if (subscriber.wants(released)) {
         waitNs = Math.min(waitNs, subscriber.isBackedUp() ? Subscriber.BACKLOG_RETRY_NS : 0);
       }
     }
     if (maker != null && today != null) {
-      maker.keepAheadOf(today, published);
+      maker.keepAheadOf(today, published, packed != null);
     }
     return match() ? waitNs : 0;
   }
 
-  private void send(Subscriber subscriber) {
-    if (subscriber.next < history.firstKept()) {
+  /** Sends what comes before a subscriber's ticks, and notes which of those it is to get. */
+  private void beginTurn(Subscriber subscriber, int mostTicks) {
+    if (!subscriber.wants(released) || subscriber.isBackedUp()) {
+      return;
+    } else if (subscriber.next < history.firstKept()) {
       subscriber.skipTo(history.firstKept());
       return;
     }
@@ -158,23 +179,43 @@ final class Feed {
     if (subscriber.next == day.openSequence()) {
       sendSession(subscriber, day.openNs, true);
     }
+
     long oldest = oldestWithin(keptNs, day, subscriber.next);
     if (subscriber.next < oldest && subscriber.wants(released)) {
       StreamMessage.CODEC.send(subscriber.link, new StreamMessage.Gap(subscriber.next, oldest));
       subscriber.next = oldest;
     }
-    long until = Math.min(Math.min(subscriber.until, released), limitFor(day, subscriber.next));
-    while (subscriber.next < until) {
-      run.encode(day, subscriber.next, until);
-      subscriber.selection.send(run.buffer(), run.count());
-      subscriber.next += run.count();
+    subscriber.turnDay = day;
+    subscriber.turnEnd =
+        Math.min(Math.min(subscriber.until, released), limitFor(day, subscriber.next + mostTicks));
+  }
+
+  /** Returns whether the subscriber's turn goes on. */
+  private boolean sendRun(Subscriber subscriber, @Nullable PackedFrames packed) {
+    Day day = subscriber.turnDay;
+    if (day == null) {
+      return false;
     }
+    if (subscriber.next < subscriber.turnEnd) {
+      if (packed == null) {
+        subscriber.sendFiltered(day, subscriber.turnEnd, run);
+      } else {
+        subscriber.sendShorter(day, subscriber.turnEnd, run, packed);
+      }
+    }
+    if (subscriber.next < subscriber.turnEnd) {
+      return true;
+    }
+
     if (subscriber.next == day.closeSequence() && subscriber.wants(released)) {
       sendSession(subscriber, day.closeNs(), false);
     }
     if (subscriber.next > day.closeSequence() && subscriber.wants(released)) {
       subscriber.endDay(day.closeSequence() + 1);
     }
+    subscriber.link.flush();
+    subscriber.turnDay = null;
+    return false;
   }
 
   private static void sendSession(Subscriber subscriber, long timeNs, boolean open) {
@@ -189,7 +230,7 @@ final class Feed {
       return true;
     }
     matched = oldestWithin(MATCHED_PAST_NS, day, matched);
-    long until = limitFor(day, matched);
+    long until = limitFor(day, matched + TICKS_PER_POLL);
     while (matched < until) {
       run.encode(day, matched, until);
       matcher.onTicks(run.buffer(), run.length());
@@ -203,8 +244,8 @@ final class Feed {
   }
 
   /** Returns the end of the ticks that a cursor may take in this poll. */
-  private long limitFor(Day day, long cursor) {
-    return Math.min(Math.min(published, day.closeSequence()), cursor + TICKS_PER_POLL);
+  private long limitFor(Day day, long wish) {
+    return Math.min(Math.min(published, day.closeSequence()), wish);
   }
 
   /** Returns the first item from {@code cursor} on that is at most {@code pastNs} old. */

@@ -1,8 +1,10 @@
 package dev.twinlane.exchange;
 
 import dev.twinlane.market.Market;
+import dev.twinlane.wire.Ticks;
 import java.util.stream.LongStream;
 import org.agrona.BitUtil;
+import org.agrona.MutableDirectBuffer;
 
 /**
  * Remembers about a second of ticks. Without it, readers that fall behind would each have every
@@ -44,6 +46,18 @@ final class RecentTicks {
     into[at + 1] = timeNs;
     into[at + 2] = market.firstWord(tick, timeNs);
     into[at + 3] = market.size(tick);
+  }
+
+  /** Writes ticks that were made as one run, and returns false if they span too long for that. */
+  static boolean encode(long[] made, int from, int count, long openNs, MutableDirectBuffer run) {
+    long baseNs = made[from * WORDS + 1];
+    Ticks.putHeader(run, 0, openNs + baseNs, made[from * WORDS], count);
+    for (int i = 0, at = from * WORDS; i < count; i++, at += WORDS) {
+      long second = Ticks.secondWord(made[at + 3], (int) (made[at + 1] - baseNs), i);
+      run.putLong(Ticks.at(0, i), made[at + 2]);
+      run.putLong(Ticks.at(0, i) + Long.BYTES, second);
+    }
+    return made[(from + count - 1) * WORDS + 1] - baseNs <= Ticks.MAX_SPAN_NS;
   }
 
   /** Takes consecutive ticks that were {@linkplain #make made} elsewhere. */

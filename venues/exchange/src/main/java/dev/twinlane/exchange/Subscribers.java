@@ -6,13 +6,16 @@ import dev.twinlane.io.MalformedException;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.StreamMessage;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 
 /** The links to one stream: their subscriptions, credit and heartbeats. */
 final class Subscribers implements LinkHandler {
   private final List<Subscriber> all = new ArrayList<>();
+  private final Set<String> nodes = new HashSet<>();
   private final History history;
   private final Supplier<StreamMessage.Heartbeat> heartbeat;
 
@@ -34,6 +37,11 @@ final class Subscribers implements LinkHandler {
     return count;
   }
 
+  /** Returns how many nodes have ever had a link. */
+  int nodesSeen() {
+    return nodes.size();
+  }
+
   Subscriber get(int index) {
     return all.get(index);
   }
@@ -50,6 +58,7 @@ final class Subscribers implements LinkHandler {
 
   @Override
   public void onOpen(Link link) {
+    nodes.add(link.peer());
     all.add(new Subscriber(link));
     List<StreamMessage.Life> lives = history.earlierLives();
     if (!lives.isEmpty()) {

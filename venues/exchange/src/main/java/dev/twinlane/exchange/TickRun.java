@@ -1,5 +1,6 @@
 package dev.twinlane.exchange;
 
+import dev.twinlane.wire.PackedRun;
 import dev.twinlane.wire.Ticks;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -12,13 +13,21 @@ final class TickRun {
   private long firstSequence;
   private int count;
 
+  /** Whether the run could hold no more, however many were asked for. */
+  private boolean isFull;
+
+  private final PackedRun packed = new PackedRun();
+  private boolean isPacked;
+
   TickRun(RecentTicks ticks) {
     this.ticks = ticks;
   }
 
   /** Makes this a run that starts at feed item {@code from} and ends at or before {@code until}. */
   void encode(Day day, long from, long until) {
-    if (count > 0 && from == firstSequence && from + count <= until) {
+    if (count > 0
+        && from == firstSequence
+        && (isFull ? from + count <= until : from + count == until)) {
       return;
     }
     int most = (int) Math.min(Ticks.MAX_COUNT, until - from);
@@ -40,11 +49,21 @@ final class TickRun {
     }
     firstSequence = from;
     count = i;
+    isFull = from + count < until;
+    isPacked = false;
     Ticks.putHeader(buffer, 0, day.openNs + baseNs, from, count);
   }
 
   DirectBuffer buffer() {
     return buffer;
+  }
+
+  PackedRun packed() {
+    if (!isPacked) {
+      isPacked = true;
+      packed.pack(buffer, count);
+    }
+    return packed;
   }
 
   int count() {

@@ -139,7 +139,6 @@ class FeedTest {
     }
 
     assertThat(runs.get(0)).isGreaterThan(10_000);
-    // A batch is two runs when a heartbeat has had its first part encoded for the matcher.
     assertThat(runs.get(1)).isBetween(3000, 4200);
   }
 

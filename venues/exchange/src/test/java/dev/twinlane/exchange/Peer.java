@@ -7,15 +7,20 @@ import dev.twinlane.io.Environment;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.Names;
+import dev.twinlane.wire.PackedRun;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Ticks;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** A client of one of the exchange's services. It redials, and keeps every frame that it gets. */
 final class Peer implements Agent, LinkHandler {
+  private static final ThreadLocal<PackedRun> UNPACKER = ThreadLocal.withInitial(PackedRun::new);
+
   final List<byte[]> frames = new ArrayList<>();
   int closes;
   Runnable onConnect = () -> {};
@@ -61,8 +66,13 @@ final class Peer implements Agent, LinkHandler {
 
   static List<Tick> ticksOf(byte[] frame) {
     List<Tick> ticks = new ArrayList<>();
-    UnsafeBuffer run = new UnsafeBuffer(frame);
-    for (int i = 0; frame[0] == Ticks.TAG && i < Ticks.count(frame.length); i++) {
+    MutableDirectBuffer run = new UnsafeBuffer(frame);
+    int count = frame[0] == Ticks.TAG ? Ticks.count(frame.length) : 0;
+    if (frame[0] == PackedRun.TAG) {
+      run = new ExpandableArrayBuffer();
+      count = UNPACKER.get().unpack(new UnsafeBuffer(frame), 0, frame.length, run);
+    }
+    for (int i = 0; i < count; i++) {
       long first = run.getLong(Ticks.at(0, i));
       long second = run.getLong(Ticks.at(0, i) + Long.BYTES);
       ticks.add(

@@ -9,6 +9,7 @@ import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.timing.Lag;
+import dev.twinlane.wire.PackedRun;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.StreamMessage;
@@ -32,6 +33,7 @@ public final class LinkedSource implements Source, LinkHandler {
 
   private final Dialer dialer;
   private final Settings settings;
+  private final @Nullable RunUnpacker unpacker;
   private final Lag echoes = new Lag();
   private StreamMessage.@Nullable Source identity;
   private Source.@Nullable Consumer consumer;
@@ -57,6 +59,7 @@ public final class LinkedSource implements Source, LinkHandler {
   public LinkedSource(Environment environment, String endpoint, String service, Settings settings) {
     this.dialer = new Dialer(environment, endpoint, service, this);
     this.settings = settings;
+    unpacker = service.equals(StreamMessage.FEED) ? new RunUnpacker() : null;
     toGateway = !endpoint.equals(Names.EXCHANGE);
   }
 
@@ -203,7 +206,11 @@ public final class LinkedSource implements Source, LinkHandler {
     } else if (consumer != null && unconfirmed == 0) {
       MalformedException.check(identity != null, "an item came before the first heartbeat");
 
-      consumer.onItem(buffer, offset, length);
+      if (unpacker != null && Codec.tag(buffer, offset) == PackedRun.TAG) {
+        consumer.onItem(unpacker.run, 0, unpacker.unpack(buffer, offset, length, selected));
+      } else {
+        consumer.onItem(buffer, offset, length);
+      }
     }
   }
 

@@ -13,9 +13,11 @@ import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.FeedSilence;
 import dev.twinlane.wire.Finalize;
 import dev.twinlane.wire.Input;
+import dev.twinlane.wire.OthersReports;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.StreamMessage;
+import dev.twinlane.wire.Symbols;
 import dev.twinlane.wire.Ticks;
 import java.util.List;
 import java.util.Objects;
@@ -98,6 +100,30 @@ class SequencerTest {
 
     assertThat(log.state.halt).as("halt").isEmpty();
     assertThat(log.hosted(0).right.fenced()).isTrue();
+  }
+
+  @Test
+  void reportsThatWereLeftOutBeforeADeploymentAreAskedForAgain() {
+    reports.give(othersReports(0, 5));
+    reports.give(othersReports(6, 7));
+    assertThat(reports.consumer.next()).isEqualTo(5);
+    assertThat(reports.selected.isSameAs(Symbols.of(0))).isTrue();
+
+    log.commit(SoloLog.deploy(1));
+    reports.give(othersReports(5, 9));
+    assertThat(reports.consumer.next()).isEqualTo(5);
+    assertThat(reports.selected.isSameAs(Symbols.of(0, 1))).isTrue();
+
+    reports.give(othersReports(5, 8));
+    assertThat(reports.consumer.next()).isEqualTo(8);
+  }
+
+  private static UnsafeBuffer othersReports(long from, long to) {
+    UnsafeBuffer frame = new UnsafeBuffer(new byte[1 + 2 * Long.BYTES]);
+    frame.putByte(0, (byte) OthersReports.TAG);
+    frame.putLong(1, from);
+    frame.putLong(1 + Long.BYTES, to);
+    return frame;
   }
 
   @Test
@@ -431,6 +457,12 @@ class SequencerTest {
     boolean heard = true;
     long silentSinceNs = Long.MAX_VALUE;
     StreamMessage.Life life = new StreamMessage.Life(10, 0);
+    Symbols selected = Symbols.NONE;
+
+    @Override
+    public void select(Symbols numbers) {
+      selected = numbers;
+    }
 
     @Override
     public StreamMessage.Life life() {

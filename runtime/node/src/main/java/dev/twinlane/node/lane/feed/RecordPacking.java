@@ -7,6 +7,7 @@ import dev.twinlane.log.Batch;
 import dev.twinlane.log.ReplicatedLog;
 import dev.twinlane.log.frame.Packing;
 import dev.twinlane.wire.Records;
+import dev.twinlane.wire.TickColumns;
 import dev.twinlane.wire.Ticks;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;

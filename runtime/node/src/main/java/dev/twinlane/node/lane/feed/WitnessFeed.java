@@ -10,6 +10,7 @@ import dev.twinlane.log.frame.Packing;
 import dev.twinlane.log.frame.SuppliedInput;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Symbols;
+import dev.twinlane.wire.TickColumns;
 import dev.twinlane.wire.Ticks;
 import java.util.HashMap;
 import java.util.Map;

@@ -11,6 +11,7 @@ import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.VarintWriter;
 import dev.twinlane.wire.Symbols;
+import dev.twinlane.wire.TickColumns;
 import dev.twinlane.wire.Ticks;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;

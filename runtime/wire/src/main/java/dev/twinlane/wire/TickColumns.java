@@ -1,9 +1,7 @@
-package dev.twinlane.node.lane.feed;
+package dev.twinlane.wire;
 
 import dev.twinlane.io.VarintReader;
 import dev.twinlane.io.VarintWriter;
-import dev.twinlane.wire.Ticks;
-import dev.twinlane.wire.Words;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 
@@ -11,7 +9,7 @@ import org.agrona.MutableDirectBuffer;
  * Packs a run's ticks field by field. A tick with the symbol of the one before, as the two sides of
  * a quote are, keeps only its change of price. A run needs no other to be read.
  */
-final class TickColumns {
+public final class TickColumns {
   private final TickColumn newSymbols = new TickColumn();
   private final TickColumn kinds = new TickColumn();
   private final TickColumn sizes = new TickColumn();
@@ -23,7 +21,7 @@ final class TickColumns {
   /**
    * Returns false if the ticks' indexes are not their places, which is all that it can give back.
    */
-  boolean write(DirectBuffer in, int run, int count, VarintWriter out) {
+  public boolean write(DirectBuffer in, int run, int count, VarintWriter out) {
     int misplaced = 0;
     int timeNs = 0;
     for (int i = 0; i < count; i++) {
@@ -68,7 +66,7 @@ final class TickColumns {
   }
 
   /** Fills in the ticks of a run. */
-  void read(VarintReader in, MutableDirectBuffer out, int run, int count) {
+  public void read(VarintReader in, MutableDirectBuffer out, int run, int count) {
     newSymbols.read(in, count);
     int changes = 0;
     for (int i = 0; i < count; i++) {

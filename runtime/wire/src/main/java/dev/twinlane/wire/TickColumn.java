@@ -1,9 +1,7 @@
-package dev.twinlane.node.lane.feed;
+package dev.twinlane.wire;
 
 import dev.twinlane.io.VarintReader;
 import dev.twinlane.io.VarintWriter;
-import dev.twinlane.wire.Ticks;
-import dev.twinlane.wire.Words;
 
 /**
  * One field of a run's ticks. It is stored as its lowest value, the step that all values share, and
