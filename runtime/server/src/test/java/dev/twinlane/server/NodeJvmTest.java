@@ -52,6 +52,17 @@ class NodeJvmTest {
     assertThat(collections("north.worker1", 1000, 128 << 10, 0)).contains("MarkSweepCompact: 0");
   }
 
+  /** With a heap as small as for two lanes, each stood still for over 300 ms under such a load. */
+  @Test
+  void backlogsAndOrdersOfEightLanesCauseNoFullCollection() throws Exception {
+    Topology wide = new Topology(1, 1, Topology.crossedLanes(8), Settings.DEFAULTS);
+    List<String> load = List.of("2400", "" + (128 << 10), "0");
+    for (String node : List.of("north.worker1", "exchange")) {
+      assertThat(output(NodeJvm.process(wide, node, Allocator.class, load)))
+          .contains("MarkSweepCompact: 0");
+    }
+  }
+
   /** Counts them on a JDK that has no concurrent collector. */
   private static List<String> collections(String name, int kept, int keptBytes, int buffers)
       throws Exception {
