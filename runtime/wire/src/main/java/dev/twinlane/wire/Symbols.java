@@ -76,21 +76,35 @@ public final class Symbols {
   }
 
   /**
-   * Copies the wanted ticks of a run, and returns how many there are. It copies every tick and
-   * advances past the wanted ones, which costs less than a branch that cannot be predicted.
+   * Copies the wanted ticks of a run, and returns how many there are. It looks up 64 symbols before
+   * it copies any, so that no copy waits for a look-up that missed the cache.
    */
   public int filter(DirectBuffer in, int run, int count, MutableDirectBuffer out, int copy) {
     byte[] target = Words.arrayOf(out, Ticks.at(copy, count));
 
-    byte[] wanted = bySymbol;
-    int kept = 0;
-    for (int i = 0; i < count; i++) {
-      long first = in.getLong(Ticks.at(run, i));
-      Words.put(target, Ticks.at(copy, kept), first);
-      Words.put(
-          target, Ticks.at(copy, kept) + Long.BYTES, in.getLong(Ticks.at(run, i) + Long.BYTES));
-      kept += wanted[Math.min(Ticks.symbol(first), wanted.length - 1)];
+    byte[] source = in.byteArray();
+    int start = in.wrapAdjustment() + run;
+    if (source == null) {
+      in.getBytes(Ticks.at(run, 0), target, Ticks.at(copy, 0), count * Ticks.TICK_BYTES);
+      source = target;
+      start = copy;
     }
-    return kept;
+    int at = Ticks.at(copy, 0);
+    for (int group = 0; group < count; group += Long.SIZE) {
+      int first = Ticks.at(start, group);
+      at =
+          Ticks.copyPicked(
+              source, first, picks(source, first, Math.min(Long.SIZE, count - group)), target, at);
+    }
+    return Ticks.count(at - copy);
+  }
+
+  /** Returns a bit for each of up to 64 ticks, which is set if it is wanted. */
+  private long picks(byte[] ticks, int first, int count) {
+    long picks = 0;
+    for (int i = 0; i < count; i++) {
+      picks |= (long) oneIfHas(Ticks.symbol(Words.get(ticks, first + i * Ticks.TICK_BYTES))) << i;
+    }
+    return picks;
   }
 }

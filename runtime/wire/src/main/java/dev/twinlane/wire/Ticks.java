@@ -90,6 +90,20 @@ public final class Ticks {
     return run + HEADER_BYTES + i * TICK_BYTES;
   }
 
+  /**
+   * Copies the ticks from {@code first} on whose bits are set, and returns where the copies end.
+   */
+  public static int copyPicked(byte[] source, int first, long picks, byte[] target, int start) {
+    int at = start;
+    for (long rest = picks; rest != 0; rest &= rest - 1) {
+      int tick = first + Long.numberOfTrailingZeros(rest) * TICK_BYTES;
+      Words.put(target, at, Words.get(source, tick));
+      Words.put(target, at + Long.BYTES, Words.get(source, tick + Long.BYTES));
+      at += TICK_BYTES;
+    }
+    return at;
+  }
+
   public static long firstWord(TickKind kind, int symbol, long price) {
     return firstWord(kind.ordinal(), symbol, price);
   }

@@ -87,12 +87,7 @@ final class TickSorter {
     byte[] target = Words.arrayOf(out, Ticks.at(copy, count));
     int at = Ticks.at(copy, 0);
     for (int group = 0; group < count; group += Long.SIZE) {
-      for (long picks = picks(taker, group); picks != 0; picks &= picks - 1) {
-        int tick = Ticks.at(start, group + Long.numberOfTrailingZeros(picks));
-        Words.put(target, at, Words.get(source, tick));
-        Words.put(target, at + Long.BYTES, Words.get(source, tick + Long.BYTES));
-        at += Ticks.TICK_BYTES;
-      }
+      at = Ticks.copyPicked(source, Ticks.at(start, group), picks(taker, group), target, at);
     }
     return Ticks.count(at - copy);
   }
