@@ -17,11 +17,16 @@ final class PriceMoves {
 
   private final long[] last = new long[SLOTS];
 
+  /** Keeps the compiler from dropping the reads of {@link #fetch}. */
+  @SuppressWarnings("unused")
+  private long fetched;
+
   void clear() {
     Arrays.fill(last, 0);
   }
 
   void toMoves(MutableDirectBuffer run, int count) {
+    fetch(run, count);
     for (int i = 0; i < count; i++) {
       long word = run.getLong(Ticks.at(0, i));
       run.putLong(Ticks.at(0, i), withPrice(word, word - last[slot(word)] + MIDDLE));
@@ -30,12 +35,22 @@ final class PriceMoves {
   }
 
   void toPrices(MutableDirectBuffer run, int count) {
+    fetch(run, count);
     for (int i = 0; i < count; i++) {
       long moved = run.getLong(Ticks.at(0, i));
       long word = withPrice(moved, moved + last[slot(moved)] - MIDDLE);
       run.putLong(Ticks.at(0, i), word);
       last[slot(word)] = Ticks.price(word);
     }
+  }
+
+  /** In a loop this short the cache misses overlap, which a witness with many streams needs. */
+  private void fetch(MutableDirectBuffer run, int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += last[(Ticks.symbol(run.getLong(Ticks.at(0, i))) << 2) & (SLOTS - 1)];
+    }
+    fetched = sum;
   }
 
   private static long withPrice(long firstWord, long price) {
