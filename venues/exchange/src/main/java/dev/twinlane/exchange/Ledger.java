@@ -188,7 +188,9 @@ final class Ledger {
     int slot = slot(resting.root.symbol, resting.root.side);
     RestingOrder better = null;
     RestingOrder worse = best[slot];
-    while (worse != null && worse.accepts(resting.price)) {
+    // Asking each order for its side would double the cache misses of a long walk.
+    long sign = resting.root.side.sign();
+    while (worse != null && (worse.price == 0 || sign * (worse.price - resting.price) >= 0)) {
       better = worse;
       worse = worse.worse;
     }

@@ -8,8 +8,11 @@ import java.util.Map;
 public sealed interface AuditMessage {
   String SERVICE = "audit";
 
-  /** The most that one {@link Content} holds. */
-  int PIECE_BYTES = 4 << 20;
+  /**
+   * The most that one {@link Content} holds. A much larger frame would not fit the buffers that
+   * links reuse.
+   */
+  int PIECE_BYTES = 1 << 20;
 
   Codec<AuditMessage> CODEC = Codec.of(AuditMessage.class);
 
