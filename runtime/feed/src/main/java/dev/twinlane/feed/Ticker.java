@@ -4,6 +4,7 @@ import dev.twinlane.api.TickKind;
 import dev.twinlane.feed.book.Books;
 import dev.twinlane.feed.book.ItchDecoder;
 import dev.twinlane.feed.book.TickSink;
+import dev.twinlane.feed.mold.Messages;
 import dev.twinlane.feed.mold.MoldReceiver;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.MalformedException;
@@ -148,7 +149,20 @@ final class Ticker implements MoldReceiver.Listener, TickSink {
   }
 
   @Override
-  public void onMessage(ByteBuffer packet, int offset, int length) {
+  public void onMessages(Messages messages) {
+    for (int from = 0; from < messages.count(); from += Books.MOST_EXPECTED) {
+      int to = Math.min(messages.count(), from + Books.MOST_EXPECTED);
+      for (int i = from; i < to; i++) {
+        decoder.expect(messages.packet(), messages.offset(i), messages.length(i));
+      }
+      decoder.fetchExpected();
+      for (int i = from; i < to; i++) {
+        onMessage(messages.packet(), messages.offset(i), messages.length(i));
+      }
+    }
+  }
+
+  private void onMessage(ByteBuffer packet, int offset, int length) {
     try {
       if (length > 0) {
         decoder.decode(packet, offset, length);
@@ -159,11 +173,6 @@ final class Ticker implements MoldReceiver.Listener, TickSink {
             "passed over an ITCH message, " + malformed + " so far: " + e.getMessage());
       }
     }
-  }
-
-  @Override
-  public void expect(ByteBuffer packet, int offset, int length) {
-    decoder.expect(packet, offset, length);
   }
 
   @Override

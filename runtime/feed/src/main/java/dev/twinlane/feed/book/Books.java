@@ -6,6 +6,7 @@ import dev.twinlane.io.MalformedException;
 import dev.twinlane.wire.BookNews;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,12 +16,19 @@ public final class Books {
   /** The most ticks of one symbol in {@link #startOver}. */
   public static final int TICKS_TO_START_OVER = 3;
 
+  /** How many events may be {@linkplain #expect expected} at once. */
+  public static final int MOST_EXPECTED = 64;
+
   private static final long REPEAT_NS = 2_000_000_000;
 
   /** One symbol's two sides. */
   public record Book(TopOfBook top, Ladder bids, Ladder asks) {
     public int symbol() {
       return top.symbol;
+    }
+
+    int number() {
+      return bids.number / 2;
     }
 
     public Ladder ladder(Side side) {
@@ -30,10 +38,17 @@ public final class Books {
 
   private final TickSink sink;
   private final Map<String, Book> books = new HashMap<>();
-  private final List<Ladder> ladders = new ArrayList<>();
 
-  /** By the ladders' numbers. */
-  private final List<TopOfBook> tops = new ArrayList<>();
+  /** By their numbers: each book's bids, and then its asks. */
+  private Ladder[] ladders = new Ladder[2];
+
+  private int ladderCount;
+  private final long[] expectedIds = new long[2 * MOST_EXPECTED];
+  private final int[] expectedSlots = new int[2 * MOST_EXPECTED];
+  private int expectedEnd;
+
+  /** Keeps the compiler from dropping the reads of {@link #fetchExpected}. */
+  long fetched;
 
   private final List<Book> listed = new ArrayList<>();
   private final LiveOrders orders = new LiveOrders();
@@ -111,11 +126,21 @@ public final class Books {
   }
 
   private Ladder newLadder(TopOfBook top, TickKind kind) {
-    Ladder ladder = new Ladder(top.symbol, kind, ladders.size());
+    Ladder ladder = new Ladder(top, kind, ladderCount);
     ladder.shown = sink.wantsDepth(top.symbol) ? new ShownLevels(ladder, sink) : null;
-    tops.add(top);
-    ladders.add(ladder);
+    if (ladderCount == ladders.length) {
+      ladders = Arrays.copyOf(ladders, 2 * ladderCount);
+    }
+    ladders[ladderCount++] = ladder;
     return ladder;
+  }
+
+  Ladder ladder(int book, boolean bids) {
+    return ladders[2 * book + (bids ? 0 : 1)];
+  }
+
+  TopOfBook top(int book) {
+    return ladder(book, true).top;
   }
 
   public void add(long id, Ladder ladder, long price, long size) {
@@ -151,7 +176,7 @@ public final class Books {
   public void replace(long id, long newId, long price, long size) {
     int slot = orders.find(id);
     if (slot != LiveOrders.NONE) {
-      Ladder ladder = ladders.get(orders.ladder(slot));
+      Ladder ladder = ladders[orders.ladder(slot)];
       ladder.change(orders.price(slot), -orders.size(slot));
       orders.reduce(slot, orders.size(slot));
       try {
@@ -168,7 +193,7 @@ public final class Books {
   public void execute(long id, long price, long size) {
     int slot = orders.find(id);
     if (slot != LiveOrders.NONE) {
-      trade(ladders.get(orders.ladder(slot)).symbol, price == 0 ? orders.price(slot) : price, size);
+      trade(ladders[orders.ladder(slot)].symbol, price == 0 ? orders.price(slot) : price, size);
       cancel(id, slot, size);
     }
   }
@@ -193,8 +218,24 @@ public final class Books {
     return levels;
   }
 
-  void expect(long id) {
-    orders.fetch(id);
+  /** Notes that an event is about to name an order, and perhaps to add one. */
+  void expect(long id, long newId) {
+    expectedIds[expectedEnd++] = id;
+    expectedIds[expectedEnd++] = newId;
+  }
+
+  /** Reads the expected orders and their ladders, and those books whose numbers are not -1. */
+  void fetchExpected(long[] bookNumbers, int count) {
+    long sum = orders.fetch(expectedIds, expectedEnd, expectedSlots);
+    for (int i = 0; i < expectedEnd && ladderCount > 0; i += 2) {
+      sum += ladders[orders.ladder(expectedSlots[i])].fetch();
+    }
+    for (int i = 0; i < count; i++) {
+      int book = (int) bookNumbers[i];
+      sum += book < 0 ? 0 : ladder(book, true).fetch() + ladder(book, false).fetch();
+    }
+    fetched = sum;
+    expectedEnd = 0;
   }
 
   public int liveOrders() {
@@ -208,7 +249,7 @@ public final class Books {
     ByteBuffer out =
         ByteBuffer.allocate(symbols + (withOrders ? orders.count() * LiveOrders.SAVED_BYTES : 0));
     for (int i = 0; i < symbols; i++) {
-      out.put((byte) tops.get(2 * i).halts);
+      out.put((byte) top(i).halts);
     }
     if (withOrders) {
       orders.save(out);
@@ -220,12 +261,12 @@ public final class Books {
   public void restore(int symbols, byte[] saved) {
     ByteBuffer in = ByteBuffer.wrap(saved);
     for (int i = 0; i < symbols; i++) {
-      tops.get(2 * i).halts = in.get();
+      top(i).halts = in.get();
     }
     while (in.hasRemaining()) {
       add(
           in.getLong(),
-          ladders.get(in.getInt()),
+          ladders[in.getInt()],
           Integer.toUnsignedLong(in.getInt()),
           Integer.toUnsignedLong(in.getInt()));
     }
@@ -237,7 +278,7 @@ public final class Books {
           "order " + id + " has " + orders.size(slot) + " shares, not " + size);
     }
     if (size > 0) {
-      Ladder ladder = ladders.get(orders.ladder(slot));
+      Ladder ladder = ladders[orders.ladder(slot)];
       ladder.change(orders.price(slot), -size);
       orders.reduce(slot, size);
       publish(ladder);
@@ -248,7 +289,9 @@ public final class Books {
     if (ladder.shown != null) {
       ladder.shown.update(timeNs);
     }
-    tops.get(ladder.number)
-        .set(timeNs, ladder.kind, ladder.bestPrice(), (double) ladder.bestSize());
+    if (ladder.bestMoved) {
+      ladder.bestMoved = false;
+      ladder.top.set(timeNs, ladder.kind, ladder.bestPrice(), (double) ladder.bestSize());
+    }
   }
 }

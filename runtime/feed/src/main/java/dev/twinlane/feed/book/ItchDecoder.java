@@ -1,13 +1,13 @@
 package dev.twinlane.feed.book;
 
-import dev.twinlane.api.Side;
 import dev.twinlane.io.MalformedException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.Long2LongHashMap;
 
 /** Applies Nasdaq TotalView-ITCH 5.0 messages to books. */
 public final class ItchDecoder {
@@ -17,10 +17,17 @@ public final class ItchDecoder {
   /** By type. A table, since a switch would cost a mispredicted branch for most messages. */
   private static final int[] LENGTHS = IntStream.range(0, 256).map(ItchDecoder::lengthOf).toArray();
 
+  private static final Pattern PRINTABLE = Pattern.compile("[ -~]+");
+
   private final Books books;
   private final boolean skipsHalts;
   private final LongUnaryOperator clock;
-  private final Long2ObjectHashMap<Books.Book> bySymbol = new Long2ObjectHashMap<>();
+
+  /** By a symbol's eight bytes, the number of its book. */
+  private final Long2LongHashMap bySymbol = new Long2LongHashMap(-1);
+
+  private final long[] expectedSymbols = new long[Books.MOST_EXPECTED];
+  private int expectedCount;
   private ByteBuffer buffer = ByteBuffer.allocate(0);
 
   /** Where the message in hand starts. */
@@ -34,11 +41,25 @@ public final class ItchDecoder {
     books.sink().onWholeBooks();
   }
 
-  /** Fetches the order that a message may name into the cache. */
+  /** Notes what a message that is about to be decoded will need. */
   public void expect(ByteBuffer bytes, int offset, int length) {
     if (length >= 11 + Long.BYTES) {
-      books.expect(bytes.getLong(offset + 11));
+      // Only a replace has this length, and its new ID follows the old one.
+      int newIdAt = length == LENGTHS['U'] ? 19 : 11;
+      books.expect(bytes.getLong(offset + 11), bytes.getLong(offset + newIdAt));
+      // Most longer messages have their symbol here. For a shorter one, the next overwrites it.
+      expectedSymbols[expectedCount] = bytes.getLong(offset + Math.min(24, length - Long.BYTES));
+      expectedCount += (LENGTHS['U'] - length) >>> 31;
     }
+  }
+
+  /** Brings what the expected messages need into the cache, all at once. */
+  public void fetchExpected() {
+    for (int i = 0; i < expectedCount; i++) {
+      expectedSymbols[i] = bySymbol.get(expectedSymbols[i]);
+    }
+    books.fetchExpected(expectedSymbols, expectedCount);
+    expectedCount = 0;
   }
 
   /** Applies the message at {@code offset}, or throws {@link MalformedException}. */
@@ -61,13 +82,13 @@ public final class ItchDecoder {
     books.advanceTo(timeNs);
     long id = buffer.getLong(message + 11);
     switch (type) {
-      case 'A', 'F' -> books.add(id, book(24).ladder(side(19)), number(32), number(20));
+      case 'A', 'F' -> books.add(id, books.ladder(book(24), isBid(19)), number(32), number(20));
       case 'E' -> books.execute(id, 0, number(19));
       case 'C' -> onExecutionAtPrice(id);
       case 'X' -> books.cancel(id, number(19));
       case 'D' -> books.delete(id);
       case 'U' -> books.replace(id, buffer.getLong(message + 19), number(31), number(27));
-      case 'P' -> books.trade(book(24).symbol(), number(32), number(20));
+      case 'P' -> books.trade(books.top(book(24)).symbol, number(32), number(20));
       case 'H' -> onTradingAction(timeNs);
       case 'h' -> onOperationalHalt(timeNs);
       default -> onCross();
@@ -115,7 +136,7 @@ public final class ItchDecoder {
           case 'Q' -> TopOfBook.Halt.AUCTION;
           default -> null;
         };
-    book(11).top().setTradingAction(timeNs, cause);
+    books.top(book(11)).setTradingAction(timeNs, cause);
   }
 
   /** It names one of three markets, of which Q is Nasdaq itself. */
@@ -123,14 +144,14 @@ public final class ItchDecoder {
     byte action = buffer.get(message + 20);
     MalformedException.check(action == 'H' || action == 'T', "the halt action is neither H nor T");
     if (buffer.get(message + 19) == 'Q') {
-      book(11).top().setHalted(timeNs, TopOfBook.Halt.OPERATIONAL, action == 'H');
+      books.top(book(11)).setHalted(timeNs, TopOfBook.Halt.OPERATIONAL, action == 'H');
     }
   }
 
   private void onCross() {
     long shares = buffer.getLong(message + 11);
     if (shares != 0) {
-      books.trade(book(19).symbol(), number(27), shares);
+      books.trade(books.top(book(19)).symbol, number(27), shares);
     }
   }
 
@@ -138,21 +159,22 @@ public final class ItchDecoder {
     return Integer.toUnsignedLong(buffer.getInt(message + at));
   }
 
-  private Side side(int at) {
+  private boolean isBid(int at) {
     byte side = buffer.get(message + at);
     MalformedException.check(side == 'B' || side == 'S', "the side is neither B nor S");
-    return side == 'B' ? Side.BUY : Side.SELL;
+    return side == 'B';
   }
 
-  private Books.Book book(int at) {
-    Books.Book book = bySymbol.get(buffer.getLong(message + at));
-    if (book == null) {
+  private int book(int at) {
+    long book = bySymbol.get(buffer.getLong(message + at));
+    if (book == bySymbol.missingValue()) {
       String symbol =
           new String(buffer.array(), message + at, SYMBOL_BYTES, StandardCharsets.US_ASCII).strip();
-      MalformedException.check(symbol.matches("[ -~]+"), "the symbol is not printable text");
-      book = books.book(symbol);
+      MalformedException.check(
+          PRINTABLE.matcher(symbol).matches(), "the symbol is not printable text");
+      book = books.book(symbol).number();
       bySymbol.put(buffer.getLong(message + at), book);
     }
-    return book;
+    return (int) book;
   }
 }

@@ -10,14 +10,17 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Ladder {
   private static final int WIDTH = 2;
-  private static final int STRIDE = 16 * WIDTH;
 
+  final TopOfBook top;
   final int symbol;
   final TickKind kind;
   final int number;
 
   /** Null unless its depth is wanted. */
   @Nullable ShownLevels shown;
+
+  /** Whether the best level has changed since {@link #top} was told. */
+  boolean bestMoved;
 
   private final int sign;
 
@@ -33,8 +36,9 @@ public final class Ladder {
   private long bestKey;
   private long bestSize;
 
-  Ladder(int symbol, TickKind kind, int number) {
-    this.symbol = symbol;
+  Ladder(TopOfBook top, TickKind kind, int number) {
+    this.top = top;
+    symbol = top.symbol;
     this.kind = kind;
     this.number = number;
     sign = kind == TickKind.BID ? 1 : -1;
@@ -48,6 +52,11 @@ public final class Ladder {
     return bestSize;
   }
 
+  /** Reads what a change will need, and returns a sum of no meaning. */
+  long fetch() {
+    return bestKey + deferred[deferredEnd];
+  }
+
   /** Returns whether there is a level better than {@code price}, or at it if {@code inclusive}. */
   boolean reaches(long price, boolean inclusive) {
     return bestSize > 0 && bestKey >= sign * price + (inclusive ? 0 : 1);
@@ -56,14 +65,17 @@ public final class Ladder {
   /** Adds to the size at a price, or takes from it. A level lasts while it has a size. */
   void change(long price, long size) {
     long key = sign * price;
+    if (bestSize != 0 && key < bestKey) {
+      defer(key, size);
+      return;
+    }
+    bestMoved = true;
     if (bestSize == 0 || key > bestKey) {
       if (bestSize != 0) {
         defer(bestKey, bestSize);
       }
       bestKey = key;
       bestSize = size;
-    } else if (key < bestKey) {
-      defer(key, size);
     } else if ((bestSize += size) == 0) {
       catchUp();
       bestKey = end == 0 ? 0 : levels[end - WIDTH];
@@ -116,13 +128,11 @@ public final class Ladder {
 
   /** Returns where the first level that is no worse than {@code key} starts. */
   private int firstFrom(long key) {
-    int at = end;
-    while (at >= STRIDE && levels[at - STRIDE] >= key) {
-      at -= STRIDE;
+    int level = 0;
+    // It halves by arithmetic, since a branch here would be mispredicted half of the time.
+    for (int left = end / WIDTH; left > 0; left /= 2) {
+      level += (left - left / 2) & (int) ((levels[WIDTH * (level + left / 2)] - key) >> 63);
     }
-    while (at > 0 && levels[at - WIDTH] >= key) {
-      at -= WIDTH;
-    }
-    return at;
+    return WIDTH * level;
   }
 }

@@ -32,11 +32,34 @@ final class LiveOrders {
   private int countInTable;
   private long highestInTable = Long.MIN_VALUE;
 
-  /** Keeps the compiler from dropping the reads of {@link #fetch}. */
-  long fetched;
+  /**
+   * Reads the slots that these IDs will need, and returns a sum of no meaning. Each loop is bare,
+   * so that its cache misses overlap.
+   *
+   * @param ids in pairs: one to be found, and one to be added
+   * @param slots gets the slot at which each of the first kind is likely to be
+   */
+  long fetch(long[] ids, int length, int[] slots) {
+    long sum = 0;
+    for (int i = 0; i < length; i++) {
+      sum += id(ringSlot(ids[i])) + size(ringSlot(ids[i]));
+    }
+    for (int i = 0; i < length; i += 2) {
+      long id = ids[i];
+      int taken = ringSlot(ids[i + 1]);
+      slots[i] =
+          pick((id ^ id(ringSlot(id))) & ((id - highestInTable - 1) >> 63), home(id), ringSlot(id));
+      slots[i + 1] = pick((ids[i + 1] ^ id(taken)) & (-size(taken) >> 63), home(id(taken)), taken);
+    }
+    for (int i = 0; i < length; i++) {
+      sum += id(slots[i]) + words[Math.min(WIDTH * (slots[i] + 1) + SIZE, words.length - 1)];
+    }
+    return sum;
+  }
 
-  void fetch(long id) {
-    fetched += id(ringSlot(id)) + (id > highestInTable ? 0 : id(home(id)));
+  /** Chooses without a branch, which would be mispredicted half of the time. */
+  private static int pick(long test, int unlessZero, int ifZero) {
+    return ifZero + ((unlessZero - ifZero) & (int) ((test | -test) >> 63));
   }
 
   int count() {

@@ -45,16 +45,7 @@ public final class MoldPacket {
     return endsSession(packet) ? 0 : packet.getChar(COUNT_AT);
   }
 
-  /** Returns whether the buffer, up to its limit, holds just what its header says. */
-  static boolean isWhole(ByteBuffer packet) {
-    if (packet.limit() < HEADER_BYTES || number(packet) < 1 || number(packet) > MAX_NUMBER) {
-      return false;
-    }
-    int at = HEADER_BYTES;
-    int left = messages(packet);
-    for (; left > 0 && at + Short.BYTES <= packet.limit(); left--) {
-      at += Short.BYTES + packet.getChar(at);
-    }
-    return left == 0 && at == packet.limit();
+  static boolean hasHeader(ByteBuffer packet) {
+    return packet.limit() >= HEADER_BYTES && number(packet) >= 1 && number(packet) <= MAX_NUMBER;
   }
 }

@@ -14,12 +14,9 @@ import org.agrona.DirectBuffer;
  * Packets beyond a gap wait until it is filled or given up.
  */
 public final class MoldReceiver {
-  /** Takes a message, valid only during the call. */
+  /** Takes the next messages, valid only during the call. */
   public interface Listener {
-    void onMessage(ByteBuffer packet, int offset, int length);
-
-    /** Sees all of a packet's messages first, so that their cache misses can overlap. */
-    default void expect(ByteBuffer packet, int offset, int length) {}
+    void onMessages(Messages messages);
   }
 
   /** What became of a packet. */
@@ -37,6 +34,7 @@ public final class MoldReceiver {
   private final Listener listener;
   private final RecentMessages recent;
   private final ByteBuffer packet = ByteBuffer.allocate(Datagrams.MAX_BYTES);
+  private final Messages messages = new Messages();
   private final TreeMap<Long, byte[]> waiting = new TreeMap<>();
   private long waitingBytes;
   private String session = "";
@@ -108,23 +106,34 @@ public final class MoldReceiver {
   }
 
   public Verdict take(DirectBuffer buffer, int offset, int length) {
-    buffer.getBytes(offset, packet.clear().limit(length).array(), 0, length);
-    if (!MoldPacket.isWhole(packet)) {
+    byte[] bytes = packet.clear().limit(length).array();
+    buffer.getBytes(offset, bytes, 0, Math.min(length, MoldPacket.HEADER_BYTES));
+    if (!MoldPacket.hasHeader(packet)) {
       return Verdict.MALFORMED;
-    } else if (!Arrays.equals(
-        packet.array(), 0, MoldPacket.SESSION_BYTES, sessionBytes, 0, sessionBytes.length)) {
+    }
+    boolean ours =
+        Arrays.equals(bytes, 0, MoldPacket.SESSION_BYTES, sessionBytes, 0, sessionBytes.length);
+    long number = MoldPacket.number(packet);
+    int count = MoldPacket.messages(packet);
+    if (ours && count > 0 && number + count <= next()) {
+      // Every other packet is the slower line's copy.
+      return Verdict.OF_THIS_SESSION;
+    }
+    buffer.getBytes(offset, bytes, 0, length);
+    if (!messages.find(packet)) {
+      return Verdict.MALFORMED;
+    } else if (!ours) {
       return Verdict.OF_ANOTHER_SESSION;
     }
-    long number = MoldPacket.number(packet);
     ended |= MoldPacket.endsSession(packet);
-    onPublished(number + MoldPacket.messages(packet));
+    onPublished(number + count);
     if (number <= next()) {
-      deliver(packet);
+      deliver();
       drain();
-    } else if (MoldPacket.messages(packet) > 0 && waitingBytes < MOST_WAITING_BYTES) {
+    } else if (count > 0 && waitingBytes < MOST_WAITING_BYTES) {
       byte[] known = waiting.get(number);
       if (known == null || known.length < length) {
-        waiting.put(number, Arrays.copyOf(packet.array(), length));
+        waiting.put(number, Arrays.copyOf(bytes, length));
         waitingBytes += known == null ? length + PACKET_OVERHEAD_BYTES : length - known.length;
       }
     }
@@ -149,25 +158,14 @@ public final class MoldReceiver {
     while (!waiting.isEmpty() && waiting.firstKey() <= next()) {
       byte[] bytes = Objects.requireNonNull(waiting.pollFirstEntry()).getValue();
       waitingBytes -= bytes.length + PACKET_OVERHEAD_BYTES;
-      deliver(ByteBuffer.wrap(bytes));
+      messages.find(ByteBuffer.wrap(bytes));
+      deliver();
     }
   }
 
-  private void deliver(ByteBuffer whole) {
-    long end = MoldPacket.number(whole) + MoldPacket.messages(whole);
-    for (int at = MoldPacket.HEADER_BYTES;
-        next() < end && at < whole.limit();
-        at += Short.BYTES + whole.getChar(at)) {
-      listener.expect(whole, at + Short.BYTES, whole.getChar(at));
-    }
-    int at = MoldPacket.HEADER_BYTES;
-    for (long number = MoldPacket.number(whole); next() < end; number++) {
-      int length = whole.getChar(at);
-      if (number == next()) {
-        recent.add(whole.array(), whole.arrayOffset() + at, Short.BYTES + length);
-        listener.onMessage(whole, at + Short.BYTES, length);
-      }
-      at += Short.BYTES + length;
-    }
+  private void deliver() {
+    messages.skip(next() - MoldPacket.number(messages.packet()));
+    recent.add(messages);
+    listener.onMessages(messages);
   }
 }

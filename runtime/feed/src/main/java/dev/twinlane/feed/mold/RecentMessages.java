@@ -2,15 +2,15 @@ package dev.twinlane.feed.mold;
 
 import dev.twinlane.io.Datagrams;
 import java.nio.ByteBuffer;
+import org.agrona.BitUtil;
 
 /** The latest messages of a session, with none missing between them, for whoever lost some. */
 public final class RecentMessages {
   private static final int BYTES_PER_MESSAGE = 32;
+  private static final int LEAST_RING_BYTES =
+      BitUtil.findNextPositivePowerOfTwo(Datagrams.MAX_BYTES);
 
-  /** A ring. A message that starts near its end runs on past it. */
-  private final byte[] bytes;
-
-  private final int ringBytes;
+  private final byte[] ring;
 
   /** For each message, how many bytes were written before it. */
   private final long[] starts;
@@ -22,13 +22,12 @@ public final class RecentMessages {
   /** Keeps up to {@code messages}, a power of two, and fewer if they are long. */
   public RecentMessages(int messages) {
     starts = new long[messages];
-    ringBytes = messages * BYTES_PER_MESSAGE;
-    bytes = new byte[ringBytes + Datagrams.MAX_BYTES];
+    ring = new byte[Math.max(messages * BYTES_PER_MESSAGE, LEAST_RING_BYTES)];
   }
 
   public long oldest() {
     oldest = Math.max(oldest, next - starts.length);
-    while (oldest < next && written - starts[slot(oldest)] > ringBytes) {
+    while (oldest < next && written - starts[slot(oldest)] > ring.length) {
       oldest++;
     }
     return oldest;
@@ -41,25 +40,50 @@ public final class RecentMessages {
   /** Takes the next message: {@code length} bytes, of which the first two are its own length. */
   public void add(byte[] from, int offset, int length) {
     starts[slot(next++)] = written;
-    System.arraycopy(from, offset, bytes, (int) written & (ringBytes - 1), length);
+    write(from, offset, length);
+  }
+
+  /** Takes the next messages in one piece. */
+  void add(Messages messages) {
+    int begin = messages.start(0);
+    for (int i = 0; i < messages.count(); i++) {
+      starts[slot(next + i)] = written + messages.start(i) - begin;
+    }
+    next += messages.count();
+    write(messages.packet().array(), begin, messages.start(messages.count()) - begin);
+  }
+
+  private void write(byte[] from, int offset, int length) {
+    int straight = Math.min(length, ring.length - place(written));
+    System.arraycopy(from, offset, ring, place(written), straight);
+    System.arraycopy(from, offset + straight, ring, 0, length - straight);
     written += length;
   }
 
   /** Appends as many of the messages asked for as it has and as fit, and returns how many. */
   public int copy(ByteBuffer out, long from, int most) {
-    int count = 0;
-    for (long end = from < oldest() ? from : Math.min(next, from + most);
-        from + count < end;
-        count++) {
-      long number = from + count;
-      long start = starts[slot(number)];
-      int length = (int) ((number + 1 == next ? written : starts[slot(number + 1)]) - start);
-      if (length > out.remaining()) {
-        break;
-      }
-      out.put(bytes, (int) start & (ringBytes - 1), length);
+    if (from < oldest() || from >= next) {
+      return 0;
     }
-    return count;
+    long start = startOf(from);
+    long room = out.remaining();
+    long last = Math.min(next, from + most);
+    long end = from;
+    while (end < last && startOf(end + 1) - start <= room) {
+      end++;
+    }
+    int length = (int) (startOf(end) - start);
+    int straight = Math.min(length, ring.length - place(start));
+    out.put(ring, place(start), straight).put(ring, 0, length - straight);
+    return (int) (end - from);
+  }
+
+  private long startOf(long number) {
+    return number == next ? written : starts[slot(number)];
+  }
+
+  private int place(long bytesBefore) {
+    return (int) bytesBefore & (ring.length - 1);
   }
 
   void restartAt(long number) {

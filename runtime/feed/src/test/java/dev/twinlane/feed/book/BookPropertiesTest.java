@@ -38,7 +38,7 @@ class BookPropertiesTest {
   @Property(seed = "6", tries = 30)
   void aDeepLadderAgreesWithASortedMap(@ForAll long seed) {
     Random random = new Random(seed);
-    Ladder ladder = new Ladder(0, TickKind.ASK, 0);
+    Ladder ladder = new Ladder(new TopOfBook(0, null), TickKind.ASK, 0);
     TreeMap<Long, Long> sizes = new TreeMap<>();
     for (int step = 0; step < 2000 || !sizes.isEmpty(); step++) {
       long price = step < 2000 ? random.nextLong(1, 200) : sizes.firstKey();
