@@ -1,6 +1,7 @@
 package dev.twinlane.server;
 
 import dev.twinlane.gateway.Passwords;
+import dev.twinlane.gateway.warmup.Warmup;
 import dev.twinlane.host.Console;
 import dev.twinlane.host.Host;
 import dev.twinlane.host.HostConfig;
@@ -119,6 +120,7 @@ final class RunningNode implements Closeable {
     Site site = Names.siteOf(node).orElseThrow();
     int worker = Names.workerOf(node);
     if (ClusterConfig.isGateway(topology, Names.endpoint(node, lane))) {
+      Warmup.run(environment::nowNs);
       return Nodes.gateway(environment, topology, site, config.venuesOf(node), passwords);
     } else if (ClusterConfig.isFeedHandler(topology, Names.endpoint(node, lane))) {
       return Nodes.feedHandler(environment, topology, site, config.feeds().get(0));

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * One site's copy of the gateway's log and state. It applies what is committed, leads when it is
  * elected, and keeps a tenure for its member.
  */
-public final class Replica implements Agent {
+public final class Replica implements Agent, Seat {
   /** A member that has committed nothing for this long gives up its tenure, and all its sockets. */
   private static final long LEAST_PATIENCE_NS = 1_000_000_000L;
 
@@ -50,7 +50,7 @@ public final class Replica implements Agent {
   private final Environment environment;
   private final Site site;
   private final Settings settings;
-  private final List<Input.Join.Venue> venues;
+  private final List<FixSettings> venues;
   private final Member member;
   private final ReplicatedLog log;
   private final Proposer proposer;
@@ -100,10 +100,7 @@ public final class Replica implements Agent {
       Member member) {
     this.environment = environment;
     this.site = site;
-    this.venues =
-        venues.stream()
-            .map(one -> new Input.Join.Venue(one.name(), one.logins(), one.session().rate()))
-            .toList();
+    this.venues = venues;
     this.member = member;
     settings = topology.settings();
     patienceNs = Math.max(LEAST_PATIENCE_NS, 6 * settings.failureTimeoutNs());
@@ -118,11 +115,12 @@ public final class Replica implements Agent {
     return log;
   }
 
-  /** Returns the state, which a summary from the other site may replace between two polls. */
+  @Override
   public GatewayState state() {
     return state;
   }
 
+  @Override
   public Proposer proposer() {
     return proposer;
   }
@@ -132,7 +130,7 @@ public final class Replica implements Agent {
     return proposer.joined() && state.timeNs() > 0 && proposer.stalledNs() < patienceNs / 4;
   }
 
-  /** Returns whether it has committed so lately that a further input is unlikely to be lost. */
+  @Override
   public boolean prompt() {
     return proposer.joined() && environment.nowNs() - pulsedNs < patienceNs / 10;
   }
@@ -273,7 +271,7 @@ public final class Replica implements Agent {
     if (!proposer.joined()) {
       if (nowNs >= joinAtNs && log.serving() && state.position() >= log.commitPosition()) {
         joinAtNs = nowNs + settings.failureTimeoutNs();
-        Input.Join join = new Input.Join(state.tenure(site).generation(), venues);
+        Input.Join join = Input.Join.of(state.tenure(site).generation(), venues);
         toLeader(Proposal.of(site, joiningLife, Proposal.JOIN, join));
       }
       return nowNs + PULSE_GAP_NS;

@@ -1,7 +1,7 @@
 package dev.twinlane.gateway.session;
 
 import dev.twinlane.gateway.log.Proposer;
-import dev.twinlane.gateway.log.Replica;
+import dev.twinlane.gateway.log.Seat;
 import dev.twinlane.gateway.state.EarlyWrites;
 import dev.twinlane.gateway.state.Input;
 import dev.twinlane.gateway.state.OrderBytes;
@@ -17,7 +17,7 @@ import org.agrona.collections.Int2ObjectHashMap;
  */
 public final class EarlyWriter {
   private final Site site;
-  private final Replica replica;
+  private final Seat seat;
   private final List<Holder> holders;
   private final Int2ObjectHashMap<UnderWay> byStrategy = new Int2ObjectHashMap<>();
   private int unlogged;
@@ -48,9 +48,9 @@ public final class EarlyWriter {
   }
 
   /** The holders go by venue. */
-  public EarlyWriter(Site site, Replica replica, List<Holder> holders) {
+  public EarlyWriter(Site site, Seat seat, List<Holder> holders) {
     this.site = site;
-    this.replica = replica;
+    this.seat = seat;
     this.holders = holders;
   }
 
@@ -60,8 +60,8 @@ public final class EarlyWriter {
     intent.copyFrom(sent);
     UnderWay underWay = of(intent.strategy);
     EarlyWrites.Plan plan =
-        underWay.others == 0 && unlogged < EarlyWrites.MOST_UNLOGGED && replica.prompt()
-            ? replica.state().earlyWrites().plan(site, epoch, intent, unlogged)
+        underWay.others == 0 && unlogged < EarlyWrites.MOST_UNLOGGED && seat.prompt()
+            ? seat.state().earlyWrites().plan(site, epoch, intent, unlogged)
             : null;
     if (plan != null
         && underWay.allow(plan)
@@ -77,7 +77,7 @@ public final class EarlyWriter {
   public void propose(int strategy, Input input) {
     UnderWay underWay = of(strategy);
     underWay.others++;
-    replica.proposer().propose(input, underWay.onOther);
+    seat.proposer().propose(input, underWay.onOther);
   }
 
   public void onTenureEnded() {

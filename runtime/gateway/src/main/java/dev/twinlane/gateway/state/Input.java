@@ -1,5 +1,6 @@
 package dev.twinlane.gateway.state;
 
+import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Tag;
 import dev.twinlane.wire.CancelScope;
@@ -17,6 +18,14 @@ public sealed interface Input {
   /** Begins a site's tenure and ends its last one, unless the site has left that generation. */
   @Tag(1)
   record Join(long generation, List<Venue> venues) implements Input {
+    public static Join of(long generation, List<FixSettings> settings) {
+      return new Join(
+          generation,
+          settings.stream()
+              .map(one -> new Venue(one.name(), one.logins(), one.session().rate()))
+              .toList());
+    }
+
     /**
      * What the site's settings say of a venue.
      *

@@ -1,0 +1,194 @@
+package dev.twinlane.gateway.warmup;
+
+import dev.twinlane.gateway.FixSettings;
+import dev.twinlane.gateway.GatewayClock;
+import dev.twinlane.gateway.Passwords;
+import dev.twinlane.gateway.log.PaperLog;
+import dev.twinlane.gateway.log.Seat;
+import dev.twinlane.gateway.session.EarlyWriter;
+import dev.twinlane.gateway.session.Holder;
+import dev.twinlane.gateway.session.Means;
+import dev.twinlane.gateway.session.Schedule;
+import dev.twinlane.gateway.state.Effects;
+import dev.twinlane.gateway.state.GatewayState;
+import dev.twinlane.gateway.state.Input;
+import dev.twinlane.gateway.state.OrderBytes;
+import dev.twinlane.gateway.state.Outgoing;
+import dev.twinlane.io.Site;
+import dev.twinlane.wire.Instrument;
+import dev.twinlane.wire.Order;
+import dev.twinlane.wire.OrderIds;
+import dev.twinlane.wire.VenueMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * A throwaway trading day of two members, in which South takes all of North's logins. Its time
+ * moves only as it is played, so a pause of the process changes nothing in it.
+ */
+final class PaperDay implements Effects {
+  private static final int STRATEGIES = 8;
+  private static final long CEILING_NS = 1_000_000;
+  private static final FixSettings VENUE =
+      new FixSettings(
+          "warm-up",
+          "nowhere.invalid",
+          1,
+          false,
+          PaperVenue.COMP_ID,
+          List.of("WARM-UP-1", "WARM-UP-2"),
+          List.of("WARM-UP-3"),
+          FixSettings.MAX_HEARTBEAT_SECONDS,
+          IntStream.range(0, STRATEGIES).mapToObj(i -> Instrument.named("S" + i)).toList());
+
+  final GatewayState state = new GatewayState(new byte[0], this);
+  final PaperWorld world = new PaperWorld();
+  private final PaperLog log = new PaperLog(state);
+  private final List<Member> members = new ArrayList<>();
+  private final Member north;
+  private final Member south;
+  private List<Site> inMaintenance = List.of();
+  private long position;
+
+  private record Member(Seat seat, Holder holder, EarlyWriter writer) {}
+
+  PaperDay() {
+    north = join(Site.NORTH);
+    south = join(Site.SOUTH);
+  }
+
+  private Member join(Site site) {
+    Seat seat = log.join(site, Input.Join.of(0, List.of(VENUE)));
+    GatewayClock clock = new GatewayClock(world);
+    clock.onReading(world.wallClockNs(), true);
+    Schedule schedule = Schedule.of(List.of(VENUE), clock, seat.proposer()).get(0);
+    Means means = Means.of(world, VENUE, Passwords.NONE, clock, schedule, seat.proposer());
+    Holder holder = new Holder(means, site, Site.NORTH);
+    Member member = new Member(seat, holder, new EarlyWriter(site, seat, List.of(holder)));
+    members.add(member);
+    return member;
+  }
+
+  /** North either dies with orders under way, or enters maintenance. */
+  void play(boolean northDies) {
+    south.seat.proposer().propose(new Input.OpenDay(1));
+    settle();
+    long epoch = ++position;
+    fenceAll(north, epoch);
+    trade(north, epoch);
+
+    List<Order> outbox = placeAll(north, epoch, true);
+    if (northDies) {
+      log.lose(Site.NORTH);
+      world.venue.lose();
+      members.remove(north);
+      south.seat.proposer().propose(new Input.Evict(state.tenure(Site.NORTH).generation()));
+    } else {
+      inMaintenance = List.of(Site.NORTH);
+    }
+    epoch = ++position;
+    for (Order intent : outbox) {
+      send(new VenueMessage.Declare(epoch, OrderBytes.of(intent)));
+      south.seat.proposer().propose(new Input.Declare(epoch, OrderBytes.of(intent)));
+    }
+    fenceAll(south, epoch);
+    trade(south, epoch);
+
+    placeAll(south, epoch, false);
+    south.seat.proposer().propose(new Input.CloseDay(1, false));
+    settle();
+    GatewayState.check(state.summary().get());
+  }
+
+  private void fenceAll(Member emitter, long epoch) {
+    List<Long> profiles = List.of(VENUE.orders().profileNumbersOf("paper"));
+    for (int strategy = 0; strategy < STRATEGIES; strategy++) {
+      send(new VenueMessage.Fence(strategy, epoch, 0, "paper"));
+      emitter.writer.propose(strategy, new Input.Fence(0, strategy, epoch, 0, "paper", profiles));
+    }
+    settle();
+  }
+
+  /** The cancel follows an unanswered replace, so it is not written early. */
+  private void trade(Member emitter, long epoch) {
+    List<Order> resting = placeAll(emitter, epoch, false);
+    settle();
+    for (Order order : resting) {
+      emitter.writer.submit(epoch, intent(order.strategy, Order.Kind.REPLACE, order.id));
+      emitter.writer.submit(epoch, intent(order.strategy, Order.Kind.CANCEL, order.id));
+      VENUE.symbols().forEach(symbol -> world.venue.quote(symbol.name(), position));
+      settle();
+    }
+    placeAll(emitter, epoch, true);
+    settle();
+  }
+
+  private List<Order> placeAll(Member emitter, long epoch, boolean immediate) {
+    List<Order> orders = new ArrayList<>();
+    for (int strategy = 0; strategy < STRATEGIES; strategy++) {
+      Order order = intent(strategy, Order.Kind.NEW, 0);
+      order.rootId = order.id;
+      order.immediate = immediate;
+      emitter.writer.submit(epoch, order);
+      orders.add(order);
+    }
+    return orders;
+  }
+
+  private Order intent(int strategy, Order.Kind kind, long rootId) {
+    Order order = new Order();
+    order.strategy = strategy;
+    order.symbol = strategy;
+    order.id = OrderIds.of(++position, 0);
+    order.rootId = rootId;
+    order.kind = kind;
+    order.quantity = 100;
+    order.price = 102_500;
+    order.causeTimeNs = world.wallClockNs();
+    order.maxAgeNs = Order.NEVER_EXPIRES;
+    return order;
+  }
+
+  /** Has each member pulse, and goes on until nothing is under way. */
+  private void settle() {
+    for (Member member : members) {
+      member
+          .seat
+          .proposer()
+          .propose(new Input.Pulse(state.reports().next(), world.wallClockNs() + CEILING_NS));
+    }
+    for (int quietSteps = 0; quietSteps < 2; ) {
+      world.step();
+      boolean committed = log.commit(world.wallClockNs());
+      members.forEach(member -> member.holder.poll(state, inMaintenance, world.nowNs()));
+      quietSteps = world.venue.deliver() || committed ? 0 : quietSteps + 1;
+    }
+  }
+
+  /** Takes a message through both ends of a worker's link. */
+  private static void send(VenueMessage message) {
+    VenueMessage.CODEC.fromBytes(VenueMessage.CODEC.toBytes(message));
+  }
+
+  @Override
+  public void onNumbered(long connection, Outgoing message) {
+    members.forEach(member -> member.holder.onNumbered(connection, message));
+  }
+
+  @Override
+  public void onAnswer(VenueMessage.Answer answer) {
+    send((VenueMessage) answer);
+  }
+
+  @Override
+  public void onTicks(byte[] run) {}
+
+  @Override
+  public void onNote(String text) {}
+
+  @Override
+  public void onAlarm(String text) {
+    world.alarm(text);
+  }
+}
