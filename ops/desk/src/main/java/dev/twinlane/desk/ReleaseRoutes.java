@@ -4,11 +4,14 @@ import dev.twinlane.admin.client.Releases;
 import dev.twinlane.desk.http.Reply;
 import dev.twinlane.desk.http.Route;
 import dev.twinlane.desk.http.TextTable;
+import dev.twinlane.gateway.GatewayControl;
+import dev.twinlane.server.GatewayVenue;
 import dev.twinlane.wire.Finalize;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** Which release each node runs, and the end of an upgrade. */
 public record ReleaseRoutes(Desk desk) {
@@ -51,6 +54,12 @@ public record ReleaseRoutes(Desk desk) {
     }
     releases.requireAllUpgraded(body.withoutSilent);
     desk.operator().commandAllLanes(new Finalize(releases.target(), user), timeout);
+    Optional<GatewayVenue> gateway = desk.config().gateway();
+    if (gateway.isPresent()) {
+      gateway
+          .get()
+          .ask(desk.operator()::ask, new GatewayControl.Finalize(releases.target()), timeout);
+    }
     return Reply.message(
         "The cluster is at version "
             + releases.target()

@@ -42,6 +42,10 @@ public sealed interface GatewayControl {
   @Tag(22)
   record Restart(String login, long nextOutgoing, long nextIncoming) implements GatewayControl {}
 
+  /** Raises the cluster version in the gateway's log, unless it is that high already. */
+  @Tag(24)
+  record Finalize(int version) implements GatewayControl {}
+
   /** See {@link dev.twinlane.log.ReplicatedLog#vouch}. It concerns the member that is asked. */
   @Tag(23)
   record Vouch(boolean moved) implements GatewayControl {}
@@ -73,6 +77,7 @@ public sealed interface GatewayControl {
    * @param overdue the oldest requests that the venue should have answered by now
    * @param held the strategies that can send nothing until the venue answers, or a login is back
    * @param calendarEndsNs when the first calendar runs out, or 0 if there is none
+   * @param version the cluster version of its log
    */
   @Tag(20)
   record Status(
@@ -92,7 +97,8 @@ public sealed interface GatewayControl {
       List<LoginStatus> logins,
       List<Overdue> overdue,
       List<GatewayState.Held> held,
-      long calendarEndsNs)
+      long calendarEndsNs,
+      int version)
       implements GatewayControl {}
 
   /** How far a login is. */

@@ -69,6 +69,11 @@ final class GatewayLine implements VenueLine {
   }
 
   @Override
+  public void raiseVersion(int version, Runnable done) {
+    requests.add(new Request(new GatewayControl.Finalize(version), status -> done.run()));
+  }
+
+  @Override
   public void vouch(String endpoint) {
     for (Member member : members) {
       if (member.endpoint.equals(endpoint) && member.looks.idle()) {

@@ -230,6 +230,10 @@ final class Operator implements Agent {
     wake.run();
   }
 
+  void raiseGatewayVersion(int version, Runnable done) {
+    venue.raiseVersion(version, done);
+  }
+
   /** Asks every endpoint that has answered the last such request for its status. */
   void refresh() {
     statusLines.forEach(

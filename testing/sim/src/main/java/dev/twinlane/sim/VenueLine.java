@@ -28,5 +28,10 @@ interface VenueLine extends Agent {
   /** Vouches for the disk of one of {@link #gateways}. */
   default void vouch(String endpoint) {}
 
+  /** Raises the version of the gateway's log, if there is one. */
+  default void raiseVersion(int version, Runnable done) {
+    done.run();
+  }
+
   void onStopped(String node);
 }

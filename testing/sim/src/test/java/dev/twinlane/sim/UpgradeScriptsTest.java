@@ -11,6 +11,7 @@ import dev.twinlane.wire.Finalize;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,8 +41,9 @@ class UpgradeScriptsTest {
       rolling.restart(Rolling.ALL, node -> script.stage.cluster.install(node, build));
     }
     assertThat(script.count(NEW_ENTRY)).isZero();
+    assertGatewaysAt(script, fix, Versions.OWN.newest());
 
-    script.command(FINALIZE);
+    finalizeAll(script);
     long compared = script.count("hashes compared");
     rolling.restart(Rolling.ALL, node -> {});
     if (!faults) {
@@ -49,7 +51,17 @@ class UpgradeScriptsTest {
     }
     rolling.finish();
     assertThat(script.count(NEW_ENTRY)).isPositive();
+    assertGatewaysAt(script, fix, FINALIZE.version());
     assertThat(script.count("hashes compared")).isGreaterThan(compared);
+  }
+
+  private static void assertGatewaysAt(Script script, boolean fix, int version) {
+    script.runUntil(
+        () ->
+            script.stage.operator.survey().gateways().values().stream()
+                    .filter(status -> status.version() == version)
+                    .count()
+                == (fix ? 2 : 0));
   }
 
   @Seeds
@@ -72,12 +84,19 @@ class UpgradeScriptsTest {
         .hasMessageContaining("install release next or later");
   }
 
+  private static void finalizeAll(Script script) {
+    script.command(FINALIZE);
+    AtomicBoolean raised = new AtomicBoolean();
+    script.stage.operator.raiseGatewayVersion(FINALIZE.version(), () -> raised.set(true));
+    script.runUntil(raised::get);
+  }
+
   private static Build finalizeWithoutSouth(Script script) throws Exception {
     Build next = release.build(script.stage.checks);
     new Rolling(script, script.stage.plan.topology(), false)
         .restart(Rolling.ALL.subList(0, 3), node -> script.stage.cluster.install(node, next));
     script.powerOff(8000, SOUTH_LOG, SOUTH_WORKER);
-    script.command(FINALIZE);
+    finalizeAll(script);
     script.awaitTradingFrom(Site.NORTH);
     script.runUntil(() -> script.count(NEW_ENTRY) > 2);
     return next;

@@ -4,6 +4,7 @@ import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Versions;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.server.GatewayVenue;
 import dev.twinlane.server.Telemetry;
 import java.io.IOException;
 import java.time.Duration;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -18,15 +20,16 @@ import java.util.TreeSet;
 /**
  * How far an upgrade of the runtime has come.
  *
- * @param laneVersions each lane's cluster version
+ * @param logVersions each lane's cluster version, and then the gateway's if there is one
  * @param nodes what each node speaks that has answered
  * @param silent the other nodes
  */
-public record Releases(
-    List<Integer> laneVersions, Map<String, Versions> nodes, Set<String> silent) {
+public record Releases(List<Integer> logVersions, Map<String, Versions> nodes, Set<String> silent) {
   private static final Duration PATIENCE_WITH_A_NODE = Duration.ofSeconds(3);
 
-  /** Asks all nodes and each lane's leader. {@code desk} is the name of whoever asks. */
+  /**
+   * Asks all nodes, each lane's leader and the gateway. {@code desk} is the name of whoever asks.
+   */
   public static Releases of(Operator operator, String desk, Duration timeout) throws IOException {
     Map<String, Versions> nodes = new TreeMap<>(Map.of(desk, Versions.OWN));
     operator
@@ -38,19 +41,23 @@ public record Releases(
     // It stands for a venue: it reads no log, and cannot restart while strategies trade.
     nodes.remove(Names.EXCHANGE);
     silent.remove(Names.EXCHANGE);
-    List<Integer> lanes = new ArrayList<>();
+    List<Integer> logs = new ArrayList<>();
     for (int lane = 0; lane < operator.config().topology().lanes(); lane++) {
       List<String> leader = List.of(operator.provenLeader(lane, timeout));
       AdminMessage ask = new AdminMessage.GetVersion();
-      lanes.add(
+      logs.add(
           operator.insist(leader, ask, AdminMessage.Version.class, timeout, timeout).version());
     }
-    return new Releases(lanes, nodes, silent);
+    Optional<GatewayVenue> gateway = operator.config().gateway();
+    if (gateway.isPresent()) {
+      logs.add(gateway.get().status(operator::ask, timeout).version());
+    }
+    return new Releases(logs, nodes, silent);
   }
 
-  /** Returns the version that every lane has reached. */
+  /** Returns the version that every log has reached. */
   public int version() {
-    return Collections.min(laneVersions);
+    return Collections.min(logVersions);
   }
 
   /** Returns the highest version that any node knows. */

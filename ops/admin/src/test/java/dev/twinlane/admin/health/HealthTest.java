@@ -9,6 +9,7 @@ import dev.twinlane.gateway.GatewayControl;
 import dev.twinlane.gateway.GatewayControl.LoginStage;
 import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.io.Site;
+import dev.twinlane.io.Versions;
 import dev.twinlane.log.MemberStatus;
 import dev.twinlane.log.Trouble;
 import dev.twinlane.node.admin.AdminMessage.Hashes;
@@ -125,7 +126,8 @@ class HealthTest {
             logins,
             List.of(overdue),
             held,
-            calendarEndsNs);
+            calendarEndsNs,
+            Versions.OWN.newest());
     Survey survey =
         new Survey(lanes, Map.of(), null, Map.of(), Map.of("south.log/1", status), Map.of());
     return StatusText.lines(Health.of(ONE_LANE.withGateway(), survey));

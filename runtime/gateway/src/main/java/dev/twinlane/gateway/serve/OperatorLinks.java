@@ -16,6 +16,7 @@ import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Site;
+import dev.twinlane.io.Versions;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -57,6 +58,11 @@ public final class OperatorLinks implements LinkHandler {
       // The leader's clock may not be set yet, and the day would open in 1970.
       replica.proposer().propose(new Input.Reading(clock.readingNs(), clock.isSet()));
       command(link, new Input.OpenDay(open.day()));
+    } else if (request instanceof GatewayControl.Finalize order
+        && order.version() > Versions.OWN.newest()) {
+      answer(link, "the gateway here still runs " + Versions.OWN.describe());
+    } else if (request instanceof GatewayControl.Finalize order) {
+      command(link, new Input.Finalize(order.version(), Versions.OWN.release()));
     } else if (request instanceof GatewayControl.Close close) {
       command(link, new Input.CloseDay(close.day(), false));
     } else if (request instanceof GatewayControl.Settle settle) {
@@ -146,7 +152,8 @@ public final class OperatorLinks implements LinkHandler {
             .filter(TradingCalendar::exists)
             .mapToLong(TradingCalendar::listedUntilNs)
             .min()
-            .orElse(0));
+            .orElse(0),
+        state.version());
   }
 
   private GatewayControl.LoginStatus status(Login login) {

@@ -3,6 +3,7 @@ package dev.twinlane.gateway.state;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Site;
+import dev.twinlane.io.Versions;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Sequences;
 import java.io.ByteArrayInputStream;
@@ -39,6 +40,7 @@ public final class GatewayState {
 
   private static final String VOID = "it names a connection that has ended";
   private static final Codec<Summary> SUMMARY = Codec.of(Summary.class);
+  private static final Codec<Packed> PACKED = Codec.of(Packed.class);
 
   private final Effects effects;
   private final Tenure[] tenures;
@@ -55,6 +57,7 @@ public final class GatewayState {
   private long position;
   private long timeNs;
   private long identity;
+  private Version version;
 
   /** Whether orders for the closing auction are yet to be cancelled. */
   private boolean awaitsAuction;
@@ -65,7 +68,14 @@ public final class GatewayState {
   /** A request whose fate is unknown. */
   public record Unanswered(String clientOrderId, int strategy, String login, long sentNs) {}
 
+  /** A cluster version, and a release that knows it. */
+  record Version(int number, String release) {}
+
+  /** Its form never changes, so that any release can tell whether it may read the rest. */
+  record Packed(Version version, byte[] deflated) {}
+
   record Summary(
+      Version version,
       long position,
       long timeNs,
       long identity,
@@ -80,6 +90,7 @@ public final class GatewayState {
       boolean awaitsAuction) {
     static final Summary EMPTY =
         new Summary(
+            new Version(0, ""),
             0,
             0,
             0,
@@ -97,15 +108,20 @@ public final class GatewayState {
     byte[] pack() {
       try (InputStream packed =
           new DeflaterInputStream(new ByteArrayInputStream(SUMMARY.toBytes(this)))) {
-        return packed.readAllBytes();
+        return PACKED.toBytes(new Packed(version, packed.readAllBytes()));
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
     }
 
-    static Summary unpack(byte[] packed) {
-      try (InputStream plain = new InflaterInputStream(new ByteArrayInputStream(packed))) {
-        return packed.length == 0 ? EMPTY : SUMMARY.fromBytes(plain.readAllBytes());
+    static Summary unpack(byte[] bytes) {
+      if (bytes.length == 0) {
+        return EMPTY;
+      }
+      Packed packed = PACKED.fromBytes(bytes);
+      Versions.OWN.requireKnown(packed.version.number, packed.version.release);
+      try (InputStream plain = new InflaterInputStream(new ByteArrayInputStream(packed.deflated))) {
+        return SUMMARY.fromBytes(plain.readAllBytes());
       } catch (IOException e) {
         throw new MalformedException("the gateway's summary cannot be unpacked: " + e.getMessage());
       }
@@ -116,6 +132,7 @@ public final class GatewayState {
   public GatewayState(byte[] summary, Effects effects) {
     Summary saved = Summary.unpack(summary);
     this.effects = effects;
+    version = saved.version;
     position = saved.position;
     timeNs = saved.timeNs;
     identity = saved.identity;
@@ -142,6 +159,7 @@ public final class GatewayState {
   public Supplier<byte[]> summary() {
     Summary copy =
         new Summary(
+            version,
             position,
             timeNs,
             identity,
@@ -155,6 +173,18 @@ public final class GatewayState {
             router.ownCancels(),
             awaitsAuction);
     return copy::pack;
+  }
+
+  /** Returns the cluster version, which fixes what may be logged and how it is applied. */
+  public int version() {
+    return version.number;
+  }
+
+  private void raiseVersion(int number, String release) {
+    if (number > version.number) {
+      Versions.OWN.requireKnown(number, release);
+      version = new Version(number, release);
+    }
   }
 
   public long position() {
@@ -310,6 +340,7 @@ public final class GatewayState {
     if (join.generation() != tenure(site).generation()) {
       return;
     }
+    raiseVersion(join.versions().toLead(version.number, identity == 0), join.versions().release());
     identity = identity == 0 ? life : identity;
     free(site, "its holder, " + site.label() + ", began anew");
     tenures[site.ordinal()] = tenure(site).begun(life, timeNs);
@@ -410,6 +441,9 @@ public final class GatewayState {
       return counts.settle(settle.clientOrderId(), settle.accepted());
     } else if (input instanceof Input.Restart restart) {
       return restart(restart);
+    } else if (input instanceof Input.Finalize order) {
+      raiseVersion(order.version(), order.release());
+      return "";
     }
     throw new IllegalArgumentException("no rule applies " + input);
   }

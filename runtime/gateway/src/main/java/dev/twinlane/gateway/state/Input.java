@@ -3,6 +3,7 @@ package dev.twinlane.gateway.state;
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Tag;
+import dev.twinlane.io.Versions;
 import dev.twinlane.wire.CancelScope;
 import java.util.List;
 import java.util.Optional;
@@ -17,10 +18,11 @@ public sealed interface Input {
 
   /** Begins a site's tenure and ends its last one, unless the site has left that generation. */
   @Tag(1)
-  record Join(long generation, List<Venue> venues) implements Input {
+  record Join(long generation, Versions versions, List<Venue> venues) implements Input {
     public static Join of(long generation, List<FixSettings> settings) {
       return new Join(
           generation,
+          Versions.OWN,
           settings.stream()
               .map(one -> new Venue(one.name(), one.logins(), one.session().rate()))
               .toList());
@@ -34,6 +36,10 @@ public sealed interface Input {
      */
     public record Venue(String name, List<String> logins, int rate) {}
   }
+
+  /** Raises the log's version. A member of a release that does not know it stops here. */
+  @Tag(5)
+  record Finalize(int version, String release) implements Input {}
 
   /** Ends the other site's tenure, which frees its logins. */
   @Tag(2)

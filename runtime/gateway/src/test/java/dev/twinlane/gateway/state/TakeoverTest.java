@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.twinlane.api.Reason;
 import dev.twinlane.api.Side;
 import dev.twinlane.io.Site;
+import dev.twinlane.io.Versions;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Report;
@@ -37,7 +38,8 @@ class TakeoverTest implements Effects {
     state.join(
         Site.NORTH,
         1,
-        new Input.Join(0, List.of(new Input.Join.Venue("broker", List.of("A", "B"), 0))));
+        new Input.Join(
+            0, Versions.OWN, List.of(new Input.Join.Venue("broker", List.of("A", "B"), 0))));
     apply(
         new Input.OpenDay(1),
         new Input.Connect("A", A, 0, false),
