@@ -44,6 +44,7 @@ public final class Gateway implements Agent {
   private final FeedServer feed;
   private final ReportServer reports;
   private final OperatorLinks operators;
+  private long inServiceNs;
 
   public Gateway(
       Environment environment,
@@ -86,7 +87,8 @@ public final class Gateway implements Agent {
   public long poll(long nowNs) {
     holders.forEach(Holder::flush);
     replica.log().setPeerGoneThrough(reports.otherSiteGone() ? replica.state().position() : 0);
-    replica.log().setFit(!reports.inMaintenance().contains(site));
+    inServiceNs = reports.inMaintenance().contains(site) ? inServiceNs : nowNs;
+    replica.log().setFit(nowNs - inServiceNs < Holder.MOVE_GAP_NS);
     long deadlineNs = replica.poll(nowNs);
     clock.onReached(replica.state().timeNs());
     if (replica.proposer().joined()) {

@@ -24,6 +24,12 @@ import org.jspecify.annotations.Nullable;
  * not.
  */
 public final class Holder {
+  /**
+   * Maintenance moves the emitters, the gateway's log and then each login this far apart, so that
+   * no order waits for more than one of these moves.
+   */
+  public static final long MOVE_GAP_NS = 200_000_000L;
+
   private static final long HEAD_START_NS = 200_000_000L;
   private static final long RETRY_NS = 400_000_000L;
 
@@ -51,6 +57,7 @@ public final class Holder {
   private final Lateness lateness = new Lateness();
   private long unreachableUntilNs;
   private List<Site> inMaintenance = List.of();
+  private int nextToLeave;
   private long offerAtNs;
   private long offerGapNs = FIRST_OFFER_NS;
 
@@ -113,7 +120,8 @@ public final class Holder {
     if (!inMaintenance.equals(nowInMaintenance)) {
       inMaintenance = nowInMaintenance;
       offerGapNs = FIRST_OFFER_NS;
-      offerAtNs = inMaintenance.contains(site) ? nowNs : nowNs + offerGapNs;
+      offerAtNs = nowNs + (inMaintenance.contains(site) ? 2 * MOVE_GAP_NS : offerGapNs);
+      nextToLeave = 0;
     }
     dataSlot.poll(
         state,
@@ -155,20 +163,26 @@ public final class Holder {
     return state.tenure(candidate).present() && !inMaintenance.contains(candidate);
   }
 
-  /** Logs out of all. What the other site cannot take comes back, and is offered less often. */
+  /**
+   * Logs out of each in turn. What the other site cannot take comes back, and is offered less
+   * often.
+   */
   private void giveUp(GatewayState state, long nowNs) {
     if (nowNs < offerAtNs) {
       return;
     }
-    boolean left = false;
-    for (Slot slot : slots) {
+    for (int i = nextToLeave; i < slots.size(); i++) {
+      Slot slot = slots.get(i);
       Holding holding = slot.holdingIn.apply(state);
       if (slot.connection != null && holding.isOpen() && holding.isAt(site)) {
         slot.connection.leave();
-        left = true;
+        nextToLeave = i + 1;
+        offerAtNs = nowNs + MOVE_GAP_NS;
+        return;
       }
     }
-    if (left) {
+    if (nextToLeave > 0) {
+      nextToLeave = 0;
       offerLater(nowNs);
     }
   }

@@ -29,6 +29,8 @@ import java.util.stream.IntStream;
  */
 final class PaperDay implements Effects {
   private static final int STRATEGIES = 8;
+  private static final long STEP_NS = 10_000;
+  private static final long WAIT_NS = 20_000_000;
   private static final long CEILING_NS = 1_000_000;
   private static final FixSettings VENUE =
       new FixSettings(
@@ -86,6 +88,10 @@ final class PaperDay implements Effects {
       south.seat.proposer().propose(new Input.Evict(state.tenure(Site.NORTH).generation()));
     } else {
       inMaintenance = List.of(Site.NORTH);
+      for (long endNs = world.nowNs() + 4 * Holder.MOVE_GAP_NS; world.nowNs() < endNs; ) {
+        settle();
+        world.pass(WAIT_NS);
+      }
     }
     epoch = ++position;
     for (Order intent : outbox) {
@@ -159,7 +165,7 @@ final class PaperDay implements Effects {
           .propose(new Input.Pulse(state.reports().next(), world.wallClockNs() + CEILING_NS));
     }
     for (int quietSteps = 0; quietSteps < 2; ) {
-      world.step();
+      world.pass(STEP_NS);
       boolean committed = log.commit(world.wallClockNs());
       members.forEach(member -> member.holder.poll(state, inMaintenance, world.nowNs()));
       quietSteps = world.venue.deliver() || committed ? 0 : quietSteps + 1;

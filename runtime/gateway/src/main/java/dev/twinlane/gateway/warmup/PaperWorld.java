@@ -16,15 +16,14 @@ import java.util.random.RandomGenerator;
 /** All that a warm-up can reach: a clock of its own, and a {@link PaperVenue}. */
 final class PaperWorld implements Environment {
   private static final long SOME_DAY_NS = 1_800_000_000_000_000_000L;
-  private static final long STEP_NS = 10_000;
 
   final PaperVenue venue = new PaperVenue(this::wallClockNs);
   final List<String> alarms = new ArrayList<>();
   private final RandomGenerator random = new SplittableRandom(1);
-  private long nowNs = STEP_NS;
+  private long nowNs = 1;
 
-  void step() {
-    nowNs += STEP_NS;
+  void pass(long durationNs) {
+    nowNs += durationNs;
   }
 
   @Override
