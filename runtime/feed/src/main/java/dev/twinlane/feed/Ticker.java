@@ -10,7 +10,6 @@ import dev.twinlane.io.Environment;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.wire.BookNews;
 import dev.twinlane.wire.Ticks;
-import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.BitSet;
@@ -150,19 +149,20 @@ final class Ticker implements MoldReceiver.Listener, TickSink {
 
   @Override
   public void onMessages(Messages messages) {
+    byte[] packet = messages.packet().array();
     for (int from = 0; from < messages.count(); from += Books.MOST_EXPECTED) {
       int to = Math.min(messages.count(), from + Books.MOST_EXPECTED);
       for (int i = from; i < to; i++) {
-        decoder.expect(messages.packet(), messages.offset(i), messages.length(i));
+        decoder.expect(packet, messages.offset(i), messages.length(i));
       }
       decoder.fetchExpected();
       for (int i = from; i < to; i++) {
-        onMessage(messages.packet(), messages.offset(i), messages.length(i));
+        onMessage(packet, messages.offset(i), messages.length(i));
       }
     }
   }
 
-  private void onMessage(ByteBuffer packet, int offset, int length) {
+  private void onMessage(byte[] packet, int offset, int length) {
     try {
       if (length > 0) {
         decoder.decode(packet, offset, length);

@@ -452,7 +452,7 @@ class FeedHandlerTest {
             new Books(sink), false, ns -> nowNs - Math.floorMod(nowNs - ns, ItchDecoder.DAY_NS));
     ByteBuffer message = ByteBuffer.allocate(100);
     for (long number = 1; rig.messages.copy(message.clear(), number, 1) == 1; number++) {
-      decoder.decode(message, Short.BYTES, message.position() - Short.BYTES);
+      decoder.decode(message.array(), Short.BYTES, message.position() - Short.BYTES);
     }
     List<Lane.Tick> got = List.copyOf(rig.lane(site).ticks.values());
     assertThat(expected)

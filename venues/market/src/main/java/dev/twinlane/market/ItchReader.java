@@ -34,7 +34,7 @@ final class ItchReader {
           return;
         }
         MalformedException.check(fill(in, Short.BYTES + length), "the file ends inside a message");
-        decoder.decode(buffer, next + Short.BYTES, length);
+        decoder.decode(buffer.array(), next + Short.BYTES, length);
         next += Short.BYTES + length;
         offset += Short.BYTES + length;
       }

@@ -19,6 +19,7 @@ public final class Books {
   /** How many events may be {@linkplain #expect expected} at once. */
   public static final int MOST_EXPECTED = 64;
 
+  private static final int THROUGH_TOP = Integer.MIN_VALUE;
   private static final long REPEAT_NS = 2_000_000_000;
 
   /** One symbol's two sides. */
@@ -39,10 +40,12 @@ public final class Books {
   private final TickSink sink;
   private final Map<String, Book> books = new HashMap<>();
 
-  /** By their numbers: each book's bids, and then its asks. */
-  private Ladder[] ladders = new Ladder[2];
+  private final List<TopOfBook> tops = new ArrayList<>();
+  private final Ladders ladders = new Ladders();
 
-  private int ladderCount;
+  /** For each book, its symbol while it {@linkplain #bypassTop bypasses its top}. */
+  private int[] bypassing = new int[1];
+
   private final long[] expectedIds = new long[2 * MOST_EXPECTED];
   private final int[] expectedSlots = new int[2 * MOST_EXPECTED];
   private int expectedEnd;
@@ -97,7 +100,8 @@ public final class Books {
       if (book.bids.shown != null) {
         sink.onNews(timeNs, book.symbol(), BookNews.LEVELS_VOID, 0, 0);
       }
-      book.top.repeatQuotes(timeNs);
+      top(book.number()).repeatQuotes(timeNs);
+      bypassTop(book.number());
     }
   }
 
@@ -117,7 +121,12 @@ public final class Books {
 
   private Book newBook(int symbol) {
     TopOfBook top = new TopOfBook(symbol, sink);
-    Book book = new Book(top, newLadder(top, TickKind.BID), newLadder(top, TickKind.ASK));
+    Book book = new Book(top, newLadder(symbol), newLadder(symbol));
+    if (tops.size() == bypassing.length) {
+      bypassing = Arrays.copyOf(bypassing, 2 * tops.size());
+    }
+    bypassing[tops.size()] = THROUGH_TOP;
+    tops.add(top);
     if (symbol != TickSink.UNLISTED) {
       listed.add(book);
       repeat(book);
@@ -125,34 +134,57 @@ public final class Books {
     return book;
   }
 
-  private Ladder newLadder(TopOfBook top, TickKind kind) {
-    Ladder ladder = new Ladder(top, kind, ladderCount);
-    ladder.shown = sink.wantsDepth(top.symbol) ? new ShownLevels(ladder, sink) : null;
-    if (ladderCount == ladders.length) {
-      ladders = Arrays.copyOf(ladders, 2 * ladderCount);
-    }
-    ladders[ladderCount++] = ladder;
+  private Ladder newLadder(int symbol) {
+    Ladder ladder = ladders.add(symbol);
+    ladder.shown = sink.wantsDepth(symbol) ? new ShownLevels(ladder, sink) : null;
     return ladder;
   }
 
-  Ladder ladder(int book, boolean bids) {
-    return ladders[2 * book + (bids ? 0 : 1)];
+  /** Returns a book's top, through which its ticks go from now on. */
+  TopOfBook top(int book) {
+    TopOfBook top = tops.get(book);
+    if (bypassing[book] != THROUGH_TOP) {
+      bypassing[book] = THROUGH_TOP;
+      for (int ladder = 2 * book; ladder < 2 * book + 2; ladder++) {
+        top.assume(
+            Ladder.kind(ladder), ladders.bestPrice(ladder), (double) ladders.bestSize(ladder));
+      }
+    }
+    return top;
   }
 
-  TopOfBook top(int book) {
-    return ladder(book, true).top;
+  /**
+   * Has a book that is not halted and shows no depth give its ticks itself, which saves three cache
+   * lines for each. Its top may then be reached only by {@link #top}.
+   */
+  void bypassTop(int book) {
+    if (tops.get(book).halts == 0 && ladders.get(2 * book).shown == null) {
+      bypassing[book] = tops.get(book).symbol;
+    }
+  }
+
+  int symbol(int book) {
+    return bypassing[book] != THROUGH_TOP ? bypassing[book] : tops.get(book).symbol;
   }
 
   public void add(long id, Ladder ladder, long price, long size) {
+    add(id, ladder.number, price, size);
+  }
+
+  void add(long id, int ladder, long price, long size) {
+    publish(ladder, enter(id, ladder, price, size));
+  }
+
+  /** Returns whether the best level has changed. */
+  private boolean enter(long id, int ladder, long price, long size) {
     MalformedException.check(price > 0 && size > 0, "an order has no price or no size");
-    if (ladder.symbol == TickSink.UNLISTED) {
-      return;
+    if (symbol(ladder / 2) == TickSink.UNLISTED) {
+      return false;
     }
-    if (!orders.add(id, ladder.number, price, size)) {
+    if (!orders.add(id, ladder, price, size)) {
       throw new MalformedException("order " + id + " is added twice");
     }
-    ladder.change(price, size);
-    publish(ladder);
+    return ladders.change(ladder, price, size);
   }
 
   /**
@@ -176,15 +208,17 @@ public final class Books {
   public void replace(long id, long newId, long price, long size) {
     int slot = orders.find(id);
     if (slot != LiveOrders.NONE) {
-      Ladder ladder = ladders[orders.ladder(slot)];
-      ladder.change(orders.price(slot), -orders.size(slot));
+      int ladder = orders.ladder(slot);
+      long bestPrice = ladders.bestPrice(ladder);
+      long bestSize = ladders.bestSize(ladder);
+      ladders.change(ladder, orders.price(slot), -orders.size(slot));
       orders.reduce(slot, orders.size(slot));
       try {
-        add(newId, ladder, price, size);
-      } catch (MalformedException e) {
-        // A live feed goes on, so what is shown must still follow from the orders.
-        publish(ladder);
-        throw e;
+        enter(newId, ladder, price, size);
+      } finally {
+        // A live feed goes on after a bad message, so what is shown must follow from the orders.
+        publish(
+            ladder, bestPrice != ladders.bestPrice(ladder) || bestSize != ladders.bestSize(ladder));
       }
     }
   }
@@ -193,7 +227,7 @@ public final class Books {
   public void execute(long id, long price, long size) {
     int slot = orders.find(id);
     if (slot != LiveOrders.NONE) {
-      trade(ladders[orders.ladder(slot)].symbol, price == 0 ? orders.price(slot) : price, size);
+      trade(symbol(orders.ladder(slot) / 2), price == 0 ? orders.price(slot) : price, size);
       cancel(id, slot, size);
     }
   }
@@ -209,12 +243,12 @@ public final class Books {
    */
   public int dropThrough(Ladder ladder, long price, boolean inclusive) {
     int levels = 0;
-    for (; ladder.reaches(price, inclusive); levels++) {
-      long best = ladder.bestPrice();
+    for (; ladders.reaches(ladder.number, price, inclusive); levels++) {
+      long best = ladders.bestPrice(ladder.number);
       orders.removeAll(ladder.number, best);
-      ladder.change(best, -ladder.bestSize());
+      ladders.change(ladder.number, best, -ladders.bestSize(ladder.number));
     }
-    publish(ladder);
+    publish(ladder.number, levels > 0);
     return levels;
   }
 
@@ -227,12 +261,12 @@ public final class Books {
   /** Reads the expected orders and their ladders, and those books whose numbers are not -1. */
   void fetchExpected(long[] bookNumbers, int count) {
     long sum = orders.fetch(expectedIds, expectedEnd, expectedSlots);
-    for (int i = 0; i < expectedEnd && ladderCount > 0; i += 2) {
-      sum += ladders[orders.ladder(expectedSlots[i])].fetch();
+    for (int i = 0; i < expectedEnd; i += 2) {
+      sum += ladders.fetch(orders.ladder(expectedSlots[i]));
     }
     for (int i = 0; i < count; i++) {
-      int book = (int) bookNumbers[i];
-      sum += book < 0 ? 0 : ladder(book, true).fetch() + ladder(book, false).fetch();
+      int bids = 2 * (int) Math.max(0, bookNumbers[i]);
+      sum += ladders.fetch(bids) + ladders.fetch(bids + 1);
     }
     fetched = sum;
     expectedEnd = 0;
@@ -249,7 +283,7 @@ public final class Books {
     ByteBuffer out =
         ByteBuffer.allocate(symbols + (withOrders ? orders.count() * LiveOrders.SAVED_BYTES : 0));
     for (int i = 0; i < symbols; i++) {
-      out.put((byte) top(i).halts);
+      out.put((byte) tops.get(i).halts);
     }
     if (withOrders) {
       orders.save(out);
@@ -261,12 +295,12 @@ public final class Books {
   public void restore(int symbols, byte[] saved) {
     ByteBuffer in = ByteBuffer.wrap(saved);
     for (int i = 0; i < symbols; i++) {
-      top(i).halts = in.get();
+      tops.get(i).halts = in.get();
     }
     while (in.hasRemaining()) {
       add(
           in.getLong(),
-          ladders[in.getInt()],
+          in.getInt(),
           Integer.toUnsignedLong(in.getInt()),
           Integer.toUnsignedLong(in.getInt()));
     }
@@ -278,20 +312,33 @@ public final class Books {
           "order " + id + " has " + orders.size(slot) + " shares, not " + size);
     }
     if (size > 0) {
-      Ladder ladder = ladders[orders.ladder(slot)];
-      ladder.change(orders.price(slot), -size);
+      int ladder = orders.ladder(slot);
+      boolean bestMoved = ladders.change(ladder, orders.price(slot), -size);
       orders.reduce(slot, size);
-      publish(ladder);
+      publish(ladder, bestMoved);
     }
   }
 
-  private void publish(Ladder ladder) {
+  private void publish(int ladder, boolean bestMoved) {
+    int symbol = bypassing[ladder / 2];
+    if (symbol == THROUGH_TOP) {
+      publishThroughTop(ladders.get(ladder));
+    } else if (bestMoved) {
+      sink.onTick(
+          timeNs,
+          symbol,
+          Ladder.kind(ladder),
+          ladders.bestPrice(ladder),
+          (double) ladders.bestSize(ladder));
+    }
+  }
+
+  private void publishThroughTop(Ladder ladder) {
+    long price = ladders.bestPrice(ladder.number);
+    long size = ladders.bestSize(ladder.number);
     if (ladder.shown != null) {
-      ladder.shown.update(timeNs);
+      ladder.shown.update(timeNs, price, size);
     }
-    if (ladder.bestMoved) {
-      ladder.bestMoved = false;
-      ladder.top.set(timeNs, ladder.kind, ladder.bestPrice(), (double) ladder.bestSize());
-    }
+    tops.get(ladder.number / 2).set(timeNs, ladder.kind, price, (double) size);
   }
 }

@@ -1,7 +1,9 @@
 package dev.twinlane.feed.book;
 
 import dev.twinlane.io.MalformedException;
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
@@ -17,6 +19,10 @@ public final class ItchDecoder {
   /** By type. A table, since a switch would cost a mispredicted branch for most messages. */
   private static final int[] LENGTHS = IntStream.range(0, 256).map(ItchDecoder::lengthOf).toArray();
 
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
   private static final Pattern PRINTABLE = Pattern.compile("[ -~]+");
 
   private final Books books;
@@ -28,7 +34,7 @@ public final class ItchDecoder {
 
   private final long[] expectedSymbols = new long[Books.MOST_EXPECTED];
   private int expectedCount;
-  private ByteBuffer buffer = ByteBuffer.allocate(0);
+  private byte[] bytes = new byte[0];
 
   /** Where the message in hand starts. */
   private int message;
@@ -42,13 +48,15 @@ public final class ItchDecoder {
   }
 
   /** Notes what a message that is about to be decoded will need. */
-  public void expect(ByteBuffer bytes, int offset, int length) {
+  public void expect(byte[] packet, int offset, int length) {
     if (length >= 11 + Long.BYTES) {
       // Only a replace has this length, and its new ID follows the old one.
       int newIdAt = length == LENGTHS['U'] ? 19 : 11;
-      books.expect(bytes.getLong(offset + 11), bytes.getLong(offset + newIdAt));
+      books.expect(
+          (long) LONGS.get(packet, offset + 11), (long) LONGS.get(packet, offset + newIdAt));
       // Most longer messages have their symbol here. For a shorter one, the next overwrites it.
-      expectedSymbols[expectedCount] = bytes.getLong(offset + Math.min(24, length - Long.BYTES));
+      expectedSymbols[expectedCount] =
+          (long) LONGS.get(packet, offset + Math.min(24, length - Long.BYTES));
       expectedCount += (LENGTHS['U'] - length) >>> 31;
     }
   }
@@ -63,10 +71,10 @@ public final class ItchDecoder {
   }
 
   /** Applies the message at {@code offset}, or throws {@link MalformedException}. */
-  public void decode(ByteBuffer bytes, int offset, int length) {
-    buffer = bytes;
+  public void decode(byte[] packet, int offset, int length) {
+    bytes = packet;
     message = offset;
-    char type = (char) (buffer.get(message) & 0xff);
+    char type = (char) (bytes[message] & 0xff);
     int expected = LENGTHS[type];
     if (expected == 0 || (skipsHalts && (type == 'H' || type == 'h'))) {
       MalformedException.check(type > ' ' && type <= '~', "the type is not a letter");
@@ -76,19 +84,19 @@ public final class ItchDecoder {
       throw new MalformedException(
           "type " + type + " has " + expected + " bytes in ITCH 5.0, not " + length);
     }
-    long sinceMidnightNs = buffer.getLong(message + 3) & 0xffff_ffff_ffffL;
+    long sinceMidnightNs = longAt(3) & 0xffff_ffff_ffffL;
     MalformedException.check(sinceMidnightNs < DAY_NS, "the time is past midnight");
     long timeNs = clock.applyAsLong(sinceMidnightNs);
     books.advanceTo(timeNs);
-    long id = buffer.getLong(message + 11);
+    long id = longAt(11);
     switch (type) {
-      case 'A', 'F' -> books.add(id, books.ladder(book(24), isBid(19)), number(32), number(20));
+      case 'A', 'F' -> books.add(id, 2 * book(24) + side(19), number(32), number(20));
       case 'E' -> books.execute(id, 0, number(19));
       case 'C' -> onExecutionAtPrice(id);
       case 'X' -> books.cancel(id, number(19));
       case 'D' -> books.delete(id);
-      case 'U' -> books.replace(id, buffer.getLong(message + 19), number(31), number(27));
-      case 'P' -> books.trade(books.top(book(24)).symbol, number(32), number(20));
+      case 'U' -> books.replace(id, longAt(19), number(31), number(27));
+      case 'P' -> books.trade(books.symbol(book(24)), number(32), number(20));
       case 'H' -> onTradingAction(timeNs);
       case 'h' -> onOperationalHalt(timeNs);
       default -> onCross();
@@ -114,7 +122,7 @@ public final class ItchDecoder {
   }
 
   private void onExecutionAtPrice(long id) {
-    byte printable = buffer.get(message + 31);
+    byte printable = bytes[message + 31];
     MalformedException.check(
         printable == 'Y' || printable == 'N', "the printable flag is neither Y nor N");
     if (printable == 'Y') {
@@ -127,7 +135,7 @@ public final class ItchDecoder {
 
   /** Halted, paused and quotation only all mean that nothing trades. */
   private void onTradingAction(long timeNs) {
-    byte state = buffer.get(message + 19);
+    byte state = bytes[message + 19];
     MalformedException.check("HPQT".indexOf(state) >= 0, "the trading state is not H, P, Q or T");
     TopOfBook.Halt cause =
         switch (state) {
@@ -137,44 +145,54 @@ public final class ItchDecoder {
           default -> null;
         };
     books.top(book(11)).setTradingAction(timeNs, cause);
+    books.bypassTop(book(11));
   }
 
   /** It names one of three markets, of which Q is Nasdaq itself. */
   private void onOperationalHalt(long timeNs) {
-    byte action = buffer.get(message + 20);
+    byte action = bytes[message + 20];
     MalformedException.check(action == 'H' || action == 'T', "the halt action is neither H nor T");
-    if (buffer.get(message + 19) == 'Q') {
+    if (bytes[message + 19] == 'Q') {
       books.top(book(11)).setHalted(timeNs, TopOfBook.Halt.OPERATIONAL, action == 'H');
+      books.bypassTop(book(11));
     }
   }
 
   private void onCross() {
-    long shares = buffer.getLong(message + 11);
+    long shares = longAt(11);
     if (shares != 0) {
-      books.trade(books.top(book(19)).symbol, number(27), shares);
+      books.trade(books.symbol(book(19)), number(27), shares);
     }
+  }
+
+  private long longAt(int at) {
+    return (long) LONGS.get(bytes, message + at);
   }
 
   private long number(int at) {
-    return Integer.toUnsignedLong(buffer.getInt(message + at));
+    return Integer.toUnsignedLong((int) INTS.get(bytes, message + at));
   }
 
-  private boolean isBid(int at) {
-    byte side = buffer.get(message + at);
-    MalformedException.check(side == 'B' || side == 'S', "the side is neither B nor S");
-    return side == 'B';
+  /** Returns 0 for a bid and 1 for an ask. */
+  private int side(int at) {
+    byte side = bytes[message + at];
+    MalformedException.check(side == 'B' + (side & 1) * ('S' - 'B'), "the side is neither B nor S");
+    return side & 1;
   }
 
   private int book(int at) {
-    long book = bySymbol.get(buffer.getLong(message + at));
-    if (book == bySymbol.missingValue()) {
-      String symbol =
-          new String(buffer.array(), message + at, SYMBOL_BYTES, StandardCharsets.US_ASCII).strip();
-      MalformedException.check(
-          PRINTABLE.matcher(symbol).matches(), "the symbol is not printable text");
-      book = books.book(symbol).number();
-      bySymbol.put(buffer.getLong(message + at), book);
-    }
-    return (int) book;
+    long book = bySymbol.get(longAt(at));
+    return book == bySymbol.missingValue() ? newBook(at) : (int) book;
+  }
+
+  private int newBook(int at) {
+    String symbol =
+        new String(bytes, message + at, SYMBOL_BYTES, StandardCharsets.US_ASCII).strip();
+    MalformedException.check(
+        PRINTABLE.matcher(symbol).matches(), "the symbol is not printable text");
+    int book = books.book(symbol).number();
+    books.bypassTop(book);
+    bySymbol.put(longAt(at), book);
+    return book;
   }
 }

@@ -5,13 +5,13 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The price levels of one side of one symbol. Only the best is needed at once. Changes to the
- * others are made in batches, so that their array is fetched into the cache once for many.
+ * The price levels of one side of one symbol, but for the best, which {@link Ladders} has. Changes
+ * are made in batches, so that their array is fetched into the cache once for many.
  */
 public final class Ladder {
   private static final int WIDTH = 2;
+  private static final TickKind[] KINDS = {TickKind.BID, TickKind.ASK};
 
-  final TopOfBook top;
   final int symbol;
   final TickKind kind;
   final int number;
@@ -19,12 +19,9 @@ public final class Ladder {
   /** Null unless its depth is wanted. */
   @Nullable ShownLevels shown;
 
-  /** Whether the best level has changed since {@link #top} was told. */
-  boolean bestMoved;
-
   private final int sign;
 
-  /** For each level but the best, its price times the sign, and its size. */
+  /** For each level from the worst on, its price times the sign, and its size. */
   private long[] levels = new long[8 * WIDTH];
 
   private int end;
@@ -33,70 +30,49 @@ public final class Ladder {
   private final long[] deferred = new long[32 * WIDTH];
 
   private int deferredEnd;
-  private long bestKey;
-  private long bestSize;
 
-  Ladder(TopOfBook top, TickKind kind, int number) {
-    this.top = top;
-    symbol = top.symbol;
-    this.kind = kind;
+  Ladder(int symbol, int number) {
+    this.symbol = symbol;
     this.number = number;
-    sign = kind == TickKind.BID ? 1 : -1;
+    kind = kind(number);
+    sign = sign(number);
   }
 
-  long bestPrice() {
-    return sign * bestKey;
+  static TickKind kind(int number) {
+    return KINDS[number & 1];
   }
 
-  long bestSize() {
-    return bestSize;
+  static int sign(int number) {
+    return 1 - 2 * (number & 1);
   }
 
-  /** Reads what a change will need, and returns a sum of no meaning. */
   long fetch() {
-    return bestKey + deferred[deferredEnd];
+    return deferred[deferredEnd];
   }
 
-  /** Returns whether there is a level better than {@code price}, or at it if {@code inclusive}. */
-  boolean reaches(long price, boolean inclusive) {
-    return bestSize > 0 && bestKey >= sign * price + (inclusive ? 0 : 1);
-  }
-
-  /** Adds to the size at a price, or takes from it. A level lasts while it has a size. */
-  void change(long price, long size) {
-    long key = sign * price;
-    if (bestSize != 0 && key < bestKey) {
-      defer(key, size);
-      return;
-    }
-    bestMoved = true;
-    if (bestSize == 0 || key > bestKey) {
-      if (bestSize != 0) {
-        defer(bestKey, bestSize);
-      }
-      bestKey = key;
-      bestSize = size;
-    } else if ((bestSize += size) == 0) {
-      catchUp();
-      bestKey = end == 0 ? 0 : levels[end - WIDTH];
-      bestSize = end == 0 ? 0 : levels[end - 1];
-      end = Math.max(0, end - WIDTH);
-    }
-  }
-
-  /** Fills an array with the best levels' prices and sizes in turn, and then with zeros. */
-  void copyBest(long[] into) {
+  /** Moves the price and size of its first level into an array, if it has one. */
+  boolean removeFirst(long[] into, int at) {
     catchUp();
-    into[0] = bestPrice();
-    into[1] = bestSize;
+    if (end == 0) {
+      return false;
+    }
+    end -= WIDTH;
+    into[at] = sign * levels[end];
+    into[at + 1] = levels[end + 1];
+    return true;
+  }
+
+  /** Fills an array, past its best level, with prices and sizes in turn, and then with zeros. */
+  void copyFirst(long[] into) {
+    catchUp();
     for (int at = WIDTH; at < into.length; at += WIDTH) {
       into[at] = at > end ? 0 : sign * levels[end - at];
       into[at + 1] = at > end ? 0 : levels[end - at + 1];
     }
   }
 
-  private void defer(long key, long size) {
-    deferred[deferredEnd++] = key;
+  void change(long price, long size) {
+    deferred[deferredEnd++] = sign * price;
     deferred[deferredEnd++] = size;
     if (deferredEnd == deferred.length) {
       catchUp();

@@ -26,8 +26,10 @@ final class ShownLevels {
   }
 
   /** Levels leave before others come, so that a reader never holds too many. */
-  void update(long timeNs) {
-    ladder.copyBest(next);
+  void update(long timeNs, long bestPrice, long bestSize) {
+    next[0] = bestPrice;
+    next[1] = bestSize;
+    ladder.copyFirst(next);
     for (int at = 0; at < shown.length && shown[at] != 0; at += 2) {
       if (sizeAt(next, shown[at]) == 0) {
         hold(timeNs, shown[at], 0);

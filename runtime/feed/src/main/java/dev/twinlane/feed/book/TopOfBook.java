@@ -37,6 +37,15 @@ public final class TopOfBook {
     show(timeNs, quote);
   }
 
+  /** Takes a side as it is, since its ticks have been given already. */
+  void assume(TickKind kind, long price, double size) {
+    Quote quote = kind == TickKind.BID ? bid : ask;
+    quote.price = price;
+    quote.size = size;
+    quote.shownPrice = price;
+    quote.shownSize = size;
+  }
+
   /** Sets both sides. The one that moves away goes first, so they are not crossed in between. */
   public void set(long timeNs, long bidPrice, double bidSize, long askPrice, double askSize) {
     if (askPrice > ask.price) {

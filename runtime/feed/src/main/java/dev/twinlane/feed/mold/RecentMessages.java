@@ -26,11 +26,24 @@ public final class RecentMessages {
   }
 
   public long oldest() {
-    oldest = Math.max(oldest, next - starts.length);
-    while (oldest < next && written - starts[slot(oldest)] > ring.length) {
-      oldest++;
-    }
+    oldest = firstFrom(written - ring.length, Math.max(oldest, next - starts.length), next);
     return oldest;
+  }
+
+  /**
+   * Returns the first message in a range with at least so many bytes before it, or else {@code to}.
+   */
+  private long firstFrom(long bytesBefore, long from, long to) {
+    long low = from;
+    for (long high = to; low < high; ) {
+      long middle = (low + high) >>> 1;
+      if (startOf(middle) < bytesBefore) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
   }
 
   public long next() {
@@ -66,12 +79,8 @@ public final class RecentMessages {
       return 0;
     }
     long start = startOf(from);
-    long room = out.remaining();
-    long last = Math.min(next, from + most);
-    long end = from;
-    while (end < last && startOf(end + 1) - start <= room) {
-      end++;
-    }
+    long end =
+        firstFrom(start + out.remaining() + 1, from + 1, Math.min(next, from + most) + 1) - 1;
     int length = (int) (startOf(end) - start);
     int straight = Math.min(length, ring.length - place(start));
     out.put(ring, place(start), straight).put(ring, 0, length - straight);

@@ -2,7 +2,6 @@ package dev.twinlane.feed.book;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.twinlane.api.TickKind;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
@@ -38,15 +37,17 @@ class BookPropertiesTest {
   @Property(seed = "6", tries = 30)
   void aDeepLadderAgreesWithASortedMap(@ForAll long seed) {
     Random random = new Random(seed);
-    Ladder ladder = new Ladder(new TopOfBook(0, null), TickKind.ASK, 0);
+    Ladders ladders = new Ladders();
+    ladders.add(0);
+    int asks = ladders.add(0).number;
     TreeMap<Long, Long> sizes = new TreeMap<>();
     for (int step = 0; step < 2000 || !sizes.isEmpty(); step++) {
       long price = step < 2000 ? random.nextLong(1, 200) : sizes.firstKey();
       long held = sizes.getOrDefault(price, 0L);
       long change = step >= 2000 || (held > 0 && random.nextBoolean()) ? -held : 1 + step % 7;
-      ladder.change(price, change);
+      ladders.change(asks, price, change);
       sizes.compute(price, (key, size) -> held + change == 0 ? null : held + change);
-      assertThat(Map.entry(ladder.bestPrice(), ladder.bestSize()))
+      assertThat(Map.entry(ladders.bestPrice(asks), ladders.bestSize(asks)))
           .isEqualTo(sizes.isEmpty() ? Map.entry(0L, 0L) : sizes.firstEntry());
     }
   }
