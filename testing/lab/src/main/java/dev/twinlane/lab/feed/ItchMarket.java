@@ -7,12 +7,11 @@ import dev.twinlane.feed.mold.RecentMessages;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.market.Market;
 import dev.twinlane.wire.Ticks;
-import java.util.List;
 
 /** Tells a market's ticks as ITCH messages, in which one order stands for each quote. */
 final class ItchMarket {
   private final Market market;
-  private final List<String> symbols;
+  private final String[] symbols;
   private final long openNs;
   private final ItchWriter writer = new ItchWriter();
 
@@ -24,8 +23,8 @@ final class ItchMarket {
   ItchMarket(Market market, long openNs) {
     this.market = market;
     this.openNs = openNs;
-    symbols = List.copyOf(market.symbols());
-    orders = new long[2 * symbols.size()];
+    symbols = market.symbols().toArray(String[]::new);
+    orders = new long[2 * symbols.length];
   }
 
   /**
@@ -41,7 +40,7 @@ final class ItchMarket {
   }
 
   private void write(long word, int size) {
-    String symbol = symbols.get(Ticks.symbol(word));
+    String symbol = symbols[Ticks.symbol(word)];
     int price = (int) Ticks.price(word);
     if (Integer.toUnsignedLong(price) != Ticks.price(word)) {
       throw new BadInputException(symbol + " has a price above 429,496, which ITCH cannot hold");

@@ -4,6 +4,7 @@ import dev.twinlane.exchange.ExchangeConfig;
 import dev.twinlane.feed.FeedSettings;
 import dev.twinlane.feed.mold.RecentMessages;
 import dev.twinlane.host.Affinity;
+import dev.twinlane.host.Spinner;
 import dev.twinlane.io.Site;
 import dev.twinlane.lab.faults.Timeline;
 import dev.twinlane.lab.scenario.Scenario;
@@ -80,10 +81,13 @@ public final class MoldFeed implements AutoCloseable {
     if (!ownCore.isEmpty()) {
       Affinity.confineThisThread(ownCore);
     }
+    Spinner spinner = new Spinner();
     try {
       while (running) {
         long before = messages.next();
         long turnNs = Math.floorDiv(System.nanoTime(), TURN_NS) * TURN_NS;
+        // What has just arrived must not wait while the next ticks are written.
+        sendArrived();
         Day open = day;
         if (open != null) {
           open.market.tell(
@@ -93,21 +97,27 @@ public final class MoldFeed implements AutoCloseable {
         }
         for (Way way : ways) {
           way.underWay.add(new Batch(turnNs, messages.next()));
-          way.send(System.nanoTime());
         }
+        sendArrived();
         while (messages.next() - before < TICKS_PER_TURN && System.nanoTime() < turnNs + TURN_NS) {
           if (ownCore.isEmpty()) {
             LockSupport.parkNanos(TURN_NS);
+          } else {
+            spinner.idle();
           }
-          for (Way way : ways) {
-            way.send(System.nanoTime());
-          }
+          sendArrived();
         }
       }
     } catch (IOException | RuntimeException e) {
       onFailure.accept("the lab's feed stopped: " + e.getMessage());
     } finally {
       ways.forEach(way -> way.site.close());
+    }
+  }
+
+  private void sendArrived() throws IOException {
+    for (Way way : ways) {
+      way.send(System.nanoTime());
     }
   }
 

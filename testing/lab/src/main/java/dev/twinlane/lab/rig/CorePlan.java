@@ -36,9 +36,6 @@ final class CorePlan implements AutoCloseable {
   /** A worker with fewer cores has none to spare for its emitting lane alone. */
   private static final int WORKER_CORES_TO_SPARE = 3;
 
-  /** The FIX engine makes its own threads, so its process gets cores for all of them. */
-  private static final int FIX_VENUE_CORES = 2;
-
   /** Each further log node has compilers and writers, and socket threads at the exchange. */
   private static final int SHARED_A_FURTHER_LOG_NODE = 2;
 
@@ -90,8 +87,12 @@ final class CorePlan implements AutoCloseable {
       spare--;
       ofFeed.or(take(1, shared));
     }
-    if (!groups.isEmpty() && topology.hasGateway() && spare >= FIX_VENUE_CORES) {
-      coresByProcess.put(Names.EXCHANGE, take(FIX_VENUE_CORES, shared));
+    if (!groups.isEmpty() && topology.hasGateway() && spare > 0) {
+      // The FIX engine makes its own threads. They have one core, and spill over to the shared
+      // ones.
+      BitSet ofVenue = take(1, shared);
+      ofVenue.or(shared);
+      coresByProcess.put(Names.EXCHANGE, ofVenue);
     }
     if (claim != null) {
       Affinity.confineProcess(shared);
