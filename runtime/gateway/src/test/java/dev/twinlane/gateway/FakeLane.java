@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.api.Reason;
 import dev.twinlane.api.Side;
+import dev.twinlane.io.Site;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Report;
@@ -34,6 +35,7 @@ final class FakeLane {
   /** By an order's first ID, what it has bought or, if negative, sold. */
   final Map<String, Long> filled = new TreeMap<>();
 
+  List<Site> inMaintenance = List.of();
   long nextReport;
   long nextTick;
   long ticks;

@@ -43,6 +43,8 @@ final class FakeLogLane implements Agent, ReplicatedLog.Owner {
       acknowledgeAtNs = nowNs + 100 * Rig.MS;
       StreamMessage.CODEC.send(
           reports.dialer.link(), new StreamMessage.Logged(0, lane.nextReport, false));
+      StreamMessage.CODEC.send(
+          reports.dialer.link(), new StreamMessage.Maintenance(0, lane.inMaintenance));
     }
     return Math.min(log.poll(nowNs), Math.min(reports.dialer.poll(nowNs), feed.dialer.poll(nowNs)));
   }
