@@ -15,6 +15,9 @@ so one upgraded node changed the log for all. A replica that met rules of a late
 | The old form | **The codec writes each value in the oldest version that holds it.** A new component is invisible until something sets it. | Handing the cluster's version to every encoder. Not built: the witness, the desks and the commands have no log to learn it from. |
 | The end | `cluster finalize` asks every node for its range, and has each lane log `Finalize` and the new `Rules` in one batch. | Raising it once all nodes are new, which would leave no time to go back |
 
+The gateway's log has a version of its own, which `finalize` raises after the lanes'. Its members could have asked a lane, but each would have heard at another position of their log.
+A `finalize` that is cut short can be repeated, since the cluster's version is the lowest of all logs. The second release logs an input of its own there once it may.
+
 The codec's rule was already there for deployments, by hand, because their bytes are hashed. `Rules` names a release that knows its version, since the release that must refuse it cannot know what came later.
 
 The first `finalize` counted the simulated exchange as a node. It cannot restart while strategies trade, so no upgrade could have ended. It stands for a venue, and is left out.
@@ -63,14 +66,13 @@ The one miss there has a cause. A worker had read from the other site while its 
 
 **At a FIX venue the goal is missed.** Nearly all long waits come as a log node enters maintenance, when its logins log out and on again at the other site. In one such handover the lanes moved within 15 ms, and in another the order logins opened 85 ms after the data login.
 The simulator, whose code is never cold, stays under 100 ms. The cause is code that the new holder has never run. On a busy machine, with a timeout of 100 ms, the first handover to each process took 103, 143 and 140 ms, and five later ones 18 to 36 ms.
-In the second of one such first handover, the process loaded 309 classes, of which 82 were lambdas. A rehearsal of a takeover at the start, like the one that workers make of a strategy, should mend it. It is not built.
+In the second of one such first handover, the process loaded 309 classes, of which 82 were lambdas. That was half of it: see [the gateway's warm-up](gateway-warm-up.md).
 
 ## Open
 
 - A node that is stopped by a signal hands nothing over. `maintenance begin` does that.
 - Nothing checks that a release leaves its new components zero until the version is raised. A run against the former release's archive would.
 - `finalize` cannot see the other desk's release.
-- The gateway's log has no version, and the second release changes nothing in it. The first release that does must add an input for that, which `finalize` logs. A log without one is then at version 3.
 
 ## Seams that were left out
 
