@@ -214,6 +214,7 @@ final class Ticker implements MoldReceiver.Listener, TickSink {
     books.advanceTo(timeNs);
     muted = false;
     decoder = new ItchDecoder(books, false, this::advance);
+    settings.symbols().forEach(decoder::list);
   }
 
   /** Returns a message's time since 1970, which never goes back, nor far past the venue's clock. */

@@ -1,5 +1,6 @@
 package dev.twinlane.server;
 
+import dev.twinlane.feed.FeedWarmup;
 import dev.twinlane.gateway.Passwords;
 import dev.twinlane.gateway.warmup.Warmup;
 import dev.twinlane.host.Console;
@@ -123,6 +124,7 @@ final class RunningNode implements Closeable {
       Warmup.run(environment::nowNs);
       return Nodes.gateway(environment, topology, site, config.venuesOf(node), passwords);
     } else if (ClusterConfig.isFeedHandler(topology, Names.endpoint(node, lane))) {
+      FeedWarmup.run(environment, config.feeds().get(0));
       return Nodes.feedHandler(environment, topology, site, config.feeds().get(0));
     } else if (worker == 0) {
       String endpoint = Names.endpoint(node, lane);

@@ -12,6 +12,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 
@@ -41,6 +43,16 @@ final class ExchangeDesk {
   /** Opens the market, and returns the exchange's time of the open. */
   long open() throws IOException {
     return askStatus(new ExchangeControl.Open(), PATIENCE).openTimeNs();
+  }
+
+  /** The FIX venue goes by this machine's wall clock, so its ticks need wait for no reading. */
+  Timeline timeline(long openNs) throws IOException {
+    if (gateway.isEmpty()) {
+      return timeline();
+    }
+    Instant now = Instant.now();
+    long nanoTime = System.nanoTime();
+    return new Timeline(nanoTime - (ChronoUnit.NANOS.between(Instant.EPOCH, now) - openNs));
   }
 
   /** Reads the exchange's clock. An answer is never early, so the quickest is the truest. */

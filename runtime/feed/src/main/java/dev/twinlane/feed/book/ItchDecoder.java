@@ -190,9 +190,19 @@ public final class ItchDecoder {
         new String(bytes, message + at, SYMBOL_BYTES, StandardCharsets.US_ASCII).strip();
     MalformedException.check(
         PRINTABLE.matcher(symbol).matches(), "the symbol is not printable text");
+    return list(symbol, longAt(at));
+  }
+
+  /** Spares a symbol's first message the search for its book. */
+  public void list(String symbol) {
+    byte[] padded = (symbol + " ".repeat(SYMBOL_BYTES)).getBytes(StandardCharsets.US_ASCII);
+    list(symbol, (long) LONGS.get(padded, 0));
+  }
+
+  private int list(String symbol, long eightBytes) {
     int book = books.book(symbol).number();
     books.bypassTop(book);
-    bySymbol.put(longAt(at), book);
+    bySymbol.put(eightBytes, book);
     return book;
   }
 }

@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 public final class MoldFeed implements AutoCloseable {
   private static final int KEPT_MESSAGES = 1 << 20;
   private static final int TICKS_PER_TURN = 2000;
+  private static final int WARM_UP_ROUNDS = 10_000;
+  private static final int WARM_UP_TICKS = 20;
 
   /** Each turn costs a handler several system calls, whatever it brings. */
   private static final long TURN_NS = 250_000;
@@ -83,6 +85,7 @@ public final class MoldFeed implements AutoCloseable {
     }
     Spinner spinner = new Spinner();
     try {
+      warmUp();
       while (running) {
         long before = messages.next();
         long turnNs = Math.floorDiv(System.nanoTime(), TURN_NS) * TURN_NS;
@@ -112,6 +115,15 @@ public final class MoldFeed implements AutoCloseable {
       onFailure.accept("the lab's feed stopped: " + e.getMessage());
     } finally {
       ways.forEach(way -> way.site.close());
+    }
+  }
+
+  /** Cold code would make the first ticks of a busy open late, and the cluster would be blamed. */
+  private void warmUp() {
+    ItchMarket throwaway = new ItchMarket(market, 0);
+    RecentMessages unsent = new RecentMessages(1);
+    for (int round = 0; round < WARM_UP_ROUNDS; round++) {
+      throwaway.tell(durationNs, WARM_UP_TICKS, unsent);
     }
   }
 
