@@ -72,3 +72,16 @@ The two versions ran alternately on an idle AMD EPYC, three runs each with three
 
 The guess was that the top's two cache lines cost much. Skipping them was slower, so that change was reverted.
 The goal of 5 million is met for 500 symbols, and missed for a whole market. The cost of the sockets has not been measured.
+
+### Overlapping the cache misses
+
+A profile at 8,000 symbols was spread over orders, ladders and the table of symbols, each waiting for memory in turn. All three are now read ahead for 64 messages, in bare loops.
+
+| Million messages a second, 8,000 symbols | Busy machine | Idle machine |
+|---|---|---|
+| Before | 2.0 to 2.5 | 3.33, above |
+| Reading ahead, and one walk and one copy of a packet | 3.0 to 4.1 | 3.9 to 4.1 |
+| Also the best levels in one array | | 3.3 to 3.9 |
+
+The idle figures are from three different hosts, and the last host was crowded just before and after. So the array's effect here is not known, and it may be a loss.
+It was kept because the handler in a running cluster went from 0.97 busy to between 0.75 and 0.80 ([the runs](gateway-price.md#a-second-try-at-the-whole-load)). The goal of 5 million is still missed.

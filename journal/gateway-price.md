@@ -94,3 +94,26 @@ A third of a handler's decoding is the cache miss for an order's slot. Reading a
 
 The gateway's thread is about 60% busy at 3,000 orders a second, and makes about 36 MB of garbage a second at half of that. Its profile is flat: sockets and TLS take over a third, applying the log a quarter.
 Its leader now gathers entries during a sync, which was not timed alone. With FIX market data, parsing and books take 40% of the thread, and a tick takes 4.4 ms to reach its lane's leader, since it is committed first.
+
+## A second try at the whole load
+
+`open.toml` with states cut to 128 MB, 6 to 8 s of calm and 8 to 10 s of peak, on family 25. Rows are in the order of time. **The aim is still missed.**
+
+| Path | Handler busy | p50, ms | p99, ms | Expired | Withheld, s |
+|---|---|---|---|---|---|
+| FIX, with the handler's cache misses overlapped | 0.97 | 161 | never sent | 7,569 of 31,831 | 0.8 |
+| Direct | | 3.55 | 13.9 | 0 | 0.3 |
+| FIX, with all changes | 0.75 | 338 | never sent | 7,091 of 26,481 | 133 |
+| Direct | | 3.34 | 15.0 | 0 | 56 |
+| FIX, with all changes | 0.80 | 20.5 | 246 | 39 of 26,445 | 77 |
+| Direct | | 11.7 | 68.6 | 0 | 83 |
+| FIX, with all changes | | no result in 83 s | | | 52 |
+
+The further changes are a flat array of best levels, a warm-up of the handler and of the lab's feed, 11 shared cores in place of 10, and three times the room for garbage at the gateway's log node. None was timed alone.
+The lab's feed now also takes the time of the open from the wall clock, which the test venue shares.
+
+The one quiet run with all changes was of `site-loss.toml`, with 3.1 s withheld. It passed. Outside the fault, p50 was 7.8 ms and p99 78, with the handler 0.76 busy. In all 1,230 intents expired.
+None of the 193 held strategies with nothing unanswered was back in 150 ms, and their median was 2.3 s. That figure counts any wait over 40 ms, so the surviving site's overload is in it.
+
+A profile of the first row's code put 58% of the handler's work in decoding, nearly half of that in reading ahead, and the rest in sockets and serving.
+Taking the ticks from the simulated exchange was not built. It needs as many cores of their own as the handlers and their feed do, and a cluster with both an exchange and a gateway. It would take the busiest thread off the path, so it is the next thing to try.

@@ -1,0 +1,19 @@
+# The gateway's warm-up
+
+A process's first takeover of a login took 103 to 143 ms, and later ones 18 to 36. A rolling upgrade at the test venue made orders wait up to 260 ms, against a limit of 100.
+
+| Option | Verdict |
+|---|---|
+| Run two whole members in the simulator's world | Not built. The runtime would depend on the fakes, and their disks and links would enter the compiler's profiles of the lanes' log. |
+| **Run the real state, connections and mappings against a log and a venue in memory** | Built. Up to 64 days in about 1 s, each ending one site by death or by maintenance. |
+
+The first version rejected every order, for a fence that allowed no profile, and would have warmed nothing. Its test counts the reports.
+
+**The guess that cold code was the whole cause was wrong.** With the warm-up alone, on a busy machine and with a timeout of 150 ms, three handovers to a new process still held an order for 123, 359 and 208 ms.
+The logs showed the emitters, the gateway's log, the order logins and the data all moving at once. An order could wait for a fence, a new leader, and a takeover that queued behind 800 snapshots.
+These moves are now 200 ms apart. On a quiet machine, with a timeout of 40 ms and 3.5 s withheld, the same three handovers gave 57, 72 and 32 ms.
+The two runs differ in more than that change, so neither change has been timed alone. The whole drill has not been run to its end since.
+
+## Still cold
+
+The class loader's log of a handover now has a handful of the gateway's classes, and over 100 others. Most belong to a lane's first leadership and its group limits, and to the codec's reflection. The socket to the venue and a custom dialect are not warmed either.
