@@ -85,6 +85,7 @@ class HaltAtAGatewayTest extends ScriptedNodes {
         List.of(login),
         List.of(),
         List.of(),
+        0,
         0);
   }
 
