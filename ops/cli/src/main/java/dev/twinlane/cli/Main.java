@@ -85,6 +85,7 @@ public final class Main {
     Menu.Deferred maintenance = () -> List.of(MaintenanceCommands.create(out));
     Menu.Deferred log = () -> List.of(LogVerifyCommand.family(out, err));
     Menu.Deferred login = () -> List.of(VenueCommands.login(out));
+    Menu.Deferred symbol = () -> List.of(SymbolCommands.family(out));
     Menu.Deferred venue = () -> List.of(CertifyCommand.family(out));
     Menu.Deferred provided = () -> provided(out);
     Menu menu =
@@ -154,6 +155,8 @@ public final class Main {
                 "Work with the venue",
                 new MarketCommands.Open(out),
                 new MarketCommands.Close(out),
+                new SymbolCommands.Show(out),
+                symbol,
                 new VenueCommands.Settle(out),
                 login,
                 venue)

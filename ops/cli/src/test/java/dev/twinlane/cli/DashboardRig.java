@@ -141,6 +141,12 @@ abstract class DashboardRig {
     button(dismissal).click();
   }
 
+  void fill(String... namesAndValues) {
+    for (int i = 0; i < namesAndValues.length; i += 2) {
+      page.locator("#confirmation [name=" + namesAndValues[i] + "]").fill(namesAndValues[i + 1]);
+    }
+  }
+
   void press(String... keys) {
     List.of(keys).forEach(page.keyboard()::press);
   }

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Follows {@code docs/venue.md}, with each node and the venue as a process of its own. */
 class FixClusterTest {
-  private static final String VENUE =
+  static final String VENUE =
       """
       [venues.broker]
       kind = "fix"
@@ -220,7 +220,7 @@ class FixClusterTest {
     }
   }
 
-  private static Process startVenue(Path directory) throws IOException {
+  static Process startVenue(Path directory) throws IOException {
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     return new ProcessBuilder(
             java,

@@ -135,12 +135,6 @@ class ManualControlTest extends DashboardRig {
     cluster.await("export fills --strategy book", ",rita");
   }
 
-  private void fill(String... namesAndValues) {
-    for (int i = 0; i < namesAndValues.length; i += 2) {
-      page.locator("#confirmation [name=" + namesAndValues[i] + "]").fill(namesAndValues[i + 1]);
-    }
-  }
-
   private Outcome risk(String line) {
     return cluster.run(line + " --credentials DIR/risk");
   }

@@ -26,6 +26,7 @@ final class Api {
     routes.addAll(new PlacementRoutes(desk).routes());
     routes.addAll(new MarketRoutes(desk).routes());
     routes.addAll(new VenueRoutes(desk).routes());
+    routes.addAll(new SymbolRoutes(desk).routes());
     routes.addAll(new HaltRoutes(desk).routes());
     routes.addAll(new FleetRoutes(desk).routes());
 

@@ -114,10 +114,10 @@ final class BookRoutes {
         book.name(),
         symbols.name(held.symbolId()),
         held.quantity(),
-        Listing.money(held.cost()),
-        mark == 0 ? null : Listing.money(mark),
-        Listing.money(held.realizedPnl()),
-        mark == 0 ? null : Listing.money(held.unrealizedPnl(mark)));
+        Listing.money(held.paid()),
+        mark == 0 ? null : held.pricing().decimal(mark),
+        Listing.money(held.realized()),
+        mark == 0 ? null : Listing.money(held.unrealized(mark)));
   }
 
   private Reply orders(Request request) {
@@ -144,7 +144,7 @@ final class BookRoutes {
                     symbols.name(order.symbolId()),
                     order.side().name().toLowerCase(Locale.ROOT),
                     order.leaves(),
-                    Listing.money(order.price()),
+                    order.pricing().decimal(order.price()),
                     order.cancelling() ? "cancelling" : order.pending() ? "pending" : "resting",
                     TextTable.time(order.createdNs() / 1_000_000)))
         .toList();

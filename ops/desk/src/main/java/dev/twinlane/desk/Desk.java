@@ -20,7 +20,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What routes work with. A desk usually lives in a process of its own. A command that reaches none
@@ -38,7 +37,7 @@ public final class Desk implements AutoCloseable {
   private final ActionLog actions;
   private final LiveLanes live;
 
-  private @Nullable SymbolNames symbols;
+  private final KnownSymbols symbols;
   private boolean watching;
 
   public Desk(Path clusterDirectory, String name, Console console) {
@@ -63,6 +62,8 @@ public final class Desk implements AutoCloseable {
 
     live = new LiveLanes(operator, Names.siteOf(name).orElse(Site.NORTH));
     views.onView(view -> live.onSurvey(view.survey()));
+    symbols = new KnownSymbols(operator);
+    views.onView(view -> symbols.follow());
     telemetry = new TelemetryPoller(operator, monitor);
     actions = new ActionLog(data, name, text -> console.alarm(name, text));
   }
@@ -97,10 +98,12 @@ public final class Desk implements AutoCloseable {
     return views;
   }
 
-  public synchronized SymbolNames symbols() {
-    if (symbols == null) {
-      symbols = SymbolNames.orNumbers(config());
-    }
+  /** Returns the symbols as they were about a second ago. */
+  public SymbolNames symbols() {
+    return symbols.last();
+  }
+
+  KnownSymbols knownSymbols() {
     return symbols;
   }
 

@@ -27,6 +27,7 @@ final class EventWriter implements Flushable {
   EventWriter(OutputStream out) throws IOException {
     this.out = out;
     json = new JsonFactory().createGenerator(pending).setRootValueSeparator(null);
+    json.enable(JsonGenerator.Feature.WRITE_BIGDECIMAL_AS_PLAIN);
     for (Table table : Table.values()) {
       keys.put(table, table.columns().stream().map(SerializedString::new).toList());
     }

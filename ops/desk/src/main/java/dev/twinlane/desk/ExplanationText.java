@@ -49,7 +49,7 @@ final class ExplanationText {
               terms.shortSale() ? "sell short" : terms.side(),
               terms.quantity(),
               terms.symbol(),
-              terms.price().signum() == 0 ? "the market" : terms.price(),
+              terms.market() ? "the market" : terms.price().toPlainString(),
               marks(terms),
               terms.maxAgeNs() == null
                   ? "must be sent"
@@ -114,7 +114,10 @@ final class ExplanationText {
 
   private void life(Explanation.Life life, String asked) {
     String whose = life.orderId().equals(asked) ? "" : "its root order " + life.orderId() + " is ";
-    String price = life.averagePrice() == null ? "" : " at an average of " + life.averagePrice();
+    String price =
+        life.averagePrice() == null
+            ? ""
+            : " at an average of " + life.averagePrice().toPlainString();
     line(
         "State",
         whose

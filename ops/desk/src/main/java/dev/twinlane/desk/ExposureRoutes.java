@@ -9,10 +9,12 @@ import dev.twinlane.desk.http.Reply;
 import dev.twinlane.desk.http.Request;
 import dev.twinlane.desk.http.Route;
 import dev.twinlane.desk.http.TextTable;
+import dev.twinlane.engine.orders.Holding;
 import dev.twinlane.engine.orders.Inventory;
 import dev.twinlane.engine.orders.UnevenLeg;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Pricing;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Duration;
@@ -40,9 +42,10 @@ public final class ExposureRoutes {
       int timeoutSeconds) {}
 
   /** The positions of some strategies in one symbol. A mark of 0 is unknown. */
-  private record Shares(long bought, long sold, long mark, int strategies) {
-    static Shares of(long quantity, long mark) {
-      return new Shares(Math.max(0, quantity), Math.max(0, -quantity), mark, 1);
+  private record Shares(long bought, long sold, long mark, Pricing pricing, int strategies) {
+    static Shares of(Holding held, long mark) {
+      long quantity = held.quantity();
+      return new Shares(Math.max(0, quantity), Math.max(0, -quantity), mark, held.pricing(), 1);
     }
 
     Shares plus(Shares more) {
@@ -50,6 +53,7 @@ public final class ExposureRoutes {
           bought + more.bought,
           sold + more.sold,
           mark == 0 ? more.mark : mark,
+          pricing,
           strategies + more.strategies);
     }
   }
@@ -116,8 +120,7 @@ public final class ExposureRoutes {
       for (Inventory.Marked held : inventory.positions()) {
         if (held.holding().quantity() != 0) {
           String symbol = symbols.name(held.holding().symbolId());
-          bySymbol.merge(
-              symbol, Shares.of(held.holding().quantity(), marks.of(held)), Shares::plus);
+          bySymbol.merge(symbol, Shares.of(held.holding(), marks.of(held)), Shares::plus);
           if (marks.isOld(held)) {
             old.add(symbol);
           }
@@ -138,14 +141,17 @@ public final class ExposureRoutes {
 
   private static @Nullable Object[] row(String symbol, Shares shares) {
     long net = shares.bought - shares.sold;
-    BigDecimal mark = shares.mark == 0 ? null : Listing.money(shares.mark);
+    BigDecimal mark = shares.mark == 0 ? null : shares.pricing.decimal(shares.mark);
     return Listing.row(
         symbol,
         net,
         shares.bought,
         shares.sold,
         mark,
-        mark == null ? null : mark.multiply(BigDecimal.valueOf(net)),
+        mark == null
+            ? null
+            : Listing.money(
+                mark.multiply(BigDecimal.valueOf(net)).multiply(shares.pricing.exactMultiplier())),
         shares.strategies);
   }
 

@@ -268,7 +268,13 @@ public record FleetRoutes(Desk desk) {
   }
 
   private Fleet fleet(Change body, Basis seen, String user) {
-    return new Fleet(roster(body.timeoutSeconds), seen, user);
+    return new Fleet(freshRoster(body.timeoutSeconds), seen, user);
+  }
+
+  /** For a request that may name a symbol which has only just been listed. */
+  Roster freshRoster(int timeoutSeconds) {
+    desk.knownSymbols().fresh();
+    return roster(timeoutSeconds);
   }
 
   Roster roster(int timeoutSeconds) {

@@ -65,7 +65,7 @@ public record GroupRoutes(Desk desk) {
 
   private Fleet fleet(List<Long> seen, int timeoutSeconds, String user) throws IOException {
     Basis basis = Seen.required(desk, seen);
-    return new Fleet(new FleetRoutes(desk).roster(timeoutSeconds), basis, user);
+    return new Fleet(new FleetRoutes(desk).freshRoster(timeoutSeconds), basis, user);
   }
 
   private GroupStanding standing() throws IOException {

@@ -5,7 +5,7 @@ import dev.twinlane.desk.http.TextTable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
-import java.math.BigInteger;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param gaps what may be missing from the rows. Any gap makes it bad news
  */
 record Listing(List<String> columns, List<Part> parts, List<String> gaps) {
-  private static final int PRICE_DECIMALS = 4;
+  private static final int MONEY_DECIMALS = 4;
 
   /** A table's columns are aligned for so many rows at a time, and only widen afterwards. */
   private static final int ROWS_ALIGNED = 10_000;
@@ -39,16 +39,12 @@ record Listing(List<String> columns, List<Part> parts, List<String> gaps) {
     this(List.of(columns.split(" ")), new ArrayList<>(), gaps);
   }
 
-  static BigDecimal money(long fixed) {
-    return BigDecimal.valueOf(fixed, PRICE_DECIMALS);
-  }
-
-  static BigDecimal money(BigInteger fixed) {
-    return new BigDecimal(fixed, PRICE_DECIMALS);
+  static BigDecimal money(BigDecimal exact) {
+    return exact.setScale(MONEY_DECIMALS, RoundingMode.HALF_EVEN);
   }
 
   static BigDecimal moneySum(double fixed) {
-    return money(BigDecimal.valueOf(fixed).toBigInteger());
+    return money(BigDecimal.valueOf(fixed).movePointLeft(MONEY_DECIMALS));
   }
 
   static @Nullable Object[] row(@Nullable Object... cells) {

@@ -118,7 +118,9 @@ public record ManualRoutes(Desk desk) {
 
   private ManualControl control(String user, String reason, String key, int timeoutSeconds) {
     return new ManualControl(
-        roster(timeoutSeconds), desk::whereabouts, new ManualControl.Asker(user, reason, key));
+        new FleetRoutes(desk).freshRoster(timeoutSeconds),
+        desk::whereabouts,
+        new ManualControl.Asker(user, reason, key));
   }
 
   private Roster roster(int timeoutSeconds) {

@@ -19,13 +19,28 @@ public interface Configuration {
   boolean hasSymbol(String name);
 
   /**
-   * Returns the index of a symbol. Look it up once, in {@link Strategy#declare}.
+   * Returns the index of a symbol. Look it up once, in {@link Strategy#declare}. A name that it had
+   * before an operator renamed it will do.
    *
    * @throws IllegalArgumentException if the strategy has no symbol of that name
    */
   int symbol(String name);
 
-  /** Returns the step between a symbol's prices, in units of price. See {@link Prices}. */
+  /**
+   * Returns the number that stands for a price of 1 in a symbol: {@link Prices#UNIT}, or a higher
+   * power of ten if it is listed with more decimals. All of its prices are in these steps.
+   */
+  long priceUnit(int symbol);
+
+  /** Returns the nearest of a symbol's fixed-point prices: 12.34 usually gives 123,400. */
+  default long price(int symbol, double price) {
+    return Math.round(price * (double) priceUnit(symbol));
+  }
+
+  /** Returns what one contract gains, in the currency, when its price rises by 1. */
+  double multiplier(int symbol);
+
+  /** Returns the step between a symbol's prices. See {@link #priceUnit}. */
   long tickSize(int symbol);
 
   /** Returns the step between a symbol's quantities. */

@@ -15,6 +15,15 @@ public interface Context extends Configuration {
 
   boolean isMarketOpen();
 
+  /**
+   * Returns when the session of a symbol's venue opens by its calendar: the one that is under way,
+   * or else the next. It is 0 if the venue has no calendar.
+   */
+  long sessionOpenNs(int symbol);
+
+  /** Returns when that session closes, which may be early, or 0. */
+  long sessionCloseNs(int symbol);
+
   /** Returns the trading day, from 1. It changes at an open, and is 0 before the first one seen. */
   int tradingDay();
 
@@ -44,7 +53,10 @@ public interface Context extends Configuration {
   /** Returns the average price at which the position was opened, or 0 if there is none. */
   long averagePrice(int symbol);
 
-  /** Returns the profit on shares that have been closed, at average cost, in units of price. */
+  /**
+   * Returns the profit on shares that have been closed, at average cost. Each profit is in 1/10,000
+   * of the currency, and includes the {@link #multiplier}.
+   */
   long realizedPnl(int symbol);
 
   /**

@@ -1,6 +1,9 @@
 package dev.twinlane.api;
 
-/** Prices are whole numbers of 1/10,000 of the currency unit. Quantities are whole shares. */
+/**
+ * Money is a whole number of 1/10,000 of the currency unit. So are prices, unless their symbol has
+ * a finer {@link Configuration#priceUnit}. Quantities are whole shares or contracts.
+ */
 public final class Prices {
   public static final long UNIT = 10_000;
   public static final long CENT = UNIT / 100;

@@ -47,6 +47,13 @@ public interface Strategy {
   default void onReconfigure(Context context) {}
 
   /**
+   * Overnight, each {@code oldShares} of a symbol became {@code newShares}. Its position, average
+   * price and last price are already in new shares; convert any that the state holds. It cannot
+   * send orders. {@link #onReconfigure} follows.
+   */
+  default void onSplit(Context context, int symbol, long newShares, long oldShares) {}
+
+  /**
    * A trading day began. Positions, state and timers carry over, and every report of the day before
    * has come. A strategy deployed during the day hears this soon after it starts, at the present
    * time; {@link Context#openTimeNs} has that of the open.

@@ -55,4 +55,14 @@ abstract class Configured implements Configuration {
   public final boolean isSubscribed(int symbol) {
     return subscription.isSubscribed(symbol);
   }
+
+  @Override
+  public final long priceUnit(int symbol) {
+    return subscription.priceUnit(symbol);
+  }
+
+  @Override
+  public final double multiplier(int symbol) {
+    return subscription.multiplier(symbol);
+  }
 }

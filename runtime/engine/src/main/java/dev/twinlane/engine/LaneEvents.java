@@ -17,6 +17,7 @@ import dev.twinlane.wire.RationEntry;
 import dev.twinlane.wire.ReportsLate;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.SignalEntry;
+import dev.twinlane.wire.TradingHours;
 import java.util.stream.IntStream;
 
 /**
@@ -136,6 +137,8 @@ final class LaneEvents {
       askForReport();
     } else if (entry instanceof Entry.Session session) {
       session(session);
+    } else if (entry instanceof TradingHours hours) {
+      ledger.hours.set(hours);
     } else if (entry instanceof Entry.FeedGap gap) {
       runner.cursor().causedBy(Order.Cause.COMMAND, runner.knownMarketNs());
       if (gap.to() > gap.from()) {

@@ -1,5 +1,6 @@
 package dev.twinlane.engine;
 
+import dev.twinlane.api.Side;
 import dev.twinlane.engine.former.GuessedGroups;
 import dev.twinlane.engine.orders.Demand;
 import dev.twinlane.engine.orders.DenialTally;
@@ -56,6 +57,7 @@ public final class Ledger {
   public final Demand demand;
   final Region ration;
   final HeldTicks heldTicks;
+  final SessionHours hours;
   public final SignalTally signals;
   public final ManualBooks manual;
 
@@ -78,7 +80,7 @@ public final class Ledger {
     Region legs = takeFromTail(GroupTable.words(limits.openOrders()));
     ExactBooks exact = new ExactBooks(takeFromTail(ExactBooks.words(symbols)));
     Region priceTimes = takeFromTail(symbols);
-    missed = new MissedReports(takeFromTail(MissedReports.words(limits)));
+    missed = new MissedReports(takeFromTail(MissedReports.words(limits)), subscription.values);
     recentFills = new RecentFills(takeFromTail(RecentFills.words(limits.openOrders())));
     positions = new Positions(take(Positions.words(symbols)), positionsTail, exact, fields);
     formerGroups = new GuessedGroups(legs, positions, symbols, fields);
@@ -86,7 +88,11 @@ public final class Ledger {
     intents =
         new Intents(take(Intents.words(limits.outboxIntents())), deployment.strategy(), fields);
     orders =
-        new OpenOrders(take(OpenOrders.words(limits.openOrders())), limits.openOrders(), positions);
+        new OpenOrders(
+            take(OpenOrders.words(limits.openOrders())),
+            limits.openOrders(),
+            positions,
+            subscription.values);
     groupTable = new GroupTable(legs, orders, fields);
     restraints = new Restraints(fields);
     hedgeCheck = new HedgeCheck(this);
@@ -99,6 +105,7 @@ public final class Ledger {
     heldTicks =
         new HeldTicks(
             takeFromTail(HeldTicks.rowWords(symbols)), takeFromTail(HeldTicks.markWords(symbols)));
+    hours = new SessionHours(takeFromTail(SessionHours.WORDS));
     demand = new Demand(this);
     subscription.parameterUse.refuseLateReadsWhile(() -> fields.follows(Rule.EXACT_PARAMETERS));
   }
@@ -133,6 +140,7 @@ public final class Ledger {
             + TickRation.WORDS
             + HeldTicks.rowWords(symbols)
             + HeldTicks.markWords(symbols)
+            + SessionHours.WORDS
             + SignalTally.COUNT_WORDS
             + SignalTally.RUN_WORDS
             + ManualBooks.words(symbols, deployment.limits().openOrders()));
@@ -307,6 +315,20 @@ public final class Ledger {
     } else {
       prices.forget(symbol);
     }
+  }
+
+  /** Turns a symbol's shares and prices into new ones, between two days. */
+  void split(int symbol, long newShares, long oldShares) {
+    if (fields.get(ReplicaFields.Field.MARKET_OPEN) != 0
+        || positions.working(symbol, Side.BUY) + positions.working(symbol, Side.SELL) != 0) {
+      throw new IllegalStateException("its orders of the day have yet to end; try again shortly");
+    }
+    long lastBefore = prices.last(symbol);
+    prices.split(symbol, (double) oldShares / (double) newShares);
+    positions.split(symbol, newShares, oldShares, lastBefore);
+    positions.foldFills(symbol, prices.last(symbol));
+    groupTable.split(symbol, (double) newShares / (double) oldShares);
+    shareCheck.forgetSums();
   }
 
   /** Books start-of-day positions as trades, which is how version 0 of the rules changes them. */

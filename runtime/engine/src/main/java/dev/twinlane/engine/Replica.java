@@ -520,7 +520,11 @@ public final class Replica implements Stateful {
         .mapToObj(
             i ->
                 new Holding(
-                    ledger.subscription.symbolId(i), all.held(i), all.cost(i), all.realized(i)))
+                    ledger.subscription.symbolId(i),
+                    all.held(i),
+                    all.cost(i),
+                    all.realized(i),
+                    ledger.subscription.instrument(i).pricing()))
         .toList();
   }
 

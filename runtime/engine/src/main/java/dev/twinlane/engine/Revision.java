@@ -1,5 +1,6 @@
 package dev.twinlane.engine;
 
+import dev.twinlane.api.Context;
 import dev.twinlane.api.Strategy;
 import dev.twinlane.engine.artifact.Artifacts;
 import dev.twinlane.engine.orders.Holding;
@@ -7,6 +8,7 @@ import dev.twinlane.io.BadInputException;
 import dev.twinlane.state.Memory;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Lineage;
 import dev.twinlane.wire.Order;
 import java.util.HashMap;
 import java.util.List;
@@ -133,6 +135,7 @@ final class Revision {
     return runner.prepare(
         writableBytes,
         (code, context) -> {
+          bookSplits(code, context);
           if (!made.ledger().fields.follows(Rule.DAYS_BOOKS)) {
             step = hook;
             made.ledger().carry(old.deployment().carried(), next.carried());
@@ -151,6 +154,36 @@ final class Revision {
             code.onReconfigure(context);
           }
         });
+  }
+
+  /**
+   * Books each split that the new deployment knows and the old one does not. One of the same night
+   * takes the place of another. Once a later day has opened, the books may hold new shares beside
+   * old ones, and are left to the operator.
+   */
+  private void bookSplits(Strategy code, Context context) {
+    Ledger ledger = made.ledger();
+    for (int symbol = 0;
+        symbol < Math.min(old.subscription().symbolCount(), made.subscription().symbolCount());
+        symbol++) {
+      Lineage.Split known = old.subscription().instrument(symbol).lineage().split();
+      Lineage.Split split = made.subscription().instrument(symbol).lineage().split();
+      if (!split.equals(known) && split.day() < ledger.fields.get(ReplicaFields.Field.DAY)) {
+        context.log("the split of " + context.symbolName(symbol) + " came too late to be booked");
+      } else if (!split.equals(known)) {
+        Lineage.Split undone = known.day() == split.day() ? known : Lineage.Split.NONE;
+        long newShares = split.newShares() * undone.oldShares();
+        long oldShares = split.oldShares() * undone.newShares();
+        step = "booking a split";
+        booking = true;
+        ledger.split(symbol, newShares, oldShares);
+        booking = false;
+        step = "onSplit";
+        if (started) {
+          code.onSplit(context, symbol, newShares, oldShares);
+        }
+      }
+    }
   }
 
   /**

@@ -8,6 +8,7 @@ import dev.twinlane.api.Ticket;
 import dev.twinlane.engine.insight.StrategyLog;
 import dev.twinlane.engine.orders.OpenOrders;
 import dev.twinlane.engine.orders.OrderDesk;
+import dev.twinlane.engine.orders.PriceValues;
 import java.util.Objects;
 
 /** A strategy's view of its replica. */
@@ -17,6 +18,7 @@ final class StrategyContext extends Configured implements Context {
   private final OrderDesk desk;
   private final StrategyLog log;
   private final OpenOrders.Row view;
+  private final PriceValues values;
 
   StrategyContext(Runner runner, Ledger ledger, OrderDesk desk, StrategyLog log) {
     super(ledger.subscription);
@@ -24,6 +26,7 @@ final class StrategyContext extends Configured implements Context {
     this.ledger = ledger;
     this.desk = desk;
     this.log = log;
+    this.values = ledger.subscription.values;
     this.view = ledger.orders.view();
   }
 
@@ -40,6 +43,16 @@ final class StrategyContext extends Configured implements Context {
   @Override
   public boolean isMarketOpen() {
     return ledger.fields.get(ReplicaFields.Field.MARKET_OPEN) != 0;
+  }
+
+  @Override
+  public long sessionOpenNs(int symbol) {
+    return ledger.hours.openNs(symbolId(symbol));
+  }
+
+  @Override
+  public long sessionCloseNs(int symbol) {
+    return ledger.hours.closeNs(symbolId(symbol));
   }
 
   @Override
@@ -69,7 +82,7 @@ final class StrategyContext extends Configured implements Context {
 
   @Override
   public long lastPrice(int symbol) {
-    return ledger.prices.last(Objects.checkIndex(symbol, symbolCount()));
+    return values.shown(symbol, ledger.prices.last(Objects.checkIndex(symbol, symbolCount())));
   }
 
   @Override
@@ -80,24 +93,33 @@ final class StrategyContext extends Configured implements Context {
 
   @Override
   public long averagePrice(int symbol) {
-    return ledger.positions.averagePrice(symbol);
+    return values.shown(symbol, ledger.positions.averagePrice(symbol));
   }
 
   @Override
   public long realizedPnl(int symbol) {
-    return ledger.positions.realized(symbol);
+    return values.money(symbol, ledger.positions.realized(symbol));
   }
 
   @Override
   public long dayPnl(int symbol, long markPrice) {
-    ledger.positions.checkMark(symbol, markPrice);
-    return ledger.positions.dayPnl(symbol, markPrice);
+    return values.money(symbol, ledger.positions.dayPnl(symbol, storedMark(symbol, markPrice)));
   }
 
   @Override
   public long unrealizedPnl(int symbol, long markPrice) {
-    ledger.positions.checkMark(symbol, markPrice);
-    return ledger.positions.held(symbol) * markPrice - ledger.positions.cost(symbol);
+    long mark = storedMark(symbol, markPrice);
+    return values.money(symbol, position(symbol) * mark - ledger.positions.cost(symbol));
+  }
+
+  /**
+   * The books are read first, since the class of a wrong index's exception is hashed with the
+   * fault.
+   */
+  private long storedMark(int symbol, long markPrice) {
+    long mark = position(symbol) == 0 ? markPrice : values.stored(symbol, markPrice);
+    ledger.positions.checkMark(symbol, mark, values.stepWorth(symbol));
+    return mark;
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.twinlane.engine;
 
 import dev.twinlane.api.Configuration;
 import dev.twinlane.api.Parameters;
+import dev.twinlane.engine.orders.PriceValues;
 import dev.twinlane.engine.sandbox.ParameterUse;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Instrument;
@@ -19,6 +20,7 @@ public final class SubscribedSymbols implements Configuration {
   private final Parameters parameters;
   private final int[] symbolIds;
   private final List<Instrument> instruments;
+  public final PriceValues values;
   private final Map<String, Integer> byName = new HashMap<>();
   final ParameterUse parameterUse;
   private final BitSet dropped = new BitSet();
@@ -32,12 +34,15 @@ public final class SubscribedSymbols implements Configuration {
     for (int symbol = 0; symbol < symbolIds.length; symbol++) {
       symbols.put(symbolIds[symbol], symbol);
     }
-    instruments =
-        deployment.instruments().isEmpty()
-            ? Arrays.stream(symbolIds).mapToObj(Instrument::numbered).toList()
-            : deployment.instruments().unpack();
+    instruments = deployment.described();
+    values = new PriceValues(instruments);
     for (int symbol = 0; symbol < symbolIds.length; symbol++) {
       byName.putIfAbsent(instruments.get(symbol).name(), symbol);
+    }
+    for (int symbol = 0; symbol < symbolIds.length; symbol++) {
+      for (String former : instruments.get(symbol).lineage().formerNames()) {
+        byName.putIfAbsent(former, symbol);
+      }
     }
     dropped.set(0, symbolIds.length);
     Arrays.stream(deployment.subscribed()).map(this::symbol).forEach(dropped::clear);
@@ -80,6 +85,20 @@ public final class SubscribedSymbols implements Configuration {
   @Override
   public long tickSize(int symbol) {
     return instruments.get(symbol).tickSize();
+  }
+
+  @Override
+  public long priceUnit(int symbol) {
+    return instrument(symbol).pricing().unit();
+  }
+
+  @Override
+  public double multiplier(int symbol) {
+    return instrument(symbol).pricing().multiplier();
+  }
+
+  public Instrument instrument(int symbol) {
+    return instruments.get(symbol);
   }
 
   @Override

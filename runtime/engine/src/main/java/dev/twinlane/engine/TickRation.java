@@ -214,7 +214,7 @@ public final class TickRation {
       pay(runner.timeNs());
       add(Field.RELEASED, 1);
       if (wanted) {
-        runner.run(Callback.TICK, shown);
+        runner.run(Callback.TICK, runner.shown(shown));
       }
     }
   }

@@ -158,9 +158,7 @@ public record FixSettings(
 
   /** Returns the symbols under the venue's own names. */
   public List<Instrument> tickers() {
-    return symbols.stream()
-        .map(one -> new Instrument(plain(one.name()), one.tickSize(), one.lotSize()))
-        .toList();
+    return symbols.stream().map(one -> one.called(plain(one.name()))).toList();
   }
 
   public int firstSymbol() {

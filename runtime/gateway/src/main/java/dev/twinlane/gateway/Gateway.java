@@ -61,7 +61,15 @@ public final class Gateway implements Agent {
     schedules = Schedule.of(venues, clock, replica.proposer());
     for (FixSettings venue : venues) {
       Schedule schedule = schedules.get(venue.number());
-      Means means = Means.of(environment, venue, passwords, clock, schedule, replica.proposer());
+      Means means =
+          Means.of(
+              environment,
+              venue,
+              passwords,
+              () -> replica.state().symbols(),
+              clock,
+              schedule,
+              replica.proposer());
       holders.add(new Holder(means, site, usualLeader));
     }
     oldFills = new OldFills(environment, replica.proposer());

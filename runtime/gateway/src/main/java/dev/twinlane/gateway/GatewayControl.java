@@ -5,11 +5,14 @@ import dev.twinlane.gateway.state.ReportStream;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Tag;
 import dev.twinlane.log.MemberStatus;
+import dev.twinlane.wire.Instrument;
+import dev.twinlane.wire.SymbolTable;
 import java.util.List;
 
 /**
- * What an operator asks of either site's member of the gateway. Each request gets a {@link Status}
- * or a {@link Refused}. A command is answered once it is committed, and may be repeated.
+ * What an operator asks of either site's member of the gateway. Unless it says otherwise, a request
+ * gets a {@link Status} or a {@link Refused}. A command is answered once it is committed, and may
+ * be repeated.
  */
 public sealed interface GatewayControl {
   String SERVICE = "gateway";
@@ -133,4 +136,15 @@ public sealed interface GatewayControl {
 
   /** A request whose fate is unknown. */
   record Overdue(String clientOrderId, int strategy, String login, long sentNs) {}
+
+  /** Asks for the changes after a revision. {@link Symbols} answers at once. */
+  @Tag(30)
+  record GetSymbols(long after) implements GatewayControl {}
+
+  /** Lists a symbol, or changes it. See {@link SymbolTable#refusal}. */
+  @Tag(31)
+  record Relist(int symbol, Instrument instrument) implements GatewayControl {}
+
+  @Tag(32)
+  record Symbols(SymbolTable.News news) implements GatewayControl {}
 }

@@ -1,6 +1,7 @@
 package dev.twinlane.gateway;
 
 import dev.twinlane.io.BadInputException;
+import dev.twinlane.wire.TradingHours;
 import java.time.DayOfWeek;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -69,6 +70,13 @@ public record TradingCalendar(
       return open.lastNs > 0 && open.lastNs >= close.lastNs;
     }
 
+    /** Returns the session that is under way, or else the next. */
+    private TradingHours.Span session() {
+      return close.nextNs == Long.MAX_VALUE
+          ? TradingHours.Span.UNKNOWN
+          : new TradingHours.Span(inSession() ? open.lastNs : open.nextNs, close.nextNs);
+    }
+
     public long endsNs() {
       return Math.min(reset.nextNs, Math.min(open.nextNs, close.nextNs));
     }
@@ -112,6 +120,13 @@ public record TradingCalendar(
       }
     }
     return new Phase(opens, closes, resets);
+  }
+
+  /** Returns the hours of some venues at a time. */
+  public static TradingHours hoursAt(List<TradingCalendar> byVenue, long nowNs) {
+    return byVenue.stream().noneMatch(TradingCalendar::exists)
+        ? TradingHours.NONE
+        : new TradingHours(byVenue.stream().map(one -> one.phaseAt(nowNs).session()).toList());
   }
 
   private LocalTime closeOn(LocalDate date) {

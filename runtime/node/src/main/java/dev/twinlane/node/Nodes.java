@@ -5,6 +5,7 @@ import dev.twinlane.feed.FeedSettings;
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.gateway.Gateway;
 import dev.twinlane.gateway.Passwords;
+import dev.twinlane.gateway.TradingCalendar;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Environment;
@@ -52,6 +53,18 @@ public final class Nodes {
       int lane,
       RecentFeed recent,
       LaneHooks hooks) {
+    return logLane(environment, topology, site, lane, recent, List.of(), hooks);
+  }
+
+  /** Likewise, with the calendars of the venues, in their order. */
+  public static Agent logLane(
+      Environment environment,
+      Topology topology,
+      Site site,
+      int lane,
+      RecentFeed recent,
+      List<TradingCalendar> calendars,
+      LaneHooks hooks) {
     Settings settings = topology.settings();
     String ticks = topology.feedEndpoint(site);
     LaneShare share =
@@ -62,12 +75,13 @@ public final class Nodes {
             : null;
     Inputs inputs =
         new Inputs(
-            input ->
-                input == Input.FEED
-                    ? new LaneFeed(environment, ticks, settings, share, tap)
-                    : new LinkedSource(
-                        environment, topology.venueEndpoint(site), input.service(), settings),
-            share);
+                input ->
+                    input == Input.FEED
+                        ? new LaneFeed(environment, ticks, settings, share, tap)
+                        : new LinkedSource(
+                            environment, topology.venueEndpoint(site), input.service(), settings),
+                share)
+            .withHours(timeNs -> TradingCalendar.hoursAt(calendars, timeNs));
     return new LogLane(environment, topology, logConfig(topology), site, lane, inputs, hooks);
   }
 

@@ -3,6 +3,7 @@ package dev.twinlane.server;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.twinlane.feed.FeedSettings;
 import dev.twinlane.gateway.FixSettings;
+import dev.twinlane.gateway.TradingCalendar;
 import dev.twinlane.host.Address;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Names;
@@ -163,6 +164,11 @@ public record ClusterConfig(
   /** Returns the operator's way to the gateway, if there is one. */
   public Optional<GatewayVenue> gateway() {
     return venues.isEmpty() ? Optional.empty() : Optional.of(new GatewayVenue(topology, venues));
+  }
+
+  /** Returns each venue's calendar. */
+  public List<TradingCalendar> calendars() {
+    return venues.stream().map(venue -> venue.session().calendar()).toList();
   }
 
   /** Returns false if a venue has no field for the mark by which it would prevent self-trades. */

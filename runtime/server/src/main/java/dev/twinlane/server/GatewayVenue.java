@@ -6,6 +6,7 @@ import dev.twinlane.gateway.GatewayControl.Status;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.Instrument;
+import dev.twinlane.wire.SymbolTable;
 import dev.twinlane.wire.Topology;
 import java.io.IOException;
 import java.time.Duration;
@@ -58,6 +59,25 @@ public final class GatewayVenue implements Venue {
   @Override
   public Instrument instrument(String symbol) {
     return Objects.requireNonNull(instruments.get(symbol), symbol);
+  }
+
+  @Override
+  public SymbolTable.News symbolsAfter(long revision, Client client, Duration timeout)
+      throws IOException {
+    return ((GatewayControl.Symbols)
+            askAnySite(client, new GatewayControl.GetSymbols(revision), timeout))
+        .news();
+  }
+
+  @Override
+  public void relist(int symbol, Instrument instrument, Client client, Duration timeout)
+      throws IOException {
+    ask(client, new GatewayControl.Relist(symbol, instrument), timeout);
+  }
+
+  @Override
+  public String whyTickersAreFixed() {
+    return topology.hasFeed() ? "the feed handlers take their tickers from cluster.toml" : "";
   }
 
   @Override
@@ -115,6 +135,11 @@ public final class GatewayVenue implements Venue {
    * BadInputException} if the request is refused for good.
    */
   public Status ask(Client client, GatewayControl request, Duration timeout) throws IOException {
+    return (Status) askAnySite(client, request, timeout);
+  }
+
+  private GatewayControl askAnySite(Client client, GatewayControl request, Duration timeout)
+      throws IOException {
     long deadlineNs = System.nanoTime() + timeout.toNanos();
     Duration patience =
         timeout.compareTo(PATIENCE_WITH_A_SITE) < 0 ? timeout : PATIENCE_WITH_A_SITE;
@@ -124,9 +149,10 @@ public final class GatewayVenue implements Venue {
       try {
         GatewayControl answer =
             client.ask(endpoint, GatewayControl.SERVICE, GatewayControl.CODEC, request, patience);
-        if (answer instanceof Status status && status.current()) {
+        if (answer instanceof GatewayControl.Symbols
+            || (answer instanceof Status status && status.current())) {
           answeredLast = site;
-          return status;
+          return answer;
         } else if (answer instanceof GatewayControl.Refused refused && !refused.mayRetry()) {
           throw new BadInputException(refused.reason());
         }

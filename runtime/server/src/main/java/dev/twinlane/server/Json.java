@@ -1,6 +1,7 @@
 package dev.twinlane.server;
 
 import com.fasterxml.jackson.annotation.JacksonInject;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.annotation.OptBoolean;
@@ -28,6 +29,9 @@ import dev.twinlane.feed.FeedSettings;
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.host.Failures;
 import dev.twinlane.io.BadInputException;
+import dev.twinlane.wire.Instrument;
+import dev.twinlane.wire.Lineage;
+import dev.twinlane.wire.Pricing;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Topology;
 import java.io.IOException;
@@ -51,6 +55,8 @@ public final class Json {
   /** Names the value to inject for a list that a file may lack. */
   public static final String EMPTY_LIST = "empty list";
 
+  private static final String USUAL_PRICING = "usual pricing";
+  private static final String NO_LINEAGE = "no lineage";
   private static final String NO_GATEWAY = "no gateway";
   private static final String NO_FEED_HANDLER = "no feed handler";
 
@@ -63,13 +69,17 @@ public final class Json {
           .addMixIn(Settings.class, AddedSettings.class)
           .addMixIn(Topology.class, AddedTopology.class)
           .addMixIn(ClusterConfig.class, AddedConfig.class)
+          .addMixIn(Instrument.class, AddedInstrument.class)
           .injectableValues(
               new InjectableValues.Std()
                   .addValue(WHOLE_DISK, Settings.WHOLE_DISK)
                   .addValue(NO_GATEWAY, false)
                   .addValue(NO_FEED_HANDLER, false)
+                  .addValue(USUAL_PRICING, Pricing.USUAL)
+                  .addValue(NO_LINEAGE, Lineage.NONE)
                   .addValue(EMPTY_LIST, List.of()))
           .enable(SerializationFeature.INDENT_OUTPUT)
+          .enable(JsonGenerator.Feature.WRITE_BIGDECIMAL_AS_PLAIN)
           .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
           .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
           .enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
@@ -112,6 +122,30 @@ public final class Json {
 
     @JacksonInject(value = EMPTY_LIST, useInput = OptBoolean.TRUE)
     List<FeedSettings> feeds();
+  }
+
+  /** Likewise. A share is written as such a release would write it. */
+  interface AddedInstrument {
+    @JacksonInject(value = USUAL_PRICING, useInput = OptBoolean.TRUE)
+    @JsonInclude(value = JsonInclude.Include.CUSTOM, valueFilter = Usual.class)
+    Pricing pricing();
+
+    @JacksonInject(value = NO_LINEAGE, useInput = OptBoolean.TRUE)
+    @JsonInclude(value = JsonInclude.Include.CUSTOM, valueFilter = Usual.class)
+    Lineage lineage();
+  }
+
+  /** Jackson leaves out the values that a filter claims to equal. */
+  static final class Usual {
+    @Override
+    public boolean equals(Object value) {
+      return Pricing.USUAL.equals(value) || Lineage.NONE.equals(value);
+    }
+
+    @Override
+    public int hashCode() {
+      return 0;
+    }
   }
 
   private Json() {}

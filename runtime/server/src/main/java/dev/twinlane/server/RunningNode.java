@@ -139,6 +139,7 @@ final class RunningNode implements Closeable {
           site,
           lane,
           Objects.requireNonNull(recentFeed),
+          config.calendars(),
           new LaneHooks() {});
     }
     WorkerHooks hooks = decorators.workerHooks(Names.endpoint(node, lane));

@@ -1,7 +1,9 @@
 package dev.twinlane.server;
 
+import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Codec;
 import dev.twinlane.wire.Instrument;
+import dev.twinlane.wire.SymbolTable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -31,7 +33,20 @@ public interface Venue {
     return List.of(new Listing("", 0, symbols()));
   }
 
+  /** Returns one of the configured symbols. */
   Instrument instrument(String symbol);
+
+  /** Returns the changes of its table of symbols after a revision. */
+  SymbolTable.News symbolsAfter(long revision, Client client, Duration timeout) throws IOException;
+
+  /**
+   * Lists a symbol, or changes it, durably. Throws {@link BadInputException} if that is refused.
+   */
+  void relist(int symbol, Instrument instrument, Client client, Duration timeout)
+      throws IOException;
+
+  /** Returns why its tickers cannot change while it runs, or empty. */
+  String whyTickersAreFixed();
 
   /** Returns the feed's highest rate, if that is known beforehand. */
   OptionalDouble peakTicksPerSecond();

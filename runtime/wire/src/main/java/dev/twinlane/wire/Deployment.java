@@ -5,8 +5,10 @@ import dev.twinlane.io.Codec;
 import dev.twinlane.io.Since;
 import dev.twinlane.io.Site;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -159,7 +161,7 @@ public record Deployment(
   /** Throws {@link BadInputException} unless a running strategy can go from there to this. */
   public void checkFollows(Deployment before) {
     String problem = "";
-    if (before.retired && !isSameAs(before.with(draft -> draft.carry(carried)))) {
+    if (before.retired && !isSameAs(before.with(this::copyBooksTo))) {
       problem = "it is retired";
     } else if (strategy != before.strategy
         || !name.equals(before.name)
@@ -177,6 +179,34 @@ public record Deployment(
     if (!problem.isEmpty()) {
       throw new BadInputException(before.name + " cannot change so: " + problem);
     }
+    if (!instruments.plain() || !before.instruments.plain()) {
+      List<Instrument> was = before.described();
+      List<Instrument> is = described();
+      IntStream.range(0, was.size()).forEach(i -> is.get(i).checkFollows(was.get(i)));
+    }
+  }
+
+  private void copyBooksTo(Draft draft) {
+    Map<Integer, Instrument> known = instrumentsBySymbol();
+    draft.carry(carried);
+    draft.describeSymbols(symbol -> Optional.ofNullable(known.get(symbol)));
+  }
+
+  /**
+   * Returns an instrument for each of its symbols, in order, even if only the numbers are known.
+   */
+  public List<Instrument> described() {
+    return instruments.isEmpty()
+        ? Arrays.stream(symbols).distinct().mapToObj(Instrument::numbered).toList()
+        : instruments.unpack();
+  }
+
+  /** Returns what it knows of its symbols, by their numbers. */
+  public Map<Integer, Instrument> instrumentsBySymbol() {
+    List<Instrument> known = instruments.unpack();
+    Map<Integer, Instrument> bySymbol = new HashMap<>();
+    IntStream.range(0, known.size()).forEach(i -> bySymbol.put(symbols[i], known.get(i)));
+    return bySymbol;
   }
 
   /** Returns the symbols whose ticks it gets. */

@@ -2,7 +2,6 @@ package dev.twinlane.wire;
 
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +10,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 
 /** The parts of a {@link Deployment} that can change, open for editing. */
 public final class Draft {
@@ -35,7 +33,7 @@ public final class Draft {
   private final Set<Integer> dropped = new TreeSet<>();
   private List<Deployment.Carried> carried;
   private boolean retired;
-  private final Map<Integer, Instrument> instruments = new HashMap<>();
+  private final Map<Integer, Instrument> instruments;
 
   Draft(Deployment base) {
     this.base = base;
@@ -54,8 +52,7 @@ public final class Draft {
     retired = base.retired();
     Arrays.stream(base.symbols()).forEach(symbols::add);
     Arrays.stream(base.dropped()).forEach(dropped::add);
-    List<Instrument> known = base.instruments().unpack();
-    IntStream.range(0, known.size()).forEach(i -> instruments.put(base.symbols()[i], known.get(i)));
+    instruments = base.instrumentsBySymbol();
   }
 
   public void subscribe(int symbol) {
@@ -69,10 +66,13 @@ public final class Draft {
     }
   }
 
-  /** Says what its symbols are, as far as {@code directory} knows them. */
+  /** Says what its symbols are, as far as {@code directory} knows them and is not out of date. */
   public void describeSymbols(IntFunction<Optional<Instrument>> directory) {
     symbols.forEach(
-        symbol -> directory.apply(symbol).ifPresent(found -> instruments.put(symbol, found)));
+        symbol ->
+            directory
+                .apply(symbol)
+                .ifPresent(found -> instruments.merge(symbol, found, Instrument::unlessOlder)));
   }
 
   /** Sets the start-of-day positions, in place of all earlier ones. */
@@ -98,7 +98,10 @@ public final class Draft {
     stateBytes = 0;
     parameters.clear();
     data.clear();
-    instruments.clear();
+    // Its books still need a multiplier, or a split.
+    if (instruments.values().stream().allMatch(Instrument::plain)) {
+      instruments.clear();
+    }
   }
 
   Deployment finish() {

@@ -45,6 +45,7 @@ public sealed interface Entry
         LimitEntry,
         SignalEntry,
         ManualEntry,
+        TradingHours,
         Entry.Grant,
         Entry.Halt,
         Entry.Handover,

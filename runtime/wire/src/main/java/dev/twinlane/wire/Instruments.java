@@ -1,9 +1,11 @@
 package dev.twinlane.wire;
 
 import dev.twinlane.io.BadInputException;
+import dev.twinlane.io.Since;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /**
@@ -15,8 +17,27 @@ import java.util.stream.Collectors;
 public record Instruments(String names, List<Run> runs) {
   public static final Instruments NONE = new Instruments("", List.of());
 
-  /** The sizes of {@code count} instruments in a row. */
-  public record Run(int count, long tickSize, long lotSize) {}
+  /** What {@code count} instruments in a row share. The usual pricing and lineage are left out. */
+  public record Run(
+      int count,
+      long tickSize,
+      long lotSize,
+      @Since(5) Optional<Pricing> pricing,
+      @Since(5) Optional<Lineage> lineage) {
+    static Run of(int count, Instrument like) {
+      return new Run(
+          count,
+          like.tickSize(),
+          like.lotSize(),
+          Optional.of(like.pricing()).filter(own -> !own.equals(Pricing.USUAL)),
+          Optional.of(like.lineage()).filter(own -> !own.equals(Lineage.NONE)));
+    }
+
+    private Instrument named(String name) {
+      return new Instrument(
+          name, tickSize, lotSize, pricing.orElse(Pricing.USUAL), lineage.orElse(Lineage.NONE));
+    }
+  }
 
   /** Every node decodes a change on its lane's thread, so this makes no object for each symbol. */
   public Instruments {
@@ -42,10 +63,10 @@ public record Instruments(String names, List<Run> runs) {
     List<Run> runs = new ArrayList<>();
     for (Instrument next : all) {
       Run last = runs.isEmpty() ? null : runs.get(runs.size() - 1);
-      if (last != null && last.tickSize == next.tickSize() && last.lotSize == next.lotSize()) {
-        runs.set(runs.size() - 1, new Run(last.count + 1, last.tickSize, last.lotSize));
+      if (last != null && last.equals(Run.of(last.count, next))) {
+        runs.set(runs.size() - 1, Run.of(last.count + 1, next));
       } else {
-        runs.add(new Run(1, next.tickSize(), next.lotSize()));
+        runs.add(Run.of(1, next));
       }
     }
     return new Instruments(
@@ -56,12 +77,17 @@ public record Instruments(String names, List<Run> runs) {
     return runs.isEmpty();
   }
 
+  /** Returns whether all are {@linkplain Instrument#plain plain}. */
+  public boolean plain() {
+    return runs.stream().allMatch(run -> run.pricing.isEmpty() && run.lineage.isEmpty());
+  }
+
   public List<Instrument> unpack() {
     Iterator<String> name = names.lines().iterator();
     List<Instrument> all = new ArrayList<>();
     for (Run run : runs) {
       for (int i = 0; i < run.count; i++) {
-        all.add(new Instrument(name.next(), run.tickSize, run.lotSize));
+        all.add(run.named(name.next()));
       }
     }
     return all;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Site;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -65,9 +66,36 @@ class InstrumentsTest {
 
   @Test
   void namesAndSizesMustMatch() {
-    assertThatThrownBy(() -> new Instruments("A\nB", List.of(new Instruments.Run(1, 1, 1))))
+    assertThatThrownBy(
+            () -> new Instruments("A\nB", List.of(Instruments.Run.of(1, Instrument.named("A")))))
         .isInstanceOf(BadInputException.class);
     assertThatThrownBy(() -> Instrument.named("A\nB")).isInstanceOf(BadInputException.class);
     assertThatThrownBy(() -> new Instrument("A", 0, 1)).hasMessageContaining("tick size");
+  }
+
+  @Test
+  void pricesAreStoredExactlyOrRefused() {
+    Pricing spread = new Pricing(1000, 8, true);
+    for (String price : List.of("-37.63000000", "0.00000000", "110.00390625")) {
+      long stored = spread.store(new BigDecimal(price));
+      assertThat(stored).isBetween(1L, Ticks.MAX_PRICE);
+      assertThat(spread.decimal(stored).toPlainString()).isEqualTo(price);
+    }
+    for (String price : List.of("-1000", "10000", "0.000000001", "1e999999999", "1e-999999999")) {
+      assertThatThrownBy(() -> spread.store(new BigDecimal(price)))
+          .hasMessageContaining("above -1000");
+    }
+  }
+
+  @Test
+  void aTableTakesOnlyTheNextChangeAndNoSplitOfAnotherNight() {
+    Instrument first = Instrument.named("A").with(Lineage.NONE.at(1));
+    SymbolTable table = SymbolTable.EMPTY.plus(7, first);
+    assertThat(table.refusal(7, first, 3)).isEmpty();
+    assertThat(table.refusal(7, first.called("B"), 3)).contains("meanwhile");
+    Instrument split = first.with(first.lineage().at(2).with(new Lineage.Split(3, 2, 1)));
+    assertThat(table.refusal(7, split, 3)).isEmpty();
+    assertThat(table.refusal(7, split, SymbolTable.MARKET_OPEN)).contains("has opened");
+    assertThat(table.plus(7, split).plus(7, first).instruments()).containsEntry(7, split);
   }
 }

@@ -15,12 +15,14 @@ import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.Staleness;
+import dev.twinlane.wire.TradingHours;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
@@ -43,6 +45,7 @@ public final class Backtest {
   private final Transit reports = new Transit();
   private final Int2ObjectHashMap<Instrument> instruments = new Int2ObjectHashMap<>();
   private final List<SignalFile.Timed> signals;
+  private final LongFunction<TradingHours> calendar;
   private int signalsSent;
   private long nowNs;
   private int day;
@@ -54,18 +57,16 @@ public final class Backtest {
       long latencyNs,
       double surpriseRatio,
       List<SignalFile.Timed> signals,
+      LongFunction<TradingHours> calendar,
       Blotter blotter) {
+    this.calendar = calendar;
     this.signals = signals;
     this.market = market;
     this.replica = replica;
     this.latencyNs = latencyNs;
     this.blotter = blotter;
     nowNs = market.openTimeNs();
-    int[] symbols = replica.deployment().symbols();
-    List<Instrument> described = replica.deployment().instruments().unpack();
-    for (int i = 0; i < described.size(); i++) {
-      instruments.put(symbols[i], described.get(i));
-    }
+    instruments.putAll(replica.deployment().instrumentsBySymbol());
     exchange = new LocalExchange(market.symbolCount(), this::isListed, surpriseRatio, this::queue);
     lane = new LocalLane(replica, new Sender(), nowNs);
   }
@@ -87,10 +88,21 @@ public final class Backtest {
       double surpriseRatio,
       Path directory)
       throws IOException {
-    return run(market, replica, latencyNs, outage, surpriseRatio, List.of(), directory);
+    return run(
+        market,
+        replica,
+        latencyNs,
+        outage,
+        surpriseRatio,
+        List.of(),
+        timeNs -> TradingHours.NONE,
+        directory);
   }
 
-  /** Likewise with signals, in order of time. Each comes behind the ticks of its own time. */
+  /**
+   * Likewise with trading hours, and with signals, in order of time. Each comes behind the ticks of
+   * its own time.
+   */
   public static List<String> run(
       RecordedMarket market,
       Replica replica,
@@ -98,12 +110,14 @@ public final class Backtest {
       FeedOutage outage,
       double surpriseRatio,
       List<SignalFile.Timed> signals,
+      LongFunction<TradingHours> calendar,
       Path directory)
       throws IOException {
-    try (Blotter blotter = new Blotter(market, directory);
+    try (Blotter blotter = new Blotter(market, replica.deployment(), directory);
         TableWriter log = new TableWriter(directory.resolve("log.csv"), List.of("time", "text"))) {
       replica.log().follow(line -> log.row(Instant.EPOCH.plusNanos(line.timeNs()), line.text()));
-      new Backtest(market, replica, latencyNs, surpriseRatio, signals, blotter).play(outage);
+      new Backtest(market, replica, latencyNs, surpriseRatio, signals, calendar, blotter)
+          .play(outage);
       replica
           .hiddenState()
           .ifPresent(
@@ -148,6 +162,10 @@ public final class Backtest {
   private void open() {
     exchange.open();
     blotter.onOpen();
+    TradingHours hours = calendar.apply(nowNs);
+    if (!hours.equals(TradingHours.NONE)) {
+      lane.append(hours);
+    }
     lane.append(new Entry.Session(Sequences.first(++day), nowNs, true));
   }
 
@@ -160,7 +178,8 @@ public final class Backtest {
   private boolean isListed(Order order) {
     Instrument instrument = instruments.get(order.symbol);
     return instrument == null
-        || (order.price % instrument.tickSize() == 0 && order.quantity % instrument.lotSize() == 0);
+        || (instrument.pricing().steps(order.price) % instrument.tickSize() == 0
+            && order.quantity % instrument.lotSize() == 0);
   }
 
   private void advanceTo(long timeNs) {

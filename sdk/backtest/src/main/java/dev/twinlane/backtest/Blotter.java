@@ -5,25 +5,29 @@ import dev.twinlane.engine.Replica;
 import dev.twinlane.engine.orders.Holding;
 import dev.twinlane.market.RecordedMarket;
 import dev.twinlane.output.TableWriter;
+import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Order;
+import dev.twinlane.wire.Pricing;
 import dev.twinlane.wire.Report;
 import java.io.Closeable;
 import java.io.IOException;
 import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.math.MathContext;
 import java.nio.CharBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 
 /** Writes down a backtest's trades and profit. Quantities are in the data file's terms. */
 final class Blotter implements Closeable {
-  private static final BigDecimal PRICE_UNIT = BigDecimal.ONE.divide(new BigDecimal(Prices.UNIT));
+  private static final BigDecimal MONEY_UNIT = BigDecimal.ONE.divide(new BigDecimal(Prices.UNIT));
 
   private final RecordedMarket market;
+  private final List<Pricing> pricings;
   private final BigDecimal sizeUnit;
   private final Path directory;
   private final TableWriter trades;
@@ -38,11 +42,13 @@ final class Blotter implements Closeable {
   private long fills;
   private long traded;
 
-  Blotter(RecordedMarket market, Path directory) throws IOException {
+  Blotter(RecordedMarket market, Deployment deployment, Path directory) throws IOException {
+    pricings = new ArrayList<>(Collections.nCopies(market.symbolCount(), Pricing.USUAL));
+    deployment.instrumentsBySymbol().forEach((symbol, one) -> pricings.set(symbol, one.pricing()));
     this.market = market;
     this.directory = Files.createDirectories(directory);
     sizeUnit = market.sizeUnit();
-    equity = new Equity(market.symbolCount());
+    equity = new Equity(pricings);
     plot = new ProfitPlot(market.openTimeNs(), market.timeNs(market.tickCount() - 1));
     trades =
         new TableWriter(
@@ -87,7 +93,7 @@ final class Blotter implements Closeable {
           market.symbols().get(order.symbol),
           order.side.name().toLowerCase(Locale.ROOT),
           plain(quantity(sign * report.fillQuantity)),
-          plain(price(report.fillPrice)),
+          plain(pricings.get(order.symbol).decimal(report.fillPrice)),
           plain(quantity(position)),
           order.rootId);
     }
@@ -102,12 +108,12 @@ final class Blotter implements Closeable {
     try (TableWriter table = new TableWriter(directory.resolve("pnl.csv"), columns)) {
       for (Holding holding : replica.holdings()) {
         long mark = equity.mark(holding.symbolId());
-        BigDecimal closed = money(BigInteger.valueOf(holding.realizedPnl()));
-        BigDecimal all = money(holding.pnl(mark));
+        BigDecimal closed = holding.realized().multiply(sizeUnit);
+        BigDecimal all = closed.add(holding.unrealized(mark).multiply(sizeUnit));
         table.row(
             market.symbols().get(holding.symbolId()),
             plain(quantity(holding.quantity())),
-            plain(price(mark)),
+            plain(holding.pricing().decimal(mark)),
             plain(closed),
             plain(all.subtract(closed)),
             plain(all));
@@ -115,7 +121,7 @@ final class Blotter implements Closeable {
         total = total.add(all);
       }
     }
-    double moneyUnit = money(BigInteger.ONE).doubleValue();
+    double moneyUnit = MONEY_UNIT.multiply(sizeUnit).doubleValue();
     plot.draw("Profit and loss of " + replica.deployment().className(), moneyUnit)
         .write(directory.resolve("pnl.svg"));
     return List.of(
@@ -158,14 +164,6 @@ final class Blotter implements Closeable {
 
   private BigDecimal quantity(long units) {
     return sizeUnit.multiply(BigDecimal.valueOf(units));
-  }
-
-  private static BigDecimal price(long units) {
-    return PRICE_UNIT.multiply(BigDecimal.valueOf(units));
-  }
-
-  private BigDecimal money(BigInteger units) {
-    return PRICE_UNIT.multiply(new BigDecimal(units)).multiply(sizeUnit);
   }
 
   /** Not a string, which the table would guard as text if it began with a minus. */

@@ -1,12 +1,14 @@
 package dev.twinlane.backtest;
 
 import dev.twinlane.api.TickKind;
+import dev.twinlane.wire.Pricing;
 import dev.twinlane.wire.Ticks;
+import java.util.List;
 
 /**
- * Values the positions at every tick, in units of price times quantity. A symbol's mark is the
- * middle of its quotes while they are close together. A missing side or a far-off quote says little
- * of the price, so the mark then stays, or follows trades, within the quotes that there are.
+ * Values the positions at every tick, in 1/10,000 of the currency. A symbol's mark is the middle of
+ * its quotes while they are close together. A missing side or a far-off quote says little of the
+ * price, so the mark then stays, or follows trades, within the quotes that there are.
  */
 final class Equity {
   // A symbol's row starts with its bid and ask.
@@ -20,6 +22,7 @@ final class Equity {
   private static final int CLOSE_SPREAD = 5;
 
   private final long[] rows;
+  private final double[] stepWorths;
 
   /** It may pass a {@code long}, and is exact up to 2^53. */
   private double value;
@@ -28,8 +31,9 @@ final class Equity {
   private double peak;
   private double deepestDrawdown;
 
-  Equity(int symbols) {
-    rows = new long[WIDTH * symbols];
+  Equity(List<Pricing> pricings) {
+    stepWorths = pricings.stream().mapToDouble(Pricing::stepWorth).toArray();
+    rows = new long[WIDTH * pricings.size()];
   }
 
   void onTick(long firstWord, long size) {
@@ -56,14 +60,14 @@ final class Equity {
     if (mark == 0) {
       return;
     }
-    value += (double) rows[row + POSITION] * (mark - rows[row + MARK]);
+    value += (double) rows[row + POSITION] * (mark - rows[row + MARK]) * stepWorths[row / WIDTH];
     rows[row + MARK] = mark;
   }
 
   /** Books a purchase, or a sale if the quantity is negative, and returns the position. */
   long onFill(int symbol, long quantity, long price) {
     remark(WIDTH * symbol, price);
-    value += (double) quantity * (mark(symbol) - price);
+    value += (double) quantity * (mark(symbol) - price) * stepWorths[symbol];
     rows[WIDTH * symbol + POSITION] += quantity;
     return rows[WIDTH * symbol + POSITION];
   }

@@ -1,6 +1,5 @@
 package dev.twinlane.examples;
 
-import dev.twinlane.api.Prices;
 import dev.twinlane.api.Setup;
 import dev.twinlane.api.Side;
 import dev.twinlane.api.Table;
@@ -13,8 +12,15 @@ import dev.twinlane.api.TickKind;
 final class Quotes {
   private final Table<TickKind> prices;
 
+  /** By symbol, a cent, or the tick size if that is more. */
+  private final long[] steps;
+
   Quotes(Setup setup) {
     prices = setup.table("prices", TickKind.class, setup.symbolCount());
+    steps = new long[setup.symbolCount()];
+    for (int symbol = 0; symbol < steps.length; symbol++) {
+      steps[symbol] = Math.max(setup.priceUnit(symbol) / 100, setup.tickSize(symbol));
+    }
   }
 
   /** Notes a tick, and returns how far its kind of price moved. An emptied side keeps its price. */
@@ -34,7 +40,7 @@ final class Quotes {
 
   /** Returns a price that waits {@code cents} behind the best on its own side. */
   long passive(int symbol, Side side, long cents) {
-    return Math.max(Prices.CENT, touch(symbol, side) - side.sign() * cents * Prices.CENT);
+    return Math.max(steps[symbol], touch(symbol, side) - side.sign() * cents * steps[symbol]);
   }
 
   /** Returns a price that reaches {@code cents} through the best on the other side. */
@@ -53,7 +59,7 @@ final class Quotes {
       return own;
     }
     return other > 0
-        ? Math.max(Prices.CENT, other - side.sign() * Prices.CENT)
+        ? Math.max(steps[symbol], other - side.sign() * steps[symbol])
         : prices.get(symbol, TickKind.TRADE);
   }
 }

@@ -2,7 +2,6 @@ package dev.twinlane.harness;
 
 import dev.twinlane.api.DataSet;
 import dev.twinlane.api.OrderEvent.Request;
-import dev.twinlane.api.Prices;
 import dev.twinlane.api.Reason;
 import dev.twinlane.api.Setup;
 import dev.twinlane.api.Side;
@@ -23,11 +22,15 @@ import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.FeedSilence;
 import dev.twinlane.wire.Guards;
 import dev.twinlane.wire.Instrument;
+import dev.twinlane.wire.InstrumentTerms;
 import dev.twinlane.wire.Order;
+import dev.twinlane.wire.Pricing;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.Staleness;
 import dev.twinlane.wire.Ticks;
+import dev.twinlane.wire.TradingHours;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -40,6 +43,7 @@ import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one strategy on the real engine, with the checks and budgets of a cluster, while a test
@@ -83,7 +87,7 @@ public final class Harness implements AutoCloseable {
     type = setup.type;
     symbols = List.copyOf(setup.symbols.keySet());
     data = Map.copyOf(setup.data);
-    nowNs = Duration.between(Instant.EPOCH, setup.time).toNanos();
+    nowNs = nanos(setup.time);
     replica = Replica.start(setup.deployment(), 1, ClassPath.load(type), data);
     if (replica.fault().isEmpty()) {
       replica.checkParameters();
@@ -106,8 +110,12 @@ public final class Harness implements AutoCloseable {
    * Sets the total size at a price of the symbol's depth, or with 0 removes it. It fills nothing.
    */
   public Harness level(String symbol, Side side, double price, long size) {
+    if (pricing(symbol).signed()) {
+      throw new IllegalArgumentException(
+          "no feed gives the depth of a symbol with negative prices");
+    }
     BookNews kind = side == Side.BUY ? BookNews.BID_LEVEL : BookNews.ASK_LEVEL;
-    long level = kind.firstWord(number(symbol), carried(price, size));
+    long level = kind.firstWord(number(symbol), carried(symbol, price, size));
     lane.appendTick(nowNs, BookNews.LEVELS_BEGIN.firstWord(number(symbol), 0), 0);
     lane.appendTick(nowNs, level, size);
     lane.appendTick(nowNs, BookNews.LEVELS_END.firstWord(number(symbol), 0), 0);
@@ -231,6 +239,19 @@ public final class Harness implements AutoCloseable {
     return settle();
   }
 
+  /**
+   * Sets the hours of the session that is under way, or else of the next. It opens and closes
+   * nothing.
+   */
+  public Harness hours(Instant open, Instant close) {
+    lane.append(new TradingHours(List.of(new TradingHours.Span(nanos(open), nanos(close)))));
+    return this;
+  }
+
+  private static long nanos(Instant time) {
+    return Duration.between(Instant.EPOCH, time).toNanos();
+  }
+
   /** Fills all that is left of a limit order, at its price. */
   public Harness fill(SentOrder order) {
     Counterparty.Resting resting = exchange.resting(order);
@@ -239,7 +260,7 @@ public final class Harness implements AutoCloseable {
   }
 
   public Harness fill(SentOrder order, long quantity, double price) {
-    exchange.fill(exchange.resting(order), quantity, Prices.of(price));
+    exchange.fill(exchange.resting(order), quantity, pricing(order.symbol()).storeNearest(price));
     return settle();
   }
 
@@ -251,13 +272,14 @@ public final class Harness implements AutoCloseable {
 
   /** Has the exchange give an order's latest fill another quantity and price. */
   public Harness correct(SentOrder order, long quantity, double price) {
-    exchange.correct(order, quantity, Prices.of(price));
+    exchange.correct(order, quantity, pricing(order.symbol()).storeNearest(price));
     return settle();
   }
 
   /** Has the exchange change what rests of an order, and its price, unasked. */
   public Harness restate(SentOrder order, long quantity, double price) {
-    exchange.restate(exchange.resting(order), quantity, Prices.of(price));
+    exchange.restate(
+        exchange.resting(order), quantity, pricing(order.symbol()).storeNearest(price));
     return settle();
   }
 
@@ -348,7 +370,7 @@ public final class Harness implements AutoCloseable {
 
   /** Returns the profit on closed shares, in the currency. */
   public double realizedPnl(String symbol) {
-    return Prices.toDouble(replica.holdings().get(number(symbol)).realizedPnl());
+    return replica.holdings().get(number(symbol)).realized().doubleValue();
   }
 
   /** Returns how many requests its limits have denied, and whether they have latched it off. */
@@ -411,8 +433,12 @@ public final class Harness implements AutoCloseable {
     dayEndedNs = nowNs;
   }
 
-  private static long carried(double price, long size) {
-    long fixed = Prices.of(price);
+  private Pricing pricing(String symbol) {
+    return replica.subscription().instrument(number(symbol)).pricing();
+  }
+
+  private long carried(String symbol, double price, long size) {
+    long fixed = pricing(symbol).storeNearest(price);
     if (fixed < 0 || fixed > Ticks.MAX_PRICE || size < 0 || size > Ticks.MAX_SIZE) {
       throw new IllegalArgumentException("no feed can carry " + size + " at " + price);
     }
@@ -420,7 +446,7 @@ public final class Harness implements AutoCloseable {
   }
 
   private Harness tick(TickKind kind, String symbol, double price, long size) {
-    long fixed = carried(price, size);
+    long fixed = carried(symbol, price, size);
     exchange.onTick(kind, number(symbol), fixed, size);
     lane.appendTick(nowNs, Ticks.firstWord(kind, number(symbol), fixed), size);
     return settle();
@@ -473,14 +499,15 @@ public final class Harness implements AutoCloseable {
         order.side,
         order.quantity,
         symbols.get(order.symbol),
-        Prices.toDouble(order.price),
+        pricing(symbols.get(order.symbol)).decimal(order.price).doubleValue(),
         order.immediate,
         order.fillOrKill,
         order.shortSale,
         order.postOnly,
         order.auction == Order.Auction.OPEN,
         order.auction == Order.Auction.CLOSE,
-        order.profile);
+        order.profile,
+        order.price == 0);
   }
 
   /** What a strategy is deployed with. The defaults are those of {@code twinlane deploy}. */
@@ -490,6 +517,7 @@ public final class Harness implements AutoCloseable {
     private final Map<String, DataSet> data = new HashMap<>();
     private final Map<String, Instrument> symbols = new LinkedHashMap<>();
     private Instant time = Instant.parse("2024-01-02T14:30:00Z");
+    private @Nullable Instant close;
     private long stateBytes = 8 << 20;
     private long maxPosition = Deployment.Limits.DEFAULTS.maxPosition();
 
@@ -512,7 +540,29 @@ public final class Harness implements AutoCloseable {
 
     /** Adds a symbol behind the others, or gives one of them other steps than 0.0001 and 1. */
     public Builder symbol(String name, double tickSize, long lotSize) {
-      symbols.put(name, new Instrument(name, Prices.of(tickSize), lotSize));
+      return list(
+          name, new InstrumentTerms(BigDecimal.valueOf(tickSize), lotSize, null, null, null));
+    }
+
+    /** Sets what one contract of a symbol gains when its price rises by 1. */
+    public Builder multiplier(String name, double multiplier) {
+      return list(name, new InstrumentTerms(null, null, multiplier, null, null));
+    }
+
+    /**
+     * Gives a symbol's prices more decimals than its tick size has. Call it after {@link #symbol}.
+     */
+    public Builder decimals(String name, int decimals) {
+      return list(name, new InstrumentTerms(null, null, null, decimals, null));
+    }
+
+    /** Lets a symbol's prices be zero or negative. */
+    public Builder negativePrices(String name) {
+      return list(name, new InstrumentTerms(null, null, null, null, true));
+    }
+
+    private Builder list(String name, InstrumentTerms terms) {
+      symbols.put(name, terms.create(name, symbols.getOrDefault(name, Instrument.named(name))));
       return this;
     }
 
@@ -530,6 +580,12 @@ public final class Harness implements AutoCloseable {
     /** Sets the time of the open. */
     public Builder time(Instant open) {
       time = open;
+      return this;
+    }
+
+    /** Gives the first day a calendar, by which it closes at this time. */
+    public Builder closesAt(Instant time) {
+      close = time;
       return this;
     }
 
@@ -584,7 +640,8 @@ public final class Harness implements AutoCloseable {
 
     /** Checks the strategy as a deployment would, starts it, and opens the market. */
     public Harness start() {
-      return new Harness(this).openMarket();
+      Harness harness = new Harness(this);
+      return (close == null ? harness : harness.hours(time, close)).openMarket();
     }
 
     private Deployment deployment() {

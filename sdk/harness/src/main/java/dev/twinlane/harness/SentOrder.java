@@ -1,7 +1,6 @@
 package dev.twinlane.harness;
 
 import dev.twinlane.api.OrderEvent.Request;
-import dev.twinlane.api.Prices;
 import dev.twinlane.api.Side;
 import java.math.BigDecimal;
 
@@ -26,7 +25,8 @@ public record SentOrder(
     boolean postOnly,
     boolean atOpen,
     boolean atClose,
-    int profile) {
+    int profile,
+    boolean atMarket) {
   public SentOrder(
       long orderId,
       Request request,
@@ -36,8 +36,20 @@ public record SentOrder(
       double price,
       boolean immediate) {
     this(
-        orderId, request, side, quantity, symbol, price, immediate, false, false, false, false,
-        false, 0);
+        orderId,
+        request,
+        side,
+        quantity,
+        symbol,
+        price,
+        immediate,
+        false,
+        false,
+        false,
+        false,
+        false,
+        0,
+        price == 0);
   }
 
   /**
@@ -51,19 +63,15 @@ public record SentOrder(
     if (request == Request.CANCEL) {
       return "CANCEL " + side + " " + symbol;
     }
-    String limit =
-        BigDecimal.valueOf(Prices.of(price))
-            .divide(BigDecimal.valueOf(Prices.UNIT))
-            .stripTrailingZeros()
-            .toPlainString();
+    String limit = BigDecimal.valueOf(price).stripTrailingZeros().toPlainString();
     return "%s%s %s %s at %s"
         .formatted(
             request == Request.REPLACE ? "REPLACE " : "",
             shortSale ? side + " SHORT" : side,
             quantity,
             symbol,
-            (price == 0 ? "market" : limit)
-                + (fillOrKill ? " FOK" : immediate && price != 0 ? " IOC" : "")
+            (atMarket ? "market" : limit)
+                + (fillOrKill ? " FOK" : immediate && !atMarket ? " IOC" : "")
                 + (postOnly ? " POST ONLY" : atOpen ? " ON OPEN" : atClose ? " ON CLOSE" : ""));
   }
 }

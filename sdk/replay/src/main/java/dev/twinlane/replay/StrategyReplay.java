@@ -1,5 +1,6 @@
 package dev.twinlane.replay;
 
+import dev.twinlane.api.Prices;
 import dev.twinlane.engine.NamedState;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.engine.artifact.ArtifactFinder;
@@ -14,11 +15,14 @@ import dev.twinlane.output.Spelling;
 import dev.twinlane.output.TableWriter;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Records;
 import dev.twinlane.wire.Ticks;
 import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
@@ -283,7 +287,7 @@ public final class StrategyReplay {
 
   private void drain(ReplayGroup group, boolean ended) {
     for (ReplayGroup.Member member : group.members()) {
-      member.intents().drain(ended, line -> write(line.order, line.outcome()));
+      member.intents().drain(ended, line -> write(member.replica(), line.order, line.outcome()));
       member.hashByPosition().forEach(hashes::row);
       recentHashes.putAll(member.hashByPosition());
       member.hashByPosition().clear();
@@ -293,16 +297,17 @@ public final class StrategyReplay {
     }
   }
 
-  private void write(Order order, String outcome) {
+  private void write(Replica replica, Order order, String outcome) {
+    Instrument instrument = instrument(replica, order.symbol);
     intents++;
     orders.row(
         OrderIds.position(order.id),
         OrderIds.ordinal(order.id),
         Spelling.of(order.kind),
-        symbols.apply(order.symbol),
+        instrument.name(),
         Spelling.of(order.side),
         order.quantity,
-        order.price,
+        instrument.pricing().steps(order.price),
         Spelling.of(order.cause),
         order.causeTimeNs,
         outcome);
@@ -346,9 +351,24 @@ public final class StrategyReplay {
         }
       }
       for (Holding in : replica.holdings()) {
-        held.row(symbols.apply(in.symbolId()), in.quantity(), in.cost(), in.realizedPnl());
+        held.row(
+            instrument(replica, in.symbolId()).name(),
+            in.quantity(),
+            fixed(in.paid()),
+            fixed(in.realized()));
       }
     }
+  }
+
+  private Instrument instrument(Replica replica, int symbol) {
+    return replica.deployment().instruments().isEmpty()
+        ? Instrument.named(symbols.apply(symbol))
+        : replica.subscription().instrument(replica.subscription().symbol(symbol));
+  }
+
+  /** Returns money as a strategy sees it. */
+  private static BigDecimal fixed(BigDecimal money) {
+    return money.multiply(BigDecimal.valueOf(Prices.UNIT)).setScale(0, RoundingMode.HALF_EVEN);
   }
 
   private static TableWriter table(Path directory, String name, String columns) throws IOException {

@@ -5,14 +5,20 @@ import java.util.Arrays;
 
 /** A feed shows no auctions, so each symbol's first and last trade of the day stand for them. */
 final class AuctionPrices {
-  private final long[] openings;
-  private final long[] openedNs;
-  private final long[] latest;
+  private long[] openings;
+  private long[] openedNs;
+  private long[] latest;
 
   AuctionPrices(int symbols) {
     openings = new long[symbols];
     openedNs = new long[symbols];
     latest = new long[symbols];
+  }
+
+  void makeRoom(int symbols) {
+    openings = Arrays.copyOf(openings, symbols);
+    openedNs = Arrays.copyOf(openedNs, symbols);
+    latest = Arrays.copyOf(latest, symbols);
   }
 
   void beginDay() {

@@ -5,6 +5,8 @@ import dev.twinlane.io.Background;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.MalformedException;
+import dev.twinlane.wire.Instrument;
+import dev.twinlane.wire.SymbolTable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +21,11 @@ final class ControlLinks implements LinkHandler {
     void close(int day);
 
     ExchangeControl.Status status(boolean withPositions);
+
+    SymbolTable.News symbolsAfter(long revision);
+
+    /** Returns a refusal, or empty once the change is durable. */
+    String relist(int symbol, Instrument instrument);
 
     /** Returns the blocking work of writing the entries below {@code end} as CSV. */
     Background.Work<Long> csvWriter(long end, List<String> strategyNames);
@@ -45,6 +52,14 @@ final class ControlLinks implements LinkHandler {
     if (message instanceof ExchangeControl.GetStatus request) {
       // It promises nothing about the disk, and its time is of most use when it is prompt.
       ExchangeControl.CODEC.send(link, desk.status(request.withPositions()));
+      return;
+    } else if (message instanceof ExchangeControl.GetSymbols known) {
+      ExchangeControl.CODEC.send(
+          link, new ExchangeControl.Symbols(desk.symbolsAfter(known.after())));
+      return;
+    } else if (message instanceof ExchangeControl.Relist change) {
+      ExchangeControl.CODEC.send(
+          link, new ExchangeControl.Relisted(desk.relist(change.symbol(), change.instrument())));
       return;
     }
     if (message instanceof ExchangeControl.Open open) {

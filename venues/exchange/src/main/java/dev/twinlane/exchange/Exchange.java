@@ -11,11 +11,16 @@ import dev.twinlane.io.Milestone;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Network;
 import dev.twinlane.market.Market;
+import dev.twinlane.market.Relistings;
+import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.StreamMessage;
+import dev.twinlane.wire.SymbolTable;
 import dev.twinlane.wire.VenueMessage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The simulated exchange: it publishes a market, takes fenced orders, and reports what became of
@@ -34,6 +39,7 @@ public final class Exchange implements Agent {
   private final Market market;
   private final ExchangeClock clock;
   private final History history;
+  private final ListingFile listings;
   private final Ledger ledger;
   private final Journal journal;
   private final Recorder recorder;
@@ -84,7 +90,8 @@ public final class Exchange implements Agent {
     this.market = market;
     clock = new ExchangeClock(environment);
     history = new History(clock, observer, market, config.durationNs());
-    ledger = new Ledger(market.symbolCount());
+    listings = new ListingFile(environment, market);
+    ledger = new Ledger(listings.symbolsEnd());
     try {
       journal = new Journal(environment, entriesInMemory);
       history.entries = journal.first();
@@ -100,10 +107,10 @@ public final class Exchange implements Agent {
     life = history.life();
     reading = environment.background("journal-reader");
     exporting = environment.background("export");
-    matcher = new Matcher(config, market.symbolCount(), ledger, recorder);
+    matcher = new Matcher(config, listings.symbolsEnd(), ledger, recorder);
     matcher.recover();
     gate = new Gate(journal, reading, ledger, recorder, matcher);
-    feed = new Feed(environment, config, history, matcher, source, life);
+    feed = new Feed(environment, config, history, listings.ticks, matcher, source, life);
     bell = new Bell(config, history, journal, recorder, ledger, matcher, feed);
     reports = new Reports(journal, reading, config.reportDelayNs(), history, this::heartbeat);
     control = new ControlLinks(new Desk(), journal, exporting);
@@ -258,10 +265,33 @@ public final class Exchange implements Agent {
     }
 
     @Override
+    public SymbolTable.News symbolsAfter(long revision) {
+      return new SymbolTable.News(listings.table().after(revision), closedDay());
+    }
+
+    private int closedDay() {
+      ExchangeControl.Status status = status(false);
+      return status.day() == 0 || status.closed() ? status.day() : SymbolTable.MARKET_OPEN;
+    }
+
+    @Override
+    public String relist(int symbol, Instrument instrument) {
+      String refusal = listings.table().refusal(symbol, instrument, closedDay());
+      if (refusal.isEmpty() && instrument.lineage().revision() > listings.table().revision()) {
+        refusal = listings.add(new Relistings.Change(feed.published(), symbol, instrument));
+        matcher.makeRoom(listings.symbolsEnd());
+      }
+      return refusal;
+    }
+
+    @Override
     public Background.Work<Long> csvWriter(long end, List<String> strategyNames) {
       List<String> names = strategyNames.isEmpty() ? config.strategyNames() : strategyNames;
       long zeroNs = history.openTimeNs == 0 ? history.startTimeNs : history.openTimeNs;
-      ExchangeCsv csv = new ExchangeCsv(names, market.symbols(), zeroNs);
+      List<String> symbols = new ArrayList<>(market.symbols());
+      IntStream.range(symbols.size(), listings.symbolsEnd()).forEach(n -> symbols.add("" + n));
+      listings.table().instruments().forEach((symbol, one) -> symbols.set(symbol, one.name()));
+      ExchangeCsv csv = new ExchangeCsv(names, symbols, zeroNs);
       JournalReader reader = journal.newReader();
       Disk archive = environment.archive();
       return () -> csv.write(reader, end, archive);

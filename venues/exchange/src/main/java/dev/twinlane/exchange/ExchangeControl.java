@@ -2,8 +2,10 @@ package dev.twinlane.exchange;
 
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Tag;
+import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.StreamMessage;
+import dev.twinlane.wire.SymbolTable;
 import java.util.List;
 
 /**
@@ -87,4 +89,19 @@ public sealed interface ExchangeControl {
 
   @Tag(20)
   record CsvWritten(long rows) implements ExchangeControl {}
+
+  /** Asks for the changes after a revision. {@link Symbols} answers at once. */
+  @Tag(30)
+  record GetSymbols(long after) implements ExchangeControl {}
+
+  /** Lists a symbol, or changes it. See {@link SymbolTable#refusal}. */
+  @Tag(31)
+  record Relist(int symbol, Instrument instrument) implements ExchangeControl {}
+
+  @Tag(32)
+  record Symbols(SymbolTable.News news) implements ExchangeControl {}
+
+  /** Answers a {@link Relist} once it is durable, or says why it is refused. */
+  @Tag(33)
+  record Relisted(String refusal) implements ExchangeControl {}
 }

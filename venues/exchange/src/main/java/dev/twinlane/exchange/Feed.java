@@ -2,6 +2,7 @@ package dev.twinlane.exchange;
 
 import dev.twinlane.io.Environment;
 import dev.twinlane.market.Market;
+import dev.twinlane.market.Relistings;
 import dev.twinlane.wire.StreamMessage;
 import org.jspecify.annotations.Nullable;
 
@@ -59,13 +60,14 @@ final class Feed {
       Environment environment,
       ExchangeConfig config,
       History history,
+      Relistings relistings,
       Matcher matcher,
       StreamMessage.Source source,
       StreamMessage.Life life) {
     this.history = history;
     this.matcher = matcher;
 
-    RecentTicks ticks = new RecentTicks(history.market);
+    RecentTicks ticks = new RecentTicks(history.market, relistings);
     run = new TickRun(ticks);
     maker = TickMaker.of(environment, config, ticks);
     keptNs = config.feedKeptNs();
@@ -80,7 +82,7 @@ final class Feed {
   static Market warmed(ExchangeConfig config, Market market) {
     int symbols = market.symbolCount();
     Matcher matcher = new Matcher(config, symbols, new Ledger(symbols), (kind, event) -> {});
-    TickRun run = new TickRun(new RecentTicks(market));
+    TickRun run = new TickRun(new RecentTicks(market, new Relistings(market)));
     Day day = new Day(1, 0, config.durationNs(), market);
     long end = Math.min(day.firstTickSequence() + WARMING_TICKS, day.closeSequence());
     for (long next = day.firstTickSequence(); next < end; next += run.count()) {

@@ -25,12 +25,12 @@ final class Ledger {
   private final Int2ObjectHashMap<Account> accounts = new Int2ObjectHashMap<>();
 
   /** For each symbol and side, the head of a list in order of price, then time. */
-  private final @Nullable RestingOrder[] best;
+  private @Nullable RestingOrder[] best = {};
 
   /**
    * Each head's price times its side's sign, so that most ticks are dismissed by one comparison.
    */
-  private final long[] reach;
+  private long[] reach = {};
 
   private final ArrayDeque<RestingOrder> unused = new ArrayDeque<>();
   private long restingOrders;
@@ -39,9 +39,14 @@ final class Ledger {
   final Set<RestingOrder> forAuction = new LinkedHashSet<>();
 
   Ledger(int symbols) {
-    best = new RestingOrder[2 * symbols];
-    reach = new long[2 * symbols];
-    Arrays.fill(reach, Long.MIN_VALUE);
+    makeRoom(symbols);
+  }
+
+  void makeRoom(int symbols) {
+    int before = reach.length;
+    best = Arrays.copyOf(best, 2 * symbols);
+    reach = Arrays.copyOf(reach, 2 * symbols);
+    Arrays.fill(reach, before, reach.length, Long.MIN_VALUE);
   }
 
   /** Returns the index of one side of one symbol in a table of twice as many slots as symbols. */

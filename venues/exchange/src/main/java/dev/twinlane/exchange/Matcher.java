@@ -24,13 +24,13 @@ final class Matcher {
   static final int MAX_RESTING_ORDERS = 1 << 16;
 
   private final ExchangeConfig config;
-  private final int symbols;
+  private int symbols;
   private final Ledger ledger;
   private final EventSink recorder;
 
   // The last quotes, by Ledger.slot. A restart forgets them until the next ticks.
-  private final long[] quotePrices;
-  private final long[] quoteSizes;
+  private long[] quotePrices;
+  private long[] quoteSizes;
 
   /** The symbols that have had a quote. */
   private final BitSet quoted = new BitSet();
@@ -70,6 +70,17 @@ final class Matcher {
   void beStrict(Predicate<Order> listed) {
     this.listed = listed;
     takenSizes = new long[2 * symbols];
+  }
+
+  /** Takes the symbols below a number from now on. A strict matcher's are fixed. */
+  void makeRoom(int symbolsEnd) {
+    if (symbolsEnd > symbols) {
+      symbols = symbolsEnd;
+      quotePrices = Arrays.copyOf(quotePrices, 2 * symbols);
+      quoteSizes = Arrays.copyOf(quoteSizes, 2 * symbols);
+      auctions.makeRoom(symbols);
+      ledger.makeRoom(symbols);
+    }
   }
 
   /** Answers a fence. A repeat of the current epoch is answered again. */

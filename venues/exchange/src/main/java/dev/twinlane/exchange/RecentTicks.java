@@ -2,6 +2,7 @@ package dev.twinlane.exchange;
 
 import dev.twinlane.market.Market;
 import dev.twinlane.wire.Ticks;
+import dev.twinlane.market.Relistings;
 import java.util.stream.LongStream;
 import org.agrona.BitUtil;
 import org.agrona.MutableDirectBuffer;
@@ -21,9 +22,12 @@ final class RecentTicks {
   private final long[] words;
   private final int mask;
   private final long busiest;
+  private final Relistings relistings;
   private int at;
+  private long firstWord;
 
-  RecentTicks(Market market) {
+  RecentTicks(Market market, Relistings relistings) {
+    this.relistings = relistings;
     busiest =
         LongStream.range(0, SPANS_LOOKED_AT)
             .map(i -> market.ticksBefore((i + 1) * KEPT_NS) - market.ticksBefore(i * KEPT_NS))
@@ -38,6 +42,15 @@ final class RecentTicks {
     if (words[at] != sequence) {
       make(day.market, sequence - day.firstTickSequence(), sequence, words, at);
     }
+    firstWord =
+        relistings.isEmpty()
+            ? words[at + 2]
+            : relistings.apply(
+                day.market,
+                day.number,
+                sequence - day.firstTickSequence(),
+                sinceOpenNs(),
+                words[at + 2]);
   }
 
   static void make(Market market, long tick, long sequence, long[] into, int at) {
@@ -82,7 +95,7 @@ final class RecentTicks {
   }
 
   long firstWord() {
-    return words[at + 2];
+    return firstWord;
   }
 
   long size() {

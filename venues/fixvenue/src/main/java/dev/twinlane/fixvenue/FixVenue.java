@@ -8,6 +8,7 @@ import dev.twinlane.market.Dice;
 import dev.twinlane.market.Market;
 import dev.twinlane.output.TableWriter;
 import dev.twinlane.wire.Order;
+import dev.twinlane.wire.Pricing;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,6 +23,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import quickfix.ApplicationAdapter;
@@ -64,6 +66,7 @@ public final class FixVenue implements Closeable {
   private final VenueJournal journal;
   private final OrderEntry orders;
   private final Quotes quotes;
+  private final Replies replies;
   private final Thread ticker = new Thread(() -> repeat(this::publish), "market");
   private final Thread replier = new Thread(() -> repeat(this::reply), "replies");
 
@@ -89,6 +92,8 @@ public final class FixVenue implements Closeable {
     ticks = new DueTicks(market);
     Map<String, Integer> symbols = new HashMap<>();
     config.symbols().forEach(name -> symbols.put(name, symbols.size()));
+    Function<String, Pricing> pricings = config.pricings(market);
+    replies = new Replies(pricings);
     WarmUp.run(config, symbols, market);
     sessions = new Sessions(config, new Requests(), log);
     Restart restart = new Restart(sessions, config.logins());
@@ -100,8 +105,8 @@ public final class FixVenue implements Closeable {
     ended = restart.ended;
     sites = restart.connected;
     connected = new TreeSet<>(sites.keySet());
-    orders = new OrderEntry(config, symbols, restart.lastOrderId, ended, this::record);
-    quotes = new Quotes(config.symbols(), symbols);
+    orders = new OrderEntry(config, symbols, pricings, restart.lastOrderId, ended, this::record);
+    quotes = new Quotes(config.symbols(), symbols, pricings);
     lock.lock();
     try {
       sessions.start();
@@ -235,7 +240,7 @@ public final class FixVenue implements Closeable {
     Happening next = unsent.peek();
     long dueNs = next == null ? Long.MAX_VALUE : next.timeNs() + config.exchange().reportDelayNs();
     if (next != null && dueNs <= nowNs) {
-      (isOdd(next) ? Replies.oddlyTo(next) : List.of(Replies.to(next)))
+      (isOdd(next) ? replies.oddlyTo(next) : List.of(replies.to(next)))
           .forEach(sessions.of(next.login())::send);
       unsent.remove();
     }
@@ -270,7 +275,7 @@ public final class FixVenue implements Closeable {
     journal.append(happening);
     ended.add(happening);
     if (happening.refusesAnUnknownOrder() && isOdd(happening)) {
-      sessions.of(login).send(Replies.outOfTurn(happening));
+      sessions.of(login).send(replies.outOfTurn(happening));
     } else if (happening.hasReply()) {
       unsent.add(happening);
       LockSupport.unpark(replier);
@@ -336,7 +341,7 @@ public final class FixVenue implements Closeable {
               orders.onRequest(login, Order.Kind.REPLACE, message);
           case MsgType.ORDER_STATUS_REQUEST -> {
             Happening.OrderState order = orders.find(login, message.getString(ClOrdID.FIELD));
-            sessions.of(login).send(Replies.status(message, order));
+            sessions.of(login).send(replies.status(message, order));
           }
           default -> throw new UnsupportedMessageType();
         }

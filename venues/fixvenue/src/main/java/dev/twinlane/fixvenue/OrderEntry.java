@@ -8,11 +8,13 @@ import dev.twinlane.fixvenue.Happening.OrderState;
 import dev.twinlane.fixvenue.Happening.Request;
 import dev.twinlane.fixvenue.Happening.Trade;
 import dev.twinlane.wire.Order;
+import dev.twinlane.wire.Pricing;
 import dev.twinlane.wire.Report;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import quickfix.FieldNotFound;
 import quickfix.Message;
@@ -56,6 +58,7 @@ final class OrderEntry {
 
   private final List<String> logins;
   private final Map<String, Integer> symbols;
+  private final Function<String, Pricing> pricings;
   private final EndedOrders ended;
   private final Outcomes outcomes;
   private final LocalExchange matcher;
@@ -79,11 +82,13 @@ final class OrderEntry {
   OrderEntry(
       VenueConfig config,
       Map<String, Integer> symbols,
+      Function<String, Pricing> pricings,
       long lastId,
       EndedOrders ended,
       Outcomes outcomes) {
     this.logins = config.logins();
     this.symbols = symbols;
+    this.pricings = pricings;
     this.lastId = lastId;
     this.ended = ended;
     busts = config.exchange().surpriseRatio() > 0;
@@ -172,7 +177,11 @@ final class OrderEntry {
       long total = Wire.whole(message.getDecimal(OrderQty.FIELD));
       long filled = target == null ? ended.filled(login, formerId) : target.filled();
       quantity = total <= 0 ? total : Math.max(0, total - filled);
-      price = message.isSetField(Price.FIELD) ? Wire.price(message.getDecimal(Price.FIELD)) : 0;
+      Pricing pricing = pricings.apply(message.getString(Symbol.FIELD));
+      price =
+          message.isSetField(Price.FIELD)
+              ? Wire.price(message.getDecimal(Price.FIELD), pricing)
+              : 0;
     }
     return new Request(
         kind,

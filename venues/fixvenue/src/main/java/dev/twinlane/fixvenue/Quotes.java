@@ -1,10 +1,12 @@
 package dev.twinlane.fixvenue;
 
 import dev.twinlane.api.TickKind;
+import dev.twinlane.wire.Pricing;
 import dev.twinlane.wire.Ticks;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import quickfix.FieldMap;
 import quickfix.FieldNotFound;
 import quickfix.Group;
@@ -29,6 +31,7 @@ final class Quotes {
   private static final List<TickKind> SIDES = List.of(TickKind.BID, TickKind.ASK);
 
   private final List<String> names;
+  private final List<Pricing> pricings;
   private final Map<String, Integer> numbers;
 
   // By symbol, the bid and then the offer.
@@ -46,7 +49,8 @@ final class Quotes {
     }
   }
 
-  Quotes(List<String> names, Map<String, Integer> numbers) {
+  Quotes(List<String> names, Map<String, Integer> numbers, Function<String, Pricing> byName) {
+    pricings = names.stream().map(byName).toList();
     this.names = names;
     this.numbers = numbers;
     prices = new long[2 * names.size()];
@@ -99,7 +103,13 @@ final class Quotes {
     for (Subscriber subscriber : subscribers.values()) {
       if (subscriber.wants[symbol]) {
         subscriber.refresh.add(
-            action, names.get(symbol), typeOf(kind), Ticks.price(firstWord), size, timeNs);
+            action,
+            names.get(symbol),
+            pricings.get(symbol),
+            typeOf(kind),
+            Ticks.price(firstWord),
+            size,
+            timeNs);
       }
     }
   }
@@ -124,7 +134,7 @@ final class Quotes {
       int slot = slot(symbol, side);
       if (sizes[slot] > 0) {
         Group entry = new MarketDataSnapshotFullRefresh.NoMDEntries();
-        describe(entry, side, prices[slot], sizes[slot]);
+        describe(entry, side, Wire.price(prices[slot], pricings.get(symbol)), sizes[slot]);
         snapshot.addGroupRef(entry);
       }
     }
@@ -143,10 +153,10 @@ final class Quotes {
     };
   }
 
-  private static void describe(FieldMap entry, TickKind kind, long price, long size) {
+  private static void describe(FieldMap entry, TickKind kind, String price, long size) {
     entry.setChar(MDEntryType.FIELD, typeOf(kind));
     if (size > 0) {
-      entry.setString(MDEntryPx.FIELD, Wire.price(price));
+      entry.setString(MDEntryPx.FIELD, price);
       entry.setString(MDEntrySize.FIELD, Long.toString(size));
     }
   }

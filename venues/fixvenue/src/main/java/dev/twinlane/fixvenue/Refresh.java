@@ -1,5 +1,6 @@
 package dev.twinlane.fixvenue;
 
+import dev.twinlane.wire.Pricing;
 import java.nio.charset.StandardCharsets;
 import org.agrona.ExpandableArrayBuffer;
 import quickfix.Message;
@@ -12,7 +13,7 @@ import quickfix.fix44.MarketDataIncrementalRefresh;
  */
 final class Refresh {
   private static final long SECOND_NS = 1_000_000_000L;
-  private static final int PRICE_UNITS = 10_000;
+
   private static final byte[] ACTION = tag(279);
   private static final byte[] TYPE = tag(269);
   private static final byte[] SYMBOL = tag(55);
@@ -28,12 +29,19 @@ final class Refresh {
     return entries == 0;
   }
 
-  void add(char action, String symbol, char type, long price, long size, long timeNs) {
+  void add(
+      char action, String symbol, Pricing pricing, char type, long price, long size, long timeNs) {
     entries++;
     put(ACTION).put(action).put(TYPE).put(type).put(SYMBOL);
     length += text.putStringWithoutLengthAscii(length, symbol);
     if (size > 0) {
-      put(PRICE).number(price / PRICE_UNITS).put('.').digits(price % PRICE_UNITS, 4);
+      long steps = pricing.steps(price);
+      put(PRICE);
+      if (steps < 0) {
+        put('-');
+      }
+      number(Math.abs(steps) / pricing.unit()).put('.');
+      digits(Math.abs(steps) % pricing.unit(), pricing.decimals());
       put(SIZE).number(size);
     }
     long seconds = timeNs / SECOND_NS;

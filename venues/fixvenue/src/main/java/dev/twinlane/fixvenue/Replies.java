@@ -4,8 +4,10 @@ import dev.twinlane.api.Reason;
 import dev.twinlane.fixvenue.Happening.OrderState;
 import dev.twinlane.fixvenue.Happening.Request;
 import dev.twinlane.wire.Order;
+import dev.twinlane.wire.Pricing;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import quickfix.FieldNotFound;
 import quickfix.Message;
@@ -53,9 +55,13 @@ final class Replies {
   /** An ExecRestatementReason of later versions of FIX. */
   private static final int SELF_MATCH_PREVENTED = 18;
 
-  private Replies() {}
+  private final Function<String, Pricing> pricings;
 
-  static Message to(Happening happening) {
+  Replies(Function<String, Pricing> pricings) {
+    this.pricings = pricings;
+  }
+
+  Message to(Happening happening) {
     Request request = happening.request();
     Message reply;
     if (happening.kind() == Happening.Kind.REJECTED && request != null) {
@@ -88,7 +94,7 @@ final class Replies {
   }
 
   /** Says the same in a rarer way: as a business reject, or behind a pending state and twice. */
-  static List<Message> oddlyTo(Happening happening) {
+  List<Message> oddlyTo(Happening happening) {
     Request request = happening.request();
     Message repeat = to(happening);
     repeat.getHeader().setBoolean(PossResend.FIELD, true);
@@ -109,7 +115,7 @@ final class Replies {
   }
 
   /** It has no number, or a restart would take the replies that it overtakes for sent. */
-  static Message outOfTurn(Happening happening) {
+  Message outOfTurn(Happening happening) {
     Message reply = to(happening);
     reply.removeField(NUMBER);
     return reply;
@@ -131,7 +137,7 @@ final class Replies {
   }
 
   /** Answers an OrderStatusRequest. Like many a venue, it forgets an order that has ended. */
-  static Message status(Message request, @Nullable OrderState order) throws FieldNotFound {
+  Message status(Message request, @Nullable OrderState order) throws FieldNotFound {
     Message reply;
     if (order == null) {
       String id = request.getString(ClOrdID.FIELD);
@@ -145,7 +151,7 @@ final class Replies {
     return reply;
   }
 
-  private static Message execution(Happening happening, OrderState order) {
+  private Message execution(Happening happening, OrderState order) {
     Request request = happening.request();
     char type =
         switch (happening.kind()) {
@@ -165,7 +171,7 @@ final class Replies {
     Happening.Trade trade = happening.trade();
     if (trade.quantity() > 0) {
       report.setString(LastQty.FIELD, Long.toString(trade.quantity()));
-      report.setString(LastPx.FIELD, Wire.price(trade.price()));
+      report.setString(LastPx.FIELD, Wire.price(trade.price(), pricings.apply(order.symbol())));
     }
     if (trade.bustedNumber() > 0) {
       report.setString(ExecRefID.FIELD, Long.toString(trade.bustedNumber()));
@@ -195,7 +201,7 @@ final class Replies {
     return reject;
   }
 
-  private static Message noOrder(String id, String symbol, dev.twinlane.api.Side side, char type) {
+  private Message noOrder(String id, String symbol, dev.twinlane.api.Side side, char type) {
     Message report =
         report(
             new OrderState(0, id, id, "", symbol, side, 0, 0, 0, 0, 0), type, OrdStatus.REJECTED);
@@ -204,7 +210,7 @@ final class Replies {
     return report;
   }
 
-  private static Message report(OrderState order, char type, char status) {
+  private Message report(OrderState order, char type, char status) {
     Message report = new ExecutionReport();
     report.setString(OrderID.FIELD, Long.toString(order.id()));
     report.setString(ClOrdID.FIELD, order.clientId());
@@ -217,12 +223,12 @@ final class Replies {
       report.setString(Account.FIELD, order.account());
     }
     if (order.price() > 0) {
-      report.setString(Price.FIELD, Wire.price(order.price()));
+      report.setString(Price.FIELD, Wire.price(order.price(), pricings.apply(order.symbol())));
     }
     report.setString(LeavesQty.FIELD, Long.toString(order.leaves()));
     report.setString(CumQty.FIELD, Long.toString(order.filled()));
     long average = Math.round(order.filledValue() / (double) Math.max(1, order.filled()));
-    report.setString(AvgPx.FIELD, Wire.price(average));
+    report.setString(AvgPx.FIELD, Wire.price(average, pricings.apply(order.symbol())));
     return report;
   }
 

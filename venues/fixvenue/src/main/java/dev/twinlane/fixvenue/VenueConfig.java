@@ -1,9 +1,14 @@
 package dev.twinlane.fixvenue;
 
 import dev.twinlane.exchange.ExchangeConfig;
+import dev.twinlane.market.Market;
+import dev.twinlane.wire.Instrument;
+import dev.twinlane.wire.Pricing;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
 /**
  * All that fixes the venue's behaviour.
@@ -22,4 +27,15 @@ public record VenueConfig(
     List<String> logins,
     List<String> dataLogins,
     Map<String, String> sites,
-    Path directory) {}
+    Path directory) {
+  /** Returns each symbol's pricing by its ticker. */
+  Function<String, Pricing> pricings(Market market) {
+    Map<String, Pricing> all = new HashMap<>();
+    for (Instrument listed : exchange.market().listings()) {
+      if (!listed.plain()) {
+        all.put(symbols.get(market.symbols().indexOf(listed.name())), listed.pricing());
+      }
+    }
+    return ticker -> all.getOrDefault(ticker, Pricing.USUAL);
+  }
+}

@@ -3,6 +3,7 @@ package dev.twinlane.fixvenue;
 import dev.twinlane.market.Market;
 import dev.twinlane.server.Json;
 import dev.twinlane.wire.Order;
+import dev.twinlane.wire.Pricing;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,6 +37,7 @@ final class WarmUp {
         new OrderEntry(
             config,
             symbols,
+            name -> Pricing.USUAL,
             0,
             new EndedOrders(),
             (kind, login, request, order, trade, reason) -> {
@@ -55,13 +57,20 @@ final class WarmUp {
           long firstWord = market.firstWord(round, market.timeNs(round));
           orders.matcher().onTick(Wire.nowNs(), firstWord, market.size(round));
           for (int i = 0; i < TICKS_A_ROUND; i++) {
-            refresh.add('0', config.symbols().get(0), '0', round, market.size(round), Wire.nowNs());
+            refresh.add(
+                '0',
+                config.symbols().get(0),
+                Pricing.USUAL,
+                '0',
+                round,
+                market.size(round),
+                Wire.nowNs());
           }
         }
         var unused = refresh.take().toString();
         for (Happening outcome : outcomes) {
           Json.compact(outcome);
-          unused = Replies.to(outcome).toString();
+          unused = new Replies(name -> Pricing.USUAL).to(outcome).toString();
         }
         outcomes.clear();
       }

@@ -1,5 +1,6 @@
 package dev.twinlane.fixvenue;
 
+import dev.twinlane.wire.Pricing;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDateTime;
@@ -8,7 +9,6 @@ import java.time.temporal.ChronoUnit;
 
 /** Prices and times as the engine's fields take them. */
 final class Wire {
-  private static final int PRICE_DIGITS = 4;
 
   private Wire() {}
 
@@ -20,13 +20,13 @@ final class Wire {
     return LocalDateTime.ofInstant(Instant.ofEpochSecond(0, timeNs), ZoneOffset.UTC);
   }
 
-  static String price(long price) {
-    return BigDecimal.valueOf(price, PRICE_DIGITS).stripTrailingZeros().toPlainString();
+  static String price(long stored, Pricing pricing) {
+    return pricing.decimal(stored).stripTrailingZeros().toPlainString();
   }
 
-  /** Returns a price in units of 1/10,000, or -1 if it is none. */
-  static long price(BigDecimal price) {
-    return whole(price.movePointRight(PRICE_DIGITS));
+  /** Returns a price as it is stored, or -1 if it is none. */
+  static long price(BigDecimal price, Pricing pricing) {
+    return whole(price.movePointRight(pricing.decimals()).add(BigDecimal.valueOf(pricing.zero())));
   }
 
   /** Returns a number, or -1 if it is not whole or too large. */

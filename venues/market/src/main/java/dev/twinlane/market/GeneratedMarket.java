@@ -2,11 +2,14 @@ package dev.twinlane.market;
 
 import dev.twinlane.api.Prices;
 import dev.twinlane.api.TickKind;
+import dev.twinlane.wire.Instrument;
+import dev.twinlane.wire.Pricing;
 import dev.twinlane.wire.Ticks;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /**
  * A market that is a pure function of its configuration and seed. Ticks come in fives: a bid and an
@@ -14,7 +17,7 @@ import java.util.stream.Stream;
  * keeps a quiet symbol's last bid and ask from crossing.
  */
 final class GeneratedMarket implements Market {
-  private static final int PATTERN_TICKS = 5;
+  static final int PATTERN_TICKS = 5;
   private static final int TRADE_PLACE = 4;
 
   private static final long LOT = 10;
@@ -31,6 +34,9 @@ final class GeneratedMarket implements Market {
 
   private final List<String> names;
   private final long[] tickSizes;
+
+  /** By symbol, those whose prices are not stored as a share's. */
+  private final Int2ObjectHashMap<Instrument> scaled;
 
   private final long reshuffleEveryNs;
   private final Schedule schedule;
@@ -64,9 +70,14 @@ final class GeneratedMarket implements Market {
             .toList();
     tickSizes = new long[names.size()];
     Arrays.fill(tickSizes, Prices.CENT);
-    config
-        .listings()
-        .forEach(listed -> tickSizes[names.indexOf(listed.name())] = listed.tickSize());
+    scaled = new Int2ObjectHashMap<>();
+    for (Instrument listed : config.listings()) {
+      int number = names.indexOf(listed.name());
+      tickSizes[number] = listed.tickSize();
+      if (!listed.pricing().storesAs(Pricing.USUAL)) {
+        scaled.put(number, listed);
+      }
+    }
     long everyNs = config.reshuffleEveryNs();
     reshuffleEveryNs = everyNs == 0 ? NEVER_NS : Math.min(everyNs, NEVER_NS);
     schedule = new Schedule(config.rates(), config.bursts());
@@ -84,6 +95,7 @@ final class GeneratedMarket implements Market {
     symbolCount = first.symbolCount;
     names = first.names;
     tickSizes = first.tickSizes;
+    scaled = first.scaled;
     reshuffleEveryNs = first.reshuffleEveryNs;
     schedule = first.schedule;
     zipf = first.zipf;
@@ -135,10 +147,37 @@ final class GeneratedMarket implements Market {
     if (tick - isAsk != drawnTick || step != drawnStep) {
       draw(tick - isAsk, step);
     }
-    long spread = tickSizes[symbol] * (1 + (symbol & 1));
+    return word(place, symbol, bid, tickSizes[symbol], roll);
+  }
+
+  /** Returns a tick as it would be if it were of a symbol that the configuration lacks. */
+  long firstWordOf(int other, Instrument instrument, long tick, long tickTimeNs) {
+    long otherBid = bidOf(other, instrument, PriceWalk.stepOf(tickTimeNs));
+    return word(
+        (int) (tick % PATTERN_TICKS),
+        other,
+        otherBid,
+        instrument.tickSize(),
+        Dice.roll(symbolKey, tick));
+  }
+
+  private static long word(int place, int symbol, long bid, long tickSize, long roll) {
+    int isAsk = place & 1;
+    long spread = tickSize * (1 + (symbol & 1));
     return place == TRADE_PLACE
         ? Ticks.firstWord(TickKind.TRADE, symbol, bid + spread * (roll & 1))
         : Ticks.firstWord(isAsk == 0 ? TickKind.BID : TickKind.ASK, symbol, bid + spread * isAsk);
+  }
+
+  /** One that can be negative wanders about zero, as a spread does. */
+  private long bidOf(int number, Instrument instrument, long step) {
+    Pricing pricing = instrument.pricing();
+    long fair =
+        pricing.signed()
+            ? walk.drift(number, firstStep + step)
+            : walk.price(number, firstStep + step);
+    long ticks = Math.floorDiv(fair * (pricing.unit() / Prices.UNIT), instrument.tickSize());
+    return pricing.zero() + (pricing.signed() ? ticks : Math.max(1, ticks)) * instrument.tickSize();
   }
 
   @Override
@@ -156,7 +195,12 @@ final class GeneratedMarket implements Market {
       int other = Dice.below(Dice.roll(roll, 0), tickSizes.length);
       symbol = other < symbolCount ? symbol : other;
     }
-    bid = Math.max(1, walk.price(symbol, firstStep + step) / tickSizes[symbol]) * tickSizes[symbol];
+    Instrument own = scaled.isEmpty() ? null : scaled.get(symbol);
+    bid =
+        own != null
+            ? bidOf(symbol, own, step)
+            : Math.max(1, walk.price(symbol, firstStep + step) / tickSizes[symbol])
+                * tickSizes[symbol];
   }
 
   private int symbolOf(int rank, long timeNs) {

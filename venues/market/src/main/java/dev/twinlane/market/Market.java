@@ -2,6 +2,7 @@ package dev.twinlane.market;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 
 /**
  * A sequence of ticks, numbered from 0, in which any tick can be had at once. So the feed keeps no
@@ -17,7 +18,13 @@ public interface Market {
     String file = config.file();
     return file == null
         ? new GeneratedMarket(config, seed)
-        : MarketFile.read(Path.of(file), config.options(), config.speed(), durationNs);
+        : MarketFile.read(
+            Path.of(file),
+            config.options(),
+            config.speed(),
+            durationNs,
+            Set.of(),
+            name -> config.instrument(name).pricing());
   }
 
   /** Returns the symbols' names by number. The busiest at the open come first. */

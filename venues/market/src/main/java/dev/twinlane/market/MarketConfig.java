@@ -7,6 +7,7 @@ import dev.twinlane.wire.Ticks;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param reshuffleEveryNs how often other symbols become the busy ones, or 0 for never
  * @param file a market data file, or null for a generated market
  * @param speed how many times faster than recorded the file is played
- * @param listings the symbols that have a tick or lot size of their own. In a generated market,
+ * @param listings the symbols that have sizes or a pricing of their own. In a generated market,
  *     each new name is a further symbol, numbered behind the others
  */
 public record MarketConfig(
@@ -101,7 +102,11 @@ public record MarketConfig(
   /** Returns whether this is an earlier market, with at most other sizes and further symbols. */
   public boolean continues(MarketConfig earlier) {
     return withListings(List.of()).equals(earlier.withListings(List.of()))
-        && Collections.indexOfSubList(addedNames(), earlier.addedNames()) == 0;
+        && Collections.indexOfSubList(addedNames(), earlier.addedNames()) == 0
+        && Stream.concat(listings.stream(), earlier.listings.stream())
+            .map(Instrument::name)
+            .allMatch(
+                name -> instrument(name).pricing().storesAs(earlier.instrument(name).pricing()));
   }
 
   /** Returns a symbol's tick and lot size. Generated prices are whole cents unless it is listed. */

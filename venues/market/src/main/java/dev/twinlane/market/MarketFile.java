@@ -5,6 +5,7 @@ import dev.twinlane.feed.book.Books;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.wire.BookNews;
+import dev.twinlane.wire.Pricing;
 import java.io.BufferedInputStream;
 import java.io.FileInputStream;
 import java.io.IOException;
@@ -19,6 +20,7 @@ import java.util.Iterator;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import java.util.zip.ZipException;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
@@ -47,21 +49,29 @@ public final class MarketFile {
 
   /** Likewise, with some kinds of news among the ticks. */
   public static RecordedMarket read(Path file, FileOptions options, Set<BookNews> news) {
-    return read(file, options, 1, Market.NEVER_NS - 1, news);
+    return read(file, options, news, name -> Pricing.USUAL);
+  }
+
+  /** Likewise, with each symbol's pricing by its name. */
+  public static RecordedMarket read(
+      Path file, FileOptions options, Set<BookNews> news, Function<String, Pricing> pricings) {
+    return read(file, options, 1, Market.NEVER_NS - 1, news, pricings);
   }
 
   /** Checks the whole file, and keeps what is due within {@code durationNs}. */
-  static RecordedMarket read(Path file, FileOptions options, double speed, long durationNs) {
-    return read(file, options, speed, durationNs, Set.of());
-  }
-
-  private static RecordedMarket read(
-      Path file, FileOptions options, double speed, long durationNs, Set<BookNews> news) {
+  static RecordedMarket read(
+      Path file,
+      FileOptions options,
+      double speed,
+      long durationNs,
+      Set<BookNews> news,
+      Function<String, Pricing> pricings) {
     try {
-      Recording recording = new Recording(options, speed, durationNs, news);
+      Recording recording = new Recording(options, speed, durationNs, news, pricings);
       Books books = new Books(recording);
       replay(file, options, books, recording.notes::add);
       if (books.isUsed()) {
+        recording.requireUsualPrices();
         recording.dateBy(String.valueOf(file.getFileName()));
       }
       return recording.toMarket();

@@ -37,7 +37,10 @@ final class Numbers {
             .map(layout::of)
             .toList();
     List<String> cells =
-        rows.stream().flatMap(r -> places.stream().filter(i -> i < r.size()).map(r::get)).toList();
+        rows.stream()
+            .flatMap(r -> places.stream().filter(i -> i < r.size()).map(r::get))
+            .map(cell -> options.guesses() ? cell : unsigned(cell))
+            .toList();
     boolean unquoted = separator == ',' && cells.stream().noneMatch(cell -> cell.contains(","));
     mark =
         !options.decimalMark().isEmpty()
@@ -72,16 +75,28 @@ final class Numbers {
       } else if (c == mark && mark != UNKNOWN && decimals < 0 && length > 1) {
         decimals = end - i - 1;
       } else {
-        return readSpelled(row, cell, what);
+        return readSpelled(row, cell, row.text(cell), what);
       }
     }
     return length == 0 || length > MAX_EXACT_DIGITS
-        ? readSpelled(row, cell, what)
+        ? readSpelled(row, cell, row.text(cell), what)
         : (double) digits / TENS[Math.max(0, decimals)];
   }
 
-  private double readSpelled(Row row, int cell, String what) {
+  /** Likewise for a number that may be negative. */
+  double readSigned(Row row, int cell, String what) {
     String text = row.text(cell);
+    String digits = unsigned(text);
+    return digits.length() == text.length()
+        ? read(row, cell, what)
+        : -readSpelled(row, cell, digits, what);
+  }
+
+  private static String unsigned(String text) {
+    return text.startsWith("-") || text.startsWith("\u2212") ? text.substring(1) : text;
+  }
+
+  private double readSpelled(Row row, int cell, String text, String what) {
     if (mark == UNKNOWN && DOUBTFUL.matcher(text).matches()) {
       throw row.refusal(
           cell,
@@ -92,7 +107,13 @@ final class Numbers {
     double number = guess(text);
     if (Double.isNaN(number)) {
       String example = mark == ',' ? "1234,5" : "1234.5";
-      throw row.refusal(cell, what, "it must be a number of 0 or more, such as " + example);
+      String advice =
+          Double.isNaN(guess(unsigned(text)))
+              ? ""
+              : ". A price can be less only with "
+                  + FileOptions.advice("negative-prices", "SYMBOL");
+      throw row.refusal(
+          cell, what, "it must be a number of 0 or more, such as " + example + advice);
     }
     return number;
   }

@@ -2,6 +2,7 @@ package dev.twinlane.market;
 
 import dev.twinlane.api.Prices;
 import dev.twinlane.io.MalformedException;
+import dev.twinlane.wire.Pricing;
 import dev.twinlane.wire.Ticks;
 import java.math.BigDecimal;
 import java.math.MathContext;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class PriceScale {
   private static final double MOST = 1e12;
+
+  /** How far binary fractions can take the largest price from a whole number. */
+  private static final double BINARY_ERROR = 1e-3;
 
   private final double given;
   private final double factor;
@@ -36,7 +40,22 @@ final class PriceScale {
     exact = factor;
   }
 
-  long apply(double value, Row row, int cell, String what) {
+  /** Returns a price as an instrument stores it. */
+  long apply(double value, Pricing pricing, Row row, int cell, String what) {
+    if (pricing.storesAs(Pricing.USUAL)) {
+      return apply(value, row, cell, what);
+    }
+    double steps = value * (factor * (double) pricing.unit());
+    long stored = Math.round(steps) + pricing.zero();
+    if (stored > Ticks.MAX_PRICE || (stored <= 0 && value != 0)) {
+      throw row.refusal(cell, what, "that is out of range for " + pricing.decimals() + " decimals");
+    } else if (given == 0 && Math.abs(steps - Math.rint(steps)) > BINARY_ERROR) {
+      throw row.refusal(cell, what, "its symbol's prices have " + pricing.decimals() + " decimals");
+    }
+    return stored;
+  }
+
+  private long apply(double value, Row row, int cell, String what) {
     double price = value * (factor * Prices.UNIT);
     if (price > (double) Ticks.MAX_PRICE) {
       throw row.refusal(

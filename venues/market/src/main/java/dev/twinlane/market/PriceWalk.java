@@ -35,6 +35,13 @@ final class PriceWalk {
 
   /** Returns a symbol's fair price, in 1/10,000. */
   long price(int symbol, long atStep) {
+    return LOWEST_START
+        + Dice.below(Dice.roll(key, symbol) | 1, START_RANGE)
+        + drift(symbol, atStep);
+  }
+
+  /** Returns how far that lies from where it started. */
+  long drift(int symbol, long atStep) {
     if (atStep != step) {
       enterStep(atStep);
     }
@@ -44,7 +51,7 @@ final class PriceWalk {
       // The top of a product with a random key is a fair draw from -1 to 1, in 2^-31.
       displacement += ((symbolKey * bumpKeys[level]) >> 32) * bumpHeights[level];
     }
-    return LOWEST_START + Dice.below(symbolKey, START_RANGE) + (displacement >> 31);
+    return displacement >> 31;
   }
 
   /** Works out what all symbols share in a step. */

@@ -4,6 +4,7 @@ import dev.twinlane.api.TickKind;
 import dev.twinlane.feed.book.TickSink;
 import dev.twinlane.feed.book.TopOfBook;
 import dev.twinlane.io.MalformedException;
+import dev.twinlane.wire.Pricing;
 import java.text.Normalizer;
 import java.text.Normalizer.Form;
 import java.util.HashMap;
@@ -192,7 +193,10 @@ final class QuoteReader implements TextFile.Table {
 
   /** Returns whether a row's quotes are zeros only because the row is a price's. */
   private boolean isPaddedWithZeros(Row row) {
-    if (!apart || !isFilled(row, Column.PRICE) || price(row, Column.PRICE) == 0) {
+    if (!apart
+        || top.pricing.signed()
+        || !isFilled(row, Column.PRICE)
+        || price(row, Column.PRICE) == 0) {
       return false;
     }
     apart = !isPriced(row, Column.BID) && !isPriced(row, Column.ASK);
@@ -415,7 +419,11 @@ final class QuoteReader implements TextFile.Table {
 
   private long price(Row row, Column column) {
     int cell = layout.of(column);
-    return prices.apply(numbers.read(row, cell, column.key()), row, cell, column.key());
+    double value =
+        top.pricing.signed()
+            ? numbers.readSigned(row, cell, column.key())
+            : numbers.read(row, cell, column.key());
+    return prices.apply(value, top.pricing, row, cell, column.key());
   }
 
   private double size(Row row, Column column) {
@@ -428,6 +436,7 @@ final class QuoteReader implements TextFile.Table {
   private final class Top {
     final char[] spelling;
     final TopOfBook book;
+    final Pricing pricing;
     final Trades.Last last = new Trades.Last();
     final char[][] terms = new char[contractTerms.length][0];
 
@@ -436,6 +445,7 @@ final class QuoteReader implements TextFile.Table {
     Top(String name, int symbol) {
       spelling = name.toCharArray();
       book = new TopOfBook(symbol, sink);
+      pricing = symbol < 0 ? Pricing.USUAL : sink.pricing(symbol);
     }
   }
 }

@@ -4,6 +4,7 @@ import dev.twinlane.wire.Ticks;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.ZoneId;
 import java.util.List;
 
 /** A file's ticks. They are played once, or over and over for an endless feed. */
@@ -122,5 +123,10 @@ public final class RecordedMarket implements Market {
       digest = Dice.roll(Dice.roll(Dice.roll(digest, timeNs), firstWord(tick, timeNs)), size(tick));
     }
     return digest;
+  }
+
+  /** Returns the zone in which its days are counted. */
+  public ZoneId zone() {
+    return recording.zone;
   }
 }

@@ -4,6 +4,7 @@ import dev.twinlane.api.TickKind;
 import dev.twinlane.feed.book.TickSink;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.wire.BookNews;
+import dev.twinlane.wire.Pricing;
 import dev.twinlane.wire.Ticks;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -16,6 +17,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.agrona.collections.LongArrayList;
 
@@ -38,13 +40,20 @@ final class Recording implements TickSink {
   private final long durationNs;
   private final Set<String> wanted;
   private final Set<BookNews> news;
+  private final Function<String, Pricing> pricings;
   private final List<String> names = new ArrayList<>();
   private final BitSet unwanted = new BitSet();
   private long[] tickCounts = new long[16];
   private boolean hasTicks;
   private boolean wholeBooks;
 
-  Recording(FileOptions options, double speed, long durationNs, Set<BookNews> news) {
+  Recording(
+      FileOptions options,
+      double speed,
+      long durationNs,
+      Set<BookNews> news,
+      Function<String, Pricing> pricings) {
+    this.pricings = pricings;
     this.news = news;
     this.options = options;
     zone = ZoneId.of(options.timeZone().isEmpty() ? "UTC" : options.timeZone());
@@ -64,6 +73,20 @@ final class Recording implements TickSink {
       tickCounts = Arrays.copyOf(tickCounts, 2 * number);
     }
     return number;
+  }
+
+  @Override
+  public Pricing pricing(int symbol) {
+    return pricings.apply(names.get(symbol));
+  }
+
+  /** ITCH and LOBSTER fix what a price is. */
+  void requireUsualPrices() {
+    for (String name : names) {
+      MalformedException.check(
+          pricings.apply(name).storesAs(Pricing.USUAL),
+          "in this format the prices of " + name + " have 4 decimals, and are above 0");
+    }
   }
 
   @Override

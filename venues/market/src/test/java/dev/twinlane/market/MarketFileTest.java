@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.twinlane.feed.book.ItchWriter;
 import dev.twinlane.io.BadInputException;
+import dev.twinlane.wire.Pricing;
 import dev.twinlane.wire.Ticks;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -305,7 +307,12 @@ class MarketFileTest {
 
   private Market load(byte[] content, double speed, long durationNs) throws IOException {
     return MarketFile.read(
-        Files.write(directory.resolve("XYZ_1.dat"), content), FileOptions.NONE, speed, durationNs);
+        Files.write(directory.resolve("XYZ_1.dat"), content),
+        FileOptions.NONE,
+        speed,
+        durationNs,
+        Set.of(),
+        name -> Pricing.USUAL);
   }
 
   private void assertRefused(byte[] content, String message) {

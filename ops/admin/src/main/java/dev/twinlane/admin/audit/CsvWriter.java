@@ -3,6 +3,7 @@ package dev.twinlane.admin.audit;
 import dev.twinlane.io.Cells;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import org.apache.commons.csv.CSVFormat;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,8 @@ public final class CsvWriter {
     for (int i = 0; i < cells.length; i++) {
       if (cells[i] instanceof String words && !isPlain(words)) {
         CSV.print(Cells.text(words), text, true);
+      } else if (cells[i] instanceof BigDecimal number) {
+        text.append(number.toPlainString());
       } else if (cells[i] != null) {
         text.append(cells[i]);
       }

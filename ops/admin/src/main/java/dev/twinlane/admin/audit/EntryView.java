@@ -1,5 +1,6 @@
 package dev.twinlane.admin.audit;
 
+import dev.twinlane.admin.client.SymbolLookup;
 import dev.twinlane.api.Reason;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.MalformedException;
@@ -11,6 +12,7 @@ import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.Ticks;
 import java.lang.reflect.RecordComponent;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -18,8 +20,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BiConsumer;
-import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import org.agrona.DirectBuffer;
@@ -32,10 +34,10 @@ public final class EntryView {
 
   private final IntUnaryOperator seriesOf;
   private final int lane;
-  private final IntFunction<String> symbols;
+  private final SymbolLookup symbols;
 
   /** Where a strategy's series is unknown, an order's ID is given as its position and ordinal. */
-  public EntryView(IntUnaryOperator seriesOf, int lane, IntFunction<String> symbols) {
+  public EntryView(IntUnaryOperator seriesOf, int lane, SymbolLookup symbols) {
     this.seriesOf = seriesOf;
     this.lane = lane;
     this.symbols = symbols;
@@ -63,9 +65,9 @@ public final class EntryView {
     values.put("position", position);
     values.put("type", type(tag));
     if (tag == Ticks.TAG) {
-      putTick(values, buffer, body, index);
+      putTick(values, symbols.at(position), buffer, body, index);
     } else if (tag == Report.TAG) {
-      putReport(values, buffer, body, length);
+      putReport(values, symbols.at(position), buffer, body, length);
     } else {
       putComponents(values, Entry.CODEC.decode(buffer, body, length));
     }
@@ -87,7 +89,8 @@ public final class EntryView {
     return pairs((Map<?, ?>) plain(record));
   }
 
-  private void putTick(Map<String, Object> values, DirectBuffer buffer, int run, int index) {
+  private static void putTick(
+      Map<String, Object> values, SymbolLookup symbols, DirectBuffer buffer, int run, int index) {
     long first = buffer.getLong(Ticks.at(run, index));
     long second = buffer.getLong(Ticks.at(run, index) + Long.BYTES);
     MalformedException.check(Ticks.hasKnownKind(first), "a tick has an unknown kind");
@@ -98,11 +101,12 @@ public final class EntryView {
       values.put("status", Spelling.word(BookNews.status(first)));
     } else {
       values.put("size", Ticks.size(second));
-      values.put("price", Spelling.price(Ticks.price(first)));
+      values.put("price", symbols.pricing(Ticks.symbol(first)).decimal(Ticks.price(first)));
     }
   }
 
-  private void putReport(Map<String, Object> values, DirectBuffer buffer, int body, int length) {
+  private void putReport(
+      Map<String, Object> values, SymbolLookup symbols, DirectBuffer buffer, int body, int length) {
     Report report = new Report();
     report.readWithDetails(buffer, body, length);
     values.put("time", time(report.timeNs));
@@ -110,11 +114,11 @@ public final class EntryView {
     values.put("strategy", report.order.strategy);
     values.put("epoch", report.epoch);
     if (report.type != Report.Type.FENCED) {
-      putOrder(values, report.order);
+      putOrder(values, symbols, report.order);
     }
     if (report.type.isTrade()) {
       values.put("fillQuantity", report.fillQuantity);
-      values.put("fillPrice", Spelling.price(report.fillPrice));
+      values.put("fillPrice", symbols.pricing(report.order.symbol).decimal(report.fillPrice));
     }
     if (report.type != Report.Type.CANCELLED_UNSENT) {
       values.put("leavesQuantity", report.leavesQuantity);
@@ -131,12 +135,12 @@ public final class EntryView {
     for (int leg = 0; leg < report.legs(length); leg++) {
       report.order.read(buffer, body + Report.legAt(leg));
       legs.add(new LinkedHashMap<>());
-      putOrder(legs.get(leg), report.order);
+      putOrder(legs.get(leg), symbols, report.order);
       values.put("linked", legs);
     }
   }
 
-  private void putOrder(Map<String, Object> values, Order order) {
+  private void putOrder(Map<String, Object> values, SymbolLookup symbols, Order order) {
     values.put("orderId", id(order.strategy, order.id));
     values.put("kind", Spelling.word(order.kind));
     if (order.rootId != order.id) {
@@ -145,7 +149,7 @@ public final class EntryView {
     values.put("side", Spelling.word(order.side));
     values.put("quantity", order.quantity);
     values.put("symbol", symbols.apply(order.symbol));
-    values.put("price", Spelling.price(order.price));
+    values.put("price", symbols.pricing(order.symbol).decimal(order.price));
   }
 
   private String id(int strategy, long id) {
@@ -181,6 +185,8 @@ public final class EntryView {
       return values;
     } else if (value instanceof List<?> list) {
       return list.stream().map(EntryView::plain).toList();
+    } else if (value instanceof Optional<?> optional) {
+      return plain(optional.stream().toList());
     } else if (value instanceof int[] numbers) {
       return Arrays.stream(numbers).boxed().toList();
     }
@@ -207,7 +213,7 @@ public final class EntryView {
     } else if (value instanceof List<?> list) {
       return list.stream().map(item -> text(item)).collect(Collectors.joining(",", "[", "]"));
     }
-    String text = String.valueOf(value);
+    String text = value instanceof BigDecimal exact ? exact.toPlainString() : String.valueOf(value);
     boolean bare = !text.isEmpty() && text.chars().noneMatch(c -> " \"=,{}[]".indexOf(c) >= 0);
     return bare ? text : '"' + text.replace("\\", "\\\\").replace("\"", "\\\"") + '"';
   }

@@ -39,15 +39,20 @@ final class Explainer {
   private final List<Logged> reports;
   private final @Nullable Deployment version;
 
-  Explainer(OrderIds.Parts id, Dossier dossier, SymbolLookup symbols) {
+  Explainer(OrderIds.Parts id, Dossier dossier, SymbolLookup configured) {
     this.id = id;
     this.dossier = dossier;
-    this.symbols = symbols;
+
     position = OrderIds.position(id.id());
     register = dossier.register;
+    version = dossier.settings.deployment();
+    LoggedSymbols logged = new LoggedSymbols(configured);
+    if (version != null) {
+      logged.addAll(version);
+    }
+    symbols = logged;
     view = new EntryView(strategy -> id.series(), id.lane(), symbols);
     reports = dossier.reports();
-    version = dossier.settings.deployment();
   }
 
   Explanation explain() throws UnknownOrderException {
@@ -150,7 +155,8 @@ final class Explainer {
         order.quantity,
         symbols.apply(order.symbol),
         symbols.venue(order.symbol),
-        Spelling.price(order.price),
+        price(order, order.price),
+        order.price == 0,
         order.immediate,
         order.fillOrKill,
         order.shortSale,
@@ -202,7 +208,7 @@ final class Explainer {
       if (report.type.isTrade()) {
         long shares = report.order.side.sign() * report.bought();
         filled += shares;
-        worth = worth.add(Spelling.price(report.fillPrice).multiply(new BigDecimal(shares)));
+        worth = worth.add(price(report.order, report.fillPrice).multiply(new BigDecimal(shares)));
       }
       if (report.type == Report.Type.BUSTED || report.reason == Reason.CORRECTION) {
         continue;
@@ -244,7 +250,8 @@ final class Explainer {
         text(report.order.id),
         Spelling.word(report.order.kind),
         fill ? report.fillQuantity : restated ? report.leavesQuantity : report.order.quantity,
-        Spelling.price(
+        price(
+            report.order,
             fill || (restated && report.fillPrice != 0) ? report.fillPrice : report.order.price),
         report.type == Report.Type.CANCELLED_UNSENT ? null : report.leavesQuantity,
         report.epoch,
@@ -342,6 +349,10 @@ final class Explainer {
     }
     List<Long> standing = halts.positions();
     return later != null || !halts.stands() ? later : given.get(standing.get(standing.size() - 1));
+  }
+
+  private BigDecimal price(Order order, long stored) {
+    return symbols.pricing(order.symbol).decimal(stored);
   }
 
   private String text(long intent) {

@@ -47,6 +47,7 @@ public record Explanation(
       String symbol,
       String venue,
       BigDecimal price,
+      boolean market,
       boolean immediate,
       boolean fillOrKill,
       boolean shortSale,

@@ -3,6 +3,7 @@ package dev.twinlane.admin.audit;
 import dev.twinlane.admin.client.SymbolLookup;
 import dev.twinlane.trail.DayIndex;
 import dev.twinlane.trail.StrategyHistory;
+import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import java.util.HashMap;
 import java.util.Map;
@@ -12,17 +13,21 @@ final class LaneIndex {
   final int lane;
   final DayIndex almanac = new DayIndex();
   final Map<Integer, StrategyHistory> registers = new HashMap<>();
-  final SymbolLookup symbols;
+  final LoggedSymbols symbols;
   private final int clusterId;
 
   LaneIndex(int clusterId, int lane, SymbolLookup symbols) {
     this.clusterId = clusterId;
     this.lane = lane;
-    this.symbols = symbols;
+    this.symbols = new LoggedSymbols(symbols);
   }
 
   void add(long position, long timeNs, Entry entry) {
     almanac.add(position, timeNs, entry);
+    Deployment deployment = StrategyHistory.deploymentOf(entry);
+    if (deployment != null) {
+      symbols.add(position, deployment);
+    }
     if (StrategyHistory.strategyOf(entry) >= 0) {
       register(StrategyHistory.strategyOf(entry)).add(position, timeNs, entry);
     }

@@ -1,5 +1,6 @@
 package dev.twinlane.admin.audit;
 
+import dev.twinlane.admin.client.SymbolLookup;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.log.Batch;
@@ -17,8 +18,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.IntFunction;
-import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 
@@ -30,7 +29,7 @@ public final class LogListing {
   }
 
   private final LogDirectories directories;
-  private final IntFunction<String> symbols;
+  private final SymbolLookup symbols;
   private final BitSet tags = new BitSet();
   private final long from;
   private final long to;
@@ -45,7 +44,7 @@ public final class LogListing {
     this.directories = directories;
     this.from = from;
     this.to = to;
-    symbols = directories.symbols(null)::name;
+    symbols = directories.symbols(null);
     List<String> byTag = IntStream.range(0, 256).mapToObj(EntryView::type).toList();
     tags.set(0, byTag.size(), types.isEmpty());
     for (String type : types) {
@@ -61,7 +60,7 @@ public final class LogListing {
   public List<String> list(int lane, Entries entries) throws IOException {
     StoredLog log = new StoredLog(Objects.requireNonNull(directories.lanes().get(lane)), lane);
     log.refresh();
-    EntryView view = new EntryView(series(lane), lane, symbols);
+    EntryView view = view(lane);
     WitnessBatches witnessBatches = new WitnessBatches();
     List<String> problems = new ArrayList<>();
     long[] next = {from == 0 ? log.firstPosition() : from};
@@ -128,20 +127,24 @@ public final class LogListing {
     return problems;
   }
 
-  /** The deployments that name them may lie before the listing, or only in the trail. */
-  private IntUnaryOperator series(int lane) {
+  /**
+   * The deployments that name series and instruments may lie before the listing, or only in the
+   * trail.
+   */
+  private EntryView view(int lane) {
     int clusterId = directories.clusterId();
-    if (clusterId >= 0 && tags.get(Report.TAG)) {
+    if (clusterId >= 0 && (tags.get(Report.TAG) || tags.get(Ticks.TAG))) {
       Trail trail =
           Audit.trailIn(Objects.requireNonNull(directories.lanes().get(lane)), clusterId, lane);
       try {
-        LaneIndex empty = new LaneIndex(clusterId, lane, Integer::toString);
-        return new LaneReader(empty, List.of(trail), Coverage.OF_FILES).index::series;
+        LaneIndex empty = new LaneIndex(clusterId, lane, symbols);
+        LaneIndex index = new LaneReader(empty, List.of(trail), Coverage.OF_FILES).index;
+        return new EntryView(index::series, lane, index.symbols);
       } catch (IOException | MalformedException damaged) {
         // What is left of the log must still be listed.
       }
     }
-    return strategy -> OrderIds.UNKNOWN_SERIES;
+    return new EntryView(strategy -> OrderIds.UNKNOWN_SERIES, lane, symbols);
   }
 
   /** Throws {@link MalformedException} unless a batch's records can be read and fill its range. */

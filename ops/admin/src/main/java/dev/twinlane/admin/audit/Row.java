@@ -1,10 +1,12 @@
 package dev.twinlane.admin.audit;
 
+import dev.twinlane.admin.client.SymbolLookup;
 import dev.twinlane.api.Reason;
 import dev.twinlane.trail.StrategyHistory;
 import dev.twinlane.wire.ManualEntry;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
+import dev.twinlane.wire.Pricing;
 import dev.twinlane.wire.Report;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -15,12 +17,14 @@ public final class Row {
   private final StrategyHistory register;
   private final long position;
   private final Report report;
+  private final SymbolLookup symbols;
 
   Row(LaneIndex index, long position, Report report) {
     this.index = index;
     this.register = index.register(report.order.strategy);
     this.position = position;
     this.report = report;
+    symbols = index.symbols.at(position);
   }
 
   public Table table() {
@@ -79,7 +83,8 @@ public final class Row {
       orNull(report.details.venueOrderId()),
       orNull(report.details.fields()),
       request == null ? null : request.operator(),
-      orNull(index.symbols.venue(report.order.symbol))
+      orNull(symbols.venue(report.order.symbol)),
+      pricing().multiplier() == 1 ? null : pricing().exactMultiplier()
     };
     @Nullable Object[] all = Arrays.copyOf(own, own.length + shared.length);
     System.arraycopy(shared, 0, all, own.length, shared.length);
@@ -97,10 +102,11 @@ public final class Row {
       OrderIds.ordinal(order.id),
       Spelling.word(order.kind),
       id(order.rootId),
-      index.symbols.apply(order.symbol),
+      symbols.apply(order.symbol),
       Spelling.word(order.side),
       order.quantity,
-      Spelling.price(order.price),
+      // Where 0 is a price, it cannot stand for the market's.
+      order.price == 0 && pricing().signed() ? null : pricing().decimal(order.price),
       order.immediate,
       Spelling.word(order.cause),
       Spelling.time(order.causeTimeNs),
@@ -121,10 +127,10 @@ public final class Row {
       strategy(),
       lane(),
       position,
-      index.symbols.apply(order.symbol),
+      symbols.apply(order.symbol),
       Spelling.word(order.side),
       filled(),
-      Spelling.price(report.fillPrice),
+      pricing().decimal(report.fillPrice),
       report.leavesQuantity,
       Spelling.time(report.timeNs),
       index.almanac.dayAt(report.timeNs),
@@ -141,14 +147,18 @@ public final class Row {
       strategy(),
       lane(),
       position,
-      index.symbols.apply(order.symbol),
+      symbols.apply(order.symbol),
       Spelling.word(order.side),
       Spelling.word(report.type),
-      report.fillPrice == 0 ? null : Spelling.price(report.fillPrice),
+      report.fillPrice == 0 ? null : pricing().decimal(report.fillPrice),
       report.leavesQuantity,
       Spelling.time(report.timeNs),
       index.almanac.dayAt(report.timeNs)
     };
+  }
+
+  private Pricing pricing() {
+    return symbols.pricing(report.order.symbol);
   }
 
   private String id(long id) {

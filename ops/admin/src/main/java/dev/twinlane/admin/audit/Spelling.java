@@ -1,6 +1,5 @@
 package dev.twinlane.admin.audit;
 
-import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -11,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** How the audit trail writes its values. */
 final class Spelling {
-  private static final int PRICE_DECIMALS = 4;
+
   private static final long SECOND_NS = 1_000_000_000L;
   private static final DateTimeFormatter SECOND =
       DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss", Locale.ROOT).withZone(ZoneOffset.UTC);
@@ -28,10 +27,6 @@ final class Spelling {
   static String word(Enum<?> value) {
     return WORDS.computeIfAbsent(
         value, one -> one.name().toLowerCase(Locale.ROOT).replace('_', '-'));
-  }
-
-  static BigDecimal price(long fixed) {
-    return BigDecimal.valueOf(fixed, PRICE_DECIMALS);
   }
 
   /** Returns null for 0, which stands for an unknown time. */

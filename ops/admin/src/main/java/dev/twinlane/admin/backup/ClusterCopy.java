@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** The snapshots, jars and data sets anywhere under some directories. It never writes there. */
 public final class ClusterCopy {
@@ -187,6 +188,11 @@ public final class ClusterCopy {
 
   Deployment deployment(String name) {
     return found(name).deployment;
+  }
+
+  /** Returns what each strategy is in the snapshot to start from, the retired ones too. */
+  public List<Deployment> deployments() {
+    return Stream.concat(names().stream(), retired().stream()).map(this::deployment).toList();
   }
 
   public CopiedFiles files() {

@@ -1,10 +1,10 @@
 package dev.twinlane.admin.backup;
 
 import dev.twinlane.admin.client.SymbolNames;
-import dev.twinlane.api.Prices;
 import dev.twinlane.engine.orders.Holding;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Pricing;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -94,11 +94,15 @@ public final class VenueBook {
                 () ->
                     new BadInputException(
                         "the quantity must be a whole number, negative if short"));
+    Pricing pricing = symbols.pricing(symbol);
     BigDecimal price =
         row.number("price")
-            .filter(number -> number.signum() >= 0 && number.compareTo(PRICE_BOUND) < 0)
+            .filter(
+                number ->
+                    (pricing.signed() || number.signum() >= 0)
+                        && number.abs().compareTo(PRICE_BOUND) < 0)
             .orElseThrow(() -> new BadInputException("the price must be a number such as 187.25"));
     return new Deployment.Carried(
-        symbol, quantity.longValueExact(), Prices.of(price.doubleValue()));
+        symbol, quantity.longValueExact(), pricing.storeNearest(price.doubleValue()));
   }
 }

@@ -1,11 +1,21 @@
 package dev.twinlane.admin.client;
 
+import dev.twinlane.wire.Pricing;
 import java.util.function.IntFunction;
 
-/** Gives a symbol's name by its number. */
+/** Gives a symbol's name and pricing by its number. */
 public interface SymbolLookup extends IntFunction<String> {
   /** Returns the name of a symbol's FIX venue, or nothing. */
   default String venue(int number) {
     return "";
+  }
+
+  default Pricing pricing(int number) {
+    return Pricing.USUAL;
+  }
+
+  /** Returns the symbols as they were at a position of a lane's log, if that is known. */
+  default SymbolLookup at(long position) {
+    return this;
   }
 }

@@ -6,6 +6,8 @@ import dev.twinlane.server.ClusterConfig;
 import dev.twinlane.server.Venue;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Instrument;
+import dev.twinlane.wire.Pricing;
+import dev.twinlane.wire.SymbolTable;
 import dev.twinlane.wire.Ticks;
 import dev.twinlane.wire.VenueSymbols;
 import java.util.Collection;
@@ -14,7 +16,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,14 +27,17 @@ import org.jspecify.annotations.Nullable;
 public final class SymbolNames implements SymbolLookup {
   private final List<Venue.Listing> listings;
   private final Map<String, Integer> numbers = new HashMap<>();
+  private final Map<Integer, Pricing> pricings = new ConcurrentHashMap<>();
   private final int count;
   private final @Nullable Venue venue;
+  private final SymbolTable table;
+  private final boolean namesAreElsewhere;
 
   /** Whether digits alone could be meant as a ticker, as they are in Tokyo or Hong Kong. */
   private final boolean digitsMayBeAName;
 
   public SymbolNames(@Nullable ClusterConfig config) {
-    this(config, List.of(), false);
+    this(config == null ? null : Venue.of(config).orElse(null), List.of(), false);
   }
 
   /** Knows a market's symbols, and nothing else of it. */
@@ -38,24 +45,102 @@ public final class SymbolNames implements SymbolLookup {
     return new SymbolNames(null, listed, false);
   }
 
+  private SymbolNames(@Nullable Venue venue, List<String> otherwise, boolean namesAreElsewhere) {
+    this(
+        venue,
+        venue == null ? List.of(new Venue.Listing("", 0, otherwise)) : venue.listings(),
+        SymbolTable.EMPTY,
+        namesAreElsewhere);
+  }
+
   private SymbolNames(
-      @Nullable ClusterConfig config, List<String> otherwise, boolean namesAreElsewhere) {
-    venue = config == null ? null : Venue.of(config).orElse(null);
-    listings = venue == null ? List.of(new Venue.Listing("", 0, otherwise)) : venue.listings();
-    count =
-        venue == null && otherwise.isEmpty() ? Ticks.MAX_SYMBOLS : listings.get(0).symbols().size();
-    for (Venue.Listing listing : listings) {
-      for (int index = 0; index < listing.symbols().size(); index++) {
-        String name = listing.symbols().get(index);
-        numbers.putIfAbsent(name, listing.first() + index);
-        if (!listing.venue().isEmpty()) {
-          numbers.putIfAbsent(
-              FixSettings.qualified(listing.venue(), name), listing.first() + index);
-        }
-      }
-    }
+      @Nullable Venue venue,
+      List<Venue.Listing> listings,
+      SymbolTable table,
+      boolean namesAreElsewhere) {
+    this.venue = venue;
+    this.listings = listings;
+    this.table = table;
+    this.namesAreElsewhere = namesAreElsewhere;
+    List<String> first = listings.get(0).symbols();
+    count = venue == null && first.isEmpty() ? Ticks.MAX_SYMBOLS : first.size();
+    table.instruments().forEach((number, one) -> addName(one.name(), number));
+    all().forEach(number -> addName(name(number), number));
+    table
+        .instruments()
+        .forEach(
+            (number, one) -> one.lineage().formerNames().forEach(name -> addName(name, number)));
     digitsMayBeAName =
         namesAreElsewhere || numbers.keySet().stream().anyMatch(name -> name.matches("\\d+"));
+  }
+
+  private void addName(String name, int number) {
+    numbers.putIfAbsent(name, number);
+    if (!venue(number).isEmpty()) {
+      numbers.putIfAbsent(FixSettings.qualified(venue(number), name), number);
+    }
+  }
+
+  /** Returns these symbols with some that operators have listed or changed. */
+  public SymbolNames with(SymbolTable changes) {
+    return changes.instruments().isEmpty()
+        ? this
+        : new SymbolNames(venue, listings, table.plus(changes), namesAreElsewhere);
+  }
+
+  public SymbolTable table() {
+    return table;
+  }
+
+  /** Returns the venue that has these symbols, if that is known. */
+  public Optional<Venue> market() {
+    return Optional.ofNullable(venue);
+  }
+
+  /** Returns the numbers of all symbols that have a name. */
+  public IntStream all() {
+    return IntStream.concat(
+        listings.stream()
+            .flatMapToInt(one -> IntStream.range(one.first(), one.first() + one.symbols().size())),
+        table.instruments().keySet().stream()
+            .mapToInt(number -> number)
+            .filter(number -> configured(number) == null));
+  }
+
+  /** Returns the names of the FIX venues, or one empty name. */
+  public List<String> venues() {
+    return listings.stream().map(Venue.Listing::venue).toList();
+  }
+
+  /**
+   * Returns the number for a new symbol. They count down, so that the configured list can still
+   * grow.
+   */
+  public int freeNumber(String atVenue) {
+    Venue.Listing listing = listings.get(venues().indexOf(atVenue));
+    int end = listing.first() + listing.symbols().size();
+    // The simulated exchange's symbols may fill the ranges of several venues.
+    int within =
+        atVenue.isEmpty()
+            ? Math.min(end + SymbolTable.MOST_SYMBOLS, Ticks.MAX_SYMBOLS - 1)
+            : listing.first();
+    return IntStream.iterate(
+            VenueSymbols.first(VenueSymbols.venueOf(within) + 1) - 1,
+            number -> number >= end,
+            number -> number - 1)
+        .filter(number -> !table.instruments().containsKey(number))
+        .findFirst()
+        .orElseThrow(() -> new BadInputException("the venue has no room for another symbol"));
+  }
+
+  /** Returns the symbol that is called so now. */
+  public OptionalInt current(String name) {
+    Integer number = numbers.get(name);
+    boolean current =
+        number != null
+            && FixSettings.plain(venue(number), name)
+                .equals(FixSettings.plain(venue(number), name(number)));
+    return number != null && current ? OptionalInt.of(number) : OptionalInt.empty();
   }
 
   /** Symbols go by their numbers if the market's file is only on the exchange's host. */
@@ -155,9 +240,20 @@ public final class SymbolNames implements SymbolLookup {
         : next.with(draft -> draft.describeSymbols(this::instrument));
   }
 
-  private Optional<Instrument> instrument(int number) {
-    String name = listed(number);
-    return venue == null || name == null ? Optional.empty() : Optional.of(venue.instrument(name));
+  public Optional<Instrument> instrument(int number) {
+    String name = configured(number);
+    return Optional.ofNullable(table.instruments().get(number))
+        .or(
+            () ->
+                venue == null || name == null
+                    ? Optional.empty()
+                    : Optional.of(venue.instrument(name)));
+  }
+
+  @Override
+  public Pricing pricing(int number) {
+    return pricings.computeIfAbsent(
+        number, any -> instrument(number).map(Instrument::pricing).orElse(Pricing.USUAL));
   }
 
   /** Returns what {@link #number} reads as this symbol. */
@@ -196,6 +292,11 @@ public final class SymbolNames implements SymbolLookup {
   }
 
   private @Nullable String listed(int number) {
+    Instrument changed = table.instruments().get(number);
+    return changed == null ? configured(number) : changed.name();
+  }
+
+  private @Nullable String configured(int number) {
     Venue.Listing listing =
         listings.get(Math.min(VenueSymbols.venueOf(number), listings.size() - 1));
     int index = number - listing.first();

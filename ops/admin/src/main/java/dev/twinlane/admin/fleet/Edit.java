@@ -3,11 +3,11 @@ package dev.twinlane.admin.fleet;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.twinlane.admin.client.SymbolNames;
-import dev.twinlane.api.Prices;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -49,7 +49,7 @@ public record Edit(
     boolean split,
     boolean rollback) {
   private static final Pattern POSITION =
-      Pattern.compile("(.+)=([-+]?\\d{1,10})(?:\\.0*)?@(\\d{1,9}(?:\\.\\d{1,4})?)");
+      Pattern.compile("(.+)=([-+]?\\d{1,10})(?:\\.0*)?@(-?\\d{1,9}(?:\\.\\d{1,9})?)");
 
   public Edit {
     parameters = Map.copyOf(Objects.requireNonNullElse(parameters, Map.of()));
@@ -145,9 +145,10 @@ public record Edit(
     if (!parts.matches()) {
       throw new BadInputException("'" + text + "' is not a position such as AAPL=-300@187.25");
     }
+    int symbol = symbols.number(text, parts.group(1));
     return new Deployment.Carried(
-        symbols.number(text, parts.group(1)),
+        symbol,
         Long.parseLong(parts.group(2)),
-        Prices.of(Double.parseDouble(parts.group(3))));
+        symbols.pricing(symbol).storeCost(new BigDecimal(parts.group(3))));
   }
 }

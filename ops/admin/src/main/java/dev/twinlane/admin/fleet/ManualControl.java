@@ -12,7 +12,6 @@ import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.ManualEntry;
 import dev.twinlane.wire.OrderIds;
-import dev.twinlane.wire.Ticks;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
@@ -28,7 +27,6 @@ import org.jspecify.annotations.Nullable;
 public final class ManualControl {
   private static final long LOOK_AGAIN_NS = 10_000_000;
   private static final Duration LAST_LOOK = Duration.ofSeconds(2);
-  private static final int PRICE_DECIMALS = 4;
 
   /** Says where a strategy runs now. */
   public interface Locator {
@@ -74,7 +72,7 @@ public final class ManualControl {
   public Answer order(String name, Terms terms) throws IOException {
     StrategyHealth one = roster.named(name);
     int symbol = roster.symbols.number("symbol", terms.symbol);
-    long price = price(terms.limit);
+    long price = price(symbol, terms.limit);
     boolean atOnce = terms.immediate || price == 0;
     ManualResult result =
         carryOut(
@@ -116,7 +114,7 @@ public final class ManualControl {
       throws IOException {
     StrategyHealth one = roster.named(name);
     int symbol = roster.symbols.number("symbol", symbolName);
-    long price = price(at);
+    long price = price(symbol, at);
     ManualResult result =
         carryOut(
             one, request -> new ManualEntry.Adjust(request, symbol, shares, price), fate -> false);
@@ -226,17 +224,7 @@ public final class ManualControl {
     return Long.parseUnsignedLong(StrategyCode.hash(bytes), 0, 2 * Long.BYTES, 16);
   }
 
-  private static long price(@Nullable BigDecimal given) {
-    if (given == null) {
-      return 0;
-    }
-    BigDecimal most = BigDecimal.valueOf(Ticks.MAX_PRICE, PRICE_DECIMALS);
-    if (given.signum() <= 0
-        || given.compareTo(most) > 0
-        || given.stripTrailingZeros().scale() > PRICE_DECIMALS) {
-      throw new BadInputException(
-          "a price is above 0 and at most " + most + ", with up to 4 decimals");
-    }
-    return given.movePointRight(PRICE_DECIMALS).longValueExact();
+  private long price(int symbol, @Nullable BigDecimal given) {
+    return given == null ? 0 : roster.symbols.pricing(symbol).store(given);
   }
 }

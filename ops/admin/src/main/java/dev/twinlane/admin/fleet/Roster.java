@@ -153,7 +153,7 @@ public final class Roster {
     return describe(strategies, true);
   }
 
-  private List<AdminMessage.Description> describe(
+  List<AdminMessage.Description> describe(
       List<Health.StrategyHealth> strategies, boolean awaitsLoading) throws IOException {
     for (Health.StrategyHealth one : strategies) {
       if (!leaders.containsKey(one.lane())) {

@@ -3,11 +3,13 @@ package dev.twinlane.admin.fleet;
 import dev.twinlane.admin.client.SymbolNames;
 import dev.twinlane.engine.SavedState;
 import dev.twinlane.io.BadInputException;
+import dev.twinlane.io.Codec;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Draft;
 import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.Instruments;
+import dev.twinlane.wire.Lineage;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -45,6 +47,8 @@ public record Spec(
     Map<String, Long> limits,
     @Nullable Map<String, String> data,
     @Nullable Origin origin) {
+  private static final Codec<Instruments> INSTRUMENTS = Codec.of(Instruments.class);
+
   static final String RETIRED = "it is retired, and a name is never used again";
 
   /**
@@ -53,17 +57,30 @@ public record Spec(
    *
    * @param untried whether to deploy it even if it cannot start, as one that never did
    */
-  public record Origin(
-      List<Deployment.Carried> positions,
-      String symbolNames,
-      List<Instruments.Run> sizes,
-      boolean untried) {
-    void applyTo(Draft draft, int[] symbols) {
-      List<Instrument> saved = new Instruments(symbolNames, sizes).unpack();
+  public record Origin(List<Deployment.Carried> positions, byte[] instruments, boolean untried) {
+    /**
+     * Revisions and days count anew in each cluster. A retired strategy may have no instruments
+     * left.
+     */
+    void applyTo(Draft draft, int[] symbols, SymbolNames names) {
+      List<Instrument> saved = INSTRUMENTS.fromBytes(instruments).unpack();
       Map<Integer, Instrument> bySymbol = new HashMap<>();
       IntStream.range(0, Math.min(symbols.length, saved.size()))
-          .forEach(i -> bySymbol.put(symbols[i], saved.get(i)));
+          .forEach(
+              i ->
+                  bySymbol.put(
+                      symbols[i],
+                      saved
+                          .get(i)
+                          .with(
+                              names
+                                  .instrument(symbols[i])
+                                  .map(Instrument::lineage)
+                                  .orElse(Lineage.NONE))));
       draft.describeSymbols(symbol -> Optional.ofNullable(bySymbol.get(symbol)));
+      if (saved.isEmpty() && untried) {
+        draft.describeSymbols(names::instrument);
+      }
       draft.carry(positions);
     }
   }
@@ -108,8 +125,7 @@ public record Spec(
         data,
         new Origin(
             saved.carried(),
-            saved.instruments().names(),
-            saved.instruments().runs(),
+            INSTRUMENTS.toBytes(saved.instruments()),
             !data.containsKey(SavedState.DATA_SET)));
   }
 
@@ -167,7 +183,7 @@ public record Spec(
     Deployment first = edit(blank, names);
     return origin == null
         ? names.describe(Limit.complete(limits, first), blank)
-        : first.with(draft -> origin.applyTo(draft, first.symbols()));
+        : first.with(draft -> origin.applyTo(draft, first.symbols(), names));
   }
 
   /** Returns what a deployment must become. Throws {@link BadInputException} if it cannot. */

@@ -7,7 +7,6 @@ import dev.twinlane.node.admin.AdminMessage.Prepare.Scrutiny;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Instrument;
-import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -122,7 +121,13 @@ record Step(
     for (Instrument one : deployment.instruments().unpack()) {
       facts.put(
           "listing." + one.name(),
-          "tick " + BigDecimal.valueOf(one.tickSize(), 4) + " lot " + one.lotSize());
+          "tick "
+              + one.exactTickSize().toPlainString()
+              + " lot "
+              + one.lotSize()
+              + (one.pricing().multiplier() == 1
+                  ? ""
+                  : " multiplier " + one.pricing().exactMultiplier().toPlainString()));
     }
     return facts;
   }

@@ -11,7 +11,6 @@ import dev.twinlane.engine.orders.Holding;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.wire.Deployment;
 import java.io.IOException;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -111,8 +110,8 @@ public final class StrategyText {
                     "%s %d, cost %.2f, realized %.2f",
                     symbols.name(held.symbolId()),
                     held.quantity(),
-                    BigDecimal.valueOf(held.cost(), 4),
-                    BigDecimal.valueOf(held.realizedPnl(), 4)))
+                    held.paid(),
+                    held.realized()))
         .map(text -> line("position", text))
         .toList();
   }

@@ -1,6 +1,7 @@
 package dev.twinlane.admin.setup;
 
 import dev.twinlane.admin.toml.Section;
+import dev.twinlane.gateway.TradingCalendar;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
@@ -71,6 +72,9 @@ final class Changes {
             ? !Objects.equals(exchangeBefore, exchangeAfter)
             : settingsDiffer)
         || !before.venuesOf(node).equals(after.venuesOf(node))
+        || (Names.isLogNode(node)
+            && !before.calendars().equals(after.calendars())
+            && after.calendars().stream().anyMatch(TradingCalendar::exists))
         || (!before.venuesOf(node).isEmpty() && !before.feeds().equals(after.feeds()))
         || !before.node(node).equals(after.node(node))
         || !first(before, node).equals(first(after, node));

@@ -6,6 +6,7 @@ import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.io.Datagrams;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.Instrument;
+import dev.twinlane.wire.Pricing;
 import io.netty.util.NetUtil;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -33,6 +34,10 @@ final class FeedTable {
     table.choice("kind", List.of("moldudp64"));
     ZoneId zone = table.has("zone") ? SessionTable.zone(table) : USUAL_ZONE;
     List<String> symbols = venues.get(0).symbols().stream().map(Instrument::name).toList();
+    top.require(
+        venues.get(0).symbols().stream().allMatch(one -> one.pricing().storesAs(Pricing.USUAL)),
+        "feed",
+        "ITCH has prices of 4 decimals, and none that is negative");
     FeedSettings.Access north = access(table, Site.NORTH);
     FeedSettings.Access south = access(table, Site.SOUTH);
     List<String> named = table.has("depth") ? table.texts("depth") : List.of();

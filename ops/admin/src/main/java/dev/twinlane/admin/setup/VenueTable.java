@@ -28,7 +28,9 @@ import java.util.stream.Stream;
 /** Reads {@code [venues.NAME]}, and checks an edit of it against the cluster that exists. */
 final class VenueTable {
   private static final String KEYS =
-      "kind,host,port,tls,trust,target,logins,data_logins,heartbeat,symbols,tick_size,lot_size,listings,"
+      "kind,host,port,tls,trust,target,logins,data_logins,heartbeat,symbols,"
+          + Listings.KEYS
+          + ",listings,"
           + SessionTable.KEYS;
 
   /** The one that brokers most often ask for. */
@@ -143,6 +145,9 @@ final class VenueTable {
             "symbols can only be added at the end; keep %s in place %d"
                 .formatted(symbol, number + 1));
       }
+      Instrument before = was.symbols().get(number);
+      Instrument after = is.symbols().get(number);
+      table.check("listings", () -> after.checkFollows(before));
     }
   }
 
@@ -169,8 +174,7 @@ final class VenueTable {
     Instrument usual = Listings.sized(table, "usual", Listings.USUAL);
     Map<String, Instrument> listed = new HashMap<>();
     for (Section listing : table.tables("listings")) {
-      String ticker =
-          FixSettings.plain(venue, listing.allow("name", "tick_size", "lot_size").text("name"));
+      String ticker = FixSettings.plain(venue, Listings.name(listing));
       String name = known.getOrDefault(ticker, "");
       listing.require(!name.isEmpty(), "name", Section.quote(ticker) + " is not in symbols");
       listing.require(
@@ -178,9 +182,7 @@ final class VenueTable {
           "name",
           name + " is listed twice");
     }
-    return symbols.stream()
-        .map(s -> listed.getOrDefault(s, new Instrument(s, usual.tickSize(), usual.lotSize())))
-        .toList();
+    return symbols.stream().map(s -> listed.getOrDefault(s, usual.called(s))).toList();
   }
 
   /** Gives a login or a symbol its venue's name too, if an earlier venue has one like it. */

@@ -2,7 +2,6 @@ package dev.twinlane.cli.author;
 
 import dev.twinlane.admin.fleet.Limit;
 import dev.twinlane.api.DataSet;
-import dev.twinlane.api.Prices;
 import dev.twinlane.api.Strategy;
 import dev.twinlane.backtest.Backtest;
 import dev.twinlane.backtest.FeedOutage;
@@ -14,6 +13,7 @@ import dev.twinlane.engine.Replica;
 import dev.twinlane.engine.artifact.LoadedData;
 import dev.twinlane.engine.sandbox.JarCheck;
 import dev.twinlane.engine.sandbox.StrategyCode;
+import dev.twinlane.gateway.TradingCalendar;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.market.FileOptions;
 import dev.twinlane.market.MarketFile;
@@ -21,20 +21,31 @@ import dev.twinlane.market.RecordedMarket;
 import dev.twinlane.market.SignalFile;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Instrument;
+import dev.twinlane.wire.InstrumentTerms;
+import dev.twinlane.wire.Pricing;
+import dev.twinlane.wire.TradingHours;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.DayOfWeek;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -79,13 +90,41 @@ public final class BacktestCommand implements Callable<Integer> {
       paramLabel = "SYMBOL=X",
       description =
           "The step between a symbol's prices (default: 0.0001). * stands for all others.")
-  Map<String, Double> tickSizes = new TreeMap<>();
+  Map<String, BigDecimal> tickSizes = new TreeMap<>();
 
   @Option(
       names = "--lot-size",
       paramLabel = "SYMBOL=N",
       description = "The step between a symbol's quantities (default: 1). * stands for all others.")
   Map<String, Long> lotSizes = new TreeMap<>();
+
+  @Option(
+      names = "--multiplier",
+      paramLabel = "SYMBOL=X",
+      description =
+          "What one contract gains when its price rises by 1 (default: 1). * stands for all others.")
+  Map<String, Double> multipliers = new TreeMap<>();
+
+  @Option(
+      names = "--decimals",
+      paramLabel = "SYMBOL=N",
+      description =
+          "Of a symbol's prices (default: 4, or as many as its tick size has). * stands for all others.")
+  Map<String, Integer> decimals = new TreeMap<>();
+
+  @Option(
+      names = "--negative-prices",
+      split = ",",
+      paramLabel = "SYMBOL",
+      description = "The symbols whose prices can be zero or negative, or * for all.")
+  List<String> signed = new ArrayList<>();
+
+  @Option(
+      names = "--hours",
+      paramLabel = "OPEN-CLOSE",
+      description =
+          "The session that the strategy is told of, such as 09:30-16:00, in the file's zone.")
+  String hours = "";
 
   @Option(
       names = "--out",
@@ -193,7 +232,7 @@ public final class BacktestCommand implements Callable<Integer> {
     long startNs = System.nanoTime();
     FileOptions options =
         new FileOptions(columns, timeFormat, timeZone, decimalMark, priceScale, sizeScale, symbols);
-    RecordedMarket market = MarketFile.read(dataFile, options);
+    RecordedMarket market = MarketFile.read(dataFile, options, Set.of(), this::pricing);
     Replica replica = start(code, market, limits, data);
     if (!replica.wantedNews().isEmpty()) {
       // Only a strategy that has its symbols can say what else it wants.
@@ -201,7 +240,7 @@ public final class BacktestCommand implements Callable<Integer> {
         throw new BadInputException(
             dataFile + " must be a file, since depth and trading status take a second reading");
       }
-      market = MarketFile.read(dataFile, options, replica.wantedNews());
+      market = MarketFile.read(dataFile, options, replica.wantedNews(), this::pricing);
       replica = start(load(Uploads.readJar(jarFile)), market, limits, data);
     }
     long readNs = System.nanoTime();
@@ -214,6 +253,7 @@ public final class BacktestCommand implements Callable<Integer> {
             outage,
             surpriseRatio,
             signals(market, replica),
+            calendar(market.zone()),
             directory)
         .forEach(out::println);
     double runSeconds = (double) (System.nanoTime() - readNs) / 1e9;
@@ -311,7 +351,14 @@ public final class BacktestCommand implements Callable<Integer> {
     List<String> names = symbols.isEmpty() ? market.symbols() : symbols;
     Map<String, Integer> numbers = new HashMap<>();
     market.symbols().forEach(name -> numbers.put(name, numbers.size()));
-    Stream<String> sized = Stream.concat(tickSizes.keySet().stream(), lotSizes.keySet().stream());
+    Stream<String> sized =
+        Stream.of(
+                tickSizes.keySet(),
+                lotSizes.keySet(),
+                multipliers.keySet(),
+                decimals.keySet(),
+                signed)
+            .flatMap(Collection::stream);
     for (String name :
         Stream.concat(names.stream(), sized.filter(name -> !name.equals(ALL_OTHERS))).toList()) {
       if (!numbers.containsKey(name)) {
@@ -322,9 +369,42 @@ public final class BacktestCommand implements Callable<Integer> {
   }
 
   private Instrument instrument(String name) {
-    Double tickSize = tickSizes.getOrDefault(name, tickSizes.get(ALL_OTHERS));
-    long lotSize = lotSizes.getOrDefault(name, lotSizes.getOrDefault(ALL_OTHERS, 1L));
-    return new Instrument(name, tickSize == null ? 1 : Prices.of(tickSize), lotSize);
+    return new InstrumentTerms(
+            given(tickSizes, name),
+            given(lotSizes, name),
+            given(multipliers, name),
+            given(decimals, name),
+            signed.contains(name) || signed.contains(ALL_OTHERS))
+        .create(name, Instrument.named(name));
+  }
+
+  private Pricing pricing(String name) {
+    return instrument(name).pricing();
+  }
+
+  private static <T> @Nullable T given(Map<String, T> bySymbol, String name) {
+    return bySymbol.getOrDefault(name, bySymbol.get(ALL_OTHERS));
+  }
+
+  private LongFunction<TradingHours> calendar(ZoneId zone) {
+    if (hours.isEmpty()) {
+      return timeNs -> TradingHours.NONE;
+    } else if (!hours.matches("([01]\\d|2[0-3]):[0-5]\\d-([01]\\d|2[0-3]):[0-5]\\d")) {
+      throw new BadInputException("--hours takes two times of day, such as 09:30-16:00");
+    }
+    List<LocalTime> times = Stream.of(hours.split("-", -1)).map(LocalTime::parse).toList();
+    List<TradingCalendar> daily =
+        List.of(
+            new TradingCalendar(
+                zone,
+                List.of(DayOfWeek.values()),
+                times.get(0),
+                times.get(1),
+                List.of(),
+                List.of(),
+                LocalDate.MAX,
+                TradingCalendar.NONE.logins()));
+    return timeNs -> TradingCalendar.hoursAt(daily, timeNs);
   }
 
   private void printSymbols(RecordedMarket market, int[] numbers) {

@@ -1,7 +1,6 @@
 package dev.twinlane.cli.fleet;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.twinlane.admin.client.SymbolNames;
 import dev.twinlane.admin.fleet.Spec;
 import dev.twinlane.api.Ticket;
 import dev.twinlane.cli.Ranges;
@@ -16,7 +15,6 @@ import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Site;
 import dev.twinlane.server.ClusterConfig;
 import dev.twinlane.server.ClusterFiles;
-import dev.twinlane.wire.VenueSymbols;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;
@@ -93,10 +91,16 @@ public final class CertifyCommand extends RolloutCommand {
     if (config.venues().isEmpty()) {
       throw new BadInputException("this cluster has no [venues.NAME] in its cluster.toml");
     }
+    List<String> listedAt =
+        desk.read(
+                desk.ask(extend("/api/symbols?", "symbol", symbol), null, patience()),
+                JsonNode.class)
+            .findValuesAsText("venue");
     FixSettings venue =
-        config
-            .venues()
-            .get(VenueSymbols.venueOf(new SymbolNames(config).number("--symbol", symbol)));
+        config.venues().stream()
+            .filter(one -> listedAt.contains(one.name()))
+            .findFirst()
+            .orElseThrow();
     deploy(desk);
     try {
       tryOrders(desk);

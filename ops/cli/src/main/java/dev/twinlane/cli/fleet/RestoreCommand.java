@@ -13,6 +13,7 @@ import dev.twinlane.api.Strategy;
 import dev.twinlane.desk.ExposureRoutes;
 import dev.twinlane.desk.FleetRoutes;
 import dev.twinlane.desk.HaltRoutes;
+import dev.twinlane.desk.SymbolRoutes;
 import dev.twinlane.desk.client.ApiClient;
 import dev.twinlane.desk.client.ApiClients;
 import dev.twinlane.desk.client.HaltCall;
@@ -29,6 +30,7 @@ import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.RiskGroup;
+import dev.twinlane.wire.SymbolTable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
@@ -115,6 +117,8 @@ public final class RestoreCommand extends RolloutCommand {
     }
     Set<String> named = new HashSet<>(copy.names());
     named.addAll(copy.retired());
+    SymbolTable relisted = relistedIn(copy);
+    symbols = symbols.with(relisted);
     VenueBook venue = new VenueBook(positions, named, symbols);
     CopiedRestraints restraints = new CopiedRestraints(copy.loggedRestraints());
     List<Deployment> all = new ArrayList<>();
@@ -124,6 +128,19 @@ public final class RestoreCommand extends RolloutCommand {
     List<Deployment> holders = reviewRetired(copy, venue);
 
     ApiClient desk = desks.best();
+    if (dryRun && relisted.revision() > 0) {
+      out.printf(
+          "To restore: %d, and first %d symbols that commands had listed or changed.%n",
+          all.size(), relisted.instruments().size());
+      return 0;
+    }
+    for (Map.Entry<Integer, Instrument> one : relisted.instruments().entrySet()) {
+      require(
+          act(
+              desks,
+              "/api/symbol/restore",
+              SymbolRoutes.Restore.of(one.getKey(), one.getValue(), timeoutSeconds)));
+    }
     List<Spec> specs =
         all.stream().map(each -> Spec.restoring(each, each.data(), symbols)).toList();
     Set<String> absent = new HashSet<>();
@@ -177,6 +194,33 @@ public final class RestoreCommand extends RolloutCommand {
         "All trading is halted. Check twinlane positions, and then end the restore's own halt:");
     out.println("  twinlane lift --all --halt " + String.join(",", own.ids()));
     return 0;
+  }
+
+  /** Returns the symbols that commands had listed or changed, as far as strategies had them. */
+  private SymbolTable relistedIn(ClusterCopy copy) throws IOException {
+    SymbolTable table = SymbolTable.EMPTY;
+    for (Deployment saved : copy.deployments()) {
+      table = table.plus(new SymbolTable(saved.instrumentsBySymbol()).after(0));
+    }
+    table
+        .instruments()
+        .forEach(
+            (number, saved) ->
+                symbols
+                    .instrument(number)
+                    .ifPresent(configured -> requireSame("the backup", number, saved, configured)));
+    return table;
+  }
+
+  private static void requireSame(String who, int number, Instrument saved, Instrument now) {
+    if (!saved.name().equals(now.name())
+        && !saved.lineage().formerNames().contains(now.name())
+        && !now.lineage().formerNames().contains(saved.name())) {
+      throw new BadInputException(
+          "%s traded symbol %d as %s, but the new market has %s there"
+              .formatted(who, number, saved.name(), now.name()));
+    }
+    now.checkFollows(saved);
   }
 
   /** Brings the groups back before any strategy, but for those that the new cluster has already. */
@@ -336,15 +380,15 @@ public final class RestoreCommand extends RolloutCommand {
   }
 
   private void checkSymbols(Deployment saved) {
-    List<Instrument> known = saved.instruments().unpack();
-    for (int i = 0; i < known.size(); i++) {
-      String now = symbols.name(saved.symbols()[i]);
-      if (!known.get(i).name().equals(now)) {
-        throw new BadInputException(
-            "%s traded symbol %d as %s, but the new market has %s there"
-                .formatted(saved.name(), saved.symbols()[i], known.get(i).name(), now));
-      }
-    }
+    saved
+        .instrumentsBySymbol()
+        .forEach(
+            (number, one) ->
+                requireSame(
+                    saved.name(),
+                    number,
+                    one,
+                    symbols.instrument(number).orElse(Instrument.numbered(number))));
   }
 
   private HaltOutcome halt(String scope, String reason, ApiClients desks) throws IOException {

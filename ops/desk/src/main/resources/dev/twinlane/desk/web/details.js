@@ -7,6 +7,7 @@ import { Live, count, money, price, shares, table, text, time } from "./listing.
 import { adjust, cancel, flatten, order, reconcile } from "./manual.js";
 import { actionButton, badge, line, note } from "./parts.js";
 import { reason, stateBadge } from "./strategies.js";
+import { symbolButtons, symbolTable } from "./symbols.js";
 
 const SYMBOL = text("Symbol", "symbol");
 const SIDE = text("Side", "side");
@@ -208,6 +209,14 @@ export function fillDetails(problem, onClose) {
     Sheet,
     { title: "Live fills", problem, onClose },
     part("fills", "The newest first", h(Live, { path: "/api/fills", everyMs: 250, show })),
+  );
+}
+
+export function symbolDetails(problem, confirm, onClose) {
+  return h(
+    Sheet,
+    { title: "Symbols", buttons: symbolButtons(confirm), problem, onClose },
+    part("symbols", "The latest change first", symbolTable()),
   );
 }
 

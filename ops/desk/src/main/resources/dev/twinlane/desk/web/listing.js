@@ -10,7 +10,7 @@ const MAX_ROWS = 200;
 const OVERDUE_MS = 4000;
 const PRICE = new Intl.NumberFormat("en-US", {
   minimumFractionDigits: 2,
-  maximumFractionDigits: 4,
+  maximumFractionDigits: 9,
 });
 
 /** Each kind of column takes its title, and the key of its cell in a row. */

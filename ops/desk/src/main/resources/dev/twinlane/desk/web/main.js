@@ -14,7 +14,7 @@ import {
 import { Cancelled } from "./cancelled.js";
 import { charts } from "./charts.js";
 import { Confirmation } from "./confirmation.js";
-import { exposureDetails, fillDetails, strategyDetails } from "./details.js";
+import { exposureDetails, fillDetails, strategyDetails, symbolDetails } from "./details.js";
 import { duration, plain } from "./format.js";
 import { groups } from "./groups.js";
 import { Timeline, alertList } from "./lists.js";
@@ -36,12 +36,13 @@ const feeds = {
 };
 const EXPOSURE = "exposure";
 const FILLS = "fills";
+const SYMBOLS = "symbols";
 
 /** The action that awaits confirmation. A link from the other desk may bring one. */
 let pending = linkedHalt(location.hash);
 history.replaceState(null, "", location.origin);
 
-/** The view that is open over the page: a strategy's number, EXPOSURE, FILLS, or null. */
+/** The view that is open over the page: a strategy's number, EXPOSURE, FILLS, SYMBOLS or null. */
 let opened = null;
 
 function setPending(action) {
@@ -105,6 +106,7 @@ function header(board, ageMs, problem, confirm) {
       board && actionButton(setPending, signOut, "Sign out…", { class: "plain" }),
       board && h("button", { class: "view", onClick: () => open(EXPOSURE) }, "Exposure"),
       board && h("button", { class: "view", onClick: () => open(FILLS) }, "Fills"),
+      board && h("button", { class: "view", onClick: () => open(SYMBOLS) }, "Symbols"),
       any("reduce-only") && actionButton(confirm, endReduceOnly(null, board), "End reduce-only…"),
       actionButton(confirm, reduceOnly(null), "Reduce only…"),
       (any("halted") || board?.idleHalts.length > 0) &&
@@ -126,6 +128,7 @@ function header(board, ageMs, problem, confirm) {
 
 function details(board, problem, confirm) {
   if (opened === FILLS) return fillDetails(problem, () => open(null));
+  if (opened === SYMBOLS) return symbolDetails(problem, confirm, () => open(null));
   if (opened === EXPOSURE) return exposureDetails(problem, confirm, () => open(null));
   const strategy = board.strategies.find(({ number }) => number === opened);
   return strategy && strategyDetails(strategy, board, problem, confirm, () => open(null));

@@ -3,9 +3,9 @@ import { h } from "./preact.js";
 import { shares, table, text } from "./listing.js";
 import { line } from "./parts.js";
 
-const field = (label, name, more) =>
+export const field = (label, name, more) =>
   h("label", null, label, h("input", { type: "text", name, autocomplete: "off", ...more }));
-const PRICE = { inputmode: "decimal", pattern: "\\d+(\\.\\d{1,4})?", title: "Such as 187.25" };
+const PRICE = { pattern: "-?\\d+(\\.\\d{1,9})?", title: "Such as 187.25" };
 const symbol = () => field("Symbol", "symbol", { required: true });
 const reason = () => field("Reason (optional)", "reason");
 

@@ -30,12 +30,13 @@ public final class Bookkeeper {
   private OpenOrders.Row root;
 
   /** One for each intent that the report settles. */
-  private final List<OrderUpdate> updates = new ArrayList<>(List.of(new OrderUpdate()));
+  private final List<OrderUpdate> updates = new ArrayList<>();
 
   public Bookkeeper(Replica replica, Runner runner, Ledger ledger) {
     this.replica = replica;
     this.runner = runner;
     this.ledger = ledger;
+    updates.add(newUpdate());
     this.fields = ledger.fields;
     ownRoot = ledger.orders.view();
     manualRoot = ledger.manual.orders.view();
@@ -111,7 +112,7 @@ public final class Bookkeeper {
     compareTerms(report, update.order);
     listener().onOutcome(replica, update.order, report.type);
     if (strays) {
-      bookAsReported(report, replaced ? new OrderUpdate() : update, update.tag);
+      bookAsReported(report, replaced ? newUpdate() : update, update.tag);
     }
     update.reason = report.reason;
     if (!accepted || replaced) {
@@ -141,7 +142,7 @@ public final class Bookkeeper {
     }
     if (findRoot(update)) {
       boolean cancel = sent.kind == Order.Kind.CANCEL;
-      root.setPrice(cancel ? root.price() : sent.price);
+      root.setPrice(cancel ? root.storedPrice() : sent.price);
       setLeaves(update, cancel ? 0 : restsAfter(report, sent));
     } else if (sent.kind == Order.Kind.NEW
         && update.symbol >= 0
@@ -166,7 +167,7 @@ public final class Bookkeeper {
     int count = 0;
     do {
       if (count == updates.size()) {
-        updates.add(new OrderUpdate());
+        updates.add(newUpdate());
       }
       settle(row, false, 0, updates.get(count++));
     } while (ledger.intents.isLinked(row));
@@ -233,7 +234,7 @@ public final class Bookkeeper {
       return;
     } else {
       if (report.type == Report.Type.RESTATED) {
-        update.order.price = report.fillPrice == 0 ? root.price() : report.fillPrice;
+        update.order.price = report.fillPrice == 0 ? root.storedPrice() : report.fillPrice;
         root.setPrice(update.order.price);
       }
       setLeaves(update, report.type == Report.Type.CANCELLED ? 0 : report.leavesQuantity);
@@ -343,5 +344,9 @@ public final class Bookkeeper {
 
   private Replayer.Listener listener() {
     return runner.cursor().listener;
+  }
+
+  private OrderUpdate newUpdate() {
+    return new OrderUpdate(ledger.subscription.values);
   }
 }

@@ -136,7 +136,7 @@ final class Flattener {
             ? worse(symbol, side, ownSide, 0)
             : worse(symbol, side, market, Math.min(REACH_BPS, desk.risk.priceBandBps()));
     long price = side == Side.BUY ? Math.min(reach, worst) : Math.max(reach, worst);
-    long most = Math.min(Math.abs(held), desk.risk.largestOrder(Math.max(price, market)));
+    long most = Math.min(Math.abs(held), desk.risk.largestOrder(symbol, price, market));
     state.setEmptyHanded(symbol, ownSide == 0);
     while (true) {
       long lot = ledger.subscription.lotSize(symbol);
@@ -153,7 +153,10 @@ final class Flattener {
   /** Returns the price on the symbol's grid that is at most so much worse than another. */
   private long worse(int symbol, Side side, long price, long bps) {
     long tick = ledger.subscription.tickSize(symbol);
-    long bound = Math.min(Ticks.MAX_PRICE, price + side.sign() * (price * bps / BPS));
-    return Math.max(tick, side.sign() * Math.floorDiv(side.sign() * bound, tick) * tick);
+    PriceValues values = ledger.subscription.values;
+    long bound =
+        Math.min(Ticks.MAX_PRICE, price + side.sign() * (values.size(symbol, price) * bps / BPS));
+    long ticks = side.sign() * Math.floorDiv(side.sign() * values.shown(symbol, bound), tick);
+    return Math.max(tick, values.stored(symbol, ticks * tick));
   }
 }

@@ -170,6 +170,17 @@ public final class GroupTable implements Groups {
     }
   }
 
+  /** Multiplies the shares of a symbol's legs, none of which is open. */
+  public void split(int symbol, double factor) {
+    for (int row = 0; row < rows.size(); row++) {
+      if (symbol(row) == symbol) {
+        rows.set(row, SHARES, sign(row) * Math.max(1, Math.round((double) quantity(row) * factor)));
+        rows.set(row, FILLED, Math.round((double) rows.get(row, FILLED) * factor));
+        rows.set(row, LOOSE, Math.round((double) rows.get(row, LOOSE) * factor));
+      }
+    }
+  }
+
   @Override
   public void forgetEnded() {
     for (int first = 0; first < rows.size(); ) {

@@ -42,7 +42,7 @@ public final class HedgeCheck {
     for (int row = 0; row < ledger.orders.size(); row++) {
       if (order.at(row).isMustSend() && order.side() == side) {
         closable -= order.symbol() == symbol ? order.leavesQuantity() : 0;
-        exposure -= worth(order.symbol(), order.leavesQuantity(), order.price());
+        exposure -= worth(order.symbol(), order.leavesQuantity(), order.storedPrice());
       }
     }
     long closing = Math.max(0, closable);
@@ -72,7 +72,7 @@ public final class HedgeCheck {
               ledger.positions.averagePrice(symbol));
     }
     for (int row = 0; row < ledger.orders.size(); row++) {
-      gross += worth(order.at(row).symbol(), order.leavesQuantity(), order.price());
+      gross += worth(order.at(row).symbol(), order.leavesQuantity(), order.storedPrice());
     }
     ledger.fields.set(Field.HEDGE_ROOM, (long) (MOST_RATIO * gross));
     ledger.fields.set(Field.REDUCE_ONLY, ledger.fields.get(Field.LAST_SAVED_ID) + 1);
@@ -90,6 +90,7 @@ public final class HedgeCheck {
   /** Values shares at their last price, or with none at the one given. */
   double worth(int symbol, long shares, long otherPrice) {
     long last = ledger.prices.last(symbol);
-    return (double) shares * (double) (last == 0 ? otherPrice : last);
+    return (double) shares
+        * ledger.subscription.values.worth(symbol, last == 0 ? otherPrice : last);
   }
 }

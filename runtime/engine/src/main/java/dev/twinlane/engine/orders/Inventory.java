@@ -7,11 +7,12 @@ import dev.twinlane.engine.ReplicaFields;
 import dev.twinlane.engine.insight.Unhedged;
 import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.OrderIds;
+import dev.twinlane.wire.Pricing;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * What one strategy holds and has open, at one position in the log. Money is in units of price.
+ * What one strategy holds and has open, at one position in the log. Prices are as they are stored.
  *
  * @param positions those with shares or with a realized profit
  * @param uneven the legs of the linked groups in which one leg has ended short
@@ -44,6 +45,7 @@ public record Inventory(
       int symbolId,
       Side side,
       long price,
+      Pricing pricing,
       long leaves,
       long createdNs,
       boolean pending,
@@ -95,7 +97,8 @@ public record Inventory(
               row.orderId(),
               replica.subscription().symbolId(row.symbol()),
               row.side(),
-              row.price(),
+              row.storedPrice(),
+              replica.subscription().instrument(row.symbol()).pricing(),
               row.leavesQuantity(),
               row.createdNs(),
               row.isPending(),

@@ -40,7 +40,10 @@ public final class ManualBooks {
     words = memory.apply(WORDS);
     orders =
         new OpenOrders(
-            memory.apply(OpenOrders.words(room(openOrders))), room(openOrders), ledger.positions);
+            memory.apply(OpenOrders.words(room(openOrders))),
+            room(openOrders),
+            ledger.positions,
+            ledger.subscription.values);
     requests = new ManualRequests(memory.apply(ManualRequests.WORDS));
     flatten = new FlattenState(memory.apply(FlattenState.words(symbols)), ledger);
   }

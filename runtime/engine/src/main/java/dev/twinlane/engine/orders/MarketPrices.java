@@ -160,6 +160,15 @@ public final class MarketPrices {
     }
   }
 
+  /** Multiplies all prices of one symbol. */
+  public void split(int symbol, double factor) {
+    for (int at = symbol * WIDTH; at <= symbol * WIDTH + LAST; at++) {
+      long price = Math.round((double) Math.abs(rows[at]) * factor);
+      rows[at] = Long.signum(rows[at]) * Math.max(1, Math.min(price, Ticks.MAX_PRICE));
+    }
+    markChanged(symbol);
+  }
+
   /** Forgets all prices of one symbol. */
   public void forget(int symbol) {
     Arrays.fill(rows, symbol * WIDTH, (symbol + 1) * WIDTH, 0);

@@ -43,9 +43,10 @@ public final class MissedReports {
           Callback.RESTATED);
 
   public final SortedRows rows;
-  private final OrderUpdate oldest = new OrderUpdate();
+  private final OrderUpdate oldest;
 
-  public MissedReports(Region words) {
+  public MissedReports(Region words, PriceValues values) {
+    oldest = new OrderUpdate(values);
     rows = new SortedRows(words, WIDTH);
   }
 
@@ -65,7 +66,7 @@ public final class MissedReports {
     int row = rows.append(event.orderId());
     rows.set(row, TAG, event.tag);
     rows.set(row, QUANTITY, event.quantity());
-    rows.set(row, PRICE, event.price());
+    rows.set(row, PRICE, event.order.price);
     rows.set(row, LEAVES, event.leavesQuantity);
     rows.set(
         row,

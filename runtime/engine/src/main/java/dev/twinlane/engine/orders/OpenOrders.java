@@ -36,8 +36,10 @@ public final class OpenOrders {
 
   public final SortedRows rows;
   private final Positions positions;
+  private final PriceValues values;
 
-  public OpenOrders(Region words, int capacity, Positions positions) {
+  public OpenOrders(Region words, int capacity, Positions positions, PriceValues values) {
+    this.values = values;
     this.rows =
         capacity > MOST_IN_ONE_RING
             ? new TieredRows(words, WIDTH, capacity)
@@ -121,6 +123,10 @@ public final class OpenOrders {
 
     @Override
     public long price() {
+      return values.shown(symbol(), storedPrice());
+    }
+
+    long storedPrice() {
       return rows.get(row, PRICE);
     }
 

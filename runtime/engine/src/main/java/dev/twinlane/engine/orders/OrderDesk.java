@@ -85,6 +85,7 @@ public final class OrderDesk implements Ticket, Receipt {
   public Ticket openAtMarket(Side side, int symbol, long quantity) {
     open(side, symbol, quantity, 0);
     atMarket = true;
+    legs.get(0).price = 0;
     return this;
   }
 
@@ -291,7 +292,7 @@ public final class OrderDesk implements Ticket, Receipt {
 
   private void saveCancel(OpenOrders.Row order, Order.Cause cause) {
     describe(Order.Kind.CANCEL, order.orderId(), order.symbol(), order.side());
-    save(order.leavesQuantity(), order.price(), cause, Order.NEVER_EXPIRES);
+    save(order.leavesQuantity(), order.storedPrice(), cause, Order.NEVER_EXPIRES);
     order.countPending(Order.Kind.CANCEL, 1);
   }
 
@@ -303,8 +304,10 @@ public final class OrderDesk implements Ticket, Receipt {
     }
   }
 
-  public Receipt replace(long rootId, long quantity, long price) {
+  public Receipt replace(long rootId, long quantity, long limit) {
     Denial verdict = aim(Order.Kind.REPLACE, rootId);
+    long price =
+        verdict == Denial.NONE ? ledger.subscription.values.stored(target.symbol(), limit) : 0;
     if (verdict == Denial.NONE) {
       verdict =
           risk.terms(target.symbol(), target.side(), quantity, price, false, target.isForOpen(), 0);
@@ -353,7 +356,7 @@ public final class OrderDesk implements Ticket, Receipt {
     leg.side = Objects.requireNonNull(side);
     leg.symbol = Objects.checkIndex(symbol, ledger.subscription.symbolCount());
     leg.quantity = quantity;
-    leg.price = price;
+    leg.price = ledger.subscription.values.stored(symbol, price);
     leg.shortSale = false;
     legCount++;
     return this;

@@ -16,6 +16,12 @@ final class OrderUpdate implements OrderEvent {
   /** Whether its order is an operator's, of which the strategy hears nothing. */
   boolean manual;
 
+  private final PriceValues values;
+
+  OrderUpdate(PriceValues values) {
+    this.values = values;
+  }
+
   @Override
   public long orderId() {
     return order.rootId;
@@ -47,7 +53,7 @@ final class OrderUpdate implements OrderEvent {
 
   @Override
   public long price() {
-    return order.price;
+    return values.shown(symbol, order.price);
   }
 
   @Override

@@ -73,9 +73,10 @@ public final class Positions {
   }
 
   /** Throws if the open position's profit at a price is beyond what a {@code long} can say. */
-  public void checkMark(int symbol, long markPrice) {
+  public void checkMark(int symbol, long markPrice, double stepWorth) {
     if (fields.follows(Rule.DAYS_BOOKS)
-        && !CostBasis.fits((double) held(symbol) * markPrice - (double) cost(symbol))) {
+        && !CostBasis.fits(
+            ((double) held(symbol) * markPrice - (double) cost(symbol)) * Math.max(1, stepWorth))) {
       throw new IllegalArgumentException(
           "the profit at the price " + markPrice + " is out of range");
     }
@@ -112,6 +113,20 @@ public final class Positions {
       tail.update(at + MARK_AT_OPEN, price);
       leaveOutOfToday(symbol, startShares(symbol) * price - tail.get(at + START_COST));
     }
+  }
+
+  /** Keeps the cost. A part of a share that is left over counts as closed at the last price. */
+  public void split(int symbol, long newShares, long oldShares, long lastPrice) {
+    long before = held(symbol);
+    long parts = Math.multiplyExact(before, newShares);
+    double leftOver = (double) (parts % oldShares) / (double) newShares;
+    long released =
+        before == 0 ? 0 : Math.round((double) cost(symbol) * (leftOver / (double) before));
+    long proceeds = lastPrice == 0 ? released : Math.round(leftOver * (double) lastPrice);
+    save(
+        symbol,
+        basis.of(
+            parts / oldShares, cost(symbol) - released, realized(symbol) + proceeds - released));
   }
 
   /** Returns the price from which the day's profit counts, or 0. */

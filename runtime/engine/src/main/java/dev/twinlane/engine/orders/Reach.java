@@ -46,10 +46,10 @@ final class Reach {
       long mostLong = shares(symbol, Side.BUY);
       long mostShort = shares(symbol, Side.SELL);
       if (mostLong != 0 || mostShort != 0) {
-        double price = (double) price(symbol);
-        values[index(Measures.GROSS)] += price * (double) Math.max(mostLong, mostShort);
-        values[index(Measures.net(Side.BUY))] += price * (double) mostLong;
-        values[index(Measures.net(Side.SELL))] += price * (double) mostShort;
+        double each = worth(symbol);
+        values[index(Measures.GROSS)] += each * (double) Math.max(mostLong, mostShort);
+        values[index(Measures.net(Side.BUY))] += each * (double) mostLong;
+        values[index(Measures.net(Side.SELL))] += each * (double) mostShort;
       }
     }
   }
@@ -61,31 +61,37 @@ final class Reach {
    * @param opposite those of the other side
    */
   void addOrder(int symbol, Side side, long quantity, long own, long opposite) {
-    double price = (double) price(symbol);
+    double each = worth(symbol);
     long growth = Math.max(own + quantity, opposite) - Math.max(own, opposite);
-    values[index(Measures.GROSS)] += price * (double) growth;
-    values[index(Measures.net(side))] += price * (double) quantity;
+    values[index(Measures.GROSS)] += each * (double) growth;
+    values[index(Measures.net(side))] += each * (double) quantity;
   }
 
   /** Before its first tick, a symbol counts at its cost or its dearest order. */
-  private long price(int symbol) {
+  private double worth(int symbol) {
     long price = ledger.prices.last(symbol);
     if (price != 0) {
-      return price;
+      return worthAt(symbol, price);
     }
-    price = ledger.positions.averagePrice(symbol);
+    double worth = worthAt(symbol, ledger.positions.averagePrice(symbol));
     if (shares(symbol, Side.BUY) + shares(symbol, Side.SELL) != 0) {
-      price = Math.max(price, dearest(symbol, order, ledger.orders.size()));
-      price = Math.max(price, dearest(symbol, manualOrder, ledger.manual.orders.size()));
+      worth = Math.max(worth, dearest(symbol, order, ledger.orders.size()));
+      worth = Math.max(worth, dearest(symbol, manualOrder, ledger.manual.orders.size()));
     }
-    return price;
+    return worth;
   }
 
-  private static long dearest(int symbol, OpenOrders.Row view, int rows) {
-    long price = 0;
+  private double dearest(int symbol, OpenOrders.Row view, int rows) {
+    double worth = 0;
     for (int row = 0; row < rows; row++) {
-      price = view.at(row).symbol() == symbol ? Math.max(price, view.price()) : price;
+      if (view.at(row).symbol() == symbol) {
+        worth = Math.max(worth, worthAt(symbol, view.storedPrice()));
+      }
     }
-    return price;
+    return worth;
+  }
+
+  private double worthAt(int symbol, long price) {
+    return ledger.subscription.values.worth(symbol, price);
   }
 }

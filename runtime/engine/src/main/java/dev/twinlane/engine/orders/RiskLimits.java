@@ -28,6 +28,7 @@ final class RiskLimits {
   private final Allowance orders;
   private final Allowance breaches;
   private final Ledger ledger;
+  private final PriceValues values;
 
   RiskLimits(Deployment deployment, Ledger ledger, Runner runner) {
     limits = deployment.limits();
@@ -43,6 +44,7 @@ final class RiskLimits {
         new Allowance(
             ledger.fields, ReplicaFields.Field.BREACHES_PAID_NS, limits.guards().runawayDenials());
     this.ledger = ledger;
+    values = ledger.subscription.values;
   }
 
   Denial roomForOrders(int count, boolean mustSend) {
@@ -69,11 +71,14 @@ final class RiskLimits {
     return limits.guards().priceBandBps();
   }
 
-  /** Returns the most shares that one order may have at a price, or 1 if that is none. */
-  long largestOrder(long price) {
-    return Math.max(
-        1,
-        Math.min(limits.maxOrderQuantity(), limits.guards().maxNotional() * Prices.UNIT / price));
+  /** Returns the most shares that one order may have at two prices, or 1 if that is none. */
+  long largestOrder(int symbol, long price, long market) {
+    long size = Math.max(values.size(symbol, price), values.size(symbol, market));
+    return Math.max(1, Math.min(limits.maxOrderQuantity(), mostByNotional(symbol, size)));
+  }
+
+  private long mostByNotional(int symbol, long priceSize) {
+    return values.contractsFor(symbol, limits.guards().maxNotional() * Prices.UNIT, priceSize);
   }
 
   boolean hasRateFor(int count) {
@@ -120,7 +125,9 @@ final class RiskLimits {
     }
     // A low limit does not make a sale any smaller: it fills at the market's price.
     long worth = atMarket || side == Side.SELL ? Math.max(price, market) : price;
-    if (quantity > limits.guards().maxNotional() * Prices.UNIT / worth) {
+    long size = Math.max(values.size(symbol, worth), values.size(symbol, market));
+    // Below zero, the better price of a purchase is the larger one.
+    if (quantity > mostByNotional(symbol, values.isSigned(symbol) ? size : worth)) {
       return Denial.NOTIONAL;
     }
     long exposure =
@@ -128,7 +135,7 @@ final class RiskLimits {
             + ledger.positions.working(symbol, side)
             + alongside;
     if (exposure > limits.maxPosition() - quantity
-        || (double) (exposure + quantity) * (double) Math.max(worth, market) > mostValue) {
+        || (double) (exposure + quantity) * (double) size * values.stepWorth(symbol) > mostValue) {
       return Denial.POSITION;
     }
     return revised && !costFits(symbol, side, exposure + quantity, worth)
@@ -231,7 +238,8 @@ final class RiskLimits {
   /** A dropped symbol's last price is too old to judge by. */
   private boolean outsideBand(int symbol, Side side, long price, long last) {
     return last != 0
-        && side.sign() * (price - last) * BPS > limits.guards().priceBandBps() * last
+        && side.sign() * (price - last) * BPS
+            > limits.guards().priceBandBps() * values.size(symbol, last)
         && !hasOldPrice(symbol);
   }
 

@@ -7,7 +7,8 @@ import java.util.List;
 
 /**
  * One strategy's positions, summed over its symbols and marked at the price of each one's last
- * tick. Money is in units of price. The sums may pass a {@code long}, and are exact up to 2^53.
+ * tick. Money is in 1/10,000 of the currency. The sums may pass a {@code long}, and are exact up to
+ * 2^53.
  *
  * @param netShares shares held, less shares sold short
  * @param longValue what the long positions are worth
@@ -48,17 +49,20 @@ public record Valuation(
     double dayPnl = 0;
     int unpriced = 0;
     for (int symbol = 0; symbol < subscription.symbolCount(); symbol++) {
-      realizedPnl += (double) positions.realized(symbol);
+      double stepWorth = subscription.values.stepWorth(symbol);
+      realizedPnl += (double) positions.realized(symbol) * stepWorth;
       long held = positions.held(symbol);
       long mark = replica.ledger().prices.last(symbol);
-      dayPnl += (double) positions.dayPnl(symbol, mark);
+      dayPnl += (double) positions.dayPnl(symbol, mark) * stepWorth;
       if (held != 0) {
-        double value = mark == 0 ? (double) positions.cost(symbol) : (double) held * mark;
+        long cost = positions.cost(symbol) - held * subscription.values.stored(symbol, 0);
+        double value =
+            mark == 0 ? (double) cost : (double) held * subscription.values.shown(symbol, mark);
         unpriced += mark == 0 || isFrozen(replica, symbol) ? 1 : 0;
         netShares += held;
-        longValue += Math.max(0, value);
-        shortValue += Math.max(0, -value);
-        unrealizedPnl += value - (double) positions.cost(symbol);
+        longValue += held > 0 ? Math.abs(value) * stepWorth : 0;
+        shortValue += held < 0 ? Math.abs(value) * stepWorth : 0;
+        unrealizedPnl += (value - (double) cost) * stepWorth;
       }
     }
 

@@ -2,6 +2,7 @@ package dev.twinlane.feed.book;
 
 import dev.twinlane.api.TickKind;
 import dev.twinlane.wire.BookNews;
+import dev.twinlane.wire.Pricing;
 
 /** Receives the ticks of a file or a feed, in order of time. */
 public interface TickSink {
@@ -13,6 +14,11 @@ public interface TickSink {
 
   /** Takes a symbol that the file names for the first time, and returns its number. */
   int number(String symbol);
+
+  /** Returns how a symbol's prices are to be stored. */
+  default Pricing pricing(int symbol) {
+    return Pricing.USUAL;
+  }
 
   /** Returns whether a symbol's ticks are kept. */
   default boolean wants(int symbol) {
@@ -37,7 +43,7 @@ public interface TickSink {
    * Takes one tick.
    *
    * @param timeNs since 1970, or since midnight if the file has no dates
-   * @param price in 1/10,000
+   * @param price as its {@link #pricing} stores it
    * @param size which may be a fraction
    */
   void onTick(long timeNs, int symbol, TickKind kind, long price, double size);

@@ -2,6 +2,7 @@ package dev.twinlane.gateway.data;
 
 import dev.twinlane.api.TickKind;
 import dev.twinlane.io.MalformedException;
+import dev.twinlane.wire.Pricing;
 import dev.twinlane.wire.Ticks;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +13,7 @@ final class BookSide {
   private static final int MAX_ENTRIES = 10_000;
 
   private final int symbol;
+  private final Pricing pricing;
   private final TickKind kind;
 
   /** Shared by all sides, since a change or a deletion may name nothing but its ID. */
@@ -30,8 +32,9 @@ final class BookSide {
     boolean inactive;
   }
 
-  BookSide(int symbol, TickKind kind, Map<String, BookSide> sideById) {
+  BookSide(int symbol, Pricing pricing, TickKind kind, Map<String, BookSide> sideById) {
     this.symbol = symbol;
+    this.pricing = pricing;
     this.kind = kind;
     this.sideById = sideById;
   }
@@ -110,9 +113,10 @@ final class BookSide {
   }
 
   /** A venue may add the new top before it deletes the old. */
-  private static boolean namesAnother(DataEntry deletion, Shown top) {
+  private boolean namesAnother(DataEntry deletion, Shown top) {
+    long price = deletion.price(pricing);
     return (deletion.id.isEmpty() || top.id.isEmpty())
-        ? (deletion.price > 0 && deletion.price != top.price)
+        ? (price > 0 && price != top.price)
         : !deletion.id.equals(top.id);
   }
 
@@ -122,8 +126,9 @@ final class BookSide {
       boolean held = entry.position <= entries.size() && entry.action != DataEntry.NEW;
       return held ? (int) entry.position - 1 : -1;
     }
+    long price = entry.price(pricing);
     for (int i = 0; i < entries.size(); i++) {
-      if (id.isEmpty() ? entries.get(i).price == entry.price : entries.get(i).id.equals(id)) {
+      if (id.isEmpty() ? entries.get(i).price == price : entries.get(i).id.equals(id)) {
         return i;
       }
     }
@@ -134,7 +139,8 @@ final class BookSide {
   private void replace(int index, DataEntry entry) {
     Shown shown = index >= 0 ? remove(index) : new Shown();
     boolean changes = index >= 0 && entry.action != DataEntry.NEW;
-    shown.price = changes && entry.price == DataEntry.ABSENT ? shown.price : entry.price;
+    long price = entry.price(pricing);
+    shown.price = changes && price == DataEntry.ABSENT ? shown.price : price;
     shown.size = changes && entry.size == DataEntry.ABSENT ? shown.size : entry.size;
     shown.id = entry.id;
     shown.inactive = entry.inactive;

@@ -3,7 +3,9 @@ package dev.twinlane.gateway.data;
 import com.paritytrading.philadelphia.FIXMessage;
 import com.paritytrading.philadelphia.FIXValue;
 import dev.twinlane.gateway.fix.FixValues;
+import dev.twinlane.wire.Pricing;
 import dev.twinlane.wire.Ticks;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One entry of a snapshot or an incremental refresh, read in place. What the venue left out is
@@ -46,8 +48,8 @@ final class DataEntry {
   CharSequence date = "";
   CharSequence time = "";
 
-  /** It is 0 if no tick can hold it. */
-  long price = ABSENT;
+  /** It can be read only once its instrument is known. */
+  private @Nullable CharSequence price;
 
   long size = ABSENT;
 
@@ -65,7 +67,7 @@ final class DataEntry {
     formerId = "";
     date = "";
     time = "";
-    price = ABSENT;
+    price = null;
     size = ABSENT;
     position = ABSENT;
     inactive = false;
@@ -91,15 +93,21 @@ final class DataEntry {
       case TIME -> time = value;
       case POSITION, PRICE_LEVEL -> position = FixValues.whole(value);
       case QUOTE_CONDITION -> inactive = (" " + value + " ").contains(" B ");
-      case PRICE -> {
-        long given = FixValues.price(value);
-        price = given > Ticks.MAX_PRICE ? 0 : Math.max(0, given);
-      }
+      case PRICE -> price = value;
       // A fraction of a share is dropped.
       case SIZE ->
           size = Math.max(0, Math.min(Ticks.MAX_SIZE, FixValues.price(value) / PRICE_UNITS));
       default -> {}
     }
+  }
+
+  /** Returns its price as it is stored, which is 0 if no tick can hold it. */
+  long price(Pricing pricing) {
+    if (price == null) {
+      return ABSENT;
+    }
+    long given = FixValues.price(price, pricing);
+    return given > Ticks.MAX_PRICE ? 0 : Math.max(0, given);
   }
 
   /** Returns the ID under which the book has known it so far. */

@@ -12,10 +12,13 @@ import dev.twinlane.wire.Instrument;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.IntStream;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +37,9 @@ public final class FixMarketData implements MarketData {
   private static final char SNAPSHOT_AND_UPDATES = '1';
   private static final char INCREMENTAL = '1';
 
-  private final List<Instrument> symbols;
+  private final Consumer<String> alarms;
+  private final Map<Integer, Book> bookByNumber = new TreeMap<>();
+  private final Set<Book> unasked = new LinkedHashSet<>();
   private final Map<Ticker, Book> books = new HashMap<>();
   private final Map<String, Book> bookByRequest = new HashMap<>();
   private final Map<String, BookSide> sideById = new HashMap<>();
@@ -49,14 +54,16 @@ public final class FixMarketData implements MarketData {
     final int number;
     final BookSide bids;
     final BookSide offers;
+    Instrument instrument;
 
     /** The trades of the last snapshot, which the next may repeat. Null before the first. */
     @Nullable List<Trade> lastTrades;
 
-    Book(int number, Map<String, BookSide> sideById) {
+    Book(int number, Instrument instrument, Map<String, BookSide> sideById) {
+      this.instrument = instrument;
       this.number = number;
-      bids = new BookSide(number, TickKind.BID, sideById);
-      offers = new BookSide(number, TickKind.ASK, sideById);
+      bids = new BookSide(number, instrument.pricing(), TickKind.BID, sideById);
+      offers = new BookSide(number, instrument.pricing(), TickKind.ASK, sideById);
     }
 
     @Nullable BookSide side(char type) {
@@ -64,25 +71,54 @@ public final class FixMarketData implements MarketData {
     }
   }
 
-  public FixMarketData(List<Instrument> symbols) {
-    this.symbols = symbols;
+  /** {@code alarms} hears of the refusals that do not end the connection. */
+  public FixMarketData(List<Instrument> symbols, Consumer<String> alarms) {
+    this.alarms = alarms;
     for (int number = 0; number < symbols.size(); number++) {
-      Book book = new Book(number, sideById);
-      books.put(new Ticker().set(symbols.get(number).name()), book);
-      bookByRequest.put(requestId(number), book);
+      list(number, symbols.get(number));
+    }
+  }
+
+  @Override
+  public void list(int symbol, Instrument instrument) {
+    Book book = bookByNumber.computeIfAbsent(symbol, any -> new Book(symbol, instrument, sideById));
+    boolean followed =
+        books.remove(sought.set(book.instrument.name()), book)
+            && book.instrument.name().equals(instrument.name());
+    book.instrument = instrument;
+    bookByRequest.put(requestId(book), book);
+    if (instrument.lineage().delisted()) {
+      unasked.remove(book);
+      return;
+    }
+    // The configuration may have gained the ticker too, under another number.
+    unasked.remove(books.put(new Ticker().set(instrument.name()), book));
+    if (!followed) {
+      unasked.add(book);
     }
   }
 
   /** Each symbol has a request of its own, as many venues demand, and so a refusal names it. */
   @Override
   public Iterator<FixWriter> requests() {
-    return IntStream.range(0, symbols.size()).mapToObj(this::request).iterator();
+    return new Iterator<>() {
+      @Override
+      public boolean hasNext() {
+        return !unasked.isEmpty();
+      }
+
+      @Override
+      public FixWriter next() {
+        Book book = unasked.iterator().next();
+        unasked.remove(book);
+        return request(book);
+      }
+    };
   }
 
   @Override
   public void retell(long timeNs, TickSink ticks) {
-    for (Instrument symbol : symbols) {
-      Book book = Objects.requireNonNull(books.get(sought.set(symbol.name())));
+    for (Book book : bookByNumber.values()) {
       book.bids.retell(timeNs, ticks);
       book.offers.retell(timeNs, ticks);
     }
@@ -96,13 +132,18 @@ public final class FixMarketData implements MarketData {
     } else if (fields.is(Tags.MSG_TYPE, "W")) {
       onSnapshot(message, FixValues.timestampNs(fields.value(Tags.SENDING_TIME)), ticks);
     } else if (fields.is(Tags.MSG_TYPE, "Y")) {
-      throw refusal(message);
+      onRefusal(message);
     }
   }
 
-  private FixWriter request(int number) {
+  private static String requestId(Book book) {
+    long revision = book.instrument.lineage().revision();
+    return "MD" + book.number + (revision == 0 ? "" : "." + revision);
+  }
+
+  private FixWriter request(Book book) {
     return new FixWriter('V')
-        .add(REQUEST_ID, requestId(number))
+        .add(REQUEST_ID, requestId(book))
         .add(SUBSCRIPTION_TYPE, SNAPSHOT_AND_UPDATES)
         .add(MARKET_DEPTH, 1)
         .add(UPDATE_TYPE, INCREMENTAL)
@@ -111,22 +152,23 @@ public final class FixMarketData implements MarketData {
         .add(DataEntry.TYPE, DataEntry.OFFER)
         .add(DataEntry.TYPE, DataEntry.TRADE)
         .add(NO_RELATED_SYM, 1)
-        .add(Tags.SYMBOL, symbols.get(number).name());
+        .add(Tags.SYMBOL, book.instrument.name());
   }
 
-  private static String requestId(int number) {
-    return "MD" + number;
-  }
-
-  private MalformedException refusal(FIXMessage message) {
+  /** An operator's slip, or a contract that has expired, must not cost the others their prices. */
+  private void onRefusal(FIXMessage message) {
     Book book = bookByRequest.get(text(message, REQUEST_ID));
     String code = text(message, REJECT_REASON);
     String words = text(message, Tags.TEXT);
-    return new MalformedException(
+    String problem =
         "the venue refuses market data"
-            + (book == null ? "" : " for " + symbols.get(book.number).name())
+            + (book == null ? "" : " for " + book.instrument.name())
             + (code.isEmpty() ? "" : ", with MDReqRejReason " + code)
-            + (words.isEmpty() ? "" : ": " + words));
+            + (words.isEmpty() ? "" : ": " + words);
+    if (book == null || book.instrument.lineage().revision() == 0) {
+      throw new MalformedException(problem);
+    }
+    alarms.accept(problem);
   }
 
   /** Its quotes hold now, however long ago they were made, so they bear the message's time. */
@@ -142,7 +184,12 @@ public final class FixMarketData implements MarketData {
       at = entry.read(message, at);
       onlyTrades &= entry.type == DataEntry.TRADE;
       if (entry.type == DataEntry.TRADE) {
-        trades.add(new Trade(entry.id, entry.time.toString(), entry.price, entry.size));
+        trades.add(
+            new Trade(
+                entry.id,
+                entry.time.toString(),
+                entry.price(book.instrument.pricing()),
+                entry.size));
       }
     }
     // Some venues report each trade in a snapshot of its own, which says nothing of the quotes.
@@ -202,7 +249,7 @@ public final class FixMarketData implements MarketData {
         book.offers.clear();
         untold.addAll(List.of(book.bids, book.offers));
       } else if (book != null && entry.type == DataEntry.TRADE && entry.action == DataEntry.NEW) {
-        tellTrade(book, entry.price, entry.size, timeNs, ticks);
+        tellTrade(book, entry.price(book.instrument.pricing()), entry.size, timeNs, ticks);
       }
     }
     for (BookSide side : untold) {

@@ -3,12 +3,19 @@ package dev.twinlane.gateway.data;
 import com.paritytrading.philadelphia.FIXMessage;
 import dev.twinlane.api.TickKind;
 import dev.twinlane.gateway.fix.FixWriter;
+import dev.twinlane.wire.Instrument;
 import java.util.Iterator;
 
 /** Asks for market data on one connection, and turns it into ticks. The next gets a new one. */
 public interface MarketData {
-  /** Returns the requests to send once the venue has answered the Logon. */
+  /**
+   * Returns the requests to send once the venue has answered the Logon. It has more after {@link
+   * #list}.
+   */
   Iterator<FixWriter> requests();
+
+  /** Takes up a symbol that an operator has listed or changed, by its number at its venue. */
+  void list(int symbol, Instrument instrument);
 
   /** Tells every quote as it stands, for those who have missed ticks. */
   void retell(long timeNs, TickSink ticks);

@@ -1,7 +1,7 @@
 package dev.twinlane.gateway.fix;
 
 import dev.twinlane.io.MalformedException;
-import java.math.BigDecimal;
+import dev.twinlane.wire.Pricing;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -32,8 +32,13 @@ public final class FixValues {
     return scaled(text, 0, PRICE_DIGITS, "price");
   }
 
-  public static String priceText(long price) {
-    return BigDecimal.valueOf(price, PRICE_DIGITS).stripTrailingZeros().toPlainString();
+  /** Returns an instrument's price as it is stored. A finer one is rounded. */
+  public static long price(CharSequence text, Pricing pricing) {
+    return scaled(text, 0, pricing.decimals(), "price") + pricing.zero();
+  }
+
+  public static String priceText(long stored, Pricing pricing) {
+    return pricing.decimal(stored).stripTrailingZeros().toPlainString();
   }
 
   /** Returns a whole number, which a quantity may write with a fraction of zeros. */

@@ -17,6 +17,7 @@ import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Site;
 import dev.twinlane.io.Versions;
+import dev.twinlane.wire.SymbolTable;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -44,9 +45,20 @@ public final class OperatorLinks implements LinkHandler {
   public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
     GatewayControl request = GatewayControl.CODEC.decode(buffer, offset, length);
     if (length > MAX_REQUEST_BYTES) {
-      answer(link, "no order or login has so long a name");
+      answer(link, "no order, login or symbol has so long a name");
     } else if (request instanceof GatewayControl.GetStatus) {
       answer(link, "");
+    } else if (request instanceof GatewayControl.GetSymbols known) {
+      GatewayState state = replica.state();
+      SymbolTable.News news =
+          new SymbolTable.News(state.symbols().after(known.after()), state.closedDay());
+      GatewayControl.CODEC.send(
+          link,
+          replica.current()
+              ? new GatewayControl.Symbols(news)
+              : new GatewayControl.Refused("it is in touch with no leader", true));
+    } else if (request instanceof GatewayControl.Relist change) {
+      command(link, new Input.Relist(change.symbol(), change.instrument()));
     } else if (request instanceof GatewayControl.Vouch vouch) {
       answer(link, replica.log().vouch(vouch.moved()));
     } else if (request instanceof GatewayControl.Open && !knowsTheTime()) {

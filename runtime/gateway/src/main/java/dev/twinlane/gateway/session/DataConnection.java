@@ -10,6 +10,7 @@ import dev.twinlane.gateway.fix.MsgTypes;
 import dev.twinlane.gateway.fix.Tags;
 import dev.twinlane.gateway.state.Input;
 import dev.twinlane.gateway.state.Outgoing;
+import dev.twinlane.wire.SymbolTable;
 import dev.twinlane.wire.Ticks;
 import java.util.Arrays;
 import java.util.Collections;
@@ -44,6 +45,7 @@ final class DataConnection extends Connection implements MarketData.TickSink {
   private final ExpandableArrayBuffer run = new ExpandableArrayBuffer();
   private final Lateness lateness;
   private Iterator<FixWriter> requests = Collections.emptyIterator();
+  private long listedRevision;
   private long claimedNs;
   private long roundTripNs;
   private boolean behind;
@@ -89,6 +91,9 @@ final class DataConnection extends Connection implements MarketData.TickSink {
   @Override
   void work(long nowNs) {
     proposeRun();
+    if (means.tickers().revision() > listedRevision) {
+      takeUpListings();
+    }
     for (int i = 0; i < REQUESTS_A_ROUND && requests.hasNext(); i++) {
       write(requests.next(), nextOutgoing++);
     }
@@ -102,6 +107,14 @@ final class DataConnection extends Connection implements MarketData.TickSink {
     } else if (means.proposer().busy()) {
       end(Cause.BROKEN, "market data comes faster than the gateway's log commits it");
     }
+  }
+
+  private void takeUpListings() {
+    SymbolTable changes = means.tickers().changes().after(listedRevision);
+    changes
+        .instruments()
+        .forEach((symbol, one) -> mapping.list(symbol - means.venue().firstSymbol(), one));
+    listedRevision = changes.revision();
   }
 
   @Override

@@ -86,7 +86,11 @@ public final class Holder {
   private Connection dialData(Holding last) {
     List<String> logins = means.venue().dataLogins();
     String login = logins.get((logins.indexOf(last.login()) + 1) % logins.size());
-    return new DataConnection(means, login, new FixMarketData(means.venue().tickers()), lateness);
+    return new DataConnection(
+        means,
+        login,
+        new FixMarketData(means.venue().tickers(), means.environment()::alarm),
+        lateness);
   }
 
   public void onNumbered(long connection, Outgoing message) {

@@ -6,12 +6,15 @@ import dev.twinlane.gateway.GatewayClock;
 import dev.twinlane.gateway.Passwords;
 import dev.twinlane.gateway.log.Proposer;
 import dev.twinlane.io.Environment;
+import dev.twinlane.wire.SymbolTable;
+import java.util.function.Supplier;
 
 /** What all of a site's connections share. */
 public record Means(
     Environment environment,
     FixSettings venue,
     Passwords passwords,
+    Tickers tickers,
     OrderMapping requests,
     ReportMapping reports,
     GatewayClock clock,
@@ -21,16 +24,19 @@ public record Means(
       Environment environment,
       FixSettings venue,
       Passwords passwords,
+      Supplier<SymbolTable> symbols,
       GatewayClock clock,
       Schedule schedule,
       Proposer proposer) {
     FixDialect dialect = venue.orders().loadDialect();
+    Tickers tickers = new Tickers(venue, symbols);
     return new Means(
         environment,
         venue,
         passwords,
-        new OrderMapping(venue, dialect),
-        new ReportMapping(venue, dialect),
+        tickers,
+        new OrderMapping(venue, tickers, dialect),
+        new ReportMapping(venue, tickers, dialect),
         clock,
         schedule,
         proposer);

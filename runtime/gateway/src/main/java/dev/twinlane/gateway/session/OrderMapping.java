@@ -17,23 +17,22 @@ import dev.twinlane.wire.Order;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** Words requests in standard FIX 4.4, adds what is configured, and lets the dialect edit that. */
 final class OrderMapping {
   /** What FIX calls a symbol that has no name. The venue then refuses the order. */
-  private static final String NO_SYMBOL = "[N/A]";
+  private static final Instrument NO_SYMBOL = Instrument.named("[N/A]");
 
-  private final List<Instrument> symbols;
-  private final int firstSymbol;
+  private final Tickers tickers;
   private final OrderSettings settings;
   private final FixDialect dialect;
   private final Map<Sender, List<Profile>> profiles = new HashMap<>();
 
   private record Sender(String strategy, int profile) {}
 
-  OrderMapping(FixSettings venue, FixDialect dialect) {
-    symbols = venue.tickers();
-    firstSymbol = venue.firstSymbol();
+  OrderMapping(FixSettings venue, Tickers tickers, FixDialect dialect) {
+    this.tickers = tickers;
     settings = venue.orders();
     this.dialect = dialect;
   }
@@ -74,9 +73,7 @@ final class OrderMapping {
     if (!order.venueId().isEmpty()) {
       body.add(Tags.ORDER_ID, order.venueId());
     }
-    int index = root.symbol - firstSymbol;
-    boolean listed = index >= 0 && index < symbols.size();
-    return body.add(Tags.SYMBOL, listed ? symbols.get(index).name() : NO_SYMBOL)
+    return body.add(Tags.SYMBOL, instrumentOf(root).name())
         .add(Tags.SIDE, root.side == Side.BUY ? "1" : root.shortSale ? "5" : "2");
   }
 
@@ -84,7 +81,7 @@ final class OrderMapping {
   private void addTerms(FixRequest body, Order intent, Order root) {
     body.add(Tags.HANDL_INST, "1").add(Tags.ORD_TYPE, intent.isMarket() ? "1" : "2");
     if (!intent.isMarket()) {
-      body.add(Tags.PRICE, FixValues.priceText(intent.price));
+      body.add(Tags.PRICE, FixValues.priceText(intent.price, instrumentOf(root).pricing()));
     }
     if (root.postOnly) {
       body.add(Tags.EXEC_INST, "6");
@@ -103,6 +100,10 @@ final class OrderMapping {
       profile.tags().forEach(field -> body.remove(field.tag()));
       profile.tags().forEach(field -> body.add(field.tag(), field.value()));
     }
+  }
+
+  private Instrument instrumentOf(Order order) {
+    return Objects.requireNonNullElse(tickers.instrument(order.symbol), NO_SYMBOL);
   }
 
   private List<Profile> profilesOf(FixRequest body) {

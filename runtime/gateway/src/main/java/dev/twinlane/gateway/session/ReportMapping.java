@@ -9,10 +9,10 @@ import dev.twinlane.gateway.fix.MsgTypes;
 import dev.twinlane.gateway.fix.Tags;
 import dev.twinlane.gateway.state.Execution;
 import dev.twinlane.io.MalformedException;
+import dev.twinlane.wire.Instrument;
+import dev.twinlane.wire.Pricing;
 import dev.twinlane.wire.Report;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.StringJoiner;
 
@@ -26,14 +26,12 @@ final class ReportMapping {
 
   private final FixDialect dialect;
   private final List<Integer> reportTags;
-  private final Map<String, Integer> numbers = new HashMap<>();
+  private final Tickers tickers;
 
-  ReportMapping(FixSettings venue, FixDialect dialect) {
+  ReportMapping(FixSettings venue, Tickers tickers, FixDialect dialect) {
     this.dialect = dialect;
     reportTags = venue.orders().reportTags();
-    venue
-        .tickers()
-        .forEach(symbol -> numbers.put(symbol.name(), venue.firstSymbol() + numbers.size()));
+    this.tickers = tickers;
   }
 
   static boolean concernsOrders(String type) {
@@ -83,6 +81,7 @@ final class ReportMapping {
     MalformedException.check(
         !fill || (lastQuantity > 0 && lastQuantity <= filledQuantity),
         "a fill's LastQty is 0, or above its CumQty");
+    int symbol = tickers.number(in.text(Tags.SYMBOL));
     return new Execution(
         kind,
         id,
@@ -90,12 +89,12 @@ final class ReportMapping {
         refusedNumber,
         timeNs,
         in.text(Tags.POSS_RESEND).equals("Y"),
-        in.text(Tags.SIDE).isEmpty() ? -1 : numbers.getOrDefault(in.text(Tags.SYMBOL), -1),
+        in.text(Tags.SIDE).isEmpty() ? -1 : symbol,
         in.text(Tags.SIDE).equals("1") ? Side.BUY : Side.SELL,
         lastQuantity,
         restated
-            ? price(in, Tags.PRICE, false)
-            : priced || kind == Execution.Kind.BUSTED ? price(in, Tags.LAST_PX, priced) : 0,
+            ? price(in, symbol, Tags.PRICE, false)
+            : priced || kind == Execution.Kind.BUSTED ? price(in, symbol, Tags.LAST_PX, priced) : 0,
         filledQuantity,
         fill || replaced || restated || !in.text(Tags.LEAVES_QTY).isEmpty()
             ? count(in, Tags.LEAVES_QTY, true)
@@ -136,8 +135,16 @@ final class ReportMapping {
     return text;
   }
 
-  private static long price(FixFields in, int tag, boolean required) {
-    return required || !in.text(tag).isEmpty() ? FixValues.price(required(in, tag)) : 0;
+  private long price(FixFields in, int symbol, int tag, boolean required) {
+    if (!required && in.text(tag).isEmpty()) {
+      return 0;
+    }
+    Instrument instrument = tickers.instrument(symbol);
+    MalformedException.check(
+        instrument != null || !tickers.isAnyScaled(),
+        "a report has a price, but no Symbol that says how to read it");
+    Pricing pricing = instrument == null ? Pricing.USUAL : instrument.pricing();
+    return FixValues.price(required(in, tag), pricing);
   }
 
   /** A refused OrderStatusRequest bears an order's ID too, and says nothing of that order. */

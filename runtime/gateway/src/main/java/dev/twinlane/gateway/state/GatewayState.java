@@ -6,6 +6,7 @@ import dev.twinlane.io.Site;
 import dev.twinlane.io.Versions;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Sequences;
+import dev.twinlane.wire.SymbolTable;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -58,6 +59,7 @@ public final class GatewayState {
   private long timeNs;
   private long identity;
   private Version version;
+  private SymbolTable symbols;
 
   /** Whether orders for the closing auction are yet to be cancelled. */
   private boolean awaitsAuction;
@@ -87,7 +89,8 @@ public final class GatewayState {
       Book.Saved book,
       List<Count.Saved> counts,
       long ownCancels,
-      boolean awaitsAuction) {
+      boolean awaitsAuction,
+      SymbolTable symbols) {
     static final Summary EMPTY =
         new Summary(
             new Version(0, ""),
@@ -102,7 +105,8 @@ public final class GatewayState {
             Book.Saved.EMPTY,
             List.of(),
             0,
-            false);
+            false,
+            SymbolTable.EMPTY);
 
     /** It must fit into a full disk's reserve, and its orders and fills are much alike. */
     byte[] pack() {
@@ -136,6 +140,7 @@ public final class GatewayState {
     position = saved.position;
     timeNs = saved.timeNs;
     identity = saved.identity;
+    symbols = saved.symbols;
     awaitsAuction = saved.awaitsAuction;
     tenures = saved.tenures.toArray(Tenure[]::new);
     saved.logins.forEach(login -> logins.put(login.holding().login(), new Login(login, effects)));
@@ -171,7 +176,8 @@ public final class GatewayState {
             book.saved(),
             counts.saved(),
             router.ownCancels(),
-            awaitsAuction);
+            awaitsAuction,
+            symbols);
     return copy::pack;
   }
 
@@ -203,6 +209,15 @@ public final class GatewayState {
   /** Returns a number that only this log has. */
   public long identity() {
     return identity;
+  }
+
+  public SymbolTable symbols() {
+    return symbols;
+  }
+
+  /** See {@link SymbolTable.News#closedDay}. */
+  public int closedDay() {
+    return feed.isOpen() ? SymbolTable.MARKET_OPEN : feed.today();
   }
 
   public Tenure tenure(Site site) {
@@ -444,6 +459,10 @@ public final class GatewayState {
     } else if (input instanceof Input.Finalize order) {
       raiseVersion(order.version(), order.release());
       return "";
+    } else if (input instanceof Input.Relist change) {
+      String refusal = symbols.refusal(change.symbol(), change.instrument(), closedDay());
+      symbols = refusal.isEmpty() ? symbols.plus(change.symbol(), change.instrument()) : symbols;
+      return refusal;
     }
     throw new IllegalArgumentException("no rule applies " + input);
   }

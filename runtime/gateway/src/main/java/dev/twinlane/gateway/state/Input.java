@@ -5,6 +5,7 @@ import dev.twinlane.io.Codec;
 import dev.twinlane.io.Tag;
 import dev.twinlane.io.Versions;
 import dev.twinlane.wire.CancelScope;
+import dev.twinlane.wire.Instrument;
 import java.util.List;
 import java.util.Optional;
 
@@ -194,4 +195,8 @@ public sealed interface Input {
   /** Revokes a strategy, or all, and has the holders withdraw what has a number. */
   @Tag(44)
   record Recall(String strategy) implements Input {}
+
+  /** Lists a symbol, or changes it. See {@link SymbolTable#refusal}. */
+  @Tag(46)
+  record Relist(int symbol, Instrument instrument) implements Input {}
 }

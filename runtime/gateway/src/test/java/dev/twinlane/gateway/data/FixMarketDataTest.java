@@ -8,19 +8,24 @@ import dev.twinlane.gateway.fix.FixValues;
 import dev.twinlane.gateway.fix.FixWriter;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.wire.Instrument;
+import dev.twinlane.wire.Lineage;
+import dev.twinlane.wire.Pricing;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class FixMarketDataTest {
+  private static final Pricing FINE = new Pricing(1, 8, true);
   private static final String SENT = "20270108-00:00:00.500";
   private static final String TOP = "35=W 55=AAA 268=2 269=0 270=10 271=5 269=1 270=11 271=6";
 
+  private final List<String> alarms = new ArrayList<>();
   private final FixMarketData data =
-      new FixMarketData(List.of(Instrument.named("AAA"), Instrument.named("BBB")));
+      new FixMarketData(List.of(Instrument.named("AAA"), Instrument.named("BBB")), alarms::add);
   private final List<Long> timesNs = new ArrayList<>();
 
   @Test
@@ -127,6 +132,31 @@ class FixMarketDataTest {
         .hasMessageContaining(cause);
   }
 
+  @Test
+  void aListingIsAskedForAtOnceAndItsRefusalEndsNothing() {
+    Iterator<FixWriter> requests = data.requests();
+    requests.forEachRemaining(asked -> {});
+    Instrument listed = new Instrument("CL", 1, 1, FINE, Lineage.NONE.at(1));
+    data.list(9, listed);
+    assertThat(requests).toIterable().hasSize(1);
+    assertThat(read("35=W 55=CL 268=2 269=0 270=-0.00390625 271=1 269=1 270=0 271=2"))
+        .isEqualTo("BID 9 -0.00390625 1, ASK 9 0 2");
+
+    data.list(9, listed.with(Lineage.NONE.at(2)));
+    assertThat(requests).isExhausted();
+    data.list(9, listed.called("LC").with(Lineage.NONE.at(3)));
+    assertThat(requests).toIterable().hasSize(1);
+    assertThat(read("35=W 55=CL 268=0")).isEmpty();
+    assertThat(read("35=Y 262=MD9.3")).isEmpty();
+    assertThat(alarms).containsExactly("the venue refuses market data for LC");
+  }
+
+  @Test
+  void aDelistedSymbolIsNotAskedFor() {
+    data.list(0, Instrument.named("AAA").with(Lineage.NONE.at(1).withDelisted(true)));
+    assertThat(data.requests()).toIterable().hasSize(1);
+  }
+
   private String read(String fields) {
     FIXMessage message = new FIXMessage(64, 64);
     for (String field : List.of(("52=" + SENT + " " + fields).split(" "))) {
@@ -138,7 +168,14 @@ class FixMarketDataTest {
         message,
         (timeNs, kind, symbol, price, size) -> {
           timesNs.add(timeNs);
-          ticks.add(kind + " " + symbol + " " + FixValues.priceText(price) + " " + size);
+          ticks.add(
+              kind
+                  + " "
+                  + symbol
+                  + " "
+                  + FixValues.priceText(price, symbol == 9 ? FINE : Pricing.USUAL)
+                  + " "
+                  + size);
         });
     return String.join(", ", ticks);
   }

@@ -5,7 +5,9 @@ import dev.twinlane.node.lane.feed.LaneShare;
 import dev.twinlane.node.venue.Source;
 import dev.twinlane.wire.FeedSilence;
 import dev.twinlane.wire.Input;
+import dev.twinlane.wire.TradingHours;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 
 /** A lane's source of each {@link Input}, and its part of the node's feed. */
 public final class Inputs implements Agent {
@@ -16,6 +18,7 @@ public final class Inputs implements Agent {
   private final Source[] sources;
   final LaneShare share;
   final WantedSymbols wanted;
+  LongFunction<TradingHours> hours = timeNs -> TradingHours.NONE;
   private boolean feedInGap;
   private long burstyUntilNs;
 
@@ -77,5 +80,11 @@ public final class Inputs implements Agent {
       deadlineNs = Math.min(deadlineNs, source.poll(nowNs));
     }
     return deadlineNs;
+  }
+
+  /** Gives the venues' hours at any time. Call it before the lane starts. */
+  public Inputs withHours(LongFunction<TradingHours> calendars) {
+    hours = calendars;
+    return this;
   }
 }

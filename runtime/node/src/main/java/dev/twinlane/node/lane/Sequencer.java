@@ -60,6 +60,7 @@ final class Sequencer {
   private final FeedWatch watch;
   private final ReportWatch reportWatch = new ReportWatch();
   private final ReportLateness lateness;
+  private final HoursTeller hours;
   private final long backlogClockNs;
   private int version;
 
@@ -95,6 +96,7 @@ final class Sequencer {
     early = new EarlyReports(settings.readyLagNs());
     watch = new FeedWatch(settings.readyLagNs());
     lateness = new ReportLateness(appender, !state.strategies().isEmpty());
+    hours = new HoursTeller(appender, inputs.hours);
     backlogClockNs = settings.readyLagNs();
     version = state.versionToLead();
     session = state.session;
@@ -169,6 +171,7 @@ final class Sequencer {
     }
     tellLateness(logTimeNs());
     appender.addLeavingOpen(new Entry.Rules(version, logTimeNs()));
+    hours.tell(logTimeNs());
     if (isOpen()) {
       appender.addLeavingOpen(Objects.requireNonNull(session));
     }
@@ -279,6 +282,7 @@ final class Sequencer {
   }
 
   private void addClock(long atNs) {
+    hours.onTime(atNs);
     tellLateness(atNs);
     clockNs = atNs;
     watch.onClock(timeNs);
@@ -455,6 +459,7 @@ final class Sequencer {
         if (news.timeNs() - clockNs > CLOCK_INTERVAL_NS) {
           tellTimeUpTo(news.timeNs());
         }
+        hours.tell(news.timeNs());
         tellLateness(news.timeNs());
         session = new Entry.Session(next++, news.timeNs(), news.open());
         appender.add(session);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.twinlane.api.TickKind;
+import dev.twinlane.gateway.TradingCalendar;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.venue.Source;
@@ -19,6 +20,12 @@ import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.StreamMessage;
 import dev.twinlane.wire.Symbols;
 import dev.twinlane.wire.Ticks;
+import dev.twinlane.wire.TradingHours;
+import java.time.DayOfWeek;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -419,7 +426,39 @@ class SequencerTest {
     assertThat(log.commit()).isEqualTo(before);
   }
 
+  @Test
+  void theNextSessionsHoursAreLoggedOnceWhenOneEnds() {
+    long hourNs = Duration.ofHours(1).toNanos();
+    TradingCalendar calendar =
+        new TradingCalendar(
+            ZoneOffset.UTC,
+            List.of(DayOfWeek.values()),
+            LocalTime.of(1, 0),
+            LocalTime.of(3, 0),
+            List.of(LocalDate.EPOCH.plusDays(1)),
+            List.of(
+                new TradingCalendar.EarlyClose(LocalDate.EPOCH.plusDays(2), LocalTime.of(2, 0))),
+            LocalDate.MAX,
+            TradingCalendar.NONE.logins());
+    sequencer = newLeader(List.of(TradingCalendar.NONE, calendar));
+    heartbeat(2 * hourNs, 0);
+    int before = log.entries(TradingHours.class).size();
+    heartbeat(3 * hourNs, 0);
+    heartbeat(4 * hourNs, 0);
+
+    assertThat(log.entries(TradingHours.class).stream().skip(before - 1))
+        .allMatch(hours -> hours.at(0).equals(TradingHours.Span.UNKNOWN))
+        .map(hours -> hours.at(1))
+        .containsExactly(
+            new TradingHours.Span(hourNs, 3 * hourNs),
+            new TradingHours.Span(49 * hourNs, 50 * hourNs));
+  }
+
   private Sequencer newLeader() {
+    return newLeader(List.of());
+  }
+
+  private Sequencer newLeader(List<TradingCalendar> calendars) {
     feed.stop();
     reports.stop();
     Sequencer next =
@@ -427,7 +466,8 @@ class SequencerTest {
             log.state,
             SoloLog.seats(),
             log.appender,
-            SoloLog.inputs(feed, reports),
+            SoloLog.inputs(feed, reports)
+                .withHours(timeNs -> TradingCalendar.hoursAt(calendars, timeNs)),
             SoloLog.SETTINGS);
     next.poll(1);
     log.commit();

@@ -104,10 +104,7 @@ final class VenueCommand implements Callable<Integer> {
     List<Instrument> symbols = venue.tickers();
     // A generated market names its symbols by their numbers.
     List<Instrument> sizes =
-        IntStream.range(0, symbols.size())
-            .mapToObj(
-                i -> new Instrument("S" + i, symbols.get(i).tickSize(), symbols.get(i).lotSize()))
-            .toList();
+        IntStream.range(0, symbols.size()).mapToObj(i -> symbols.get(i).called("S" + i)).toList();
     MarketConfig market = MarketConfig.steady(symbols.size(), ticksPerSecond).withListings(sizes);
     return new VenueConfig(
         ExchangeConfig.of(

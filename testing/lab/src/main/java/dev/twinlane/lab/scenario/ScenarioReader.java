@@ -248,8 +248,7 @@ final class ScenarioReader {
   }
 
   private static Instrument listing(Section listing) {
-    listing.allow("name", "tick_size", "lot_size");
-    String name = listing.text("name");
+    String name = Listings.name(listing);
     listing.require(
         name.matches("[^,=\\s\\p{C}]{1,32}") && !name.matches("\\d+"),
         "name",

@@ -19,6 +19,7 @@ import dev.twinlane.server.HostedVenue;
 import dev.twinlane.server.Json;
 import dev.twinlane.server.VenueProvider;
 import dev.twinlane.wire.Instrument;
+import dev.twinlane.wire.SymbolTable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -118,6 +119,29 @@ public record SimulatedExchange(ExchangeConfig config, @Nullable PinnedFile pinn
   @Override
   public Instrument instrument(String symbol) {
     return config.market().instrument(symbol);
+  }
+
+  @Override
+  public SymbolTable.News symbolsAfter(long revision, Client client, Duration timeout)
+      throws IOException {
+    return ((ExchangeControl.Symbols)
+            ask(client, new ExchangeControl.GetSymbols(revision), timeout))
+        .news();
+  }
+
+  @Override
+  public void relist(int symbol, Instrument instrument, Client client, Duration timeout)
+      throws IOException {
+    if (ask(client, new ExchangeControl.Relist(symbol, instrument), timeout)
+            instanceof ExchangeControl.Relisted answer
+        && !answer.refusal().isEmpty()) {
+      throw new BadInputException(answer.refusal());
+    }
+  }
+
+  @Override
+  public String whyTickersAreFixed() {
+    return config.market().file() == null ? "" : "the market's file names its symbols";
   }
 
   @Override

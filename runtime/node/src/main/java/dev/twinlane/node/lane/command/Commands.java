@@ -19,6 +19,7 @@ import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.EntryKinds;
 import dev.twinlane.wire.Finalize;
 import dev.twinlane.wire.Handling;
+import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.LimitEntry;
 import dev.twinlane.wire.ManualEntry;
@@ -190,7 +191,7 @@ public final class Commands {
 
   private void checkNew(Deployment deployment, LaneState state, LaneRoom room) {
     room.add(deployment);
-    check(deployment);
+    check(deployment, state);
     checkWorker(deployment.worker(), 1);
     checkOpen(deployment.worker(), state);
   }
@@ -220,7 +221,7 @@ public final class Commands {
         "more room for orders needs the cluster's new version; run cluster finalize first");
     room.change(hosted, next);
     if (change.action().revises()) {
-      check(next);
+      check(next, state);
     }
     return true;
   }
@@ -237,8 +238,13 @@ public final class Commands {
         "an operator's name has up to 64 printable characters");
   }
 
-  private void check(Deployment deployment) {
+  private void check(Deployment deployment, LaneState state) {
     String name = "strategy " + deployment.name();
+    require(
+        deployment.instruments().plain() || state.versionToLead() >= Instrument.PRICING_SINCE,
+        "the instruments of "
+            + name
+            + " need the cluster's new version; run cluster finalize first");
     require(deployment.lane() == lane, name + " belongs to another lane");
     require(
         deployment.strategy() >= 0 && deployment.strategy() < OrderIds.MAX_STRATEGIES,

@@ -1,0 +1,261 @@
+package dev.twinlane.admin.fleet;
+
+import dev.twinlane.admin.client.SymbolNames;
+import dev.twinlane.admin.health.Health;
+import dev.twinlane.admin.toml.Listings;
+import dev.twinlane.gateway.FixSettings;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.server.Venue;
+import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Instrument;
+import dev.twinlane.wire.InstrumentTerms;
+import dev.twinlane.wire.Lineage;
+import dev.twinlane.wire.SymbolTable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/**
+ * Lists and changes symbols in a running cluster. A change is tried on every strategy that has the
+ * symbol, then taken by the venue's table, and then logged for those strategies. A repeat does what
+ * is left.
+ *
+ * @param roster its symbols must be as the venue has just told them
+ * @param closedDay see {@link SymbolTable.News}
+ * @param who the name that the log records
+ */
+public record Relisting(Roster roster, Venue venue, int closedDay, String who) {
+
+  /** Lists a symbol, or one that was delisted again. With several venues, its name says which. */
+  public Outcome add(String given, InstrumentTerms terms) throws IOException {
+    SymbolNames symbols = roster.symbols;
+    String at = venueIn(given);
+    String ticker = checked(FixSettings.plain(at, given));
+    OptionalInt known = current(at, ticker);
+    if (known.isPresent()) {
+      Instrument before = instrument(known.getAsInt());
+      Instrument wanted = terms.change(before);
+      require(
+          before.lineage().delisted() || wanted.equals(before),
+          before.name() + " is listed already, with other terms; change those with symbol set");
+      return change(
+          known.getAsInt(), wanted.with(wanted.lineage().withDelisted(false)), this::listedWith);
+    }
+    requireFreeTickers();
+    return change(
+        symbols.freeNumber(at), terms.create(unique(at, ticker), Listings.USUAL), this::listedWith);
+  }
+
+  public Outcome set(String name, InstrumentTerms terms) throws IOException {
+    int symbol = roster.symbols.number("symbol", name);
+    return change(symbol, terms.change(instrument(symbol)), this::listedWith);
+  }
+
+  public Outcome rename(String name, String newName) throws IOException {
+    requireFreeTickers();
+    int symbol = roster.symbols.number("symbol", name);
+    String at = roster.symbols.venue(symbol);
+    String ticker = checked(FixSettings.plain(at, newName));
+    OptionalInt holder = current(at, ticker);
+    require(holder.orElse(symbol) == symbol, "another symbol is named " + ticker);
+    Instrument before = instrument(symbol);
+    return change(
+        symbol,
+        holder.isPresent() ? before : before.renamed(unique(at, ticker)),
+        one -> name + " is named " + one.name() + ".");
+  }
+
+  public Outcome delist(String name) throws IOException {
+    requireFreeTickers();
+    int symbol = roster.symbols.number("symbol", name);
+    Instrument before = instrument(symbol);
+    return change(
+        symbol,
+        before.with(before.lineage().withDelisted(true)),
+        one -> one.name() + " is delisted.");
+  }
+
+  /** Splits a symbol in this night, in place of any earlier split of the same night. */
+  public Outcome split(String name, long newShares, long oldShares) throws IOException {
+    int symbol = roster.symbols.number("symbol", name);
+    Instrument before = instrument(symbol);
+    Lineage.Split split = new Lineage.Split(closedDay, newShares, oldShares);
+    require(!before.pricing().signed(), "a symbol whose prices can be negative cannot be split");
+    require(
+        closedDay != SymbolTable.MARKET_OPEN,
+        "a symbol is split while the market is closed; mend a split that was missed with set-positions --split");
+    return change(
+        symbol,
+        before.with(before.lineage().with(split)),
+        one ->
+            "%s is split %d:%d after trading day %d."
+                .formatted(one.name(), newShares, oldShares, closedDay));
+  }
+
+  /** Takes over a symbol of a backup under its own number, unless this cluster has changed that. */
+  public Outcome restore(int symbol, Instrument saved) throws IOException {
+    Instrument unsplit = saved.with(saved.lineage().with(Lineage.Split.NONE));
+    Instrument wanted = roster.symbols.table().instruments().getOrDefault(symbol, unsplit);
+    roster.symbols.instrument(symbol).ifPresent(saved::checkFollows);
+    return change(symbol, wanted, this::listedWith);
+  }
+
+  /** Returns, by symbol, the running strategies that know it otherwise than the venue does. */
+  public static Map<Integer, List<String>> behind(Roster roster) throws IOException {
+    Map<Integer, List<String>> behind = new TreeMap<>();
+    for (AdminMessage.Description one :
+        roster.describe(roster.all().stream().filter(Roster::isLive).toList(), false)) {
+      Deployment now = one.deployment();
+      Map<Integer, Instrument> known = now.instrumentsBySymbol();
+      for (int symbol : now.symbols()) {
+        roster
+            .symbols
+            .instrument(symbol)
+            .filter(listed -> known.isEmpty() ? !listed.plain() : !listed.equals(known.get(symbol)))
+            .ifPresent(
+                listed -> behind.computeIfAbsent(symbol, any -> new ArrayList<>()).add(now.name()));
+      }
+    }
+    return behind;
+  }
+
+  private Outcome change(int symbol, Instrument wanted, Function<Instrument, String> done)
+      throws IOException {
+    SymbolNames before = roster.symbols;
+    boolean isNew = !before.instrument(symbol).equals(Optional.of(wanted));
+    Instrument next =
+        isNew ? wanted.with(wanted.lineage().at(before.table().revision() + 1)) : wanted;
+    SymbolNames after = isNew ? before.with(SymbolTable.EMPTY.plus(symbol, next)) : before;
+    List<Step> steps = steps(symbol, next, after);
+    Rollout rollout = new Rollout(roster, who, steps);
+    rollout.rehearse(0);
+    if (isNew) {
+      venue.relist(symbol, next, roster.operator::ask, roster.timeout);
+    }
+    try {
+      return Outcome.join(
+          List.of(
+              Outcome.of(done.apply(next)),
+              rollout.commit("knows that"),
+              missedSplits(steps, symbol, next)));
+    } catch (BadInputException | IOException failure) {
+      throw new IOException(
+          done.apply(next)
+              + " Not every strategy knows that yet, so give the same command again: "
+              + failure.getMessage(),
+          failure);
+    }
+  }
+
+  private Outcome missedSplits(List<Step> steps, int symbol, Instrument next) {
+    Lineage.Split split = next.lineage().split();
+    List<String> lines = new ArrayList<>();
+    for (Step step : steps) {
+      Instrument known =
+          Objects.requireNonNull(step.before())
+              .deployment()
+              .instrumentsBySymbol()
+              .getOrDefault(symbol, Instrument.numbered(symbol));
+      if (split.day() != closedDay && !split.equals(known.lineage().split())) {
+        lines.add(step.name() + " has missed the split; mend that with set-positions --split.");
+      }
+    }
+    return new Outcome(lines, lines.isEmpty());
+  }
+
+  private List<Step> steps(int symbol, Instrument instrument, SymbolNames symbols)
+      throws IOException {
+    List<Health.StrategyHealth> all = roster.all();
+    List<AdminMessage.Description> described = roster.describe(all);
+    List<Step> steps = new ArrayList<>();
+    for (int i = 0; i < all.size(); i++) {
+      AdminMessage.Description now = described.get(i);
+      Deployment before = now.deployment();
+      if (Arrays.stream(before.symbols()).anyMatch(own -> own == symbol)
+          && !instrument.equals(before.instrumentsBySymbol().get(symbol))
+          && (!before.retired() || hasBooksIn(symbol, all.get(i), now))) {
+        Deployment next = before.with(draft -> draft.describeSymbols(symbols::instrument));
+        next.checkFollows(before);
+        steps.add(Step.changing(now, Entry.Change.Action.REVISE, next, all.get(i).worker(), ""));
+      }
+    }
+    return steps;
+  }
+
+  private boolean hasBooksIn(
+      int symbol, Health.StrategyHealth retired, AdminMessage.Description now) throws IOException {
+    return roster.suspensions.reason(retired.number()).isEmpty()
+        && roster.client(retired).lastBooks(now).holdings().stream()
+            .anyMatch(
+                held ->
+                    held.symbolId() == symbol && (held.quantity() != 0 || held.realizedPnl() != 0));
+  }
+
+  private String listedWith(Instrument one) {
+    return "%s is listed with the tick size %s, the lot %d and the multiplier %s."
+        .formatted(
+            one.name(),
+            one.exactTickSize().stripTrailingZeros().toPlainString(),
+            one.lotSize(),
+            one.pricing().exactMultiplier().toPlainString());
+  }
+
+  private Instrument instrument(int symbol) {
+    return roster.symbols.instrument(symbol).orElseThrow();
+  }
+
+  private OptionalInt current(String at, String ticker) {
+    return roster.symbols.current(at.isEmpty() ? ticker : FixSettings.qualified(at, ticker));
+  }
+
+  /** A ticker that another venue has or had gets its own venue's name too. */
+  private String unique(String at, String ticker) {
+    SymbolNames symbols = roster.symbols;
+    boolean elsewhere =
+        symbols
+            .ticker(ticker)
+            .filter(name -> !symbols.venue(symbols.number("symbol", name)).equals(at))
+            .isPresent();
+    return elsewhere ? FixSettings.qualified(at, ticker) : ticker;
+  }
+
+  private String venueIn(String name) {
+    List<String> venues = roster.symbols.venues();
+    return venues.stream()
+        .filter(one -> venues.size() == 1 || !FixSettings.plain(one, name).equals(name))
+        .findAny()
+        .orElseThrow(
+            () ->
+                new BadInputException(
+                    "name one of the venues " + venues + " too, as in TICKER@" + venues.get(0)));
+  }
+
+  private static String checked(String ticker) {
+    FixSettings.checkNames("ticker", List.of(ticker));
+    require(
+        ticker.equals(ticker.strip()) && ticker.matches("[^,=@#][^,@]*"),
+        "a ticker has no comma or @, no space at either end, and starts with neither = nor #");
+    return ticker;
+  }
+
+  private void requireFreeTickers() {
+    require(
+        venue.whyTickersAreFixed().isEmpty(),
+        "no command can change this cluster's tickers: " + venue.whyTickersAreFixed());
+  }
+
+  private static void require(boolean condition, String cause) {
+    if (!condition) {
+      throw new BadInputException(cause);
+    }
+  }
+}

@@ -1,0 +1,140 @@
+package dev.twinlane.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.admin.client.Credentials;
+import java.io.IOException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Futures are listed and traded, and a share is renamed and split, with no node restarted. */
+@Timeout(300)
+class InstrumentsTest extends DashboardRig {
+  private static final String HOLDER =
+      """
+      import dev.twinlane.api.*;
+      public class Holder implements Strategy {
+        public void declare(Setup setup) { setup.symbol("S3"); }
+        public void onSplit(Context context, int symbol, long now, long before) {
+          context.log("split {} for {}", now, before);
+        }
+      }
+      """;
+
+  @Test
+  void symbolsAreListedRenamedAndSplitWhileTheClusterRuns() throws Exception {
+    page = chromium.window();
+    signIn(page, "south.desk", Credentials.read(directory.resolve(Credentials.FILE)));
+    lists();
+    String deploy = "deploy --class Holder --home north" + cluster.jar("holder", "Holder", HOLDER);
+    cluster.run(deploy + " --name book --symbols S3,ZN,SPREAD").succeeded();
+    cluster.run(deploy + " --name gone --symbols S3,ZN").succeeded();
+    cluster.run(deploy + " --name mover --symbols S3,SPREAD").succeeded();
+    cluster.run("set-positions mover S3=10@30 SPREAD=2@-0.5").succeeded();
+    tradesContracts();
+    renamesAndSplits();
+    refusesMistakes();
+    outlastsTheExchange();
+    assertThat(chromium.mishaps).isEmpty();
+  }
+
+  private void lists() {
+    String add = "symbol add ZN --tick-size 0.015625 --multiplier 1000";
+    cluster.run(add).succeeded();
+    cluster.run(add).succeeded();
+    button("Symbols").click();
+    button("List a symbol").click();
+    fill("symbol", "SPREAD", "multiplier", "500");
+    page.getByLabel("Prices can be negative").check();
+    confirm("List", "SPREAD is listed");
+    awaitText("#symbols", "0.015625");
+    assertThat(cluster.run("symbols ZN,SPREAD").succeeded())
+        .containsPattern("ZN +- +0.015625 +1 +1000 +6 +false")
+        .containsPattern("SPREAD +- +0.01 +1 +500 +4 +true");
+  }
+
+  private void tradesContracts() throws InterruptedException {
+    cluster.await("order book buy 1 ZN --market", "is filled");
+    cluster.run("order book buy 600 ZN --market").refused("NOTIONAL");
+    cluster.await("order book buy 2 SPREAD --limit -7.25", "rests");
+    cluster.await("order book buy 1 S3 --market", "is filled");
+    assertThat(cluster.run("orders book").succeeded()).containsPattern("SPREAD +buy +2 +-7.25");
+    cluster.await("export orders --strategy book", ",SPREAD,buy,2,-7.2500,");
+    assertThat(cluster.run("export fills --strategy book").out())
+        .containsPattern("(?m),ZN,buy,1,\\d+\\.\\d{6},.*,1000$");
+
+    cluster.run("adjust gone ZN=+3 --price 110.015625 --reason test").succeeded();
+    cluster.run("adjust gone ZN=-2 --price 111.03125 --reason test").succeeded();
+    cluster.run("adjust gone S3=+100 --price 30 --reason test").succeeded();
+    cluster.run("retire gone --keep-positions").succeeded();
+    assertThat(cluster.run("positions gone").out())
+        .containsPattern("ZN +1 +110015.6250 +\\S+ +2031.2500");
+  }
+
+  private void renamesAndSplits() throws InterruptedException {
+    assertThat(cluster.run("symbol rename S3 META").succeeded())
+        .contains("book knows", "gone knows");
+    cluster.run("order book buy 1 META --market").succeeded();
+    cluster.run("symbol split META 3:1").refused("while the market is closed");
+    cluster.run("close-market").succeeded();
+    cluster.await("symbol split META 3:1", "is split 3:1");
+    cluster.run("move mover --lane 1").succeeded();
+    button("Split a symbol").click();
+    fill("symbol", "META", "newShares", "2", "oldShares", "1");
+    confirm("Split", "is split 2:1");
+    cluster.run("symbol split META 2:1").succeeded();
+    cluster.await("inspect book log", "split 2 for 3");
+    assertThat(cluster.run("positions").out())
+        .containsPattern("book +META +4 ")
+        .containsPattern("mover +META +20 ")
+        .containsPattern("mover +SPREAD +2 +-500.0000")
+        .containsPattern("gone +META +200 +3000.0000");
+  }
+
+  private void refusesMistakes() {
+    cluster.run("symbol add ZN --multiplier 50").refused("listed already");
+    cluster.run("symbol add ZN --negative-prices").refused("for life");
+    cluster.run("symbol add X --multiplier 0").refused("a multiplier is from");
+    cluster.run("symbol add X --tick-size 0.0000000001").refused("at most 9 decimals");
+    cluster.run("symbol add A,B").refused("no comma");
+    cluster.run("symbol rename ZN S1").refused("another symbol is named S1");
+    cluster.run("symbol split SPREAD 2:1").refused("cannot be split");
+    cluster.run("symbol split META 0:1").refused("from 1 to");
+    cluster.run("symbol set NOPE --lot-size 5").refused("NOPE");
+    cluster.run("adjust book ZN=+1 --price -1 --reason test").refused("above 0");
+  }
+
+  private void outlastsTheExchange() throws IOException, InterruptedException {
+    cluster.powerOff("exchange");
+    cluster.start(NODE, "exchange");
+    cluster.await("open-market", "trading day 2");
+    cluster.await("order book sell 1 META --market", "is filled");
+    cluster.await("order book sell 1 ZN --market", "is filled");
+    cluster.await("export fills --strategy book", ",ZN,sell,");
+
+    String fills = cluster.run("export fills --strategy book").out();
+    assertThat(price(fills, "META,sell") / price(fills, "META,buy")).isBetween(0.4, 0.6);
+    assertThat(fills).contains(",S3,buy,");
+    String id =
+        fills
+            .lines()
+            .filter(row -> row.contains(",ZN,buy,"))
+            .findAny()
+            .orElseThrow()
+            .split(",", -1)[0];
+    assertThat(Outcome.of("explain --log DIR/data/north.log " + id, directory).succeeded())
+        .contains("buy 1 ZN at the market", "average of " + price(fills, "ZN,buy"));
+    Outcome.of("replay book --cluster DIR --out DIR/replay", directory).succeeded();
+    assertThat(directory.resolve("replay/orders.csv"))
+        .content()
+        .contains("SPREAD,buy,2,-72500,", ",S3,buy,", ",META,buy,");
+  }
+
+  private static double price(String fills, String symbolAndSide) {
+    Matcher row = Pattern.compile("," + symbolAndSide + ",1,([^,]+),").matcher(fills);
+    assertThat(row.find()).as(fills).isTrue();
+    return Double.parseDouble(row.group(1));
+  }
+}

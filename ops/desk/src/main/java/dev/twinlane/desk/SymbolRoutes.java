@@ -1,0 +1,190 @@
+package dev.twinlane.desk;
+
+import dev.twinlane.admin.client.SymbolNames;
+import dev.twinlane.admin.fleet.Outcome;
+import dev.twinlane.admin.fleet.Relisting;
+import dev.twinlane.admin.fleet.Roster;
+import dev.twinlane.desk.http.Reply;
+import dev.twinlane.desk.http.Request;
+import dev.twinlane.desk.http.Route;
+import dev.twinlane.host.Failures;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.io.Codec;
+import dev.twinlane.io.MalformedException;
+import dev.twinlane.server.Venue;
+import dev.twinlane.wire.Instrument;
+import dev.twinlane.wire.InstrumentTerms;
+import dev.twinlane.wire.Lineage;
+import dev.twinlane.wire.Ticks;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The instruments, and the actions that list and change them. */
+public record SymbolRoutes(Desk desk) {
+  /** A term that is left out stays as it is, or is that of a share. */
+  public record Terms(
+      String symbol,
+      @Nullable BigDecimal tickSize,
+      @Nullable Long lotSize,
+      @Nullable Double multiplier,
+      @Nullable Integer decimals,
+      @Nullable Boolean negativePrices,
+      int timeoutSeconds) {
+    InstrumentTerms given() {
+      return new InstrumentTerms(tickSize, lotSize, multiplier, decimals, negativePrices);
+    }
+  }
+
+  public record Rename(String symbol, String to, int timeoutSeconds) {}
+
+  /** Each {@code oldShares} become {@code newShares}. */
+  public record Split(String symbol, long newShares, long oldShares, int timeoutSeconds) {}
+
+  public record Delist(String symbol, int timeoutSeconds) {}
+
+  /** A symbol of a backup, by its number there. */
+  public record Restore(int number, String instrument, int timeoutSeconds) {
+    private static final Codec<Instrument> CODEC = Codec.of(Instrument.class);
+
+    public static Restore of(int number, Instrument saved, int timeoutSeconds) {
+      return new Restore(number, HexFormat.of().formatHex(CODEC.toBytes(saved)), timeoutSeconds);
+    }
+
+    Instrument saved() {
+      try {
+        return CODEC.fromBytes(HexFormat.of().parseHex(instrument));
+      } catch (IllegalArgumentException | IndexOutOfBoundsException | MalformedException e) {
+        throw new BadInputException("only twinlane restore can spell that instrument");
+      }
+    }
+  }
+
+  private interface Work {
+    Outcome run(Relisting relisting) throws IOException;
+  }
+
+  List<Route> routes() {
+    return List.of(
+        Route.report("/api/symbols", this::list, "symbol", "limit", "fresh"),
+        Route.action(
+            "/api/symbol/add",
+            Terms.class,
+            (body, user) ->
+                act(user, body.timeoutSeconds, it -> it.add(body.symbol, body.given()))),
+        Route.action(
+            "/api/symbol/set",
+            Terms.class,
+            (body, user) ->
+                act(user, body.timeoutSeconds, it -> it.set(body.symbol, body.given()))),
+        Route.action(
+            "/api/symbol/rename",
+            Rename.class,
+            (body, user) -> act(user, body.timeoutSeconds, it -> it.rename(body.symbol, body.to))),
+        Route.action(
+            "/api/symbol/split",
+            Split.class,
+            (body, user) ->
+                act(
+                    user,
+                    body.timeoutSeconds,
+                    it -> it.split(body.symbol, body.newShares, body.oldShares))),
+        Route.action(
+            "/api/symbol/delist",
+            Delist.class,
+            (body, user) -> act(user, body.timeoutSeconds, it -> it.delist(body.symbol))),
+        Route.action(
+            "/api/symbol/restore",
+            Restore.class,
+            (body, user) ->
+                act(user, body.timeoutSeconds, it -> it.restore(body.number, body.saved()))));
+  }
+
+  private Reply act(String user, int timeoutSeconds, Work work) throws IOException {
+    int closedDay = desk.knownSymbols().ask(Timeouts.of(timeoutSeconds, 30));
+    Roster roster = new FleetRoutes(desk).roster(timeoutSeconds);
+    Venue venue =
+        desk.symbols()
+            .market()
+            .orElseThrow(
+                () -> new BadInputException("this desk does not know the cluster's market"));
+    Outcome outcome = work.run(new Relisting(roster, venue, closedDay, user));
+    desk.knownSymbols().fresh();
+    return new Reply(
+        Map.of("message", String.join("\n", outcome.lines()), "done", outcome.good()),
+        outcome::lines,
+        outcome.good());
+  }
+
+  /** Only a fresh listing asks every strategy what it knows. */
+  private Reply list(Request request) throws IOException {
+    List<String> gaps = new ArrayList<>();
+    Map<Integer, List<String>> behind = Map.of();
+    if (request.flag("fresh")) {
+      try {
+        desk.knownSymbols().ask(Duration.ofSeconds(5));
+        behind = Relisting.behind(new FleetRoutes(desk).roster(5));
+      } catch (IOException silent) {
+        gaps.add("this may be out of date: " + Failures.reason(silent));
+      }
+    }
+    SymbolNames symbols = desk.symbols();
+    behind.forEach(
+        (symbol, names) ->
+            gaps.add(
+                "%s has other terms in %s; give symbol set %1$s"
+                    .formatted(symbols.name(symbol), String.join(", ", names))));
+    Listing listing =
+        new Listing("symbol venue tickSize lotSize multiplier decimals negativePrices note", gaps);
+    Map<Integer, Instrument> changed = symbols.table().instruments();
+    Comparator<Integer> latestFirst =
+        Comparator.comparingLong(
+            number -> changed.containsKey(number) ? -changed.get(number).lineage().revision() : 0);
+    String wanted = request.text("symbol");
+    (wanted.isEmpty() ? symbols.all() : symbols.everywhere("symbol", List.of(wanted)))
+        .boxed()
+        .sorted(latestFirst)
+        .limit(request.number("limit", 1, Ticks.MAX_SYMBOLS, Ticks.MAX_SYMBOLS))
+        .forEach(
+            number ->
+                listing
+                    .parts()
+                    .add(
+                        () ->
+                            symbols.instrument(number).stream()
+                                .map(one -> row(one, symbols.venue(number)))
+                                .toList()));
+    return listing.reply("symbols", Map.of("total", symbols.all().count()));
+  }
+
+  private static @Nullable Object[] row(Instrument one, String venue) {
+    Lineage lineage = one.lineage();
+    Lineage.Split split = lineage.split();
+    List<String> notes = new ArrayList<>();
+    if (lineage.delisted()) {
+      notes.add("delisted");
+    }
+    if (!lineage.formerNames().isEmpty()) {
+      notes.add("formerly " + String.join(", ", lineage.formerNames()));
+    }
+    if (split.newShares() != split.oldShares()) {
+      notes.add(
+          "split %d:%d after day %d".formatted(split.newShares(), split.oldShares(), split.day()));
+    }
+    return Listing.row(
+        one.name(),
+        venue.isEmpty() ? null : venue,
+        one.exactTickSize().stripTrailingZeros(),
+        one.lotSize(),
+        one.pricing().exactMultiplier(),
+        one.pricing().decimals(),
+        one.pricing().signed(),
+        notes.isEmpty() ? null : String.join("; ", notes));
+  }
+}

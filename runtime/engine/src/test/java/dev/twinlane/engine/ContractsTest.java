@@ -1,0 +1,185 @@
+package dev.twinlane.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.twinlane.api.Denial;
+import dev.twinlane.api.Prices;
+import dev.twinlane.api.Side;
+import dev.twinlane.engine.orders.Holding;
+import dev.twinlane.engine.orders.Valuation;
+import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Draft;
+import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Guards;
+import dev.twinlane.wire.Instrument;
+import dev.twinlane.wire.Lineage;
+import dev.twinlane.wire.Pricing;
+import dev.twinlane.wire.Report;
+import dev.twinlane.wire.Sequences;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** Multipliers, negative prices, splits and hours, as one replica books them. */
+class ContractsTest {
+  private static final Instrument FUTURE =
+      new Instrument("ES", 2500, 1, new Pricing(50, 4, false), Lineage.NONE);
+  private static final Instrument SPREAD =
+      new Instrument("CL", 10_000, 1, new Pricing(1000, 6, true), Lineage.NONE);
+  private static final Instrument SHARE = new Instrument("FB", 100, 1);
+  private static final long ES_PRICE = Prices.of(4900);
+
+  private final Rig rig = new Rig(Deployment.Limits.DEFAULTS, Guards.DEFAULTS);
+
+  @Test
+  void theMultiplierCountsInAStrategysLimits() {
+    describe(FUTURE);
+    rig.change(Entry.Change.Action.REVISE, draft -> draft.maxPositionValue = 12_000_000);
+    rig.priceSecond(ES_PRICE);
+
+    assertThat(buy(2000, ES_PRICE)).isEqualTo(Denial.NOTIONAL);
+    assertThat(buy(41, ES_PRICE)).isEqualTo(Denial.NOTIONAL);
+    assertThat(buy(40, ES_PRICE)).isEqualTo(Denial.NONE);
+    assertThat(buy(9, ES_PRICE)).isEqualTo(Denial.POSITION);
+    assertThat(buy(8, ES_PRICE)).isEqualTo(Denial.NONE);
+  }
+
+  @Test
+  void theMultiplierCountsInProfitsEvenAfterRetirement() {
+    describe(FUTURE);
+    rig.priceSecond(ES_PRICE);
+    trade(Side.BUY, 3, ES_PRICE);
+    trade(Side.SELL, 1, Prices.of(4902));
+    rig.priceSecond(Prices.of(4901));
+
+    assertThat(
+            rig.<List<Long>>ask(
+                c ->
+                    List.of(
+                        c.realizedPnl(1),
+                        c.unrealizedPnl(1, c.lastPrice(1)),
+                        c.dayPnl(1, c.lastPrice(1)))))
+        .containsExactly(Prices.of(100), Prices.of(100), Prices.of(200));
+    rig.change(Entry.Change.Action.REVISE, Draft::retire);
+    Valuation value = Valuation.of(rig.replica);
+    assertThat(value.longValue()).isEqualTo((double) Prices.of(490_100));
+    assertThat(value.dayPnl()).isEqualTo((double) Prices.of(200));
+  }
+
+  @Test
+  void underReduceOnlyAHedgeIsWorthItsContracts() {
+    describe(FUTURE);
+    rig.priceSecond(ES_PRICE);
+    // The first symbol trades at a cent, so this is worth 500,000.
+    rig.change(
+        Entry.Change.Action.SET_POSITIONS,
+        draft -> draft.carry(List.of(new Deployment.Carried(Rig.SYMBOL_IDS[0], 50_000_000, 100))));
+    rig.apply(rig.log.entry(new Entry.ReduceOnly(Entry.Halt.ALL, true, false, "")));
+
+    assertThat(hedge(4)).isEqualTo(Denial.REDUCE_ONLY);
+    assertThat(hedge(2)).isEqualTo(Denial.NONE);
+  }
+
+  @Test
+  void pricesPassThroughZero() {
+    describe(SPREAD);
+    rig.priceSecond(SPREAD.pricing().storeNearest(0));
+    assertThat(buy(1, 110_000)).isEqualTo(Denial.PRICE_BAND);
+    assertThat(buy(10_001, 0)).isEqualTo(Denial.NOTIONAL);
+    trade(Side.BUY, 2, 0);
+    assertThat(rig.last().isMarket()).isFalse();
+
+    rig.priceSecond(SPREAD.pricing().storeNearest(-37.63));
+    assertThat(buy(266, -37_000_000)).isEqualTo(Denial.NOTIONAL);
+    trade(Side.SELL, 1, -37_630_000);
+    assertThat(buy(1, -40_000_000)).isEqualTo(Denial.NONE);
+
+    assertThat(
+            rig.<List<Long>>ask(
+                c ->
+                    List.of(
+                        c.lastPrice(1),
+                        c.averagePrice(1),
+                        c.openOrder(0).price(),
+                        c.realizedPnl(1))))
+        .containsExactly(-37_630_000L, 0L, -40_000_000L, Prices.of(-37_630));
+    Valuation value = Valuation.of(rig.replica);
+    assertThat(value.unrealizedPnl()).isEqualTo((double) Prices.of(-37_630));
+    assertThat(value.longValue()).isEqualTo((double) Prices.of(37_630));
+  }
+
+  @Test
+  void aSplitKeepsTheProfitAndCountsOnce() {
+    describe(SHARE);
+    session(1, true);
+    rig.priceSecond(Prices.of(30));
+    trade(Side.BUY, 101, Prices.of(30));
+    rig.priceSecond(Prices.of(33));
+    session(1, false);
+
+    split(1, 1, 10, 1);
+    split(2, 1, 3, 2);
+    split(2, 1, 3, 2);
+
+    // Half a share is left over, and closed at 22.
+    assertThat(rig.replica.holdings().get(1))
+        .isEqualTo(new Holding(Rig.SYMBOL_IDS[1], 151, 151 * Prices.of(20), Prices.of(1)));
+    assertThat(Valuation.of(rig.replica).dayPnl()).isEqualTo((double) Prices.of(303));
+    session(2, true);
+    rig.priceSecond(Prices.of(23));
+    assertThat(Valuation.of(rig.replica).dayPnl()).isEqualTo((double) Prices.of(151));
+
+    split(3, 1, 5, 1);
+    assertThat(rig.replica.holdings().get(1).quantity())
+        .as("after a split that came late")
+        .isEqualTo(151);
+  }
+
+  @Test
+  void aRenamedSymbolKeepsItsOldNameAndNoneChangesItsScale() {
+    describe(SHARE.renamed("META").with(new Lineage(1, List.of("FB"), Lineage.Split.NONE, false)));
+    describe(SHARE);
+    assertThat(rig.<String>ask(c -> c.symbolName(c.symbol("FB")))).isEqualTo("META");
+
+    Deployment before = rig.replica.deployment();
+    Deployment finer =
+        before.with(
+            draft -> draft.describeSymbols(any -> Optional.of(SPREAD.with(Lineage.NONE.at(2)))));
+    assertThatThrownBy(() -> finer.checkFollows(before)).hasMessageContaining("for life");
+  }
+
+  private void split(int revision, int day, long newShares, long oldShares) {
+    describe(
+        SHARE.with(Lineage.NONE.at(revision).with(new Lineage.Split(day, newShares, oldShares))));
+  }
+
+  private void session(int day, boolean open) {
+    rig.apply(rig.log.entry(new Entry.Session(Sequences.first(day), rig.replica.timeNs(), open)));
+  }
+
+  private void describe(Instrument second) {
+    rig.change(
+        Entry.Change.Action.REVISE,
+        draft ->
+            draft.describeSymbols(
+                symbol -> Optional.of(second).filter(any -> symbol == Rig.SYMBOL_IDS[1])));
+    assertThat(rig.replica.fault()).isEmpty();
+  }
+
+  private Denial buy(long quantity, long price) {
+    return rig.ask(context -> context.buy(1, quantity, price).denial());
+  }
+
+  private Denial hedge(long quantity) {
+    return rig.ask(
+        context -> context.order(Side.SELL, 1, quantity, ES_PRICE).mustSend().send().denial());
+  }
+
+  private void trade(Side side, long quantity, long price) {
+    assertThat(rig.<Denial>ask(context -> context.order(side, 1, quantity, price).send().denial()))
+        .isEqualTo(Denial.NONE);
+    rig.report(Report.Type.ACCEPTED, rig.last());
+    rig.fill(rig.last(), quantity, 0);
+  }
+}

@@ -1,0 +1,83 @@
+package dev.twinlane.gateway.session;
+
+import dev.twinlane.gateway.FixSettings;
+import dev.twinlane.wire.Instrument;
+import dev.twinlane.wire.Pricing;
+import dev.twinlane.wire.SymbolTable;
+import dev.twinlane.wire.VenueSymbols;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** One venue's instruments under its own names: as configured, and as the log has changed them. */
+final class Tickers {
+  private final FixSettings venue;
+  private final Supplier<SymbolTable> logged;
+  private final Int2ObjectHashMap<Instrument> bySymbol = new Int2ObjectHashMap<>();
+  private final Map<String, Integer> numbers = new HashMap<>();
+  private SymbolTable table = SymbolTable.EMPTY;
+  private SymbolTable changes = SymbolTable.EMPTY;
+  private long revision;
+  private boolean anyScaled;
+
+  Tickers(FixSettings venue, Supplier<SymbolTable> logged) {
+    this.venue = venue;
+    this.logged = logged;
+    venue.tickers().forEach(one -> put(venue.firstSymbol() + bySymbol.size(), one));
+  }
+
+  @Nullable Instrument instrument(int symbol) {
+    catchUp();
+    return bySymbol.get(symbol);
+  }
+
+  /** Returns the symbol that has or had a ticker, or -1. */
+  int number(String ticker) {
+    catchUp();
+    return numbers.getOrDefault(ticker, -1);
+  }
+
+  /** Returns whether a price cannot be read without knowing its instrument. */
+  boolean isAnyScaled() {
+    catchUp();
+    return anyScaled;
+  }
+
+  long revision() {
+    catchUp();
+    return revision;
+  }
+
+  /** Returns what the log has changed, as of the last {@link #revision}. */
+  SymbolTable changes() {
+    return changes;
+  }
+
+  @SuppressWarnings(
+      "ReferenceEquality") // Each order asks, and a table is replaced when it changes.
+  private void catchUp() {
+    if (logged.get() == table) {
+      return;
+    }
+    table = logged.get();
+    Map<Integer, Instrument> own = new TreeMap<>(table.after(revision).instruments());
+    own.keySet().removeIf(symbol -> VenueSymbols.venueOf(symbol) != venue.number());
+    own.replaceAll((symbol, one) -> one.called(venue.plain(one.name())));
+    own.forEach(this::put);
+    changes = changes.plus(new SymbolTable(own));
+    revision = changes.revision();
+  }
+
+  private void put(int symbol, Instrument instrument) {
+    bySymbol.put(symbol, instrument);
+    instrument
+        .lineage()
+        .formerNames()
+        .forEach(name -> numbers.putIfAbsent(venue.plain(name), symbol));
+    numbers.put(instrument.name(), symbol);
+    anyScaled |= !instrument.pricing().storesAs(Pricing.USUAL);
+  }
+}
