@@ -49,7 +49,7 @@ abstract class DashboardRig {
   void startCluster() throws Exception {
     assumeTrue(Chromium.find().isPresent(), "this test needs chromium on the PATH");
     cluster = new LocalCluster(directory);
-    String market = "market = '" + Outcome.ROOT + "/scenarios/demo.toml'";
+    String market = "market = '" + market() + "'";
     cluster.configure(LocalCluster.toml(directory) + market).succeeded();
     cluster.startAll(NODE);
     cluster.start(NODE, "north.desk");
@@ -59,6 +59,10 @@ abstract class DashboardRig {
     deploy();
     cluster.run("open-market").succeeded();
     chromium = new Chromium(Chromium.find().orElseThrow());
+  }
+
+  Path market() throws IOException {
+    return Outcome.ROOT.resolve("scenarios/demo.toml");
   }
 
   @AfterEach

@@ -85,6 +85,12 @@ public interface Context extends Configuration {
   /** Starts an order that takes what it can at any price. The exchange cancels the rest. */
   Ticket marketOrder(Side side, int symbol, long quantity);
 
+  /**
+   * Starts a group of up to {@link Ticket#MAX_LEGS} linked limit orders, which are saved or denied
+   * whole. One that gets no leg is denied for its {@link Denial#QUANTITY}, which is no breach.
+   */
+  Ticket basket();
+
   default Receipt buy(int symbol, long quantity, long price) {
     return order(Side.BUY, symbol, quantity, price).send();
   }

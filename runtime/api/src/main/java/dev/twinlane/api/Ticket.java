@@ -2,7 +2,7 @@ package dev.twinlane.api;
 
 /** A new order being filled in. Nothing happens until {@link #send}. */
 public interface Ticket {
-  int MAX_LEGS = 8;
+  int MAX_LEGS = 1024;
   int MAX_PROFILE = 63;
 
   /**
@@ -65,5 +65,11 @@ public interface Ticket {
    */
   Ticket linkedWith(Side side, int symbol, long quantity, long price);
 
+  /** Adds a leg to a {@linkplain Context#basket basket}, as {@link #linkedWith} does. */
+  default Ticket add(Side side, int symbol, long quantity, long price) {
+    return linkedWith(side, symbol, quantity, price);
+  }
+
+  /** The receipt has the first leg's order ID. Those of the other legs count up from it. */
   Receipt send();
 }

@@ -77,6 +77,8 @@ public enum Rule {
   PEAK_LOADS_LOGGED(3),
   /** A late strategy for which the latest prices will do is given a ration of ticks. */
   TICKS_RATIONED(3),
+  /** An order can have far more than eight legs. */
+  WIDE_BASKETS(3),
   ;
 
   private final int since;

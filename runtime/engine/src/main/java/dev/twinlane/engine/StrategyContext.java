@@ -155,6 +155,12 @@ final class StrategyContext extends Configured implements Context {
   }
 
   @Override
+  public Ticket basket() {
+    runner.noteTicket();
+    return desk.openBasket();
+  }
+
+  @Override
   public Receipt cancel(long orderId) {
     return desk.cancel(orderId);
   }

@@ -1,8 +1,8 @@
 package dev.twinlane.exchange;
 
 import dev.twinlane.market.Market;
-import dev.twinlane.wire.Ticks;
 import dev.twinlane.market.Relistings;
+import dev.twinlane.wire.Ticks;
 import java.util.stream.LongStream;
 import org.agrona.BitUtil;
 import org.agrona.MutableDirectBuffer;

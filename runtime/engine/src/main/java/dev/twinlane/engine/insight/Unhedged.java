@@ -5,13 +5,13 @@ import dev.twinlane.engine.orders.LinkedGroup;
 import dev.twinlane.engine.orders.UnevenLeg;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -36,7 +36,10 @@ public final class Unhedged {
 
   private Unhedged() {}
 
-  /** Returns all legs of the groups in which one has ended short, the oldest first. */
+  /**
+   * Returns the legs of the groups in which one has ended short, the oldest first. Of a wide group
+   * it returns only those that have.
+   */
   public static List<UnevenLeg> among(List<LinkedGroup> groups, IntUnaryOperator symbolIds) {
     Unhedged book = new Unhedged();
     groups.forEach(book::add);
@@ -96,27 +99,43 @@ public final class Unhedged {
 
     private static final double HALF_A_SHARE = 0.5 + NOISE;
 
+    private static final int MOST_LEGS_LISTED_WHOLE = 8;
+
     private final LinkedGroup group;
     private final double[] filled;
+    private final Map<Integer, List<Integer>> legsBySymbol;
+    private final Maximum mostFilled;
+    private final Maximum mostReachable;
+    private final Maximum leastFilledNegated;
 
     Balance(LinkedGroup group) {
       this.group = group;
-      filled = legs().mapToDouble(leg -> leg(leg).filled() / quantity(leg)).toArray();
+      filled = new double[group.legs().size()];
+      legsBySymbol = legs().boxed().collect(Collectors.groupingBy(this::symbol));
+      mostFilled = new Maximum(filled.length);
+      mostReachable = new Maximum(filled.length);
+      leastFilledNegated = new Maximum(filled.length);
+      legs().forEach(leg -> setFilled(leg, leg(leg).filled() / quantity(leg)));
+    }
+
+    private void setFilled(int leg, double fraction) {
+      filled[leg] = fraction;
+      mostFilled.set(leg, fraction);
+      mostReachable.set(leg, fraction + leg(leg).open() / quantity(leg));
+      leastFilledNegated.set(leg, -fraction);
     }
 
     /** Takes as many of some shares as bring its legs nearer to each other, and returns those. */
     double evenOutWith(int symbol, double shares) {
       double left = shares;
-      for (int leg = 0; leg < filled.length; leg++) {
-        if (symbol(leg) == symbol) {
-          double offered = left / (double) leg(leg).shares();
-          double used =
-              offered > 0
-                  ? Math.min(offered, due(leg) - filled[leg])
-                  : Math.max(offered, least() - filled[leg]);
-          filled[leg] += used;
-          left -= used * (double) leg(leg).shares();
-        }
+      for (int leg : legsBySymbol.getOrDefault(symbol, List.of())) {
+        double offered = left / (double) leg(leg).shares();
+        double used =
+            offered > 0
+                ? Math.min(offered, due(leg) - filled[leg])
+                : Math.max(offered, least() - filled[leg]);
+        setFilled(leg, filled[leg] + used);
+        left -= used * (double) leg(leg).shares();
       }
       return shares - left;
     }
@@ -136,12 +155,13 @@ public final class Unhedged {
           && older.hasEnded()
           && !older.isShort()) {
         older.legs().forEach(leg -> add(legIn(older.symbol(leg)), older.excess(leg)));
-        Arrays.fill(older.filled, older.least());
+        double least = older.least();
+        older.legs().forEach(leg -> older.setFilled(leg, least));
       }
     }
 
     void add(int leg, double shares) {
-      filled[leg] += shares / leg(leg).shares();
+      setFilled(leg, filled[leg] + shares / leg(leg).shares());
     }
 
     /** Returns the shares that a leg has beyond the one that is furthest behind. */
@@ -171,26 +191,18 @@ public final class Unhedged {
 
     /** A leg that has ended must also match what the others can still get. */
     private double due(int leg) {
-      boolean ended = leg(leg).open() == 0;
-      double due = filled[leg];
-      for (int other = 0; other < filled.length; other++) {
-        due = Math.max(due, filled[other] + (ended ? leg(other).open() / quantity(other) : 0));
-      }
-      return due;
+      return (leg(leg).open() == 0 ? mostReachable : mostFilled).get();
     }
 
     private double least() {
-      double least = filled[0];
-      for (double fraction : filled) {
-        least = Math.min(least, fraction);
-      }
-      return least;
+      return -leastFilledNegated.get();
     }
 
     /** Where more was undone than a leg had, whole groups are added, which are even. */
     List<UnevenLeg> describe(IntUnaryOperator symbolIds) {
       double added = Math.max(0, -least());
       return legs()
+          .filter(leg -> filled.length <= MOST_LEGS_LISTED_WHOLE || missing(leg) > 0)
           .mapToObj(
               leg ->
                   new UnevenLeg(
@@ -208,12 +220,7 @@ public final class Unhedged {
 
     /** Returns its first leg in a symbol, or -1. */
     int legIn(int symbol) {
-      for (int leg = 0; leg < filled.length; leg++) {
-        if (symbol(leg) == symbol) {
-          return leg;
-        }
-      }
-      return -1;
+      return legsBySymbol.getOrDefault(symbol, List.of(-1)).get(0);
     }
 
     int symbol(int leg) {

@@ -23,6 +23,12 @@ public final class GroupTable implements Groups {
   /** Past this many rows, or half the room, old groups are joined. */
   private static final int ROWS_KEPT_APART = 256;
 
+  /**
+   * One basket passes that, and no hedge can name a group that was joined. So while there is room,
+   * a group is not old until so many times its rows follow it.
+   */
+  private static final int GROUPS_KEPT_APART = 4;
+
   private static final int CODES = 1;
   private static final int SHARES = 2;
   private static final int FILLED = 3;
@@ -33,13 +39,13 @@ public final class GroupTable implements Groups {
   /** In a hedge's row, the ID of the leg that its fills go to. */
   private static final int TARGET = CREATED_NS;
 
-  // CODES holds the symbol in its low half, then a byte for the leg's index, which a hedge lacks.
+  // CODES holds the symbol in its low half, then 12 bits for the leg's index, which a hedge lacks.
   // The first leg's also says whether any leg has filled or ended, and counts what is open.
   private static final int INDEX_SHIFT = 32;
-  private static final int HEDGE = 0xff;
-  private static final long UNDER_WAY = 1L << 40;
-  private static final long NAMED = 1L << 41;
-  private static final long ONE_OPEN = 1L << 42;
+  private static final int HEDGE = 0xfff;
+  private static final long UNDER_WAY = 1L << 44;
+  private static final long NAMED = 1L << 45;
+  private static final long ONE_OPEN = 1L << 46;
 
   public final SortedRows rows;
   private final OpenOrders orders;
@@ -271,7 +277,7 @@ public final class GroupTable implements Groups {
     for (int first = 0; first < rows.size(); first = end(first)) {
       int older =
           isHedge(first) || !hasEnded(first) ? -1 : (int) firstOfShape.put(shape(first), first);
-      if (older >= 0 && end(older) - older == end(first) - first) {
+      if (older >= 0 && end(older) - older == end(first) - first && isOld(first)) {
         for (int row = first, end = end(first); row < end; row++) {
           int into = older + row - first;
           add(into, FILLED, sign(into) * sign(row) * rows.get(row, FILLED));
@@ -281,6 +287,11 @@ public final class GroupTable implements Groups {
         return;
       }
     }
+  }
+
+  private boolean isOld(int first) {
+    int end = end(first);
+    return rows.size() - end >= Math.min(rows.room(), GROUPS_KEPT_APART * (end - first));
   }
 
   private int latestUnderWay(int symbol) {
@@ -341,9 +352,7 @@ public final class GroupTable implements Groups {
   }
 
   private void remove(int first) {
-    for (int left = end(first) - first; left > 0; left--) {
-      rows.remove(first);
-    }
+    rows.removeRun(first, end(first) - first);
   }
 
   /** Returns the leg that a row's fills go to, or -1 if there is no such row or leg. */
@@ -365,7 +374,7 @@ public final class GroupTable implements Groups {
   }
 
   private int index(int row) {
-    return (int) (rows.get(row, CODES) >>> INDEX_SHIFT) & 0xff;
+    return (int) (rows.get(row, CODES) >>> INDEX_SHIFT) & HEDGE;
   }
 
   private boolean isHedge(int row) {

@@ -27,10 +27,17 @@ public final class OrderDesk implements Ticket, Receipt {
     long quantity;
     long price;
     boolean shortSale;
+
+    /** The shares of the earlier legs in its symbol: on its side, and on the other. */
+    long alongside;
+
+    long against;
   }
 
   /** An event's budget of writes allows for a few hundred requests. Each further one adds this. */
   private static final int WRITES_OF_A_REQUEST = 48;
+
+  private static final int FORMER_MAX_LEGS = 8;
 
   private final Runner runner;
   private final Ledger ledger;
@@ -42,6 +49,10 @@ public final class OrderDesk implements Ticket, Receipt {
   private final Order intent = new Order();
   private final List<Leg> legs = new ArrayList<>();
 
+  /** By symbol, its latest leg. What earlier tickets have left here names no leg of that symbol. */
+  private final int[] latestLegs;
+
+  private boolean isBasket;
   private int legCount;
   private boolean mustSend;
   private boolean immediate;
@@ -63,13 +74,25 @@ public final class OrderDesk implements Ticket, Receipt {
     this.ledger = ledger;
     this.risk = new RiskLimits(deployment, ledger, runner);
     this.hedgeCheck = ledger.hedgeCheck;
+    this.latestLegs = new int[ledger.subscription.symbolCount()];
     this.maxAgeNs = deployment.limits().maxAgeNs();
     this.target = ledger.orders.view();
     this.manualTarget = ledger.manual.orders.view();
   }
 
   public Ticket open(Side side, int symbol, long quantity, long price) {
-    legCount = 0;
+    clearTicket();
+    return addLeg(side, symbol, quantity, price);
+  }
+
+  public Ticket openBasket() {
+    clearTicket();
+    isBasket = true;
+    return this;
+  }
+
+  private void clearTicket() {
+    discardTicket();
     mustSend = false;
     immediate = false;
     fillOrKill = false;
@@ -79,7 +102,6 @@ public final class OrderDesk implements Ticket, Receipt {
     atMarket = false;
     tag = 0;
     hedgedId = Groups.UNNAMED;
-    return addLeg(side, symbol, quantity, price);
   }
 
   public Ticket openAtMarket(Side side, int symbol, long quantity) {
@@ -91,6 +113,7 @@ public final class OrderDesk implements Ticket, Receipt {
 
   /** Voids the ticket, which is outside the replica's memory and so must not outlive its event. */
   public void discardTicket() {
+    isBasket = false;
     legCount = 0;
   }
 
@@ -142,11 +165,10 @@ public final class OrderDesk implements Ticket, Receipt {
   @Override
   public Ticket shortSale() {
     requireTicket();
-    Leg leg = legs.get(legCount - 1);
-    if (leg.side != Side.SELL) {
+    if (legCount == 0 || legs.get(legCount - 1).side != Side.SELL) {
       throw new IllegalArgumentException("only a sale can be short");
     }
-    leg.shortSale = true;
+    legs.get(legCount - 1).shortSale = true;
     return this;
   }
 
@@ -165,8 +187,9 @@ public final class OrderDesk implements Ticket, Receipt {
   @Override
   public Ticket linkedWith(Side side, int symbol, long quantity, long price) {
     requireTicket();
-    if (legCount == MAX_LEGS) {
-      throw new IllegalArgumentException("an order can have " + MAX_LEGS + " legs at most");
+    if (legCount == MAX_LEGS
+        || (legCount == FORMER_MAX_LEGS && !ledger.fields.follows(Rule.WIDE_BASKETS))) {
+      throw new IllegalArgumentException("an order can have " + legCount + " legs at most");
     }
     return addLeg(side, symbol, quantity, price);
   }
@@ -175,6 +198,10 @@ public final class OrderDesk implements Ticket, Receipt {
   public Receipt send() {
     requireTicket();
     requireTermsToAgree();
+    if (legCount == 0) {
+      discardTicket();
+      return answer(Denial.QUANTITY, 0);
+    }
     long firstId = nextId();
     Denial verdict =
         either(roomInEvent(Order.Kind.NEW, legCount), risk.roomForOrders(legCount, mustSend));
@@ -191,23 +218,24 @@ public final class OrderDesk implements Ticket, Receipt {
                   leg.price,
                   market,
                   auction == Order.Auction.OPEN,
-                  alongside(i)));
+                  leg.alongside));
       verdict =
           either(
               verdict,
               mustSend
                   ? asHedge(i)
-                  : risk.reduction(leg.symbol, leg.side, leg.quantity + alongside(i)));
+                  : risk.reduction(leg.symbol, leg.side, leg.quantity + leg.alongside));
     }
     if (verdict == Denial.NONE && ledger.shares.isLimited()) {
       ledger.shareCheck.begin();
       for (int i = 0; i < legCount; i++) {
         Leg leg = legs.get(i);
-        long against = earlierShares(i, leg.side.opposite());
+
         verdict =
             either(
                 verdict,
-                ledger.shareCheck.leg(leg.symbol, leg.side, leg.quantity, alongside(i), against));
+                ledger.shareCheck.leg(
+                    leg.symbol, leg.side, leg.quantity, leg.alongside, leg.against));
       }
       verdict = byShareOfValue(verdict);
     }
@@ -358,12 +386,13 @@ public final class OrderDesk implements Ticket, Receipt {
     leg.quantity = quantity;
     leg.price = ledger.subscription.values.stored(symbol, price);
     leg.shortSale = false;
+    countEarlierShares(leg);
     legCount++;
     return this;
   }
 
   private void requireTicket() {
-    if (legCount == 0) {
+    if (legCount == 0 && !isBasket) {
       throw new IllegalStateException("a ticket can be sent once, in the callback that made it");
     }
   }
@@ -408,23 +437,21 @@ public final class OrderDesk implements Ticket, Receipt {
                     <= ledger.groupTable.lack(
                         hedgedId, firstRestrainedId, leg.symbol, leg.side, ledger.positions))
             || hedgeCheck.passes(
-                leg.symbol, leg.side, leg.quantity, leg.price, alongside(index), worth);
+                leg.symbol, leg.side, leg.quantity, leg.price, leg.alongside, worth);
     return passes ? Denial.NONE : Denial.REDUCE_ONLY;
   }
 
-  /** Returns the quantity of the earlier legs that have the same symbol and side. */
-  private long alongside(int index) {
-    return earlierShares(index, legs.get(index).side);
-  }
-
-  private long earlierShares(int index, Side side) {
-    Leg leg = legs.get(index);
-    long quantity = 0;
-    for (int i = 0; i < index; i++) {
-      Leg earlier = legs.get(i);
-      quantity += earlier.symbol == leg.symbol && earlier.side == side ? earlier.quantity : 0;
+  /** Adds up what the legs before the newest have in its symbol. */
+  private void countEarlierShares(Leg leg) {
+    Leg before = legs.get(Math.min(latestLegs[leg.symbol], legCount));
+    leg.alongside = 0;
+    leg.against = 0;
+    if (latestLegs[leg.symbol] < legCount && before.symbol == leg.symbol) {
+      long onItsSide = before.alongside + before.quantity;
+      leg.alongside = before.side == leg.side ? onItsSide : before.against;
+      leg.against = before.side == leg.side ? before.against : onItsSide;
     }
-    return quantity;
+    latestLegs[leg.symbol] = legCount;
   }
 
   /** Points {@link #target} at an order, if it can be amended now. */

@@ -180,6 +180,22 @@ public class SortedRows {
     setSize(last);
   }
 
+  /** Removes some rows in a row from a plain ring, and moves the shorter side only once. */
+  final void removeRun(int first, int count) {
+    int left = size() - count;
+    if (first < left - first) {
+      for (int row = first - 1; row >= 0; row--) {
+        copy(row, row + count);
+      }
+      setHead((head() + count) % capacity);
+    } else {
+      for (int row = first; row < left; row++) {
+        copy(row + count, row);
+      }
+    }
+    setSize(left);
+  }
+
   /** Takes over the rows of a smaller table. This one must be empty. */
   public void copyFrom(SortedRows other) {
     for (int row = 0; row < other.size(); row++) {
