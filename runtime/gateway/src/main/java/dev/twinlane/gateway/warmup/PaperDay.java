@@ -65,7 +65,15 @@ final class PaperDay implements Effects {
     GatewayClock clock = new GatewayClock(world);
     clock.onReading(world.wallClockNs(), true);
     Schedule schedule = Schedule.of(List.of(VENUE), clock, seat.proposer()).get(0);
-    Means means = Means.of(world, VENUE, Passwords.NONE, clock, schedule, seat.proposer());
+    Means means =
+        Means.of(
+            world,
+            VENUE,
+            Passwords.NONE,
+            () -> seat.state().symbols(),
+            clock,
+            schedule,
+            seat.proposer());
     Holder holder = new Holder(means, site, Site.NORTH);
     Member member = new Member(seat, holder, new EarlyWriter(site, seat, List.of(holder)));
     members.add(member);
