@@ -57,7 +57,7 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    if (List.of(arguments).contains("--cluster")) {
+    if (List.of(arguments).contains("--cluster") || ClusterOption.fromEnvironment().isPresent()) {
       Preload.start();
     }
     System.exit(run(System.out, System.err, arguments));

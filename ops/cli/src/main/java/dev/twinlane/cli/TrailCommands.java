@@ -73,8 +73,9 @@ final class TrailCommands {
       if (!logs.isEmpty()) {
         return run(open(logs, hasCluster ? cluster.directory : null));
       } else if (!hasCluster) {
-        throw new BadInputException(
-            "give --cluster DIR to ask a cluster, or --log DIR to read files");
+        String need = "give --cluster DIR to ask a cluster, or --log DIR to read files";
+        cluster.directory =
+            ClusterOption.fromEnvironment().orElseThrow(() -> new BadInputException(need));
       }
       return super.call();
     }
@@ -307,7 +308,7 @@ final class TrailCommands {
       save(csv.body());
       csv.gaps().forEach(this::warn);
       if (!csv.until().isEmpty() && !partial) {
-        err.println("twinlane: the export ends before " + csv.until());
+        err.println("twinlane: the export covers the time before " + csv.until());
       }
       return csv.good() ? 0 : 1;
     }

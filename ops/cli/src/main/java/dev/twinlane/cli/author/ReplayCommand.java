@@ -1,6 +1,7 @@
 package dev.twinlane.cli.author;
 
 import dev.twinlane.admin.client.SymbolNames;
+import dev.twinlane.cli.ClusterOption;
 import dev.twinlane.cli.Ranges;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.host.ReadOnlyDisk;
@@ -81,6 +82,9 @@ public final class ReplayCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Ranges.check("--to", to, 1, Long.MAX_VALUE);
+    if (cluster == null && logs.isEmpty()) {
+      cluster = ClusterOption.fromEnvironment().orElse(null);
+    }
     ClusterConfig config = cluster == null ? null : ClusterFiles.read(cluster);
     SymbolNames symbols = new SymbolNames(config);
     StrategyReplay.Result result =
