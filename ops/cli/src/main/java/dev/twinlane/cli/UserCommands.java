@@ -115,13 +115,8 @@ final class UserCommands {
       Path copy = Setup.nodeDirectory(directory, desk).resolve(Users.FILE);
       if (Files.exists(copy)) {
         err.println(
-            "It holds at "
-                + desk
-                + " once you have copied "
-                + copy
-                + " to "
-                + config.host(desk)
-                + ".");
+            "Copy %s to %s, unless %s reads it where it is."
+                .formatted(copy, config.host(desk), desk));
       }
     }
   }

@@ -241,7 +241,7 @@ class StrategyCodeTest extends CompiledStrategies {
             "");
     Map.of(
             "Missing",
-            "no such class",
+            "no such class; give its full name",
             Rig.class.getName(),
             "no such class",
             "Mine$Plain",

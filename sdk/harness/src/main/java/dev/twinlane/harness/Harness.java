@@ -255,6 +255,10 @@ public final class Harness implements AutoCloseable {
   /** Fills all that is left of a limit order, at its price. */
   public Harness fill(SentOrder order) {
     Counterparty.Resting resting = exchange.resting(order);
+    if (order.atMarket()) {
+      throw new IllegalArgumentException(
+          order + " has no price of its own; use fill(order, quantity, price)");
+    }
     exchange.fill(resting, resting.leaves, resting.price);
     return settle();
   }

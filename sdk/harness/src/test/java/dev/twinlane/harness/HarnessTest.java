@@ -190,7 +190,9 @@ class HarnessTest {
 
   @Test
   void fillsAndTimersReachTheStrategy() {
-    market.bid("B", 12.3, 1).expectOrder("SELL 1 B at market");
+    SentOrder sale = market.bid("B", 12.3, 1).expectOrder("SELL 1 B at market");
+    assertThatThrownBy(() -> market.fill(sale))
+        .hasMessageContaining("fill(order, quantity, price)");
     SentOrder buy = market.trade("A", 12.34, 1).expectOrder("BUY 10 A at 12.34");
 
     market.fill(buy, 4, 12.3).expectOrder("SELL 4 B at 12.3");

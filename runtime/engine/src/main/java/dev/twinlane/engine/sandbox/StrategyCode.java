@@ -125,7 +125,8 @@ public final class StrategyCode {
   private Loaded load(String className) {
     Program program = new Program(classes, className.replace('.', '/'));
     if (program.classes().isEmpty()) {
-      throw unusable(className, "the jar has no such class");
+      String hint = className.contains(".") ? "" : "; give its full name, with the package";
+      throw unusable(className, "the jar has no such class" + hint);
     }
     JarLoader loader = new JarLoader(program, false);
     Class<?> type = find(className, false, loader);
