@@ -11,6 +11,7 @@ from . import changes, days, firm, halts, logins, reductions
 from .faults import ALLOWANCE_S, KILLS, SITES, STOP_ERROR_S, STOP_LIMIT_S
 from .faults import Fault, Phase, merged, phases
 from .record import Record, Row, seconds
+from .starvation import Starvation
 from .wire import Write
 
 # Under faults that spare a site and a majority, every strategy trades again within this time.
@@ -97,12 +98,16 @@ def one_site_in_a_split(record: Record) -> Iterator[str]:
 
 
 def nothing_stale(record: Record) -> Iterator[str]:
+    """A link or an exchange that waits for a core holds orders up, as a fault does."""
+    starvation = Starvation(record)
     limits = {i["order_id"]: seconds(i["max_age_ns"]) for i in record.intents if i["max_age_ns"]}
     for order in () if record.fix else record.orders():
         cause = seconds(order["cause_time_ns"])
         deadline = cause + limits.get(order["order_id"], math.inf) + ALLOWANCE_S
         arrival = seconds(order["time_ns"])
-        if arrival > deadline and record.earliest_send(order) > deadline:
+        way = (p for p in ("shaper", "exchange") if starvation.starves(p, deadline, arrival))
+        held = (starvation.of(process, deadline, arrival) for process in way)
+        if arrival > deadline and record.earliest_send(order) - sum(held) > deadline:
             yield f"{order['order_id']} came {arrival - cause:.3f} s after its cause"
 
 

@@ -9,6 +9,7 @@ import http.client
 import io
 import itertools
 import json
+import math
 import random
 import subprocess
 import time
@@ -28,7 +29,9 @@ POLLED = "export/fills"
 EVERY_S = 0.25
 POLL_EVERY_S = 0.5
 PATIENCE_S = 1.0
-# The reader of the stream hangs up within this time, at any event.
+# The silence after which the manual tells a reader of the stream to change desks.
+STREAM_PATIENCE_S = 3.0
+# That reader hangs up within this time of its first row, at any event.
 STAY_S = 3.0
 # A desk shares the fate of its site, and a silent one says nothing false.
 SILENCE = (OSError, http.client.HTTPException, ValueError, KeyError)
@@ -64,15 +67,15 @@ def watch(lab: subprocess.Popen[bytes], directory: Path, books: bool) -> None:
     basic = base64.b64encode((directory / "credentials").read_bytes().strip()).decode()
 
     @contextlib.contextmanager
-    def ask(desk: str, route: str) -> Iterator[http.client.HTTPResponse]:
+    def ask(desk: str, route: str, patience: float) -> Iterator[http.client.HTTPResponse]:
         host, port = desks[desk]["host"], desks[desk]["listen"]["port"]
-        with contextlib.closing(http.client.HTTPConnection(host, port, PATIENCE_S)) as connection:
+        with contextlib.closing(http.client.HTTPConnection(host, port, patience)) as connection:
             connection.request("GET", route, headers={"Authorization": f"Basic {basic}"})
             with connection.getresponse() as response:
                 yield response
 
     def fetch(desk: str, route: str) -> tuple[http.client.HTTPResponse, bytes]:
-        with ask(desk, route) as response:
+        with ask(desk, route, PATIENCE_S) as response:
             return response, response.read()
 
     def get(desk: str, route: str) -> Any:
@@ -130,15 +133,16 @@ def watch(lab: subprocess.Popen[bytes], directory: Path, books: bool) -> None:
         for desk in itertools.cycle(desks if books else ()):
             if lab.poll() is not None:
                 break
-            leave = time.monotonic() + random.uniform(0, STAY_S)
+            leave, stay = math.inf, random.uniform(0, STAY_S)
             route = "/api/stream" + (cursor and f"?after={cursor}")
-            with contextlib.suppress(*SILENCE), ask(desk, route) as response:
+            with contextlib.suppress(*SILENCE), ask(desk, route, STREAM_PATIENCE_S) as response:
                 for event in _events(response):
                     if event["event"] != "alive":
                         heard = {"event": event["event"], "read": time.monotonic() - opened}
                         rows.append(json.dumps(json.loads(event["data"]) | heard) + "\n")
+                        leave = min(leave, time.monotonic() + stay)
                     cursor = event.get("id", cursor)
-                    if time.monotonic() > leave:
+                    if time.monotonic() > leave or lab.poll() is not None:
                         break
             time.sleep(0.02)
         return rows

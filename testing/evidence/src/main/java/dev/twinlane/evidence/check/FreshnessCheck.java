@@ -70,7 +70,7 @@ public final class FreshnessCheck extends Check {
     }
     checked++;
     long ageNs = order.sentNs() - intent.causeTimeNs();
-    if (fix && ageNs > intent.maxAgeNs() && health.isPresent()) {
+    if (ageNs > intent.maxAgeNs() && health.isPresent()) {
       ageNs -= starvedNs(health.get(), order, intent);
     }
     worstOvershootNs = Math.max(worstOvershootNs, ageNs - intent.maxAgeNs());
@@ -84,7 +84,7 @@ public final class FreshnessCheck extends Check {
     }
   }
 
-  /** A FIX venue notes an order when it reads it, and a wait for a core holds that up. */
+  /** The venue notes an order when it reads it, and a wait for a core holds that up. */
   private static long starvedNs(HealthLog health, Arrival.OfOrder order, Replayed.Intent intent) {
     Span late = new Span(intent.causeTimeNs() + intent.maxAgeNs(), order.at().timeNs());
     return health.starvedNs(HealthLog.SHAPER, late) + health.starvedNs(Names.EXCHANGE, late);
