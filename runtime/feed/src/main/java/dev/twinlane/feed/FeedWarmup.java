@@ -6,6 +6,8 @@ import dev.twinlane.feed.mold.MoldReceiver;
 import dev.twinlane.feed.mold.RecentMessages;
 import dev.twinlane.io.Environment;
 import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.time.LocalTime;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -17,6 +19,7 @@ public final class FeedWarmup {
   private static final int PACKETS = 4_000;
   private static final int MESSAGES_A_PACKET = 20;
   private static final int PACKET_BYTES = 1400;
+  private static final long STEP_NS = 100_000;
   private static final int KEPT = 1024;
   private static final int LIVE_ORDERS = 16;
 
@@ -37,6 +40,10 @@ public final class FeedWarmup {
             KEPT, new Ticker(environment, settings, tape, new VenueDays(environment, "")));
     receiver.moveTo(SESSION, 1);
     FeedWarmup flow = new FeedWarmup();
+    Instant now = Instant.EPOCH.plusNanos(environment.wallClockNs());
+    // Messages from the future would give no ticks.
+    flow.writer.timeNs =
+        Math.max(0, LocalTime.ofInstant(now, real.timeZone()).toNanoOfDay() - STEP_NS * PACKETS * MESSAGES_A_PACKET);
     RecentMessages sent = new RecentMessages(KEPT);
     ByteBuffer packet = ByteBuffer.allocate(PACKET_BYTES);
     long ticks = 0;
@@ -64,7 +71,7 @@ public final class FeedWarmup {
     int slot = random.nextInt(LIVE_ORDERS);
     int price = 1 + random.nextInt(LIVE_ORDERS);
     String symbol = SYMBOLS.get(slot % SYMBOLS.size());
-    writer.timeNs += 100_000;
+    writer.timeNs += STEP_NS;
     if (live[slot] == 0) {
       writer.add(newId, slot % 2 == 0 ? 'B' : 'S', Integer.MAX_VALUE, symbol, price);
       live[slot] = newId;

@@ -48,8 +48,15 @@ final class Tape {
     return lastNs;
   }
 
-  boolean startsAfter(long number) {
-    return stretches.isEmpty() || number < stretches.get(0).number;
+  /** Returns whether a number has ever been the next, as far as it remembers. */
+  boolean hasBeenAt(long number) {
+    for (int i = 0; i < stretches.size(); i++) {
+      Stretch stretch = stretches.get(i);
+      if (number >= stretch.number && number - stretch.number <= endOf(i) - stretch.place) {
+        return true;
+      }
+    }
+    return false;
   }
 
   void add(long timeNs, long firstWord, long size) {

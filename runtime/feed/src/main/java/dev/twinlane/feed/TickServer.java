@@ -116,7 +116,7 @@ final class TickServer extends StreamService {
     Tape.Onward onward = tape.find(number, day.openNs());
     if (onward.number() > number) {
       // A lane that has had ticks which this tape never had may lack those that followed them.
-      boolean unknown = Sequences.number(sequence) > 1 && tape.startsAfter(number);
+      boolean unknown = Sequences.number(sequence) > 1 && !tape.hasBeenAt(number);
       return pass(
           link,
           sequence,

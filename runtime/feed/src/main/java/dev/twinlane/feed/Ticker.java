@@ -23,6 +23,10 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>At a session's start and after a loss, the numbers leap to one that the next message's time
  * gives. They then rise more slowly than time does, so no leap can land on a number that was used.
+ *
+ * <p>Only a clock can tell that a message is from the future, and a site that reads it later may
+ * believe it. So the numbers also leap before and after such messages, and two sites that judge
+ * them differently share no number from there on.
  */
 final class Ticker implements MoldReceiver.Listener, TickSink {
   /** It allows 31 million ticks a second, on average since the last leap. */
@@ -52,9 +56,10 @@ final class Ticker implements MoldReceiver.Listener, TickSink {
    *
    * @param lineage the number of the last leap. Two tickers that share it give the same ticks
    * @param booksFrom the message from which the books have missed none
+   * @param disbelieved whether the last message was from the future
    */
   record State(
-      long nextTick, long lineage, long booksFrom, long midnightNs, long timeNs, Leap due) {}
+      long nextTick, long lineage, long booksFrom, long midnightNs, long timeNs, Leap due, boolean disbelieved) {}
 
   private final Environment environment;
   private final FeedSettings settings;
@@ -70,6 +75,7 @@ final class Ticker implements MoldReceiver.Listener, TickSink {
   private long midnightNs;
   private long timeNs;
   private Leap due = Leap.NEW_SESSION;
+  private boolean disbelieved;
   private long malformed;
   private long aheadNs;
   private int mistimedPackets;
@@ -85,7 +91,7 @@ final class Ticker implements MoldReceiver.Listener, TickSink {
   }
 
   State state() {
-    return new State(tape.next(), lineage, booksFrom, midnightNs, timeNs, due);
+    return new State(tape.next(), lineage, booksFrom, midnightNs, timeNs, due, disbelieved);
   }
 
   long timeNs() {
@@ -124,6 +130,7 @@ final class Ticker implements MoldReceiver.Listener, TickSink {
     booksFrom = state.booksFrom;
     midnightNs = state.midnightNs;
     due = state.due;
+    disbelieved = state.disbelieved;
   }
 
   void onNewSession(boolean afterLoss) {
@@ -233,16 +240,28 @@ final class Ticker implements MoldReceiver.Listener, TickSink {
     }
     aheadNs = days.aheadNs(dayNs + sinceMidnightNs);
     if (aheadNs > MOST_AHEAD_NS) {
+      setDisbelieved(true);
       return timeNs;
     }
     midnightNs = dayNs;
     timeNs = Math.max(timeNs, midnightNs + sinceMidnightNs);
+    setDisbelieved(false);
     if (due != Leap.NONE) {
       long lostUntilNs = due == Leap.LOSS ? timeNs : 0;
       due = Leap.NONE;
       leap(timeNs / NS_PER_NUMBER, lostUntilNs);
     }
     return timeNs;
+  }
+
+  private void setDisbelieved(boolean now) {
+    if (now != disbelieved) {
+      disbelieved = now;
+      if (due == Leap.NONE) {
+        lineage = Math.max(timeNs / NS_PER_NUMBER, tape.next() + 1);
+        tape.leapTo(lineage, 0);
+      }
+    }
   }
 
   /**

@@ -33,6 +33,8 @@ final class VenueDays implements LinkHandler, Agent {
   /** A time that the venue's clock has reached, or 0 before it is heard. */
   private long reachedNs;
 
+  private long wallClockNs;
+
   VenueDays(Environment environment, String endpoint) {
     this.environment = environment;
     dialer = new Dialer(environment, endpoint, StreamMessage.FEED, this);
@@ -51,10 +53,11 @@ final class VenueDays implements LinkHandler, Agent {
     return last == null ? 0 : last.timeNs();
   }
 
-  /** Returns about how far a time is ahead of the venue's clock, or 0 before that is heard. */
+  /** Returns about how far a time is ahead of the venue's clock, or else of the machine's. */
   long aheadNs(long timeNs) {
     if (reachedNs == 0) {
-      return 0;
+      wallClockNs = timeNs > wallClockNs ? environment.wallClockNs() : wallClockNs;
+      return Math.max(0, timeNs - wallClockNs);
     } else if (timeNs > reachedNs + READ_CLOCK_PAST_NS) {
       reachedNs = environment.nowNs() + offsetNs;
       // A gateway that has just restarted tells the time at which it stopped.

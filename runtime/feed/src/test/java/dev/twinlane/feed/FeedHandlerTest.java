@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.within;
 import dev.twinlane.api.Depth;
 import dev.twinlane.api.TickKind;
 import dev.twinlane.api.TradingStatus;
+import dev.twinlane.fakes.FakeNode;
 import dev.twinlane.fakes.Observer;
 import dev.twinlane.feed.book.Books;
 import dev.twinlane.feed.book.ItchDecoder;
@@ -18,6 +19,7 @@ import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.BookNews;
 import dev.twinlane.wire.Sequences;
+import dev.twinlane.wire.StreamMessage;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,6 +32,7 @@ import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -291,6 +294,36 @@ class FeedHandlerTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"1500, true", "1500, false", "1800000, true", "1800000, false"})
+  void aHandlerThatReadsAMessageFromTheFutureLaterGivesNoOtherTickItsNumber(
+      long aheadMs, boolean restarts) {
+    FakeNode north = rig.world.node("north.log");
+    rig.perStep = 1;
+    Runnable stop = restarts ? north::crash : north::pause;
+    Runnable start = restarts ? north::restart : north::resume;
+    stop.run();
+    rig.run(20);
+    rig.timeErrorNs = aheadMs * Rig.MS;
+    rig.perStep = 20;
+    rig.run(2);
+    rig.timeErrorNs = 0;
+    rig.perStep = 1;
+    rig.run(1200);
+    start.run();
+    for (int ms = 0; ms < 20; ms++) {
+      rig.world.network().stall("north.log", StreamMessage.FEED, 100 * Rig.MS);
+      rig.world.runFor(Rig.MS / 20);
+    }
+    rig.run(2000);
+    long closeNs = rig.timeNs();
+    rig.close();
+
+    expectAgreementUpTo(closeNs);
+    assertThat(rig.lane(SOUTH).events).containsExactly("open", "close");
+    assertThat(rig.lane(NORTH).latestNs).isLessThanOrEqualTo(rig.timeNs());
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {-30, 30})
   void aFeedInAnotherZoneIsNotServedAndSaysSo(int minutes) {
     rig.timeErrorNs = TimeUnit.MINUTES.toNanos(minutes);
@@ -384,6 +417,10 @@ class FeedHandlerTest {
     long closeNs = rig.timeNs();
     rig.close();
 
+    expectAgreementUpTo(closeNs);
+  }
+
+  private void expectAgreementUpTo(long closeNs) {
     Lane north = rig.lane(NORTH);
     Lane south = rig.lane(SOUTH);
     north.ticks.forEach(

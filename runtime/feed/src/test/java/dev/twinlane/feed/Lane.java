@@ -30,6 +30,7 @@ final class Lane implements Agent, LinkHandler {
   final List<String> events = new ArrayList<>();
   final Dialer dialer;
   long timeNs;
+  long latestNs;
   private final Environment environment;
   private long next;
   private boolean echoed;
@@ -94,6 +95,7 @@ final class Lane implements Agent, LinkHandler {
     StreamMessage message = StreamMessage.CODEC.decode(buffer, offset, length);
     if (message instanceof StreamMessage.Heartbeat heartbeat && heartbeat.next() <= next) {
       timeNs = heartbeat.timeNs();
+      latestNs = Math.max(latestNs, timeNs);
     } else if (message instanceof StreamMessage.Ping) {
       echoed = true;
     } else if (message instanceof StreamMessage.Skip skip) {

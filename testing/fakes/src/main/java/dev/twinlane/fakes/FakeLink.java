@@ -28,6 +28,7 @@ final class FakeLink implements Link {
   private long opensAtNs = NEVER;
   private long hangsUpAtNs = NEVER;
   private long timesOutAtNs = NEVER;
+  private long stalledUntilNs;
 
   FakeLink(World world, Life life, Observer.Route route, LinkHandler handler) {
     this.world = world;
@@ -126,6 +127,10 @@ final class FakeLink implements Link {
     wake();
   }
 
+  void stall(long durationNs) {
+    stalledUntilNs = world.nowNs() + durationNs;
+  }
+
   void reset() {
     if (other != null) {
       for (FakeLink end : List.of(this, other)) {
@@ -160,7 +165,7 @@ final class FakeLink implements Link {
     } else if (opensAtNs != NEVER) {
       return opensAtNs;
     }
-    long frameNs = inbox.firstArrivalNs();
+    long frameNs = Math.max(inbox.firstArrivalNs(), stalledUntilNs);
     return Math.min(timesOutAtNs, frameNs != NEVER ? frameNs : hangsUpAtNs);
   }
 

@@ -73,6 +73,16 @@ public final class FakeNetwork {
     path.heldUntilNs = Math.max(path.heldUntilNs, world.nowNs() + durationNs);
   }
 
+  /** Holds what one service's present links bring to a node, while its other links go on. */
+  public void stall(String node, String service, long durationNs) {
+    forEachLink(
+        link -> {
+          if (link.life().node().name().equals(node) && link.route().service().equals(service)) {
+            link.stall(durationNs);
+          }
+        });
+  }
+
   /** Limits the rate each way, shared by all links between two nodes. Zero means no limit. */
   public void throttle(String a, String b, long bytesPerSecond) {
     path(a, b).bytesPerSecond = bytesPerSecond;
