@@ -12,7 +12,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
-import javax.net.ssl.SSLHandshakeException;
+import javax.net.ssl.SSLException;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +42,7 @@ final class SocketStream extends ChannelInboundHandlerAdapter implements ByteStr
   private long flushingBytes;
 
   private String closeReason = "";
+  private boolean tlsFailed;
 
   SocketStream(Host host, Channel channel, Handler handler) {
     this.host = host;
@@ -141,7 +142,9 @@ final class SocketStream extends ChannelInboundHandlerAdapter implements ByteStr
     }
     Handler listener = handler;
     handler = null;
-    if (listener != null && host.isRunning()) {
+    if (listener != null && host.isRunning() && tlsFailed) {
+      listener.onTlsFailure(this, closeReason);
+    } else if (listener != null && host.isRunning()) {
       listener.onClose(this, closeReason);
     }
     return true;
@@ -219,11 +222,12 @@ final class SocketStream extends ChannelInboundHandlerAdapter implements ByteStr
   private void lose(Throwable failure) {
     Throwable wrapped = failure instanceof DecoderException ? failure.getCause() : null;
     Throwable cause = wrapped == null ? failure : wrapped;
+    tlsFailed |= state != State.CLOSED && cause instanceof SSLException;
     if (cause instanceof Error) {
       host.fail(cause);
     } else if (cause instanceof NotSslRecordException) {
       lose("it does not speak TLS");
-    } else if (cause instanceof SSLHandshakeException) {
+    } else if (cause instanceof SSLException) {
       lose("TLS failed: " + Failures.reason(cause));
     } else {
       lose(Sockets.reason(cause));

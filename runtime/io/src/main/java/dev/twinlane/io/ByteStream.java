@@ -56,5 +56,10 @@ public interface ByteStream {
 
     /** Tells that the stream has ended or could not be opened, and why, in an operator's words. */
     void onClose(ByteStream stream, String reason);
+
+    /** Takes the place of {@link #onClose} if TLS ended the stream, as over a certificate. */
+    default void onTlsFailure(ByteStream stream, String reason) {
+      onClose(stream, reason);
+    }
   }
 }

@@ -29,7 +29,7 @@ public final class PasswordFile {
   public static Passwords read(Path directory, List<FixSettings> venues) {
     Map<String, String> identities = new HashMap<>();
     for (FixSettings venue : venues) {
-      Path file = directory.resolve("venue-" + venue.name() + ".pem");
+      Path file = directory.resolve(certificateName(venue.name()));
       if (Files.exists(file)) {
         if (!venue.tls()) {
           throw new BadInputException(file + " is a client certificate, which needs tls = true");
@@ -38,6 +38,11 @@ public final class PasswordFile {
       }
     }
     return new Secrets(passwords(directory, venues), identities);
+  }
+
+  /** Returns the name of the file that holds the client certificate for a venue. */
+  public static String certificateName(String venue) {
+    return "venue-" + venue + ".pem";
   }
 
   private record Secrets(Passwords passwords, Map<String, String> identities) implements Passwords {

@@ -13,16 +13,25 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 
 /** Whether a member of the gateway can reach its venue. It sends no Logon, so no login notices. */
 final class VenueCheck implements ByteStream.Handler {
   private static final String SUBJECT = "venue";
 
-  /** Why the connection failed, or empty once it is open. */
-  private final CompletableFuture<String> failure = new CompletableFuture<>();
+  /** With TLS 1.3 a venue refuses a client's certificate only after the handshake has ended. */
+  private static final long REFUSAL_WAIT_MS = 1000;
 
-  private VenueCheck() {}
+  private final String venue;
+  private final ByteStream.Target target;
+  private final CompletableFuture<Finding> finding = new CompletableFuture<>();
+  private boolean opened;
+
+  VenueCheck(String venue, ByteStream.Target target) {
+    this.venue = venue;
+    this.target = target;
+  }
 
   static List<Finding> of(Path directory, ClusterConfig config, String node, Identity identity) {
     List<Finding> findings = new ArrayList<>();
@@ -33,15 +42,7 @@ final class VenueCheck implements ByteStream.Handler {
       findings.add(Finding.fail(SUBJECT, String.valueOf(e.getMessage())));
     }
     for (FixSettings venue : config.venuesOf(node)) {
-      ByteStream.Target target = venue.address(secrets);
-      String failure = new VenueCheck().connect(node, identity, target);
-      String place = venue.name() + " at " + target;
-      // Venues close their ports overnight.
-      findings.add(
-          failure.isEmpty()
-              ? Finding.ok(
-                  SUBJECT, place + " answers, " + (venue.tls() ? "with" : "without") + " TLS")
-              : Finding.warn(SUBJECT, place + ": " + failure));
+      findings.add(new VenueCheck(venue.name(), venue.address(secrets)).connect(node, identity));
       if (venue.orders().selfTradeTag() == 0) {
         findings.add(
             Finding.warn(
@@ -51,26 +52,48 @@ final class VenueCheck implements ByteStream.Handler {
     return findings;
   }
 
-  private String connect(String node, Identity identity, ByteStream.Target target) {
+  Finding connect(String node, Identity identity) {
     HostConfig config =
         new HostConfig(
-            node, identity, null, any -> null, false, alarm -> {}, failure::completeExceptionally);
+            node, identity, null, any -> null, false, alarm -> {}, finding::completeExceptionally);
     try (Host host = Host.start(config, started -> nowNs -> Long.MAX_VALUE)) {
       host.execute(() -> host.openStream(target, this));
-      return failure.join();
+      return finding.join();
     }
   }
 
   @Override
   public void onOpen(ByteStream stream) {
-    failure.complete("");
+    opened = true;
+    finding.completeOnTimeout(
+        Finding.ok(SUBJECT, place() + " answers, " + (target.tls() ? "with" : "without") + " TLS"),
+        target.tls() ? REFUSAL_WAIT_MS : 0,
+        TimeUnit.MILLISECONDS);
   }
 
   @Override
   public void onBytes(ByteStream stream, DirectBuffer buffer, int offset, int length) {}
 
+  /** Venues close their ports overnight. */
   @Override
   public void onClose(ByteStream stream, String reason) {
-    failure.complete(reason);
+    finding.complete(
+        Finding.warn(SUBJECT, place() + ": " + reason + (opened && target.tls() ? advice() : "")));
+  }
+
+  @Override
+  public void onTlsFailure(ByteStream stream, String reason) {
+    finding.complete(Finding.fail(SUBJECT, place() + ": " + reason + advice()));
+  }
+
+  private String place() {
+    return venue + " at " + target;
+  }
+
+  private String advice() {
+    return target.identityFile().isEmpty()
+        ? ". If the venue demands a client certificate, put it and its key in this node's directory as "
+            + PasswordFile.certificateName(venue)
+        : ". The client certificate is " + target.identityFile();
   }
 }
