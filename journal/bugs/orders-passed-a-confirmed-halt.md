@@ -25,4 +25,16 @@ After a second the answer says that the gateway has not confirmed, and the exit 
 **Cost.** A halt takes one more commit of the gateway's log, and each halted strategy gets a new grant, for which its own cancels wait. `--cancel-orders` needs no grant.
 A numbered order costs one look-up in a map of numbers, and an early write nothing.
 
-**Left open.** This is read from the code. A worker that the halt did not reach, whose fence is still pending at the recall, and whose control link is stalled while its replay is not, can send until its lease ends.
+## A fence that passed the recall
+
+The recall revokes the epoch that trades. A worker that the halt had not reached could still have a fence on its way, get `FENCED` afterwards, and send until its lease ended.
+That takes a stalled control link beside a stream that runs, which the fake network could not make, so no seed showed it. It now can, and a story in `FixClusterTest` had new orders written after both members' answers.
+
+**Fix.** Behind a gateway an emitter sends only under a lease that it asked for after `Inherited` came. Either the recall revokes that epoch, or the halt was committed before the renewal, whose confirmation follows it on the control link.
+The worker renews at once, so that commit runs beside the one of `FENCED`, for which it waits anyway.
+
+| Option not built | Why not |
+|---|---|
+| The command waits out the longest lease before it recalls | Each halt with a worker down would take 1.5 s. |
+| The recall also revokes an epoch that is being fenced | It misses a fence that is still on the worker's link. |
+| The recall and each fence name a position of the lane | It needs new fields in four messages, and a bar for each name in the gateway's state. |

@@ -43,7 +43,10 @@ public final class FeedWarmup {
     Instant now = Instant.EPOCH.plusNanos(environment.wallClockNs());
     // Messages from the future would give no ticks.
     flow.writer.timeNs =
-        Math.max(0, LocalTime.ofInstant(now, real.timeZone()).toNanoOfDay() - STEP_NS * PACKETS * MESSAGES_A_PACKET);
+        Math.max(
+            0,
+            LocalTime.ofInstant(now, real.timeZone()).toNanoOfDay()
+                - STEP_NS * PACKETS * MESSAGES_A_PACKET);
     RecentMessages sent = new RecentMessages(KEPT);
     ByteBuffer packet = ByteBuffer.allocate(PACKET_BYTES);
     long ticks = 0;

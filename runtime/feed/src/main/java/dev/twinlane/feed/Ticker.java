@@ -59,7 +59,13 @@ final class Ticker implements MoldReceiver.Listener, TickSink {
    * @param disbelieved whether the last message was from the future
    */
   record State(
-      long nextTick, long lineage, long booksFrom, long midnightNs, long timeNs, Leap due, boolean disbelieved) {}
+      long nextTick,
+      long lineage,
+      long booksFrom,
+      long midnightNs,
+      long timeNs,
+      Leap due,
+      boolean disbelieved) {}
 
   private final Environment environment;
   private final FeedSettings settings;

@@ -25,6 +25,7 @@ import dev.twinlane.node.WorkerHooks;
 import dev.twinlane.node.WorkerSeat;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.lane.feed.RecentFeed;
+import dev.twinlane.node.link.Control;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Instrument;
@@ -32,12 +33,14 @@ import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Topology;
+import dev.twinlane.wire.VenueMessage;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -104,16 +107,24 @@ class FixClusterTest {
     cluster.world.runFor(100 * MILLISECOND_NS);
     cluster.haltAll();
     cluster.world.runFor(10 * MILLISECOND_NS);
+    cluster.recallAndExpectOnlyCancelsUntilTheLifting();
+  }
+
+  @Test
+  void aWorkerThatAHaltMissedSendsNothingUnderAFenceThatPassedTheRecall() {
+    FixCluster cluster = FixCluster.trading(3, setting -> setting.timeoutMs = 1500);
+    cluster.await("South has joined", () -> cluster.status(Site.SOUTH).current());
     for (Site site : Site.values()) {
-      cluster.command(site, new GatewayControl.Recall(Entry.Halt.ALL));
+      cluster.world.network().stall(Names.logNode(site), VenueMessage.SERVICE, SECOND_NS / 8);
     }
-    int before = cluster.market.consumed.size();
-    cluster.world.runFor(2 * SECOND_NS);
-    assertThat(cluster.market.consumed.stream().skip(before))
-        .allMatch(order -> order.type().equals("F"));
-    cluster.inAllLanes(new Entry.Lift(Entry.Halt.ALL, Long.MAX_VALUE, "ann"));
-    cluster.awaitOrdersOfAll();
-    cluster.closeAndJudge();
+    cluster.command(new GatewayControl.Recall(Entry.Halt.ALL));
+    cluster.world.runFor(20 * MILLISECOND_NS);
+    for (Site site : Site.values()) {
+      cluster.world.network().stall(Names.worker(site, 1), Control.SERVICE, 2 * SECOND_NS);
+    }
+    cluster.haltAllAt(Names::logNode);
+    cluster.world.runFor(30 * MILLISECOND_NS);
+    cluster.recallAndExpectOnlyCancelsUntilTheLifting();
   }
 
   @Test
@@ -169,7 +180,8 @@ class FixClusterTest {
   @ParameterizedTest
   @CsvSource({"NORTH, true", "SOUTH, false"})
   void aSiteThatIsDeclaredGoneFreesAFullWitnessForGood(Site site, boolean atNight) {
-    FixCluster cluster = new FixCluster(3, atNight ? 192 << 10 : 512 << 10);
+    FixCluster cluster =
+        new FixCluster(3, setting -> setting.witnessQuotaBytes = atNight ? 192 << 10 : 512 << 10);
     if (!atNight) {
       cluster.command(new GatewayControl.Open(1));
       cluster.awaitOrdersOfAll();
@@ -226,11 +238,12 @@ class FixClusterTest {
 
     private record Books(int strategy, Map<Integer, Long> positions, int waiting, int open) {}
 
-    FixCluster(long seed, long witnessQuotaBytes) {
+    FixCluster(long seed, Consumer<Setting> change) {
       world = new World(seed);
       Setting setting = new Setting(seed);
       setting.timeoutMs = 40;
-      setting.witnessQuotaBytes = witnessQuotaBytes;
+      setting.witnessQuotaBytes = 64 << 20;
+      change.accept(setting);
       plan = setting.plan();
       topology = plan.topology().withGateway();
       venue = world.start(VENUE, FakeFixVenue::new);
@@ -282,20 +295,40 @@ class FixClusterTest {
 
     /** Even seeds have one login, and odd ones two. */
     static FixCluster trading(long seed) {
-      FixCluster cluster = new FixCluster(seed, 64 << 20);
+      return trading(seed, setting -> {});
+    }
+
+    static FixCluster trading(long seed, Consumer<Setting> change) {
+      FixCluster cluster = new FixCluster(seed, change);
       cluster.command(new GatewayControl.Open(1));
       cluster.awaitOrdersOfAll();
       return cluster;
     }
 
     void haltAll() {
+      haltAllAt(site -> Names.worker(site, 1));
+    }
+
+    void haltAllAt(Function<Site, String> node) {
       var latch =
           new AdminMessage.Latch(new Entry.Halt(1, Entry.Halt.ALL, false, "ann", ""), false);
       for (Site site : Site.values()) {
         for (int lane = 0; lane < topology.lanes(); lane++) {
-          operator.ask(Names.endpoint(Names.worker(site, 1), lane), latch, answer -> {});
+          operator.ask(Names.endpoint(node.apply(site), lane), latch, answer -> {});
         }
       }
+    }
+
+    void recallAndExpectOnlyCancelsUntilTheLifting() {
+      for (Site site : Site.values()) {
+        command(site, new GatewayControl.Recall(Entry.Halt.ALL));
+      }
+      int before = market.consumed.size();
+      world.runFor(2 * SECOND_NS);
+      assertThat(market.consumed.stream().skip(before)).allMatch(order -> order.type().equals("F"));
+      inAllLanes(new Entry.Lift(Entry.Halt.ALL, Long.MAX_VALUE, "ann"));
+      awaitOrdersOfAll();
+      closeAndJudge();
     }
 
     private void startSite(Site site, FixSettings fix) {

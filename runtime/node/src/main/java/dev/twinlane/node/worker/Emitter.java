@@ -64,6 +64,12 @@ final class Emitter {
 
   private VenueMessage.@Nullable Inherited inherited;
 
+  /**
+   * When the gateway let it trade. A halt's recall spares a fence that is still on its way, so only
+   * a lease that was asked for since then shows that no halt is confirmed unknown to this worker.
+   */
+  private long inheritedNs = Long.MIN_VALUE;
+
   /** Every intent up to this one was either sent or cancelled, and is never looked at again. */
   private long decidedId;
 
@@ -111,6 +117,7 @@ final class Emitter {
       answeredId = last.id();
     } else if (answer instanceof VenueMessage.Inherited earlier) {
       inherited = earlier;
+      inheritedNs = means.environment.nowNs();
     } else if (answer instanceof VenueMessage.TooLate late) {
       tooLate.addLong(late.id());
     }
@@ -205,7 +212,7 @@ final class Emitter {
 
   /** Says what to do with the next intent of the outbox. It changes nothing. */
   private Step decide(Order order, long heldBelow, boolean halted) {
-    if (!means.lease.valid()) {
+    if (!means.lease.valid() || means.lease.askedNs() < inheritedNs) {
       return Step.AWAIT_LEASE;
     } else if (!means.venue.echoing()) {
       return Step.AWAIT_ECHO;

@@ -86,6 +86,9 @@ public final class WorkerLane implements Agent {
       slot.right.onAnswer(answer);
       replicas.wake(slot);
     }
+    if (answer instanceof VenueMessage.Inherited) {
+      renewAtNs = 0; // The emitter waits for this renewal, which commits along with its FENCED.
+    }
   }
 
   private void onRequest(Link link, AdminMessage request) {
