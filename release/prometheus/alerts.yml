@@ -1,5 +1,5 @@
 # Prometheus rules for Twinlane. The desks decide when an alert is raised, and these rules pass it on,
-# once for both desks. Its value is the time at which it began. docs/desk.md has the rest.
+# once for both desks. Its value is the time at which it began. docs/monitoring.md has the rest.
 groups:
   - name: twinlane-desks
     rules:

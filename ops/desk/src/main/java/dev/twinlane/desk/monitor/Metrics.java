@@ -21,7 +21,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** What Prometheus scrapes. {@code docs/desk.md} lists it. */
+/** What Prometheus scrapes. {@code docs/monitoring.md} lists it. */
 public final class Metrics {
   public static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
 
