@@ -35,6 +35,11 @@ Each was run once, on a machine with a load average of about 50.
 Two options for the first trip were weighed. Adding `--cluster prod` to every example would have mended the pages and left the tedium. Searching the working directory for a cluster needs no setting, but a halt must
 never depend on where a shell happens to be. With `--log`, the variable is ignored, since those files may be of another cluster, whose symbols have other names.
 
+## The upgrade steps
+
+The changelog's steps were then followed once on real processes, from the archive of `d0432f56`. Signals, groups, a new symbol and a flatten worked with no `cluster finalize`, although four pages had asked for it. A replay across the upgrade matched all 94 hashes.
+The steps said only `halt --all`, so resting orders filled afterwards, and a position of 10 became -490. They now say `--cancel-orders`.
+
 ## The rewrite
 
 Reading was harder than doing. The first page used "lane", "lease", "grant" and "outbox" before its glossary. Five pages each held several subjects, and rules shared their sentences with their exceptions.
