@@ -37,7 +37,7 @@ final class ControlCommands {
   @Command(
       name = "adopt",
       description =
-          "Halts a strategy that is suspended for good, and has both replicas go on from one.")
+          "Halts a strategy whose replicas keep differing, and has both go on from one site's state.")
   static final class Adopt extends DeskAction {
     @Parameters(index = "0", paramLabel = "STRATEGY", description = "The strategy's name.")
     String name = "";

@@ -61,19 +61,19 @@ final class SymbolCommands {
     @Option(
         names = "--tick-size",
         paramLabel = "X",
-        description = "The step between its prices (at first 0.01).")
+        description = "The step between its prices (initially 0.01).")
     @Nullable BigDecimal tickSize;
 
     @Option(
         names = "--lot-size",
         paramLabel = "N",
-        description = "The step between its quantities (at first 1).")
+        description = "The step between its quantities (initially 1).")
     @Nullable Long lotSize;
 
     @Option(
         names = "--multiplier",
         paramLabel = "X",
-        description = "What one contract gains when its price rises by 1 (at first 1).")
+        description = "What one contract gains when its price rises by 1 (initially 1).")
     @Nullable Double multiplier;
 
     WithTerms(PrintStream out) {

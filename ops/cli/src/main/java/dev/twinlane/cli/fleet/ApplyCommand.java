@@ -38,7 +38,7 @@ public final class ApplyCommand extends RolloutCommand {
   @Option(
       names = "--prune",
       description =
-          "Also retires the strategies that the file does not list, and removes such groups. It leaves alone a kind that the file lacks.")
+          "Also retires the strategies and removes the groups that the file does not list. A file with only groups retires no strategy, and the reverse.")
   boolean prune;
 
   @Mixin Uploads uploads = new Uploads();

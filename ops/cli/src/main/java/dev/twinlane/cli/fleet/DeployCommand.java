@@ -29,7 +29,11 @@ public final class DeployCommand extends RolloutCommand {
   @Option(names = "--jar", required = true, paramLabel = "JAR", description = "The strategy's jar.")
   Path jarFile = Path.of("");
 
-  @Option(names = "--class", required = true, paramLabel = "CLASS", description = "Its class.")
+  @Option(
+      names = "--class",
+      required = true,
+      paramLabel = "CLASS",
+      description = "Its class, with the package.")
   String className = "";
 
   @Option(
@@ -50,7 +54,7 @@ public final class DeployCommand extends RolloutCommand {
       names = "--home",
       required = true,
       paramLabel = "SITE",
-      description = "The site that normally emits: north or south.")
+      description = "The site that normally sends its orders: north or south.")
   Site home = Site.NORTH;
 
   @Option(

@@ -67,8 +67,7 @@ public final class PlacementCommands {
 
   @Command(
       name = "drain",
-      description =
-          "Retires a worker at both sites: moves its strategies away, and gives it no more.")
+      description = "Moves all strategies off a worker, at both sites, and gives it no more.")
   public static final class Drain extends DeskAction {
     @Parameters(paramLabel = "WORKER", description = WORKER)
     int worker;

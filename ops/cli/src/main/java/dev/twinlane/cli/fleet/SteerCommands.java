@@ -46,7 +46,7 @@ public final class SteerCommands {
       name = "resume",
       sortOptions = false,
       description =
-          "Ends a strategy's pause, or its latch as a runaway. A faulted one goes on with the code that it has.")
+          "Lets a paused, runaway or faulted strategy trade again, with the code that it has.")
   public static final class Resume extends DeskAction {
     /** An answer that takes longer may tell of what came after the command. */
     private static final Duration LOOK = Duration.ofSeconds(5);

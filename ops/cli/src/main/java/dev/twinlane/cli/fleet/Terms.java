@@ -19,71 +19,72 @@ public final class Terms {
       names = "--state-mb",
       paramLabel = "N",
       description =
-          "The most state that it may declare, in MiB (at first " + Limit.USUAL_STATE_MB + ").")
+          "The most state that it may declare, in MiB (initially " + Limit.USUAL_STATE_MB + ").")
   @Nullable Long stateMb;
 
   @Option(
       names = "--max-age-ms",
       paramLabel = "N",
-      description = "How old an intent may be when sent (at first 500).")
+      description = "How old a decision may be when its order arrives (initially 500).")
   @Nullable Long maxAgeMs;
 
   @Option(
       names = "--max-quantity",
       paramLabel = "N",
-      description = "The largest order (at first 1000000).")
+      description = "The largest order (initially 1000000).")
   @Nullable Long maxQuantity;
 
   @Option(
       names = "--max-position",
       paramLabel = "N",
-      description = "The largest position in a symbol (at first 100000000).")
+      description = "The largest position in a symbol (initially 100000000).")
   @Nullable Long maxPosition;
 
   @Option(
       names = "--max-position-value",
       paramLabel = "N",
       description =
-          "The most that a position in a symbol may be worth (at first 20000000, or twice --max-notional if more; none with --max-position).")
+          "The most that a position in a symbol may be worth (initially 20000000, or twice --max-notional if more; none with --max-position).")
   @Nullable Long maxPositionValue;
 
   @Option(
       names = "--max-open-orders",
       paramLabel = "N",
       description =
-          "Its room for open orders, which can only grow (at first 16384, or 1024 with under 8 MB of state and under 16 symbols).")
+          "Its room for open orders, which can only grow (initially 16384, or 1024 with under 8 MB of state and under 16 symbols).")
   @Nullable Long maxOpenOrders;
 
   @Option(
       names = "--max-notional",
       paramLabel = "N",
-      description = "The most that one order may be worth (at first 10000000).")
+      description = "The most that one order may be worth (initially 10000000).")
   @Nullable Long maxNotional;
 
   @Option(
       names = "--price-band-bps",
       paramLabel = "N",
       description =
-          "How far a buy may lie above the last price, or a sell below it (at first 1000).")
+          "How far a buy may lie above the market's price, or a sell below it (initially 1000).")
   @Nullable Long priceBandBps;
 
   @Option(
       names = "--max-order-rate",
       paramLabel = "N",
-      description = "The most new orders and replaces in a second (at first 1000).")
+      description = "The most new orders and replaces in a second (initially 1000).")
   @Nullable Long maxOrderRate;
 
   @Option(
       names = "--runaway-denials",
       paramLabel = "N",
-      description = "The most breaches in a second before it latches off (at first 1000).")
+      description =
+          "The most denials in a second before it is stopped as a runaway (initially 1000).")
   @Nullable Long runawayDenials;
 
   @Option(
       names = "--max-steps",
       paramLabel = "N",
       description =
-          "The most steps in one callback (at first " + Deployment.Limits.USUAL_STEPS + ").")
+          "The most steps in one callback (initially " + Deployment.Limits.USUAL_STEPS + ").")
   @Nullable Long maxSteps;
 
   /** Returns the limits that were given, by their keys. */
