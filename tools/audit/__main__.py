@@ -16,7 +16,7 @@ from .drawn import drawn
 from .operated import across, grouped, maintained, operated, rebuilt, with_probes, with_skippers
 from .operated import with_subscriptions
 from .scenario import Scenario
-from .stories import guests, late_reports, sick_leaders, storm, surge, takeovers
+from .stories import guests, heavy_storm, late_reports, sick_leaders, storm, surge, takeovers
 from .sweep import swept, untimed
 from .systematic import systematic
 
@@ -82,6 +82,8 @@ def _parser() -> argparse.ArgumentParser:
         help="random scenarios in which strategies press on their groups' limits")  # fmt: skip
     add("--storms", type=lambda text: _pair("..", text), metavar="A..B",
         help="random scenarios whose faults strike the sockets of a FIX venue")  # fmt: skip
+    add("--heavy-storms", type=lambda text: _pair("..", text), metavar="A..B",
+        help="the same, three times as long and with 1,200 orders a second")  # fmt: skip
     add("--surges", type=lambda text: _pair("..", text), metavar="A..B",
         help="random scenarios in which strategies must skip ticks")  # fmt: skip
     add("--takeovers", action="store_true", help="each way to lose the holder of a FIX login")
@@ -163,10 +165,11 @@ def _chosen(options: argparse.Namespace) -> list[Scenario]:
         scenarios = [s for s in map(Scenario.at_a_fix_venue, scenarios) if s.faults]
     if options.takeovers:
         scenarios += takeovers({"failure_timeout": "200ms"}, STORM_TICKS_PER_SECOND)
-    if options.storms:
-        first, last = options.storms
-        cluster = {"failure_timeout": "200ms"}
-        scenarios += [storm(s, cluster, STORM_TICKS_PER_SECOND) for s in range(first, last + 1)]
+    for seeds, draw in ((options.storms, storm), (options.heavy_storms, heavy_storm)):
+        if seeds:
+            first, last = seeds
+            cluster = {"failure_timeout": "200ms"}
+            scenarios += [draw(s, cluster, STORM_TICKS_PER_SECOND) for s in range(first, last + 1)]
     if options.surprises:
         scenarios = [scenario.with_surprises() for scenario in scenarios]
     if options.probed or options.itch:

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 
 from . import changes, days, halts, logins
 from .faults import ALLOWANCE_S, DISK_BLOCKS, SITES, Fault, phases
-from .record import Record, Row, seconds
+from .record import Record, Row, once, seconds
 from .starvation import Starvation
 
 # A way that takes longer is not "in good time".
@@ -137,7 +137,12 @@ def _failover(record: Record) -> float:
     return TIMEOUTS_PER_FAILOVER * record.failure_timeout + record.report_delay
 
 
-def waits(record: Record) -> Iterator[Wait]:
+@once
+def waits(record: Record) -> list[Wait]:
+    return list(_waits(record))
+
+
+def _waits(record: Record) -> Iterator[Wait]:
     arrivals = {order["order_id"]: seconds(order["time_ns"]) for order in record.taken()}
     best = {strategy: BestWay(record, strategy) for strategy in record.workers}
     rests = {

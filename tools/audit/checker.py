@@ -162,6 +162,9 @@ def hazards(record: Record) -> dict[str, int]:
         "strategies moved": len(seats) - len(record.workers),
         "replicas that fell behind alone": record.fell_behind,
         "intents": len(record.intents),
+        "faults": len(record.faults),
+        "faults at a FIX venue": len(record.faults) if record.fix else 0,
+        "requests that a FIX venue took": len(record.taken()) if record.fix else 0,
         "intents with a healthy way": sum(
             wait.way <= availability.GOOD_TIME_S for wait in availability.waits(record)
         ),

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 from .faults import ALLOWANCE_S, DISK_BLOCKS, SITES, Fault, Phase, phases
-from .record import Record, Row, seconds
+from .record import Record, Row, once, seconds
 
 Span = tuple[float, float]
 
@@ -58,6 +58,7 @@ def troubles(record: Record) -> Iterator[Trouble]:
                 yield Trouble(login, site, fault, fault.start, fault.end + added, added)
 
 
+@once
 def holdups(record: Record) -> dict[str, list[Span]]:
     """For each strategy, the spans in which it had a request on a login that was in trouble."""
     spans = {strategy: list[Span]() for strategy in record.workers}

@@ -6,11 +6,12 @@ import csv
 import json
 import math
 import re
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from datetime import datetime
-from functools import cached_property
+from functools import cached_property, wraps
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 from . import recording, wire
 from .faults import ALLOWANCE_S, Fault, merged
@@ -21,6 +22,7 @@ from .trader import TICKETS, Ticket
 from .watcher import ANSWERS, LOOKS, STREAMED, Answer, Look
 
 Row = dict[str, str]
+T = TypeVar("T")
 
 TAKEN = ("accepted", "rejected")
 PRICE_UNIT = 10_000
@@ -146,6 +148,8 @@ class Record:
     ticks: list[recording.Tick] = field(default_factory=list)
     itch: bool = False
     tickets: list[Ticket] = field(default_factory=list)
+    # What `once` has worked out, or None for a record that may yet change, as those of tests do.
+    derived: dict[object, Any] | None = None
 
     @cached_property
     def written(self) -> dict[str, list[wire.Write]]:
@@ -200,6 +204,20 @@ class Record:
                 time = start
         time -= sum(f.amount for f in delays if f.start <= time <= f.end + added + ALLOWANCE_S)
         return max(time, cause)
+
+
+def once(derive: Callable[[Record], T]) -> Callable[[Record], T]:
+    """Keeps a costly result that several checks need."""
+
+    @wraps(derive)
+    def kept(record: Record) -> T:
+        known = {} if record.derived is None else record.derived
+        if derive not in known:
+            known[derive] = derive(record)
+        result: T = known[derive]
+        return result
+
+    return kept
 
 
 def read(directory: Path, grace: float) -> Record:
@@ -280,6 +298,7 @@ def read(directory: Path, grace: float) -> Record:
         recording.read(market) if market.exists() else [],
         any(answer.body.get("feeds") for answer in answers),
         [Ticket(**json.loads(line)) for line in _lines(directory / TICKETS)],
+        derived={},
     )
 
 

@@ -7,6 +7,7 @@ import random
 import zlib
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
+from statistics import mean
 
 from .availability import SICK_LEADER
 from .changes import LAGGARD
@@ -20,6 +21,8 @@ from .timing import GUEST
 AFTER_S = 7.0
 STALL_S = 1.5
 STORM_S = 30.0
+HEAVY_STORM_S = 90.0
+HEAVY_ORDERS_PER_SECOND = 1200
 # Rounds of arithmetic for each tick, which take about 0.4 ms.
 SURGE_WORK = 200_000
 
@@ -83,10 +86,10 @@ def takeovers(cluster: Table, ticks: int) -> Iterator[Scenario]:
             yield replace(story, tables=tables).at_a_fix_venue()
 
 
-def storm(seed: int, cluster: Table, ticks: int) -> Scenario:
-    """One fault after another for 30 s, each aimed at a FIX socket or at one of its ends."""
+def storm(seed: int, cluster: Table, ticks: int, length: float = STORM_S) -> Scenario:
+    """One fault after another, each aimed at a FIX socket or at one of its ends."""
     rng, faults, time = random.Random(f"storm {seed}"), [], 3.0
-    while time < STORM_S:
+    while time < length:
         site, other = rng.sample(SITES, 2)
         # A short fault ends before the venue gives the socket up, and a long one after.
         end = round(time + rng.choice([rng.uniform(0.3, 1.3), rng.uniform(2, 4.5)]), 2)
@@ -106,6 +109,16 @@ def storm(seed: int, cluster: Table, ticks: int) -> Scenario:
         time = round(end + rng.uniform(0.2, 2.5), 2)
     duration = faults[-1].end + AFTER_S
     return under_load(f"storm-{seed}", seed, duration, 1, faults, cluster, ticks).at_a_fix_venue()
+
+
+def heavy_storm(seed: int, cluster: Table, ticks: int) -> Scenario:
+    """A long storm with many orders. It keeps the steps of the rate that the seed has drawn."""
+    story = storm(seed, cluster, ticks, HEAVY_STORM_S)
+    market = story.tables["market"]
+    factor = HEAVY_ORDERS_PER_SECOND / mean(r["orders_per_second"] for r in market["rates"])
+    rates = [r | {"orders_per_second": round(r["orders_per_second"] * factor)} for r in market["rates"]]  # fmt: skip
+    tables = {**story.tables, "market": {**market, "rates": rates}}
+    return replace(story, name=f"heavy-storm-{seed}", tables=tables)
 
 
 def surge(seed: int, ticks: int) -> Scenario:

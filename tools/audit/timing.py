@@ -78,7 +78,8 @@ def silent_once_succeeded(record: Record) -> Iterator[str]:
 def one_site_in_a_split(record: Record) -> Iterator[str]:
     for before, phase in itertools.pairwise(phases(record.faults)):
         apart = phase.parts_all(record.logs)
-        orders = [o for o in record.orders() if apart or phase.is_split(record.log(o))]
+        split = {log for log in record.logs if apart or phase.is_split(log)}
+        orders = [o for o in record.orders() if record.log(o) in split] if split else []
         if not orders:
             continue
         start, end = phase.start + STOP_LIMIT_S, min(phase.end, record.duration) - ALLOWANCE_S

@@ -9,7 +9,7 @@ import signal
 import subprocess
 import sys
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -23,8 +23,10 @@ START_S = 5
 PARTS = [site + part for site in SITES for part in ("", ".log", ".worker1")]
 
 
-def _strike(cluster: Cluster, targets: Sequence[str], kill_share: float, seed: int) -> None:
-    rng, end = random.Random(f"{targets} {seed}"), time.monotonic() + STORM_S
+def strike(
+    cluster: Cluster, targets: Sequence[str], kill_share: float, seed: int, lasts: float = STORM_S
+) -> None:
+    rng, end = random.Random(f"{targets} {seed}"), time.monotonic() + lasts
     while time.monotonic() < end:
         target, length = rng.choice(targets), rng.choice([0.3, 0.8, 2, 5])
         kills = rng.random() < kill_share
@@ -42,7 +44,6 @@ def _strike(cluster: Cluster, targets: Sequence[str], kill_share: float, seed: i
 
 
 def _play(out: Path, port: int, seed: int) -> list[str]:
-    out.mkdir(parents=True)
     venues = VENUE.format(name="a", port=port + 100, own="BBB")
     venues += VENUE.format(name="b", port=port + 101, own="CCC")
     with contextlib.closing(Cluster(out, port, venues)) as cluster, ThreadPoolExecutor() as pool:
@@ -54,28 +55,29 @@ def _play(out: Path, port: int, seed: int) -> list[str]:
         trial.deploy(*STRATEGIES)
         cluster.run("open-market")
         trial.await_trading(EVERYWHERE, "before the faults")
-        at_venues = pool.submit(_strike, cluster, "ab", 0, seed)
-        _strike(cluster, PARTS, 1 / 3, seed)
+        at_venues = pool.submit(strike, cluster, "ab", 0, seed)
+        strike(cluster, PARTS, 1 / 3, seed)
         at_venues.result()
         trial.await_trading(EVERYWHERE, "after the faults")
         return trial.close()
 
 
-def main() -> int:
-    parser = argparse.ArgumentParser(prog="python3 -m tools.peer.storm", description=__doc__)
+def play_a_seed(name: str, about: str | None, play: Callable[[Path, int, int], list[str]]) -> int:
+    parser = argparse.ArgumentParser(prog=f"python3 -m tools.peer.{name}", description=about)
     parser.add_argument("seed", type=int)
     parser.add_argument("--out", type=Path, required=True, help="a new directory for the run")
     parser.add_argument("--port", type=int, default=7400, help="the cluster's base_port")
     options = parser.parse_args()
     try:
-        breaches = _play(options.out.resolve(), options.port, options.seed)
+        options.out.mkdir(parents=True)
+        breaches = play(options.out.resolve(), options.port, options.seed)
     except (RuntimeError, subprocess.TimeoutExpired) as stuck:
         breaches = [str(stuck)]
     except OSError as error:
-        parser.exit(2, f"storm: {error}\n")
-    print("\n".join(breaches[:20]) or "No order was lost, repeated or reordered at either venue.")
+        parser.exit(2, f"{name}: {error}\n")
+    print("\n".join(breaches[:20]) or "No order was lost, repeated or reordered, and the books are right.")
     return 1 if breaches else 0
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    sys.exit(play_a_seed("storm", __doc__, _play))

@@ -97,7 +97,7 @@ class Trial:
 
     def reconcile(self, name: str) -> None:
         held: Counter[str] = Counter()
-        for row in _table(self.cluster.out / name / "positions.csv"):
+        for row in table(self.cluster.out / name / "positions.csv"):
             held[row["symbol"]] += int(row["position"])
         file = self.cluster.out / f"{name}.csv"
         rows = "".join(f"{symbol},{shares}\n" for symbol, shares in held.items())
@@ -130,17 +130,17 @@ class Trial:
             self.cluster.processes[name].terminate()
             self.cluster.processes.pop(name).wait()
             self.reconcile(name)
-            taken[name] = _table(self.cluster.out / name / "exchange.csv")
-            books[name] = _table(self.cluster.out / name / "book.csv")
+            taken[name] = table(self.cluster.out / name / "exchange.csv")
+            books[name] = table(self.cluster.out / name / "book.csv")
         print(f"a took {len(taken['a']):,} and b {len(taken['b']):,}, of {len(orders):,} intents.")
-        return [*_order_breaches(taken, orders), *_position_breaches(books, orders, positions)]
+        return [*order_breaches(taken, orders), *_position_breaches(books, orders, positions)]
 
 
-def _table(file: Path) -> Rows:
+def table(file: Path) -> Rows:
     return list(csv.DictReader(file.read_text("utf-8").splitlines()))
 
 
-def _order_breaches(taken: Mapping[str, Rows], orders: Rows) -> Iterator[str]:
+def order_breaches(taken: Mapping[str, Rows], orders: Rows) -> Iterator[str]:
     unseen = {order["order_id"]: order for order in orders}
     for venue, rows in taken.items():
         last: dict[str, tuple[int, int]] = {}
