@@ -83,7 +83,7 @@ def _parser() -> argparse.ArgumentParser:
     add("--storms", type=lambda text: _pair("..", text), metavar="A..B",
         help="random scenarios whose faults strike the sockets of a FIX venue")  # fmt: skip
     add("--heavy-storms", type=lambda text: _pair("..", text), metavar="A..B",
-        help="the same, three times as long and with 1,200 orders a second")  # fmt: skip
+        help="the same, for three minutes and with 1,200 orders a second")  # fmt: skip
     add("--surges", type=lambda text: _pair("..", text), metavar="A..B",
         help="random scenarios in which strategies must skip ticks")  # fmt: skip
     add("--takeovers", action="store_true", help="each way to lose the holder of a FIX login")
