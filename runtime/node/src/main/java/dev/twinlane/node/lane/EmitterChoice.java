@@ -29,6 +29,9 @@ final class EmitterChoice {
   /** How long any silent holder is waited for, however far behind both are. */
   private static final long LONGEST_WAIT_NS = 5_000_000_000L;
 
+  /** For about this long after a deployment, workers load and compile, and so stall by turns. */
+  private static final long LOADING_NS = 30_000_000_000L;
+
   private final Supplier<LaneState> state;
   private final WorkerHealth seats;
   private final Settings settings;
@@ -37,6 +40,8 @@ final class EmitterChoice {
 
   /** By strategy that has never been granted, since when only its twin has been able. */
   private final Long2LongHashMap awaitsHomeSinceNs = new Long2LongHashMap(Long.MIN_VALUE);
+
+  private long loadingUntilNs = Long.MIN_VALUE;
 
   EmitterChoice(Supplier<LaneState> state, WorkerHealth seats) {
     this.state = state;
@@ -52,12 +57,30 @@ final class EmitterChoice {
     for (int i = 0; i < count; i++) {
       StrategyRecord hosted = pass.get(strategies, i);
       Site home = hosted.deployment.home();
-      judge(hosted, nowNs)
-          .weigh(
-              seat(hosted, home).expectedNs(hosted.strategy(), nowNs),
-              seat(hosted, home.other()).expectedNs(hosted.strategy(), nowNs),
-              nowNs);
+      Judge judge = judge(hosted, nowNs);
+      // Which site loads it first says nothing of either.
+      if (hosted.right.epoch() != 0) {
+        judge.weigh(figureNs(hosted, home, nowNs), figureNs(hosted, home.other(), nowNs), nowNs);
+      }
     }
+  }
+
+  private long figureNs(StrategyRecord hosted, Site site, long nowNs) {
+    WorkerHealth.Seat seat = seat(hosted, site);
+    if (loadsBeforeTheOpen(nowNs)) {
+      return seat.able(hosted.strategy(), nowNs) ? 0 : Judge.NEVER_NS;
+    }
+    return seat.expectedNs(hosted.strategy(), nowNs);
+  }
+
+  /** Those stalls delay no order, and if remembered would keep emitters from home at the open. */
+  private boolean loadsBeforeTheOpen(long nowNs) {
+    return nowNs < loadingUntilNs && !marketIsOpen();
+  }
+
+  private boolean marketIsOpen() {
+    var session = state.get().session;
+    return session != null && session.open();
   }
 
   /** Returns why a right whose holder has a lease should go to the twin, or {@code NONE}. */
@@ -103,6 +126,9 @@ final class EmitterChoice {
     WorkerHealth.Seat first = seat(hosted, site);
     boolean secondAble = seat(hosted, site.other()).able(strategy, nowNs);
     if (first.able(strategy, nowNs)) {
+      if (secondAble && isCatchingUp(hosted, site, nowNs) && awaitsHome(hosted, first, nowNs)) {
+        return null;
+      }
       boolean behind =
           !first.ready(strategy, nowNs)
               && judge(hosted, nowNs).slower(site == hosted.deployment.home());
@@ -115,14 +141,19 @@ final class EmitterChoice {
     return seats.at(site, hosted.worker());
   }
 
+  /** A replica's first figures are those of the entries that were logged while it was loaded. */
+  private boolean isCatchingUp(StrategyRecord hosted, Site site, long nowNs) {
+    long twinNs = figureNs(hosted, site.other(), nowNs);
+    return figureNs(hosted, site, nowNs) - twinNs > settings.readyLagNs();
+  }
+
   /** A new strategy that is still starting at home would only be moved twice. */
   private boolean awaitsHome(StrategyRecord hosted, WorkerHealth.Seat home, long nowNs) {
     if (hosted.right.epoch() != 0 || (home.heardNs() != 0 && !home.fresh(nowNs))) {
       return false;
     }
     long sinceNs = awaitsHomeSinceNs.computeIfAbsent(hosted.strategy(), (long unused) -> nowNs);
-    var session = state.get().session;
-    long waitNs = session != null && session.open() ? WAIT_NS : WAIT_WHILE_CLOSED_NS;
+    long waitNs = marketIsOpen() ? WAIT_NS : WAIT_WHILE_CLOSED_NS;
     return nowNs - sinceNs < (home.fresh(nowNs) ? waitNs : settings.leaseNs());
   }
 
@@ -202,10 +233,12 @@ final class EmitterChoice {
     if (judge == null) {
       judge = new Judge(settings.failureTimeoutNs(), settings.readyLagNs());
       judges.put(hosted.strategy(), judge);
+      loadingUntilNs = hosted.right.epoch() == 0 ? nowNs + LOADING_NS : loadingUntilNs;
     }
     if (hosted.right.epoch() != 0) {
       Site home = hosted.deployment.home();
-      judge.onHeld(hosted.right.site() == home, drained(hosted, home), nowNs);
+      boolean blameless = drained(hosted, home) || loadsBeforeTheOpen(nowNs);
+      judge.onHeld(hosted.right.site() == home, blameless, nowNs);
     }
     return judge;
   }

@@ -29,6 +29,9 @@ class GranterTest {
   /** How far behind each site's worker is. One that is missing does not renew. */
   private final Map<Site, Long> lagsMs = new EnumMap<>(Map.of(Site.NORTH, 0L, Site.SOUTH, 0L));
 
+  /** The same for strategy 1, where it is loaded. */
+  private final Map<Site, Long> newcomersLagsMs = new EnumMap<>(Site.class);
+
   private final Map<Site, Long> roundTripsMs = new EnumMap<>(Site.class);
   private final Map<Site, Long> holders = new EnumMap<>(Map.of(Site.NORTH, 1L, Site.SOUTH, 2L));
   private final Map<Site, Long> lengthsMs = new EnumMap<>(Site.class);
@@ -43,9 +46,46 @@ class GranterTest {
 
   GranterTest() {
     newLeader();
-    log.commit(SoloLog.deploy(0));
+    log.commit(new Entry.Session(0, 0, true), SoloLog.deploy(0));
     runMs(500);
     assertThat(grants()).containsExactly(TO_NORTH);
+  }
+
+  @Test
+  void newStrategyStaysAtAHomeThatLoadedItLast() {
+    log.commit(SoloLog.deploy(1));
+    newcomersLagsMs.put(Site.SOUTH, 0L);
+    runMs(400);
+    newcomersLagsMs.put(Site.NORTH, 400L);
+    runMs(30);
+    newcomersLagsMs.put(Site.NORTH, 0L);
+    runMs(500);
+    assertThat(recalls()).isZero();
+    assertThat(grants()).containsExactly(TO_NORTH, new Entry.Grant(1, Site.NORTH, 1));
+  }
+
+  @Test
+  void stallsOfLoadingMoveNothingUntilTheMarketOpens() {
+    log.commit(new Entry.Session(1, 0, false), SoloLog.deploy(1));
+    runMs(10);
+    lagsMs.put(Site.NORTH, 300L);
+    runMs(1000);
+    assertThat(recalls()).isZero();
+
+    log.commit(new Entry.Session(2, 0, true));
+    assertThat(msUntilMove()).isLessThan(2 * LEASE_MS);
+  }
+
+  @Test
+  void leasesThatLapseWhileLoadingDoNotDelayTheReturnHome() {
+    log.commit(new Entry.Session(1, 0, false), SoloLog.deploy(1));
+    for (int lapse = 0; lapse < 3; lapse++) {
+      lagsMs.remove(Site.NORTH);
+      runMs(250);
+      assertThat(grants()).last().isEqualTo(TO_SOUTH);
+      lagsMs.put(Site.NORTH, 0L);
+      assertThat(msUntilMove()).isLessThan(2500);
+    }
   }
 
   @Test
@@ -536,6 +576,9 @@ class GranterTest {
       lagsMs.forEach(
           (site, lagMs) -> {
             Renewal renewal = Renewals.of(site, 1, holders.get(site), lagMs * MS);
+            if (newcomersLagsMs.containsKey(site)) {
+              renewal.addReady(1, newcomersLagsMs.get(site) * MS);
+            }
             renewal.roundTripNs = roundTripsMs.getOrDefault(site, 0L) * MS;
             renewal.waitingNs = renewal.roundTripNs;
             leases.confirm(Renewals.deliver(renewal, seats, nowNs), nowNs);
