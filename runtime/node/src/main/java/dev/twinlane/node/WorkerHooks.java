@@ -44,6 +44,7 @@ public interface WorkerHooks {
    * @param retried whether the worker will ask again and again until there is room
    */
   default void requireHeapBelow(int percent, boolean retried) {
+    Nursery.collectEarly();
     HeapRoom.OF_THIS_JVM.require(percent, retried);
   }
 

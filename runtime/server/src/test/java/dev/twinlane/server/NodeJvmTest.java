@@ -7,6 +7,8 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import dev.twinlane.log.Limits;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Topology;
+import dev.twinlane.node.WorkerHooks;
+import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,6 +62,39 @@ class NodeJvmTest {
     for (String node : List.of("north.worker1", "exchange")) {
       assertThat(output(NodeJvm.process(wide, node, Allocator.class, load)))
           .contains("MarkSweepCompact: 0");
+    }
+  }
+
+  @Test
+  void workerCollectsWhileItLoadsAndThenHasRoomForTrading() throws Exception {
+    assertThat(output(NodeJvm.process(TOPOLOGY, "north.worker1", Loader.class, List.of())))
+        .containsExactly("while loading: 1", "while trading: 0");
+  }
+
+  /** Makes more garbage than a nursery of 16 MB holds, before and after it loads a strategy. */
+  static final class Loader {
+    private Loader() {}
+
+    public static void main(String[] arguments) {
+      WorkerHooks hooks = new WorkerHooks() {};
+      count("loading", () -> hooks.requireHeapBelow(90, true));
+      count("trading", () -> {});
+    }
+
+    private static void count(String phase, Runnable afterGarbage) {
+      long before = collections();
+      for (int i = 0; i < 14 << 10; i++) {
+        Allocator.buffer = new byte[1 << 10];
+      }
+      afterGarbage.run();
+      afterGarbage.run();
+      System.out.println("while " + phase + ": " + (collections() - before));
+    }
+
+    private static long collections() {
+      return ManagementFactory.getGarbageCollectorMXBeans().stream()
+          .mapToLong(GarbageCollectorMXBean::getCollectionCount)
+          .sum();
     }
   }
 
