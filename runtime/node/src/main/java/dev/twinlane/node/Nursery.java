@@ -30,7 +30,9 @@ public final class Nursery {
     for (MemoryPoolMXBean eden : EDEN) {
       // Java can only ask for a full collection, so this fills the nursery.
       long roomBytes = eden.getUsage().getCommitted() - eden.getUsage().getUsed();
-      for (; roomBytes >= 0 && newBytes(eden) > MOST_BYTES_WHILE_LOADING; roomBytes -= FILLER_BYTES) {
+      for (;
+          roomBytes >= 0 && newBytes(eden) > MOST_BYTES_WHILE_LOADING;
+          roomBytes -= FILLER_BYTES) {
         filler = new byte[FILLER_BYTES];
       }
     }

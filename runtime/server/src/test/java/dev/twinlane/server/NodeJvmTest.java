@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.twinlane.log.Limits;
+import dev.twinlane.node.WorkerHooks;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Topology;
-import dev.twinlane.node.WorkerHooks;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
