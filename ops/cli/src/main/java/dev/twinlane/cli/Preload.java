@@ -1,5 +1,7 @@
 package dev.twinlane.cli;
 
+import java.security.GeneralSecurityException;
+import javax.net.ssl.SSLContext;
 import dev.twinlane.admin.client.HaltOutcome;
 import dev.twinlane.desk.HaltRoutes;
 import dev.twinlane.server.ClusterConfig;
@@ -18,6 +20,15 @@ import java.util.UUID;
  */
 final class Preload {
   private Preload() {}
+
+  /** Loads them and every command, for the launcher to list the classes that are worth mapping. */
+  public static void main(String[] arguments) throws GeneralSecurityException {
+    json();
+    http();
+    SSLContext.getDefault().createSSLEngine();
+    Main.run(System.out, System.err, "--help");
+    Main.run(System.out, System.err, "halt");
+  }
 
   /** Loads them on other threads, while this one reads the command line. */
   static void start() {
