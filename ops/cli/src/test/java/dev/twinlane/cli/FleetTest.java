@@ -3,6 +3,9 @@ package dev.twinlane.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Base64;
+import dev.twinlane.io.Codec;
+import dev.twinlane.wire.Instruments;
 import dev.twinlane.admin.client.Parallel;
 import dev.twinlane.desk.client.ApiClient;
 import dev.twinlane.desk.client.ApiClients;
@@ -174,9 +177,9 @@ class FleetTest {
         """
         {"target": {"strategies": [{"name": "more", "jar": "%s", "symbols": ["S0"],
           "className": "dev.twinlane.examples.Momentum", "parameters": {"sead": "1"},
-          "origin": {"positions": [], "symbolNames": "", "sizes": []}}]}}
+          "origin": {"positions": [], "instruments": "%s"}}]}}
         """
-            .formatted(run("fleet").replaceFirst("(?s).*sha256:(\\w+).*", "$1"));
+            .formatted(run("fleet").replaceFirst("(?s).*sha256:(\\w+).*", "$1"), Base64.getEncoder().encodeToString(Codec.of(Instruments.class).toBytes(Instruments.NONE)));
     PrintStream alarms = new PrintStream(OutputStream.nullOutputStream());
     try (ApiClients desks = new ApiClients(directory, null, alarms)) {
       ApiClient desk = desks.best();

@@ -58,7 +58,8 @@ class InstrumentsTest extends DashboardRig {
   private void tradesContracts() throws InterruptedException {
     cluster.await("order book buy 1 ZN --market", "is filled");
     cluster.run("order book buy 600 ZN --market").refused("NOTIONAL");
-    cluster.await("order book buy 2 SPREAD --limit -7.25", "rests");
+    String resting = cluster.await("order book buy 2 SPREAD --limit -7.25", "rests");
+    cluster.await("explain " + resting.replaceFirst("(?s)Order (\\S+).*", "$1"), "symbol=SPREAD side=buy quantity=2 price=-7.25");
     cluster.await("order book buy 1 S3 --market", "is filled");
     assertThat(cluster.run("orders book").succeeded()).containsPattern("SPREAD +buy +2 +-7.25");
     cluster.await("export orders --strategy book", ",SPREAD,buy,2,-7.2500,");

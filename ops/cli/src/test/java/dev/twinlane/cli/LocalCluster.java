@@ -84,7 +84,7 @@ final class LocalCluster implements AutoCloseable {
   }
 
   /** Also waits for every node that was started: a majority can give an answer before the rest. */
-  void await(String line, String text) throws InterruptedException {
+  String await(String line, String text) throws InterruptedException {
     long startNs = System.nanoTime();
     while (nodes.keySet().stream().anyMatch(this::isStarting)) {
       assertThat(System.nanoTime() - startNs).as(this::lastWords).isLessThan(PATIENCE.toNanos());
@@ -97,6 +97,7 @@ final class LocalCluster implements AutoCloseable {
       outcome = run(line);
     }
     assertThat(outcome.out()).as("%s%s", outcome.err(), lastWords()).contains(text);
+    return outcome.out();
   }
 
   /**

@@ -70,6 +70,7 @@ public final class EntryView {
       putReport(values, symbols.at(position), buffer, body, length);
     } else {
       putComponents(values, Entry.CODEC.decode(buffer, body, length));
+      nameSymbol(values, symbols.at(position));
     }
     return values;
   }
@@ -175,6 +176,16 @@ public final class EntryView {
       } catch (ReflectiveOperationException e) {
         throw new IllegalStateException(e);
       }
+    }
+  }
+
+  /** An entry holds a symbol as its number, and a price as it is stored, where 0 means none. */
+  private static void nameSymbol(Map<String, Object> values, SymbolLookup symbols) {
+    if (values.get("symbol") instanceof Integer symbol) {
+      values.put("symbol", symbols.apply(symbol));
+      values.computeIfPresent(
+          "price",
+          (key, price) -> price.equals(0L) ? null : symbols.pricing(symbol).decimal((Long) price));
     }
   }
 

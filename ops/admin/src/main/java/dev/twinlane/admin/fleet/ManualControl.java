@@ -92,7 +92,7 @@ public final class ManualControl {
 
   public Answer cancel(String orderId) throws IOException {
     OrderIds.Parts order = OrderIds.parse(orderId);
-    StrategyHealth one = roster.numbered(order.strategy());
+    StrategyHealth one = roster.ownerOf(order);
     if (!orderId(one, order.id()).equals(order.text())) {
       throw new BadInputException("order " + order.text() + " is of another cluster");
     }
@@ -149,7 +149,8 @@ public final class ManualControl {
     if (result.digest() != entry.request().digest()) {
       throw new BadInputException("the key " + asker.key + " was used for another request");
     } else if (result.verdict().fate() == Fate.FORGOTTEN) {
-      throw new BadInputException(ManualText.obstacle(result.verdict()));
+      // A refusal would tell the caller that nothing was ever done, and invite a second order.
+      throw new IOException(ManualText.obstacle(result.verdict()));
     } else if (ManualText.isRefusal(result.verdict())) {
       throw new BadInputException(
           "nothing was done for "

@@ -1,5 +1,6 @@
 package dev.twinlane.admin.fleet;
 
+import dev.twinlane.wire.OrderIds;
 import dev.twinlane.admin.client.Basis;
 import dev.twinlane.admin.client.Operator;
 import dev.twinlane.admin.client.Parallel;
@@ -117,8 +118,8 @@ public final class Roster {
     return find(one -> one.name().equals(name), "no strategy is named " + name);
   }
 
-  Health.StrategyHealth numbered(int number) throws IOException {
-    return find(one -> one.number() == number, "this cluster has no strategy number " + number);
+  Health.StrategyHealth ownerOf(OrderIds.Parts order) throws IOException {
+    return find(one -> one.number() == order.strategy(), "order " + order.text() + " is of another cluster, or ended before its strategy changed lanes");
   }
 
   private Health.StrategyHealth find(Predicate<Health.StrategyHealth> wish, String refusal)
