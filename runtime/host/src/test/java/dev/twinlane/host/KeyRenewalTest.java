@@ -100,6 +100,8 @@ class KeyRenewalTest extends TwoPeers {
       var unused = threads.submit(() -> copy(near, far));
       byte[] flight = new byte[1 << 16];
       near.getOutputStream().write(flight, 0, far.getInputStream().read(flight));
+      // However slow the machine, the listener says no more until the dialer has done its part.
+      assertThat(far.getInputStream().read(flight)).isPositive();
       Thread.sleep(1000);
     }
     return null;
