@@ -26,10 +26,16 @@ import java.util.stream.Stream;
 public final class GroupCheck {
   private record Resting(int symbol, Side side, long leaves) {}
 
+  private record Logged(long position, Report report) {}
+
   /** One strategy's books at the exchange. */
   private static final class Account {
     final Map<Integer, Long> held = new HashMap<>();
     final Map<Long, Resting> resting = new HashMap<>();
+
+    /** By a report's position, the earlier levels of the measures that it could change. */
+    final TreeMap<Long, Map<Integer, Long>> levelsBefore = new TreeMap<>();
+
     long boundAt = Long.MAX_VALUE;
 
     long lastUnboundNs = -1;
@@ -49,6 +55,13 @@ public final class GroupCheck {
       }
     }
 
+    long levelWhenSaved(Order order, int measure) {
+      return levelsBefore.tailMap(OrderIds.position(order.id), false).values().stream()
+          .flatMap(levels -> Stream.ofNullable(levels.get(measure)))
+          .findFirst()
+          .orElseThrow();
+    }
+
     long reach(int symbol, Side side) {
       return side.sign() * held.getOrDefault(symbol, 0L)
           + resting.values().stream()
@@ -64,7 +77,7 @@ public final class GroupCheck {
   private final Map<Integer, Long> lowestPrices = new HashMap<>();
 
   /** Those of all lanes, in the order in which the exchange made them. */
-  private final TreeMap<Long, Report> reports = new TreeMap<>();
+  private final TreeMap<Long, Logged> reports = new TreeMap<>();
 
   GroupCheck(Plan plan, Events events) {
     this.plan = plan;
@@ -82,6 +95,7 @@ public final class GroupCheck {
       Account account = accounts.get(one.strategy());
       account.held.clear();
       account.resting.clear();
+account.levelsBefore.clear();
       if (ShareLogCheck.has(group, one)
           && !account.adjusted
           && !orders.isMisled(one.strategy())
@@ -89,30 +103,29 @@ public final class GroupCheck {
         members.add(account);
       }
     }
-    for (Report report : reports.values()) {
+    for (Logged logged : reports.values()) {
+      Report report = logged.report;
       Account account = accounts.get(report.order.strategy);
-      Map<Integer, Long> before = new HashMap<>();
-      if (report.type == Report.Type.ACCEPTED && members.contains(account)) {
-        Stream.of(Measures.GROSS, Measures.position(report.order.symbol, report.order.side))
-            .forEach(measure -> before.put(measure, level(account, measure)));
+      if (!members.contains(account)) {
+        continue;
       }
+      Map<Integer, Long> before = new HashMap<>();
+      before.put(Measures.GROSS, level(account, Measures.GROSS));
+      for (Side side : Side.values()) {
+        int measure = Measures.position(report.order.symbol, side);
+        before.put(measure, level(account, measure));
+      }
+      account.levelsBefore.put(logged.position, before);
       account.book(report);
-      before.forEach(
-          (measure, level) -> {
-            if (report.timeNs >= sinceNs && level(account, measure) > level) {
-              judge(
-                  group,
-                  report.order,
-                  measure,
-                  members.stream().mapToLong(one -> level(one, measure)).sum());
-            }
-          });
+      if (report.type == Report.Type.ACCEPTED && report.timeNs >= sinceNs) {
+        before.forEach((measure, level) -> judge(group, members, report.order, measure, level));
+      }
     }
   }
 
   /** Returns the time of the last report, on the exchange's clock. */
   public long lastReportNs() {
-    return reports.lastEntry().getValue().timeNs;
+    return reports.lastEntry().getValue().report.timeNs;
   }
 
   void onTick(long firstWord) {
@@ -130,7 +143,7 @@ public final class GroupCheck {
     }
   }
 
-  void logged(Report report) {
+  void logged(long position, Report report) {
     if (report.type == Report.Type.FENCED
         || report.type == Report.Type.REJECTED
         || report.type == Report.Type.CANCELLED_UNSENT) {
@@ -142,7 +155,7 @@ public final class GroupCheck {
     copy.fillQuantity = report.fillQuantity;
     copy.leavesQuantity = report.leavesQuantity;
     copy.order.copyFrom(report.order);
-    reports.put(report.sequence, copy);
+    reports.put(report.sequence, new Logged(position, copy));
     Account account = accounts.get(report.order.strategy);
     if (report.type == Report.Type.ACCEPTED
         && OrderIds.position(report.order.id) < account.boundAt) {
@@ -150,8 +163,18 @@ public final class GroupCheck {
     }
   }
 
-  private void judge(RiskGroup group, Order order, int measure, long level) {
+  private void judge(RiskGroup group, List<Account> members, Order order, int measure, long before) {
+    Account account = accounts.get(order.strategy);
+    long own = level(account, measure);
+    if (own <= before) {
+      return;
+    }
+    long level = members.stream().mapToLong(one -> level(one, measure)).sum();
     long limit = group.bounds().getOrDefault(measure, Long.MAX_VALUE);
+    // In a group that is over already, an order passes if it raised nothing when it was saved.
+    if (level - own + before > limit && own <= account.levelWhenSaved(order, measure)) {
+      return;
+    }
     events.count(
         "order took a group over three quarters of a limit", level > limit - limit / 4 ? 1 : 0);
     if (level > limit) {

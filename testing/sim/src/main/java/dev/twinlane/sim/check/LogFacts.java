@@ -221,7 +221,7 @@ public final class LogFacts {
       advance(nextReportSequences, lane, report.sequence, position);
       checkDay(lane, report.sequence, position);
       reductions.logged(position, report);
-      groups.logged(report);
+      groups.logged(position, report);
       manual.logged(report);
       if (hasGateway) {
         followResting();
