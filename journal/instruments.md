@@ -47,6 +47,8 @@ A calendar in each deployment would go stale with the next holiday. The lane's l
 
 - A manual order straight after a rename was refused, since the desk's copy of the table was up to a second old. Requests that name a symbol now ask the venue first.
 - Restored strategies kept the old cluster's revisions, which were higher than the new table's. They would have ignored later changes as out of date. The desk now gives them its own.
+- A desk was killed between the two steps of a split, and nobody repeated the command. The next day's books had 10 shares for 40, with no alert. Each desk now finishes a change that has stood still for 5 s. If both desks are down from then until a calendar opens the day, the split is still missed.
+- `split 1:40`, corrected to `40:1`, left 0 shares of 10, since the first had closed them as a fraction. A replica now remembers that fraction, its cost and its profit. Only naming the closed fractions in the answer would have left the operator to mend each by hand.
 
 ## Times
 

@@ -1,7 +1,5 @@
 package dev.twinlane.cli;
 
-import java.security.GeneralSecurityException;
-import javax.net.ssl.SSLContext;
 import dev.twinlane.admin.client.HaltOutcome;
 import dev.twinlane.desk.HaltRoutes;
 import dev.twinlane.server.ClusterConfig;
@@ -11,8 +9,10 @@ import java.io.UncheckedIOException;
 import java.net.Proxy;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
 import java.util.List;
 import java.util.UUID;
+import javax.net.ssl.SSLContext;
 
 /**
  * Loads the classes that a request to a desk needs, which is most of the time that a halt takes. It

@@ -3,12 +3,11 @@ package dev.twinlane.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.Base64;
-import dev.twinlane.io.Codec;
-import dev.twinlane.wire.Instruments;
 import dev.twinlane.admin.client.Parallel;
 import dev.twinlane.desk.client.ApiClient;
 import dev.twinlane.desk.client.ApiClients;
+import dev.twinlane.io.Codec;
+import dev.twinlane.wire.Instruments;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
@@ -16,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -179,7 +179,10 @@ class FleetTest {
           "className": "dev.twinlane.examples.Momentum", "parameters": {"sead": "1"},
           "origin": {"positions": [], "instruments": "%s"}}]}}
         """
-            .formatted(run("fleet").replaceFirst("(?s).*sha256:(\\w+).*", "$1"), Base64.getEncoder().encodeToString(Codec.of(Instruments.class).toBytes(Instruments.NONE)));
+            .formatted(
+                run("fleet").replaceFirst("(?s).*sha256:(\\w+).*", "$1"),
+                Base64.getEncoder()
+                    .encodeToString(Codec.of(Instruments.class).toBytes(Instruments.NONE)));
     PrintStream alarms = new PrintStream(OutputStream.nullOutputStream());
     try (ApiClients desks = new ApiClients(directory, null, alarms)) {
       ApiClient desk = desks.best();

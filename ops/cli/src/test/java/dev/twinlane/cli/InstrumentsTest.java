@@ -3,7 +3,14 @@ package dev.twinlane.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.admin.client.Credentials;
+import dev.twinlane.admin.client.Operator;
+import dev.twinlane.io.Names;
+import dev.twinlane.server.Venue;
+import dev.twinlane.wire.Instrument;
+import dev.twinlane.wire.Lineage;
+import dev.twinlane.wire.SymbolTable;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
@@ -36,7 +43,11 @@ class InstrumentsTest extends DashboardRig {
     tradesContracts();
     renamesAndSplits();
     refusesMistakes();
+    splitAtTheVenueAlone(7);
+    cluster.await("positions gone", " 700 ");
+    splitAtTheVenueAlone(2);
     outlastsTheExchange();
+    assertThat(cluster.run("positions gone").out()).containsPattern("META +200 ");
     assertThat(chromium.mishaps).isEmpty();
   }
 
@@ -59,7 +70,9 @@ class InstrumentsTest extends DashboardRig {
     cluster.await("order book buy 1 ZN --market", "is filled");
     cluster.run("order book buy 600 ZN --market").refused("NOTIONAL");
     String resting = cluster.await("order book buy 2 SPREAD --limit -7.25", "rests");
-    cluster.await("explain " + resting.replaceFirst("(?s)Order (\\S+).*", "$1"), "symbol=SPREAD side=buy quantity=2 price=-7.25");
+    cluster.await(
+        "explain " + resting.replaceFirst("(?s)Order (\\S+).*", "$1"),
+        "symbol=SPREAD side=buy quantity=2 price=-7.25");
     cluster.await("order book buy 1 S3 --market", "is filled");
     assertThat(cluster.run("orders book").succeeded()).containsPattern("SPREAD +buy +2 +-7.25");
     cluster.await("export orders --strategy book", ",SPREAD,buy,2,-7.2500,");
@@ -92,6 +105,19 @@ class InstrumentsTest extends DashboardRig {
         .containsPattern("mover +META +20 ")
         .containsPattern("mover +SPREAD +2 +-500.0000")
         .containsPattern("gone +META +200 +3000.0000");
+  }
+
+  /** Does as much as a command whose desk dies halfway. */
+  private void splitAtTheVenueAlone(int newShares) throws IOException {
+    try (Operator operator = new Operator(directory, Names.OPERATOR)) {
+      Duration timeout = Duration.ofSeconds(60);
+      Venue venue = Venue.of(operator.config()).orElseThrow();
+      SymbolTable table = venue.symbolsAfter(0, operator::ask, timeout).changes();
+      Instrument meta = table.instruments().get(3);
+      Lineage split =
+          meta.lineage().at(table.revision() + 1).with(new Lineage.Split(1, newShares, 1));
+      venue.relist(3, meta.with(split), operator::ask, timeout);
+    }
   }
 
   private void refusesMistakes() {

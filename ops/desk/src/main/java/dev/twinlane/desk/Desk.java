@@ -38,6 +38,7 @@ public final class Desk implements AutoCloseable {
   private final LiveLanes live;
 
   private final KnownSymbols symbols;
+  private final RelistingWatch relistings = new RelistingWatch(this);
   private boolean watching;
 
   public Desk(Path clusterDirectory, String name, Console console) {
@@ -101,6 +102,10 @@ public final class Desk implements AutoCloseable {
   /** Returns the symbols as they were about a second ago. */
   public SymbolNames symbols() {
     return symbols.last();
+  }
+
+  RelistingWatch relistings() {
+    return relistings;
   }
 
   KnownSymbols knownSymbols() {
@@ -168,12 +173,13 @@ public final class Desk implements AutoCloseable {
     monitor.onServedCertificate(certificateEndMs);
 
     telemetry.start();
+    relistings.start();
     watch();
   }
 
   @Override
   public void close() {
-
+    relistings.close();
     telemetry.close();
     views.close();
     operator.close();

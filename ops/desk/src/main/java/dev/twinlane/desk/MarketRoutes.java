@@ -22,6 +22,7 @@ public record MarketRoutes(Desk desk) {
 
   private Reply open(Bell body, String user) throws IOException {
     Duration timeout = Timeouts.of(body.timeoutSeconds, TIMEOUT_SECONDS);
+    desk.relistings().finishFor(user, body.timeoutSeconds);
     int day = venue().openDay(desk.operator()::ask, timeout);
     return Reply.message("The market is open. It is trading day " + day + ".");
   }

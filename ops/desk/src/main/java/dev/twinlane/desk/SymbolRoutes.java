@@ -106,7 +106,7 @@ public record SymbolRoutes(Desk desk) {
                 act(user, body.timeoutSeconds, it -> it.restore(body.number, body.saved()))));
   }
 
-  private Reply act(String user, int timeoutSeconds, Work work) throws IOException {
+  Relisting relisting(String user, int timeoutSeconds) throws IOException {
     int closedDay = desk.knownSymbols().ask(Timeouts.of(timeoutSeconds, 30));
     Roster roster = new FleetRoutes(desk).roster(timeoutSeconds);
     Venue venue =
@@ -114,7 +114,11 @@ public record SymbolRoutes(Desk desk) {
             .market()
             .orElseThrow(
                 () -> new BadInputException("this desk does not know the cluster's market"));
-    Outcome outcome = work.run(new Relisting(roster, venue, closedDay, user));
+    return new Relisting(roster, venue, closedDay, user);
+  }
+
+  private Reply act(String user, int timeoutSeconds, Work work) throws IOException {
+    Outcome outcome = work.run(relisting(user, timeoutSeconds));
     desk.knownSymbols().fresh();
     return new Reply(
         Map.of("message", String.join("\n", outcome.lines()), "done", outcome.good()),

@@ -16,6 +16,7 @@ import dev.twinlane.engine.orders.OpenOrders;
 import dev.twinlane.engine.orders.Positions;
 import dev.twinlane.engine.orders.RecentFills;
 import dev.twinlane.engine.orders.ShareCheck;
+import dev.twinlane.engine.orders.ShareSplits;
 import dev.twinlane.engine.orders.Shares;
 import dev.twinlane.engine.orders.SignalTally;
 import dev.twinlane.engine.orders.SortedRows;
@@ -58,6 +59,7 @@ public final class Ledger {
   final Region ration;
   final HeldTicks heldTicks;
   final SessionHours hours;
+  final ShareSplits splits;
   public final SignalTally signals;
   public final ManualBooks manual;
 
@@ -106,6 +108,7 @@ public final class Ledger {
         new HeldTicks(
             takeFromTail(HeldTicks.rowWords(symbols)), takeFromTail(HeldTicks.markWords(symbols)));
     hours = new SessionHours(takeFromTail(SessionHours.WORDS));
+    splits = new ShareSplits(takeFromTail(ShareSplits.words(symbols)), positions);
     demand = new Demand(this);
     subscription.parameterUse.refuseLateReadsWhile(() -> fields.follows(Rule.EXACT_PARAMETERS));
   }
@@ -141,6 +144,7 @@ public final class Ledger {
             + HeldTicks.rowWords(symbols)
             + HeldTicks.markWords(symbols)
             + SessionHours.WORDS
+            + ShareSplits.words(symbols)
             + SignalTally.COUNT_WORDS
             + SignalTally.RUN_WORDS
             + ManualBooks.words(symbols, deployment.limits().openOrders()));
@@ -273,6 +277,7 @@ public final class Ledger {
       if (!open) {
         positions.foldFills(symbol, prices.last(symbol));
       }
+      splits.forget(symbol);
       long before = positions.held(symbol);
       if (action == Entry.Change.Action.SPLIT_POSITIONS) {
         bookSplit(symbol, held, open);
@@ -325,7 +330,7 @@ public final class Ledger {
     }
     long lastBefore = prices.last(symbol);
     prices.split(symbol, (double) oldShares / (double) newShares);
-    positions.split(symbol, newShares, oldShares, lastBefore);
+    splits.split(symbol, newShares, oldShares, lastBefore);
     positions.foldFills(symbol, prices.last(symbol));
     groupTable.split(symbol, (double) newShares / (double) oldShares);
     shareCheck.forgetSums();

@@ -176,6 +176,9 @@ final class Revision {
         long oldShares = split.oldShares() * undone.newShares();
         step = "booking a split";
         booking = true;
+        if (undone.equals(Lineage.Split.NONE)) {
+          ledger.splits.forget(symbol);
+        }
         ledger.split(symbol, newShares, oldShares);
         booking = false;
         step = "onSplit";

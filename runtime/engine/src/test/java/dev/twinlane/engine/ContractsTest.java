@@ -110,6 +110,28 @@ class ContractsTest {
   }
 
   @Test
+  void aRatioThatWasGivenUpsideDownCanBeCorrectedInItsNightAlone() {
+    describe(SHARE);
+    session(1, true);
+    rig.priceSecond(Prices.of(40));
+    trade(Side.SELL, 10, Prices.of(40));
+    rig.priceSecond(Prices.of(44));
+    session(1, false);
+
+    split(1, 1, 1, 40);
+    assertThat(rig.replica.holdings().get(1).quantity()).isZero();
+    split(2, 1, 40, 1);
+    assertThat(rig.replica.holdings().get(1))
+        .isEqualTo(new Holding(Rig.SYMBOL_IDS[1], -400, -Prices.of(400), 0));
+
+    split(3, 1, 1, 3);
+    session(2, true);
+    session(2, false);
+    split(4, 2, 3, 1);
+    assertThat(rig.replica.holdings().get(1).quantity()).isEqualTo(-9);
+  }
+
+  @Test
   void aSplitKeepsTheProfitAndCountsOnce() {
     describe(SHARE);
     session(1, true);

@@ -128,6 +128,35 @@ public record Relisting(Roster roster, Venue venue, int closedDay, String who) {
     return behind;
   }
 
+  /** Returns the strategies that a change of a symbol has yet to reach, and still can. */
+  public List<String> unfinished() throws IOException {
+    return stepsLeft().stream().map(Step::name).toList();
+  }
+
+  /** Does what commands that were cut short have left. */
+  public void finish() throws IOException {
+    Rollout rollout = new Rollout(roster, who, stepsLeft());
+    rollout.rehearse(0);
+    Outcome outcome = rollout.commit("knows the symbols");
+    if (!outcome.good()) {
+      throw new IOException(String.join(" ", outcome.lines()));
+    }
+  }
+
+  /** A split that a strategy has missed is left out, so that it goes on being reported. */
+  private List<Step> stepsLeft() throws IOException {
+    Map<Integer, Instrument> changed = roster.symbols.table().instruments();
+    return steps(changed, roster.symbols).stream()
+        .filter(
+            step ->
+                Arrays.stream(step.next().symbols())
+                    .allMatch(
+                        own ->
+                            !changed.containsKey(own)
+                                || missedSplits(List.of(step), own, changed.get(own)).good()))
+        .toList();
+  }
+
   private Outcome change(int symbol, Instrument wanted, Function<Instrument, String> done)
       throws IOException {
     SymbolNames before = roster.symbols;
@@ -135,7 +164,7 @@ public record Relisting(Roster roster, Venue venue, int closedDay, String who) {
     Instrument next =
         isNew ? wanted.with(wanted.lineage().at(before.table().revision() + 1)) : wanted;
     SymbolNames after = isNew ? before.with(SymbolTable.EMPTY.plus(symbol, next)) : before;
-    List<Step> steps = steps(symbol, next, after);
+    List<Step> steps = steps(Map.of(symbol, next), after);
     Rollout rollout = new Rollout(roster, who, steps);
     rollout.rehearse(0);
     if (isNew) {
@@ -172,7 +201,7 @@ public record Relisting(Roster roster, Venue venue, int closedDay, String who) {
     return new Outcome(lines, lines.isEmpty());
   }
 
-  private List<Step> steps(int symbol, Instrument instrument, SymbolNames symbols)
+  private List<Step> steps(Map<Integer, Instrument> changed, SymbolNames symbols)
       throws IOException {
     List<Health.StrategyHealth> all = roster.all();
     List<AdminMessage.Description> described = roster.describe(all);
@@ -180,9 +209,13 @@ public record Relisting(Roster roster, Venue venue, int closedDay, String who) {
     for (int i = 0; i < all.size(); i++) {
       AdminMessage.Description now = described.get(i);
       Deployment before = now.deployment();
-      if (Arrays.stream(before.symbols()).anyMatch(own -> own == symbol)
-          && !instrument.equals(before.instrumentsBySymbol().get(symbol))
-          && (!before.retired() || hasBooksIn(symbol, all.get(i), now))) {
+      Map<Integer, Instrument> known = before.instrumentsBySymbol();
+      List<Integer> outdated =
+          Arrays.stream(before.symbols())
+              .filter(own -> changed.containsKey(own) && !changed.get(own).equals(known.get(own)))
+              .boxed()
+              .toList();
+      if (!outdated.isEmpty() && (!before.retired() || hasBooksIn(outdated, all.get(i), now))) {
         Deployment next = before.with(draft -> draft.describeSymbols(symbols::instrument));
         next.checkFollows(before);
         steps.add(Step.changing(now, Entry.Change.Action.REVISE, next, all.get(i).worker(), ""));
@@ -192,12 +225,14 @@ public record Relisting(Roster roster, Venue venue, int closedDay, String who) {
   }
 
   private boolean hasBooksIn(
-      int symbol, Health.StrategyHealth retired, AdminMessage.Description now) throws IOException {
+      List<Integer> symbols, Health.StrategyHealth retired, AdminMessage.Description now)
+      throws IOException {
     return roster.suspensions.reason(retired.number()).isEmpty()
         && roster.client(retired).lastBooks(now).holdings().stream()
             .anyMatch(
                 held ->
-                    held.symbolId() == symbol && (held.quantity() != 0 || held.realizedPnl() != 0));
+                    symbols.contains(held.symbolId())
+                        && (held.quantity() != 0 || held.realizedPnl() != 0));
   }
 
   private String listedWith(Instrument one) {

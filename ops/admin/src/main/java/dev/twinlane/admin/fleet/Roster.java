@@ -1,6 +1,5 @@
 package dev.twinlane.admin.fleet;
 
-import dev.twinlane.wire.OrderIds;
 import dev.twinlane.admin.client.Basis;
 import dev.twinlane.admin.client.Operator;
 import dev.twinlane.admin.client.Parallel;
@@ -12,6 +11,7 @@ import dev.twinlane.admin.health.StrategyState;
 import dev.twinlane.admin.placement.Layout;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.wire.OrderIds;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -119,7 +119,11 @@ public final class Roster {
   }
 
   Health.StrategyHealth ownerOf(OrderIds.Parts order) throws IOException {
-    return find(one -> one.number() == order.strategy(), "order " + order.text() + " is of another cluster, or ended before its strategy changed lanes");
+    return find(
+        one -> one.number() == order.strategy(),
+        "order "
+            + order.text()
+            + " is of another cluster, or ended before its strategy changed lanes");
   }
 
   private Health.StrategyHealth find(Predicate<Health.StrategyHealth> wish, String refusal)

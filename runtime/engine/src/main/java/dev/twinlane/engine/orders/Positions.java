@@ -115,18 +115,8 @@ public final class Positions {
     }
   }
 
-  /** Keeps the cost. A part of a share that is left over counts as closed at the last price. */
-  public void split(int symbol, long newShares, long oldShares, long lastPrice) {
-    long before = held(symbol);
-    long parts = Math.multiplyExact(before, newShares);
-    double leftOver = (double) (parts % oldShares) / (double) newShares;
-    long released =
-        before == 0 ? 0 : Math.round((double) cost(symbol) * (leftOver / (double) before));
-    long proceeds = lastPrice == 0 ? released : Math.round(leftOver * (double) lastPrice);
-    save(
-        symbol,
-        basis.of(
-            parts / oldShares, cost(symbol) - released, realized(symbol) + proceeds - released));
+  void replace(int symbol, long held, long cost, long realized) {
+    save(symbol, basis.of(held, cost, realized));
   }
 
   /** Returns the price from which the day's profit counts, or 0. */

@@ -95,7 +95,7 @@ public final class GroupCheck {
       Account account = accounts.get(one.strategy());
       account.held.clear();
       account.resting.clear();
-account.levelsBefore.clear();
+      account.levelsBefore.clear();
       if (ShareLogCheck.has(group, one)
           && !account.adjusted
           && !orders.isMisled(one.strategy())
@@ -163,7 +163,8 @@ account.levelsBefore.clear();
     }
   }
 
-  private void judge(RiskGroup group, List<Account> members, Order order, int measure, long before) {
+  private void judge(
+      RiskGroup group, List<Account> members, Order order, int measure, long before) {
     Account account = accounts.get(order.strategy);
     long own = level(account, measure);
     if (own <= before) {
