@@ -5,6 +5,7 @@ import dev.twinlane.gateway.state.ReportStream;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Tag;
 import dev.twinlane.log.MemberStatus;
+import dev.twinlane.wire.CancelScope;
 import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.SymbolTable;
 import java.util.List;
@@ -56,9 +57,11 @@ public sealed interface GatewayControl {
   /**
    * Takes back what workers have handed over of a strategy, or of all. Once a member has answered
    * with its status, it writes none of that.
+   *
+   * @param cancels which resting orders it cancels too, though no worker may be left to ask
    */
   @Tag(25)
-  record Recall(String strategy) implements GatewayControl {}
+  record Recall(String strategy, CancelScope cancels) implements GatewayControl {}
 
   /**
    * The request had no effect, unless {@code mayRetry}: then ask again, here or at the other site.

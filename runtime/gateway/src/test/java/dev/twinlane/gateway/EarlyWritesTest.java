@@ -9,12 +9,15 @@ import dev.twinlane.gateway.state.EarlyWrites;
 import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
+import dev.twinlane.wire.CancelScope;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Strategy 0 emits at South, which holds the login A. North holds B, and leads the log. */
 class EarlyWritesTest {
@@ -66,6 +69,35 @@ class EarlyWritesTest {
     assertThat(rig.session("A").heard("F").get(0).get(41)).isEqualTo(id);
     rig.await(() -> !rig.lane.story.isEmpty());
     assertThat(rig.lane.story).containsExactly("ACCEPTED NEW, leaves 100");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"NEW, true", "NEW, false", "REPLACE, true"})
+  void aHaltOrTheCloseCancelsAnUnloggedOrderWithNoEmitter(Order.Kind kind, boolean byHalt) {
+    String root = kind == Order.Kind.NEW ? "" : rig.resting();
+    rig.world.runFor(50 * MS);
+    rig.lane.story.clear();
+    cutSouthFromTheLog();
+    String id = rig.place(kind, root, 70);
+    String news = root.isEmpty() ? "150=0" : "150=5|41=" + root;
+    rig.send("A", "8", "11=" + id + "|37=V1|55=AAA|54=1|14=0|151=70|" + news + "|");
+    rig.command(
+        byHalt
+            ? new GatewayControl.Recall("maker-0", CancelScope.ALL)
+            : new GatewayControl.Close(1));
+    awaitTakeover();
+    rig.world.runFor(SECOND);
+
+    var cancels = rig.session("A").heard("F").stream().filter(one -> one.get(41).equals(id)).toList();
+    assertThat(cancels).singleElement().matches(one -> one.get(38).equals("70"));
+    rig.send("A", "8", "11=" + id + "|17=E1|150=F|32=10|31=100|14=10|151=60|");
+    rig.send("A", "8", "11=" + cancels.get(0).get(11) + "|41=" + id + "|150=4|14=10|151=0|");
+    rig.grant(0, Site.NORTH);
+    rig.await(() -> rig.lane.strategy(0).isFenced());
+    assertThat(rig.lane.story)
+        .map(line -> line.replaceAll("[ ,].*", ""))
+        .containsExactly("ACCEPTED", "FILL", "CANCELLED");
+    assertThat(consumed()).containsOnlyOnce(id);
   }
 
   @Test

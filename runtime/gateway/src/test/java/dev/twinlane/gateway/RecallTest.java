@@ -5,6 +5,7 @@ import static dev.twinlane.gateway.Rig.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.io.Site;
+import dev.twinlane.wire.CancelScope;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Order;
 import java.util.List;
@@ -32,7 +33,7 @@ class RecallTest {
   private void halt(String scope) {
     Objects.requireNonNull(rig.workers.get(Site.NORTH)).call(worker -> worker.halt(0));
     for (Site site : Site.values()) {
-      assertThat(rig.command(site, new GatewayControl.Recall(scope)))
+      assertThat(rig.command(site, new GatewayControl.Recall(scope, CancelScope.NONE)))
           .isInstanceOf(GatewayControl.Status.class);
     }
     confirmedNs = rig.timeNs();

@@ -26,6 +26,7 @@ import dev.twinlane.node.WorkerSeat;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.lane.feed.RecentFeed;
 import dev.twinlane.node.link.Control;
+import dev.twinlane.wire.CancelScope;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Instrument;
@@ -117,7 +118,7 @@ class FixClusterTest {
     for (Site site : Site.values()) {
       cluster.world.network().stall(Names.logNode(site), VenueMessage.SERVICE, SECOND_NS / 8);
     }
-    cluster.command(new GatewayControl.Recall(Entry.Halt.ALL));
+    cluster.command(new GatewayControl.Recall(Entry.Halt.ALL, CancelScope.NONE));
     cluster.world.runFor(20 * MILLISECOND_NS);
     for (Site site : Site.values()) {
       cluster.world.network().stall(Names.worker(site, 1), Control.SERVICE, 2 * SECOND_NS);
@@ -321,7 +322,7 @@ class FixClusterTest {
 
     void recallAndExpectOnlyCancelsUntilTheLifting() {
       for (Site site : Site.values()) {
-        command(site, new GatewayControl.Recall(Entry.Halt.ALL));
+        command(site, new GatewayControl.Recall(Entry.Halt.ALL, CancelScope.NONE));
       }
       int before = market.consumed.size();
       world.runFor(2 * SECOND_NS);

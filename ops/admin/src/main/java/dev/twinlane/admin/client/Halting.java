@@ -1,5 +1,6 @@
 package dev.twinlane.admin.client;
 
+import dev.twinlane.gateway.GatewayControl;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Names;
 import dev.twinlane.node.admin.AdminMessage;
@@ -7,6 +8,7 @@ import dev.twinlane.node.admin.AdminMessage.HaltStage;
 import dev.twinlane.node.admin.AdminMessage.Latched;
 import dev.twinlane.node.admin.PendingHalts;
 import dev.twinlane.server.ClusterConfig;
+import dev.twinlane.wire.CancelScope;
 import dev.twinlane.wire.Entry.Halt;
 import java.io.IOException;
 import java.time.Duration;
@@ -146,8 +148,9 @@ final class Halting {
   /** Returns whether the gateway will write no more. A worker that is not bound can refill it. */
   private boolean recall(Predicate<String> inReach) {
     boolean workersBound = logged() || unreachable.isEmpty();
+    CancelScope cancels = halt.cancelOrders() && !lifted() ? CancelScope.ALL : CancelScope.NONE;
     Map<String, String> unconfirmed =
-        new Recalling(calls, config.topology(), inReach, GATEWAY_WAIT).run(halt.strategy());
+        new Recalling(calls, config.topology(), inReach, GATEWAY_WAIT).run(new GatewayControl.Recall(halt.strategy(), cancels));
     unconfirmed.forEach(unreachable::putIfAbsent);
     return workersBound && unconfirmed.isEmpty();
   }

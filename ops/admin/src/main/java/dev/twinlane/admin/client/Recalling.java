@@ -33,12 +33,12 @@ final class Recalling {
   }
 
   /** Returns, by node, why its member may still write an order of the strategy. */
-  Map<String, String> run(String strategy) {
+  Map<String, String> run(GatewayControl.Recall recall) {
     long endNs = System.nanoTime() + patience.toNanos();
     for (Site site : Site.values()) {
       if (inReach.test(node(site))) {
         doubt(site, "no answer in time");
-        ask(site, new GatewayControl.Recall(strategy));
+        ask(site, recall);
       } else {
         doubt(site, "not asked");
       }

@@ -85,7 +85,7 @@ public final class OperatorLinks implements LinkHandler {
       command(
           link, new Input.Restart(restart.login(), restart.nextOutgoing(), restart.nextIncoming()));
     } else if (request instanceof GatewayControl.Recall recall) {
-      command(link, new Input.Recall(recall.strategy()));
+      command(link, new Input.Recall(recall.strategy(), recall.cancels()));
     } else {
       throw new MalformedException("only the gateway sends an answer");
     }

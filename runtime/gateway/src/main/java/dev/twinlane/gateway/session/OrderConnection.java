@@ -324,6 +324,8 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
       return means.requests().encode(request, means.clock().timeNs());
     } else if (message instanceof Outgoing.Said said) {
       return encode(said.word(), said.argument());
+    } else if (message instanceof Outgoing.Unawaited unawaited) {
+      return encode(unawaited.cancel());
     } else if (message instanceof Outgoing.StatusRequest request) {
       return means.requests().encode(request);
     } else if (message instanceof Outgoing.GapFill fill) {

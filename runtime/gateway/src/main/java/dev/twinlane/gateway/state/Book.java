@@ -6,13 +6,13 @@ import dev.twinlane.wire.OrderIds;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +29,7 @@ final class Book {
   private final TreeMap<String, LiveOrder> vanished = new TreeMap<>();
 
   /** The strategies whose {@link Heritage} has news parked. */
-  final Set<Integer> parking = new HashSet<>();
+  final Set<Integer> parking = new TreeSet<>();
 
   final Executions executions;
 

@@ -111,7 +111,8 @@ final class Counts {
       }
     }
     LiveOrder order = book.find(news);
-    int strategy = order != null ? order.root.strategy : parts != null ? parts.strategy() : -1;
+    OrderIds.Parts subject = parts != null ? parts : Book.parse(news.originalId()).orElse(null);
+    int strategy = order != null ? order.root.strategy : subject != null ? subject.strategy() : -1;
     if (unlogged || book.parking.contains(strategy)) {
       book.parking.add(strategy);
       book.account(strategy).heritage.parked.add(new Heritage.Parked(login.name(), news));
@@ -134,6 +135,7 @@ final class Counts {
           .ifPresent(id -> adopt(account, id.id(), login));
       answers.apply(login, next.news());
     }
+    account.heritage.chased.clear();
     book.parking.remove(account.strategy);
   }
 

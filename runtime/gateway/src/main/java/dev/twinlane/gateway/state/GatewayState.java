@@ -55,6 +55,7 @@ public final class GatewayState {
   private final Answers answers;
   private final EarlyWrites earlyWrites;
   private final Counts counts;
+  private final Strays strays;
   private long position;
   private long timeNs;
   private long identity;
@@ -153,6 +154,7 @@ public final class GatewayState {
     answers = new Answers(this, book, router, effects);
     earlyWrites = new EarlyWrites(this, book, router, effects);
     counts = new Counts(this, book, router, answers, saved.counts);
+    strays = new Strays(this, book, router);
   }
 
   /** Throws {@link MalformedException} if a summary cannot be read. */
@@ -393,7 +395,7 @@ public final class GatewayState {
     } else if (input instanceof Input.Halt halt) {
       router.halt(halt);
     } else if (input instanceof Input.Recall recall) {
-      router.recall(recall.strategy());
+      router.recall(recall);
     } else if (input instanceof Input.Found found) {
       answers.onFound(login(found.fill().login()), found.fill());
     } else if (input instanceof Input.Evict evict) {
@@ -445,6 +447,12 @@ public final class GatewayState {
       endAuction();
     }
     router.advanceAll();
+    strays.cancelWhereDue();
+  }
+
+  /** Returns whether no order may rest any more. */
+  boolean hasEndedTheDay() {
+    return !feed.isOpen() && !awaitsAuction;
   }
 
   private String command(Input input) {

@@ -4,7 +4,9 @@ import dev.twinlane.io.Site;
 import dev.twinlane.wire.CancelScope;
 import dev.twinlane.wire.Order;
 import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -21,6 +23,9 @@ final class Heritage {
   /** The venue's news from the first of an unlogged intent on. It waits for that intent's terms. */
   final ArrayDeque<Parked> parked = new ArrayDeque<>();
 
+  /** What {@link Strays} has tried to cancel of that. */
+  final Set<Chased> chased = new LinkedHashSet<>();
+
   /** The last epoch that traded. */
   Reign reign;
 
@@ -35,21 +40,25 @@ final class Heritage {
 
   record Parked(String login, Execution news) {}
 
+  record Chased(String id, long connection) {}
+
   record Saved(
       List<Input.Declare> declared,
       List<byte[]> doubtful,
       List<Parked> parked,
+      List<Chased> chased,
       Reign reign,
       CancelScope cancelled) {
     static final Saved EMPTY =
         new Saved(
-            List.of(), List.of(), List.of(), new Reign(0, Site.NORTH, 0, 0, 0), CancelScope.NONE);
+            List.of(), List.of(), List.of(), List.of(), new Reign(0, Site.NORTH, 0, 0, 0), CancelScope.NONE);
   }
 
   Heritage(Saved saved) {
     saved.declared.forEach(this::declare);
     saved.doubtful.forEach(intent -> doubtful.put(OrderBytes.read(intent).id, intent));
     parked.addAll(saved.parked);
+    chased.addAll(saved.chased);
     reign = saved.reign;
     cancelled = saved.cancelled;
   }
@@ -59,6 +68,7 @@ final class Heritage {
         List.copyOf(declared.values()),
         List.copyOf(doubtful.values()),
         List.copyOf(parked),
+ List.copyOf(chased),
         reign,
         cancelled);
   }

@@ -194,7 +194,7 @@ public sealed interface Input {
 
   /** Revokes a strategy, or all, and has the holders withdraw what has a number. */
   @Tag(44)
-  record Recall(String strategy) implements Input {}
+  record Recall(String strategy, CancelScope cancels) implements Input {}
 
   /** Lists a symbol, or changes it. See {@link SymbolTable#refusal}. */
   @Tag(46)

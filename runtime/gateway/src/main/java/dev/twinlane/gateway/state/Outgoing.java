@@ -59,6 +59,9 @@ public sealed interface Outgoing {
   record Request(long number, String id, Subject order, Order intent, long totalQuantity)
       implements Outgoing {}
 
+  /** A cancel whose answer nothing awaits or counts. It is never written again. */
+  record Unawaited(long number, Request cancel) implements Outgoing {}
+
   /** Asks what became of the request with an ID. */
   record StatusRequest(long number, String id, Subject order) implements Outgoing {}
 

@@ -108,11 +108,12 @@ final class Router {
   }
 
   /** It revokes even an empty queue, since intents may be on their way from a worker or a site. */
-  void recall(String scope) {
+  void recall(Input.Recall recall) {
     for (Account account : book.accounts()) {
-      if (Entry.names(scope, account.name)) {
+      if (Entry.names(recall.strategy(), account.name)) {
         revoke(account);
         state.logins().forEach(login -> login.recall(account.strategy));
+        halt(new Input.Halt(account.strategy, recall.cancels()));
       }
     }
   }
@@ -408,12 +409,14 @@ final class Router {
     own.quantity = order.allowedLeaves();
     own.price = order.price;
     own.maxAgeNs = Order.NEVER_EXPIRES;
-    // It is shorter than any strategy's ID, and the time sets it apart from another log's.
-    String id =
-        "X"
-            + Long.toString(state.timeNs() / 1_000_000, Character.MAX_RADIX)
-            + Long.toString(ownCancels++, Character.MAX_RADIX);
-    send(order, id, own, OrderBytes.of(own), LiveOrder.Request.OWN);
+    send(order, nextOwnId(), own, OrderBytes.of(own), LiveOrder.Request.OWN);
+  }
+
+  /** It is shorter than any strategy's ID, and the time sets it apart from another log's. */
+  String nextOwnId() {
+    return "X"
+        + Long.toString(state.timeNs() / 1_000_000, Character.MAX_RADIX)
+        + Long.toString(ownCancels++, Character.MAX_RADIX);
   }
 
   private void send(LiveOrder order, String id, Order intent, byte[] bytes, long epoch) {
