@@ -88,7 +88,8 @@ class EarlyWritesTest {
     awaitTakeover();
     rig.world.runFor(SECOND);
 
-    var cancels = rig.session("A").heard("F").stream().filter(one -> one.get(41).equals(id)).toList();
+    var cancels =
+        rig.session("A").heard("F").stream().filter(one -> one.get(41).equals(id)).toList();
     assertThat(cancels).singleElement().matches(one -> one.get(38).equals("70"));
     rig.send("A", "8", "11=" + id + "|17=E1|150=F|32=10|31=100|14=10|151=60|");
     rig.send("A", "8", "11=" + cancels.get(0).get(11) + "|41=" + id + "|150=4|14=10|151=0|");

@@ -12,6 +12,7 @@ import dev.twinlane.fakes.fix.FakeFixMarket;
 import dev.twinlane.fakes.fix.FakeFixVenue;
 import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.io.Site;
+import dev.twinlane.wire.CancelScope;
 import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
@@ -168,6 +169,29 @@ class VenuesTest {
     assertThat(rig.market().consumed).as("a leg ahead of its first").isEmpty();
     resumeAndSettle();
     assertThat(outcome(later)).isEqualTo(ACCEPTED);
+  }
+
+  @Test
+  void aLaterLegWaitsForAFirstThatItsEmitterHasInherited() {
+    farNode.pause();
+    rig.session("A").refusal = "not yet";
+    rig.venue.call(venue -> venue.session("A").disconnect());
+    rig.world.runFor(20 * MS);
+    Order single = save(NEAR, Order.NEVER_EXPIRES);
+    save(FAR, Order.NEVER_EXPIRES);
+    save(NEAR, Order.NEVER_EXPIRES).linked = true;
+    rig.world.runFor(20 * MS);
+    rig.command(new GatewayControl.Recall("maker-0", CancelScope.NONE));
+    rig.session("A").refusal = "";
+    rig.await(() -> rig.login("A").stage() == GatewayControl.LoginStage.OPEN);
+    rig.world.runFor(20 * MS);
+
+    rig.grant(0, rig.login("A").holder().equals("north") ? Site.NORTH : Site.SOUTH);
+    rig.world.runFor(50 * MS);
+
+    assertThat(rig.market().consumed)
+        .map(one -> one.get(11))
+        .containsExactly(FakeLane.text(single));
   }
 
   @Test

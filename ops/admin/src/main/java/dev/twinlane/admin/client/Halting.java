@@ -150,7 +150,8 @@ final class Halting {
     boolean workersBound = logged() || unreachable.isEmpty();
     CancelScope cancels = halt.cancelOrders() && !lifted() ? CancelScope.ALL : CancelScope.NONE;
     Map<String, String> unconfirmed =
-        new Recalling(calls, config.topology(), inReach, GATEWAY_WAIT).run(new GatewayControl.Recall(halt.strategy(), cancels));
+        new Recalling(calls, config.topology(), inReach, GATEWAY_WAIT)
+            .run(new GatewayControl.Recall(halt.strategy(), cancels));
     unconfirmed.forEach(unreachable::putIfAbsent);
     return workersBound && unconfirmed.isEmpty();
   }

@@ -33,7 +33,10 @@ public final class EarlyWriter {
           unlogged--;
         };
 
-    /** A later leg may follow only a first that is known to be written before it. */
+    /**
+     * A later leg may only follow the leg before it on its connection. That need not be the last
+     * intent to come, since a new emitter skips what it has inherited.
+     */
     boolean allow(EarlyWrites.Plan plan) {
       Order intent = plan.request().intent();
       for (EarlyWrites.Plan earlier : written) {
@@ -43,7 +46,9 @@ public final class EarlyWriter {
         }
       }
       return !intent.linked
-          || (!written.isEmpty() && written.getLast().connection() == plan.connection());
+          || (!written.isEmpty()
+              && written.getLast().connection() == plan.connection()
+              && written.getLast().request().intent().id == intent.id - 1);
     }
   }
 

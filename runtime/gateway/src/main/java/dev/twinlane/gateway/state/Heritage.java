@@ -51,7 +51,12 @@ final class Heritage {
       CancelScope cancelled) {
     static final Saved EMPTY =
         new Saved(
-            List.of(), List.of(), List.of(), List.of(), new Reign(0, Site.NORTH, 0, 0, 0), CancelScope.NONE);
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            new Reign(0, Site.NORTH, 0, 0, 0),
+            CancelScope.NONE);
   }
 
   Heritage(Saved saved) {
@@ -68,7 +73,7 @@ final class Heritage {
         List.copyOf(declared.values()),
         List.copyOf(doubtful.values()),
         List.copyOf(parked),
- List.copyOf(chased),
+        List.copyOf(chased),
         reign,
         cancelled);
   }
