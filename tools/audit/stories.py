@@ -21,7 +21,7 @@ from .timing import GUEST
 AFTER_S = 7.0
 STALL_S = 1.5
 STORM_S = 30.0
-HEAVY_STORM_S = 165.0
+HEAVY_STORM_S = 170.0
 HEAVY_ORDERS_PER_SECOND = 1200
 # Rounds of arithmetic for each tick, which take about 0.4 ms.
 SURGE_WORK = 200_000
