@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Ladder {
   private static final int WIDTH = 2;
+  private static final int WORDS_A_LINE = 8;
+  private static final int MOST_FETCHED_LEVELS = 256;
   private static final TickKind[] KINDS = {TickKind.BID, TickKind.ASK};
 
   final int symbol;
@@ -26,12 +28,13 @@ public final class Ladder {
 
   private int end;
 
-  /** Changes to {@link #levels}, in the same form, that have yet to be made. */
-  private final long[] deferred = new long[32 * WIDTH];
+  private final DeferredChanges deferred;
 
-  private int deferredEnd;
+  /** Keeps the compiler from dropping the reads of {@link #fetch}. */
+  long fetched;
 
-  Ladder(int symbol, int number) {
+  Ladder(int symbol, int number, DeferredChanges deferred) {
+    this.deferred = deferred;
     this.symbol = symbol;
     this.number = number;
     kind = kind(number);
@@ -46,8 +49,13 @@ public final class Ladder {
     return 1 - 2 * (number & 1);
   }
 
-  long fetch() {
-    return deferred[deferredEnd];
+  /** Reads the best levels in one go. Searches would wait for each of their cache lines in turn. */
+  void fetch() {
+    long sum = 0;
+    for (int at = Math.max(0, end - MOST_FETCHED_LEVELS * WIDTH); at < end; at += WORDS_A_LINE) {
+      sum += levels[at];
+    }
+    fetched = sum;
   }
 
   /** Moves the price and size of its first level into an array, if it has one. */
@@ -71,19 +79,11 @@ public final class Ladder {
     }
   }
 
-  void change(long price, long size) {
-    deferred[deferredEnd++] = sign * price;
-    deferred[deferredEnd++] = size;
-    if (deferredEnd == deferred.length) {
-      catchUp();
+  void catchUp() {
+    for (int change = 0, count = deferred.count(number); change < count; change++) {
+      apply(sign * deferred.price(number, change), deferred.size(number, change));
     }
-  }
-
-  private void catchUp() {
-    for (int at = 0; at < deferredEnd; at += WIDTH) {
-      apply(deferred[at], deferred[at + 1]);
-    }
-    deferredEnd = 0;
+    deferred.clear(number);
   }
 
   private void apply(long key, long size) {

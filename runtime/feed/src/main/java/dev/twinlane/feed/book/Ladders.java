@@ -13,6 +13,7 @@ final class Ladders {
   /** Set in a price's word if the {@link Ladder} may have further levels. */
   private static final long DEEP = Long.MIN_VALUE;
 
+  private final DeferredChanges deferred = new DeferredChanges();
   private Ladder[] all = new Ladder[2];
 
   /** For each ladder its best price and the size there, or zeros. */
@@ -33,7 +34,8 @@ final class Ladders {
       all = Arrays.copyOf(all, 2 * count);
       best = Arrays.copyOf(best, WIDTH * all.length);
     }
-    all[count] = new Ladder(symbol, count);
+    deferred.admit(count);
+    all[count] = new Ladder(symbol, count, deferred);
     return all[count++];
   }
 
@@ -47,7 +49,7 @@ final class Ladders {
 
   /** Reads what a change will need, and returns a sum of no meaning. */
   long fetch(int ladder) {
-    return isDeep(ladder) ? all[ladder].fetch() : 0;
+    return isDeep(ladder) ? deferred.price(ladder, deferred.count(ladder)) : 0;
   }
 
   /** Returns whether there is a level better than {@code price}, or at it if {@code inclusive}. */
@@ -86,7 +88,10 @@ final class Ladders {
 
   private void putBehind(int ladder, long price, long size) {
     best[WIDTH * ladder] |= DEEP;
-    all[ladder].change(price, size);
+    if (!deferred.add(ladder, price, size)) {
+      all[ladder].fetch();
+      all[ladder].catchUp();
+    }
   }
 
   private void promote(int ladder) {
