@@ -19,6 +19,11 @@ final class Lines implements Agent {
   /** A quiet feed sends a heartbeat each second, and one may be lost. */
   static final long SILENT_NS = 2_500_000_000L;
 
+  private static final int USUAL_PACKET_BYTES = 1400;
+
+  /** The longest message of ITCH 5.0, with its length. */
+  private static final int MOST_MESSAGE_BYTES = 52;
+
   private static final long REOPEN_NS = 1_000_000_000;
   private static final Datagrams.Place ANY_PORT = new Datagrams.Place("0.0.0.0", 0);
   private static final Datagrams.Place LOOPBACK_PORT = new Datagrams.Place("127.0.0.1", 0);
@@ -51,6 +56,21 @@ final class Lines implements Agent {
     return heardNs != 0 && nowNs - heardNs < SILENT_NS;
   }
 
+  /** Returns whether no living line can be expected to bring a message any more. */
+  boolean havePassed(long message, long nowNs) {
+    for (int i = 0; i < lines.size(); i++) {
+      if (lines.get(i).isHeard(nowNs) && lines.get(i).lastNumber <= message) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns how many messages are sure to fit one answer of a re-request server. */
+  int leastInAnswer() {
+    return (answers.longestBytes - MoldPacket.HEADER_BYTES) / MOST_MESSAGE_BYTES;
+  }
+
   long strayPackets() {
     return strayPackets;
   }
@@ -60,17 +80,17 @@ final class Lines implements Agent {
         .map(
             line ->
                 new FeedControl.Line(
-                    line.place.toString(),
-                    line.heardNs != 0 && nowNs - line.heardNs < SILENT_NS,
-                    line.packets,
-                    line.problem))
+                    line.place.toString(), line.isHeard(nowNs), line.packets, line.problem))
         .toList();
   }
 
   /** Asks a re-request server, if there is one: the next in turn if the last gave no answer. */
   void request(long from, int count, boolean again) {
     if (answers.socket != null && !access.rerequest().isEmpty()) {
-      server = (server + (again ? 1 : 0)) % access.rerequest().size();
+      if (again) {
+        server = (server + 1) % access.rerequest().size();
+        answers.longestBytes = USUAL_PACKET_BYTES;
+      }
       MoldPacket.start(request, receiver.session(), from, count);
       answers.socket.send(
           access.rerequest().get(server), new UnsafeBuffer(request), 0, MoldPacket.HEADER_BYTES);
@@ -113,10 +133,16 @@ final class Lines implements Agent {
     private String problem = "";
     private long heardNs;
     private long packets;
+    private long lastNumber;
+    private int longestBytes = USUAL_PACKET_BYTES;
 
     Line(Datagrams.Place place, boolean live) {
       this.place = place;
       this.live = live;
+    }
+
+    boolean isHeard(long nowNs) {
+      return heardNs != 0 && nowNs - heardNs < SILENT_NS;
     }
 
     void open() {
@@ -144,8 +170,11 @@ final class Lines implements Agent {
       }
       if (verdict != MoldReceiver.Verdict.OF_THIS_SESSION) {
         strayPackets++;
-      } else if (live) {
+      } else if (!live) {
+        longestBytes = Math.max(longestBytes, length);
+      } else {
         packets++;
+        lastNumber = receiver.offeredNumber();
         heardNs = environment.nowNs();
         Lines.this.heardNs = heardNs;
         if (receiver.next() != wanted && receiver.missing() == 0) {

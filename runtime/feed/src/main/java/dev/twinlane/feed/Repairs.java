@@ -12,6 +12,9 @@ final class Repairs implements Agent {
 
   private static final long RETRY_NS = 10_000_000;
 
+  /** With one request at a time, a busy feed would run away from the repair of a long gap. */
+  private static final int REQUESTS_UNDER_WAY = 64;
+
   /** Attempts are counted, and not time, so that a pause of this process gives nothing up. */
   private static final int MOST_ATTEMPTS = 100;
 
@@ -23,6 +26,7 @@ final class Repairs implements Agent {
   private long askAtNs = Long.MAX_VALUE;
   private long stuckAt;
   private int attempts;
+  private long askedUntil;
 
   /** Since {@link #behindSinceNs} it has known of the messages below this. */
   private long owed;
@@ -57,33 +61,48 @@ final class Repairs implements Agent {
     if (receiver.missing() == 0) {
       owed = 0;
       stuckAt = 0;
+      askedUntil = 0;
       return Long.MAX_VALUE;
     }
     if (receiver.next() >= owed) {
       owed = receiver.next() + receiver.missing();
       behindSinceNs = nowNs;
     }
-    if (receiver.next() != stuckAt) {
+    boolean overtaken = receiver.gapEnd() < askedUntil;
+    if (receiver.next() != stuckAt || overtaken) {
       stuckAt = receiver.next();
       attempts = 0;
-      askAtNs = behindSinceNs + PATIENCE_NS;
+      askedUntil = overtaken ? 0 : askedUntil;
+      // A handler that is only late has the messages in its sockets, and asking would slow it more.
+      askAtNs = nowNs + PATIENCE_NS;
     }
-    if (nowNs < askAtNs) {
+    if (nowNs < askAtNs && (attempts > 0 || !lines.havePassed(stuckAt, nowNs))) {
       return askAtNs;
     } else if (attempts >= MOST_ATTEMPTS && !twin.isAhead(nowNs) && lines.areAlive(nowNs)) {
       // If each gap had a wait of its own, steady loss would put it ever further behind.
       giveUp(receiver.lastGapEnd());
       return nowNs;
     }
-    int count = (int) Math.min(receiver.gapEnd() - stuckAt, MoldPacket.END_OF_SESSION - 1);
-    lines.request(stuckAt, count, attempts > 0);
-    if (twin.isHeard(nowNs)) {
-      twin.ask(stuckAt, count);
-    }
+    ask(nowNs);
     attempts++;
-    requests++;
     askAtNs = nowNs + RETRY_NS;
     return askAtNs;
+  }
+
+  private void ask(long nowNs) {
+    long end = receiver.gapEnd();
+    int stride = lines.leastInAnswer();
+    boolean again = attempts > 0;
+    long until = Math.min(end, stuckAt + (long) stride * (again ? 1 : REQUESTS_UNDER_WAY));
+    askedUntil = again ? stuckAt : Math.max(stuckAt, askedUntil);
+    for (; askedUntil < until; askedUntil = Math.min(end, askedUntil + stride)) {
+      // Asking for more than is sure to fit shows whether the server has longer packets.
+      lines.request(askedUntil, (int) Math.min(end - askedUntil, 2L * stride), again);
+      requests++;
+    }
+    if (twin.isHeard(nowNs)) {
+      twin.ask(stuckAt, (int) Math.min(end - stuckAt, MoldPacket.END_OF_SESSION - 1));
+    }
   }
 
   private void giveUp(long end) {

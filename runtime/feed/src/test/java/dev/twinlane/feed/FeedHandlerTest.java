@@ -43,8 +43,13 @@ class FeedHandlerTest {
   void lossRepeatsAndDisorderChangeNoTick() {
     rig.world.datagrams().disturb(0.3, 0.2, 6 * Rig.MS);
     rig.run(2000);
+    long closeNs = rig.timeNs();
 
     closeAndExpect("open", "close");
+    // Each site hears of the close in its own time, and may serve a few later ticks until then.
+    for (Site site : Site.values()) {
+      rig.lane(site).ticks.values().removeIf(tick -> tick.timeNs() >= closeNs);
+    }
     assertThat(rig.lane(NORTH).ticks).hasSizeGreaterThan(500).isEqualTo(rig.lane(SOUTH).ticks);
     assertThat(rig.status(NORTH).requests()).isPositive();
     expectTicksOfUnbrokenBooks(NORTH);
@@ -70,6 +75,29 @@ class FeedHandlerTest {
     rig.run(100);
 
     assertThat(rig.status(NORTH).nextMessage()).isEqualTo(rig.messages.next());
+  }
+
+  @Test
+  void aLongGapIsAskedForInManyPiecesAtOnceAndEachPieceOnce() {
+    rig.perStep = 30;
+    blackOut(400);
+    rig.run(12);
+
+    assertThat(rig.status(NORTH).nextMessage()).isGreaterThan(rig.messages.next() - 100);
+    assertThat(rig.status(NORTH).requests()).isBetween(6000L / 40, 6000L / 25);
+  }
+
+  @Test
+  void aHandlerThatIsLateButAdvancesAsksForNothing() {
+    rig.stepNs = Rig.MS / 4;
+    rig.repeats = false;
+    rig.sendHeader(rig.session, rig.messages.next() + 1000, 0);
+    rig.run(5);
+    long asked = rig.status(SOUTH).requests();
+    rig.run(5);
+
+    assertThat(rig.status(SOUTH).missing()).isPositive();
+    assertThat(rig.status(SOUTH).requests()).isEqualTo(asked);
   }
 
   @Test

@@ -47,6 +47,7 @@ final class Rig {
   List<Datagrams.Place> lines = ACCESS.lines();
   boolean repeats = true;
   int perStep = 4;
+  long stepNs = 2 * MS;
   long timeErrorNs;
   private final Map<Site, FakeEndpoint<FeedHandler>> handlers = new TreeMap<>();
   private final Map<Site, FakeEndpoint<Lane>> lanes = new TreeMap<>();
@@ -125,7 +126,7 @@ final class Rig {
     @Override
     public long poll(long nowNs) {
       if (nowNs >= stepAtNs) {
-        stepAtNs = nowNs + 2 * MS;
+        stepAtNs = nowNs + stepNs;
         long first = messages.next();
         flow.writer.timeNs = (environment.wallClockNs() + timeErrorNs) % ItchDecoder.DAY_NS;
         for (int i = 0; i < perStep; i++) {

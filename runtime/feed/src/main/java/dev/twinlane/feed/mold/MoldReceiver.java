@@ -145,6 +145,11 @@ public final class MoldReceiver {
     return MoldPacket.session(packet);
   }
 
+  /** Returns the number of the packet that was just taken. */
+  public long offeredNumber() {
+    return MoldPacket.number(packet);
+  }
+
   /**
    * Returns a packet with the first of the messages asked for, or with none if they are not kept.
    */

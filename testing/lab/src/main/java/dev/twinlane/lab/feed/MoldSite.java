@@ -47,19 +47,11 @@ final class MoldSite implements AutoCloseable {
     requests.configureBlocking(false);
   }
 
-  /** Answers a request, and sends some of the messages below {@code end}. */
+  /** Answers requests, and sends some of the messages below {@code end}. */
   void sendBelow(long end, long nowNs) throws IOException {
-    SocketAddress asker = requests.receive(packet.clear());
-    if (asker != null && packet.position() == MoldPacket.HEADER_BYTES) {
-      long from = packet.getLong(MoldPacket.NUMBER_AT);
-      long until = from + packet.getChar(MoldPacket.COUNT_AT);
-      for (int packets = 0, count = 1;
-          packets < PACKETS_PER_TURN && count > 0 && from < until;
-          packets++) {
-        count = fill(from, (int) (until - from));
-        from += count;
-        requests.send(packet, asker);
-      }
+    answerRequests();
+    if (next >= end && nowNs - sentNs < HEARTBEAT_NS) {
+      return;
     }
     next = Math.max(next, messages.oldest());
     for (int packets = 0;
@@ -80,6 +72,19 @@ final class MoldSite implements AutoCloseable {
   public void close() {
     CloseHelper.quietCloseAll(lines);
     CloseHelper.quietClose(requests);
+  }
+
+  /** As MoldUDP64 has it, a request gets one packet, however much it asks for. */
+  private void answerRequests() throws IOException {
+    for (int packets = 0; packets < PACKETS_PER_TURN; packets++) {
+      SocketAddress asker = requests.receive(packet.clear());
+      if (asker == null) {
+        return;
+      } else if (packet.position() == MoldPacket.HEADER_BYTES) {
+        fill(packet.getLong(MoldPacket.NUMBER_AT), packet.getChar(MoldPacket.COUNT_AT));
+        requests.send(packet, asker);
+      }
+    }
   }
 
   /** Makes a packet, and returns how many messages fit it. */
