@@ -2,7 +2,7 @@ package dev.twinlane.cli;
 
 import dev.twinlane.desk.client.ApiClient;
 import dev.twinlane.desk.client.ApiClients;
-import dev.twinlane.desk.client.Errand;
+import dev.twinlane.desk.client.PinnedAction;
 import dev.twinlane.desk.http.Route;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -28,8 +28,9 @@ public abstract class DeskAction extends DeskCommand {
 
   protected final int act(ApiClient desk, String path, Object body, Duration patience)
       throws IOException {
-    Errand errand = Errand.of(desk, target(path, Route.OPERATOR, operator), body, patience());
-    return print(desk.ask(errand.target(), errand.body(), patience));
+    PinnedAction pinned =
+        PinnedAction.of(desk, target(path, Route.OPERATOR, operator), body, patience());
+    return print(desk.ask(pinned.target(), pinned.body(), patience));
   }
 
   /** Returns a target that says for whom the user acts, and is answered in JSON. */

@@ -2,7 +2,7 @@ package dev.twinlane.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.twinlane.admin.client.Basis;
+import dev.twinlane.admin.client.LogSeen;
 import dev.twinlane.admin.client.Users;
 import dev.twinlane.admin.fleet.Fleet;
 import dev.twinlane.admin.fleet.Plan;
@@ -102,7 +102,7 @@ class OvertakenCommandsTest {
 
   private void resumeEndsNoLaterPauseRunawayOrFault() throws Exception {
     cluster.run("pause a").succeeded();
-    List<Long> seen = Basis.now(desk.operator()).positions();
+    List<Long> seen = LogSeen.now(desk.operator()).positions();
     cluster.run("pause a --operator bob").succeeded();
     refused(post("/api/resume", Map.of("strategy", "a", "seen", seen)), "changed meanwhile by bob");
 
@@ -123,7 +123,7 @@ class OvertakenCommandsTest {
             "strategy",
             "d",
             "seen",
-            Basis.now(desk.operator()).positions(),
+            LogSeen.now(desk.operator()).positions(),
             "restraints",
             List.of("paused"));
 
@@ -131,7 +131,7 @@ class OvertakenCommandsTest {
     cluster.run("open-market").succeeded();
     cluster.await("show b", "latched off");
     cluster.run("pause b").succeeded();
-    seen = Basis.now(desk.operator()).positions();
+    seen = LogSeen.now(desk.operator()).positions();
     refused(
         post("/api/resume", Map.of("strategy", "b", "seen", seen, "restraints", List.of("paused"))),
         "latched off as a runaway meanwhile");
@@ -145,7 +145,7 @@ class OvertakenCommandsTest {
     assertThat(cluster.run("resume d").err()).doesNotContain("meanwhile");
 
     cluster.await("strategies e", "faulted");
-    seen = Basis.now(desk.operator()).positions();
+    seen = LogSeen.now(desk.operator()).positions();
     refused(post("/api/resume", Map.of("strategy", "e", "seen", seen)), "e was faulted meanwhile");
     assertThat(cluster.run("resume e").err()).doesNotContain("meanwhile");
   }
@@ -174,7 +174,7 @@ class OvertakenCommandsTest {
 
   private void aLateHaltYieldsOnlyToALaterLifting() throws Exception {
     String late = "/api/halt?startBy=" + Deadline.after(Duration.ZERO);
-    List<Long> seen = Basis.now(desk.operator()).positions();
+    List<Long> seen = LogSeen.now(desk.operator()).positions();
     cluster.run("halt a").succeeded();
     cluster.run("lift a").succeeded();
     refused(post(late, Map.of("strategy", "a", "seen", seen)), "NOT HALTED");
@@ -233,7 +233,12 @@ class OvertakenCommandsTest {
     desk.views().onView(view -> waiting.countDown());
     Map<String, Object> wish =
         Map.of(
-            "strategy", "a", "seen", Basis.now(desk.operator()).positions(), "timeoutSeconds", 120);
+            "strategy",
+            "a",
+            "seen",
+            LogSeen.now(desk.operator()).positions(),
+            "timeoutSeconds",
+            120);
     var lifting = new FutureTask<>(() -> post("/api/lift", wish));
     new Thread(lifting).start();
     waiting.await();
@@ -259,7 +264,8 @@ class OvertakenCommandsTest {
     refused(post("/api/lift", Map.of("strategy", "*", "halts", List.of())), "names no halt");
     refused(
         post(
-            "/api/lift", new HaltRoutes.Lift("*", Basis.now(desk.operator()).positions(), null, 0)),
+            "/api/lift",
+            new HaltRoutes.Lift("*", LogSeen.now(desk.operator()).positions(), null, 0)),
         "halts is null");
     cluster.run("lift --all --halt=").refused("halt");
     cluster.run("lift --all --halt 1").refused("no such halt stands");

@@ -2,9 +2,9 @@ package dev.twinlane.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.twinlane.admin.client.Aged;
-import dev.twinlane.admin.client.Appraisal;
+import dev.twinlane.admin.client.AgedAnswer;
 import dev.twinlane.admin.client.Operator;
+import dev.twinlane.admin.client.PositionSurvey;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.engine.orders.Inventory;
 import java.nio.file.Files;
@@ -97,7 +97,8 @@ class SilentWorkerTest {
     return Double.parseDouble(age.group(1));
   }
 
-  private static Collection<Aged<Inventory>> books(Operator operator, Survey survey) {
-    return Appraisal.inventories(operator, survey, PATIENCE, (one, worker) -> one.value()).values();
+  private static Collection<AgedAnswer<Inventory>> books(Operator operator, Survey survey) {
+    return PositionSurvey.inventories(operator, survey, PATIENCE, (one, worker) -> one.value())
+        .values();
   }
 }

@@ -14,9 +14,9 @@ final class Api {
     routes.addAll(new BoardRoutes(desk).routes());
 
     routes.addAll(new StatusRoutes(desk).routes());
-    Stocktaking stocktaking = new Stocktaking(desk);
-    routes.addAll(new BookRoutes(desk, stocktaking).routes());
-    routes.addAll(new ExposureRoutes(desk, stocktaking).routes());
+    InventoryCache inventoryCache = new InventoryCache(desk);
+    routes.addAll(new BookRoutes(desk, inventoryCache).routes());
+    routes.addAll(new ExposureRoutes(desk, inventoryCache).routes());
     routes.addAll(new InsightRoutes(desk).routes());
     routes.addAll(new RecentOrders(desk).routes());
     routes.addAll(new CancelledRoutes(desk).routes());
@@ -33,7 +33,7 @@ final class Api {
     routes.addAll(new GroupRoutes(desk).routes());
     routes.addAll(new SignalRoutes(desk).routes());
     routes.addAll(new ManualRoutes(desk).routes());
-    routes.addAll(new Reconciliation(desk, stocktaking).routes());
+    routes.addAll(new Reconciliation(desk, inventoryCache).routes());
     routes.addAll(new MonitorRoutes(desk).routes());
 
     routes.addAll(new AuditRoutes(desk).routes());

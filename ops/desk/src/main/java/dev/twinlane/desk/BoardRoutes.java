@@ -1,7 +1,7 @@
 package dev.twinlane.desk;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
-import dev.twinlane.admin.client.Appraisal;
+import dev.twinlane.admin.client.PositionSurvey;
 import dev.twinlane.admin.client.Users;
 import dev.twinlane.desk.board.Board;
 import dev.twinlane.desk.http.Deadline;
@@ -82,7 +82,7 @@ final class BoardRoutes {
               config.nodes().keySet(),
               view.survey(),
               view.health(),
-              Appraisal.gather(desk.operator(), view.survey(), VALUATION_PATIENCE));
+              PositionSurvey.gather(desk.operator(), view.survey(), VALUATION_PATIENCE));
       last = new Drawn(view, board);
     }
     return last;

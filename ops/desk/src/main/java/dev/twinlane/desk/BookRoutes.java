@@ -3,7 +3,7 @@ package dev.twinlane.desk;
 import dev.twinlane.admin.client.SymbolNames;
 import dev.twinlane.admin.health.Health.StrategyHealth;
 import dev.twinlane.admin.health.StrategyState;
-import dev.twinlane.desk.Stocktaking.Stock;
+import dev.twinlane.desk.InventoryCache.Stock;
 import dev.twinlane.desk.http.Reply;
 import dev.twinlane.desk.http.Request;
 import dev.twinlane.desk.http.Route;
@@ -22,11 +22,11 @@ import org.jspecify.annotations.Nullable;
 /** Strategies, their positions and their open orders, as the workers have them now. */
 final class BookRoutes {
   private final Desk desk;
-  private final Stocktaking stocktaking;
+  private final InventoryCache inventoryCache;
 
-  BookRoutes(Desk desk, Stocktaking stocktaking) {
+  BookRoutes(Desk desk, InventoryCache inventoryCache) {
     this.desk = desk;
-    this.stocktaking = stocktaking;
+    this.inventoryCache = inventoryCache;
   }
 
   List<Route> routes() {
@@ -37,7 +37,7 @@ final class BookRoutes {
   }
 
   private Stock stock(Request request) {
-    return stocktaking.of(request.text("strategy"), request.flag("fresh"));
+    return inventoryCache.of(request.text("strategy"), request.flag("fresh"));
   }
 
   private Reply strategies(Request request) {

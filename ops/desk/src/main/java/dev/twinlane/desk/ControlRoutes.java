@@ -1,6 +1,6 @@
 package dev.twinlane.desk;
 
-import dev.twinlane.admin.client.Basis;
+import dev.twinlane.admin.client.LogSeen;
 import dev.twinlane.admin.client.SnapshotOrder;
 import dev.twinlane.admin.health.Health;
 import dev.twinlane.admin.health.StrategyState;
@@ -42,10 +42,10 @@ public record ControlRoutes(Desk desk) {
     Workers workers = Workers.named(body.target, desk.config().topology());
     Entry.Handover order = new Entry.Handover(workers.site(), workers.worker(), !body.undo, user);
     if (body.undo) {
-      desk.operator().commandAllLanes(order, Seen.required(desk, body.seen), timeout);
+      desk.operator().commandAllLanes(order, SeenParameter.required(desk, body.seen), timeout);
       return Reply.message(undone(body.target, workers));
     }
-    Basis seen = Seen.orNow(desk, body.seen);
+    LogSeen seen = SeenParameter.orNow(desk, body.seen);
     boolean isNew =
         desk.views().fresh().health().handedOver().stream()
             .noneMatch(
@@ -123,17 +123,17 @@ public record ControlRoutes(Desk desk) {
             .filter(one -> one.label().equals(body.site))
             .findAny()
             .orElseThrow(() -> new BadInputException("site must be north or south"));
-    Basis seen = Seen.orNow(desk, body.seen);
+    LogSeen seen = SeenParameter.orNow(desk, body.seen);
     // Each lane judges for itself, so one could log what another refuses. All are looked at first.
     long startNs = System.nanoTime();
     Topology topology = desk.config().topology();
-    Absence absence = Absence.of(site, topology, desk.survey());
+    SiteAbsence absence = SiteAbsence.of(site, topology, desk.survey());
     while (!absence.doubt().isEmpty()) {
       if (System.nanoTime() - startNs > timeout.toNanos()
           || Thread.currentThread().isInterrupted()) {
         throw new IOException("nothing is declared, since " + absence.doubt());
       }
-      absence = Absence.of(site, topology, desk.survey());
+      absence = SiteAbsence.of(site, topology, desk.survey());
     }
     Map<Integer, List<Entry>> byLane = new TreeMap<>();
     absence.lanes().forEach(lane -> byLane.put(lane, List.of(new Entry.SiteGone(site, user))));

@@ -1,10 +1,10 @@
 package dev.twinlane.desk;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
-import dev.twinlane.admin.client.Basis;
+import dev.twinlane.admin.client.LogSeen;
 import dev.twinlane.admin.client.Operator;
 import dev.twinlane.admin.client.SymbolNames;
-import dev.twinlane.desk.Stocktaking.Stock;
+import dev.twinlane.desk.InventoryCache.Stock;
 import dev.twinlane.desk.http.Reply;
 import dev.twinlane.desk.http.Request;
 import dev.twinlane.desk.http.Route;
@@ -59,11 +59,11 @@ public final class ExposureRoutes {
   }
 
   private final Desk desk;
-  private final Stocktaking stocktaking;
+  private final InventoryCache inventoryCache;
 
-  ExposureRoutes(Desk desk, Stocktaking stocktaking) {
+  ExposureRoutes(Desk desk, InventoryCache inventoryCache) {
     this.desk = desk;
-    this.stocktaking = stocktaking;
+    this.inventoryCache = inventoryCache;
   }
 
   List<Route> routes() {
@@ -83,7 +83,7 @@ public final class ExposureRoutes {
     Entry order = new Entry.ReduceOnly(body.strategy, body.on, body.cancelOrders, user);
     boolean all = body.strategy.equals(Entry.Halt.ALL);
     Operator operator = desk.operator();
-    Basis seen = body.on ? null : Seen.required(desk, body.seen);
+    LogSeen seen = body.on ? null : SeenParameter.required(desk, body.seen);
     if (all && seen == null) {
       operator.commandAllLanes(order, timeout);
     } else if (seen == null) {
@@ -110,7 +110,7 @@ public final class ExposureRoutes {
   }
 
   private Reply exposure(Request request) throws IOException {
-    Stock stock = stocktaking.of(request.text("strategy"), request.flag("fresh"));
+    Stock stock = inventoryCache.of(request.text("strategy"), request.flag("fresh"));
     SymbolNames symbols = desk.symbols();
     Map<String, Shares> bySymbol = new TreeMap<>();
     Marks marks = stock.marks();
@@ -156,7 +156,7 @@ public final class ExposureRoutes {
   }
 
   private Reply unhedged(Request request) throws IOException {
-    Stock stock = stocktaking.of(request.text("strategy"), request.flag("fresh"));
+    Stock stock = inventoryCache.of(request.text("strategy"), request.flag("fresh"));
     SymbolNames symbols = desk.symbols();
     int clusterId = desk.config().topology().clusterId();
     Listing listing =

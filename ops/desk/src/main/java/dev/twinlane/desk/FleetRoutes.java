@@ -1,6 +1,6 @@
 package dev.twinlane.desk;
 
-import dev.twinlane.admin.client.Basis;
+import dev.twinlane.admin.client.LogSeen;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.admin.client.Uploader;
 import dev.twinlane.admin.fleet.Edit;
@@ -162,7 +162,7 @@ public record FleetRoutes(Desk desk) {
             "/api/" + action,
             Change.class,
             (body, user) ->
-                reply(work.run(fleet(body, basis(action, body.seen, body.dryRun), user), body)))
+                reply(work.run(fleet(body, logSeen(action, body.seen, body.dryRun), user), body)))
         .withBodyOfUpTo(MAX_FLEET_BYTES);
   }
 
@@ -173,15 +173,15 @@ public record FleetRoutes(Desk desk) {
         any -> action.equals("pause"),
         (body, user) -> {
           // A pause undoes nothing, so no seen may hold it up.
-          Basis seen = basis(action, action.equals("pause") ? List.of() : body.seen, false);
+          LogSeen seen = logSeen(action, action.equals("pause") ? List.of() : body.seen, false);
           return reply(work.run(new Steering(roster(body.timeoutSeconds), seen, user), body));
         });
   }
 
-  private Basis basis(String action, List<Long> seen, boolean dryRun) throws IOException {
+  private LogSeen logSeen(String action, List<Long> seen, boolean dryRun) throws IOException {
     return UNDO_NOTHING.contains(action) || dryRun
-        ? Seen.orNow(desk, seen)
-        : Seen.required(desk, seen);
+        ? SeenParameter.orNow(desk, seen)
+        : SeenParameter.required(desk, seen);
   }
 
   private Reply restraints(Request request) throws IOException {
@@ -213,7 +213,7 @@ public record FleetRoutes(Desk desk) {
 
   private Response plan(Request request) throws IOException {
     Change body = Json.parse(request.body(), Change.class);
-    Fleet fleet = fleet(body, Seen.orNow(desk, body.seen), request.user().name());
+    Fleet fleet = fleet(body, SeenParameter.orNow(desk, body.seen), request.user().name());
     String action = request.text("action");
     Plan plan =
         body.target == null
@@ -267,7 +267,7 @@ public record FleetRoutes(Desk desk) {
     }
   }
 
-  private Fleet fleet(Change body, Basis seen, String user) {
+  private Fleet fleet(Change body, LogSeen seen, String user) {
     return new Fleet(freshRoster(body.timeoutSeconds), seen, user);
   }
 

@@ -1,6 +1,6 @@
 package dev.twinlane.desk;
 
-import dev.twinlane.admin.client.Basis;
+import dev.twinlane.admin.client.LogSeen;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.admin.fleet.Fleet;
 import dev.twinlane.admin.fleet.GroupSpec;
@@ -12,7 +12,7 @@ import dev.twinlane.desk.http.Route;
 import dev.twinlane.desk.monitor.Trading;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.node.lane.limits.GroupBook;
-import dev.twinlane.node.lane.state.Stake;
+import dev.twinlane.node.lane.state.GroupStake;
 import dev.twinlane.wire.Measures;
 import dev.twinlane.wire.RiskGroup;
 import java.io.IOException;
@@ -64,8 +64,8 @@ public record GroupRoutes(Desk desk) {
   }
 
   private Fleet fleet(List<Long> seen, int timeoutSeconds, String user) throws IOException {
-    Basis basis = Seen.required(desk, seen);
-    return new Fleet(new FleetRoutes(desk).freshRoster(timeoutSeconds), basis, user);
+    LogSeen logSeen = SeenParameter.required(desk, seen);
+    return new Fleet(new FleetRoutes(desk).freshRoster(timeoutSeconds), logSeen, user);
   }
 
   private GroupStanding standing() throws IOException {
@@ -179,7 +179,7 @@ public record GroupRoutes(Desk desk) {
     GroupBook book = standing.book(group);
     Listing listing = new Listing("strategy limit used share wanted", standing.gaps());
     Set<Integer> measures = bounds(book.group()).keySet();
-    for (Stake stake : book.members()) {
+    for (GroupStake stake : book.members()) {
       for (int measure : measures) {
         if (stake.shares().containsKey(measure)) {
           long wanted = stake.usage().wanted().getOrDefault(measure, 0L);

@@ -3,10 +3,10 @@ package dev.twinlane.desk;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.annotation.Nulls;
-import dev.twinlane.admin.client.Basis;
 import dev.twinlane.admin.client.HaltOutcome;
 import dev.twinlane.admin.client.LateHalt;
 import dev.twinlane.admin.client.Lifting;
+import dev.twinlane.admin.client.LogSeen;
 import dev.twinlane.desk.http.Deadline;
 import dev.twinlane.desk.http.Reply;
 import dev.twinlane.desk.http.Request;
@@ -126,7 +126,7 @@ public record HaltRoutes(Desk desk) {
     }
     List<String> ids = Objects.requireNonNullElse(body.halts, List.of());
     // An ID names what was seen just as well.
-    Basis seen = ids.isEmpty() ? Seen.required(desk, body.seen) : new Basis(List.of());
+    LogSeen seen = ids.isEmpty() ? SeenParameter.required(desk, body.seen) : new LogSeen(List.of());
     Lifting.Wish wish = new Lifting.Wish(named(body.strategy), seen, ids, user);
     Lifting lifting =
         Lifting.run(desk.operator(), () -> desk.surveyWhenLed(timeout), wish, timeout);

@@ -1,6 +1,6 @@
 package dev.twinlane.desk;
 
-import dev.twinlane.admin.client.Aged;
+import dev.twinlane.admin.client.AgedAnswer;
 import dev.twinlane.admin.health.Health.StrategyHealth;
 import dev.twinlane.desk.http.Reply;
 import dev.twinlane.desk.http.Request;
@@ -102,7 +102,7 @@ record InsightRoutes(Desk desk) {
     Site first = strategy.emitter().equals(Site.SOUTH.label()) ? Site.SOUTH : Site.NORTH;
     List<String> failures = new ArrayList<>();
     Settings settings = desk.config().topology().settings();
-    Aged<T> best = null;
+    AgedAnswer<T> best = null;
     for (Site site : List.of(first, first.other())) {
       String endpoint = Names.endpoint(Names.worker(site, strategy.worker()), strategy.lane());
       try {
@@ -116,8 +116,9 @@ record InsightRoutes(Desk desk) {
                     PATIENCE);
         if (!(answer instanceof InsightMessage.Refusal refusal)) {
           T reading = expected.cast(answer);
-          Aged<T> aged = Aged.of(reading, reading.age(), view.survey(), strategy.lane());
-          best = best == null ? aged : Aged.fresher(best, aged);
+          AgedAnswer<T> aged =
+              AgedAnswer.of(reading, reading.age(), view.survey(), strategy.lane());
+          best = best == null ? aged : AgedAnswer.fresher(best, aged);
           if (!best.isOld(settings)) {
             break;
           }

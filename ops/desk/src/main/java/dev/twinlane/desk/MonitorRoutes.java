@@ -1,6 +1,6 @@
 package dev.twinlane.desk;
 
-import dev.twinlane.admin.client.Appraisal;
+import dev.twinlane.admin.client.PositionSurvey;
 import dev.twinlane.admin.health.AlertKind;
 import dev.twinlane.admin.health.Health.StrategyHealth;
 import dev.twinlane.desk.http.Reply;
@@ -88,7 +88,7 @@ record MonitorRoutes(Desk desk) {
     View view = desk.views().latest();
     Trading trading =
         new Trading(
-            Appraisal.gather(desk.operator(), view.survey(), PATIENCE),
+            PositionSurvey.gather(desk.operator(), view.survey(), PATIENCE),
             new GroupRoutes(desk).uses(view.survey(), PATIENCE));
     return Response.of(
         Metrics.CONTENT_TYPE, Metrics.text(monitor, view.survey(), view.health(), trading));

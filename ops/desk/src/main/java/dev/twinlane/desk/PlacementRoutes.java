@@ -44,7 +44,8 @@ public record PlacementRoutes(Desk desk) {
   }
 
   private Reply move(Move body, String user) throws IOException {
-    relocation(body.timeoutSeconds).move(body.strategy, body.worker, Seen.orNow(desk, body.seen));
+    relocation(body.timeoutSeconds)
+        .move(body.strategy, body.worker, SeenParameter.orNow(desk, body.seen));
     return Reply.message(body.strategy + " is on worker " + body.worker + ".");
   }
 
@@ -62,7 +63,7 @@ public record PlacementRoutes(Desk desk) {
     Relocation relocation = relocation(body.timeoutSeconds);
     String worker = "Worker " + body.worker;
     if (body.undo) {
-      relocation.undoDrain(body.worker, Seen.required(desk, body.seen));
+      relocation.undoDrain(body.worker, SeenParameter.required(desk, body.seen));
       return Reply.message(
           worker + " may take strategies again; twinlane rebalance gives it some.");
     }
@@ -72,7 +73,8 @@ public record PlacementRoutes(Desk desk) {
 
   private Reply rebalance(Rebalance body, String user) throws IOException {
     List<Planner.Move> moves =
-        relocation(body.timeoutSeconds).rebalance(body.dryRun, Seen.orNow(desk, body.seen));
+        relocation(body.timeoutSeconds)
+            .rebalance(body.dryRun, SeenParameter.orNow(desk, body.seen));
     return reply(
         moves,
         moves.isEmpty()

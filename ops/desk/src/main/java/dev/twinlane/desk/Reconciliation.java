@@ -2,7 +2,7 @@ package dev.twinlane.desk;
 
 import dev.twinlane.admin.backup.BrokerFile;
 import dev.twinlane.admin.client.SymbolNames;
-import dev.twinlane.desk.Stocktaking.Stock;
+import dev.twinlane.desk.InventoryCache.Stock;
 import dev.twinlane.desk.http.Reply;
 import dev.twinlane.desk.http.Request;
 import dev.twinlane.desk.http.Route;
@@ -20,7 +20,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Compares the books with a broker's file. It changes nothing. */
-record Reconciliation(Desk desk, Stocktaking stocktaking) {
+record Reconciliation(Desk desk, InventoryCache inventoryCache) {
   private record Place(String strategy, String symbol) {}
 
   private record Sides(long books, BigDecimal broker) {
@@ -68,7 +68,7 @@ record Reconciliation(Desk desk, Stocktaking stocktaking) {
         all.merge(place, new Sides(0, row.quantity().add(BigDecimal.ZERO)), Sides::plus);
       }
     }
-    Stock stock = stocktaking.of("", true);
+    Stock stock = inventoryCache.of("", true);
     long openOrders = 0;
     for (Book book : stock.books().values()) {
       // The broker knows nothing of lanes.

@@ -1,6 +1,6 @@
 package dev.twinlane.desk;
 
-import dev.twinlane.admin.client.Basis;
+import dev.twinlane.admin.client.LogSeen;
 import dev.twinlane.admin.client.Maintenance;
 import dev.twinlane.admin.client.StrategyClient;
 import dev.twinlane.desk.http.Reply;
@@ -99,7 +99,7 @@ public record RepairRoutes(Desk desk) {
 
   private Reply end(End body, String user) throws IOException {
     Maintenance maintenance = new Maintenance(desk.operator(), body.node, user);
-    Basis seen = Seen.required(desk, body.seen);
+    LogSeen seen = SeenParameter.required(desk, body.seen);
     boolean begun = desk.views().fresh().health().maintenance().contains(body.node);
     maintenance.end(seen, Timeouts.of(body.timeoutSeconds, 600));
     List<String> idle =

@@ -1,7 +1,7 @@
 package dev.twinlane.desk;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
-import dev.twinlane.admin.client.Basis;
+import dev.twinlane.admin.client.LogSeen;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.admin.health.Health;
 import dev.twinlane.admin.health.StatusText;
@@ -73,7 +73,7 @@ public record StatusRoutes(Desk desk) {
 
   private Response now(Request request) throws IOException {
     Duration time = Duration.ofSeconds(request.number("seconds", 0, 2L * Timeouts.MAX_SECONDS, 30));
-    List<Long> seen = request.flag("seen") ? Basis.now(desk.operator()).positions() : List.of();
+    List<Long> seen = request.flag("seen") ? LogSeen.now(desk.operator()).positions() : List.of();
     return Response.json(new Now(seen, Deadline.after(time)));
   }
 

@@ -230,7 +230,7 @@ final class LaneEvents {
   }
 
   private void askForReport() {
-    ledger.demand.onSharesChanged();
+    ledger.usageReporter.onSharesChanged();
     runner.announceCondition();
   }
 

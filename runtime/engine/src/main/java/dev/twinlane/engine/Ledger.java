@@ -2,7 +2,6 @@ package dev.twinlane.engine;
 
 import dev.twinlane.api.Side;
 import dev.twinlane.engine.former.GuessedGroups;
-import dev.twinlane.engine.orders.Demand;
 import dev.twinlane.engine.orders.DenialTally;
 import dev.twinlane.engine.orders.ExactBooks;
 import dev.twinlane.engine.orders.GroupTable;
@@ -20,6 +19,7 @@ import dev.twinlane.engine.orders.ShareSplits;
 import dev.twinlane.engine.orders.Shares;
 import dev.twinlane.engine.orders.SignalTally;
 import dev.twinlane.engine.orders.SortedRows;
+import dev.twinlane.engine.orders.UsageReporter;
 import dev.twinlane.state.Memory;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
@@ -55,7 +55,7 @@ public final class Ledger {
   public final HedgeCheck hedgeCheck;
   public final Shares shares;
   public final ShareCheck shareCheck;
-  public final Demand demand;
+  public final UsageReporter usageReporter;
   final Region ration;
   final HeldTicks heldTicks;
   final SessionHours hours;
@@ -109,7 +109,7 @@ public final class Ledger {
             takeFromTail(HeldTicks.rowWords(symbols)), takeFromTail(HeldTicks.markWords(symbols)));
     hours = new SessionHours(takeFromTail(SessionHours.WORDS));
     splits = new ShareSplits(takeFromTail(ShareSplits.words(symbols)), positions);
-    demand = new Demand(this);
+    usageReporter = new UsageReporter(this);
     subscription.parameterUse.refuseLateReadsWhile(() -> fields.follows(Rule.EXACT_PARAMETERS));
   }
 

@@ -2,7 +2,7 @@ package dev.twinlane.engine;
 
 import dev.twinlane.api.LongArray;
 import dev.twinlane.api.Prefetch;
-import dev.twinlane.state.Touches;
+import dev.twinlane.state.PrefetchList;
 
 /**
  * Gathers the words that coming ticks will use, and then reads them in one tight loop. The
@@ -13,7 +13,7 @@ public final class Prefetcher implements Prefetch {
   /** Few enough that the first word is still cached when its tick is delivered. */
   private static final int CAPACITY = 256;
 
-  private final Touches touches = new Touches(CAPACITY);
+  private final PrefetchList touches = new PrefetchList(CAPACITY);
 
   @Override
   public void word(LongArray array, long index) {

@@ -172,8 +172,8 @@ public final class Replica implements Stateful {
     return runner.prepare(
         deployment.stateBytes(),
         (strategy, context) -> {
-          if (Luggage.isOne(saved)) {
-            Luggage.unpack(saved, this);
+          if (CarriedState.isOne(saved)) {
+            CarriedState.unpack(saved, this);
           } else {
             SavedState.load(saved, this);
           }

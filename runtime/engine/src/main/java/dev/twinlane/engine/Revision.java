@@ -311,7 +311,7 @@ final class Revision {
       made.runner().cancelOrders();
     }
     if (next.retired() && !old.deployment().retired() && made.successor() != 0) {
-      Luggage.emptyBooks(ledger);
+      CarriedState.emptyBooks(ledger);
     }
     return made;
   }

@@ -11,9 +11,9 @@ import dev.twinlane.wire.Topology;
 
 /**
  * One site's feed handler. Datagrams pass from the {@link Lines} through the {@link MoldReceiver}
- * and the {@link Ticker} onto the {@link Tape}, from which the {@link TickServer} serves the lanes.
- * It stores nothing: after a restart it replays the session, or takes the books of its {@link
- * Twin}.
+ * and the {@link TickNumberer} onto the {@link Tape}, from which the {@link TickServer} serves the
+ * lanes. It stores nothing: after a restart it replays the session, or takes the books of its
+ * {@link Twin}.
  */
 public final class FeedHandler implements Agent {
   static final int KEPT_MESSAGES = 1 << 19;
@@ -21,7 +21,7 @@ public final class FeedHandler implements Agent {
 
   private final Environment environment;
   private final long mostBehindNs;
-  private final Ticker ticker;
+  private final TickNumberer numberer;
   private final MoldReceiver receiver;
   private final Lines lines;
   private final Twin twin;
@@ -41,18 +41,18 @@ public final class FeedHandler implements Agent {
     mostBehindNs = topology.settings().failureTimeoutNs() / 2;
     Tape tape = new Tape(2 * kept);
     days = new VenueDays(environment, topology.venueEndpoint(site));
-    ticker = new Ticker(environment, settings, tape, days);
-    receiver = new MoldReceiver(kept, ticker);
-    lines = new Lines(environment, settings.at(site), receiver, ticker);
+    numberer = new TickNumberer(environment, settings, tape, days);
+    receiver = new MoldReceiver(kept, numberer);
+    lines = new Lines(environment, settings.at(site), receiver, numberer);
     twin =
         new Twin(
             environment,
             topology.feedEndpoint(site.other()),
             settings.fingerprint(),
             receiver,
-            ticker);
-    twinService = new TwinService(settings.fingerprint(), receiver, ticker);
-    repairs = new Repairs(environment, lines, receiver, ticker, twin);
+            numberer);
+    twinService = new TwinService(settings.fingerprint(), receiver, numberer);
+    repairs = new Repairs(environment, lines, receiver, numberer, twin);
     server = new TickServer(topology.settings(), tape, days);
     environment.network().listen(StreamMessage.FEED, Names::isLogNode, server);
     environment.network().listen(TwinMessage.SERVICE, Names::isLogNode, twinService);
@@ -72,15 +72,15 @@ public final class FeedHandler implements Agent {
   @Override
   public long poll(long nowNs) {
     long dueNs = Math.min(lines.poll(nowNs), repairs.poll(nowNs));
-    boolean alive = lines.areAlive(nowNs) && !ticker.hidesLoss() && ticker.timeErrorNs() == 0;
+    boolean alive = lines.areAlive(nowNs) && !numberer.hidesLoss() && numberer.timeErrorNs() == 0;
     server.update(
         alive && !isBehind(nowNs) && !twin.hasJustGivenBooks(nowNs),
         alive && receiver.missing() == 0,
-        ticker.timeNs());
+        numberer.timeNs());
     long stranded = server.strandedAt();
     if (stranded != 0) {
       environment.note("a lane is past this handler's numbers, so they leap");
-      ticker.leapPast(stranded, 0);
+      numberer.leapPast(stranded, 0);
     }
     dueNs = Math.min(dueNs, Math.min(server.poll(nowNs), days.poll(nowNs)));
     return Math.min(dueNs, Math.min(twin.poll(nowNs), twinService.poll(nowNs)));
@@ -94,12 +94,12 @@ public final class FeedHandler implements Agent {
         receiver.next(),
         receiver.missing(),
         isBehind(environment.nowNs()),
-        ticker.state().booksFrom() == 1,
+        numberer.state().booksFrom() == 1,
         repairs.requests(),
         repairs.lost(),
-        ticker.malformed(),
+        numberer.malformed(),
         lines.strayPackets(),
-        ticker.timeErrorNs(),
+        numberer.timeErrorNs(),
         lines.status(environment.nowNs()));
   }
 

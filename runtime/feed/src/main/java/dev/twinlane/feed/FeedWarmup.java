@@ -37,7 +37,7 @@ public final class FeedWarmup {
     Tape tape = new Tape(KEPT);
     MoldReceiver receiver =
         new MoldReceiver(
-            KEPT, new Ticker(environment, settings, tape, new VenueDays(environment, "")));
+            KEPT, new TickNumberer(environment, settings, tape, new VenueDays(environment, "")));
     receiver.moveTo(SESSION, 1);
     FeedWarmup flow = new FeedWarmup();
     Instant now = Instant.EPOCH.plusNanos(environment.wallClockNs());

@@ -31,7 +31,7 @@ final class Lines implements Agent {
   private final Environment environment;
   private final FeedSettings.Access access;
   private final MoldReceiver receiver;
-  private final Ticker ticker;
+  private final TickNumberer numberer;
   private final List<Line> lines;
   private final Line answers;
   private final ByteBuffer request = ByteBuffer.allocate(MoldPacket.HEADER_BYTES);
@@ -41,11 +41,15 @@ final class Lines implements Agent {
   private int server;
   private long strayPackets;
 
-  Lines(Environment environment, FeedSettings.Access access, MoldReceiver receiver, Ticker ticker) {
+  Lines(
+      Environment environment,
+      FeedSettings.Access access,
+      MoldReceiver receiver,
+      TickNumberer numberer) {
     this.environment = environment;
     this.access = access;
     this.receiver = receiver;
-    this.ticker = ticker;
+    this.numberer = numberer;
     lines = access.lines().stream().map(place -> new Line(place, true)).toList();
     boolean local =
         access.rerequest().stream().allMatch(place -> place.address().startsWith("127."));
@@ -120,7 +124,7 @@ final class Lines implements Agent {
     }
     environment.note("the feed's session is now " + FeedControl.printable(session));
     if (!receiver.session().isEmpty()) {
-      ticker.onNewSession(!whole);
+      numberer.onNewSession(!whole);
     }
     receiver.moveTo(session, 1);
     return true;
@@ -178,7 +182,7 @@ final class Lines implements Agent {
         heardNs = environment.nowNs();
         Lines.this.heardNs = heardNs;
         if (receiver.next() != wanted && receiver.missing() == 0) {
-          ticker.onLiveMessage();
+          numberer.onLiveMessage();
         }
       }
     }

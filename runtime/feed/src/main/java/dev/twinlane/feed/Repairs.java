@@ -21,7 +21,7 @@ final class Repairs implements Agent {
   private final Environment environment;
   private final Lines lines;
   private final MoldReceiver receiver;
-  private final Ticker ticker;
+  private final TickNumberer numberer;
   private final Twin twin;
   private long askAtNs = Long.MAX_VALUE;
   private long stuckAt;
@@ -35,11 +35,16 @@ final class Repairs implements Agent {
   private long requests;
   private long lost;
 
-  Repairs(Environment environment, Lines lines, MoldReceiver receiver, Ticker ticker, Twin twin) {
+  Repairs(
+      Environment environment,
+      Lines lines,
+      MoldReceiver receiver,
+      TickNumberer numberer,
+      Twin twin) {
     this.environment = environment;
     this.lines = lines;
     this.receiver = receiver;
-    this.ticker = ticker;
+    this.numberer = numberer;
     this.twin = twin;
   }
 
@@ -110,7 +115,7 @@ final class Repairs implements Agent {
         "messages %d to %d of the feed are lost, so the books start empty"
             .formatted(stuckAt, end - 1));
     lost += end - stuckAt;
-    ticker.onLoss(end);
+    numberer.onLoss(end);
     receiver.moveTo(receiver.session(), end);
   }
 }

@@ -148,6 +148,6 @@ final class TickServer extends StreamService {
   }
 
   private static long shift(StreamMessage.Hours day) {
-    return Sequences.first(day.day()) + AT_OPEN - day.openNs() / Ticker.NS_PER_NUMBER;
+    return Sequences.first(day.day()) + AT_OPEN - day.openNs() / TickNumberer.NS_PER_NUMBER;
   }
 }

@@ -26,7 +26,7 @@ final class Twin implements LinkHandler, Agent {
   private final Environment environment;
   private final int fingerprint;
   private final MoldReceiver receiver;
-  private final Ticker ticker;
+  private final TickNumberer numberer;
   private final Dialer dialer;
   private TwinMessage.@Nullable Standing standing;
   private int disagreements;
@@ -41,11 +41,11 @@ final class Twin implements LinkHandler, Agent {
       String endpoint,
       int fingerprint,
       MoldReceiver receiver,
-      Ticker ticker) {
+      TickNumberer numberer) {
     this.environment = environment;
     this.fingerprint = fingerprint;
     this.receiver = receiver;
-    this.ticker = ticker;
+    this.numberer = numberer;
     dialer = new Dialer(environment, endpoint, TwinMessage.SERVICE, this);
   }
 
@@ -117,8 +117,8 @@ final class Twin implements LinkHandler, Agent {
     if (sameSession) {
       receiver.onPublished(twin.next());
     }
-    Ticker.State ours = ticker.state();
-    Ticker.State theirs = twin.ticker();
+    TickNumberer.State ours = numberer.state();
+    TickNumberer.State theirs = twin.numberer();
     disagreements = theirs.lineage() > ours.lineage() ? disagreements + 1 : 0;
     boolean outOfReach = sameSession && twin.oldest() > receiver.next();
     if (fetching) {
@@ -127,7 +127,7 @@ final class Twin implements LinkHandler, Agent {
         && sameSession
         && !outOfReach
         && ours.booksFrom() < theirs.booksFrom()) {
-      ticker.leapPast(theirs.nextTick(), theirs.timeNs());
+      numberer.leapPast(theirs.nextTick(), theirs.timeNs());
       environment.note("the other site lost messages that this one has, and will take its books");
     } else if (disagreements >= STANDINGS_TO_DISAGREE || (outOfReach && disagreements == 0)) {
       fetching = true;
@@ -146,7 +146,7 @@ final class Twin implements LinkHandler, Agent {
     fetching = false;
     disagreements = 0;
     joinedNs = environment.nowNs();
-    ticker.restore(part.standing().ticker(), all.array());
+    numberer.restore(part.standing().numberer(), all.array());
     receiver.moveTo(part.standing().session(), part.standing().next());
     environment.note("took the other site's books, as of message " + part.standing().next());
   }

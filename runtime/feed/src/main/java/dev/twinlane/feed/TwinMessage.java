@@ -13,7 +13,8 @@ sealed interface TwinMessage {
 
   /** Where a handler stands. It can repeat the messages from {@code oldest} up to {@code next}. */
   @Tag(1)
-  record Standing(int fingerprint, String session, long oldest, long next, Ticker.State ticker)
+  record Standing(
+      int fingerprint, String session, long oldest, long next, TickNumberer.State numberer)
       implements TwinMessage {}
 
   @Tag(2)

@@ -17,15 +17,15 @@ final class TwinService implements LinkHandler, Agent {
 
   private final int fingerprint;
   private final MoldReceiver receiver;
-  private final Ticker ticker;
+  private final TickNumberer numberer;
   private @Nullable Link twin;
   private @Nullable Copy copy;
   private long tellAtNs;
 
-  TwinService(int fingerprint, MoldReceiver receiver, Ticker ticker) {
+  TwinService(int fingerprint, MoldReceiver receiver, TickNumberer numberer) {
     this.fingerprint = fingerprint;
     this.receiver = receiver;
-    this.ticker = ticker;
+    this.numberer = numberer;
   }
 
   @Override
@@ -57,7 +57,7 @@ final class TwinService implements LinkHandler, Agent {
           link,
           new TwinMessage.Messages(kept ? receiver.repeat(ask.from(), ask.count()) : new byte[0]));
     } else if (message instanceof TwinMessage.AskBooks) {
-      Copy sent = copy != null ? copy : new Copy(standing(), ByteBuffer.wrap(ticker.saveBooks()));
+      Copy sent = copy != null ? copy : new Copy(standing(), ByteBuffer.wrap(numberer.saveBooks()));
       byte[] part = new byte[Math.min(PART_BYTES, sent.books.remaining())];
       sent.books.get(part);
       TwinMessage.CODEC.send(
@@ -74,6 +74,6 @@ final class TwinService implements LinkHandler, Agent {
 
   private TwinMessage.Standing standing() {
     return new TwinMessage.Standing(
-        fingerprint, receiver.session(), receiver.oldestKept(), receiver.next(), ticker.state());
+        fingerprint, receiver.session(), receiver.oldestKept(), receiver.next(), numberer.state());
   }
 }

@@ -63,7 +63,7 @@ public final class FeedBenchmark {
     MoldReceiver receiver =
         new MoldReceiver(
             FeedHandler.KEPT_MESSAGES,
-            new Ticker(environment, settings, tape, new VenueDays(environment, "exchange")));
+            new TickNumberer(environment, settings, tape, new VenueDays(environment, "exchange")));
     receiver.moveTo(SESSION, 1);
     long next = 0;
     long ticks = 0;

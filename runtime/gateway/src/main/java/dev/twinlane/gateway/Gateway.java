@@ -1,15 +1,15 @@
 package dev.twinlane.gateway;
 
-import dev.twinlane.gateway.log.Replica;
+import dev.twinlane.gateway.log.GatewayReplica;
 import dev.twinlane.gateway.serve.FeedServer;
 import dev.twinlane.gateway.serve.OperatorLinks;
 import dev.twinlane.gateway.serve.ReportServer;
 import dev.twinlane.gateway.serve.WorkerLinks;
 import dev.twinlane.gateway.session.EarlyWriter;
-import dev.twinlane.gateway.session.Holder;
-import dev.twinlane.gateway.session.Means;
+import dev.twinlane.gateway.session.LoginHolder;
 import dev.twinlane.gateway.session.Schedule;
-import dev.twinlane.gateway.state.Booked;
+import dev.twinlane.gateway.session.SiteContext;
+import dev.twinlane.gateway.state.BookedFill;
 import dev.twinlane.gateway.state.Outgoing;
 import dev.twinlane.io.About;
 import dev.twinlane.io.Agent;
@@ -35,9 +35,9 @@ public final class Gateway implements Agent {
   private final Environment environment;
   private final Site site;
   private final GatewayClock clock;
-  private final Replica replica;
+  private final GatewayReplica replica;
   private final List<Schedule> schedules;
-  private final List<Holder> holders = new ArrayList<>();
+  private final List<LoginHolder> holders = new ArrayList<>();
   private final OldFills oldFills;
   private final EarlyWriter writer;
   private final WorkerLinks workers;
@@ -56,13 +56,13 @@ public final class Gateway implements Agent {
     this.environment = environment;
     this.site = site;
     clock = new GatewayClock(environment);
-    replica = new Replica(environment, topology, config, site, venues, new Events());
+    replica = new GatewayReplica(environment, topology, config, site, venues, new Events());
     Site usualLeader = config.preferredLeader(topology.gatewayLog());
     schedules = Schedule.of(venues, clock, replica.proposer());
     for (FixSettings venue : venues) {
       Schedule schedule = schedules.get(venue.number());
-      Means means =
-          Means.of(
+      SiteContext context =
+          SiteContext.of(
               environment,
               venue,
               passwords,
@@ -70,7 +70,7 @@ public final class Gateway implements Agent {
               clock,
               schedule,
               replica.proposer());
-      holders.add(new Holder(means, site, usualLeader));
+      holders.add(new LoginHolder(context, site, usualLeader));
     }
     oldFills = new OldFills(environment, replica.proposer());
     writer = new EarlyWriter(site, replica, holders);
@@ -93,10 +93,10 @@ public final class Gateway implements Agent {
    */
   @Override
   public long poll(long nowNs) {
-    holders.forEach(Holder::flush);
+    holders.forEach(LoginHolder::flush);
     replica.log().setPeerGoneThrough(reports.otherSiteGone() ? replica.state().position() : 0);
     inServiceNs = reports.inMaintenance().contains(site) ? inServiceNs : nowNs;
-    replica.log().setFit(nowNs - inServiceNs < Holder.MOVE_GAP_NS);
+    replica.log().setFit(nowNs - inServiceNs < LoginHolder.MOVE_GAP_NS);
     long deadlineNs = replica.poll(nowNs);
     clock.onReached(replica.state().timeNs());
     if (replica.proposer().joined()) {
@@ -115,10 +115,10 @@ public final class Gateway implements Agent {
     return operators.status();
   }
 
-  private final class Events implements Replica.Member {
+  private final class Events implements GatewayReplica.Member {
     @Override
     public void onNumbered(long connection, Outgoing message) {
-      for (Holder holder : holders) {
+      for (LoginHolder holder : holders) {
         holder.onNumbered(connection, message);
       }
     }
@@ -129,7 +129,7 @@ public final class Gateway implements Agent {
     }
 
     @Override
-    public void onForgotten(Booked fill) {
+    public void onForgotten(BookedFill fill) {
       oldFills.add(fill);
     }
 
@@ -170,12 +170,12 @@ public final class Gateway implements Agent {
 
     @Override
     public boolean reachesVenue() {
-      return holders.stream().anyMatch(Holder::reachesVenue);
+      return holders.stream().anyMatch(LoginHolder::reachesVenue);
     }
 
     @Override
     public void onTenureEnded() {
-      holders.forEach(Holder::closeAll);
+      holders.forEach(LoginHolder::closeAll);
       workers.closeAll();
       writer.onTenureEnded();
     }

@@ -1,7 +1,7 @@
 package dev.twinlane.gateway;
 
 import dev.twinlane.gateway.log.Proposer;
-import dev.twinlane.gateway.state.Booked;
+import dev.twinlane.gateway.state.BookedFill;
 import dev.twinlane.gateway.state.Input;
 import dev.twinlane.io.Background;
 import dev.twinlane.io.Codec;
@@ -44,8 +44,8 @@ final class OldFills {
   private final Proposer proposer;
   private final Disk disk;
   private final Background background;
-  private final List<Booked> unwritten = new ArrayList<>();
-  private final Set<Booked.Key> searched = new HashSet<>();
+  private final List<BookedFill> unwritten = new ArrayList<>();
+  private final Set<BookedFill.Key> searched = new HashSet<>();
   private boolean busy;
   private boolean failing;
 
@@ -54,9 +54,9 @@ final class OldFills {
 
   private long writtenBytes;
 
-  record Chunk(List<Booked> fills) {}
+  record Chunk(List<BookedFill> fills) {}
 
-  private record Outcome(List<Booked> found, String failure) {}
+  private record Outcome(List<BookedFill> found, String failure) {}
 
   OldFills(Environment environment, Proposer proposer) {
     this.environment = environment;
@@ -65,14 +65,14 @@ final class OldFills {
     background = environment.bulkBackground("old-fills");
   }
 
-  void add(Booked fill) {
+  void add(BookedFill fill) {
     if (unwritten.size() < MOST_UNWRITTEN) {
       unwritten.add(fill);
     }
   }
 
   /** Writes what has gathered, and searches once in a tenure for each fill that is sought. */
-  void poll(List<Booked.Key> sought) {
+  void poll(List<BookedFill.Key> sought) {
     if (sought.isEmpty() || !proposer.joined()) {
       searched.clear();
     }
@@ -81,7 +81,7 @@ final class OldFills {
       return;
     }
     Chunk chunk = new Chunk(List.copyOf(unwritten));
-    Set<Booked.Key> wanted =
+    Set<BookedFill.Key> wanted =
         sought.stream().filter(searched::add).collect(Collectors.toCollection(HashSet::new));
     unwritten.clear();
     busy = true;
@@ -100,8 +100,8 @@ final class OldFills {
     }
   }
 
-  private Outcome writeAndSearch(Chunk chunk, Set<Booked.Key> wanted) {
-    Map<Booked.Key, Booked> found = new LinkedHashMap<>();
+  private Outcome writeAndSearch(Chunk chunk, Set<BookedFill.Key> wanted) {
+    Map<BookedFill.Key, BookedFill> found = new LinkedHashMap<>();
     Consumer<Chunk> sieve =
         read ->
             read.fills.stream()

@@ -30,7 +30,7 @@ final class AppendPacker implements Job {
     this.member = member;
     this.peer = peer;
     this.thread = thread;
-    this.coder = new BatchCoder(member.seat.packing().forAnotherThread());
+    this.coder = new BatchCoder(member.role.packing().forAnotherThread());
   }
 
   /** While this holds, no other append may be sent to the peer, since it would overtake. */

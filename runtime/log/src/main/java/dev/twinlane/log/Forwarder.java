@@ -46,7 +46,7 @@ final class Forwarder {
   void onFrame(Peer from, DirectBuffer buffer, int offset, int length) {
     MalformedException.check(length > HEADER_BYTES, "a forward is empty");
     if (member.site == null) {
-      if (member.seat.chosen() == null) {
+      if (member.role.chosen() == null) {
         send(member.thirdOf(from), buffer, offset, length);
       }
       return;
@@ -60,7 +60,7 @@ final class Forwarder {
     }
     if (theirLife == otherLife && number > received) {
       received = number;
-      member.seat.onForwarded(buffer, offset + HEADER_BYTES, length - HEADER_BYTES);
+      member.role.onForwarded(buffer, offset + HEADER_BYTES, length - HEADER_BYTES);
     }
   }
 

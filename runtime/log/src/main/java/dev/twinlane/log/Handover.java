@@ -2,8 +2,8 @@ package dev.twinlane.log;
 
 import dev.twinlane.io.MoveReason;
 import dev.twinlane.log.frame.Flags;
-import dev.twinlane.log.timing.Hiccups;
 import dev.twinlane.log.timing.Judge;
+import dev.twinlane.log.timing.ShortStalls;
 import dev.twinlane.log.timing.Surge;
 
 /**
@@ -64,7 +64,7 @@ final class Handover {
     // A new leader asks for its inputs anew, so a move between two late sites stalls for as long.
     if (leader == null
         || starting()
-        || otherNs > Hiccups.LONGEST_NS
+        || otherNs > ShortStalls.LONGEST_NS
         || lagNs > limits.timeoutNs
         || limits.slowerDisk(other.diskNs, member.timings.diskNs())) {
       otherUnwellNs = nowNs;
@@ -85,7 +85,7 @@ final class Handover {
   /** Cold processes are slow by turns, and each new term would delay the first grants. */
   private boolean starting() {
     return member.nowNs - startedNs < STARTING_NS
-        && !member.seat.useful()
+        && !member.role.useful()
         && !other.has(Flags.USEFUL);
   }
 

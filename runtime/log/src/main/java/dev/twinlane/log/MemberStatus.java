@@ -94,10 +94,10 @@ public record MemberStatus(
         store.writer.syncNs(50),
         store.writer.syncNs(99),
         new Growth(
-            Math.min(member.seat.quotaRoomBytes(), store.reserve.roomBytes()),
+            Math.min(member.role.quotaRoomBytes(), store.reserve.roomBytes()),
             store.growth.bytesPerSecond(),
             store.growth.busiestBytesPerSecond(),
-            (long) (store.growth.bytesPerSecond() * member.seat.packing().shareOfLink()),
+            (long) (store.growth.bytesPerSecond() * member.role.packing().shareOfLink()),
             member.linkProbe.limitBytesPerSecond()),
         member.timings.report());
   }

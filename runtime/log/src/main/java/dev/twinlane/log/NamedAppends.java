@@ -55,7 +55,7 @@ final class NamedAppends implements Job {
     this.member = member;
     this.site = site;
     this.thread = thread;
-    input = member.seat.inputFrom(site.node);
+    input = member.role.inputFrom(site.node);
     coder = new BatchCoder(input.packing(member.lane));
   }
 

@@ -16,7 +16,7 @@ import org.agrona.DirectBuffer;
 /** Decodes what peers send, and hands each message to the part of the member that acts on it. */
 final class PeerDispatcher {
   private final Member member;
-  private final Map<Peer, Pieces.Receiver> pieces = new HashMap<>();
+  private final Map<Peer, MessagePieces.Receiver> pieces = new HashMap<>();
   private final VarintReader in = new VarintReader();
 
   /** At the witness, one for each peer. */
@@ -133,7 +133,7 @@ final class PeerDispatcher {
       member.witnessShare.onTold(share);
     } else if (message instanceof PeerMessage.Piece piece) {
       pieces
-          .computeIfAbsent(peer, any -> new Pieces.Receiver())
+          .computeIfAbsent(peer, any -> new MessagePieces.Receiver())
           .take(piece)
           .ifPresent(whole -> onControl(peer, whole));
     } else {

@@ -73,7 +73,7 @@ public sealed interface PeerMessage {
     static final Share AMPLE = new Share(32 << 20, 32 << 20);
   }
 
-  /** Part of an encoded message of {@code total} bytes. See {@link Pieces}. */
+  /** Part of an encoded message of {@code total} bytes. See {@link MessagePieces}. */
   @Tag(21)
   record Piece(int total, int offset, byte[] bytes) implements PeerMessage {}
 }

@@ -115,7 +115,7 @@ final class Puller {
       detourUntilNs = member.nowNs + DETOUR_TIMEOUTS * member.limits.timeoutNs;
       forget(member.peers[0]);
     } else {
-      member.seat.checkSummary(summary.bytes());
+      member.role.checkSummary(summary.bytes());
       member.summaries.install(summary, () -> startFrom(summary));
     }
   }

@@ -14,7 +14,8 @@ import java.util.stream.Stream;
  * <p>The counter speaks only for one machine, so one peer must also confirm that the member has not
  * run elsewhere since: see {@link Generations}.
  *
- * <p>Either way, a site first reads its whole log back, for as long as it has {@link Leave}.
+ * <p>Either way, a site first reads its whole log back, for as long as it has {@link
+ * ReadBackPermit}.
  *
  * <p>A {@link Session} is the probe, and any heartbeat on it is an answer.
  */
@@ -27,7 +28,7 @@ final class Recovery {
   private final Answer[] answers = {new Answer(), new Answer()};
   private final DiskVerdict verdict;
   private final LastService lastService;
-  private final Leave leave;
+  private final ReadBackPermit readBackPermit;
   private boolean readsFirst;
   private boolean generationTaken;
 
@@ -44,7 +45,7 @@ final class Recovery {
     SyncCounter counter = store.writer.counter;
     Optional<SyncCounter.Reading> reading = counter.read();
     this.verdict = new DiskVerdict(store);
-    this.leave = new Leave(member);
+    this.readBackPermit = new ReadBackPermit(member);
     this.lastService = new LastService(member);
     boolean provedOld =
         reading
@@ -139,7 +140,8 @@ final class Recovery {
       onSuperseded();
     }
     boolean answered = answers[0].given || answers[1].given;
-    readsFirst = !ended() && answered && member.repair.unread().isPresent() && leave.lasts();
+    readsFirst =
+        !ended() && answered && member.repair.unread().isPresent() && readBackPermit.lasts();
     if (phase == Phase.CONFIRMING && answered && !readsFirst) {
       trustCounter();
     } else if (phase == Phase.CATCHING_UP) {

@@ -63,7 +63,7 @@ public final class Repair {
 
   /** The witness drops its copy of what is below the floor, so the sites' copies must be read. */
   private boolean holdsFloor() {
-    boolean otherIsUnread = member.peers[0].has(Flags.UNREAD) && member.seat.peerGoneThrough() == 0;
+    boolean otherIsUnread = member.peers[0].has(Flags.UNREAD) && member.role.peerGoneThrough() == 0;
     return member.site != null && (firstPass || otherIsUnread);
   }
 

@@ -36,7 +36,7 @@ final class TickRoom {
     if (!reserve.full() && !member.follower.lacksRoom()) {
       hadRoomNs = member.nowNs;
     }
-    if (!member.seat.crowded()
+    if (!member.role.crowded()
         || !reserve.isMuch(member.store.bytes())
         || member.nowNs - hadRoomNs >= PATIENCE_NS) {
       return AMPLE;

@@ -29,7 +29,7 @@ final class TieBreak {
   private static final long LONGEST_BACK_OFF_NS = 8_000_000_000L;
   private static final long SPLIT_REMEMBERED_NS = 30_000_000_000L;
 
-  /** TCP resends a lost packet within this. The {@link Relay} covers such a silence. */
+  /** TCP resends a lost packet within this. The {@link BatchRelay} covers such a silence. */
   private static final long LOST_PACKET_NS = 215_000_000L;
 
   /** A site whose ticks take this much longer than twice the other's cannot trade on them. */
@@ -45,12 +45,12 @@ final class TieBreak {
   private final List<Member> lanes;
   private final long timeoutNs;
   private final PatientWrites writes;
-  private final Comeback comeback;
+  private final ReconnectGrace reconnectGrace;
   private long graceEndsNs;
   private @Nullable Site chosen;
   private Stored saved;
   private boolean writing;
-  private final List<Rift> rifts = new ArrayList<>();
+  private final List<SplitWatch> splitWatches = new ArrayList<>();
 
   /** Stands in for the choice while a site that comes back may be about to find the other. */
   private @Nullable Site provisional;
@@ -88,7 +88,7 @@ final class TieBreak {
     this.lanes = lanes;
     this.timeoutNs = timeoutNs;
     this.writes = new PatientWrites(environment, environment.background(FILE));
-    this.comeback = new Comeback(lanes, splitPatienceNs());
+    this.reconnectGrace = new ReconnectGrace(lanes, splitPatienceNs());
     this.graceEndsNs = environment.nowNs() + START_GRACE_NS;
     saved =
         SmallFiles.read(environment.disk(), FILE)
@@ -109,25 +109,25 @@ final class TieBreak {
 
   /** Starts to look for splits, once every lane is there. */
   void start() {
-    lanes.forEach(lane -> rifts.add(new Rift(List.of(lane), splitPatienceNs())));
+    lanes.forEach(lane -> splitWatches.add(new SplitWatch(List.of(lane), splitPatienceNs())));
     if (lanes.size() > 1) {
-      rifts.add(new Rift(lanes, splitPatienceNs()));
+      splitWatches.add(new SplitWatch(lanes, splitPatienceNs()));
     }
   }
 
   void poll(long nowNs) {
     writes.poll(nowNs);
-    Rift.Stage stage = watch(nowNs);
-    boolean comingBack = comeback.watch(nowNs);
+    SplitWatch.Stage stage = watch(nowNs);
+    boolean comingBack = reconnectGrace.watch(nowNs);
     if (chosen != null) {
       review(chosen, stage, nowNs);
-    } else if (stage == Rift.Stage.PROVEN) {
+    } else if (stage == SplitWatch.Stage.PROVEN) {
       long longerNs = Math.min(8 * HEALED_TIMEOUTS * timeoutNs, LONGEST_BACK_OFF_NS);
       backOffNs = nowNs - healedNs < SPLIT_REMEMBERED_NS ? longerNs : 0;
       choose(candidate());
     } else if (comingBack) {
       provisional = provisional != null && leadsAny(provisional) ? provisional : candidate();
-    } else if (stage == Rift.Stage.NONE) {
+    } else if (stage == SplitWatch.Stage.NONE) {
       provisional = null;
     } else {
       provisional = provisionalCandidate();
@@ -135,16 +135,16 @@ final class TieBreak {
   }
 
   /** Returns the furthest stage of any rift. */
-  private Rift.Stage watch(long nowNs) {
-    Rift.Stage furthest = Rift.Stage.NONE;
-    for (int i = 0; i < rifts.size(); i++) {
-      Rift.Stage stage = rifts.get(i).watch(nowNs);
+  private SplitWatch.Stage watch(long nowNs) {
+    SplitWatch.Stage furthest = SplitWatch.Stage.NONE;
+    for (int i = 0; i < splitWatches.size(); i++) {
+      SplitWatch.Stage stage = splitWatches.get(i).watch(nowNs);
       furthest = stage.compareTo(furthest) > 0 ? stage : furthest;
     }
     return furthest;
   }
 
-  private void review(Site current, Rift.Stage stage, long nowNs) {
+  private void review(Site current, SplitWatch.Stage stage, long nowNs) {
     watchBacklog(current, nowNs);
     Reason present = reasonToEnd(current, stage, nowNs);
     if (present != reason) {
@@ -173,7 +173,7 @@ final class TieBreak {
     if (reason == Reason.HEALED || healed(current) || !able(current.other())) {
       chosen = null;
       healedNs = nowNs;
-      rifts.forEach(Rift::forgetSites);
+      splitWatches.forEach(SplitWatch::forgetSites);
       save();
     } else {
       choose(current.other());
@@ -229,12 +229,12 @@ final class TieBreak {
     };
   }
 
-  private Reason reasonToEnd(Site site, Rift.Stage stage, long nowNs) {
+  private Reason reasonToEnd(Site site, SplitWatch.Stage stage, long nowNs) {
     // A backlog that fills the link makes its site look late, and even deaf.
     boolean fetching = nowNs < fetchesUntilNs && heardInEveryLane(site);
     if (!able(site) && !fetching) {
       // With a log node lost at each site, each must lead the lanes that are left to it.
-      boolean shutsOut = stage == Rift.Stage.NONE && aloneInALane(site.other());
+      boolean shutsOut = stage == SplitWatch.Stage.NONE && aloneInALane(site.other());
       return (able(site.other()) || shutsOut) && nowNs >= graceEndsNs ? Reason.FAILED : Reason.NONE;
     }
     graceEndsNs = 0;
@@ -306,7 +306,7 @@ final class TieBreak {
     boolean anyJoined = false;
     for (int i = 0; i < lanes.size(); i++) {
       Member lane = lanes.get(i);
-      if (Rift.joined(lane)) {
+      if (SplitWatch.joined(lane)) {
         anyJoined = true;
       } else if (lane.peers[other.ordinal()].heardWithin(timeoutNs)) {
         return false;

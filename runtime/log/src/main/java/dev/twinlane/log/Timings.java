@@ -53,7 +53,7 @@ final class Timings {
         peer.roundTrips.add(peer.roundTripNs(), nowNs);
       }
     }
-    inputWindow.add(member.seat.inputDelayNs(), nowNs);
+    inputWindow.add(member.role.inputDelayNs(), nowNs);
     deliveryWindow.add(leadNs(), nowNs);
   }
 
@@ -73,7 +73,7 @@ final class Timings {
 
   /** Returns the same, fit to lead or not. A tick waits for the leader's thread three times. */
   long leadNs() {
-    return Math.min(NEVER_NS, member.seat.inputDelayNs() + commitNs() + 3 * pauseNs);
+    return Math.min(NEVER_NS, member.role.inputDelayNs() + commitNs() + 3 * pauseNs);
   }
 
   /** A commit waits for the second fastest of the three copies. */

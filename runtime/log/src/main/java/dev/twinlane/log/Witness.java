@@ -55,10 +55,10 @@ public final class Witness implements Agent {
       int memoryBytes = Math.min(config.memoryBytes(), MEMORY_BYTES);
       Limits limits = new Limits(config.failureTimeoutNs(), segmentBytes, memoryBytes, count);
       tieBreak = new TieBreak(environment, limits.timeoutNs, lanes);
-      MemberRole seat = new WitnessSeat();
+      MemberRole role = new WitnessRole();
       for (int lane : config.logs()) {
         LogStore store = new LogStore(environment, limits, lane, null);
-        lanes.add(new Member(environment, config, lane, null, seat, store));
+        lanes.add(new Member(environment, config, lane, null, role, store));
       }
       tieBreak.start();
     } catch (IOException e) {
@@ -175,7 +175,7 @@ public final class Witness implements Agent {
     FULL
   }
 
-  private final class WitnessSeat implements MemberRole {
+  private final class WitnessRole implements MemberRole {
     @Override
     public @Nullable Site chosen() {
       return tieBreak.favoured();

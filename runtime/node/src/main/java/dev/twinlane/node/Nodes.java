@@ -104,8 +104,8 @@ public final class Nodes {
 
   /** Makes the lane of a worker that has no other. */
   public static Agent workerLane(
-      Environment environment, Topology topology, WorkerSeat seat, WorkerHooks hooks) {
-    return workerLane(environment, topology, seat, new WorkerLoad(), hooks);
+      Environment environment, Topology topology, WorkerLaneId id, WorkerHooks hooks) {
+    return workerLane(environment, topology, id, new WorkerLoad(), hooks);
   }
 
   /**
@@ -116,12 +116,12 @@ public final class Nodes {
   public static Agent workerLane(
       Environment environment,
       Topology topology,
-      WorkerSeat seat,
+      WorkerLaneId id,
       WorkerLoad load,
       WorkerHooks hooks) {
     Venue venue =
-        new LinkedVenue(environment, topology.venueEndpoint(seat.site()), topology, seat.lane());
-    return new WorkerLane(environment, topology, seat, load, hooks, venue);
+        new LinkedVenue(environment, topology.venueEndpoint(id.site()), topology, id.lane());
+    return new WorkerLane(environment, topology, id, load, hooks, venue);
   }
 
   /** Makes a site's member of the gateway, at {@link Topology#gatewayEndpoint}. */

@@ -20,7 +20,7 @@ import dev.twinlane.io.Site;
 import dev.twinlane.node.LaneHooks;
 import dev.twinlane.node.Nodes;
 import dev.twinlane.node.WorkerHooks;
-import dev.twinlane.node.WorkerSeat;
+import dev.twinlane.node.WorkerLaneId;
 import dev.twinlane.node.lane.feed.RecentFeed;
 import dev.twinlane.node.worker.WorkerLoad;
 import dev.twinlane.state.MemoryBudget;
@@ -144,6 +144,6 @@ final class RunningNode implements Closeable {
     }
     WorkerHooks hooks = decorators.workerHooks(Names.endpoint(node, lane));
     return Nodes.workerLane(
-        environment, topology, new WorkerSeat(site, worker, lane), workerLoad, hooks);
+        environment, topology, new WorkerLaneId(site, worker, lane), workerLoad, hooks);
   }
 }

@@ -79,9 +79,9 @@ final class CauseFinder {
     List<Span> covered = new ArrayList<>();
     for (TrailFileName.Shelved shelved :
         TrailFileName.list(disks, lane, TrailFileName.Kind.TRAIL)) {
-      TrailFileName spine = shelved.spine();
-      if (spine.last() >= first && (spine.lowestIntent() > last || search(shelved))) {
-        covered.add(spine.span());
+      TrailFileName fileName = shelved.fileName();
+      if (fileName.last() >= first && (fileName.lowestIntent() > last || search(shelved))) {
+        covered.add(fileName.span());
       }
     }
     return Positions.of(covered.stream());

@@ -73,7 +73,7 @@ final class MirrorServer implements LinkHandler {
       }
       if (chosen.isPresent()) {
         byte[] bytes = shelf.read(chosen.get(), get.offset(), PIECE_BYTES);
-        return new MirrorMessage.Piece(chosen.get().spine().name(), chosen.get().bytes(), bytes);
+        return new MirrorMessage.Piece(chosen.get().fileName().name(), chosen.get().bytes(), bytes);
       }
     } catch (IOException | RuntimeException e) {
       // The asker shows what it lacks, and asks again.

@@ -29,7 +29,7 @@ final class Search {
   private final NearbyEntries grants;
   private final NearbyEntries daysAndHalts;
   private final NearbyEntries requests;
-  private final Origins origins = new Origins();
+  private final SettingOrigins origins = new SettingOrigins();
   private final List<Kept> reports = new ArrayList<>();
   private final List<Kept> cause = new ArrayList<>();
   private final List<Span> covered = new ArrayList<>();
@@ -56,11 +56,11 @@ final class Search {
 
   Trail.Facts run() throws IOException {
     long next = 1;
-    for (TrailFileName spine = shelf.find(next); spine != null; spine = shelf.find(next)) {
+    for (TrailFileName fileName = shelf.find(next); fileName != null; fileName = shelf.find(next)) {
       try {
-        search(spine, next);
-        cover(Math.max(next, spine.first()), spine.last());
-        next = spine.last() + 1;
+        search(fileName, next);
+        cover(Math.max(next, fileName.first()), fileName.last());
+        next = fileName.last() + 1;
       } catch (Pages.Damage damage) {
         shelf.discard();
       }
@@ -80,10 +80,13 @@ final class Search {
         entries, origins.all(), reports, cause, covered, endTimeNs, overtaken, cut);
   }
 
-  private void search(TrailFileName spine, long from) throws IOException {
-    boolean later = spine.last() >= position;
-    boolean mayName = later && spine.lowestRoot() <= position && !cut;
-    if (spine.entries() == 0 && !mayName && (overtaken || !later) && spine.last() < shelf.end()) {
+  private void search(TrailFileName fileName, long from) throws IOException {
+    boolean later = fileName.last() >= position;
+    boolean mayName = later && fileName.lowestRoot() <= position && !cut;
+    if (fileName.entries() == 0
+        && !mayName
+        && (overtaken || !later)
+        && fileName.last() < shelf.end()) {
       return;
     }
     try (TrailFile volume = shelf.open()) {
@@ -149,12 +152,12 @@ final class Search {
         position,
         position,
         (batch, term) ->
-            Archivist.extract(batch, position, record) && cause.add(kept(0, record, 0)));
+            VolumeWriter.extract(batch, position, record) && cause.add(kept(0, record, 0)));
     for (TrailFileName.Shelved saved :
         cause.isEmpty() ? shelf.causes() : List.<TrailFileName.Shelved>of()) {
       if (cause.isEmpty()
-          && saved.spine().first() <= position
-          && position <= saved.spine().last()) {
+          && saved.fileName().first() <= position
+          && position <= saved.fileName().last()) {
         try (TrailFile volume = shelf.open(saved)) {
           volume.entries(
               position, position, (timeNs, buffer, at) -> cause.add(kept(0, buffer, at)));

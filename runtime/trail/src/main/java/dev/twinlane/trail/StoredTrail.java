@@ -96,16 +96,16 @@ public final class StoredTrail implements Trail {
     tallied = 0;
     long next = query.position();
     for (int volumes = 0; length < STEP_BYTES && tallied == 0 && volumes < STEP_VOLUMES; ) {
-      TrailFileName spine = shelf.find(next);
-      if (spine == null || spine.first() > next) {
+      TrailFileName fileName = shelf.find(next);
+      if (fileName == null || fileName.first() > next) {
         if (volumes > 0) {
           break;
         }
-        return new Step(false, spine == null ? END : spine.first(), shelf.end(), 0);
+        return new Step(false, fileName == null ? END : fileName.first(), shelf.end(), 0);
       }
       int lengthBefore = length;
       try {
-        gather(spine, next, query);
+        gather(fileName, next, query);
         next = stopAt;
         volumes++;
       } catch (Pages.Damage damage) {
@@ -117,9 +117,9 @@ public final class StoredTrail implements Trail {
     return new Step(true, next, shelf.end(), tallied);
   }
 
-  private void gather(TrailFileName spine, long from, Query query) throws IOException {
-    stopAt = spine.last() + 1;
-    if (query.types() == 0 && spine.entries() == 0) {
+  private void gather(TrailFileName fileName, long from, Query query) throws IOException {
+    stopAt = fileName.last() + 1;
+    if (query.types() == 0 && fileName.entries() == 0) {
       return;
     }
     try (TrailFile volume = shelf.open()) {

@@ -39,7 +39,7 @@ public interface Trail {
   /**
    * The version from which on a setting kept its value, as far as one site knows.
    *
-   * @param setting its name in {@link Origins#settingsOf}
+   * @param setting its name in {@link SettingOrigins#settingsOf}
    * @param differedAt the position of the last version without that value, or 0
    */
   record Since(

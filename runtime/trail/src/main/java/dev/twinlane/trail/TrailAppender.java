@@ -42,7 +42,7 @@ final class TrailAppender {
         join();
       } else {
         part.save();
-        partsByFirst.put(part.draft.first(), part.draft.spine());
+        partsByFirst.put(part.draft.first(), part.draft.fileName());
       }
     } finally {
       // While the archive fails, the draft must not grow for ever. The log fills the gap later.

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * behind its own, which have its position and no tag. Last is a hash index of chained nodes: a head
  * for each report, then {@link #LINKS} links for each. A report is chained under its intent's ID,
  * its root order's, and, if the exchange took the intent, its strategy alone. A file may also hold
- * that in its {@link Packing}.
+ * that in its {@link PackedVolume}.
  */
 final class TrailFile implements Closeable {
   static final int CLUSTER_AT = 0;
@@ -55,7 +55,7 @@ final class TrailFile implements Closeable {
   private final MutableDirectBuffer header = new ExpandableArrayBuffer();
   private final MutableDirectBuffer scratch = new ExpandableArrayBuffer();
   private final Report report = new Report();
-  private final Packing packing = new Packing();
+  private final PackedVolume packing = new PackedVolume();
   private final MutableDirectBuffer unpacked = new ExpandableDirectByteBuffer();
   private @Nullable DiskFile file;
   private DirectBuffer image = header;
@@ -92,7 +92,7 @@ final class TrailFile implements Closeable {
   }
 
   TrailFile open(TrailFileName.Shelved shelved) throws IOException {
-    return open(shelved.disk(), shelved.spine().name());
+    return open(shelved.disk(), shelved.fileName().name());
   }
 
   TrailFile open(Disk disk, String name) throws IOException {
@@ -139,7 +139,10 @@ final class TrailFile implements Closeable {
   void check() throws IOException {
     if (file != null) {
       pages.check(
-          file, Packing.isPacked(header) ? readInt(Packing.LENGTH_AT) : linkAt(reports() * LINKS));
+          file,
+          PackedVolume.isPacked(header)
+              ? readInt(PackedVolume.LENGTH_AT)
+              : linkAt(reports() * LINKS));
     }
   }
 
@@ -212,8 +215,8 @@ final class TrailFile implements Closeable {
 
   /** Goes on from memory if the file is packed. Many readers need no more than its header. */
   private void unpack() throws IOException {
-    if (Packing.isPacked(header)) {
-      read(0, packing.packed, 0, readInt(Packing.LENGTH_AT));
+    if (PackedVolume.isPacked(header)) {
+      read(0, packing.packed, 0, readInt(PackedVolume.LENGTH_AT));
       packing.unpack(unpacked);
       open(unpacked);
     }

@@ -84,7 +84,7 @@ final class TrailFileBuilder {
     return entriesEnd + reportCount * TrailFile.REPORT_BYTES;
   }
 
-  TrailFileName spine() {
+  TrailFileName fileName() {
     return new TrailFileName(
         kind, lane, first, last, provisional ? 0 : lowestIntent, lowestRoot, entries);
   }

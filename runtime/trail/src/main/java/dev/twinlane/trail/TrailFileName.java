@@ -38,13 +38,13 @@ record TrailFileName(
   }
 
   /** A volume in a directory. */
-  record Shelved(Disk disk, TrailFileName spine) {
+  record Shelved(Disk disk, TrailFileName fileName) {
     String path() {
-      return disk + "/" + spine.name();
+      return disk + "/" + fileName.name();
     }
 
     long bytes() throws IOException {
-      try (DiskFile file = disk.readOnly().open(spine.name())) {
+      try (DiskFile file = disk.readOnly().open(fileName.name())) {
         return file.size();
       }
     }
@@ -60,12 +60,12 @@ record TrailFileName(
     List<Shelved> found = new ArrayList<>();
     for (Disk disk : disks) {
       for (String name : disk.list()) {
-        parse(name, lane, kind).ifPresent(spine -> found.add(new Shelved(disk, spine)));
+        parse(name, lane, kind).ifPresent(fileName -> found.add(new Shelved(disk, fileName)));
       }
     }
     found.sort(
-        Comparator.<Shelved>comparingLong(volume -> volume.spine.first)
-            .thenComparingLong(volume -> -volume.spine.last));
+        Comparator.<Shelved>comparingLong(volume -> volume.fileName.first)
+            .thenComparingLong(volume -> -volume.fileName.last));
     return found;
   }
 

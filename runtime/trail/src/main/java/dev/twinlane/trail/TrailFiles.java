@@ -64,11 +64,12 @@ final class TrailFiles {
       return choose(farthest[after - 1]);
     }
     if (position < draft.first() || position > draft.last()) {
-      draftFrom(position, after < volumes.size() ? volumes.get(after).spine().first() - 1 : end());
+      draftFrom(
+          position, after < volumes.size() ? volumes.get(after).fileName().first() - 1 : end());
     }
     if (!draft.isEmpty()) {
       found = null;
-      return draft.spine();
+      return draft.fileName();
     }
     return after < volumes.size() ? choose(after) : null;
   }
@@ -123,7 +124,7 @@ final class TrailFiles {
   private TrailFileName choose(int index) {
     TrailFileName.Shelved chosen = volumes.get(index);
     found = chosen;
-    return chosen.spine();
+    return chosen.fileName();
   }
 
   private void arrange() {
@@ -134,7 +135,7 @@ final class TrailFiles {
   }
 
   private long lastOf(int index) {
-    return volumes.get(index).spine().last();
+    return volumes.get(index).fileName().last();
   }
 
   private int firstAfter(long position) {
@@ -142,7 +143,7 @@ final class TrailFiles {
     int high = volumes.size();
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (volumes.get(middle).spine().first() <= position) {
+      if (volumes.get(middle).fileName().first() <= position) {
         low = middle + 1;
       } else {
         high = middle;

@@ -58,8 +58,8 @@ public record TrailInspection(List<Disk> disks, int lane) {
   private Positions covered(Kind kind) throws IOException {
     return Positions.of(
         TrailFileName.list(disks, lane, kind).stream()
-            .map(Shelved::spine)
-            .filter(spine -> !spine.isProvisional())
+            .map(Shelved::fileName)
+            .filter(fileName -> !fileName.isProvisional())
             .map(TrailFileName::span));
   }
 }

@@ -32,7 +32,7 @@ public final class TrailKeeper {
   private static final int CATCH_UP_SLICE_BYTES = 256 << 10;
 
   private final Environment environment;
-  private final Archivist archivist;
+  private final VolumeWriter volumeWriter;
   final NamedCauses named = new NamedCauses();
   private final CauseFinder expiring;
   final TrailRescue rescue;
@@ -54,22 +54,22 @@ public final class TrailKeeper {
     this.segmentBytes = segmentBytes;
     int volumeBytes = Math.max(Pages.PAGE_BYTES, Math.min(MAX_VOLUME_BYTES, segmentBytes / 16));
     pieceBytes = volumeBytes / 2;
-    archivist = new Archivist(environment.archive(), clusterId, lane, volumeBytes, false);
+    volumeWriter = new VolumeWriter(environment.archive(), clusterId, lane, volumeBytes, false);
     Disk data = environment.disk();
     List<Disk> both = List.of(data, environment.archive());
     expiring = new CauseFinder(both, lane, segmentBytes, named);
     rescue =
         new TrailRescue(
-            new Archivist(data, clusterId, lane, volumeBytes, true),
+            new VolumeWriter(data, clusterId, lane, volumeBytes, true),
             new CauseFinder(List.of(data), lane, segmentBytes, named),
             expiring);
     CauseFinder supplying = new CauseFinder(both, lane, segmentBytes, named);
-    shelf = new TrailShelf(data, environment.archive(), clusterId, lane, archivist, supplying);
+    shelf = new TrailShelf(data, environment.archive(), clusterId, lane, volumeWriter, supplying);
     background = environment.bulkBackground("lane" + lane + "-trail");
     filling = new Piece();
     other = new Piece();
     try {
-      filling.start(archivist.end() + 1);
+      filling.start(volumeWriter.end() + 1);
     } catch (IOException away) {
       filling.start(1); // Volumes may overlap.
     }
@@ -118,14 +118,14 @@ public final class TrailKeeper {
   /** Saves what must outlast a segment. It blocks, so it is for a background thread. */
   public void beforeExpiry(long first, long last, Iterable<Batch> batches) throws IOException {
     rescue.requireTold(last);
-    archivist.beforeExpiry(first, last, Archivist.Batches.of(batches), expiring);
+    volumeWriter.beforeExpiry(first, last, VolumeWriter.Batches.of(batches), expiring);
     named.forgetThrough(last);
   }
 
   /** Like {@link #beforeExpiry}, but saves to the data disk. */
   public void beforeDrop(long first, long last, Iterable<Batch> batches, boolean archived)
       throws IOException {
-    rescue.save(first, last, Archivist.Batches.of(batches), archived);
+    rescue.save(first, last, VolumeWriter.Batches.of(batches), archived);
     named.forgetThrough(last);
   }
 
@@ -214,7 +214,7 @@ public final class TrailKeeper {
     public void run() {
       failure = "";
       try {
-        archivist.add(records, length, first, last);
+        volumeWriter.add(records, length, first, last);
         named.forget(first, last);
       } catch (IOException | RuntimeException e) {
         // Trading need not stop: no segment goes until what it holds is saved.

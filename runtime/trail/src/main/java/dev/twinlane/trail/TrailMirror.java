@@ -228,9 +228,9 @@ public final class TrailMirror {
 
   private void onPiece(MirrorMessage.Get get, MirrorMessage.Piece piece) {
     asked = null;
-    TrailFileName spine = TrailFileName.parse(piece.name(), lane, get.kind()).orElse(null);
-    if (spine == null
-        || !spine.span().holds(get.span().first())
+    TrailFileName fileName = TrailFileName.parse(piece.name(), lane, get.kind()).orElse(null);
+    if (fileName == null
+        || !fileName.span().holds(get.span().first())
         || (get.offset() > 0 && !piece.name().equals(arriving))) {
       onFailure();
       return;
@@ -241,8 +241,8 @@ public final class TrailMirror {
         () ->
             attempt(
                 () -> {
-                  shelf.receive(spine, get.offset(), piece);
-                  return spine;
+                  shelf.receive(fileName, get.offset(), piece);
+                  return fileName;
                 }),
         stored -> {
           storing = false;
@@ -252,8 +252,8 @@ public final class TrailMirror {
           if (stored.isEmpty()) {
             onFailure();
           } else if (get.offset() + bytes >= piece.totalBytes()) {
-            stock = stock.with(spine);
-            lastSeen = lastSeen.with(spine);
+            stock = stock.with(fileName);
+            lastSeen = lastSeen.with(fileName);
           } else {
             asked = new MirrorMessage.Get(get.kind(), get.span(), get.offset() + bytes);
           }

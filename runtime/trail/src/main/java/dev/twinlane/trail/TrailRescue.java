@@ -8,7 +8,7 @@ import java.io.IOException;
  * once it can.
  */
 final class TrailRescue {
-  private final Archivist archivist;
+  private final VolumeWriter volumeWriter;
   private final CauseFinder onDataDisk;
 
   /** Belongs to the archive's thread. */
@@ -20,8 +20,8 @@ final class TrailRescue {
   /** Up to where it can tell which entries caused an intent. */
   volatile long knownThere;
 
-  TrailRescue(Archivist archivist, CauseFinder onDataDisk, CauseFinder onBothDisks) {
-    this.archivist = archivist;
+  TrailRescue(VolumeWriter volumeWriter, CauseFinder onDataDisk, CauseFinder onBothDisks) {
+    this.volumeWriter = volumeWriter;
     this.onDataDisk = onDataDisk;
     this.onBothDisks = onBothDisks;
   }
@@ -36,12 +36,12 @@ final class TrailRescue {
   /**
    * Throws unless this site has what a segment holds of the trail. The other's copy is no excuse.
    */
-  synchronized void save(long first, long last, Archivist.Batches batches, boolean archived)
+  synchronized void save(long first, long last, VolumeWriter.Batches batches, boolean archived)
       throws IOException {
     requireTold(last);
     if (!archivedHere.covers(first, last)) {
-      archivist.mend(batches);
+      volumeWriter.mend(batches);
     }
-    archivist.saveCauses(first, last, batches, archived ? onBothDisks : onDataDisk);
+    volumeWriter.saveCauses(first, last, batches, archived ? onBothDisks : onDataDisk);
   }
 }

@@ -32,7 +32,7 @@ final class TrailShelf {
   private final Disk archive;
   private final int clusterId;
   private final int lane;
-  private final Archivist archivist;
+  private final VolumeWriter volumeWriter;
   private final CauseFinder finder;
   private final StoredLog log;
   private final TrailFile volume = new TrailFile();
@@ -68,23 +68,28 @@ final class TrailShelf {
       return kind == Kind.TRAIL ? trail : causes;
     }
 
-    Stock with(TrailFileName spine) {
-      Positions more = of(spine.kind()).plus(Positions.of(spine.first(), spine.last()));
-      return spine.kind() == Kind.TRAIL
+    Stock with(TrailFileName fileName) {
+      Positions more = of(fileName.kind()).plus(Positions.of(fileName.first(), fileName.last()));
+      return fileName.kind() == Kind.TRAIL
           ? new Stock(more, causes, archivedTrail, files, damaged)
           : new Stock(trail, more, archivedTrail, files, damaged);
     }
   }
 
   TrailShelf(
-      Disk data, Disk archive, int clusterId, int lane, Archivist archivist, CauseFinder finder) {
+      Disk data,
+      Disk archive,
+      int clusterId,
+      int lane,
+      VolumeWriter volumeWriter,
+      CauseFinder finder) {
     this.finder = finder;
     this.data = data;
     this.archive = archive;
     receiving = data;
     this.clusterId = clusterId;
     this.lane = lane;
-    this.archivist = archivist;
+    this.volumeWriter = volumeWriter;
     log = new StoredLog(List.of(data.readOnly(), archive.readOnly()), lane);
   }
 
@@ -96,7 +101,7 @@ final class TrailShelf {
     List<Shelved> all = new ArrayList<>(volumes(Kind.TRAIL));
     all.addAll(volumes(Kind.CAUSES));
     if (step == ReadBackPass.Step.GO_ON) {
-      all.removeIf(shelved -> !unread.contains(shelved.spine().name()));
+      all.removeIf(shelved -> !unread.contains(shelved.fileName().name()));
     }
     unread.clear();
     long bytes = 0;
@@ -105,7 +110,7 @@ final class TrailShelf {
         bytes += Math.max(Pages.PAGE_BYTES, shelved.bytes());
         isSound(shelved);
       } else {
-        unread.add(shelved.spine().name());
+        unread.add(shelved.fileName().name());
       }
     }
     return unread.size();
@@ -141,12 +146,12 @@ final class TrailShelf {
     Positions complete = cover(causes.stream());
     Positions beyondHelp = complete.plus(lostThere);
     for (Shelved shelved : causes) {
-      TrailFileName spine = shelved.spine();
-      if (spine.isProvisional()
-          && !complete.covers(spine.first(), spine.last())
-          && beyondHelp.covers(spine.first(), spine.last())) {
+      TrailFileName fileName = shelved.fileName();
+      if (fileName.isProvisional()
+          && !complete.covers(fileName.first(), fileName.last())
+          && beyondHelp.covers(fileName.first(), fileName.last())) {
         try {
-          shelved.disk().rename(spine.name(), spine.asFinal().name());
+          shelved.disk().rename(fileName.name(), fileName.asFinal().name());
         } catch (IOException movedOrFailing) {
           // The next look tries again.
         }
@@ -172,15 +177,15 @@ final class TrailShelf {
   private void tidy(List<Shelved> all, Positions covered, Positions logged) {
     try {
       for (Shelved waiting : all) {
-        if (!isArchived(waiting) && !damaged.contains(waiting.spine().name())) {
+        if (!isArchived(waiting) && !damaged.contains(waiting.fileName().name())) {
           Disk.Space space = archive.space();
           if (space.freeBytes() < waiting.bytes()) {
             return;
           }
-          data.moveTo(waiting.spine().name(), archive);
+          data.moveTo(waiting.fileName().name(), archive);
         }
       }
-      long end = all.stream().mapToLong(shelved -> shelved.spine().last()).max().orElse(0);
+      long end = all.stream().mapToLong(shelved -> shelved.fileName().last()).max().orElse(0);
       Positions gaps = Positions.of(1, end).within(logged).minus(covered);
       if (!gaps.isEmpty()) {
         supply(Kind.TRAIL, gaps.spans().get(0));
@@ -203,11 +208,11 @@ final class TrailShelf {
     if (last < span.first()) {
       return Optional.empty();
     }
-    Archivist.Batches batches = Archivist.Batches.of(log, span.first(), last);
+    VolumeWriter.Batches batches = VolumeWriter.Batches.of(log, span.first(), last);
     if (kind == Kind.TRAIL) {
-      archivist.mend(batches);
+      volumeWriter.mend(batches);
     } else {
-      archivist.saveCauses(span.first(), last, batches, finder);
+      volumeWriter.saveCauses(span.first(), last, batches, finder);
     }
     found = find(kind, span.first());
     if (found.isEmpty() && last == wanted) {
@@ -232,7 +237,7 @@ final class TrailShelf {
 
   /** Returns part of a volume. Throws if that has since been moved or replaced. */
   byte[] read(Shelved shelved, long offset, int mostBytes) throws IOException {
-    try (DiskFile file = shelved.disk().readOnly().open(shelved.spine().name())) {
+    try (DiskFile file = shelved.disk().readOnly().open(shelved.fileName().name())) {
       ByteBuffer bytes = ByteBuffer.allocate((int) Math.min(mostBytes, file.size() - offset));
       file.read(offset, bytes);
       return bytes.array();
@@ -240,7 +245,7 @@ final class TrailShelf {
   }
 
   /** Stores part of the other site's volume. After the last part, it is checked and shelved. */
-  void receive(TrailFileName spine, long offset, MirrorMessage.Piece piece) throws IOException {
+  void receive(TrailFileName fileName, long offset, MirrorMessage.Piece piece) throws IOException {
     if (offset == 0) {
       receiving.delete(INCOMING);
       receiving = placeFor(piece.totalBytes());
@@ -252,9 +257,9 @@ final class TrailShelf {
     }
     if (offset + piece.bytes().length >= piece.totalBytes()) {
       check(receiving, INCOMING);
-      receiving.rename(INCOMING, spine.name());
+      receiving.rename(INCOMING, fileName.name());
       receiving.sync();
-      damaged.remove(spine.name());
+      damaged.remove(fileName.name());
     }
   }
 
@@ -272,8 +277,8 @@ final class TrailShelf {
 
   private Optional<Shelved> find(Kind kind, long position) throws IOException {
     for (Shelved shelved : volumes(kind)) {
-      if (shelved.spine().span().holds(position)
-          && !shelved.spine().isProvisional()
+      if (shelved.fileName().span().holds(position)
+          && !shelved.fileName().isProvisional()
           && isSound(shelved)) {
         return Optional.of(shelved);
       }
@@ -282,7 +287,7 @@ final class TrailShelf {
   }
 
   private boolean isSound(Shelved shelved) throws IOException {
-    String name = shelved.spine().name();
+    String name = shelved.fileName().name();
     try {
       check(shelved.disk(), name);
       damaged.remove(name);
@@ -313,9 +318,9 @@ final class TrailShelf {
   private Positions cover(Stream<Shelved> volumes) {
     return Positions.of(
         volumes
-            .map(Shelved::spine)
-            .filter(spine -> !spine.isProvisional())
-            .filter(spine -> damaged.isEmpty() || !damaged.contains(spine.name()))
+            .map(Shelved::fileName)
+            .filter(fileName -> !fileName.isProvisional())
+            .filter(fileName -> damaged.isEmpty() || !damaged.contains(fileName.name()))
             .map(TrailFileName::span));
   }
 

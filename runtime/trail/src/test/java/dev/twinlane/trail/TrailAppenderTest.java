@@ -22,7 +22,7 @@ class TrailAppenderTest {
   private final FakeDisk archive =
       new World(1).start("north.log/0", environment -> nowNs -> Long.MAX_VALUE).archive();
   private final Map<String, Integer> everWritten = new HashMap<>();
-  private Archivist archivist = new Archivist(archive, 1, 0, 4 << 20, false);
+  private VolumeWriter volumeWriter = new VolumeWriter(archive, 1, 0, 4 << 20, false);
   private long last;
 
   @Test
@@ -44,8 +44,8 @@ class TrailAppenderTest {
   @Test
   void partsThatARestartLeftUnjoinedStay() throws IOException {
     add(7, 1000);
-    archivist = new Archivist(archive, 1, 0, 4 << 20, false);
-    assertThat(archivist.end()).isEqualTo(last);
+    volumeWriter = new VolumeWriter(archive, 1, 0, 4 << 20, false);
+    assertThat(volumeWriter.end()).isEqualTo(last);
     add(4, 1000);
     add(1, 8000);
     add(1, 1);
@@ -61,7 +61,7 @@ class TrailAppenderTest {
       for (int i = 0; i < reportsEach; i++) {
         end = Records.putHeader(records, end, ++last, report.write(records, Records.body(end)));
       }
-      archivist.add(records, end, last - reportsEach + 1, last);
+      volumeWriter.add(records, end, last - reportsEach + 1, last);
       everWritten.putAll(archive.sizes());
     }
   }

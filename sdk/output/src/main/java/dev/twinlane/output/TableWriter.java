@@ -1,6 +1,6 @@
 package dev.twinlane.output;
 
-import dev.twinlane.io.Cells;
+import dev.twinlane.io.CsvCells;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -27,7 +27,7 @@ public final class TableWriter implements Closeable {
   public void row(@Nullable Object... cells) {
     try {
       for (Object cell : cells) {
-        printer.print(cell instanceof String text ? Cells.text(text) : cell);
+        printer.print(cell instanceof String text ? CsvCells.text(text) : cell);
       }
       printer.println();
     } catch (IOException e) {

@@ -1,7 +1,7 @@
 package dev.twinlane.bench;
 
 import dev.twinlane.io.BadInputException;
-import dev.twinlane.lab.rig.Warden;
+import dev.twinlane.lab.rig.SignalShell;
 import dev.twinlane.lab.rig.Workspace;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -28,11 +28,11 @@ record LabRun(List<String> twinlane, Path scenario) implements Series.Subject {
     command.command().addAll(List.of("lab", "run", scenario.toString(), "--out=" + space.root()));
     // The lab starts by emptying its logs directory.
     Path output = space.root().resolve("lab-output.log");
-    try (Warden warden = new Warden(space.bulk())) {
+    try (SignalShell signalShell = new SignalShell(space.bulk())) {
       Process lab = command.redirectErrorStream(true).redirectOutput(output.toFile()).start();
-      warden.watch(lab.pid(), true);
+      signalShell.watch(lab.pid(), true);
       int exitCode = lab.waitFor();
-      warden.watch(lab.pid(), false);
+      signalShell.watch(lab.pid(), false);
       Path log = Files.move(output, space.log("lab"), StandardCopyOption.REPLACE_EXISTING);
       if (exitCode == BAD_INPUT) {
         throw new BadInputException("the lab refused to run: " + Files.readString(log).strip());

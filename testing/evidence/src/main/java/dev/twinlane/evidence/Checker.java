@@ -66,7 +66,7 @@ final class Checker {
     name = run.name();
     unsettled = run.unsettled();
     checkFaults(run.faults());
-    Reach reach = new Reach(run.faults(), run.logNodes());
+    MajorityReach reach = new MajorityReach(run.faults(), run.logNodes());
     Replayed log = new Replayed(directory);
     ReplayHashes replayHashes = new ReplayHashes(directory, log);
     SameStateCheck sameState = new SameStateCheck(directory, run, log, replayHashes);

@@ -59,7 +59,7 @@ public final class WaitFigures {
 
   /** Returns the floor of the site that was never cut off, or else the lower of the two. */
   public long witnessFloorNs() {
-    Reach reach = new Reach(run.faults(), run.logNodes());
+    MajorityReach reach = new MajorityReach(run.faults(), run.logNodes());
     List<Site> survivors =
         Stream.of(Site.values())
             .filter(

@@ -24,7 +24,7 @@ record Collector(
   private static final Duration PATIENCE = Duration.ofSeconds(3);
 
   /** How a run ended. {@code unsettled} is why the cluster did not settle, or empty. */
-  record Ending(String unsettled, List<Run.LastReplica> replicas, LastWords last) {}
+  record Ending(String unsettled, List<Run.LastReplica> replicas, FinalStatuses last) {}
 
   /** What was measured of the disk, the links and the processes. */
   record Measured(
@@ -34,35 +34,35 @@ record Collector(
 
   /** Lets the cluster settle, and asks the nodes for their last states. */
   Ending settle(Monitor monitor) throws IOException, InterruptedException {
-    NavigableMap<Integer, Settling.Seated> seated = seated();
+    NavigableMap<Integer, Settling.Placed> placed = placed();
     Settling settling =
-        new Settling(operator.config().topology(), List.copyOf(seated.values()), faults);
+        new Settling(operator.config().topology(), List.copyOf(placed.values()), faults);
     String unsettled = monitor.settle(settling);
     List<Run.LastReplica> replicas = settling.liveReplicas(operator.surveyWithPositions(PATIENCE));
     List<String> names =
-        IntStream.rangeClosed(0, seated.lastKey())
-            .mapToObj(i -> seated.containsKey(i) ? seated.get(i).name() : "#" + i)
+        IntStream.rangeClosed(0, placed.lastKey())
+            .mapToObj(i -> placed.containsKey(i) ? placed.get(i).name() : "#" + i)
             .toList();
-    return new Ending(unsettled, replicas, LastWords.ask(operator, names, PATIENCE));
+    return new Ending(unsettled, replicas, FinalStatuses.ask(operator, names, PATIENCE));
   }
 
   /** Returns the scenario's strategies by number, and those that an operator has added. */
-  private NavigableMap<Integer, Settling.Seated> seated() {
-    NavigableMap<Integer, Settling.Seated> seated = new TreeMap<>();
-    workload.deployments().forEach(d -> seated.put(d.strategy(), Settling.Seated.of(d)));
+  private NavigableMap<Integer, Settling.Placed> placed() {
+    NavigableMap<Integer, Settling.Placed> placed = new TreeMap<>();
+    workload.deployments().forEach(d -> placed.put(d.strategy(), Settling.Placed.of(d)));
     operator
         .survey(PATIENCE)
         .lanes()
         .forEach(
             (endpoint, lane) -> {
               for (AdminMessage.StrategyStatus s : lane.strategies()) {
-                seated.putIfAbsent(
+                placed.putIfAbsent(
                     s.strategy(),
-                    new Settling.Seated(
+                    new Settling.Placed(
                         s.strategy(), s.name(), Names.laneOf(endpoint), s.worker()));
               }
             });
-    return seated;
+    return placed;
   }
 
   /** Completes the run from the nodes' files, which lie where {@code layout} has them. */

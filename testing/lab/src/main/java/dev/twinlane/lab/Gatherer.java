@@ -34,13 +34,13 @@ final class Gatherer implements LaneSupply {
   private final Operator operator;
   private final ClusterConfig copies;
   private final Path root;
-  private final LastWords last;
+  private final FinalStatuses last;
   private final Console console;
   private final boolean keep;
   private int copiedBelow;
 
   /** With {@code keep}, all lanes come in one round. */
-  Gatherer(Operator operator, Workspace space, LastWords last, Console console, boolean keep) {
+  Gatherer(Operator operator, Workspace space, FinalStatuses last, Console console, boolean keep) {
     this.last = last;
     this.console = console;
     this.keep = keep;

@@ -2,7 +2,7 @@ package dev.twinlane.lab;
 
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.evidence.Fault;
-import dev.twinlane.evidence.Reach;
+import dev.twinlane.evidence.MajorityReach;
 import dev.twinlane.evidence.Run;
 import dev.twinlane.exchange.ExchangeControl;
 import dev.twinlane.feed.FeedHandler;
@@ -29,25 +29,25 @@ import org.jspecify.annotations.Nullable;
  */
 final class Settling {
   /** A strategy, and where it runs. */
-  record Seated(int number, String name, int lane, int worker) {
-    static Seated of(Deployment d) {
-      return new Seated(d.strategy(), d.name(), d.lane(), d.worker());
+  record Placed(int number, String name, int lane, int worker) {
+    static Placed of(Deployment d) {
+      return new Placed(d.strategy(), d.name(), d.lane(), d.worker());
     }
   }
 
   private final Topology topology;
-  private final List<Seated> strategies;
-  private final Reach reach;
+  private final List<Placed> strategies;
+  private final MajorityReach reach;
 
   /** For each lane, a position below which lie all the reports so far; 0 until one is seen. */
   private final long[] completeAt;
 
   private long reports = -1;
 
-  Settling(Topology topology, List<Seated> strategies, List<Fault> faults) {
+  Settling(Topology topology, List<Placed> strategies, List<Fault> faults) {
     this.topology = topology;
     this.strategies = strategies;
-    this.reach = new Reach(faults, topology.logNodes());
+    this.reach = new MajorityReach(faults, topology.logNodes());
     this.completeAt = new long[topology.lanes()];
   }
 
@@ -74,7 +74,7 @@ final class Settling {
     List<Run.LastReplica> live = new ArrayList<>();
     for (Site site : Site.values()) {
       Map<Integer, AdminMessage.ReplicaStatus> replicas = replicas(survey, site);
-      for (Seated strategy : strategies) {
+      for (Placed strategy : strategies) {
         AdminMessage.ReplicaStatus r = replicas.get(strategy.number());
         String worker = Names.worker(site, strategy.worker());
         if (r != null
@@ -160,7 +160,7 @@ final class Settling {
             });
   }
 
-  private String behind(Seated strategy, AdminMessage.@Nullable ReplicaStatus replica) {
+  private String behind(Placed strategy, AdminMessage.@Nullable ReplicaStatus replica) {
     if (replica == null) {
       return "is not running";
     }

@@ -8,7 +8,7 @@ import dev.twinlane.io.Site;
 import dev.twinlane.node.LaneHooks;
 import dev.twinlane.node.Nodes;
 import dev.twinlane.node.WorkerHooks;
-import dev.twinlane.node.WorkerSeat;
+import dev.twinlane.node.WorkerLaneId;
 import dev.twinlane.node.lane.feed.RecentFeed;
 import dev.twinlane.node.worker.WorkerLoad;
 import dev.twinlane.wire.Topology;
@@ -24,7 +24,7 @@ public interface Build {
 
   Agent logLane(Environment env, Topology topology, Site site, int lane, LaneHooks hooks);
 
-  Agent workerLane(Environment env, Topology topology, WorkerSeat seat, WorkerHooks hooks);
+  Agent workerLane(Environment env, Topology topology, WorkerLaneId id, WorkerHooks hooks);
 
   /** The release that this class was loaded with. */
   final class Own implements Build {
@@ -49,13 +49,13 @@ public interface Build {
 
     @Override
     public Agent workerLane(
-        Environment env, Topology topology, WorkerSeat seat, WorkerHooks hooks) {
+        Environment env, Topology topology, WorkerLaneId id, WorkerHooks hooks) {
       // It dies with its process, whose clock a reboot may set back.
       WorkerLoad load =
           loads.compute(
-              Names.worker(seat.site(), seat.worker()),
-              (name, shared) -> shared == null || seat.lane() == 0 ? new WorkerLoad() : shared);
-      return Nodes.workerLane(env, topology, seat, load, hooks);
+              Names.worker(id.site(), id.worker()),
+              (name, shared) -> shared == null || id.lane() == 0 ? new WorkerLoad() : shared);
+      return Nodes.workerLane(env, topology, id, load, hooks);
     }
   }
 }

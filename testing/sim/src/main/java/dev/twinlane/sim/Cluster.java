@@ -6,7 +6,7 @@ import dev.twinlane.fakes.World;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
-import dev.twinlane.node.WorkerSeat;
+import dev.twinlane.node.WorkerLaneId;
 import dev.twinlane.sim.check.Checks;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Topology;
@@ -141,11 +141,11 @@ public final class Cluster {
                 .logLane(
                     env, withBusyWorkers(topology(log)), site, lane, checks.lane(lane).hooks(log)));
     for (int worker = 1; worker <= plan.topology().workersPerSite(); worker++) {
-      WorkerSeat seat = new WorkerSeat(site, worker, lane);
+      WorkerLaneId id = new WorkerLaneId(site, worker, lane);
       String name = Names.endpoint(Names.worker(site, worker), lane);
       startIfConfigured(
           name,
-          env -> build(name).workerLane(env, topology(name), seat, checks.replicas().hooks(name)));
+          env -> build(name).workerLane(env, topology(name), id, checks.replicas().hooks(name)));
     }
   }
 

@@ -1,7 +1,7 @@
 package dev.twinlane.sim;
 
 import dev.twinlane.admin.client.Survey;
-import dev.twinlane.admin.health.Cover;
+import dev.twinlane.admin.health.MaintenanceCover;
 import dev.twinlane.admin.health.SiteLoss;
 import dev.twinlane.fakes.FakeNode;
 import dev.twinlane.io.Names;
@@ -85,7 +85,7 @@ final class MachineFaults {
     Survey survey = stage.operator.survey();
     String first = nodes.get(0).name();
     return nodes.size() == 1
-        ? new Cover(topology, first, survey).ifLost().isEmpty()
+        ? new MaintenanceCover(topology, first, survey).ifLost().isEmpty()
         : SiteLoss.obstacles(topology, Names.siteOf(first).orElseThrow(), survey).isEmpty();
   }
 

@@ -59,8 +59,8 @@ final class Progress {
   private boolean healthy(AdminMessage status) {
     if (status instanceof AdminMessage.LaneStatus lane) {
       int number = lane.member().lane();
-      long hosted = stage.operator.deployedIn(number);
-      return lane.strategies().size() == hosted
+      long deployed = stage.operator.deployedIn(number);
+      return lane.strategies().size() == deployed
           && lane.member().waiting().isEmpty()
           && lane.strategies().stream()
               .allMatch(

@@ -22,7 +22,7 @@ import dev.twinlane.io.Site;
 import dev.twinlane.node.LaneHooks;
 import dev.twinlane.node.Nodes;
 import dev.twinlane.node.WorkerHooks;
-import dev.twinlane.node.WorkerSeat;
+import dev.twinlane.node.WorkerLaneId;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.lane.feed.RecentFeed;
 import dev.twinlane.node.link.Control;
@@ -341,7 +341,8 @@ class FixClusterTest {
             env -> Nodes.logLane(env, topology, site, lane, recent, new LaneHooks() {}));
         world.start(
             Names.endpoint(Names.worker(site, 1), lane),
-            env -> Nodes.workerLane(env, topology, new WorkerSeat(site, 1, lane), new Hooks(site)));
+            env ->
+                Nodes.workerLane(env, topology, new WorkerLaneId(site, 1, lane), new Hooks(site)));
       }
       gateways.add(
           world.start(

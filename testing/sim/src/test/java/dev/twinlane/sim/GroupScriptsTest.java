@@ -12,7 +12,7 @@ import dev.twinlane.io.Names;
 import dev.twinlane.node.lane.limits.GroupBook;
 import dev.twinlane.node.lane.limits.LimitMessage;
 import dev.twinlane.node.lane.limits.Membership;
-import dev.twinlane.node.lane.state.Stake;
+import dev.twinlane.node.lane.state.GroupStake;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Draft;
 import dev.twinlane.wire.Entry;
@@ -168,7 +168,7 @@ class GroupScriptsTest {
     set(script, group(ALL, 100_000_000, 0));
     script.runMs(1000);
 
-    Stake retired =
+    GroupStake retired =
         books(script).get(0).members().stream()
             .filter(one -> one.strategy() == 0)
             .findAny()

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.twinlane.admin.client.LaneMove;
 import dev.twinlane.admin.health.Health;
-import dev.twinlane.engine.Luggage;
+import dev.twinlane.engine.CarriedState;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.engine.orders.Holding;
 import dev.twinlane.exchange.ExchangeControl;
@@ -42,7 +42,7 @@ class LaneChangeScriptsTest {
                 throw new IOException("cut off");
               }
             });
-    byte[] luggage = luggage(replica(script, 0));
+    byte[] carriedState = carriedState(replica(script, 0));
     List<Holding> books = replica(script, 0).holdings();
     assertThat(books).anyMatch(held -> held.quantity() != 0 && held.realizedPnl() != 0);
     assertThat(replica(script, 0).ledger().groups().list()).isNotEmpty();
@@ -54,7 +54,7 @@ class LaneChangeScriptsTest {
     script.runMs(600);
 
     assertThat(replica(script, 5).holdings()).isEqualTo(books);
-    assertThat(luggage(replica(script, 5))).isEqualTo(luggage);
+    assertThat(carriedState(replica(script, 5))).isEqualTo(carriedState);
     assertThat(replica(script, 0).holdings())
         .allMatch(held -> held.quantity() == 0 && held.realizedPnl() == 0);
     assertThat(names(script)).containsOnlyOnce(NAME).hasSize(Setting.KINDS.size());
@@ -238,8 +238,8 @@ class LaneChangeScriptsTest {
         .orElseThrow();
   }
 
-  private static byte[] luggage(Replica replica) {
-    Luggage luggage = new Luggage(replica);
-    return luggage.piece(0, (int) luggage.bytes());
+  private static byte[] carriedState(Replica replica) {
+    CarriedState carriedState = new CarriedState(replica);
+    return carriedState.piece(0, (int) carriedState.bytes());
   }
 }

@@ -4,7 +4,7 @@ import static dev.twinlane.fakes.World.MILLISECOND_NS;
 import static dev.twinlane.fakes.World.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.twinlane.admin.client.Aged;
+import dev.twinlane.admin.client.AgedAnswer;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.engine.orders.Outbox;
 import dev.twinlane.io.Names;
@@ -109,7 +109,7 @@ class LateReportsTest {
     var age = new AdminMessage.Age(0, 0, timeNs);
 
     assertThat(age.hasReached(timeNs)).isFalse();
-    assertThat(Aged.of("books", age, survey, 0).gaps(Settings.DEFAULTS, "one"))
+    assertThat(AgedAnswer.of("books", age, survey, 0).gaps(Settings.DEFAULTS, "one"))
         .containsExactly("no replica in reach has caught up with one");
   }
 
@@ -118,7 +118,7 @@ class LateReportsTest {
         (AdminMessage.Inventories)
             script.ask(
                 script.firstLane(Script.NORTH_WORKER).name(), new AdminMessage.GetInventories(0));
-    return Aged.of("books", page.ages().get(0), survey, 0).ageNs();
+    return AgedAnswer.of("books", page.ages().get(0), survey, 0).ageNs();
   }
 
   private static Survey survey(Script script) {

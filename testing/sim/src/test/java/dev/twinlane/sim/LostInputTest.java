@@ -17,7 +17,7 @@ import dev.twinlane.io.Site;
 import dev.twinlane.node.LaneHooks;
 import dev.twinlane.node.Nodes;
 import dev.twinlane.node.WorkerHooks;
-import dev.twinlane.node.WorkerSeat;
+import dev.twinlane.node.WorkerLaneId;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.lane.feed.RecentFeed;
 import dev.twinlane.wire.Deployment;
@@ -49,10 +49,10 @@ class LostInputTest {
     world.start(Names.EXCHANGE, env -> new Exchange(env, plan.exchange()));
     world.start(Names.WITNESS, env -> Nodes.witness(env, plan.topology()));
     for (Site site : Site.values()) {
-      WorkerSeat seat = new WorkerSeat(site, 1, 0);
+      WorkerLaneId id = new WorkerLaneId(site, 1, 0);
       gaps.put(site, new ArrayList<>());
       world.start(
-          seat.logEndpoint(plan.topology()),
+          id.logEndpoint(plan.topology()),
           env ->
               Nodes.logLane(
                   env,
@@ -63,7 +63,7 @@ class LostInputTest {
                   new LaneHooks() {}));
       world.start(
           Names.endpoint(Names.worker(site, 1), 0),
-          env -> Nodes.workerLane(env, plan.topology(), seat, hooks(gaps.get(site))));
+          env -> Nodes.workerLane(env, plan.topology(), id, hooks(gaps.get(site))));
     }
     world.observe(new Wire());
     operator = Operator.start(world, LANES);

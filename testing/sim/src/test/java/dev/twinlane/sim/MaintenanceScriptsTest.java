@@ -4,7 +4,7 @@ import static dev.twinlane.sim.Script.NORTH_LOG;
 import static dev.twinlane.sim.Script.SOUTH_LOG;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.twinlane.admin.health.Cover;
+import dev.twinlane.admin.health.MaintenanceCover;
 import dev.twinlane.fakes.FakeVolume;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
@@ -70,7 +70,7 @@ class MaintenanceScriptsTest {
 
   private List<String> obstacles(String node) {
     script.health();
-    return new Cover(script.stage.plan.topology(), node, script.stage.operator.survey())
+    return new MaintenanceCover(script.stage.plan.topology(), node, script.stage.operator.survey())
         .withoutIt();
   }
 }

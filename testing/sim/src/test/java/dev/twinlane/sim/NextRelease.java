@@ -12,7 +12,7 @@ import dev.twinlane.io.Site;
 import dev.twinlane.io.Versions;
 import dev.twinlane.node.LaneHooks;
 import dev.twinlane.node.WorkerHooks;
-import dev.twinlane.node.WorkerSeat;
+import dev.twinlane.node.WorkerLaneId;
 import dev.twinlane.sim.check.Checks;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Order;
@@ -155,9 +155,9 @@ final class NextRelease extends ClassLoader {
 
     @Override
     public Agent workerLane(
-        Environment env, Topology topology, WorkerSeat seat, WorkerHooks hooks) {
-      String endpoint = Names.endpoint(Names.worker(seat.site(), seat.worker()), seat.lane());
-      return own.workerLane(env, topology, seat, new Hooks(endpoint, watcher));
+        Environment env, Topology topology, WorkerLaneId id, WorkerHooks hooks) {
+      String endpoint = Names.endpoint(Names.worker(id.site(), id.worker()), id.lane());
+      return own.workerLane(env, topology, id, new Hooks(endpoint, watcher));
     }
   }
 

@@ -3,7 +3,7 @@ package dev.twinlane.sim;
 import static dev.twinlane.fakes.World.MILLISECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.twinlane.admin.health.Cover;
+import dev.twinlane.admin.health.MaintenanceCover;
 import dev.twinlane.exchange.ExchangeControl;
 import dev.twinlane.fakes.FakeNode;
 import dev.twinlane.io.Names;
@@ -96,16 +96,16 @@ final class Rolling {
   }
 
   private void restartInMaintenance(String node, Consumer<String> change) {
-    await(node, Cover::withoutIt);
+    await(node, MaintenanceCover::withoutIt);
     setMaintenance(node, true);
-    await(node, Cover::stillOnIt);
+    await(node, MaintenanceCover::stillOnIt);
     change.accept(node);
     stop(node);
     script.runMs(300);
     var earlier = script.stage.operator.survey();
     await(node, cover -> cover.notBack(earlier));
     setMaintenance(node, false);
-    await(node, Cover::notWhole);
+    await(node, MaintenanceCover::notWhole);
   }
 
   private void setMaintenance(String node, boolean on) {
@@ -119,7 +119,7 @@ final class Rolling {
     script.runUntil(left::isEmpty);
   }
 
-  private void await(String node, Function<Cover, List<String>> question) {
+  private void await(String node, Function<MaintenanceCover, List<String>> question) {
     long endNs = script.nowNs() + Script.PATIENCE_NS;
     for (List<String> obstacles = question.apply(look(node));
         !obstacles.isEmpty();
@@ -129,8 +129,8 @@ final class Rolling {
     }
   }
 
-  private Cover look(String node) {
+  private MaintenanceCover look(String node) {
     script.health();
-    return new Cover(topology, node, script.stage.operator.survey());
+    return new MaintenanceCover(topology, node, script.stage.operator.survey());
   }
 }

@@ -7,7 +7,7 @@ import static dev.twinlane.sim.Script.SOUTH_LOG;
 import static dev.twinlane.sim.Script.SOUTH_WORKER;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.twinlane.admin.health.Cover;
+import dev.twinlane.admin.health.MaintenanceCover;
 import dev.twinlane.engine.sandbox.StrategyCode;
 import dev.twinlane.fakes.FakeDisk;
 import dev.twinlane.fakes.FakeVolume;
@@ -303,9 +303,9 @@ class SecondCopyScriptsTest {
     return cover(script, node).ifLost();
   }
 
-  private static Cover cover(Script script, String node) {
+  private static MaintenanceCover cover(Script script, String node) {
     script.health();
-    return new Cover(script.stage.plan.topology(), node, script.stage.operator.survey());
+    return new MaintenanceCover(script.stage.plan.topology(), node, script.stage.operator.survey());
   }
 
   private static void awaitLeaveToLose(Script script, String node) {

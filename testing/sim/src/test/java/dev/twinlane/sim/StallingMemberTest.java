@@ -5,7 +5,7 @@ import static dev.twinlane.fakes.World.SECOND_NS;
 import static dev.twinlane.sim.Script.NORTH_LOG;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.twinlane.admin.health.Cover;
+import dev.twinlane.admin.health.MaintenanceCover;
 import dev.twinlane.io.Names;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -60,7 +60,8 @@ class StallingMemberTest {
 
   private List<String> expiries() {
     script.health();
-    return new Cover(script.stage.plan.topology(), NORTH_LOG, script.stage.operator.survey())
+    return new MaintenanceCover(
+            script.stage.plan.topology(), NORTH_LOG, script.stage.operator.survey())
         .ifLost().stream().filter(why -> why.contains("would expire")).toList();
   }
 }

@@ -19,7 +19,7 @@ import dev.twinlane.io.Site;
 import dev.twinlane.node.LaneHooks;
 import dev.twinlane.node.Nodes;
 import dev.twinlane.node.WorkerHooks;
-import dev.twinlane.node.WorkerSeat;
+import dev.twinlane.node.WorkerLaneId;
 import dev.twinlane.node.lane.feed.RecentFeed;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
@@ -65,10 +65,10 @@ class WireFuzzTest {
       start(Names.EXCHANGE, env -> new Exchange(env, plan.exchange()));
       endpoints.add(start(Names.WITNESS, env -> Nodes.witness(env, plan.topology())));
       for (Site site : Site.values()) {
-        WorkerSeat seat = new WorkerSeat(site, 1, 0);
+        WorkerLaneId id = new WorkerLaneId(site, 1, 0);
         endpoints.add(
             start(
-                seat.logEndpoint(plan.topology()),
+                id.logEndpoint(plan.topology()),
                 env ->
                     Nodes.logLane(
                         env,
@@ -80,7 +80,7 @@ class WireFuzzTest {
         endpoints.add(
             start(
                 Names.endpoint(Names.worker(site, 1), 0),
-                env -> Nodes.workerLane(env, plan.topology(), seat, new WorkerHooks() {})));
+                env -> Nodes.workerLane(env, plan.topology(), id, new WorkerHooks() {})));
       }
       List<FakeNode> nodes = world.nodes();
       Operator operator = Operator.start(world, endpoints);

@@ -50,7 +50,7 @@ public final class Exchange implements Agent {
   private final Background exporting;
   private final Gate gate;
   private final Feed feed;
-  private final Bell bell;
+  private final MarketBell bell;
   private final Reports reports;
   private final ControlLinks control;
   private final Event event = new Event();
@@ -111,7 +111,7 @@ public final class Exchange implements Agent {
     matcher.recover();
     gate = new Gate(journal, reading, ledger, recorder, matcher);
     feed = new Feed(environment, config, history, listings.ticks, matcher, source, life);
-    bell = new Bell(config, history, journal, recorder, ledger, matcher, feed);
+    bell = new MarketBell(config, history, journal, recorder, ledger, matcher, feed);
     reports = new Reports(journal, reading, config.reportDelayNs(), history, this::heartbeat);
     control = new ControlLinks(new Desk(), journal, exporting);
     listenWhenDue();

@@ -2,7 +2,7 @@ package dev.twinlane.exchange;
 
 import dev.twinlane.exchange.journal.Event;
 import dev.twinlane.exchange.journal.JournalReader;
-import dev.twinlane.io.Cells;
+import dev.twinlane.io.CsvCells;
 import dev.twinlane.io.Disk;
 import dev.twinlane.io.DiskFile;
 import dev.twinlane.wire.Order;
@@ -125,7 +125,7 @@ public final class ExchangeCsv {
 
   private static String name(List<String> names, int number) {
     return number >= 0 && number < names.size()
-        ? Cells.text(names.get(number))
+        ? CsvCells.text(names.get(number))
         : Integer.toString(number);
   }
 

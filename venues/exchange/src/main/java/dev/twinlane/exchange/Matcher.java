@@ -44,8 +44,8 @@ final class Matcher {
   private @Nullable Predicate<Order> listed;
 
   private final AuctionPrices auctions;
-  private final Surprises surprises;
-  private final Surprises.Amendments amendments = this::amend;
+  private final VenueCorrections surprises;
+  private final VenueCorrections.Amendments amendments = this::amend;
   private final Event unasked = new Event();
   private boolean closed;
   private long dayEndedNs = Long.MIN_VALUE;
@@ -58,7 +58,7 @@ final class Matcher {
     quotePrices = new long[2 * symbols];
     quoteSizes = new long[2 * symbols];
     auctions = new AuctionPrices(symbols);
-    surprises = new Surprises(config);
+    surprises = new VenueCorrections(config);
   }
 
   /**

@@ -13,10 +13,10 @@ final class EndedOrders {
 
   private final Map<List<String>, Long> filled = new LinkedHashMap<>();
 
-  void add(Happening happening) {
-    Happening.OrderState order = happening.order();
+  void add(VenueEvent event) {
+    VenueEvent.OrderState order = event.order();
     if (order != null && order.leaves() == 0 && order.filled() > 0) {
-      filled.put(List.of(happening.login(), order.clientId()), order.filled());
+      filled.put(List.of(event.login(), order.clientId()), order.filled());
       if (filled.size() > KEPT) {
         filled.remove(filled.keySet().iterator().next());
       }

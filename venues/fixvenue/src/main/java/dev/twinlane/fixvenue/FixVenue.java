@@ -1,8 +1,8 @@
 package dev.twinlane.fixvenue;
 
 import dev.twinlane.api.Reason;
-import dev.twinlane.fixvenue.Happening.Kind;
-import dev.twinlane.fixvenue.Happening.Trade;
+import dev.twinlane.fixvenue.VenueEvent.Kind;
+import dev.twinlane.fixvenue.VenueEvent.Trade;
 import dev.twinlane.io.Names;
 import dev.twinlane.market.Dice;
 import dev.twinlane.market.Market;
@@ -73,7 +73,7 @@ public final class FixVenue implements Closeable {
   /** Fair, so that a market that is behind does not keep orders waiting. */
   private final ReentrantLock lock = new ReentrantLock(true);
 
-  private final Queue<Happening> unsent;
+  private final Queue<VenueEvent> unsent;
   private final EndedOrders ended;
 
   /** Each login's last known site. The engine may hand over messages after their socket closed. */
@@ -111,7 +111,7 @@ public final class FixVenue implements Closeable {
     try {
       sessions.start();
       List.copyOf(connected).forEach(this::onDisconnect);
-      for (Happening last : restart.resting.values()) {
+      for (VenueEvent last : restart.resting.values()) {
         record(
             Kind.CANCELLED,
             last.login(),
@@ -237,7 +237,7 @@ public final class FixVenue implements Closeable {
 
   /** Sends the next reply if it is due, and returns when to look again. It needs no lock. */
   private long reply(long nowNs) {
-    Happening next = unsent.peek();
+    VenueEvent next = unsent.peek();
     long dueNs = next == null ? Long.MAX_VALUE : next.timeNs() + config.exchange().reportDelayNs();
     if (next != null && dueNs <= nowNs) {
       (isOdd(next) ? replies.oddlyTo(next) : List.of(replies.to(next)))
@@ -247,21 +247,21 @@ public final class FixVenue implements Closeable {
     return dueNs;
   }
 
-  private boolean isOdd(Happening happening) {
-    return Dice.fraction(Dice.roll(config.exchange().seed(), -happening.number()))
+  private boolean isOdd(VenueEvent event) {
+    return Dice.fraction(Dice.roll(config.exchange().seed(), -event.number()))
         < config.exchange().surpriseRatio();
   }
 
-  private Happening record(
+  private VenueEvent record(
       Kind kind,
       String login,
-      Happening.@Nullable Request request,
-      Happening.@Nullable OrderState order,
+      VenueEvent.@Nullable Request request,
+      VenueEvent.@Nullable OrderState order,
       Trade trade,
       Reason reason) {
     String site = sites.getOrDefault(login, "");
-    Happening happening =
-        new Happening(
+    VenueEvent event =
+        new VenueEvent(
             journal.nextNumber(),
             Wire.nowNs(),
             kind,
@@ -272,15 +272,15 @@ public final class FixVenue implements Closeable {
             trade,
             reason,
             ticksSent);
-    journal.append(happening);
-    ended.add(happening);
-    if (happening.refusesAnUnknownOrder() && isOdd(happening)) {
-      sessions.of(login).send(replies.outOfTurn(happening));
-    } else if (happening.hasReply()) {
-      unsent.add(happening);
+    journal.append(event);
+    ended.add(event);
+    if (event.refusesAnUnknownOrder() && isOdd(event)) {
+      sessions.of(login).send(replies.outOfTurn(event));
+    } else if (event.hasReply()) {
+      unsent.add(event);
       LockSupport.unpark(replier);
     }
-    return happening;
+    return event;
   }
 
   private void onDisconnect(String login) {
@@ -340,7 +340,7 @@ public final class FixVenue implements Closeable {
           case MsgType.ORDER_CANCEL_REPLACE_REQUEST ->
               orders.onRequest(login, Order.Kind.REPLACE, message);
           case MsgType.ORDER_STATUS_REQUEST -> {
-            Happening.OrderState order = orders.find(login, message.getString(ClOrdID.FIELD));
+            VenueEvent.OrderState order = orders.find(login, message.getString(ClOrdID.FIELD));
             sessions.of(login).send(replies.status(message, order));
           }
           default -> throw new UnsupportedMessageType();

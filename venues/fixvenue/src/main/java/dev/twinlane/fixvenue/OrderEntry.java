@@ -3,10 +3,10 @@ package dev.twinlane.fixvenue;
 import dev.twinlane.api.Reason;
 import dev.twinlane.api.Side;
 import dev.twinlane.exchange.LocalExchange;
-import dev.twinlane.fixvenue.Happening.Kind;
-import dev.twinlane.fixvenue.Happening.OrderState;
-import dev.twinlane.fixvenue.Happening.Request;
-import dev.twinlane.fixvenue.Happening.Trade;
+import dev.twinlane.fixvenue.VenueEvent.Kind;
+import dev.twinlane.fixvenue.VenueEvent.OrderState;
+import dev.twinlane.fixvenue.VenueEvent.Request;
+import dev.twinlane.fixvenue.VenueEvent.Trade;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Pricing;
 import dev.twinlane.wire.Report;
@@ -36,7 +36,7 @@ import quickfix.field.TimeInForce;
 final class OrderEntry {
   /** Takes each decision, in order. */
   interface Outcomes {
-    Happening onOutcome(
+    VenueEvent onOutcome(
         Kind kind,
         String login,
         @Nullable Request request,
@@ -72,7 +72,7 @@ final class OrderEntry {
   private final Map<String, Integer> selfTradeGroups = new HashMap<>();
 
   /** The fill whose correction the matcher is about to report. */
-  private @Nullable Happening corrected;
+  private @Nullable VenueEvent corrected;
 
   private final Order intent = new Order();
   private @Nullable Request asking;
@@ -223,7 +223,7 @@ final class OrderEntry {
   /** The matcher reports a correction as a bust and a fill, of which FIX makes one message. */
   private void onAmendment(Report report) {
     boolean bust = report.type == Report.Type.BUSTED;
-    Happening fill = bust ? pastFills.take(report).orElse(null) : corrected;
+    VenueEvent fill = bust ? pastFills.take(report).orElse(null) : corrected;
     if (bust && report.reason == Reason.CORRECTION) {
       corrected = fill;
     } else if (fill != null) {
@@ -247,11 +247,11 @@ final class OrderEntry {
   private void tell(Kind kind, Report report, OrderState after, Trade trade) {
     String login = logins.get(report.order.strategy);
     keep(login, resting.get(after.id()), after);
-    Happening happening =
+    VenueEvent event =
         outcomes.onOutcome(
             kind, login, kind == Kind.ACCEPTED ? asking : null, after, trade, report.reason);
     if (busts) {
-      pastFills.add(happening, after);
+      pastFills.add(event, after);
     }
   }
 

@@ -1,6 +1,6 @@
 package dev.twinlane.fixvenue;
 
-import dev.twinlane.fixvenue.Happening.OrderState;
+import dev.twinlane.fixvenue.VenueEvent.OrderState;
 import dev.twinlane.wire.Report;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,11 +15,11 @@ final class PastFills {
   private static final int KEPT = 100_000;
 
   private final Map<Long, OrderState> orders = new LinkedHashMap<>();
-  private final Map<Long, List<Happening>> fills = new HashMap<>();
+  private final Map<Long, List<VenueEvent>> fills = new HashMap<>();
 
-  void add(Happening happening, OrderState order) {
-    if (happening.kind() == Happening.Kind.FILL) {
-      fills.computeIfAbsent(order.id(), id -> new ArrayList<>()).add(happening);
+  void add(VenueEvent event, OrderState order) {
+    if (event.kind() == VenueEvent.Kind.FILL) {
+      fills.computeIfAbsent(order.id(), id -> new ArrayList<>()).add(event);
     }
     if (fills.containsKey(order.id())) {
       orders.put(order.id(), order);
@@ -36,9 +36,9 @@ final class PastFills {
   }
 
   /** Returns the fill that a bust means, unless it is forgotten. */
-  Optional<Happening> take(Report bust) {
-    List<Happening> standing = fills.getOrDefault(bust.order.rootId, List.of());
-    Optional<Happening> fill =
+  Optional<VenueEvent> take(Report bust) {
+    List<VenueEvent> standing = fills.getOrDefault(bust.order.rootId, List.of());
+    Optional<VenueEvent> fill =
         standing.stream()
             .filter(
                 one ->

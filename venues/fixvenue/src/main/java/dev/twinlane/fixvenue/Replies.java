@@ -1,8 +1,8 @@
 package dev.twinlane.fixvenue;
 
 import dev.twinlane.api.Reason;
-import dev.twinlane.fixvenue.Happening.OrderState;
-import dev.twinlane.fixvenue.Happening.Request;
+import dev.twinlane.fixvenue.VenueEvent.OrderState;
+import dev.twinlane.fixvenue.VenueEvent.Request;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Pricing;
 import java.util.List;
@@ -61,46 +61,46 @@ final class Replies {
     this.pricings = pricings;
   }
 
-  Message to(Happening happening) {
-    Request request = happening.request();
+  Message to(VenueEvent event) {
+    Request request = event.request();
     Message reply;
-    if (happening.kind() == Happening.Kind.REJECTED && request != null) {
+    if (event.kind() == VenueEvent.Kind.REJECTED && request != null) {
       reply =
           request.kind() == Order.Kind.NEW
               ? noOrder(request.clientId(), request.symbol(), request.side(), ExecType.REJECTED)
-              : changeRejection(request, happening.order());
+              : changeRejection(request, event.order());
       reply.setString(
           Text.FIELD,
-          switch (happening.reason()) {
+          switch (event.reason()) {
             case SELF_TRADE -> "it would trade with your own order";
             case WOULD_TAKE -> "it would take liquidity";
             case AUCTION_OVER -> "its auction is over";
             default -> "the venue refuses it";
           });
-      if (happening.reason() == Reason.AUCTION_OVER) {
+      if (event.reason() == Reason.AUCTION_OVER) {
         reply.setInt(OrdRejReason.FIELD, OrdRejReason.TOO_LATE_TO_ENTER);
       }
     } else {
-      reply = execution(happening, Objects.requireNonNull(happening.order()));
+      reply = execution(event, Objects.requireNonNull(event.order()));
     }
-    String number = Long.toString(happening.number());
+    String number = Long.toString(event.number());
     if (reply instanceof ExecutionReport) {
       reply.setString(ExecID.FIELD, number);
     }
     reply.setString(NUMBER, number);
     reply.setUtcTimeStamp(
-        TransactTime.FIELD, Wire.time(happening.timeNs()), UtcTimestampPrecision.MICROS);
+        TransactTime.FIELD, Wire.time(event.timeNs()), UtcTimestampPrecision.MICROS);
     return reply;
   }
 
   /** Says the same in a rarer way: as a business reject, or behind a pending state and twice. */
-  List<Message> oddlyTo(Happening happening) {
-    Request request = happening.request();
-    Message repeat = to(happening);
+  List<Message> oddlyTo(VenueEvent event) {
+    Request request = event.request();
+    Message repeat = to(event);
     repeat.getHeader().setBoolean(PossResend.FIELD, true);
     if (request == null) {
-      return List.of(to(happening), repeat);
-    } else if (happening.kind() == Happening.Kind.REJECTED) {
+      return List.of(to(event), repeat);
+    } else if (event.kind() == VenueEvent.Kind.REJECTED) {
       return List.of(businessReject(request));
     }
     char state =
@@ -109,14 +109,14 @@ final class Replies {
           case CANCEL -> ExecType.PENDING_CANCEL;
           case REPLACE -> ExecType.PENDING_REPLACE;
         };
-    Message pending = report(Objects.requireNonNull(happening.order()), state, state);
-    pending.setString(ExecID.FIELD, "P" + happening.number());
-    return List.of(pending, to(happening), repeat);
+    Message pending = report(Objects.requireNonNull(event.order()), state, state);
+    pending.setString(ExecID.FIELD, "P" + event.number());
+    return List.of(pending, to(event), repeat);
   }
 
   /** It has no number, or a restart would take the replies that it overtakes for sent. */
-  Message outOfTurn(Happening happening) {
-    Message reply = to(happening);
+  Message outOfTurn(VenueEvent event) {
+    Message reply = to(event);
     reply.removeField(NUMBER);
     return reply;
   }
@@ -151,10 +151,10 @@ final class Replies {
     return reply;
   }
 
-  private Message execution(Happening happening, OrderState order) {
-    Request request = happening.request();
+  private Message execution(VenueEvent event, OrderState order) {
+    Request request = event.request();
     char type =
-        switch (happening.kind()) {
+        switch (event.kind()) {
           case FILL -> ExecType.TRADE;
           case BUSTED -> ExecType.TRADE_CANCEL;
           case CORRECTED -> ExecType.TRADE_CORRECT;
@@ -168,7 +168,7 @@ final class Replies {
         };
     Message report =
         report(order, type, type == ExecType.CANCELED ? OrdStatus.CANCELED : statusOf(order));
-    Happening.Trade trade = happening.trade();
+    VenueEvent.Trade trade = event.trade();
     if (trade.quantity() > 0) {
       report.setString(LastQty.FIELD, Long.toString(trade.quantity()));
       report.setString(LastPx.FIELD, Wire.price(trade.price(), pricings.apply(order.symbol())));
@@ -176,7 +176,7 @@ final class Replies {
     if (trade.bustedNumber() > 0) {
       report.setString(ExecRefID.FIELD, Long.toString(trade.bustedNumber()));
     }
-    if (happening.reason() == Reason.SELF_TRADE) {
+    if (event.reason() == Reason.SELF_TRADE) {
       report.setInt(ExecRestatementReason.FIELD, SELF_MATCH_PREVENTED);
     }
     if (request != null && request.kind() != Order.Kind.NEW) {

@@ -27,10 +27,10 @@ final class Restart {
   long ticksSent;
 
   /** The last word on each order that still rests. */
-  final Map<Long, Happening> resting = new TreeMap<>();
+  final Map<Long, VenueEvent> resting = new TreeMap<>();
 
   final EndedOrders ended = new EndedOrders();
-  final ArrayDeque<Happening> unsent = new ArrayDeque<>();
+  final ArrayDeque<VenueEvent> unsent = new ArrayDeque<>();
 
   /** The site of each login that was connected. */
   final Map<String, String> connected = new TreeMap<>();
@@ -48,19 +48,19 @@ final class Restart {
     }
   }
 
-  void add(Happening happening) {
-    String login = happening.login();
-    ticksSent = happening.ticksSent();
-    switch (happening.kind()) {
-      case OPEN -> openNs = happening.timeNs();
-      case LOGON -> connected.put(login, happening.site());
+  void add(VenueEvent event) {
+    String login = event.login();
+    ticksSent = event.ticksSent();
+    switch (event.kind()) {
+      case OPEN -> openNs = event.timeNs();
+      case LOGON -> connected.put(login, event.site());
       case RESET_LOGON -> {
-        connected.put(login, happening.site());
+        connected.put(login, event.site());
         lastConsumed.remove(login);
         unsent.removeIf(earlier -> earlier.login().equals(login));
       }
       case LOGOUT -> connected.remove(login);
-      default -> addOutcome(happening);
+      default -> addOutcome(event);
     }
   }
 
@@ -73,22 +73,22 @@ final class Restart {
     }
   }
 
-  private void addOutcome(Happening happening) {
-    Long sent = lastSent.get(happening.login());
+  private void addOutcome(VenueEvent event) {
+    Long sent = lastSent.get(event.login());
     if (sent == null) {
       throw new BadInputException(
-          "the venue's journal has orders of " + happening.login() + "; use a new directory");
-    } else if (happening.number() > sent) {
-      unsent.add(happening);
+          "the venue's journal has orders of " + event.login() + "; use a new directory");
+    } else if (event.number() > sent) {
+      unsent.add(event);
     }
-    if (happening.request() != null) {
-      lastConsumed.put(happening.login(), happening.request().messageNumber());
+    if (event.request() != null) {
+      lastConsumed.put(event.login(), event.request().messageNumber());
     }
-    ended.add(happening);
-    Happening.OrderState order = happening.order();
+    ended.add(event);
+    VenueEvent.OrderState order = event.order();
     if (order != null) {
       lastOrderId = Math.max(lastOrderId, order.id());
-      resting.compute(order.id(), (id, earlier) -> order.leaves() > 0 ? happening : null);
+      resting.compute(order.id(), (id, earlier) -> order.leaves() > 0 ? event : null);
     }
   }
 

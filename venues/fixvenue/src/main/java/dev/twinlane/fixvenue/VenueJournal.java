@@ -24,15 +24,15 @@ final class VenueJournal implements Closeable {
   private volatile long lines;
 
   /** Shows {@code earlier} all that earlier lives wrote. */
-  VenueJournal(Path directory, Consumer<Happening> earlier) throws IOException {
+  VenueJournal(Path directory, Consumer<VenueEvent> earlier) throws IOException {
     path = Files.createDirectories(directory).resolve(FILE);
     file = new RandomAccessFile(path.toFile(), "rw");
     dropTornLine();
     scan(
         Long.MAX_VALUE,
-        happening -> {
-          lines = happening.number();
-          earlier.accept(happening);
+        event -> {
+          lines = event.number();
+          earlier.accept(event);
         });
   }
 
@@ -40,20 +40,20 @@ final class VenueJournal implements Closeable {
     return lines + 1;
   }
 
-  void append(Happening happening) {
+  void append(VenueEvent event) {
     try {
-      byte[] json = Json.compact(happening);
+      byte[] json = Json.compact(event);
       byte[] line = Arrays.copyOf(json, json.length + 1);
       line[json.length] = '\n';
       file.write(line);
-      lines = happening.number();
+      lines = event.number();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
   /** Reads all that has happened so far. Any thread may, while another appends. */
-  void scan(Consumer<Happening> reader) throws IOException {
+  void scan(Consumer<VenueEvent> reader) throws IOException {
     scan(lines, reader);
   }
 
@@ -62,11 +62,11 @@ final class VenueJournal implements Closeable {
     file.close();
   }
 
-  private void scan(long most, Consumer<Happening> reader) throws IOException {
+  private void scan(long most, Consumer<VenueEvent> reader) throws IOException {
     try (BufferedReader text = Files.newBufferedReader(path)) {
       String line = text.readLine();
       for (long read = 0; read < most && line != null; read++, line = text.readLine()) {
-        reader.accept(Json.parse(line.getBytes(StandardCharsets.UTF_8), Happening.class));
+        reader.accept(Json.parse(line.getBytes(StandardCharsets.UTF_8), VenueEvent.class));
       }
     }
   }

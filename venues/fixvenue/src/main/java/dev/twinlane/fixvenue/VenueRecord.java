@@ -2,8 +2,8 @@ package dev.twinlane.fixvenue;
 
 import dev.twinlane.exchange.ExchangeControl;
 import dev.twinlane.exchange.ExchangeCsv;
-import dev.twinlane.fixvenue.Happening.OrderState;
-import dev.twinlane.fixvenue.Happening.Request;
+import dev.twinlane.fixvenue.VenueEvent.OrderState;
+import dev.twinlane.fixvenue.VenueEvent.Request;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.output.Spelling;
 import dev.twinlane.output.TableWriter;
@@ -40,32 +40,32 @@ final class VenueRecord implements Closeable {
   static Map<Integer, Map<String, Long>> positions(VenueJournal journal) throws IOException {
     Map<Integer, Map<String, Long>> positions = new TreeMap<>();
     journal.scan(
-        happening -> {
-          OrderState order = happening.order();
-          if (happening.bought() != 0 && order != null) {
+        event -> {
+          OrderState order = event.order();
+          if (event.bought() != 0 && order != null) {
             int strategy = parse(order.firstId()).map(OrderIds.Parts::strategy).orElse(-1);
             positions
                 .computeIfAbsent(strategy, any -> new TreeMap<>())
-                .merge(order.symbol(), happening.bought(), Long::sum);
+                .merge(order.symbol(), event.bought(), Long::sum);
           }
         });
     return positions;
   }
 
-  void add(Happening happening) {
-    long timeNs = happening.timeNs() - zeroNs;
-    if (happening.request() != null) {
-      addRequest(timeNs, happening, happening.request());
+  void add(VenueEvent event) {
+    long timeNs = event.timeNs() - zeroNs;
+    if (event.request() != null) {
+      addRequest(timeNs, event, event.request());
     }
-    OrderState order = happening.order();
-    switch (happening.kind()) {
-      case LOGON, RESET_LOGON -> logins.row(timeNs, "logon", happening.login(), happening.site());
-      case LOGOUT -> logins.row(timeNs, "logout", happening.login(), happening.site());
+    OrderState order = event.order();
+    switch (event.kind()) {
+      case LOGON, RESET_LOGON -> logins.row(timeNs, "logon", event.login(), event.site());
+      case LOGOUT -> logins.row(timeNs, "logout", event.login(), event.site());
       default -> {
-        if (order != null && happening.kind() != Happening.Kind.REJECTED) {
+        if (order != null && event.kind() != VenueEvent.Kind.REJECTED) {
 
           String id = order.firstId();
-          book.row(timeNs, strategyOf(id), id, order.symbol(), happening.bought(), order.leaves());
+          book.row(timeNs, strategyOf(id), id, order.symbol(), event.bought(), order.leaves());
         }
       }
     }
@@ -85,7 +85,7 @@ final class VenueRecord implements Closeable {
   }
 
   /** A cancel under an ID that no strategy made is the gateway's own, for a halt or the close. */
-  private void addRequest(long timeNs, Happening happening, Request request) {
+  private void addRequest(long timeNs, VenueEvent event, Request request) {
     Optional<OrderIds.Parts> parts = parse(request.clientId());
     boolean gatewaysOwn = parts.isEmpty() && !request.formerId().isEmpty();
     orders.row(
@@ -93,7 +93,7 @@ final class VenueRecord implements Closeable {
         gatewaysOwn ? "cancel-all" : "order",
         strategyOf(gatewaysOwn ? request.formerId() : request.clientId()),
         0,
-        happening.site(),
+        event.site(),
         request.clientId(),
         parts.map(id -> OrderIds.position(id.id())).orElse(null),
         parts.map(id -> OrderIds.ordinal(id.id())).orElse(null),
@@ -104,7 +104,7 @@ final class VenueRecord implements Closeable {
         request.price(),
         null,
         null,
-        Spelling.of(happening.kind()));
+        Spelling.of(event.kind()));
     rows++;
   }
 

@@ -32,7 +32,7 @@ final class WarmUp {
 
   static void run(VenueConfig config, Map<String, Integer> symbols, Market market)
       throws IOException {
-    List<Happening> outcomes = new ArrayList<>();
+    List<VenueEvent> outcomes = new ArrayList<>();
     OrderEntry orders =
         new OrderEntry(
             config,
@@ -41,7 +41,7 @@ final class WarmUp {
             0,
             new EndedOrders(),
             (kind, login, request, order, trade, reason) -> {
-              outcomes.add(new Happening(1, 0, kind, login, "", request, order, trade, reason, 0));
+              outcomes.add(new VenueEvent(1, 0, kind, login, "", request, order, trade, reason, 0));
               return outcomes.get(outcomes.size() - 1);
             });
     Refresh refresh = new Refresh();
@@ -68,7 +68,7 @@ final class WarmUp {
           }
         }
         var unused = refresh.take().toString();
-        for (Happening outcome : outcomes) {
+        for (VenueEvent outcome : outcomes) {
           Json.compact(outcome);
           unused = new Replies(name -> Pricing.USUAL).to(outcome).toString();
         }

@@ -74,7 +74,7 @@ record Answers<T>(Map<Trail, T> given, List<String> missing) {
 
   private static long committed(Collection<Trail> trails) {
     return trails.stream()
-        .mapToLong(trail -> trail instanceof Surveyed node ? node.committed() : 0)
+        .mapToLong(trail -> trail instanceof SurveyedTrail node ? node.committed() : 0)
         .max()
         .orElse(0);
   }

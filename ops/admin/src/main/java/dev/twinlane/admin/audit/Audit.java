@@ -102,8 +102,8 @@ public final class Audit {
           "it is of lane " + order.lane() + ", and only " + lanes.keySet() + " are here",
           true);
     }
-    Dossier dossier = Dossier.gather(trails, order);
-    int own = dossier.register.series(clusterId);
+    IntentFacts known = IntentFacts.gather(trails, order);
+    int own = known.register.series(clusterId);
     if (own != OrderIds.UNKNOWN_SERIES && own != order.series()) {
       throw new UnknownOrderException(
           order.text(),
@@ -113,7 +113,7 @@ public final class Audit {
               + OrderIds.prefix(own));
     }
     try {
-      return new Explainer(order, dossier, symbols).explain();
+      return new Explainer(order, known, symbols).explain();
     } catch (UnknownOrderException unknown) {
       Optional<String> doubt = coverage.apply(order.lane()).doubt();
       if (doubt.isPresent()) {

@@ -1,6 +1,6 @@
 package dev.twinlane.admin.audit;
 
-import dev.twinlane.io.Cells;
+import dev.twinlane.io.CsvCells;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.math.BigDecimal;
@@ -24,7 +24,7 @@ public final class CsvWriter {
   public void write(@Nullable Object[] cells) throws IOException {
     for (int i = 0; i < cells.length; i++) {
       if (cells[i] instanceof String words && !isPlain(words)) {
-        CSV.print(Cells.text(words), text, true);
+        CSV.print(CsvCells.text(words), text, true);
       } else if (cells[i] instanceof BigDecimal number) {
         text.append(number.toPlainString());
       } else if (cells[i] != null) {

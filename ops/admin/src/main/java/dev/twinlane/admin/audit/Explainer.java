@@ -1,11 +1,11 @@
 package dev.twinlane.admin.audit;
 
-import dev.twinlane.admin.audit.Dossier.Logged;
+import dev.twinlane.admin.audit.IntentFacts.Logged;
 import dev.twinlane.admin.client.SymbolLookup;
 import dev.twinlane.api.Reason;
 import dev.twinlane.node.lane.state.HaltState;
 import dev.twinlane.trail.DayIndex;
-import dev.twinlane.trail.Origins;
+import dev.twinlane.trail.SettingOrigins;
 import dev.twinlane.trail.StrategyHistory;
 import dev.twinlane.trail.Trail;
 import dev.twinlane.wire.Deployment;
@@ -28,31 +28,31 @@ import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** Makes an {@link Explanation} of a {@link Dossier}. */
+/** Makes an {@link Explanation} of a {@link IntentFacts}. */
 final class Explainer {
   private final OrderIds.Parts id;
   private final long position;
-  private final Dossier dossier;
+  private final IntentFacts known;
   private final StrategyHistory register;
   private final SymbolLookup symbols;
   private final EntryView view;
   private final List<Logged> reports;
   private final @Nullable Deployment version;
 
-  Explainer(OrderIds.Parts id, Dossier dossier, SymbolLookup configured) {
+  Explainer(OrderIds.Parts id, IntentFacts known, SymbolLookup configured) {
     this.id = id;
-    this.dossier = dossier;
+    this.known = known;
 
     position = OrderIds.position(id.id());
-    register = dossier.register;
-    version = dossier.settings.deployment();
+    register = known.register;
+    version = known.settings.deployment();
     LoggedSymbols logged = new LoggedSymbols(configured);
     if (version != null) {
       logged.addAll(version);
     }
     symbols = logged;
     view = new EntryView(strategy -> id.series(), id.lane(), symbols);
-    reports = dossier.reports();
+    reports = known.reports();
   }
 
   Explanation explain() throws UnknownOrderException {
@@ -67,7 +67,7 @@ final class Explainer {
     }
     // An outcome may lie in a gap. A later fill or cancellation still shows that it was accepted.
     Report outcome = own != null && own.type.isOutcome() ? own : null;
-    Trail.Kept cause = dossier.cause;
+    Trail.Kept cause = known.cause;
     ManualEntry.Request request = own == null ? null : register.requestOf(own.order);
     return new Explanation(
         id.text(),
@@ -75,7 +75,7 @@ final class Explainer {
         id.lane(),
         position,
         OrderIds.ordinal(id.id()),
-        own == null ? null : dossier.almanac.dayAt(own.order.causeTimeNs),
+        own == null ? null : known.almanac.dayAt(own.order.causeTimeNs),
         own == null
             ? Explanation.UNKNOWN
             : Spelling.word(outcome == null ? Report.Type.ACCEPTED : outcome.type),
@@ -90,10 +90,12 @@ final class Explainer {
             request == null || request.reason().isEmpty() ? null : request.reason()),
         outcome == null ? null : emitter(outcome.epoch),
         version == null ? null : code(version),
-        settings(Origins.PARAMETER, Deployment::parameters),
-        settings(Origins.DATA, Deployment::data),
+        settings(SettingOrigins.PARAMETER, Deployment::parameters),
+        settings(SettingOrigins.DATA, Deployment::data),
         settings(
-                "", deployment -> Map.of(Origins.LIMITS, EntryView.components(deployment.limits())))
+                "",
+                deployment ->
+                    Map.of(SettingOrigins.LIMITS, EntryView.components(deployment.limits())))
             .stream()
             .findAny()
             .orElse(null),
@@ -104,20 +106,19 @@ final class Explainer {
   /** The log holds no intent until its outcome, so without one this is all that can be told. */
   private void refuseUnlessPossible() throws UnknownOrderException {
     String why = "";
-    List<Trail.Span> gaps = dossier.gaps();
-    if (position > dossier.end()) {
+    List<Trail.Span> gaps = known.gaps();
+    if (position > known.end()) {
       why = "it names position " + position + ", but " + ending();
     } else if (version == null && gaps.stream().noneMatch(gap -> gap.first() < position)) {
       why = "lane " + id.lane() + " had no strategy " + id.strategy() + " at position " + position;
-    } else if (dossier.cause != null && !couldCause(dossier.cause.body())) {
+    } else if (known.cause != null && !couldCause(known.cause.body())) {
       why = "the entry at position " + position + " is not one that " + name() + " reacts to";
-    } else if (dossier.overtaken && gaps.stream().noneMatch(gap -> gap.last() >= position)) {
+    } else if (known.overtaken && gaps.stream().noneMatch(gap -> gap.last() >= position)) {
       why = "it has no outcome, though the exchange has taken later intents of " + name();
     }
     if (!why.isEmpty()) {
-      List<String> parts = Stream.concat(Stream.of(why), dossier.silentSites.stream()).toList();
-      throw new UnknownOrderException(
-          id.text(), String.join("; ", parts), position > dossier.end());
+      List<String> parts = Stream.concat(Stream.of(why), known.silentSites.stream()).toList();
+      throw new UnknownOrderException(id.text(), String.join("; ", parts), position > known.end());
     }
   }
 
@@ -144,8 +145,8 @@ final class Explainer {
   }
 
   private String ending() {
-    String time = dossier.endTimeNs == 0 ? "" : " (" + Spelling.time(dossier.endTimeNs) + ")";
-    return "the record ends at position " + dossier.end() + time;
+    String time = known.endTimeNs == 0 ? "" : " (" + Spelling.time(known.endTimeNs) + ")";
+    return "the record ends at position " + known.end() + time;
   }
 
   private Explanation.Terms terms(Order order) {
@@ -176,7 +177,8 @@ final class Explainer {
   }
 
   private Explanation.Code code(Deployment deployment) {
-    return new Explanation.Code(deployment.className(), deployment.jarHash(), origin(Origins.CODE));
+    return new Explanation.Code(
+        deployment.className(), deployment.jarHash(), origin(SettingOrigins.CODE));
   }
 
   private List<Explanation.Setting> settings(
@@ -192,7 +194,7 @@ final class Explainer {
   }
 
   private Explanation.Origin origin(String setting) {
-    Trail.Since since = dossier.settings.since(setting);
+    Trail.Since since = known.settings.since(setting);
     return new Explanation.Origin(
         since.number(), since.operator(), since.position(), Spelling.time(since.timeNs()));
   }
@@ -273,7 +275,7 @@ final class Explainer {
     } else if (own.type == Report.Type.CANCELLED_UNSENT) {
       notes.add(whyUnsent(own));
     }
-    long settled = reports.isEmpty() ? dossier.end() : reports.get(reports.size() - 1).position();
+    long settled = reports.isEmpty() ? known.end() : reports.get(reports.size() - 1).position();
     DayIndex.Restraint halt = haltBetween(position, settled);
     if (halt != null) {
       notes.add(
@@ -287,20 +289,20 @@ final class Explainer {
     if (reports.size() > 0 && life().state().equals("open")) {
       notes.add("The order is open where " + ending() + ".");
     }
-    if (dossier.cause == null) {
+    if (known.cause == null) {
       notes.add(
           "The entry that caused it is not here. A data directory or the other site may have it.");
     }
     if (own != null
         && own.order.cause == Order.Cause.TICK
-        && dossier.cause != null
-        && dossier.cause.body()[0] != Ticks.TAG) {
+        && known.cause != null
+        && known.cause.body()[0] != Ticks.TAG) {
       notes.add("Its strategy was late, and got the latest prices at that entry.");
     }
-    if (dossier.cut) {
+    if (known.cut) {
       notes.add("The order has too many reports to give, so its state and totals are partial.");
     }
-    for (Trail.Span gap : dossier.gaps()) {
+    for (Trail.Span gap : known.gaps()) {
       notes.add(
           "Positions "
               + gap.first()
@@ -308,7 +310,7 @@ final class Explainer {
               + gap.last()
               + " are missing, so a change or a report among them is not shown.");
     }
-    dossier.silentSites.forEach(silence -> notes.add("One site was not heard: " + silence));
+    known.silentSites.forEach(silence -> notes.add("One site was not heard: " + silence));
     return notes;
   }
 
@@ -334,7 +336,7 @@ final class Explainer {
     HaltState halts = HaltState.NONE;
     Map<Long, DayIndex.Restraint> given = new HashMap<>();
     DayIndex.Restraint later = null;
-    for (DayIndex.Restraint one : dossier.almanac.restraintsThrough(last)) {
+    for (DayIndex.Restraint one : known.almanac.restraintsThrough(last)) {
       if (one.position() <= first) {
         // A strategy that is deployed later gets no lifting of its own.
         boolean endsAll =

@@ -8,7 +8,7 @@ import dev.twinlane.io.Names;
 import dev.twinlane.server.ClusterConfig;
 import dev.twinlane.server.ClusterFiles;
 import dev.twinlane.server.NodeDirectories;
-import dev.twinlane.trail.StandIns;
+import dev.twinlane.trail.StableCopies;
 import dev.twinlane.trail.StoredTrail;
 import dev.twinlane.wire.Topology;
 import java.io.IOException;
@@ -228,7 +228,7 @@ public final class LogDirectories {
   }
 
   private void add(Path directory, Set<Integer> itsLanes) throws IOException {
-    Disk disk = new ReadOnlyDisk(directory, StandIns.needed(new ReadOnlyDisk(directory)));
+    Disk disk = new ReadOnlyDisk(directory, StableCopies.needed(new ReadOnlyDisk(directory)));
     Path node = directory.toRealPath().resolve("..").normalize();
     OptionalInt owner = NodeDirectories.clusterOf(new ReadOnlyDisk(node));
     for (int lane : itsLanes) {

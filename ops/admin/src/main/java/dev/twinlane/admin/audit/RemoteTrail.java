@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param silence why it is not worth waiting for, or null
  */
 record RemoteTrail(Operator operator, String endpoint, @Nullable String silence, long committed)
-    implements Surveyed {
+    implements SurveyedTrail {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   @Override

@@ -1,6 +1,6 @@
 package dev.twinlane.admin.audit;
 
-import dev.twinlane.trail.Origins;
+import dev.twinlane.trail.SettingOrigins;
 import dev.twinlane.trail.StrategyHistory;
 import dev.twinlane.trail.Trail;
 import dev.twinlane.trail.Trail.Since;
@@ -33,7 +33,8 @@ final class SettingsInForce {
         Map<String, Since> origins =
             facts.origins().stream().collect(Collectors.toMap(Since::setting, since -> since));
         accounts.add(
-            new Account(kept.position(), deployment, Origins.settingsOf(deployment), origins));
+            new Account(
+                kept.position(), deployment, SettingOrigins.settingsOf(deployment), origins));
         accounts.sort(Comparator.comparingLong(Account::position).reversed());
       }
     }

@@ -24,20 +24,20 @@ public record Commander(Operator operator, Duration timeout) {
       send(lane, entries, 0, false);
       return;
     }
-    Glance glance = new Glance(operator, lane);
+    LogEndQuery query = new LogEndQuery(operator, lane);
     try {
-      send(lane, entries, glance.position(), false);
+      send(lane, entries, query.position(), false);
     } catch (BadInputException refused) {
-      if (glance.led()) {
+      if (query.led()) {
         throw refused;
       }
       // With no leader, what the refusal calls newer may be older than the command.
-      send(lane, entries, new Glance(operator, lane).position(), false);
+      send(lane, entries, new LogEndQuery(operator, lane).position(), false);
     }
   }
 
   /** Logs entries in some lanes, unless any of those holds something newer on their subjects. */
-  void log(Map<Integer, List<Entry>> byLane, Basis seen) throws IOException {
+  void log(Map<Integer, List<Entry>> byLane, LogSeen seen) throws IOException {
     // A witness at its quota lets nothing commit, and so no trial end, until a site is gone.
     boolean tried =
         byLane.size() > 1
@@ -54,7 +54,8 @@ public record Commander(Operator operator, Duration timeout) {
    * Logs a handover in all lanes. Of two that cross, lane 0's leader refuses one before any other
    * lane has it. If a later lane refuses, and {@code mayUndo}, the earlier ones take it back.
    */
-  void handOver(Entry.Handover order, Map<Integer, List<Entry>> byLane, Basis seen, boolean mayUndo)
+  void handOver(
+      Entry.Handover order, Map<Integer, List<Entry>> byLane, LogSeen seen, boolean mayUndo)
       throws IOException {
     tryOut(byLane, seen);
     Progress<Integer> progress = new Progress<>("lanes", new TreeSet<>(byLane.keySet()));
@@ -74,7 +75,7 @@ public record Commander(Operator operator, Duration timeout) {
     progress.requireWhole();
   }
 
-  private void tryOut(Map<Integer, List<Entry>> byLane, Basis seen) throws IOException {
+  private void tryOut(Map<Integer, List<Entry>> byLane, LogSeen seen) throws IOException {
     Parallel.map(
         byLane.entrySet(),
         byLane.size(),

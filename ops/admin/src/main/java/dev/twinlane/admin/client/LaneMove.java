@@ -3,7 +3,7 @@ package dev.twinlane.admin.client;
 import dev.twinlane.engine.SavedState;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.node.admin.AdminMessage;
-import dev.twinlane.node.admin.AdminMessage.GetLuggage;
+import dev.twinlane.node.admin.AdminMessage.GetCarriedState;
 import dev.twinlane.node.admin.AdminMessage.LuggagePiece;
 import dev.twinlane.node.admin.AdminMessage.Passage;
 import dev.twinlane.wire.Crossing;
@@ -114,13 +114,13 @@ public final class LaneMove {
     Path file = Files.createTempFile("twinlane-move", ".state");
     try {
       fetchLuggage(old, file);
-      DataFile luggage = DataFile.of(file);
-      cluster.store(luggage, to);
+      DataFile carriedState = DataFile.of(file);
+      cluster.store(carriedState, to);
       for (Deployment.Code code :
           Stream.concat(Stream.of(bare.code()), old.baggage().formerCode().stream()).toList()) {
         cluster.copy(code, from, to);
       }
-      return bare.with(draft -> draft.data.put(SavedState.DATA_SET, luggage.hash()));
+      return bare.with(draft -> draft.data.put(SavedState.DATA_SET, carriedState.hash()));
     } finally {
       Files.delete(file);
     }
@@ -132,12 +132,12 @@ public final class LaneMove {
       throw new BadInputException(first.obstacle());
     }
     try (RandomAccessFile out = new RandomAccessFile(file.toFile(), "rw")) {
-      for (int number = 0; (long) number * GetLuggage.PIECE_BYTES < first.bytes(); number++) {
+      for (int number = 0; (long) number * GetCarriedState.PIECE_BYTES < first.bytes(); number++) {
         LuggagePiece piece = number == 0 ? first : piece(old, number);
         if (piece.day() != first.day()) {
           throw new IOException("the market opened meanwhile");
         }
-        out.seek((long) number * GetLuggage.PIECE_BYTES);
+        out.seek((long) number * GetCarriedState.PIECE_BYTES);
         out.write(piece.content());
       }
     }
@@ -146,7 +146,7 @@ public final class LaneMove {
   private LuggagePiece piece(Passage old, int number) throws IOException {
     return cluster.askWorker(
         deploymentOf(old),
-        new GetLuggage(strategy, old.crossing().leaveAt(), number),
+        new GetCarriedState(strategy, old.crossing().leaveAt(), number),
         LuggagePiece.class);
   }
 

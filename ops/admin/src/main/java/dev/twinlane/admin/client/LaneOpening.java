@@ -20,7 +20,7 @@ record LaneOpening(Operator operator, int lane, Duration timeout) {
     if (lane < operator.config().topology().logNodes().foundingLanes() || ordersIn(lane).used()) {
       return;
     }
-    Basis seen = Basis.now(operator);
+    LogSeen seen = LogSeen.now(operator);
     StandingOrders model = ordersIn(0);
     if (model.lanes() <= lane) {
       // That leader shares out the groups' limits, and would leave this lane's strategies unbound.

@@ -31,7 +31,7 @@ public record Lifting(Map<String, List<String>> lifted, Map<String, List<String>
    * @param strategy a name, or {@link Entry.Halt#ALL}
    * @param halts the labels of the halts to end. Empty means all that were seen
    */
-  public record Wish(String strategy, Basis seen, List<String> halts, String who) {}
+  public record Wish(String strategy, LogSeen seen, List<String> halts, String who) {}
 
   /** Gives a survey in which every lane has a leader, and may wait for that. */
   public interface LedSurveys {

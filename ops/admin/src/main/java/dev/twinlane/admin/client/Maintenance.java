@@ -1,6 +1,6 @@
 package dev.twinlane.admin.client;
 
-import dev.twinlane.admin.health.Cover;
+import dev.twinlane.admin.health.MaintenanceCover;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Names;
 import dev.twinlane.node.admin.AdminMessage;
@@ -47,7 +47,7 @@ public final class Maintenance {
   /** Returns once the node can be stopped. If the others could not do without it, nothing moves. */
   public void begin(Duration timeout) throws IOException {
     String refusal = "the cluster cannot do without " + node + " now";
-    Cover before = look();
+    MaintenanceCover before = look();
     for (String endpoint : before.keepers()) {
       if (!before.survey().unreachable().containsKey(endpoint)) {
         operator.ask(
@@ -58,18 +58,18 @@ public final class Maintenance {
             timeout);
       }
     }
-    await(Cover::unread, timeout, refusal);
-    await(Cover::withoutIt, DOUBT, refusal);
-    operator.command(entries(true), Basis.now(operator), timeout);
+    await(MaintenanceCover::unread, timeout, refusal);
+    await(MaintenanceCover::withoutIt, DOUBT, refusal);
+    operator.command(entries(true), LogSeen.now(operator), timeout);
 
     await(
-        Cover::stillOnIt,
+        MaintenanceCover::stillOnIt,
         timeout,
         node + " is not safe to stop yet, and stays in maintenance until you end that");
   }
 
   /** Waits for the node to catch up, lets it take work again, and returns once all is whole. */
-  public void end(Basis seen, Duration timeout) throws IOException {
+  public void end(LogSeen seen, Duration timeout) throws IOException {
     Survey earlier = operator.survey(GLANCE);
     await(
         cover -> cover.notBack(earlier),
@@ -78,7 +78,7 @@ public final class Maintenance {
     operator.command(entries(false), seen, timeout);
 
     await(
-        Cover::notWhole,
+        MaintenanceCover::notWhole,
         timeout,
         node + " may have its work back, but the cluster is not whole yet");
   }
@@ -94,11 +94,12 @@ public final class Maintenance {
     return byLane;
   }
 
-  private Cover look() {
-    return new Cover(topology, node, operator.survey(GLANCE));
+  private MaintenanceCover look() {
+    return new MaintenanceCover(topology, node, operator.survey(GLANCE));
   }
 
-  private void await(Function<Cover, List<String>> question, Duration timeout, String failure)
+  private void await(
+      Function<MaintenanceCover, List<String>> question, Duration timeout, String failure)
       throws IOException {
     long startNs = System.nanoTime();
     List<String> obstacles = question.apply(look());

@@ -187,14 +187,14 @@ public final class Operator implements AutoCloseable {
 
   /**
    * Has a lane's leader commit entries, trying both sites until the timeout. A command that ends a
-   * restraint must name its {@link Basis} instead.
+   * restraint must name its {@link LogSeen} instead.
    */
   public void command(int lane, List<Entry> entries, Duration timeout) throws IOException {
     new Commander(this, timeout).log(lane, entries);
   }
 
   /** Commits entries in some lanes, unless they would undo something that was not seen. */
-  public void command(Map<Integer, List<Entry>> byLane, Basis seen, Duration timeout)
+  public void command(Map<Integer, List<Entry>> byLane, LogSeen seen, Duration timeout)
       throws IOException {
     new Commander(this, timeout).log(byLane, seen);
   }
@@ -228,7 +228,7 @@ public final class Operator implements AutoCloseable {
   }
 
   /** Likewise, unless it would undo something that was not seen. */
-  public void commandAllLanes(Entry entry, Basis seen, Duration timeout) throws IOException {
+  public void commandAllLanes(Entry entry, LogSeen seen, Duration timeout) throws IOException {
     command(inEveryLane(entry), seen, timeout);
   }
 
@@ -236,7 +236,7 @@ public final class Operator implements AutoCloseable {
    * Commits a handover in every lane. {@code mayUndo} says that none of its workers was handed over
    * before, so that it can be taken back if some lane refuses.
    */
-  public void handOver(Entry.Handover order, Basis seen, boolean mayUndo, Duration timeout)
+  public void handOver(Entry.Handover order, LogSeen seen, boolean mayUndo, Duration timeout)
       throws IOException {
     new Commander(this, timeout).handOver(order, inEveryLane(order), seen, mayUndo);
   }

@@ -37,14 +37,15 @@ public record ReplicaClient(Operator operator, Whereabouts strategy, Duration ti
   }
 
   /** The emitter comes first, since a standby may lag. */
-  private static List<String> workers(Health.StrategyHealth hosted) {
+  private static List<String> workers(Health.StrategyHealth strategy) {
     return Stream.of(Site.values())
-        .sorted(Comparator.comparing(site -> !site.label().equals(hosted.emitter())))
+        .sorted(Comparator.comparing(site -> !site.label().equals(strategy.emitter())))
         .flatMap(
             site ->
-                IntStream.of(hosted.worker(), hosted.movingTo())
+                IntStream.of(strategy.worker(), strategy.movingTo())
                     .filter(worker -> worker != 0)
-                    .mapToObj(worker -> Names.endpoint(Names.worker(site, worker), hosted.lane())))
+                    .mapToObj(
+                        worker -> Names.endpoint(Names.worker(site, worker), strategy.lane())))
         .toList();
   }
 }

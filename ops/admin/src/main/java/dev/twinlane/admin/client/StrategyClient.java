@@ -232,7 +232,7 @@ public final class StrategyClient {
    * Tries the change that is to follow {@code before} on the present state, at the site that is not
    * emitting if that is ready and up to date.
    */
-  public Aged<AdminMessage.Rehearsed> rehearse(
+  public AgedAnswer<AdminMessage.Rehearsed> rehearse(
       AdminMessage.Description before, Entry.Change.Action action, Deployment next)
       throws IOException {
     Duration patience = patience(next.stateBytes());
@@ -248,7 +248,7 @@ public final class StrategyClient {
             AdminMessage.Rehearsed.class,
             patience,
             patience);
-    return Aged.of(tried, tried.age(), survey, lane);
+    return AgedAnswer.of(tried, tried.age(), survey, lane);
   }
 
   /**
@@ -333,7 +333,7 @@ public final class StrategyClient {
    * Ends a pause, a fault or the latch on a runaway, and returns what the log then says. The last
    * two are in no log entry, so they must be among the restraints that were {@code shown}.
    */
-  public AdminMessage.Description resume(Basis seen, List<String> shown, String who)
+  public AdminMessage.Description resume(LogSeen seen, List<String> shown, String who)
       throws IOException {
     AdminMessage.Description now = settled(provenLeader(), true);
     String name = now.deployment().name();
@@ -370,7 +370,7 @@ public final class StrategyClient {
    * Ends a strategy for good, and returns what the log then says. Unless {@code keepPositions}, one
    * that holds shares is refused, since nothing could close them afterwards.
    */
-  public AdminMessage.Description retire(Basis seen, String who, boolean keepPositions)
+  public AdminMessage.Description retire(LogSeen seen, String who, boolean keepPositions)
       throws IOException {
     AdminMessage.Description now = describeLatest();
     if (!now.deployment().retired()) {
@@ -427,23 +427,24 @@ public final class StrategyClient {
   }
 
   /** Returns the books of a replica that is past a description, and up to date if either is. */
-  public Aged<AdminMessage.Books> freshest(AdminMessage.Description after) throws IOException {
-    Aged<AdminMessage.Books> first = aged(await(after, any -> true));
+  public AgedAnswer<AdminMessage.Books> freshest(AdminMessage.Description after)
+      throws IOException {
+    AgedAnswer<AdminMessage.Books> first = aged(await(after, any -> true));
     return !first.isOld(settings())
         ? first
         : someWorkers().stream()
             .flatMap(endpoint -> glance(endpoint).stream())
             .filter(other -> other.value().position() >= after.position())
-            .reduce(first, Aged::fresher);
+            .reduce(first, AgedAnswer::fresher);
   }
 
   /** Returns why the freshest replica's answer may not be what the exchange has. */
-  public List<String> gaps(Aged<?> answer, String name) {
+  public List<String> gaps(AgedAnswer<?> answer, String name) {
     return Stream.concat(survey.doubt(lane).stream(), answer.gaps(settings(), name).stream())
         .toList();
   }
 
-  private Optional<Aged<AdminMessage.Books>> glance(String endpoint) {
+  private Optional<AgedAnswer<AdminMessage.Books>> glance(String endpoint) {
     try {
       return Optional.of(aged(describeAt(endpoint, AdminMessage.Books.class)));
     } catch (IOException silent) {
@@ -458,8 +459,8 @@ public final class StrategyClient {
         List.of(endpoint), new AdminMessage.Describe(strategy), answer, ATTEMPT, Duration.ZERO);
   }
 
-  private Aged<AdminMessage.Books> aged(AdminMessage.Books books) {
-    return Aged.of(books, books.age(), survey, lane);
+  private AgedAnswer<AdminMessage.Books> aged(AdminMessage.Books books) {
+    return AgedAnswer.of(books, books.age(), survey, lane);
   }
 
   private Settings settings() {

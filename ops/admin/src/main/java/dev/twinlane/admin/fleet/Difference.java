@@ -40,8 +40,8 @@ record Difference(
     Map<String, Integer> indexes = new HashMap<>();
     IntStream.range(0, listed.size()).forEach(i -> indexes.put(listed.get(i).name(), i));
     List<String> fresh = names.stream().filter(name -> !indexes.containsKey(name)).toList();
-    Newcomers newcomers =
-        new Newcomers(
+    NewStrategyPlacer placer =
+        new NewStrategyPlacer(
             roster.layout(),
             roster.symbols,
             fresh.isEmpty() ? List.of() : roster.operator.claims(fresh, roster.timeout));
@@ -53,7 +53,7 @@ record Difference(
               spec,
               () ->
                   index == null
-                      ? Step.deploying(newcomers.place(spec), spec.where(), spec.isUntried())
+                      ? Step.deploying(placer.place(spec), spec.where(), spec.isUntried())
                       : again(
                           spec,
                           described.get(index),

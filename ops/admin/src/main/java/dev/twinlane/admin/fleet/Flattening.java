@@ -8,7 +8,7 @@ import dev.twinlane.engine.orders.Verdict.Fate;
 import dev.twinlane.host.Failures;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.node.admin.AdminMessage;
-import dev.twinlane.node.lane.state.Stake;
+import dev.twinlane.node.lane.state.GroupStake;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.ManualEntry;
 import java.io.IOException;
@@ -62,7 +62,9 @@ public final class Flattening {
 
   public List<StrategyHealth> members(String group) throws IOException {
     Set<String> names =
-        roster.groups().book(group).members().stream().map(Stake::name).collect(Collectors.toSet());
+        roster.groups().book(group).members().stream()
+            .map(GroupStake::name)
+            .collect(Collectors.toSet());
     if (names.isEmpty()) {
       throw new BadInputException("group " + group + " has no strategy");
     }

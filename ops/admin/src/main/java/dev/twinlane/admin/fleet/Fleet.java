@@ -3,7 +3,7 @@ package dev.twinlane.admin.fleet;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
-import dev.twinlane.admin.client.Basis;
+import dev.twinlane.admin.client.LogSeen;
 import dev.twinlane.admin.client.Parallel;
 import dev.twinlane.admin.health.Health;
 import dev.twinlane.io.BadInputException;
@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param seen a strategy that was deployed or changed after this is left alone
  * @param who the name that the log records
  */
-public record Fleet(Roster roster, Basis seen, String who) {
+public record Fleet(Roster roster, LogSeen seen, String who) {
   /**
    * What the cluster's strategies are to be.
    *

@@ -1,6 +1,6 @@
 package dev.twinlane.admin.fleet;
 
-import dev.twinlane.admin.client.Basis;
+import dev.twinlane.admin.client.LogSeen;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.node.lane.limits.GroupBook;
 import dev.twinlane.node.lane.limits.PolicyCheck;
@@ -187,7 +187,7 @@ final class GroupChange {
   }
 
   /** Logs the change, and waits until it is in force. */
-  Outcome commit(Basis seen, String who) throws IOException {
+  Outcome commit(LogSeen seen, String who) throws IOException {
     List<String> lines = lines();
     if (!lines.isEmpty()) {
       before.requireSeen(seen);

@@ -1,6 +1,6 @@
 package dev.twinlane.admin.fleet;
 
-import dev.twinlane.admin.client.Basis;
+import dev.twinlane.admin.client.LogSeen;
 import dev.twinlane.admin.client.Operator;
 import dev.twinlane.admin.client.Parallel;
 import dev.twinlane.admin.client.Survey;
@@ -10,7 +10,7 @@ import dev.twinlane.node.lane.limits.GroupBook;
 import dev.twinlane.node.lane.limits.LimitMessage;
 import dev.twinlane.node.lane.limits.Membership;
 import dev.twinlane.node.lane.limits.PolicyCheck;
-import dev.twinlane.node.lane.state.Stake;
+import dev.twinlane.node.lane.state.GroupStake;
 import dev.twinlane.wire.LimitEntry;
 import java.io.IOException;
 import java.time.Duration;
@@ -34,19 +34,23 @@ public final class GroupStanding {
     this.lanes = lanes;
     policy = deciding().policy().orElseThrow();
     bindsAll = bindsAll(policy, lanes);
-    List<Stake> stakes = lanes.stream().flatMap(lane -> lane.stakes().stream()).toList();
+    List<GroupStake> stakes = lanes.stream().flatMap(lane -> lane.stakes().stream()).toList();
     // A strategy that has changed lanes has left a stake behind, which counts only if it uses
     // something.
     Map<String, Integer> numbers =
-        stakes.stream().collect(Collectors.toMap(Stake::name, Stake::strategy, Math::max));
-    Predicate<Stake> counts =
+        stakes.stream()
+            .collect(Collectors.toMap(GroupStake::name, GroupStake::strategy, Math::max));
+    Predicate<GroupStake> counts =
         stake ->
             numbers.getOrDefault(stake.name(), 0) == stake.strategy()
                 || stake.usage().used().values().stream().anyMatch(used -> used != 0);
     books =
         new Membership(policy)
             .books(
-                stakes.stream().filter(counts).sorted(Comparator.comparing(Stake::name)).toList());
+                stakes.stream()
+                    .filter(counts)
+                    .sorted(Comparator.comparing(GroupStake::name))
+                    .toList());
   }
 
   /** Asks each lane's leader in a survey, or failing that its other node. */
@@ -110,11 +114,11 @@ public final class GroupStanding {
   }
 
   /** Returns how far it shows each lane. */
-  public Basis shown() {
-    return new Basis(lanes.stream().map(LimitMessage.View::position).toList());
+  public LogSeen shown() {
+    return new LogSeen(lanes.stream().map(LimitMessage.View::position).toList());
   }
 
-  void requireSeen(Basis seen) {
+  void requireSeen(LogSeen seen) {
     PolicyCheck.requireSeen(policy, deciding().policyAt() <= seen.position(LimitEntry.Policy.LANE));
   }
 

@@ -1,6 +1,6 @@
 package dev.twinlane.admin.fleet;
 
-import dev.twinlane.admin.client.Basis;
+import dev.twinlane.admin.client.LogSeen;
 import dev.twinlane.wire.Deployment;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +27,7 @@ public record Plan(
     List<Long> seen) {
   /** {@code held} are deployments whose files their lanes have already. */
   static Plan of(
-      List<Step> steps, List<Deployment> held, List<String> lines, int pending, Basis seen) {
+      List<Step> steps, List<Deployment> held, List<String> lines, int pending, LogSeen seen) {
     Map<String, Set<Integer>> uploads = new TreeMap<>();
     List<byte[]> starts = new ArrayList<>();
     for (Step step : steps) {

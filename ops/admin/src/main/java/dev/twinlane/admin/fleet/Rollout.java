@@ -1,6 +1,6 @@
 package dev.twinlane.admin.fleet;
 
-import dev.twinlane.admin.client.Aged;
+import dev.twinlane.admin.client.AgedAnswer;
 import dev.twinlane.admin.client.Commander;
 import dev.twinlane.admin.client.Parallel;
 import dev.twinlane.admin.client.Progress;
@@ -75,15 +75,15 @@ final class Rollout {
     if (steps.size() > 1) {
       checkRoom();
     }
-    if (Growth.isIn(steps)) {
-      Growth.checkRoom(roster.layout(), steps);
+    if (GrowthCheck.isIn(steps)) {
+      GrowthCheck.checkRoom(roster.layout(), steps);
     }
     Outcome tried = Outcome.join(Parallel.map(steps, step -> rehearse(step, dataBytes)));
     checkHeaps();
-    if (steps.stream().anyMatch(Growth::addsData)) {
+    if (steps.stream().anyMatch(GrowthCheck::addsData)) {
       // Only the workers know each set's size, and which they held already.
       Survey loaded = roster.operator.surveyWhenLed(roster.timeout);
-      Growth.checkRoom(Layout.of(roster.operator.config(), loaded), steps);
+      GrowthCheck.checkRoom(Layout.of(roster.operator.config(), loaded), steps);
     }
     return tried;
   }
@@ -133,7 +133,7 @@ final class Rollout {
       if (step.before() == null) {
         return Outcome.join(List.of());
       }
-      Aged<AdminMessage.Rehearsed> tried =
+      AgedAnswer<AdminMessage.Rehearsed> tried =
           client.rehearse(step.before(), step.triedAs(), step.next());
       Replica.Rehearsal rehearsal = tried.value().outcome();
       heapGrowth.merge(step.worker(), tried.value().heapGrowthBytes(), Long::sum);

@@ -1,6 +1,6 @@
 package dev.twinlane.admin.fleet;
 
-import dev.twinlane.admin.client.Basis;
+import dev.twinlane.admin.client.LogSeen;
 import dev.twinlane.admin.client.Operator;
 import dev.twinlane.admin.client.Parallel;
 import dev.twinlane.admin.client.StrategyClient;
@@ -58,9 +58,9 @@ public final class Roster {
   }
 
   /** Returns how far the strategies of {@link #all} show the log. */
-  Basis shown() throws IOException {
+  LogSeen shown() throws IOException {
     all();
-    return Basis.of(survey, operator.config().topology().lanes());
+    return LogSeen.of(survey, operator.config().topology().lanes());
   }
 
   GroupStanding groups() throws IOException {

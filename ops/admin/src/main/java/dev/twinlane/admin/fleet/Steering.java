@@ -1,6 +1,6 @@
 package dev.twinlane.admin.fleet;
 
-import dev.twinlane.admin.client.Basis;
+import dev.twinlane.admin.client.LogSeen;
 import dev.twinlane.admin.client.Parallel;
 import dev.twinlane.admin.client.StrategyClient;
 import dev.twinlane.admin.health.Health;
@@ -20,7 +20,7 @@ import java.util.stream.Collectors;
  * @param seen a strategy that was changed after this is not resumed or retired
  * @param who the name that the log records
  */
-public record Steering(Roster roster, Basis seen, String who) {
+public record Steering(Roster roster, LogSeen seen, String who) {
   private static final long RETRY_NS = 1_000_000_000L;
 
   public Outcome pause(String selection, boolean cancelOrders) throws IOException {

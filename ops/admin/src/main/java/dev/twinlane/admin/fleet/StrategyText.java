@@ -1,6 +1,6 @@
 package dev.twinlane.admin.fleet;
 
-import dev.twinlane.admin.client.Aged;
+import dev.twinlane.admin.client.AgedAnswer;
 import dev.twinlane.admin.client.Parallel;
 import dev.twinlane.admin.client.StrategyClient;
 import dev.twinlane.admin.client.SymbolNames;
@@ -30,7 +30,7 @@ public final class StrategyText {
       StrategyClient client, Health.StrategyHealth health, SymbolNames symbols) throws IOException {
     RiskHealth risk = health.risk();
     AdminMessage.Description now = client.describeSoon();
-    Aged<AdminMessage.Books> freshest = client.freshest(now);
+    AgedAnswer<AdminMessage.Books> freshest = client.freshest(now);
     AdminMessage.Books books = freshest.value();
 
     Deployment deployment = now.deployment();

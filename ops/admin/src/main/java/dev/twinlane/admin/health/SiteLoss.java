@@ -15,7 +15,7 @@ public final class SiteLoss {
     return IntStream.range(0, topology.lanes())
         .mapToObj(lane -> topology.logNodes().name(site, lane))
         .distinct()
-        .flatMap(node -> new Cover(topology, node, survey).ifLost().stream())
+        .flatMap(node -> new MaintenanceCover(topology, node, survey).ifLost().stream())
         .distinct()
         .toList();
   }

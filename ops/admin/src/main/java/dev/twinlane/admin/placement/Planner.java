@@ -21,7 +21,7 @@ public final class Planner {
   private static final double WORTHWHILE = 0.8;
 
   private final Layout layout;
-  private final Tally tally;
+  private final LoadTally tally;
 
   /** By worker. A strategy that moves takes room at both ends until it has arrived. */
   private final long[] usedBytes;
@@ -36,7 +36,7 @@ public final class Planner {
     double load = tenants.stream().mapToDouble(Planner::load).sum();
     double bytes = tenants.stream().mapToDouble(Tenant::bytes).sum();
     tally =
-        new Tally(
+        new LoadTally(
             layout.pairs().size(),
             layout.lanes(),
             Math.max(LEAST_LOAD_SHARE, load / open / layout.lanes()),

@@ -1,6 +1,6 @@
 package dev.twinlane.admin.placement;
 
-import dev.twinlane.admin.client.Basis;
+import dev.twinlane.admin.client.LogSeen;
 import dev.twinlane.admin.client.Operator;
 import dev.twinlane.admin.client.Parallel;
 import dev.twinlane.admin.client.StrategyClient;
@@ -28,7 +28,7 @@ public record Relocation(Operator operator, Supplier<Survey> surveys, Duration t
   }
 
   /** Naming the strategy's present worker calls off a move. */
-  public void move(String name, int worker, Basis seen) throws IOException {
+  public void move(String name, int worker, LogSeen seen) throws IOException {
     Layout layout = layout();
     Layout.Tenant tenant = layout.tenant(name);
     if (worker != tenant.worker() && worker != tenant.destination()) {
@@ -46,7 +46,7 @@ public record Relocation(Operator operator, Supplier<Survey> surveys, Duration t
     checkHeaps(planDrain(worker)); // a drain that cannot be done changes nothing
     operator.commandAllLanes(new Entry.DrainWorker(worker, true), timeout);
     // Only now is it certain that no other strategy comes.
-    Basis seen = Basis.now(operator);
+    LogSeen seen = LogSeen.now(operator);
     List<Planner.Move> moves = planDrain(worker);
     try {
       order(moves, seen);
@@ -58,12 +58,12 @@ public record Relocation(Operator operator, Supplier<Survey> surveys, Duration t
     return moves;
   }
 
-  public void undoDrain(int worker, Basis seen) throws IOException {
+  public void undoDrain(int worker, LogSeen seen) throws IOException {
     operator.commandAllLanes(
         new Entry.DrainWorker(layout().pair(worker).number(), false), seen, timeout);
   }
 
-  public List<Planner.Move> rebalance(boolean dryRun, Basis seen) throws IOException {
+  public List<Planner.Move> rebalance(boolean dryRun, LogSeen seen) throws IOException {
     List<Planner.Move> moves = new Planner(layout()).rebalance();
     checkHeaps(moves);
     if (!dryRun) {
@@ -112,7 +112,7 @@ public record Relocation(Operator operator, Supplier<Survey> surveys, Duration t
     }
   }
 
-  private void order(List<Planner.Move> moves, Basis seen) throws IOException {
+  private void order(List<Planner.Move> moves, LogSeen seen) throws IOException {
     Map<Integer, List<Entry>> byLane = new TreeMap<>();
     for (Planner.Move move : moves) {
       byLane

@@ -68,7 +68,7 @@ class StaleSiteTest extends AuditFixture {
     return new Audit(ScriptedLane.CLUSTER, Map.of(0, sites), symbol -> "S" + symbol);
   }
 
-  private static final class Node implements Surveyed {
+  private static final class Node implements SurveyedTrail {
     private final Trail files;
     private final long committed;
     private int refusals;

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 /** Lane 1 passes a command's trial, and then refuses it, as after another operator's came first. */
 class HalfDoneTest extends ScriptedNodes {
   private static final Entry.Handover HANDOVER = new Entry.Handover(Site.SOUTH, 0, true, "kim");
-  private static final Basis SEEN = new Basis(List.of(1L, 1L));
+  private static final LogSeen SEEN = new LogSeen(List.of(1L, 1L));
 
   private final List<Entry> loggedInLane0 = new CopyOnWriteArrayList<>();
 

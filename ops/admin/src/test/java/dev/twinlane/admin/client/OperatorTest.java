@@ -151,7 +151,7 @@ class OperatorTest extends ScriptedNodes {
     serve("south.log/1", request -> new Answer("it was begun meanwhile", false));
     Entry undo = new Entry.ReduceOnly(Entry.Halt.ALL, false, false, "ann");
 
-    assertThatThrownBy(() -> operator.commandAllLanes(undo, new Basis(List.of(7L, 9L)), PATIENCE))
+    assertThatThrownBy(() -> operator.commandAllLanes(undo, new LogSeen(List.of(7L, 9L)), PATIENCE))
         .isInstanceOf(BadInputException.class);
     assertThat(taken)
         .isNotEmpty()

@@ -1,6 +1,6 @@
 package dev.twinlane.desk.client;
 
-import dev.twinlane.desk.http.Blanks;
+import dev.twinlane.desk.http.BlankKeys;
 import dev.twinlane.desk.http.Response;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.server.Json;
@@ -29,7 +29,7 @@ public interface ApiClient extends Closeable {
     byte[] bytes =
         body == null
             ? null
-            : body instanceof byte[] raw ? raw : Json.compact(Blanks.leaveOut(body));
+            : body instanceof byte[] raw ? raw : Json.compact(BlankKeys.leaveOut(body));
     Response response = send(target, bytes, timeout);
     if (response.status() == 200) {
       return response;

@@ -82,7 +82,7 @@ public final class ApiClients implements Closeable {
    * none. An action that it cannot record goes on to the next best.
    */
   public ApiClient best() throws IOException {
-    return new Detour(this, bestOfAll());
+    return new FallbackClient(this, bestOfAll());
   }
 
   /** Returns the other ways, which stay this object's to close. */

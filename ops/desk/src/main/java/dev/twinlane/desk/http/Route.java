@@ -95,7 +95,9 @@ public record Route(
     return restraining(path, body, given -> false, action);
   }
 
-  /** Likewise, but a request that {@code onlyRestrains} is not refused for its {@link Blanks}. */
+  /**
+   * Likewise, but a request that {@code onlyRestrains} is not refused for its {@link BlankKeys}.
+   */
   public static <T> Route restraining(
       String path, Class<T> body, Predicate<T> onlyRestrains, Action<T> action) {
     return new Route(
@@ -107,7 +109,7 @@ public record Route(
         request -> {
           T given = Json.parse(request.body(), body);
           if (!onlyRestrains.test(given)) {
-            Blanks.refuse(Json.parse(request.body(), JsonNode.class));
+            BlankKeys.refuse(Json.parse(request.body(), JsonNode.class));
             Optional.ofNullable(request.values().get(Deadline.KEY))
                 .ifPresent(Deadline::requireForm);
           }
@@ -115,7 +117,7 @@ public record Route(
         });
   }
 
-  /** Makes an {@link Kind#URGENT} action, which is not refused for its {@link Blanks}. */
+  /** Makes an {@link Kind#URGENT} action, which is not refused for its {@link BlankKeys}. */
   public static Route urgent(String path, Reporter action) {
     return new Route(
         POST,

@@ -410,7 +410,7 @@ public final class OrderDesk implements Ticket, Receipt {
   private Denial byShareOfValue(Denial verdict) {
     Denial whole =
         verdict == Denial.NONE ? ledger.shareCheck.value(runner.knownMarketNs()) : verdict;
-    if (ledger.demand.urges(runner.timeNs())) {
+    if (ledger.usageReporter.urges(runner.timeNs())) {
       runner.announceCondition();
     }
     return whole;

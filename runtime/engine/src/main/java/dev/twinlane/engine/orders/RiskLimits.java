@@ -25,8 +25,8 @@ final class RiskLimits {
   private final Deployment.Limits limits;
   private final double mostValue;
   private final Runner runner;
-  private final Allowance orders;
-  private final Allowance breaches;
+  private final RateAllowance orders;
+  private final RateAllowance breaches;
   private final Ledger ledger;
   private final PriceValues values;
 
@@ -38,10 +38,10 @@ final class RiskLimits {
             : (double) deployment.maxPositionValue() * Prices.UNIT;
     this.runner = runner;
     orders =
-        new Allowance(
+        new RateAllowance(
             ledger.fields, ReplicaFields.Field.ORDERS_PAID_NS, limits.guards().ordersPerSecond());
     breaches =
-        new Allowance(
+        new RateAllowance(
             ledger.fields, ReplicaFields.Field.BREACHES_PAID_NS, limits.guards().runawayDenials());
     this.ledger = ledger;
     values = ledger.subscription.values;
@@ -202,7 +202,7 @@ final class RiskLimits {
     if (nowNs - marketNs > FEED_BEHIND_NS) {
       // Log time stands still while ticks catch up with a report, which is not the strategy's
       // haste. Only after that does its allowance fill again.
-      ledger.fields.raise(ReplicaFields.Field.RATE_EXCUSED_NS, nowNs + Allowance.SECOND_NS);
+      ledger.fields.raise(ReplicaFields.Field.RATE_EXCUSED_NS, nowNs + RateAllowance.SECOND_NS);
     }
     if (verdict == Denial.NONE && orders.has(count, nowNs)) {
       orders.spend(count, nowNs);

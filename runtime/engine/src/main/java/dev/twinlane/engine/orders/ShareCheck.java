@@ -32,16 +32,16 @@ public final class ShareCheck {
   private final Ledger ledger;
   private final Shares shares;
   private final Region kept;
-  private final Reach present;
-  private final Reach added;
+  private final PotentialExposure present;
+  private final PotentialExposure added;
   private boolean boundsValue;
 
   public ShareCheck(Ledger ledger, Region kept) {
     this.ledger = ledger;
     this.kept = kept;
     shares = ledger.shares;
-    present = new Reach(ledger);
-    added = new Reach(ledger);
+    present = new PotentialExposure(ledger);
+    added = new PotentialExposure(ledger);
   }
 
   /** Begins to judge a request. */
@@ -137,7 +137,7 @@ public final class ShareCheck {
 
   private boolean hasRoom() {
     for (int i = 0; i < added.values.length; i++) {
-      if (added.values[i] > 0 && level(i) > shares.of(Reach.MEASURES.get(i))) {
+      if (added.values[i] > 0 && level(i) > shares.of(PotentialExposure.MEASURES.get(i))) {
         return false;
       }
     }
@@ -148,7 +148,7 @@ public final class ShareCheck {
   private Denial verdict() {
     Denial verdict = Denial.NONE;
     for (int i = added.values.length - 1; i >= 0; i--) {
-      int measure = Reach.MEASURES.get(i);
+      int measure = PotentialExposure.MEASURES.get(i);
       if (added.values[i] > 0 && !fits(measure, level(i))) {
         verdict = measure == Measures.GROSS ? Denial.GROUP_GROSS : Denial.GROUP_NET;
       }
@@ -163,7 +163,7 @@ public final class ShareCheck {
   private boolean fits(int measure, long level) {
     long share = shares.of(measure);
     if (share != Shares.UNBOUND) {
-      ledger.demand.onAttempt(measure, level, share);
+      ledger.usageReporter.onAttempt(measure, level, share);
     }
     return level <= share;
   }

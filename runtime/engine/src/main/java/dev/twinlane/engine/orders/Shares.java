@@ -126,7 +126,7 @@ public final class Shares {
 
   /** Returns the measures that bind it. */
   List<Integer> measures() {
-    List<Integer> bound = new ArrayList<>(Reach.MEASURES);
+    List<Integer> bound = new ArrayList<>(PotentialExposure.MEASURES);
     bound.removeIf(measure -> of(measure) == UNBOUND);
     for (int symbol = 0; symbol < symbols.symbolCount(); symbol++) {
       if (words.get(row(symbol)) != 0) {
@@ -142,7 +142,7 @@ public final class Shares {
   /** Returns where a share lies, or -1 for a symbol that only a change which failed has named. */
   private long at(int measure) {
     if (!Measures.isPosition(measure)) {
-      return Reach.index(measure);
+      return PotentialExposure.index(measure);
     }
     int symbol = symbols.symbol(Measures.symbolId(measure));
     return symbol < 0 ? -1 : row(symbol) + Measures.side(measure).ordinal();

@@ -40,10 +40,10 @@ public final class FixMarketData implements MarketData {
   private final Consumer<String> alarms;
   private final Map<Integer, Book> bookByNumber = new TreeMap<>();
   private final Set<Book> unasked = new LinkedHashSet<>();
-  private final Map<Ticker, Book> books = new HashMap<>();
+  private final Map<TickerKey, Book> books = new HashMap<>();
   private final Map<String, Book> bookByRequest = new HashMap<>();
   private final Map<String, BookSide> sideById = new HashMap<>();
-  private final Ticker sought = new Ticker();
+  private final TickerKey sought = new TickerKey();
   private final DataEntry entry = new DataEntry();
   private final List<BookSide> untold = new ArrayList<>();
   private boolean showsDepth;
@@ -92,7 +92,7 @@ public final class FixMarketData implements MarketData {
       return;
     }
     // The configuration may have gained the ticker too, under another number.
-    unasked.remove(books.put(new Ticker().set(instrument.name()), book));
+    unasked.remove(books.put(new TickerKey().set(instrument.name()), book));
     if (!followed) {
       unasked.add(book);
     }

@@ -17,19 +17,20 @@ public final class PaperLog {
   private final Map<Site, Proposer> proposers = new EnumMap<>(Site.class);
   private final ArrayDeque<DirectBuffer> proposals = new ArrayDeque<>();
 
-  private record PaperSeat(GatewayState state, Proposer proposer, boolean prompt) implements Seat {}
+  private record AtSite(GatewayState state, Proposer proposer, boolean prompt)
+      implements GatewayLog {}
 
   public PaperLog(GatewayState state) {
     this.state = state;
   }
 
   /** Begins a site's one tenure. */
-  public Seat join(Site site, Input.Join join) {
+  public GatewayLog join(Site site, Input.Join join) {
     state.join(site, LIFE, join);
     Proposer proposer = new Proposer(site, proposals::add);
     proposer.begin(LIFE);
     proposers.put(site, proposer);
-    return new PaperSeat(state, proposer, true);
+    return new AtSite(state, proposer, true);
   }
 
   /** Applies all that is proposed, and returns whether there was anything. */

@@ -1,6 +1,6 @@
 package dev.twinlane.gateway.serve;
 
-import dev.twinlane.gateway.log.Replica;
+import dev.twinlane.gateway.log.GatewayReplica;
 import dev.twinlane.gateway.state.Feed;
 import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.io.Link;
@@ -33,7 +33,7 @@ public final class FeedServer extends StreamServer {
 
   private long bytes;
 
-  public FeedServer(Replica replica, Topology topology) {
+  public FeedServer(GatewayReplica replica, Topology topology) {
     super(replica, topology.settings());
     onlyDays = topology.hasFeed();
   }

@@ -4,9 +4,9 @@ import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.gateway.GatewayClock;
 import dev.twinlane.gateway.GatewayControl;
 import dev.twinlane.gateway.TradingCalendar;
+import dev.twinlane.gateway.log.GatewayReplica;
 import dev.twinlane.gateway.log.Proposer;
-import dev.twinlane.gateway.log.Replica;
-import dev.twinlane.gateway.session.Holder;
+import dev.twinlane.gateway.session.LoginHolder;
 import dev.twinlane.gateway.state.Feed;
 import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.gateway.state.Holding;
@@ -28,13 +28,16 @@ public final class OperatorLinks implements LinkHandler {
   private static final int MOST_OVERDUE_SHOWN = 100;
   private static final int MAX_REQUEST_BYTES = 1024;
 
-  private final Replica replica;
-  private final List<Holder> holders;
+  private final GatewayReplica replica;
+  private final List<LoginHolder> holders;
   private final GatewayClock clock;
   private final List<FixSettings> venues;
 
   public OperatorLinks(
-      Replica replica, List<Holder> holders, GatewayClock clock, List<FixSettings> venues) {
+      GatewayReplica replica,
+      List<LoginHolder> holders,
+      GatewayClock clock,
+      List<FixSettings> venues) {
     this.clock = clock;
     this.replica = replica;
     this.holders = holders;
@@ -169,7 +172,7 @@ public final class OperatorLinks implements LinkHandler {
   }
 
   private GatewayControl.LoginStatus status(Login login) {
-    Holder holder = holders.get(login.venue());
+    LoginHolder holder = holders.get(login.venue());
     Holding holding = login.holding();
     boolean silent = login.isSilent(replica.state().timeNs());
     return new GatewayControl.LoginStatus(

@@ -1,6 +1,6 @@
 package dev.twinlane.gateway.serve;
 
-import dev.twinlane.gateway.log.Replica;
+import dev.twinlane.gateway.log.GatewayReplica;
 import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.Site;
@@ -19,7 +19,7 @@ public final class ReportServer extends StreamServer {
   private boolean otherSiteGone;
   private List<Site> inMaintenance = List.of();
 
-  public ReportServer(Replica replica, Topology topology) {
+  public ReportServer(GatewayReplica replica, Topology topology) {
     super(replica, topology.settings());
     logged = new long[topology.lanes()];
     neighbour = topology.logNodes().foundingLanes() - 1;

@@ -1,6 +1,6 @@
 package dev.twinlane.gateway.serve;
 
-import dev.twinlane.gateway.log.Replica;
+import dev.twinlane.gateway.log.GatewayReplica;
 import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.StreamMessage;
@@ -11,9 +11,9 @@ public abstract class StreamServer extends StreamService {
   /** The log never forgets, so the gateway has one life. */
   private static final StreamMessage.Life LIFE = new StreamMessage.Life(1, 0);
 
-  final Replica replica;
+  final GatewayReplica replica;
 
-  StreamServer(Replica replica, Settings settings) {
+  StreamServer(GatewayReplica replica, Settings settings) {
     super(settings);
     this.replica = replica;
   }

@@ -2,8 +2,8 @@ package dev.twinlane.gateway.serve;
 
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.gateway.GatewayClock;
+import dev.twinlane.gateway.log.GatewayReplica;
 import dev.twinlane.gateway.log.Proposer;
-import dev.twinlane.gateway.log.Replica;
 import dev.twinlane.gateway.session.EarlyWriter;
 import dev.twinlane.gateway.state.Input;
 import dev.twinlane.gateway.state.OrderBytes;
@@ -29,7 +29,7 @@ import org.agrona.DirectBuffer;
  * the links makes good whatever input or answer was lost.
  */
 public final class WorkerLinks implements LinkHandler {
-  private final Replica replica;
+  private final GatewayReplica replica;
   private final EarlyWriter writer;
   private final GatewayClock clock;
   private final List<FixSettings> venues;
@@ -46,7 +46,7 @@ public final class WorkerLinks implements LinkHandler {
   private record Fenced(Link link, long epoch) {}
 
   public WorkerLinks(
-      Replica replica, EarlyWriter writer, GatewayClock clock, List<FixSettings> venues) {
+      GatewayReplica replica, EarlyWriter writer, GatewayClock clock, List<FixSettings> venues) {
     this.venues = venues;
     this.replica = replica;
     this.writer = writer;

@@ -28,7 +28,7 @@ abstract class Connection implements ByteStream.Handler {
   /** How long the venue may take over one step of logging on. */
   static final long STEP_LIMIT_NS = 3 * SECOND_NS;
 
-  final Means means;
+  final SiteContext context;
   final String login;
   private final String compId;
   final long id;
@@ -60,15 +60,15 @@ abstract class Connection implements ByteStream.Handler {
 
   record Ending(Cause cause, String problem) {}
 
-  Connection(Means means, String login) {
-    this.means = means;
+  Connection(SiteContext context, String login) {
+    this.context = context;
     this.login = login;
-    compId = means.venue().plain(login);
-    id = means.environment().random().nextLong() | 1;
-    heartbeatNs = means.venue().heartbeatSeconds() * SECOND_NS;
-    heardNs = means.environment().nowNs();
-    means.venue().session().headerTags().forEach(field -> header.add(field.tag(), field.value()));
-    stream = means.environment().openStream(means.venue().address(means.passwords()), this);
+    compId = context.venue().plain(login);
+    id = context.environment().random().nextLong() | 1;
+    heartbeatNs = context.venue().heartbeatSeconds() * SECOND_NS;
+    heardNs = context.environment().nowNs();
+    context.venue().session().headerTags().forEach(field -> header.add(field.tag(), field.value()));
+    stream = context.environment().openStream(context.venue().address(context.passwords()), this);
   }
 
   /** Returns the input that asks for the login. */
@@ -118,7 +118,8 @@ abstract class Connection implements ByteStream.Handler {
       if (silentNs > STEP_LIMIT_NS && claiming == claimed) {
         end(
             Cause.UNREACHABLE,
-            means.venue().address() + (claimed ? " did not answer the Logon" : " did not answer"));
+            context.venue().address()
+                + (claimed ? " did not answer the Logon" : " did not answer"));
       }
     } else if (silentNs > heartbeatNs * 3) {
       end(Cause.UNREACHABLE, "the venue was silent for " + silentNs / SECOND_NS + " s");
@@ -134,13 +135,13 @@ abstract class Connection implements ByteStream.Handler {
   @Override
   public final void onOpen(ByteStream opened) {
     claiming = true;
-    means
+    context
         .proposer()
         .propose(
             claim(),
             refusal -> {
               claimed = refusal.isEmpty();
-              heardNs = means.environment().nowNs();
+              heardNs = context.environment().nowNs();
               if (!claimed) {
                 end(Cause.RELEASED, "");
               } else if (!ended()) {
@@ -162,14 +163,16 @@ abstract class Connection implements ByteStream.Handler {
 
   private boolean read(FIXMessage message) {
     Fields fields = new Fields(message);
-    heardNs = means.environment().nowNs();
+    heardNs = context.environment().nowNs();
     tested = false;
-    if (!fields.is(Tags.SENDER_COMP_ID, means.venue().target())
+    if (!fields.is(Tags.SENDER_COMP_ID, context.venue().target())
         || !fields.is(Tags.TARGET_COMP_ID, compId)) {
-      throw new MalformedException("it is not from " + means.venue().target() + " to " + compId);
+      throw new MalformedException("it is not from " + context.venue().target() + " to " + compId);
     }
     if (!loggedOn) {
-      means.clock().onReading(fields.timeNs(Tags.SENDING_TIME, means.clock().readingNs()), true);
+      context
+          .clock()
+          .onReading(fields.timeNs(Tags.SENDING_TIME, context.clock().readingNs()), true);
     }
     if (loggedOn || fields.type().equals(MsgTypes.LOGON)) {
       onMessage(fields);
@@ -197,13 +200,13 @@ abstract class Connection implements ByteStream.Handler {
     stream.flush();
     stream.close();
     if (claiming) {
-      means.proposer().propose(new Input.Disconnect(id, told, cause == Cause.NEEDS_OPERATOR));
+      context.proposer().propose(new Input.Disconnect(id, told, cause == Cause.NEEDS_OPERATOR));
     }
   }
 
   /** A venue may quote our Logon. */
   final String withoutPassword(String text) {
-    return means.passwords().of(login).map(secret -> text.replace(secret, "***")).orElse(text);
+    return context.passwords().of(login).map(secret -> text.replace(secret, "***")).orElse(text);
   }
 
   /** Returns whether it only waits for the venue to confirm its Logout. */
@@ -229,9 +232,9 @@ abstract class Connection implements ByteStream.Handler {
     byte[] bytes =
         message
             .behind(header)
-            .frame(compId, means.venue().target(), number, means.clock().readingNs());
+            .frame(compId, context.venue().target(), number, context.clock().readingNs());
     stream.write(new UnsafeBuffer(bytes), 0, bytes.length);
-    spokenNs = means.environment().nowNs();
+    spokenNs = context.environment().nowNs();
     return bytes;
   }
 
@@ -240,16 +243,16 @@ abstract class Connection implements ByteStream.Handler {
   }
 
   final FixWriter logon(boolean resets) {
-    List<SessionRules.Field> more = means.venue().session().logonTags();
+    List<SessionRules.Field> more = context.venue().session().logonTags();
     FixWriter out =
         MsgTypes.begin(MsgTypes.LOGON)
             .add(Tags.ENCRYPT_METHOD, 0L)
-            .add(Tags.HEART_BT_INT, (long) means.venue().heartbeatSeconds());
+            .add(Tags.HEART_BT_INT, (long) context.venue().heartbeatSeconds());
     if (resets) {
       out.add(Tags.RESET_SEQ_NUM_FLAG, 'Y');
     }
     more.forEach(field -> out.add(field.tag(), field.value()));
-    Optional<String> password = means.passwords().of(login);
+    Optional<String> password = context.passwords().of(login);
     if (password.isPresent() && more.stream().noneMatch(field -> field.tag() == Tags.USERNAME)) {
       out.add(Tags.USERNAME, compId);
     }

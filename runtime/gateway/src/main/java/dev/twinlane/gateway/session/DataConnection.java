@@ -61,15 +61,15 @@ final class DataConnection extends Connection implements MarketData.TickSink {
 
   private long testAtNs = Long.MAX_VALUE;
 
-  DataConnection(Means means, String login, MarketData mapping, Lateness lateness) {
-    super(means, login);
+  DataConnection(SiteContext context, String login, MarketData mapping, Lateness lateness) {
+    super(context, login);
     this.lateness = lateness;
     this.mapping = mapping;
   }
 
   @Override
   Input claim() {
-    return new Input.ConnectData(means.venue().number(), login, id);
+    return new Input.ConnectData(context.venue().number(), login, id);
   }
 
   @Override
@@ -79,7 +79,7 @@ final class DataConnection extends Connection implements MarketData.TickSink {
 
   @Override
   void onClaimed() {
-    claimedNs = means.environment().nowNs();
+    claimedNs = context.environment().nowNs();
     write(logon(true), nextOutgoing++);
   }
 
@@ -91,7 +91,7 @@ final class DataConnection extends Connection implements MarketData.TickSink {
   @Override
   void work(long nowNs) {
     proposeRun();
-    if (means.tickers().revision() > listedRevision) {
+    if (context.tickers().revision() > listedRevision) {
       takeUpListings();
     }
     for (int i = 0; i < REQUESTS_A_ROUND && requests.hasNext(); i++) {
@@ -104,16 +104,16 @@ final class DataConnection extends Connection implements MarketData.TickSink {
     }
     if (nowNs >= giveUpAtNs) {
       end(Cause.BROKEN, behind ? "its market data has fallen behind" : "the venue does not answer");
-    } else if (means.proposer().busy()) {
+    } else if (context.proposer().busy()) {
       end(Cause.BROKEN, "market data comes faster than the gateway's log commits it");
     }
   }
 
   private void takeUpListings() {
-    SymbolTable changes = means.tickers().changes().after(listedRevision);
+    SymbolTable changes = context.tickers().changes().after(listedRevision);
     changes
         .instruments()
-        .forEach((symbol, one) -> mapping.list(symbol - means.venue().firstSymbol(), one));
+        .forEach((symbol, one) -> mapping.list(symbol - context.venue().firstSymbol(), one));
     listedRevision = changes.revision();
   }
 
@@ -128,29 +128,29 @@ final class DataConnection extends Connection implements MarketData.TickSink {
     long statedNs = FixValues.timestampNs(sent);
     sentSecondNs = FixValues.isInWholeSeconds(sent) ? statedNs : -1;
     long sentNs = believe(statedNs);
-    long nowNs = means.environment().nowNs();
+    long nowNs = context.environment().nowNs();
     testAtNs = nowNs + QUIET_NS;
     keepPace(sentNs, nowNs);
     act(message, nowNs);
     if (nowNs >= tellAtNs && !ended() && !behind) {
       tellAtNs = nowNs + TELLING_GAP_NS;
       proposeRun();
-      means.proposer().propose(new Input.Heard(id, sentNs));
+      context.proposer().propose(new Input.Heard(id, sentNs));
     }
   }
 
   private void keepPace(long sentNs, long nowNs) {
-    boolean late = lateness.isLate(means.clock().timeNs() - sentNs, nowNs);
+    boolean late = lateness.isLate(context.clock().timeNs() - sentNs, nowNs);
     if (late && !behind) {
       giveUpAtNs = nowNs + PATIENCE_NS;
       proposeRun();
-      means.proposer().propose(new Input.TicksMissed(id));
+      context.proposer().propose(new Input.TicksMissed(id));
       // In a quiet market, only the echo can show that it has caught up.
       say(Outgoing.Word.TEST_REQUEST, "behind");
     } else if (!late) {
       giveUpAtNs = Long.MAX_VALUE;
       if (behind) {
-        means.environment().note("the login " + login + " was behind, and has left out ticks");
+        context.environment().note("the login " + login + " was behind, and has left out ticks");
         mapping.retell(sentNs, this);
       }
     }
@@ -162,7 +162,7 @@ final class DataConnection extends Connection implements MarketData.TickSink {
       case MsgTypes.LOGON -> {
         roundTripNs = nowNs - claimedNs;
         requests = mapping.requests();
-        means.proposer().propose(new Input.Opened(id));
+        context.proposer().propose(new Input.Opened(id));
       }
       case MsgTypes.HEARTBEAT -> {}
       case MsgTypes.TEST_REQUEST -> say(Outgoing.Word.HEARTBEAT, message.text(Tags.TEST_REQ_ID));
@@ -186,24 +186,24 @@ final class DataConnection extends Connection implements MarketData.TickSink {
     }
     runNs = ticks == 0 ? timeNs : runNs;
     int at = Ticks.at(0, ticks);
-    run.putLong(at, Ticks.firstWord(kind, means.venue().firstSymbol() + symbol, price));
+    run.putLong(at, Ticks.firstWord(kind, context.venue().firstSymbol() + symbol, price));
     run.putLong(at + Long.BYTES, Ticks.secondWord(size, (int) (timeNs - runNs), ticks++));
   }
 
   /** Taken at their word, whole seconds would make half of all orders too old to send. */
   private long believe(long venueNs) {
-    return means
+    return context
         .clock()
         .believe(
             venueNs == sentSecondNs
-                ? FixValues.withinSecondNs(venueNs, means.clock().timeNs())
+                ? FixValues.withinSecondNs(venueNs, context.clock().timeNs())
                 : venueNs);
   }
 
   private void proposeRun() {
     if (ticks > 0) {
       Ticks.putHeader(run, 0, runNs, 0, ticks);
-      means
+      context
           .proposer()
           .propose(new Input.Ticked(id, Arrays.copyOf(run.byteArray(), Ticks.at(0, ticks))));
       ticks = 0;

@@ -1,7 +1,7 @@
 package dev.twinlane.gateway.session;
 
+import dev.twinlane.gateway.log.GatewayLog;
 import dev.twinlane.gateway.log.Proposer;
-import dev.twinlane.gateway.log.Seat;
 import dev.twinlane.gateway.state.EarlyWrites;
 import dev.twinlane.gateway.state.Input;
 import dev.twinlane.gateway.state.OrderBytes;
@@ -17,8 +17,8 @@ import org.agrona.collections.Int2ObjectHashMap;
  */
 public final class EarlyWriter {
   private final Site site;
-  private final Seat seat;
-  private final List<Holder> holders;
+  private final GatewayLog log;
+  private final List<LoginHolder> holders;
   private final Int2ObjectHashMap<UnderWay> byStrategy = new Int2ObjectHashMap<>();
   private int unlogged;
 
@@ -53,9 +53,9 @@ public final class EarlyWriter {
   }
 
   /** The holders go by venue. */
-  public EarlyWriter(Site site, Seat seat, List<Holder> holders) {
+  public EarlyWriter(Site site, GatewayLog log, List<LoginHolder> holders) {
     this.site = site;
-    this.seat = seat;
+    this.log = log;
     this.holders = holders;
   }
 
@@ -65,8 +65,8 @@ public final class EarlyWriter {
     intent.copyFrom(sent);
     UnderWay underWay = of(intent.strategy);
     EarlyWrites.Plan plan =
-        underWay.others == 0 && unlogged < EarlyWrites.MOST_UNLOGGED && seat.prompt()
-            ? seat.state().earlyWrites().plan(site, epoch, intent, unlogged)
+        underWay.others == 0 && unlogged < EarlyWrites.MOST_UNLOGGED && log.prompt()
+            ? log.state().earlyWrites().plan(site, epoch, intent, unlogged)
             : null;
     if (plan != null
         && underWay.allow(plan)
@@ -82,7 +82,7 @@ public final class EarlyWriter {
   public void propose(int strategy, Input input) {
     UnderWay underWay = of(strategy);
     underWay.others++;
-    seat.proposer().propose(input, underWay.onOther);
+    log.proposer().propose(input, underWay.onOther);
   }
 
   public void onTenureEnded() {

@@ -80,19 +80,19 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
    */
   record Arrival(long sentNs, Optional<Execution> execution, boolean isEcho, String flaw) {}
 
-  OrderConnection(Means means, String login) {
-    super(means, login);
-    transcript = new Transcript(means.passwords().of(login));
+  OrderConnection(SiteContext context, String login) {
+    super(context, login);
+    transcript = new Transcript(context.passwords().of(login));
   }
 
   @Override
   Input claim() {
     resetNs = lastResetNs();
-    return new Input.Connect(login, id, resetNs, means.venue().session().resetFlag());
+    return new Input.Connect(login, id, resetNs, context.venue().session().resetFlag());
   }
 
   private long lastResetNs() {
-    return means.schedule().phase().reset().lastNs();
+    return context.schedule().phase().reset().lastNs();
   }
 
   @Override
@@ -102,7 +102,7 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
 
   @Override
   void onClaimed() {
-    progressNs = means.environment().nowNs();
+    progressNs = context.environment().nowNs();
   }
 
   @Override
@@ -131,14 +131,14 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
   private void mark(long position) {
     long number = nextNumber;
     toldBelow = number;
-    means
+    context
         .proposer()
         .propose(
             new Input.Mark(id, number, position),
             refusal -> exactBelow = refusal.isEmpty() ? number : exactBelow);
   }
 
-  /** See {@link Holder#writeEarly}. */
+  /** See {@link LoginHolder#writeEarly}. */
   boolean writeEarly(Outgoing.Request request, long epoch, Proposer.Outcome outcome) {
     boolean idle =
         stage == Stage.OPEN && !ended() && !leaving && resendsDue == 0 && numbered.isEmpty();
@@ -147,7 +147,7 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
     }
     long number = nextNumber++;
     toldBelow = nextNumber;
-    means
+    context
         .proposer()
         .propose(
             new Input.Wrote(id, number, request.id(), epoch, OrderBytes.of(request.intent())),
@@ -161,7 +161,7 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
   void say(Outgoing.Word word, String argument) {
     if (stage != Stage.AWAITING_CUT && !ended() && !leaving) {
       leaving = word == Outgoing.Word.LOGOUT;
-      means.proposer().propose(new Input.Say(id, word, argument));
+      context.proposer().propose(new Input.Say(id, word, argument));
     }
   }
 
@@ -218,7 +218,7 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
     }
     withdrawing = isUnwanted(intent, next.number);
     if (withdrawing) {
-      means.proposer().propose(new Input.Withdraw(id, intent.strategy, next.number));
+      context.proposer().propose(new Input.Withdraw(id, intent.strategy, next.number));
     }
     return !withdrawing;
   }
@@ -248,16 +248,16 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
       FixWriter encoded = encode(message);
       byte[] bytes = write(encoded, next.number);
       if (message instanceof Outgoing.Request request) {
-        requestTimesNs.addLong(means.environment().nowNs());
+        requestTimesNs.addLong(context.environment().nowNs());
         transcript.onSent(request.id(), next.number, bytes);
-        written.add(new Written(next.number, encoded, request.intent(), means.clock().timeNs()));
+        written.add(new Written(next.number, encoded, request.intent(), context.clock().timeNs()));
       }
     } catch (MalformedException e) {
       end(Cause.NEEDS_OPERATOR, String.valueOf(e.getMessage()));
     }
     if (message instanceof Outgoing.Said said && said.word() == Outgoing.Word.LOGOUT) {
       stage = Stage.LOGGED_OUT;
-      progressNs = means.environment().nowNs();
+      progressNs = context.environment().nowNs();
       if (!farewell.isEmpty()) {
         end(Cause.BROKEN, farewell);
       }
@@ -301,11 +301,11 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
 
   /** Requests that were numbered in two windows bunch up behind a slow commit. */
   private boolean isAtItsRate() {
-    long nowNs = means.environment().nowNs();
+    long nowNs = context.environment().nowNs();
     while (!requestTimesNs.isEmpty() && nowNs - requestTimesNs.peekLong() > SECOND_NS) {
       requestTimesNs.pollLong();
     }
-    int rate = means.venue().session().rate();
+    int rate = context.venue().session().rate();
     return rate > 0 && requestTimesNs.size() >= rate;
   }
 
@@ -316,20 +316,20 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
 
   private boolean isTooOld(Order intent) {
     return !intent.linked
-        && Order.tooOldToSend(means.clock().timeNs() - intent.causeTimeNs, intent.maxAgeNs);
+        && Order.tooOldToSend(context.clock().timeNs() - intent.causeTimeNs, intent.maxAgeNs);
   }
 
   private FixWriter encode(Outgoing message) {
     if (message instanceof Outgoing.Request request) {
-      return means.requests().encode(request, means.clock().timeNs());
+      return context.requests().encode(request, context.clock().timeNs());
     } else if (message instanceof Outgoing.Said said) {
       return encode(said.word(), said.argument());
     } else if (message instanceof Outgoing.Unawaited unawaited) {
       return encode(unawaited.cancel());
     } else if (message instanceof Outgoing.StatusRequest request) {
-      return means.requests().encode(request);
+      return context.requests().encode(request);
     } else if (message instanceof Outgoing.GapFill fill) {
-      return possibleDuplicate(means.clock().timeNs())
+      return possibleDuplicate(context.clock().timeNs())
           .add(Tags.GAP_FILL_FLAG, 'Y')
           .add(Tags.NEW_SEQ_NO, fill.next());
     }
@@ -359,7 +359,7 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
     }
     // Heartbeats that come in turn are no sign that a takeover gets anywhere.
     if (hadGap ? arrivals.expected() > expected : arrivals.hasGap()) {
-      progressNs = means.environment().nowNs();
+      progressNs = context.environment().nowNs();
     }
     askForGap();
   }
@@ -395,12 +395,12 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
       case MsgTypes.RESEND_REQUEST -> onResendRequest(message.count(Tags.BEGIN_SEQ_NO), message);
       case MsgTypes.HEARTBEAT -> {
         if (!message.text(Tags.TEST_REQ_ID).isEmpty()) {
-          means.proposer().propose(new Input.Echoed(id));
+          context.proposer().propose(new Input.Echoed(id));
         }
       }
       case MsgTypes.BUSINESS_REJECT -> {
         if (THROTTLED.contains(message.text(Tags.BUSINESS_REJECT_REASON))) {
-          means.proposer().propose(new Input.Throttled(id));
+          context.proposer().propose(new Input.Throttled(id));
         }
       }
       case MsgTypes.TEST_REQUEST -> say(Outgoing.Word.HEARTBEAT, message.text(Tags.TEST_REQ_ID));
@@ -424,7 +424,7 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
       cut(from);
     } else if (stage == Stage.OPEN) {
       resendsDue++;
-      means
+      context
           .proposer()
           .propose(
               new Input.Resend(id, from, message.count(Tags.END_SEQ_NO), !arrivals.hasGap()),
@@ -436,8 +436,8 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
 
   private void cut(long firstUnconsumed) {
     stage = Stage.AWAITING_ECHO;
-    progressNs = means.environment().nowNs();
-    means.proposer().propose(new Input.Cut(id, firstUnconsumed));
+    progressNs = context.environment().nowNs();
+    context.proposer().propose(new Input.Cut(id, firstUnconsumed));
     askForGap();
     say(Outgoing.Word.TEST_REQUEST, echoId());
   }
@@ -462,11 +462,11 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
               message,
               repeated ? Tags.ORIG_SENDING_TIME : Tags.SENDING_TIME,
               0,
-              means.clock().timeNs());
+              context.clock().timeNs());
       long timeNs = time(message, Tags.TRANSACT_TIME, sentNs, sentNs);
       Optional<Execution> execution =
           ReportMapping.concernsOrders(message.type())
-              ? Optional.of(means.reports().decode(message::text, raw(), timeNs, transcript))
+              ? Optional.of(context.reports().decode(message::text, raw(), timeNs, transcript))
               : Optional.empty();
       boolean isEcho =
           message.type().equals(MsgTypes.HEARTBEAT)
@@ -481,7 +481,7 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
   private long time(Fields message, int tag, long otherwiseNs, long nearNs) {
     return message.text(tag).isEmpty()
         ? otherwiseNs
-        : means.clock().believe(message.timeNs(tag, nearNs));
+        : context.clock().believe(message.timeNs(tag, nearNs));
   }
 
   @Override
@@ -490,18 +490,18 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
       end(Cause.NEEDS_OPERATOR, "the venue's message " + number + " is malformed: " + arrival.flaw);
       return false;
     }
-    means
+    context
         .proposer()
         .propose(new Input.Received(id, number, number + 1, arrival.sentNs, arrival.execution));
     if (arrival.isEcho && stage == Stage.AWAITING_ECHO) {
       stage = Stage.OPEN;
-      means.proposer().propose(new Input.Opened(id));
+      context.proposer().propose(new Input.Opened(id));
     }
     return true;
   }
 
   @Override
   public void skip(long from, long to) {
-    means.proposer().propose(new Input.Received(id, from, to, 0, Optional.empty()));
+    context.proposer().propose(new Input.Received(id, from, to, 0, Optional.empty()));
   }
 }

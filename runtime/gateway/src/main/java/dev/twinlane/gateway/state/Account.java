@@ -17,12 +17,12 @@ final class Account {
   final int strategy;
 
   /** By venue, as far as it has used them. */
-  final List<Track> tracks = new ArrayList<>(1);
+  final List<StrategyTrack> tracks = new ArrayList<>(1);
 
   /** By the ID of their first intent. */
   final TreeMap<Long, LiveOrder> orders = new TreeMap<>();
 
-  final Heritage heritage;
+  final InheritedIntents inherited;
 
   /** Where its last fence came from. */
   Site site = Site.NORTH;
@@ -65,13 +65,13 @@ final class Account {
       boolean gaveBack,
       List<Long> firsts,
       long lateId,
-      List<Track.Saved> tracks,
+      List<StrategyTrack.Saved> tracks,
       Site site,
-      Heritage.Saved heritage) {}
+      InheritedIntents.Saved inherited) {}
 
   Account(int strategy) {
     this.strategy = strategy;
-    heritage = new Heritage(Heritage.Saved.EMPTY);
+    inherited = new InheritedIntents(InheritedIntents.Saved.EMPTY);
   }
 
   Account(Saved saved) {
@@ -86,8 +86,8 @@ final class Account {
     firsts.addAll(saved.firsts);
     lateId = saved.lateId;
     site = saved.site;
-    heritage = new Heritage(saved.heritage);
-    saved.tracks.forEach(track -> tracks.add(new Track(this, track)));
+    inherited = new InheritedIntents(saved.inherited);
+    saved.tracks.forEach(track -> tracks.add(new StrategyTrack(this, track)));
   }
 
   Saved saved() {
@@ -102,29 +102,29 @@ final class Account {
         gaveBack,
         List.copyOf(firsts),
         lateId,
-        tracks.stream().map(Track::saved).toList(),
+        tracks.stream().map(StrategyTrack::saved).toList(),
         site,
-        heritage.saved());
+        inherited.saved());
   }
 
   /** A cancel or a replace has the symbol of its order, and so its track. */
-  Track trackOf(Order order) {
+  StrategyTrack trackOf(Order order) {
     return track(venueOf(order));
   }
 
   /** Like {@link #trackOf}, but it changes nothing. */
-  Track peekTrackOf(Order order) {
+  StrategyTrack peekTrackOf(Order order) {
     int venue = venueOf(order);
-    return venue < tracks.size() ? tracks.get(venue) : new Track(this, venue);
+    return venue < tracks.size() ? tracks.get(venue) : new StrategyTrack(this, venue);
   }
 
   private static int venueOf(Order order) {
     return Math.min(VenueSymbols.venueOf(order.symbol), VenueSymbols.MAX_VENUES);
   }
 
-  Track track(int venue) {
+  StrategyTrack track(int venue) {
     while (tracks.size() <= venue) {
-      tracks.add(new Track(this, tracks.size()));
+      tracks.add(new StrategyTrack(this, tracks.size()));
     }
     return tracks.get(venue);
   }
@@ -132,11 +132,11 @@ final class Account {
   /** Lets the epoch trade, and returns what it takes over from earlier ones. */
   VenueMessage.Inherited beginTrading() {
     right = Right.TRADING;
-    heritage.begin(epoch, site);
+    inherited.begin(epoch, site);
     gaveBack = false;
     lateId = -1;
     tracks.forEach(track -> track.seenId = track.awaited().reduce(track.answeredId, Math::max));
-    long[] awaited = tracks.stream().flatMapToLong(Track::awaited).sorted().toArray();
+    long[] awaited = tracks.stream().flatMapToLong(StrategyTrack::awaited).sorted().toArray();
     firsts.clear();
     Arrays.stream(awaited).forEach(firsts::add);
     long[] lastTaken = tracks.stream().mapToLong(track -> track.seenId).toArray();
@@ -153,7 +153,7 @@ final class Account {
   /** All that its emitter sent before this is logged too. */
   void onWrittenEarly(Order intent) {
     see(intent);
-    heritage.doubtful.headMap(intent.id, true).clear();
+    inherited.doubtful.headMap(intent.id, true).clear();
   }
 
   /** Notes its emitter's next intent, and returns the ID of that one's first leg. */
@@ -175,8 +175,8 @@ final class Account {
    * Returns whether a first leg at another venue may yet be cancelled unsent. On its own track a
    * later leg need not wait, since it would die with the first.
    */
-  boolean isInDoubtElsewhere(long firstId, Track here) {
-    for (Track track : tracks) {
+  boolean isInDoubtElsewhere(long firstId, StrategyTrack here) {
+    for (StrategyTrack track : tracks) {
       if (track != here && track.holds(firstId)) {
         return true;
       }
@@ -194,7 +194,7 @@ final class Account {
   }
 
   boolean hasQueued() {
-    for (Track track : tracks) {
+    for (StrategyTrack track : tracks) {
       if (!track.queue.isEmpty()) {
         return true;
       }

@@ -36,7 +36,7 @@ final class Answers {
   void apply(Login login, Execution news) {
     boolean ofMessage = news.kind() == Execution.Kind.MESSAGE_REJECTED;
     boolean byNumber = ofMessage && news.refusedNumber() > 0;
-    Awaited refused = byNumber ? login.unanswered.get(news.refusedNumber()) : null;
+    AwaitedRequest refused = byNumber ? login.unanswered.get(news.refusedNumber()) : null;
     LiveOrder order = refused != null ? refused.order() : byNumber ? null : book.find(news);
     if (ofMessage) {
       effects.onAlarm(
@@ -75,7 +75,7 @@ final class Answers {
   }
 
   /** Books the busts that have waited for a fill. */
-  void onFound(Login login, Booked fill) {
+  void onFound(Login login, BookedFill fill) {
     for (Executions.Waiting bust : book.executions.onFound(fill)) {
       LiveOrder order = book.find(bust.news());
       order = order == null ? trades.recall(login, bust.news()) : order;
@@ -240,7 +240,7 @@ final class Answers {
 
   private void outcome(Report.Type type, LiveOrder order, Request request, Occasion at) {
     Order intent = OrderBytes.read(request.intent());
-    Track track = book.trackOf(order);
+    StrategyTrack track = book.trackOf(order);
     track.answeredId = Math.max(track.answeredId, intent.id);
     state.reports().add(type, intent, request.epoch(), order.reportedLeaves(), at);
   }
@@ -260,7 +260,7 @@ final class Answers {
                     && state.timeNs() - bust.sinceNs() > SEARCH_NS)
         .forEach(bust -> trades.giveUp(login, bust.news()));
     book.takeVanished(login, state.timeNs() - OVERDUE_NS).forEach(this::endVanished);
-    for (Awaited one : overdue(login).toList()) {
+    for (AwaitedRequest one : overdue(login).toList()) {
       LiveOrder order = one.order();
       if (order.pendingNew && one.request().kind() == Order.Kind.NEW) {
         acceptIfNew(order, state.now("the venue keeps it pending"));
@@ -272,7 +272,7 @@ final class Answers {
   }
 
   /** Returns a login's requests that should have been answered by now, oldest first. */
-  Stream<Awaited> overdue(Login login) {
+  Stream<AwaitedRequest> overdue(Login login) {
     return login.unansweredBefore(state.timeNs() - OVERDUE_NS);
   }
 

@@ -28,7 +28,7 @@ final class Book {
   /** Some may have ended since they vanished. They are sorted by their first ID. */
   private final TreeMap<String, LiveOrder> vanished = new TreeMap<>();
 
-  /** The strategies whose {@link Heritage} has news parked. */
+  /** The strategies whose {@link InheritedIntents} has news parked. */
   final Set<Integer> parking = new TreeSet<>();
 
   final Executions executions;
@@ -43,7 +43,7 @@ final class Book {
     executions = new Executions(saved.executions, effects);
     saved.accounts.forEach(account -> accounts.put(account.strategy(), new Account(account)));
     accounts.values().stream()
-        .filter(one -> !one.heritage.parked.isEmpty())
+        .filter(one -> !one.inherited.parked.isEmpty())
         .forEach(one -> parking.add(one.strategy));
     for (LiveOrder.Saved stored : saved.orders) {
       LiveOrder order = new LiveOrder(stored, Objects.requireNonNull(logins.get(stored.login())));
@@ -67,11 +67,11 @@ final class Book {
     return accounts.values();
   }
 
-  Stream<Track> tracks() {
+  Stream<StrategyTrack> tracks() {
     return accounts.values().stream().flatMap(account -> account.tracks.stream());
   }
 
-  Track trackOf(LiveOrder order) {
+  StrategyTrack trackOf(LiveOrder order) {
     return accountOf(order).trackOf(order.root);
   }
 
@@ -206,10 +206,10 @@ final class Book {
   }
 
   private void index(LiveOrder order, LiveOrder.Request request) {
-    order.login.unanswered.put(request.number(), new Awaited(order, request));
+    order.login.unanswered.put(request.number(), new AwaitedRequest(order, request));
     byId.put(request.id(), order);
     if (!request.isOwn()) {
-      Track track = trackOf(order);
+      StrategyTrack track = trackOf(order);
       track.unanswered.add(request.intentId());
       track.login = order.login;
       if (!request.id().equals(order.ids.get(0)) && request.kind() == Order.Kind.REPLACE) {

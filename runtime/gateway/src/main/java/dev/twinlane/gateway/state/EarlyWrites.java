@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Lets a holder write its own site's intents at once, and log them afterwards. The lanes' logs
  * already have them, so all that a lost holder takes with it is which of them it wrote. {@link
- * Counts} finds that.
+ * LostWriteCounts} finds that.
  */
 public final class EarlyWrites {
   /** The most that one connection has written and the log lacks. */
@@ -42,7 +42,7 @@ public final class EarlyWrites {
         || account.hasQueued()) {
       return null;
     }
-    Track track = account.peekTrackOf(intent);
+    StrategyTrack track = account.peekTrackOf(intent);
     LiveOrder order = account.orders.get(intent.rootId);
     if (intent.id <= track.seenId
         || (order != null && !order.requests.isEmpty())
@@ -64,13 +64,13 @@ public final class EarlyWrites {
 
   /** Takes what concerns a licence, which outlasts a connection that the log has ended. */
   void apply(Site site, Login login, Input.OnConnection news) {
-    Licence licence = login.licence;
+    EarlyWriteLicence licence = login.licence;
     if (licence == null
         && news instanceof Input.Mark
         && login.holding().isOpen()
         && login.holding().connection() == news.connection()) {
       // The holder writes early only once it has applied this entry, and so all fences before it.
-      licence = new Licence(news.connection(), site, 0, state.position(), 0);
+      licence = new EarlyWriteLicence(news.connection(), site, 0, state.position(), 0);
     }
     if (licence == null || licence.connection() != news.connection()) {
       return;
@@ -110,8 +110,8 @@ public final class EarlyWrites {
   void callRoll(Account account) {
     for (Login login : state.logins()) {
       if (login.licence != null
-          && !account.heritage.doubtful.isEmpty()
-          && account.heritage.tradedAt(login.licence.site())) {
+          && !account.inherited.doubtful.isEmpty()
+          && account.inherited.tradedAt(login.licence.site())) {
         effects.onNumbered(login.licence.connection(), new Outgoing.RollCall(state.position()));
       }
     }
@@ -123,11 +123,11 @@ public final class EarlyWrites {
         .anyMatch(login -> login.licence != null && mayWriteFor(account, login.licence));
   }
 
-  private static boolean mayWriteFor(Account account, Licence licence) {
-    Heritage heritage = account.heritage;
-    return heritage.tradedAt(licence.site())
-        && heritage.reign.endPosition() > licence.seenPosition()
-        && heritage.doubtful.values().stream()
+  private static boolean mayWriteFor(Account account, EarlyWriteLicence licence) {
+    InheritedIntents inherited = account.inherited;
+    return inherited.tradedAt(licence.site())
+        && inherited.reign.endPosition() > licence.seenPosition()
+        && inherited.doubtful.values().stream()
             .anyMatch(intent -> OrderBytes.read(intent).causeTimeNs <= licence.ceilingNs());
   }
 }

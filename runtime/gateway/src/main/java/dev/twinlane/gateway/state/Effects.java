@@ -15,7 +15,7 @@ public interface Effects {
   default void onGap(long sequence, int venue) {}
 
   /** The state no longer has a fill, and may ask for it by {@link GatewayState#soughtFills}. */
-  default void onForgotten(Booked fill) {}
+  default void onForgotten(BookedFill fill) {}
 
   void onNote(String text);
 

@@ -16,12 +16,12 @@ final class Executions {
   private static final int KEPT = 20_000;
 
   private final Effects effects;
-  private final Map<Booked.Key, Booked> plain = new LinkedHashMap<>();
+  private final Map<BookedFill.Key, BookedFill> plain = new LinkedHashMap<>();
 
   /**
    * What a bust or a correction has touched stays apart, so that no older copy on a disk counts.
    */
-  private final Map<Booked.Key, Booked> amended = new LinkedHashMap<>();
+  private final Map<BookedFill.Key, BookedFill> amended = new LinkedHashMap<>();
 
   private final List<Waiting> waiting = new ArrayList<>();
   private long forgottenUpToNs;
@@ -32,11 +32,11 @@ final class Executions {
    *
    * @param orderUpdated whether what it says of its order's totals has been taken in
    */
-  record Waiting(Booked.Key fill, Execution news, long sinceNs, boolean orderUpdated) {}
+  record Waiting(BookedFill.Key fill, Execution news, long sinceNs, boolean orderUpdated) {}
 
   record Saved(
-      List<Booked> plain,
-      List<Booked> amended,
+      List<BookedFill> plain,
+      List<BookedFill> amended,
       List<Waiting> waiting,
       long forgottenUpToNs,
       long amendedForgottenUpToNs) {
@@ -61,17 +61,17 @@ final class Executions {
         amendedForgottenUpToNs);
   }
 
-  @Nullable Booked find(Login login, Order order, String id) {
-    return find(new Booked.Key(login.name(), order, id));
+  @Nullable BookedFill find(Login login, Order order, String id) {
+    return find(new BookedFill.Key(login.name(), order, id));
   }
 
-  private @Nullable Booked find(Booked.Key key) {
+  private @Nullable BookedFill find(BookedFill.Key key) {
     return key.id().isEmpty() ? null : plain.getOrDefault(key, amended.get(key));
   }
 
   /** Returns a fill as it was last corrected, by any of its IDs. */
-  @Nullable Booked latest(LiveOrder order, String id) {
-    Booked fill = find(order.login, order.root, id);
+  @Nullable BookedFill latest(LiveOrder order, String id) {
+    BookedFill fill = find(order.login, order.root, id);
     // A venue may use an ID again on a later day.
     if (fill != null && !OrderBytes.read(fill.root()).sameTerms(order.root)) {
       return null;
@@ -79,24 +79,24 @@ final class Executions {
     return fill == null || fill.successor().isEmpty() ? fill : latest(order, fill.successor());
   }
 
-  void put(Booked booked) {
-    Booked oldest = put(booked, plain);
+  void put(BookedFill booked) {
+    BookedFill oldest = put(booked, plain);
     if (oldest != null) {
       forgottenUpToNs = Math.max(forgottenUpToNs, oldest.timeNs());
       effects.onForgotten(oldest);
     }
   }
 
-  void putAmended(Booked booked) {
-    Booked oldest = put(booked, amended);
+  void putAmended(BookedFill booked) {
+    BookedFill oldest = put(booked, amended);
     if (oldest != null) {
       amendedForgottenUpToNs = Math.max(amendedForgottenUpToNs, oldest.timeNs());
     }
   }
 
   /** Returns the one that has made room, if any. */
-  private @Nullable Booked put(Booked booked, Map<Booked.Key, Booked> into) {
-    Booked.Key key = booked.key();
+  private @Nullable BookedFill put(BookedFill booked, Map<BookedFill.Key, BookedFill> into) {
+    BookedFill.Key key = booked.key();
     plain.remove(key);
     amended.remove(key);
     into.put(key, booked);
@@ -120,15 +120,15 @@ final class Executions {
     return waits && waiting.add(bust);
   }
 
-  List<Booked.Key> sought() {
+  List<BookedFill.Key> sought() {
     return waiting.isEmpty() ? List.of() : waiting.stream().map(Waiting::fill).toList();
   }
 
   /**
    * Takes a fill back in, unless it may have been amended since. Returns the busts that awaited it.
    */
-  List<Waiting> onFound(Booked fill) {
-    Booked.Key key = fill.key();
+  List<Waiting> onFound(BookedFill fill) {
+    BookedFill.Key key = fill.key();
     List<Waiting> busts =
         take(bust -> bust.fill.equals(key) && fill.timeNs() > amendedForgottenUpToNs);
     if (!busts.isEmpty() && find(key) == null) {

@@ -54,7 +54,7 @@ public final class GatewayState {
   private final Router router;
   private final Answers answers;
   private final EarlyWrites earlyWrites;
-  private final Counts counts;
+  private final LostWriteCounts counts;
   private final Strays strays;
   private long position;
   private long timeNs;
@@ -88,7 +88,7 @@ public final class GatewayState {
       Feed.Saved feed,
       ReportStream.Saved reports,
       Book.Saved book,
-      List<Count.Saved> counts,
+      List<LostWriteCount.Saved> counts,
       long ownCancels,
       boolean awaitsAuction,
       SymbolTable symbols) {
@@ -153,7 +153,7 @@ public final class GatewayState {
     router = new Router(this, book, saved.ownCancels, effects);
     answers = new Answers(this, book, router, effects);
     earlyWrites = new EarlyWrites(this, book, router, effects);
-    counts = new Counts(this, book, router, answers, saved.counts);
+    counts = new LostWriteCounts(this, book, router, answers, saved.counts);
     strays = new Strays(this, book, router);
   }
 
@@ -259,7 +259,7 @@ public final class GatewayState {
     return earlyWrites;
   }
 
-  Counts counts() {
+  LostWriteCounts counts() {
     return counts;
   }
 
@@ -272,7 +272,7 @@ public final class GatewayState {
   }
 
   /** Returns the forgotten fills that busts are waiting for. */
-  public List<Booked.Key> soughtFills() {
+  public List<BookedFill.Key> soughtFills() {
     return book.executions.sought();
   }
 
@@ -391,7 +391,7 @@ public final class GatewayState {
     } else if (input instanceof Input.Fence fence) {
       router.fence(site, fence);
     } else if (input instanceof Input.Declare intent) {
-      book.account(OrderBytes.read(intent.order()).strategy).heritage.declare(intent);
+      book.account(OrderBytes.read(intent.order()).strategy).inherited.declare(intent);
     } else if (input instanceof Input.Halt halt) {
       router.halt(halt);
     } else if (input instanceof Input.Recall recall) {

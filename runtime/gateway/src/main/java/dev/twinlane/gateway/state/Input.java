@@ -49,7 +49,7 @@ public sealed interface Input {
   /**
    * Shows that a site lives, and moves time on. Every lane has logged the reports below a number.
    *
-   * @param ceilingNs see {@link Licence#ceilingNs}
+   * @param ceilingNs see {@link EarlyWriteLicence#ceilingNs}
    */
   @Tag(3)
   record Pulse(long reportsLogged, long ceilingNs) implements Input {}
@@ -81,7 +81,7 @@ public sealed interface Input {
 
   /** A member has found on its disk a fill that a bust is waiting for. */
   @Tag(19)
-  record Found(Booked fill) implements Input {}
+  record Found(BookedFill fill) implements Input {}
 
   /**
    * Claims a free order login, which leaves a hole and numbers the Logon.
@@ -168,8 +168,8 @@ public sealed interface Input {
       implements OnConnection {}
 
   /**
-   * Asks for a {@link Licence}, or moves it on: no further early write has a lower number, or an
-   * epoch that was fenced up to the position.
+   * Asks for a {@link EarlyWriteLicence}, or moves it on: no further early write has a lower
+   * number, or an epoch that was fenced up to the position.
    */
   @Tag(39)
   record Mark(long connection, long number, long position) implements OnConnection {}

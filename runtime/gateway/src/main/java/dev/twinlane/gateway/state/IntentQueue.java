@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** The intents of a {@link Track} that have no number yet. They get theirs in order. */
+/** The intents of a {@link StrategyTrack} that have no number yet. They get theirs in order. */
 final class IntentQueue {
   /** An intent may spend one part in this of its age limit on waiting for answers. */
   private static final long PATIENCE = 10;

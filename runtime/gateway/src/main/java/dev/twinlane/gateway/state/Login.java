@@ -22,7 +22,7 @@ public final class Login {
   private static final long DELAY_REMEMBERED_NS = 10_000_000_000L;
 
   /** By their numbers. */
-  final TreeMap<Long, Awaited> unanswered = new TreeMap<>();
+  final TreeMap<Long, AwaitedRequest> unanswered = new TreeMap<>();
 
   /** The orders that the gateway cancels or trims as soon as this login is open and has room. */
   final TreeSet<LiveOrder> ownRequestsDue =
@@ -32,7 +32,7 @@ public final class Login {
   private final int venue;
   private final Effects effects;
   private Holding holding;
-  @Nullable Licence licence;
+  @Nullable EarlyWriteLicence licence;
 
   /** Whether the last site to join has it in its settings. */
   boolean listed = true;
@@ -99,7 +99,7 @@ public final class Login {
       long reportedNs,
       boolean unused,
       Throttle.Saved throttle,
-      Optional<Licence> licence) {}
+      Optional<EarlyWriteLicence> licence) {}
 
   Login(int venue, String name, Effects effects) {
     this.venue = venue;
@@ -196,12 +196,12 @@ public final class Login {
   }
 
   /** Returns the unanswered requests that were sent before a time, oldest first. */
-  Stream<Awaited> unansweredBefore(long timeNs) {
+  Stream<AwaitedRequest> unansweredBefore(long timeNs) {
     return unanswered.values().stream().takeWhile(one -> one.request().sentNs() < timeNs);
   }
 
   /** Asks the venue what became of a request, unless that was done. */
-  void query(Awaited awaited) {
+  void query(AwaitedRequest awaited) {
     LiveOrder.Request request = awaited.request();
     if (request.number() >= queriedBelow) {
       queriedBelow = request.number() + 1;
@@ -327,13 +327,13 @@ public final class Login {
     for (Long last = unanswered.lowerKey(nextOutgoing);
         last != null && last >= number;
         last = unanswered.lowerKey(last)) {
-      Awaited one = Objects.requireNonNull(unanswered.remove(last));
+      AwaitedRequest one = Objects.requireNonNull(unanswered.remove(last));
       LiveOrder.Request old = one.request();
       LiveOrder.Request moved =
           new LiveOrder.Request(
               old.number() + 1, old.id(), old.intent(), old.epoch(), old.sentNs());
       Collections.replaceAll(one.order().requests, old, moved);
-      unanswered.put(moved.number(), new Awaited(one.order(), moved));
+      unanswered.put(moved.number(), new AwaitedRequest(one.order(), moved));
     }
     throttle.onSent();
     nextOutgoing++;
@@ -346,8 +346,8 @@ public final class Login {
   }
 
   /** Ends a takeover. Returns the requests that the venue can no longer consume. */
-  List<Awaited> open(long timeNs) {
-    List<Awaited> dead = List.copyOf(unanswered.tailMap(firstUnconsumed()).values());
+  List<AwaitedRequest> open(long timeNs) {
+    List<AwaitedRequest> dead = List.copyOf(unanswered.tailMap(firstUnconsumed()).values());
     consumedBelow = filledTo + 1;
     hole = NONE;
     cut = NONE;
@@ -361,7 +361,7 @@ public final class Login {
   }
 
   /** Returns a strategy's requests from a number on, which will not be written. */
-  List<Awaited> withdraw(int strategy, long number) {
+  List<AwaitedRequest> withdraw(int strategy, long number) {
     effects.onNumbered(holding.connection(), new Outgoing.Withdrawal(number, strategy));
     return unanswered.tailMap(number).values().stream()
         .filter(one -> one.order().root.strategy == strategy)

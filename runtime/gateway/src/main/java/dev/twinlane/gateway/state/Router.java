@@ -26,8 +26,8 @@ final class Router {
   /** After this a queue goes back to its emitter, where halts and leases can reach it. */
   private static final long LONGEST_WAIT_NS = 1_000_000_000L;
 
-  private static final Comparator<Track> WHOSE_TURN =
-      Comparator.comparing((Track one) -> !one.queue.isUrgent())
+  private static final Comparator<StrategyTrack> WHOSE_TURN =
+      Comparator.comparing((StrategyTrack one) -> !one.queue.isUrgent())
           .thenComparingLong(one -> one.turn)
           .thenComparingInt(one -> one.account.strategy)
           .thenComparingInt(one -> one.venue);
@@ -71,7 +71,7 @@ final class Router {
       account.site = site;
       account.right = Account.Right.FENCING;
       account.clearQueues();
-      account.heritage.onFence(account, state.position(), state.timeNs());
+      account.inherited.onFence(account, state.position(), state.timeNs());
       state.earlyWrites().callRoll(account);
       state.counts().bookParked(account);
       advance(account);
@@ -98,7 +98,7 @@ final class Router {
    */
   void halt(Input.Halt halt) {
     Account account = book.account(halt.strategy());
-    account.heritage.onCancel(halt.cancels());
+    account.inherited.onCancel(halt.cancels());
     if (account.hasQueued() && halt.cancels() != CancelScope.QUOTES) {
       revoke(account);
     }
@@ -131,8 +131,8 @@ final class Router {
   }
 
   /** Takes back requests that the venue will never consume. Their IDs stay unused. */
-  void giveBack(List<Awaited> dead) {
-    for (Awaited one : dead) {
+  void giveBack(List<AwaitedRequest> dead) {
+    for (AwaitedRequest one : dead) {
       LiveOrder order = one.order();
       LiveOrder.Request request = one.request();
       book.stopAwaiting(order, request);
@@ -154,10 +154,10 @@ final class Router {
     if (waiting.isEmpty()) {
       return;
     }
-    PriorityQueue<Track> line = new PriorityQueue<>(WHOSE_TURN);
+    PriorityQueue<StrategyTrack> line = new PriorityQueue<>(WHOSE_TURN);
     waiting.forEach(strategy -> line.addAll(book.account(strategy).tracks));
     while (!line.isEmpty()) {
-      Track track = line.remove();
+      StrategyTrack track = line.remove();
       if (step(track)) {
         line.add(track);
       }
@@ -166,13 +166,13 @@ final class Router {
   }
 
   private void advance(Account account) {
-    for (Track track : account.tracks) {
+    for (StrategyTrack track : account.tracks) {
       while (step(track)) {}
     }
     rest(account);
   }
 
-  private boolean step(Track track) {
+  private boolean step(StrategyTrack track) {
     boolean moves = !track.queue.isEmpty() && handle(track, track.queue.first());
     if (moves) {
       track.queue.remove(track.queue.first());
@@ -181,7 +181,7 @@ final class Router {
   }
 
   /** Does what is due once a queue can move no further. */
-  private void rest(Track track) {
+  private void rest(StrategyTrack track) {
     reportRefusals(track);
     track.queue.takeExpired(state.timeNs()).forEach(one -> onLate(track.account, one.id()));
     long overNs = track.queue.waitedNs(state.timeNs()) - LONGEST_WAIT_NS;
@@ -218,7 +218,7 @@ final class Router {
   }
 
   /** Deals with the head of a queue, or returns false if that must wait. */
-  private boolean handle(Track track, IntentQueue.Queued head) {
+  private boolean handle(StrategyTrack track, IntentQueue.Queued head) {
     Account account = track.account;
     Order intent = OrderBytes.read(head.intent());
     boolean bygone = intent.causeTimeNs < state.feed().dayEndedNs();
@@ -241,7 +241,7 @@ final class Router {
     Objection objection = objection(track, intent, order);
     if (objection != null) {
       return track.refusals.add(
-          new Track.Refusal(
+          new StrategyTrack.Refusal(
               head.id(), head.intent(), account.epoch, objection.reason, objection.words));
     }
     Login login = loginFor(track, intent, order);
@@ -262,7 +262,7 @@ final class Router {
   }
 
   /** Returns why the gateway itself rejects an intent, if it does. It changes nothing. */
-  @Nullable Objection objection(Track track, Order intent, @Nullable LiveOrder order) {
+  @Nullable Objection objection(StrategyTrack track, Order intent, @Nullable LiveOrder order) {
     Account account = track.account;
     if (intent.causeTimeNs < state.feed().dayEndedNs()) {
       return new Objection(Reason.NONE, "the gateway found its day over");
@@ -299,7 +299,7 @@ final class Router {
   }
 
   /** Returns the login that could take an intent now, if any. It changes nothing. */
-  @Nullable Login loginFor(Track track, Order intent, @Nullable LiveOrder order) {
+  @Nullable Login loginFor(StrategyTrack track, Order intent, @Nullable LiveOrder order) {
     boolean bound = !track.unanswered.isEmpty();
     boolean urgent = track.queue.isUrgent();
     Login login =
@@ -322,7 +322,7 @@ final class Router {
    * Returns whether a new order should wait for a track's answers, and then use another login. A
    * busy strategy always has a request unanswered, and would otherwise never leave.
    */
-  private boolean isLeaving(Track track, Login login, boolean urgent) {
+  private boolean isLeaving(StrategyTrack track, Login login, boolean urgent) {
     Login newest = loginOfNewestOrder(track);
     if (newest != null && newest != login) {
       // With orders on two logins it waits at each change between them, so the older must drain.
@@ -332,7 +332,7 @@ final class Router {
     return state.timeNs() - track.replacedNs > LONGEST_WAIT_NS && state.isWorthLeaving(login);
   }
 
-  private static @Nullable Login loginOfNewestOrder(Track track) {
+  private static @Nullable Login loginOfNewestOrder(StrategyTrack track) {
     if (track.liveOrders > 0) {
       for (LiveOrder order : track.account.orders.descendingMap().values()) {
         if (order.login.venue() == track.venue) {
@@ -348,7 +348,7 @@ final class Router {
    * a strategy stays where its orders rest, unless that holder has missed its pulses, or must drain
    * a login to hand it back.
    */
-  private Predicate<Login> preference(Track track) {
+  private Predicate<Login> preference(StrategyTrack track) {
     Login last = loginOfNewestOrder(track);
     if (last != null
         && last.licence != null
@@ -365,10 +365,10 @@ final class Router {
   }
 
   /** A refusal counts as taken. An earlier request that then died would be sent behind it. */
-  private void reportRefusals(Track track) {
+  private void reportRefusals(StrategyTrack track) {
     while (!track.refusals.isEmpty()
         && track.unanswered.lower(track.refusals.element().id()) == null) {
-      Track.Refusal refusal = track.refusals.remove();
+      StrategyTrack.Refusal refusal = track.refusals.remove();
       Order intent = OrderBytes.read(refusal.intent());
       LiveOrder order = track.account.orders.get(intent.rootId);
       long leaves = intent.kind == Order.Kind.NEW || order == null ? 0 : order.reportedLeaves();
@@ -429,7 +429,7 @@ final class Router {
   void revoke(Account account) {
     if (account.right == Account.Right.TRADING) {
       account.right = Account.Right.REVOKED;
-      account.heritage.onStopped(state.position());
+      account.inherited.onStopped(state.position());
       account.gaveBack = true;
       account.clearQueues();
       effects.onAnswer(new VenueMessage.Revoked(account.strategy, account.epoch));

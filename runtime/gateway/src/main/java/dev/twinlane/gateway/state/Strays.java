@@ -27,16 +27,16 @@ final class Strays {
     }
     for (int strategy : book.parking) {
       Account account = book.account(strategy);
-      if (account.heritage.cancelled == CancelScope.ALL || state.hasEndedTheDay()) {
+      if (account.inherited.cancelled == CancelScope.ALL || state.hasEndedTheDay()) {
         resting(account).values().forEach(last -> cancelOnce(account, last));
       }
     }
   }
 
   /** Returns, by ID, the last news of each order that rests under an ID which the books lack. */
-  private Map<String, Heritage.Parked> resting(Account account) {
-    Map<String, Heritage.Parked> resting = new LinkedHashMap<>();
-    for (Heritage.Parked parked : account.heritage.parked) {
+  private Map<String, InheritedIntents.Parked> resting(Account account) {
+    Map<String, InheritedIntents.Parked> resting = new LinkedHashMap<>();
+    for (InheritedIntents.Parked parked : account.inherited.parked) {
       Execution news = parked.news();
       switch (news.kind()) {
         case ACCEPTED, FILL, CANCELLED -> {
@@ -61,13 +61,13 @@ final class Strays {
     return order != null && order.awaited(id) == null;
   }
 
-  private void cancelOnce(Account account, Heritage.Parked last) {
+  private void cancelOnce(Account account, InheritedIntents.Parked last) {
     Login login = state.login(last.login());
     Execution news = last.news();
     if (!login.holding().isOpen()
         || !login.throttle.hasRoom(true)
-        || !account.heritage.chased.add(
-            new Heritage.Chased(news.clientOrderId(), login.holding().connection()))) {
+        || !account.inherited.chased.add(
+            new InheritedIntents.Chased(news.clientOrderId(), login.holding().connection()))) {
       return;
     }
     Order cancel = new Order();

@@ -30,7 +30,7 @@ final class Trades {
     root.symbol = news.symbol();
     root.side = news.side();
     boolean fill = news.kind() == Execution.Kind.FILL;
-    Booked known =
+    BookedFill known =
         executions.find(
             login, root, fill ? news.details().executionId() : news.details().refersTo());
     OrderIds.Parts id = book.sentId(news).orElse(null);
@@ -104,10 +104,10 @@ final class Trades {
       return false;
     }
     String named = news.details().refersTo();
-    Booked.Key fill =
+    BookedFill.Key fill =
         order == null
-            ? new Booked.Key(login.name(), news.symbol(), news.side(), named)
-            : new Booked.Key(login.name(), order.root, named);
+            ? new BookedFill.Key(login.name(), news.symbol(), news.side(), named)
+            : new BookedFill.Key(login.name(), order.root, named);
     boolean waits =
         executions.awaitIfForgotten(
             new Executions.Waiting(fill, news, nowNs, order != null && !news.resent()));
@@ -120,7 +120,7 @@ final class Trades {
   /** A correction is the bust of a fill, and then another fill. */
   void bust(LiveOrder order, Execution news, boolean orderUpdated) {
     boolean corrects = news.kind() == Execution.Kind.CORRECTED && news.lastQuantity() > 0;
-    Booked fill = executions.latest(order, news.details().refersTo());
+    BookedFill fill = executions.latest(order, news.details().refersTo());
     if (fill == null) {
       giveUp(order.login, news);
       return;
@@ -131,7 +131,7 @@ final class Trades {
     executions.putAmended(fill.replacedBy(corrects ? news.details().executionId() : ""));
     report(Report.Type.BUSTED, order, fill, at);
     if (corrects) {
-      Booked correction = Booked.of(order, news);
+      BookedFill correction = BookedFill.of(order, news);
       executions.putAmended(correction);
       report(Report.Type.FILL, order, correction, at);
     }
@@ -214,17 +214,17 @@ final class Trades {
   }
 
   private boolean isRepeat(LiveOrder order, Execution news) {
-    Booked known = executions.find(order.login, order.root, news.details().executionId());
+    BookedFill known = executions.find(order.login, order.root, news.details().executionId());
     return known != null && known.isSame(news);
   }
 
-  private Booked remember(LiveOrder order, Execution news) {
-    Booked booked = Booked.of(order, news);
+  private BookedFill remember(LiveOrder order, Execution news) {
+    BookedFill booked = BookedFill.of(order, news);
     executions.put(booked);
     return booked;
   }
 
-  private void report(Report.Type type, LiveOrder order, Booked fill, Occasion at) {
+  private void report(Report.Type type, LiveOrder order, BookedFill fill, Occasion at) {
     report(type, order, fill.quantity(), fill.price(), at);
   }
 

@@ -3,12 +3,12 @@ package dev.twinlane.gateway.warmup;
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.gateway.GatewayClock;
 import dev.twinlane.gateway.Passwords;
+import dev.twinlane.gateway.log.GatewayLog;
 import dev.twinlane.gateway.log.PaperLog;
-import dev.twinlane.gateway.log.Seat;
 import dev.twinlane.gateway.session.EarlyWriter;
-import dev.twinlane.gateway.session.Holder;
-import dev.twinlane.gateway.session.Means;
+import dev.twinlane.gateway.session.LoginHolder;
 import dev.twinlane.gateway.session.Schedule;
+import dev.twinlane.gateway.session.SiteContext;
 import dev.twinlane.gateway.state.Effects;
 import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.gateway.state.Input;
@@ -53,7 +53,7 @@ final class PaperDay implements Effects {
   private List<Site> inMaintenance = List.of();
   private long position;
 
-  private record Member(Seat seat, Holder holder, EarlyWriter writer) {}
+  private record Member(GatewayLog atSite, LoginHolder holder, EarlyWriter writer) {}
 
   PaperDay() {
     north = join(Site.NORTH);
@@ -61,28 +61,28 @@ final class PaperDay implements Effects {
   }
 
   private Member join(Site site) {
-    Seat seat = log.join(site, Input.Join.of(0, List.of(VENUE)));
+    GatewayLog atSite = log.join(site, Input.Join.of(0, List.of(VENUE)));
     GatewayClock clock = new GatewayClock(world);
     clock.onReading(world.wallClockNs(), true);
-    Schedule schedule = Schedule.of(List.of(VENUE), clock, seat.proposer()).get(0);
-    Means means =
-        Means.of(
+    Schedule schedule = Schedule.of(List.of(VENUE), clock, atSite.proposer()).get(0);
+    SiteContext context =
+        SiteContext.of(
             world,
             VENUE,
             Passwords.NONE,
-            () -> seat.state().symbols(),
+            () -> atSite.state().symbols(),
             clock,
             schedule,
-            seat.proposer());
-    Holder holder = new Holder(means, site, Site.NORTH);
-    Member member = new Member(seat, holder, new EarlyWriter(site, seat, List.of(holder)));
+            atSite.proposer());
+    LoginHolder holder = new LoginHolder(context, site, Site.NORTH);
+    Member member = new Member(atSite, holder, new EarlyWriter(site, atSite, List.of(holder)));
     members.add(member);
     return member;
   }
 
   /** North either dies with orders under way, or enters maintenance. */
   void play(boolean northDies) {
-    south.seat.proposer().propose(new Input.OpenDay(1));
+    south.atSite.proposer().propose(new Input.OpenDay(1));
     settle();
     long epoch = ++position;
     fenceAll(north, epoch);
@@ -93,10 +93,10 @@ final class PaperDay implements Effects {
       log.lose(Site.NORTH);
       world.venue.lose();
       members.remove(north);
-      south.seat.proposer().propose(new Input.Evict(state.tenure(Site.NORTH).generation()));
+      south.atSite.proposer().propose(new Input.Evict(state.tenure(Site.NORTH).generation()));
     } else {
       inMaintenance = List.of(Site.NORTH);
-      for (long endNs = world.nowNs() + 4 * Holder.MOVE_GAP_NS; world.nowNs() < endNs; ) {
+      for (long endNs = world.nowNs() + 4 * LoginHolder.MOVE_GAP_NS; world.nowNs() < endNs; ) {
         settle();
         world.pass(WAIT_NS);
       }
@@ -104,13 +104,13 @@ final class PaperDay implements Effects {
     epoch = ++position;
     for (Order intent : outbox) {
       send(new VenueMessage.Declare(epoch, OrderBytes.of(intent)));
-      south.seat.proposer().propose(new Input.Declare(epoch, OrderBytes.of(intent)));
+      south.atSite.proposer().propose(new Input.Declare(epoch, OrderBytes.of(intent)));
     }
     fenceAll(south, epoch);
     trade(south, epoch);
 
     placeAll(south, epoch, false);
-    south.seat.proposer().propose(new Input.CloseDay(1, false));
+    south.atSite.proposer().propose(new Input.CloseDay(1, false));
     settle();
     GatewayState.check(state.summary().get());
   }
@@ -168,7 +168,7 @@ final class PaperDay implements Effects {
   private void settle() {
     for (Member member : members) {
       member
-          .seat
+          .atSite
           .proposer()
           .propose(new Input.Pulse(state.reports().next(), world.wallClockNs() + CEILING_NS));
     }

@@ -133,7 +133,7 @@ public final class PreArchiveCheck {
     private boolean settle(LogStore.Damage found) {
       // The log forgets positions that the other site could replace only with its summary.
       boolean forgotten = found.end() <= store.first();
-      if (!member.peers[0].inTouch() && member.seat.peerGoneThrough() == 0) {
+      if (!member.peers[0].inTouch() && member.role.peerGoneThrough() == 0) {
         giveUpAtNs = member.nowNs + PATIENCE_NS;
       }
       if (!forgotten && member.nowNs < giveUpAtNs) {

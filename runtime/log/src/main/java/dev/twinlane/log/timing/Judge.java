@@ -33,7 +33,7 @@ public final class Judge {
 
   private final long timeoutNs;
   private final long graceNs;
-  private final Hiccups hiccups = new Hiccups();
+  private final ShortStalls shortStalls = new ShortStalls();
   private final Place home = new Place(0);
   private final Place away = new Place(1);
   private boolean atHome = true;
@@ -139,7 +139,7 @@ public final class Judge {
     long rivalNs = follow(rival, atHome ? awayNs : homeNs, stepNs);
     long wellNs = nowNs - Math.max(movedNs, lateAtNs);
     lateAtNs = excessNs(holderNs, rivalNs) > 0 ? nowNs : lateAtNs;
-    if (wellNs > (swollen ? 2 * REST_NS : 2 * Hiccups.LONGEST_NS)) {
+    if (wellNs > (swollen ? 2 * REST_NS : 2 * ShortStalls.LONGEST_NS)) {
       keptUntilNs = 0;
     }
     long expectedNs = Math.max(rivalNs, rival.recentNs);
@@ -148,7 +148,7 @@ public final class Judge {
       expectedNs = Math.max(expectedNs, swollen ? holderNs : rival.troubleNs * 4 / 3);
     } else if (movedNs != 0 && nowNs - rival.troubledNs < REST_NS) {
       // A place that was left a moment ago is likely to stall again, however quick it is now.
-      expectedNs = Math.max(expectedNs, Math.min(rival.troubleNs / 2, Hiccups.LONGEST_NS / 4));
+      expectedNs = Math.max(expectedNs, Math.min(rival.troubleNs / 2, ShortStalls.LONGEST_NS / 4));
     }
     compare(holder, rival, expectedNs, stepNs);
     compare(rival, holder, Math.max(holderNs, holder.recentNs), stepNs);
@@ -167,7 +167,7 @@ public final class Judge {
     } else if (erratic(holder(), rival())) {
       return MoveReason.ERRATIC;
     }
-    boolean noisy = forced && hiccups.expectedNs(home.index, weighedNs) > timeoutNs;
+    boolean noisy = forced && shortStalls.expectedNs(home.index, weighedNs) > timeoutNs;
     return atHome || (noisy && weighedNs - movedNs < LASTING_NS)
         ? MoveReason.NONE
         : MoveReason.HOME_IS_BACK;
@@ -175,7 +175,7 @@ public final class Judge {
 
   /** Returns for how long either place may stall if both keep doing so, or else 0. */
   public long noiseNs() {
-    return hiccups.noiseNs(weighedNs);
+    return shortStalls.noiseNs(weighedNs);
   }
 
   /** Returns whether home, or the other place, is slower than its rival at this moment. */
@@ -222,11 +222,12 @@ public final class Judge {
         trouble(place, weighedNs);
       }
     } else if (place.spellSinceNs != 0 && weighedNs - place.slowerAtNs > timeoutNs) {
-      if (place.spellNs > hiccups.expectedNs(other.index, weighedNs) && place.spellNs < REST_NS) {
+      if (place.spellNs > shortStalls.expectedNs(other.index, weighedNs)
+          && place.spellNs < REST_NS) {
         place.earlierLoss += Math.min(place.spellLoss, MOST_LOSS_OF_A_SPELL);
       }
       if (place.spellLoss >= MOST_LOSS_OF_A_SPELL && place.spellNs < 3 * place.spellWorstNs) {
-        hiccups.add(place.index, place.spellNs, weighedNs);
+        shortStalls.add(place.index, place.spellNs, weighedNs);
       }
       place.spellSinceNs = 0;
     }
@@ -242,7 +243,7 @@ public final class Judge {
     long leastNs = place.earlierLoss < MOST_LOSS_OF_A_SPELL / 2 ? graceNs : timeoutNs;
     return place.slower
         && place.spellLoss >= 1
-        && place.spellNs > Math.max(leastNs, hiccups.expectedNs(other.index, weighedNs));
+        && place.spellNs > Math.max(leastNs, shortStalls.expectedNs(other.index, weighedNs));
   }
 
   private static boolean erratic(Place place, Place other) {

@@ -565,11 +565,11 @@ public sealed interface AdminMessage {
 
   /** Asks a worker for a {@link LuggagePiece} of the replica that was frozen at a position. */
   @Tag(101)
-  record GetLuggage(int strategy, long frozenAt, int piece) implements AdminMessage {
+  record GetCarriedState(int strategy, long frozenAt, int piece) implements AdminMessage {
     /** Small enough to copy and encrypt without holding up the worker's other strategies. */
     public static final int PIECE_BYTES = 128 << 10;
 
-    public GetLuggage {
+    public GetCarriedState {
       if (piece < 0) {
         throw new BadInputException("pieces count from 0");
       }
@@ -580,7 +580,7 @@ public sealed interface AdminMessage {
     }
   }
 
-  /** See {@link dev.twinlane.engine.Luggage}. {@code bytes} counts all pieces. */
+  /** See {@link dev.twinlane.engine.CarriedState}. {@code bytes} counts all pieces. */
   @Tag(102)
   record LuggagePiece(byte[] content, long bytes, long day, String obstacle)
       implements AdminMessage {}

@@ -1,7 +1,7 @@
 package dev.twinlane.node.lane;
 
 import dev.twinlane.log.ReplicatedLog;
-import dev.twinlane.node.lane.limits.Binder;
+import dev.twinlane.node.lane.limits.LimitAppender;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Records;
 import dev.twinlane.wire.Settings;
@@ -11,7 +11,7 @@ import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
 
 /** Gathers one leader's entries into batches, for one term. */
-public final class Appender implements Binder.Output {
+public final class Appender implements LimitAppender.Output {
   /** Enough for a tick's share of its batch, and for the same tick in the other lanes. */
   private static final int DISK_BYTES_PER_TICK = 64;
 

@@ -18,7 +18,7 @@ final class CatchUp {
   private static final int LEAST_STANDSTILL = 5;
 
   private final Site here;
-  private final WorkerHealth seats;
+  private final WorkerHealth health;
 
   /** One ready lag. A backlog comes in bursts, so the gain may be behind by this much. */
   private final long slackNs;
@@ -32,10 +32,10 @@ final class CatchUp {
   private boolean underWay;
   private boolean unbroken;
 
-  CatchUp(Site here, WorkerHealth seats) {
+  CatchUp(Site here, WorkerHealth health) {
     this.here = here;
-    this.seats = seats;
-    slackNs = seats.settings().readyLagNs();
+    this.health = health;
+    slackNs = health.settings().readyLagNs();
   }
 
   boolean underWay() {
@@ -75,8 +75,8 @@ final class CatchUp {
   private long longestDelayNs(LaneState state, long nowNs) {
     long longestNs = 0;
     for (int i = 0; i < state.strategies().size(); i++) {
-      WorkerHealth.Seat seat = seats.at(here, state.strategies().get(i).worker());
-      longestNs = Math.max(longestNs, seat.latest().delayNs + nowNs - seat.heardNs());
+      WorkerHealth.Vitals vitals = health.at(here, state.strategies().get(i).worker());
+      longestNs = Math.max(longestNs, vitals.latest().delayNs + nowNs - vitals.heardNs());
     }
     return longestNs;
   }

@@ -33,7 +33,7 @@ final class EmitterChoice {
   private static final long LOADING_NS = 30_000_000_000L;
 
   private final Supplier<LaneState> state;
-  private final WorkerHealth seats;
+  private final WorkerHealth health;
   private final Settings settings;
   private final SlicedPass pass;
   private final Int2ObjectHashMap<Judge> judges = new Int2ObjectHashMap<>();
@@ -43,10 +43,10 @@ final class EmitterChoice {
 
   private long loadingUntilNs = Long.MIN_VALUE;
 
-  EmitterChoice(Supplier<LaneState> state, WorkerHealth seats) {
+  EmitterChoice(Supplier<LaneState> state, WorkerHealth health) {
     this.state = state;
-    this.seats = seats;
-    settings = seats.settings();
+    this.health = health;
+    settings = health.settings();
     pass = new SlicedPass(settings.renewalNs() / 2);
   }
 
@@ -55,22 +55,23 @@ final class EmitterChoice {
     List<StrategyRecord> strategies = state.get().strategies();
     int count = pass.advance(strategies.size(), nowNs);
     for (int i = 0; i < count; i++) {
-      StrategyRecord hosted = pass.get(strategies, i);
-      Site home = hosted.deployment.home();
-      Judge judge = judge(hosted, nowNs);
+      StrategyRecord strategy = pass.get(strategies, i);
+      Site home = strategy.deployment.home();
+      Judge judge = judge(strategy, nowNs);
       // Which site loads it first says nothing of either.
-      if (hosted.right.epoch() != 0) {
-        judge.weigh(figureNs(hosted, home, nowNs), figureNs(hosted, home.other(), nowNs), nowNs);
+      if (strategy.right.epoch() != 0) {
+        judge.weigh(
+            figureNs(strategy, home, nowNs), figureNs(strategy, home.other(), nowNs), nowNs);
       }
     }
   }
 
-  private long figureNs(StrategyRecord hosted, Site site, long nowNs) {
-    WorkerHealth.Seat seat = seat(hosted, site);
+  private long figureNs(StrategyRecord strategy, Site site, long nowNs) {
+    WorkerHealth.Vitals vitals = vitals(strategy, site);
     if (loadsBeforeTheOpen(nowNs)) {
-      return seat.able(hosted.strategy(), nowNs) ? 0 : Judge.NEVER_NS;
+      return vitals.able(strategy.number(), nowNs) ? 0 : Judge.NEVER_NS;
     }
-    return seat.expectedNs(hosted.strategy(), nowNs);
+    return vitals.expectedNs(strategy.number(), nowNs);
   }
 
   /** Those stalls delay no order, and if remembered would keep emitters from home at the open. */
@@ -84,27 +85,27 @@ final class EmitterChoice {
   }
 
   /** Returns why a right whose holder has a lease should go to the twin, or {@code NONE}. */
-  MoveReason whyMove(StrategyRecord hosted, long nowNs) {
-    int strategy = hosted.strategy();
-    Site from = hosted.right.site();
-    WorkerHealth.Seat twin = seat(hosted, from.other());
-    WorkerHealth.Seat holder = seat(hosted, from);
+  MoveReason whyMove(StrategyRecord strategy, long nowNs) {
+    int number = strategy.number();
+    Site from = strategy.right.site();
+    WorkerHealth.Vitals twin = vitals(strategy, from.other());
+    WorkerHealth.Vitals holder = vitals(strategy, from);
     // A silent holder would not hear a recall, and is left to its lease.
     if (!holder.speaking(nowNs)
         || !twin.speaking(nowNs)
-        || !twin.able(strategy, nowNs)
-        || (twin.guest() && !holder.tooLateFor(hosted))
-        || !soonAtItsGrant(hosted, twin, holder, nowNs)) {
+        || !twin.able(number, nowNs)
+        || (twin.guest() && !holder.tooLateFor(strategy))
+        || !soonAtItsGrant(strategy, twin, holder, nowNs)) {
       return MoveReason.NONE;
     }
-    MoveReason verdict = verdict(hosted, nowNs);
-    if (drained(hosted, from) == drained(hosted, from.other())) {
+    MoveReason verdict = verdict(strategy, nowNs);
+    if (drained(strategy, from) == drained(strategy, from.other())) {
       return verdict;
-    } else if (verdict == MoveReason.SLOWER && !holder.ready(strategy, nowNs)) {
+    } else if (verdict == MoveReason.SLOWER && !holder.ready(number, nowNs)) {
       return verdict;
     }
-    boolean fit = twin.ready(strategy, nowNs) && twin.steadyNs() >= settings.failureTimeoutNs();
-    return drained(hosted, from) && fit ? MoveReason.HANDED_OVER : MoveReason.NONE;
+    boolean fit = twin.ready(number, nowNs) && twin.steadyNs() >= settings.failureTimeoutNs();
+    return drained(strategy, from) && fit ? MoveReason.HANDED_OVER : MoveReason.NONE;
   }
 
   /**
@@ -114,45 +115,45 @@ final class EmitterChoice {
    * @param commitWaitNs how late the log itself is, which no choice of site would mend
    */
   @Nullable Site successor(
-      StrategyRecord hosted, @Nullable Site toward, long commitWaitNs, long nowNs) {
-    GrantState right = hosted.right;
-    int strategy = hosted.strategy();
+      StrategyRecord strategy, @Nullable Site toward, long commitWaitNs, long nowNs) {
+    GrantState right = strategy.right;
+    int number = strategy.number();
     if (right.holder() != 0
         && !right.recalled()
-        && right.holder() == seat(hosted, right.site()).holder()) {
-      return twinOutdoesSilence(hosted, commitWaitNs, nowNs) ? right.site().other() : null;
+        && right.holder() == vitals(strategy, right.site()).holder()) {
+      return twinOutdoesSilence(strategy, commitWaitNs, nowNs) ? right.site().other() : null;
     }
-    Site site = toward != null ? toward : usual(hosted, nowNs);
-    WorkerHealth.Seat first = seat(hosted, site);
-    boolean secondAble = seat(hosted, site.other()).able(strategy, nowNs);
-    if (first.able(strategy, nowNs)) {
-      if (secondAble && isCatchingUp(hosted, site, nowNs) && awaitsHome(hosted, first, nowNs)) {
+    Site site = toward != null ? toward : usual(strategy, nowNs);
+    WorkerHealth.Vitals first = vitals(strategy, site);
+    boolean secondAble = vitals(strategy, site.other()).able(number, nowNs);
+    if (first.able(number, nowNs)) {
+      if (secondAble && isCatchingUp(strategy, site, nowNs) && awaitsHome(strategy, first, nowNs)) {
         return null;
       }
       boolean behind =
-          !first.ready(strategy, nowNs)
-              && judge(hosted, nowNs).slower(site == hosted.deployment.home());
+          !first.ready(number, nowNs)
+              && judge(strategy, nowNs).slower(site == strategy.deployment.home());
       return behind && secondAble && right.epoch() != 0 ? site.other() : site;
     }
-    return secondAble && !awaitsHome(hosted, first, nowNs) ? site.other() : null;
+    return secondAble && !awaitsHome(strategy, first, nowNs) ? site.other() : null;
   }
 
-  WorkerHealth.Seat seat(StrategyRecord hosted, Site site) {
-    return seats.at(site, hosted.worker());
+  WorkerHealth.Vitals vitals(StrategyRecord strategy, Site site) {
+    return health.at(site, strategy.worker());
   }
 
   /** A replica's first figures are those of the entries that were logged while it was loaded. */
-  private boolean isCatchingUp(StrategyRecord hosted, Site site, long nowNs) {
-    long twinNs = figureNs(hosted, site.other(), nowNs);
-    return figureNs(hosted, site, nowNs) - twinNs > settings.readyLagNs();
+  private boolean isCatchingUp(StrategyRecord strategy, Site site, long nowNs) {
+    long twinNs = figureNs(strategy, site.other(), nowNs);
+    return figureNs(strategy, site, nowNs) - twinNs > settings.readyLagNs();
   }
 
   /** A new strategy that is still starting at home would only be moved twice. */
-  private boolean awaitsHome(StrategyRecord hosted, WorkerHealth.Seat home, long nowNs) {
-    if (hosted.right.epoch() != 0 || (home.heardNs() != 0 && !home.fresh(nowNs))) {
+  private boolean awaitsHome(StrategyRecord strategy, WorkerHealth.Vitals home, long nowNs) {
+    if (strategy.right.epoch() != 0 || (home.heardNs() != 0 && !home.fresh(nowNs))) {
       return false;
     }
-    long sinceNs = awaitsHomeSinceNs.computeIfAbsent(hosted.strategy(), (long unused) -> nowNs);
+    long sinceNs = awaitsHomeSinceNs.computeIfAbsent(strategy.number(), (long unused) -> nowNs);
     long waitNs = marketIsOpen() ? WAIT_NS : WAIT_WHILE_CLOSED_NS;
     return nowNs - sinceNs < (home.fresh(nowNs) ? waitNs : settings.leaseNs());
   }
@@ -163,11 +164,11 @@ final class EmitterChoice {
    * the holder's lag, or if its orders would be in time and the holder's expire.
    */
   private static boolean soonAtItsGrant(
-      StrategyRecord hosted, WorkerHealth.Seat twin, WorkerHealth.Seat holder, long nowNs) {
-    int strategy = hosted.strategy();
-    return twin.ready(strategy, nowNs)
-        || 4 * twin.lagNs(strategy) <= holder.lagNs(strategy)
-        || (holder.tooLateFor(hosted) && !twin.tooLateFor(hosted));
+      StrategyRecord strategy, WorkerHealth.Vitals twin, WorkerHealth.Vitals holder, long nowNs) {
+    int number = strategy.number();
+    return twin.ready(number, nowNs)
+        || 4 * twin.lagNs(number) <= holder.lagNs(number)
+        || (holder.tooLateFor(strategy) && !twin.tooLateFor(strategy));
   }
 
   /**
@@ -180,65 +181,65 @@ final class EmitterChoice {
    * <p>When a stall hits everyone, both leases end, and the twin's next renewal may come just
    * before the holder's. So the twin must have renewed twice, which gives the holder its turn.
    */
-  private boolean twinOutdoesSilence(StrategyRecord hosted, long commitWaitNs, long nowNs) {
-    int strategy = hosted.strategy();
-    WorkerHealth.Seat holder = seat(hosted, hosted.right.site());
-    WorkerHealth.Seat twin = seat(hosted, hosted.right.site().other());
+  private boolean twinOutdoesSilence(StrategyRecord strategy, long commitWaitNs, long nowNs) {
+    int number = strategy.number();
+    WorkerHealth.Vitals holder = vitals(strategy, strategy.right.site());
+    WorkerHealth.Vitals twin = vitals(strategy, strategy.right.site().other());
     long silentNs = nowNs - holder.heardNs();
-    long hiccupNs = Math.max(twin.hiccupNs(nowNs), judge(hosted, nowNs).noiseNs());
-    long bothBehindNs = Math.min(twin.lagNs(strategy) / 2, holder.lagNs(strategy));
-    if (!twin.able(strategy, nowNs)
+    long hiccupNs = Math.max(twin.hiccupNs(nowNs), judge(strategy, nowNs).noiseNs());
+    long bothBehindNs = Math.min(twin.lagNs(number) / 2, holder.lagNs(number));
+    if (!twin.able(number, nowNs)
         || silentNs < Math.max(hiccupNs, Math.min(bothBehindNs, LONGEST_WAIT_NS))) {
       return false;
     }
     boolean steady = twin.speaking(nowNs) && twin.steadyNs() >= settings.renewalNs();
-    long inTimeNs = twin.tooLateFor(hosted) ? hosted.current().limits().maxAgeNs() : 0;
+    long inTimeNs = twin.tooLateFor(strategy) ? strategy.current().limits().maxAgeNs() : 0;
     if (silentNs >= Math.max(2 * settings.readyLagNs(), Math.min(inTimeNs, WAIT_NS))) {
       return steady || twin.heardTwiceSince(holder.heardNs() + settings.leaseNs());
     }
     return steady
         && !twin.guest()
-        && twin.costNs(strategy) - commitWaitNs < holder.costNs(strategy) + silentNs;
+        && twin.costNs(number) - commitWaitNs < holder.costNs(number) + silentNs;
   }
 
   /**
-   * A large lane weighs each strategy so seldom that it misses stalls. The seats miss none. A guest
-   * is only a standby, since it will have to change log nodes again.
+   * A large lane weighs each strategy so seldom that it misses stalls. The vitals miss none. A
+   * guest is only a standby, since it will have to change log nodes again.
    */
-  private MoveReason verdict(StrategyRecord hosted, long nowNs) {
-    Site from = hosted.right.site();
-    WorkerHealth.Seat twin = seat(hosted, from.other());
+  private MoveReason verdict(StrategyRecord strategy, long nowNs) {
+    Site from = strategy.right.site();
+    WorkerHealth.Vitals twin = vitals(strategy, from.other());
     long steadyNs = twin.steadyNs();
-    boolean stalledAlone = seat(hosted, from).steadyNs() > steadyNs + settings.leaseNs();
-    return judge(hosted, nowNs)
+    boolean stalledAlone = vitals(strategy, from).steadyNs() > steadyNs + settings.leaseNs();
+    return judge(strategy, nowNs)
         .verdict(twin.guest() ? 0 : stalledAlone ? steadyNs : Long.MAX_VALUE);
   }
 
   /** Returns where a right goes that nobody recalled. It stays away until home has rested. */
-  private Site usual(StrategyRecord hosted, long nowNs) {
-    Site home = hosted.deployment.home();
-    if (drained(hosted, home) != drained(hosted, home.other())) {
-      return drained(hosted, home) ? home.other() : home;
+  private Site usual(StrategyRecord strategy, long nowNs) {
+    Site home = strategy.deployment.home();
+    if (drained(strategy, home) != drained(strategy, home.other())) {
+      return drained(strategy, home) ? home.other() : home;
     }
-    boolean isAway = hosted.right.epoch() != 0 && hosted.right.site() != home;
-    return isAway && verdict(hosted, nowNs) == MoveReason.NONE ? home.other() : home;
+    boolean isAway = strategy.right.epoch() != 0 && strategy.right.site() != home;
+    return isAway && verdict(strategy, nowNs) == MoveReason.NONE ? home.other() : home;
   }
 
-  private boolean drained(StrategyRecord hosted, Site site) {
-    return state.get().drained(site, hosted.worker());
+  private boolean drained(StrategyRecord strategy, Site site) {
+    return state.get().drained(site, strategy.worker());
   }
 
-  private Judge judge(StrategyRecord hosted, long nowNs) {
-    Judge judge = judges.get(hosted.strategy());
+  private Judge judge(StrategyRecord strategy, long nowNs) {
+    Judge judge = judges.get(strategy.number());
     if (judge == null) {
       judge = new Judge(settings.failureTimeoutNs(), settings.readyLagNs());
-      judges.put(hosted.strategy(), judge);
-      loadingUntilNs = hosted.right.epoch() == 0 ? nowNs + LOADING_NS : loadingUntilNs;
+      judges.put(strategy.number(), judge);
+      loadingUntilNs = strategy.right.epoch() == 0 ? nowNs + LOADING_NS : loadingUntilNs;
     }
-    if (hosted.right.epoch() != 0) {
-      Site home = hosted.deployment.home();
-      boolean blameless = drained(hosted, home) || loadsBeforeTheOpen(nowNs);
-      judge.onHeld(hosted.right.site() == home, blameless, nowNs);
+    if (strategy.right.epoch() != 0) {
+      Site home = strategy.deployment.home();
+      boolean blameless = drained(strategy, home) || loadsBeforeTheOpen(nowNs);
+      judge.onHeld(strategy.right.site() == home, blameless, nowNs);
     }
     return judge;
   }

@@ -42,11 +42,11 @@ final class GrantEvents {
     this.output = output;
   }
 
-  void onRecall(StrategyRecord hosted, MoveReason why, long nowNs) {
+  void onRecall(StrategyRecord strategy, MoveReason why, long nowNs) {
     Interval interval = new Interval();
     interval.why = why;
-    intervals.put(hosted.strategy(), interval);
-    group(Event.Kind.RECALL, why, hosted.right.site(), nowNs).add(hosted, 0);
+    intervals.put(strategy.number(), interval);
+    group(Event.Kind.RECALL, why, strategy.right.site(), nowNs).add(strategy, 0);
   }
 
   /**
@@ -54,13 +54,13 @@ final class GrantEvents {
    *
    * @param heardNs when its holder was last heard of
    */
-  void onFree(StrategyRecord hosted, boolean suspended, long heardNs, long nowNs) {
-    Interval interval = intervals.get(hosted.strategy());
+  void onFree(StrategyRecord strategy, boolean suspended, long heardNs, long nowNs) {
+    Interval interval = intervals.get(strategy.number());
     if (interval == null) {
       interval = new Interval();
-      intervals.put(hosted.strategy(), interval);
+      intervals.put(strategy.number(), interval);
     }
-    GrantState right = hosted.right;
+    GrantState right = strategy.right;
     if (interval.sinceNs != 0) {
       return;
     }
@@ -73,26 +73,26 @@ final class GrantEvents {
           suspended ? MoveReason.SUSPENDED : right.holder() == 0 ? MoveReason.RELEASED : lapse;
       boolean recallStands = why == MoveReason.RECALL_IGNORED && interval.why != MoveReason.NONE;
       interval.why = recallStands ? interval.why : why;
-      group(Event.Kind.PAUSE, why, right.site(), nowNs).add(hosted, 0);
+      group(Event.Kind.PAUSE, why, right.site(), nowNs).add(strategy, 0);
     }
   }
 
   /** A free strategy is granted to a site. Returns why it was free. */
-  MoveReason onGrant(StrategyRecord hosted, Site site, long nowNs) {
-    Interval interval = intervals.get(hosted.strategy());
+  MoveReason onGrant(StrategyRecord strategy, Site site, long nowNs) {
+    Interval interval = intervals.get(strategy.number());
     MoveReason why = interval == null ? MoveReason.NONE : interval.why;
-    group(Event.Kind.GRANT, why, site, nowNs).add(hosted, 0);
+    group(Event.Kind.GRANT, why, site, nowNs).add(strategy, 0);
     return why;
   }
 
   /** A strategy's holder has a lease that runs. This is called in every round, so it is cheap. */
-  void onHeld(StrategyRecord hosted, long nowNs) {
-    if (!intervals.isEmpty() && hosted.right.fenced() && !hosted.right.recalled()) {
-      Interval interval = intervals.remove(hosted.strategy());
+  void onHeld(StrategyRecord strategy, long nowNs) {
+    if (!intervals.isEmpty() && strategy.right.fenced() && !strategy.right.recalled()) {
+      Interval interval = intervals.remove(strategy.number());
       if (interval != null) {
         MoveReason why = interval.why == MoveReason.NEW ? MoveReason.NEW : MoveReason.NONE;
         long pauseNs = interval.sinceNs == 0 ? 0 : nowNs - interval.sinceNs;
-        group(Event.Kind.RESUME, why, hosted.right.site(), nowNs).add(hosted, pauseNs);
+        group(Event.Kind.RESUME, why, strategy.right.site(), nowNs).add(strategy, pauseNs);
       }
     }
   }
@@ -141,12 +141,12 @@ final class GrantEvents {
       this.firstNs = firstNs;
     }
 
-    void add(StrategyRecord hosted, long pauseNs) {
-      numbers.addInt(hosted.strategy());
+    void add(StrategyRecord strategy, long pauseNs) {
+      numbers.addInt(strategy.number());
       if (names.size() < NAMES_SHOWN) {
-        names.add(hosted.deployment.name());
+        names.add(strategy.deployment.name());
       }
-      workers.set(hosted.worker());
+      workers.set(strategy.worker());
       longestPauseNs = Math.max(longestPauseNs, pauseNs);
     }
 

@@ -109,88 +109,88 @@ final class Granter {
     decideAtNs = Math.min(decideAtNs, nowNs + settings.renewalNs() / 2);
   }
 
-  private void decide(StrategyRecord hosted, long nowNs) {
-    if (state.position < decidedAt.get(hosted.strategy())) {
+  private void decide(StrategyRecord strategy, long nowNs) {
+    if (state.position < decidedAt.get(strategy.number())) {
       lookAgainSoon(nowNs);
       return;
     }
-    GrantState right = hosted.right;
-    long endNs = right.holder() == 0 ? 0 : endNs(hosted);
+    GrantState right = strategy.right;
+    long endNs = right.holder() == 0 ? 0 : endNs(strategy);
     if (nowNs >= endNs) {
-      decideUnheld(hosted, nowNs);
+      decideUnheld(strategy, nowNs);
       return;
     }
-    events.onHeld(hosted, nowNs);
+    events.onHeld(strategy, nowNs);
     if (!right.recalled() && !holders.containsLong(right.holder())) {
       holders.addLong(right.holder());
       firstEndNs = Math.min(firstEndNs, endNs);
     }
-    MoveReason why = right.recalled() ? MoveReason.NONE : choice.whyMove(hosted, nowNs);
+    MoveReason why = right.recalled() ? MoveReason.NONE : choice.whyMove(strategy, nowNs);
     if (right.recalled() || why != MoveReason.NONE) {
       decideAtNs = Math.min(decideAtNs, endNs);
     }
     if (why != MoveReason.NONE) {
-      log(hosted, new Entry.Recall(hosted.strategy(), right.epoch()));
-      recalls.put(hosted.strategy(), new Recalled(right.epoch(), endNs, right.site().other()));
-      events.onRecall(hosted, why, nowNs);
+      log(strategy, new Entry.Recall(strategy.number(), right.epoch()));
+      recalls.put(strategy.number(), new Recalled(right.epoch(), endNs, right.site().other()));
+      events.onRecall(strategy, why, nowNs);
     }
   }
 
   /** Returns by when the holder has surely stopped, unless it is given another lease first. */
-  private long endNs(StrategyRecord hosted) {
-    GrantState right = hosted.right;
+  private long endNs(StrategyRecord strategy) {
+    GrantState right = strategy.right;
     if (!right.recalled()) {
       return leases.endNs(right.holder());
     }
-    Recalled recall = recallOf(hosted);
+    Recalled recall = recallOf(strategy);
     if (recall == null) {
       // An earlier leader recalled it, or the strategy has moved to other workers.
       recall = new Recalled(right.epoch(), leases.endNs(right.holder()), null);
-      recalls.put(hosted.strategy(), recall);
+      recalls.put(strategy.number(), recall);
     }
     return recall.endNs;
   }
 
-  private @Nullable Recalled recallOf(StrategyRecord hosted) {
-    Recalled recall = recalls.get(hosted.strategy());
-    return recall != null && recall.epoch == hosted.right.epoch() ? recall : null;
+  private @Nullable Recalled recallOf(StrategyRecord strategy) {
+    Recalled recall = recalls.get(strategy.number());
+    return recall != null && recall.epoch == strategy.right.epoch() ? recall : null;
   }
 
-  private void decideUnheld(StrategyRecord hosted, long nowNs) {
-    boolean suspended = state.barsEmitter(hosted);
+  private void decideUnheld(StrategyRecord strategy, long nowNs) {
+    boolean suspended = state.barsEmitter(strategy);
     if (suspended) {
-      logDoubt(hosted);
+      logDoubt(strategy);
     } else {
       lookAgainSoon(nowNs);
     }
-    WorkerHealth.Seat last = choice.seat(hosted, hosted.right.site());
-    long heardNs = last.holder() == hosted.right.holder() ? last.heardNs() : nowNs;
-    events.onFree(hosted, suspended, heardNs, nowNs);
-    Recalled recall = recallOf(hosted);
+    WorkerHealth.Vitals last = choice.vitals(strategy, strategy.right.site());
+    long heardNs = last.holder() == strategy.right.holder() ? last.heardNs() : nowNs;
+    events.onFree(strategy, suspended, heardNs, nowNs);
+    Recalled recall = recallOf(strategy);
     Site toward = recall == null ? null : recall.toward;
     // A deaf leader's grant can still be committed, and its successor would have to undo it.
     Site site =
         suspended || leases.deaf()
             ? null
-            : choice.successor(hosted, toward, leases.commitWaitNs(nowNs), nowNs);
+            : choice.successor(strategy, toward, leases.commitWaitNs(nowNs), nowNs);
     if (site != null) {
-      MoveReason why = events.onGrant(hosted, site, nowNs);
+      MoveReason why = events.onGrant(strategy, site, nowNs);
       MoveReason stored = state.version() >= Entry.Grant.REASONS_SINCE ? why : MoveReason.NONE;
-      long holder = choice.seat(hosted, site).holder();
-      log(hosted, new Entry.Grant(hosted.strategy(), site, holder, stored));
-      recalls.remove(hosted.strategy());
+      long holder = choice.vitals(strategy, site).holder();
+      log(strategy, new Entry.Grant(strategy.number(), site, holder, stored));
+      recalls.remove(strategy.number());
     }
   }
 
-  private void logDoubt(StrategyRecord hosted) {
-    long rebuild = hosted.agreement.rebuild();
-    if (hosted.agreement.isDoubted() && doubtedAfter.put(hosted.strategy(), rebuild) != rebuild) {
-      appender.add(new ChangeEntry.Doubt(hosted.strategy()));
+  private void logDoubt(StrategyRecord strategy) {
+    long rebuild = strategy.agreement.rebuild();
+    if (strategy.agreement.isDoubted() && doubtedAfter.put(strategy.number(), rebuild) != rebuild) {
+      appender.add(new ChangeEntry.Doubt(strategy.number()));
     }
   }
 
-  private void log(StrategyRecord hosted, Entry decision) {
+  private void log(StrategyRecord strategy, Entry decision) {
     appender.add(decision);
-    decidedAt.put(hosted.strategy(), appender.lastPosition());
+    decidedAt.put(strategy.number(), appender.lastPosition());
   }
 }

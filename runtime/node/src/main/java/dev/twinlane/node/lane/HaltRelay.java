@@ -83,13 +83,12 @@ final class HaltRelay implements LinkHandler {
     }
   }
 
-  AdminMessage.Freed freed(String strategy) {
+  AdminMessage.Freed freed(String name) {
     return new AdminMessage.Freed(
         state.get().strategies().stream()
-            .filter(
-                hosted -> strategy.equals(Halt.ALL) || strategy.equals(hosted.deployment.name()))
-            .filter(hosted -> !hosted.hold.stands())
-            .mapToLong(hosted -> hosted.hold.position())
+            .filter(strategy -> name.equals(Halt.ALL) || name.equals(strategy.deployment.name()))
+            .filter(strategy -> !strategy.hold.stands())
+            .mapToLong(strategy -> strategy.hold.position())
             .min()
             .orElse(AdminMessage.Freed.NONE));
   }
@@ -191,11 +190,11 @@ final class HaltRelay implements LinkHandler {
   /** Returns whether the log has all that a halt names halted, by it or by a later one. */
   private boolean stands(Halt halt) {
     return (!halt.strategy().equals(Halt.ALL) || state.get().halts.all().stands())
-        && named(halt).allMatch(hosted -> hosted.hold.stands());
+        && named(halt).allMatch(strategy -> strategy.hold.stands());
   }
 
   private Stream<StrategyRecord> named(Halt halt) {
     return state.get().strategies().stream()
-        .filter(hosted -> halt.covers(hosted.deployment.name()));
+        .filter(strategy -> halt.covers(strategy.deployment.name()));
   }
 }

@@ -47,11 +47,11 @@ final class HashThinner {
   }
 
   /** A strategy that is new, rebuilt or moving is waiting for its twins to agree. */
-  private boolean isDue(int strategy, long turn, int shares) {
-    StrategyRecord hosted = state.find(strategy);
-    return hosted == null
-        || hosted.agreement.agreed() <= hosted.agreement.rebuild()
-        || hosted.hosting().moving()
-        || Math.floorMod(Hashing.hash(strategy) + turn, shares) == 0;
+  private boolean isDue(int number, long turn, int shares) {
+    StrategyRecord strategy = state.find(number);
+    return strategy == null
+        || strategy.agreement.agreed() <= strategy.agreement.rebuild()
+        || strategy.hosting().moving()
+        || Math.floorMod(Hashing.hash(number) + turn, shares) == 0;
   }
 }

@@ -34,7 +34,7 @@ final class Housekeeping {
       int lane,
       ReplicatedLog log,
       LaneFiles files,
-      WorkerHealth seats,
+      WorkerHealth health,
       Inputs inputs) {
     this.log = log;
     this.files = files;
@@ -48,7 +48,16 @@ final class Housekeeping {
     mirror = new TrailMirror(environment, files.trail(), log, peer, lane, bytesPerSecond);
     retention =
         new LogRetention(
-            environment, topology, site, lane, log, peerLog, seats, files.needed(), mirror, inputs);
+            environment,
+            topology,
+            site,
+            lane,
+            log,
+            peerLog,
+            health,
+            files.needed(),
+            mirror,
+            inputs);
     trimmer = new Trimmer(environment, log, retention);
     opening = new OpeningPreparation(log);
     environment.network().listen(PeerLogServer.SERVICE, peer::equals, peerLogServer);

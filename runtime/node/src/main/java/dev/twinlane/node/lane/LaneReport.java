@@ -32,7 +32,7 @@ final class LaneReport {
       LeaseTraffic traffic,
       LogRetention retention,
       long nowNs) {
-    WorkerHealth seats = traffic.seats;
+    WorkerHealth health = traffic.health;
     // The renewals are of the present, so they say nothing of a state that is behind.
     boolean present = log.serving() && caughtUp;
     long flowAtNs = nowNs - inputs.gapBetweenBurstsNs(nowNs);
@@ -52,16 +52,16 @@ final class LaneReport {
             reported,
             state.ticks,
             state.bytes,
-            state.halt,
+            state.stopReason,
             state.halts.all().halt(),
             state.gone == null ? "" : state.gone.label(),
-            workers(state::drained, seats.workers()),
-            workers(state.absences::handedOver, seats.workers()),
+            workers(state::drained, health.workers()),
+            workers(state.absences::handedOver, health.workers()),
             state.absences.maintenance(),
             List.copyOf(state.retired),
             from == 0 ? retention.report(state, nowNs) : Retention.NONE,
             from == 0 ? shortestAgeNs(all) : 0,
-            from == 0 ? new EmissionReport(state, seats, nowNs).paths() : List.of(),
+            from == 0 ? new EmissionReport(state, health, nowNs).paths() : List.of(),
             all.subList(from, to).stream()
                 .filter(StrategyRecord::isListed)
                 .map(h -> strategy(h, state, traffic, present, flowAtNs, nowNs))
@@ -94,64 +94,64 @@ final class LaneReport {
   }
 
   private static AdminMessage.StrategyStatus strategy(
-      StrategyRecord hosted,
+      StrategyRecord strategy,
       LaneState state,
       LeaseTraffic traffic,
       boolean present,
       long flowAtNs,
       long nowNs) {
-    WorkerHealth seats = traffic.seats;
-    boolean flowing = !hosted.isBetweenLanes() && traffic.flows.flowing(hosted, flowAtNs);
-    Deployment deployment = hosted.current();
-    GrantState right = hosted.right;
-    WorkerHealth.Seat emitter = seats.at(right.site(), hosted.worker());
-    WorkerHealth.Seat standby = seats.at(right.site().other(), hosted.worker());
-    String suspension = state.suspension(hosted);
+    WorkerHealth health = traffic.health;
+    boolean flowing = !strategy.isBetweenLanes() && traffic.flows.flowing(strategy, flowAtNs);
+    Deployment deployment = strategy.current();
+    GrantState right = strategy.right;
+    WorkerHealth.Vitals emitter = health.at(right.site(), strategy.worker());
+    WorkerHealth.Vitals standby = health.at(right.site().other(), strategy.worker());
+    String suspension = state.suspension(strategy);
     Emission emission =
         present
-            ? new EmissionReport(state, seats, nowNs).of(hosted, flowing)
+            ? new EmissionReport(state, health, nowNs).of(strategy, flowing)
             : new Emission(-1, "the log node is catching up", flowing, "", false, false, 0);
     return new AdminMessage.StrategyStatus(
         deployment.strategy(),
-        hosted.listedName(),
-        hosted.version(),
+        strategy.listedName(),
+        strategy.version(),
         deployment.home(),
-        hosted.worker(),
-        hosted.hosting().target(),
-        hosted.memoryBytes(),
+        strategy.worker(),
+        strategy.hosting().target(),
+        strategy.memoryBytes(),
         right.holder() == 0 ? "" : right.site().label(),
         right.epoch(),
         emission.obstacle().isEmpty(),
         present && !standby.guest() && standby.ready(deployment.strategy(), nowNs),
         emission,
-        twins(hosted, present, emitter, standby, nowNs),
-        hosted.mishaps,
+        twins(strategy, present, emitter, standby, nowNs),
+        strategy.mishaps,
         right.cancellations(),
-        hosted.stopped(),
-        hosted.reduceOnly,
+        strategy.stopped(),
+        strategy.reduceOnly,
         suspension,
-        hosted.hold.halt(),
-        hosted.changes.paused(),
-        hosted.peakLoadNs(),
-        hosted.fills,
-        state.stakes.isStopped(hosted));
+        strategy.hold.halt(),
+        strategy.changes.paused(),
+        strategy.peakLoadNs(),
+        strategy.fills,
+        state.stakes.isStopped(strategy));
   }
 
   private static AdminMessage.Twins twins(
-      StrategyRecord hosted,
+      StrategyRecord strategy,
       boolean present,
-      WorkerHealth.Seat emitter,
-      WorkerHealth.Seat standby,
+      WorkerHealth.Vitals emitter,
+      WorkerHealth.Vitals standby,
       long nowNs) {
-    int strategy = hosted.strategy();
-    boolean hasStandby = present && standby.measured(strategy, nowNs);
+    int number = strategy.number();
+    boolean hasStandby = present && standby.measured(number, nowNs);
     AdminMessage.Hashes hashes = AdminMessage.Hashes.UNCHECKED;
-    if (hosted.agreement.differs()) {
+    if (strategy.agreement.differs()) {
       hashes = AdminMessage.Hashes.DIFFER;
-    } else if (hasStandby && emitter.able(strategy, nowNs) && hosted.agreement.recent()) {
+    } else if (hasStandby && emitter.able(number, nowNs) && strategy.agreement.recent()) {
       hashes = AdminMessage.Hashes.AGREE;
     }
     return new AdminMessage.Twins(
-        hasStandby ? standby.lagNs(strategy) : -1, hashes, hosted.agreement.agreed());
+        hasStandby ? standby.lagNs(number) : -1, hashes, strategy.agreement.agreed());
   }
 }

@@ -5,7 +5,7 @@ import dev.twinlane.io.Link;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.ReplicatedLog;
 import dev.twinlane.node.admin.AdminMessage;
-import dev.twinlane.node.lane.limits.Binder;
+import dev.twinlane.node.lane.limits.LimitAppender;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.wire.ChangeEntry;
@@ -39,7 +39,7 @@ final class Leadership {
   private final Leases leases;
   private final Granter granter;
   private final SiteReturn siteReturn;
-  private final Mover mover;
+  private final MoveFinisher moveFinisher;
   private final HaltAppender halts;
   private final SignalAppender signals;
 
@@ -66,17 +66,18 @@ final class Leadership {
     this.state = state;
     grantEvents = new GrantEvents(output);
     appender = new Appender(log, settings);
-    WorkerHealth seats = traffic.seats;
-    sequencer = new Sequencer(state, seats, appender, inputs, settings);
+    WorkerHealth health = traffic.health;
+    sequencer = new Sequencer(state, health, appender, inputs, settings);
     thinner = new HashThinner(state);
     leases =
-        new Leases(log, state, seats, appender, settings, traffic::route, log.inheritedNs(), nowNs);
+        new Leases(
+            log, state, health, appender, settings, traffic::route, log.inheritedNs(), nowNs);
     leases.confirmRecent(nowNs);
     granter = new Granter(state, traffic.choice, leases, appender, settings, grantEvents);
     siteReturn = new SiteReturn(log, state, appender, here, settings);
     halts = new HaltAppender(state, appender);
     signals = new SignalAppender(state, appender);
-    mover = new Mover(state, seats, appender, settings);
+    moveFinisher = new MoveFinisher(state, health, appender, settings);
   }
 
   boolean current() {
@@ -93,7 +94,7 @@ final class Leadership {
         appender.add(due);
       }
     } else if (Codec.tag(buffer, offset) == USAGE_TAG) {
-      binder().propose((LimitEntry.Usage) Entry.CODEC.decode(buffer, offset, length));
+      limitAppender().propose((LimitEntry.Usage) Entry.CODEC.decode(buffer, offset, length));
     } else if (Codec.tag(buffer, offset) == OUTCOME_TAG) {
       propose((ChangeEntry.Outcome) Entry.CODEC.decode(buffer, offset, length));
     } else if (Codec.tag(buffer, offset) == UNANSWERED_TAG) {
@@ -108,14 +109,14 @@ final class Leadership {
    * is pending here, since the other site may have gone on from an older release's summary.
    */
   private void propose(ChangeEntry.Outcome outcome) {
-    StrategyRecord hosted = state.find(outcome.strategy());
-    if (hosted == null || !appender.hasRoom()) {
+    StrategyRecord strategy = state.find(outcome.strategy());
+    if (strategy == null || !appender.hasRoom()) {
       return;
     }
     long change =
-        hosted.changes.pending().isPresent()
-            ? hosted.changes.pendingAt()
-            : hosted.changes.position();
+        strategy.changes.pending().isPresent()
+            ? strategy.changes.pendingAt()
+            : strategy.changes.position();
     if (outcome.through() >= change
         && outcomesThrough.getOrDefault(outcome.strategy(), 0L) < change) {
       outcomesThrough.put(outcome.strategy(), outcome.through());
@@ -146,12 +147,12 @@ final class Leadership {
       return false;
     }
     var held = (Entry.SnapshotsHeld) Entry.CODEC.decode(buffer, offset, length);
-    StrategyRecord hosted = state.find(held.strategy());
-    return hosted != null && held.equals(hosted.held(held.site(), held.worker()));
+    StrategyRecord strategy = state.find(held.strategy());
+    return strategy != null && held.equals(strategy.held(held.site(), held.worker()));
   }
 
-  Binder binder() {
-    return sequencer.binder;
+  LimitAppender limitAppender() {
+    return sequencer.limitAppender;
   }
 
   SignalAppender signals() {
@@ -164,7 +165,7 @@ final class Leadership {
 
   /** Returns whether a command could be checked against the state and logged now. */
   boolean takesCommands() {
-    return commander == null && current() && appender.hasRoom() && binder().isSettled();
+    return commander == null && current() && appender.hasRoom() && limitAppender().isSettled();
   }
 
   /**
@@ -215,10 +216,10 @@ final class Leadership {
     }
     signals.poll();
     siteReturn.poll(nowNs);
-    mover.poll(nowNs);
+    moveFinisher.poll(nowNs);
     sequencer.poll(nowNs);
     long deadlineNs = Math.min(leases.poll(nowNs), granter.poll(nowNs));
-    deadlineNs = Math.min(deadlineNs, binder().poll(nowNs));
+    deadlineNs = Math.min(deadlineNs, limitAppender().poll(nowNs));
     deadlineNs = Math.min(deadlineNs, appender.flushUnlessSyncing(nowNs));
     grantEvents.poll(nowNs);
     return deadlineNs;

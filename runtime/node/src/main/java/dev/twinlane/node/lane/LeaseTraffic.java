@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * workers. It lasts through all terms, and so does what it has learnt of the workers.
  */
 final class LeaseTraffic {
-  final WorkerHealth seats;
+  final WorkerHealth health;
   final EmitterChoice choice;
   final SitePace pace;
   final CatchUp catchUp;
@@ -38,16 +38,16 @@ final class LeaseTraffic {
       Supplier<LaneState> state,
       Site here,
       ReplicatedLog log,
-      WorkerHealth seats,
+      WorkerHealth health,
       ConfirmationRelay.Output workers) {
     this.here = here;
     this.log = log;
-    this.settings = seats.settings();
-    this.seats = seats;
-    choice = new EmitterChoice(state, seats);
-    pace = new SitePace(here, seats);
-    catchUp = new CatchUp(here, seats);
-    flows = new OrderFlows(seats);
+    this.settings = health.settings();
+    this.health = health;
+    choice = new EmitterChoice(state, health);
+    pace = new SitePace(here, health);
+    catchUp = new CatchUp(here, health);
+    flows = new OrderFlows(health);
     relay = new ConfirmationRelay(workers);
   }
 
@@ -76,15 +76,15 @@ final class LeaseTraffic {
     MalformedException.check(
         renewal.site == from && Proposals.fits(renewal.worker, worker),
         "a renewal names another worker");
-    WorkerHealth.Seat seat = seats.at(renewal.site, renewal.worker);
-    seat.renew(buffer, offset, length, nowNs);
-    seats.venueNs = Math.max(seats.venueNs, renewal.venueNs);
-    seat.setGuest(worker != 0 && from != here, nowNs);
+    WorkerHealth.Vitals vitals = health.at(renewal.site, renewal.worker);
+    vitals.renew(buffer, offset, length, nowNs);
+    health.venueNs = Math.max(health.venueNs, renewal.venueNs);
+    vitals.setGuest(worker != 0 && from != here, nowNs);
     if (from == here) {
       log.forward(buffer, offset, length);
     }
     if (leases != null && renewal.holder != 0) {
-      leases.confirm(seat, nowNs);
+      leases.confirm(vitals, nowNs);
     }
     return true;
   }
@@ -92,7 +92,7 @@ final class LeaseTraffic {
   /** Sends a confirmation of this node's, as leader, to the log node that feeds the worker. */
   void route(Site site, Confirmation confirmation) {
     confirmation.write(frame);
-    if (site == here || seats.at(site, confirmation.worker).guest()) {
+    if (site == here || health.at(site, confirmation.worker).guest()) {
       relay.hold(frame, 0, Confirmation.BYTES);
     } else {
       log.forward(frame, 0, Confirmation.BYTES);
@@ -113,7 +113,7 @@ final class LeaseTraffic {
     if (nowNs >= countAtNs) {
       countAtNs =
           nowNs + Math.max(settings.renewalNs(), SlicedPass.restAfterNs(state.strategies().size()));
-      ableHere = seats.ableForAll(here, state.strategies(), !log.peerActive(), nowNs);
+      ableHere = health.ableForAll(here, state.strategies(), !log.peerActive(), nowNs);
     }
     if (nowNs >= judgeAtNs) {
       judgeAtNs = nowNs + settings.renewalNs();

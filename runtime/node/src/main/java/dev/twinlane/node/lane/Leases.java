@@ -32,7 +32,7 @@ final class Leases {
 
   private final ReplicatedLog log;
   private final LaneState state;
-  private final WorkerHealth seats;
+  private final WorkerHealth health;
   private final Appender appender;
   private final Settings settings;
   private final BiConsumer<Site, Confirmation> output;
@@ -68,7 +68,7 @@ final class Leases {
   Leases(
       ReplicatedLog log,
       LaneState state,
-      WorkerHealth seats,
+      WorkerHealth health,
       Appender appender,
       Settings settings,
       BiConsumer<Site, Confirmation> output,
@@ -76,7 +76,7 @@ final class Leases {
       long nowNs) {
     this.log = log;
     this.state = state;
-    this.seats = seats;
+    this.health = health;
     this.appender = appender;
     this.settings = settings;
     this.output = output;
@@ -91,18 +91,18 @@ final class Leases {
 
   /** Confirms the renewals that found no leader, so that their workers need not ask again. */
   void confirmRecent(long nowNs) {
-    for (int worker = 1; worker <= seats.workers(); worker++) {
+    for (int worker = 1; worker <= health.workers(); worker++) {
       for (Site site : Site.values()) {
-        WorkerHealth.Seat seat = seats.at(site, worker);
-        if (seat.fresh(nowNs) && nowNs - seat.heardNs() <= 2 * settings.renewalNs()) {
-          confirm(seat, nowNs);
+        WorkerHealth.Vitals vitals = health.at(site, worker);
+        if (vitals.fresh(nowNs) && nowNs - vitals.heardNs() <= 2 * settings.renewalNs()) {
+          confirm(vitals, nowNs);
         }
       }
     }
   }
 
   /** Confirms a worker's latest renewal. */
-  void confirm(WorkerHealth.Seat seat, long nowNs) {
+  void confirm(WorkerHealth.Vitals vitals, long nowNs) {
     if (appender.resting()) {
       return;
     }
@@ -112,8 +112,8 @@ final class Leases {
       }
       logUsualLength();
     }
-    Renewal renewal = seat.latest();
-    long lengthNs = lengthNs(seat, nowNs);
+    Renewal renewal = vitals.latest();
+    long lengthNs = lengthNs(vitals, nowNs);
     if (lengthNs > limitNs(renewal.holder) && appender.hasRoom()) {
       logLimit(renewal.holder, withHeadroomNs(lengthNs));
     }
@@ -173,22 +173,22 @@ final class Leases {
    * A lease must outlast the round trip of the next renewal. But a long one delays the takeover, so
    * a worker is not lengthened far beyond what its twin needs while that could do better.
    */
-  private long lengthNs(WorkerHealth.Seat seat, long nowNs) {
-    Renewal renewal = seat.latest();
-    WorkerHealth.Seat twin = seats.at(renewal.site.other(), renewal.worker);
+  private long lengthNs(WorkerHealth.Vitals vitals, long nowNs) {
+    Renewal renewal = vitals.latest();
+    WorkerHealth.Vitals twin = health.at(renewal.site.other(), renewal.worker);
     long roundTripNs = renewal.roundTripNs;
-    if (twin.outdoes(seat, nowNs)) {
+    if (twin.outdoes(vitals, nowNs)) {
       roundTripNs = Math.min(roundTripNs, 2 * twin.latest().roundTripNs + settings.leaseNs() / 2);
     }
-    roundTripNs = Math.max(roundTripNs, Math.min(guessNs(seat, twin, nowNs), LONGEST_GUESS_NS));
+    roundTripNs = Math.max(roundTripNs, Math.min(guessNs(vitals, twin, nowNs), LONGEST_GUESS_NS));
     long beyondUsualNs = Math.max(0, roundTripNs - settings.leaseNs() * 2 / 5);
     return Math.min(settings.leaseNs() + beyondUsualNs * 3 / 2, settings.longestLeaseNs());
   }
 
   /** Returns how long the next commit may take, which no worker has timed yet. */
-  private long guessNs(WorkerHealth.Seat seat, WorkerHealth.Seat twin, long nowNs) {
+  private long guessNs(WorkerHealth.Vitals vitals, WorkerHealth.Vitals twin, long nowNs) {
     long waitNs = commitWaitNs(nowNs);
-    boolean stalled = Math.max(waitNs, seat.latest().waitingNs) > settings.leaseNs() / 2;
+    boolean stalled = Math.max(waitNs, vitals.latest().waitingNs) > settings.leaseNs() / 2;
     if (log.peerMayTakeOverUnheard()) {
       // The stall may be this node's own sickness, and its successor must wait out every limit
       // that is logged meanwhile. So only what has been measured counts.
@@ -196,7 +196,7 @@ final class Leases {
     }
     // After a pause of this node every worker looks silent, until its own renewals are read.
     boolean twinLost =
-        !twin.fresh(nowNs) && seat.heardTwiceSince(twin.heardNs() + settings.leaseNs() / 2);
+        !twin.fresh(nowNs) && vitals.heardTwiceSince(twin.heardNs() + settings.leaseNs() / 2);
     // With no twin there is no takeover to delay, and the witness may be far.
     return twinLost && stalled ? LONGEST_GUESS_NS : waitNs;
   }

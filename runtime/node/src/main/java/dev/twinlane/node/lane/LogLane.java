@@ -16,7 +16,7 @@ import dev.twinlane.log.Logs;
 import dev.twinlane.log.ReplicatedLog;
 import dev.twinlane.log.frame.Packing;
 import dev.twinlane.node.LaneHooks;
-import dev.twinlane.node.OldNews;
+import dev.twinlane.node.ReplayedAlarms;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.AdminService;
 import dev.twinlane.node.lane.command.CommandNotes;
@@ -56,7 +56,7 @@ public final class LogLane implements Agent {
   private final ReplicatedLog log;
   private final LaneFiles files;
   private final Housekeeping housekeeping;
-  private final WorkerHealth seats;
+  private final WorkerHealth health;
   private final LeaseTraffic traffic;
   private final WorkerControls controls;
   private final GuestPolicy guests;
@@ -65,7 +65,7 @@ public final class LogLane implements Agent {
   private final Proposals proposals;
   private final Events events = new Events();
   private final ReportWatch reportWatch = new ReportWatch();
-  private final Fitness fitness;
+  private final LeaderFitness fitness;
   private final CommandNotes notes;
   private final LimitService limits;
   private LaneState state;
@@ -95,7 +95,7 @@ public final class LogLane implements Agent {
     this.lane = lane;
     this.inputs = inputs;
     String peer = topology.logNodes().name(site.other(), lane);
-    fitness = new Fitness(environment, inputs, topology.settings().readyLagNs());
+    fitness = new LeaderFitness(environment, inputs, topology.settings().readyLagNs());
     notes = new CommandNotes(environment, () -> leadership != null);
     proposals = new Proposals();
     files =
@@ -105,11 +105,11 @@ public final class LogLane implements Agent {
     log = Logs.open(environment, config, site, lane, events);
     fitness.onOpened(log.lastPosition());
     hooks.onOpen(log);
-    seats = new WorkerHealth(topology);
-    housekeeping = new Housekeeping(environment, topology, site, lane, log, files, seats, inputs);
+    health = new WorkerHealth(topology);
+    housekeeping = new Housekeeping(environment, topology, site, lane, log, files, health, inputs);
     PeerLog peerLog = housekeeping.peerLog;
     controls = new WorkerControls(site, log, peerLog, housekeeping.retention, this::onWorkerFrame);
-    traffic = new LeaseTraffic(() -> state, site, log, seats, controls::send);
+    traffic = new LeaseTraffic(() -> state, site, log, health, controls::send);
     guests = new GuestPolicy(log, topology.settings().readyLagNs());
     halts =
         new HaltRelay(
@@ -232,7 +232,7 @@ public final class LogLane implements Agent {
     if (leadership == null && log.leading() && state.position >= log.inheritedPosition()) {
       leadership =
           new Leadership(log, state, site, traffic, inputs, topology.settings(), events, nowNs);
-      limits.onLeading(leadership.binder(), log.term());
+      limits.onLeading(leadership.limitAppender(), log.term());
     }
     return leadership == null
         ? Long.MAX_VALUE
@@ -290,12 +290,12 @@ public final class LogLane implements Agent {
               housekeeping.retention,
               nowNs));
     } else if (request instanceof AdminMessage.Describe describe) {
-      StrategyRecord hosted = state.find(describe.strategy());
+      StrategyRecord strategy = state.find(describe.strategy());
       AdminMessage.CODEC.send(
           link,
-          hosted == null
+          strategy == null
               ? new AdminMessage.Answer("it knows no such strategy", true)
-              : hosted.describe());
+              : strategy.describe());
     } else if (request instanceof AdminMessage.GetPassage get) {
       AdminMessage.CODEC.send(link, passage(get.strategy()));
     } else if (request instanceof AdminMessage.GetStandingOrders) {
@@ -346,14 +346,14 @@ public final class LogLane implements Agent {
   /**
    * Only a leader answers, since a node that has just restarted may lack steps that were confirmed.
    */
-  private AdminMessage passage(int strategy) {
-    StrategyRecord hosted = state.find(strategy);
+  private AdminMessage passage(int number) {
+    StrategyRecord strategy = state.find(number);
     if (leadership == null) {
       return new AdminMessage.Answer("lane " + lane + " is not led from " + site.label(), true);
     }
-    return hosted == null
+    return strategy == null
         ? new AdminMessage.Answer("no such strategy in lane " + lane, false)
-        : state.passage(hosted);
+        : state.passage(strategy);
   }
 
   private void onPublish(Link link, AdminMessage.Publish publish) {
@@ -376,7 +376,7 @@ public final class LogLane implements Agent {
     }
     try {
       leadership.command(
-          new Commands(seats.workers(), lane, files.jars(), files.data())
+          new Commands(health.workers(), lane, files.jars(), files.data())
               .check(command, state, site),
           link);
     } catch (BadInputException e) {
@@ -392,27 +392,27 @@ public final class LogLane implements Agent {
     }
 
     @Override
-    public void onDeployed(StrategyRecord hosted) {
-      inputs.wanted.update(hosted);
-      files.needed().need(hosted);
-      controls.changed(state, hosted);
+    public void onDeployed(StrategyRecord strategy) {
+      inputs.wanted.update(strategy);
+      files.needed().need(strategy);
+      controls.changed(state, strategy);
     }
 
     @Override
-    public void onChanged(StrategyRecord hosted) {
-      inputs.wanted.update(hosted);
-      controls.changed(state, hosted);
-      if (leadership != null && hosted.right.holder() == 0) {
+    public void onChanged(StrategyRecord strategy) {
+      inputs.wanted.update(strategy);
+      controls.changed(state, strategy);
+      if (leadership != null && strategy.right.holder() == 0) {
         leadership.onReleased();
       }
     }
 
     @Override
-    public void onCancelled(StrategyRecord hosted, long id) {
+    public void onCancelled(StrategyRecord strategy, long id) {
       controls.send(
-          hosted.right.site(),
-          hosted.worker(),
-          new Control.Cancelled(hosted.strategy(), hosted.right.epoch(), id));
+          strategy.right.site(),
+          strategy.worker(),
+          new Control.Cancelled(strategy.number(), strategy.right.epoch(), id));
     }
 
     @Override
@@ -438,7 +438,7 @@ public final class LogLane implements Agent {
 
     @Override
     public void onAlarm(About about, String message) {
-      OldNews.tell(environment, !fitness.isNews(state.position), about, message);
+      ReplayedAlarms.tell(environment, !fitness.isNews(state.position), about, message);
     }
 
     @Override
@@ -474,8 +474,8 @@ public final class LogLane implements Agent {
     }
 
     @Override
-    public void refresh(StrategyRecord hosted) {
-      controls.changed(state, hosted);
+    public void refresh(StrategyRecord strategy) {
+      controls.changed(state, strategy);
     }
 
     @Override

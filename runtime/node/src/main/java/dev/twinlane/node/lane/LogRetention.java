@@ -42,7 +42,7 @@ final class LogRetention {
   private final Environment environment;
   private final Site here;
   private final ReplicatedLog log;
-  private final WorkerHealth seats;
+  private final WorkerHealth health;
   private final NeededArtifacts artifacts;
   private final TrailMirror mirror;
   private final Inputs inputs;
@@ -65,7 +65,7 @@ final class LogRetention {
   /** What a look leads to. */
   interface Output {
     /** Tells workers which hosts are absent and where the log starts, which no entry announces. */
-    void refresh(StrategyRecord hosted);
+    void refresh(StrategyRecord strategy);
 
     void propose(Entry order);
   }
@@ -79,7 +79,7 @@ final class LogRetention {
       int lane,
       ReplicatedLog log,
       PeerLog peerLog,
-      WorkerHealth seats,
+      WorkerHealth health,
       NeededArtifacts artifacts,
       TrailMirror mirror,
       Inputs inputs) {
@@ -89,7 +89,7 @@ final class LogRetention {
     this.environment = environment;
     this.here = here;
     this.log = log;
-    this.seats = seats;
+    this.health = health;
     this.peerLog = peerLog;
     loneTrust = new LoneTrust(here, this);
     room = new LogRoom(log, topology.lanes());
@@ -141,35 +141,35 @@ final class LogRetention {
   }
 
   /** Retiring a strategy that is suspended, or that nobody runs, is the way to free its log. */
-  private boolean isGivenUp(StrategyRecord hosted) {
-    return hosted.current().retired() && (!hosted.agreement.settled() || runsNowhere(hosted));
+  private boolean isGivenUp(StrategyRecord strategy) {
+    return strategy.current().retired() && (!strategy.agreement.settled() || runsNowhere(strategy));
   }
 
-  private boolean runsNowhere(StrategyRecord hosted) {
-    return absent(hosted, Site.NORTH) && absent(hosted, Site.SOUTH);
+  private boolean runsNowhere(StrategyRecord strategy) {
+    return absent(strategy, Site.NORTH) && absent(strategy, Site.SOUTH);
   }
 
   /**
    * Returns the lowest position that this site must keep for a strategy. A suspended one gets no
    * newer trusted snapshot, so its worker here also keeps the start that it has.
    */
-  private long keptFor(LaneState state, StrategyRecord hosted) {
-    if (isGivenUp(hosted)) {
+  private long keptFor(LaneState state, StrategyRecord strategy) {
+    if (isGivenUp(strategy)) {
       return LastStarts.NONE;
     }
     long oldest = log.oldestPosition();
-    long kept = LastStarts.keepFrom(state, hosted, copies.position(hosted.strategy()), oldest);
-    long own = hosted.restorableFrom(here);
-    return hosted.agreement.suspended().isEmpty() || own < oldest ? kept : Math.min(kept, own);
+    long kept = LastStarts.keepFrom(state, strategy, copies.position(strategy.number()), oldest);
+    long own = strategy.restorableFrom(here);
+    return strategy.agreement.suspended().isEmpty() || own < oldest ? kept : Math.min(kept, own);
   }
 
   /** Returns whether a retired strategy runs nowhere, and no snapshot of it can be continued. */
-  private boolean isBeyondRecall(LaneState state, StrategyRecord hosted) {
-    return hosted.current().retired()
-        && hosted.needsLog()
-        && runsNowhere(hosted)
+  private boolean isBeyondRecall(LaneState state, StrategyRecord strategy) {
+    return strategy.current().retired()
+        && strategy.needsLog()
+        && runsNowhere(strategy)
         && (peerLog.known() || state.gone == here.other())
-        && LastStarts.keepFrom(state, hosted, 0, peerLog.oldestPosition()) == LastStarts.NONE;
+        && LastStarts.keepFrom(state, strategy, 0, peerLog.oldestPosition()) == LastStarts.NONE;
   }
 
   /** Returns how far the lane had come so long ago that snapshots should have passed it, or 0. */
@@ -179,16 +179,16 @@ final class LogRetention {
   }
 
   /** Returns whether a strategy's host at a site runs no replica that keeps up. */
-  boolean absent(StrategyRecord hosted, Site site) {
-    return !Presence.runs(seats, hosted, site, environment.nowNs());
+  boolean absent(StrategyRecord strategy, Site site) {
+    return !CountedReplicas.runs(health, strategy, site, environment.nowNs());
   }
 
   /** Returns whether a worker would try for ever to load a strategy that was abandoned. */
-  boolean loadsInVain(StrategyRecord hosted, int worker) {
-    WorkerHealth.Seat seat = seats.at(here, worker);
-    return hosted.agreement.isAbandoned()
-        && seat.heardNs() != 0
-        && !seat.latest().ready(hosted.strategy());
+  boolean loadsInVain(StrategyRecord strategy, int worker) {
+    WorkerHealth.Vitals vitals = health.at(here, worker);
+    return strategy.agreement.isAbandoned()
+        && vitals.heardNs() != 0
+        && !vitals.latest().ready(strategy.number());
   }
 
   /**
@@ -206,20 +206,20 @@ final class LogRetention {
     long unkeptBelow = Math.max(lostBelow, Math.max(crowdedBelow, crowdedThere));
     List<StrategyRecord> strategies = state.strategies();
     for (int i = 0; i < strategies.size(); i++) {
-      StrategyRecord hosted = strategies.get(i);
-      if (hosted.hosting().moving()
-          || !hosted.agreement.suspended().isEmpty()
-          || hosted.restorableFrom(here) < safeFrom
-          || (absent(hosted, here)
-              && (hosted.restorableFrom(here.other()) < safeFrom
-                  || hosted.agreement.alone().isPresent()))) {
-        output.refresh(hosted);
+      StrategyRecord strategy = strategies.get(i);
+      if (strategy.hosting().moving()
+          || !strategy.agreement.suspended().isEmpty()
+          || strategy.restorableFrom(here) < safeFrom
+          || (absent(strategy, here)
+              && (strategy.restorableFrom(here.other()) < safeFrom
+                  || strategy.agreement.alone().isPresent()))) {
+        output.refresh(strategy);
       }
-      Optional<Site> alone = loneTrust.judge(state, hosted, unkeptBelow, nowNs);
+      Optional<Site> alone = loneTrust.judge(state, strategy, unkeptBelow, nowNs);
       if (alone.isPresent()) {
-        output.propose(new Entry.TrustAlone(hosted.strategy(), alone.get()));
-      } else if (isBeyondRecall(state, hosted)) {
-        output.propose(new Entry.Abandon(hosted.strategy()));
+        output.propose(new Entry.TrustAlone(strategy.number(), alone.get()));
+      } else if (isBeyondRecall(state, strategy)) {
+        output.propose(new Entry.Abandon(strategy.number()));
       }
     }
   }
@@ -248,15 +248,16 @@ final class LogRetention {
     long causesKnownThere = state.position;
     List<StrategyRecord> strategies = state.strategies();
     for (int i = 0; i < strategies.size(); i++) {
-      StrategyRecord hosted = strategies.get(i);
-      irreplaceableFrom = Math.min(irreplaceableFrom, keptFor(state, hosted));
-      if (!isGivenUp(hosted)) {
+      StrategyRecord strategy = strategies.get(i);
+      irreplaceableFrom = Math.min(irreplaceableFrom, keptFor(state, strategy));
+      if (!isGivenUp(strategy)) {
         // With each snapshot a worker names the causes of the intents before it that still wait.
-        long newest = Math.max(hosted.held(Site.NORTH).newer(), hosted.held(Site.SOUTH).newer());
-        long named = Math.max(hosted.deployedAt, newest);
+        long newest =
+            Math.max(strategy.held(Site.NORTH).newer(), strategy.held(Site.SOUTH).newer());
+        long named = Math.max(strategy.deployedAt, newest);
         causesKnown = Math.min(causesKnown, named);
         causesKnownThere =
-            Math.min(causesKnownThere, Math.max(named, copies.position(hosted.strategy())));
+            Math.min(causesKnownThere, Math.max(named, copies.position(strategy.number())));
       }
     }
     mirror.onCausesKnown(causesKnown, causesKnownThere);
@@ -276,16 +277,16 @@ final class LogRetention {
     long usualFrom = Math.max(overduePosition(nowNs), log.firstPosition());
     List<Integer> unrestorable = new ArrayList<>();
     Map<String, Retention.Holder> holders = new HashMap<>();
-    for (StrategyRecord hosted : state.strategies()) {
-      if (!hosted.needsLog()) {
+    for (StrategyRecord strategy : state.strategies()) {
+      if (!strategy.needsLog()) {
         continue;
       }
-      if (hosted.restorableFrom(here) < log.oldestPosition()) {
-        unrestorable.add(hosted.strategy());
+      if (strategy.restorableFrom(here) < log.oldestPosition()) {
+        unrestorable.add(strategy.number());
       }
       for (Site site : Site.values()) {
-        if (site != state.gone && hosted.heldBackTo(site) < usualFrom) {
-          Retention.Holder holder = holder(state, hosted, site);
+        if (site != state.gone && strategy.heldBackTo(site) < usualFrom) {
+          Retention.Holder holder = holder(state, strategy, site);
           holders.merge(holder.name(), holder, (a, b) -> a.position() <= b.position() ? a : b);
         }
       }
@@ -316,32 +317,32 @@ final class LogRetention {
     }
     long affordable = affordableFrom(state);
     return state.strategies().stream()
-        .filter(hosted -> keptFor(state, hosted) < affordable)
-        .map(StrategyRecord::strategy)
+        .filter(strategy -> keptFor(state, strategy) < affordable)
+        .map(StrategyRecord::number)
         .toList();
   }
 
   /** Blames an absent twin before the replica that waits for it. */
-  private Retention.Holder holder(LaneState state, StrategyRecord hosted, Site site) {
-    String strategy = hosted.deployment.name();
-    long position = hosted.heldBackTo(site);
+  private Retention.Holder holder(LaneState state, StrategyRecord strategy, Site site) {
+    String name = strategy.deployment.name();
+    long position = strategy.heldBackTo(site);
     boolean lost = position < log.oldestPosition();
     for (Site suspect : List.of(site, site.other())) {
-      if (suspect != state.gone && absent(hosted, suspect)) {
-        String worker = Names.worker(suspect, hosted.worker());
+      if (suspect != state.gone && absent(strategy, suspect)) {
+        String worker = Names.worker(suspect, strategy.worker());
         String reason =
-            Presence.leftBehind(seats, hosted, suspect, environment.nowNs())
-                ? "it is far behind with " + strategy
-                : "it runs no replica of " + strategy;
+            CountedReplicas.leftBehind(health, strategy, suspect, environment.nowNs())
+                ? "it is far behind with " + name
+                : "it runs no replica of " + name;
         return new Retention.Holder(worker, reason, position, lost);
       }
     }
-    if (!hosted.agreement.suspended().isEmpty()) {
-      return new Retention.Holder(strategy, "it is suspended", position, lost);
-    } else if (hosted.hosting().moving()) {
-      return new Retention.Holder(strategy, "its move has not ended", position, lost);
+    if (!strategy.agreement.suspended().isEmpty()) {
+      return new Retention.Holder(name, "it is suspended", position, lost);
+    } else if (strategy.hosting().moving()) {
+      return new Retention.Holder(name, "its move has not ended", position, lost);
     }
-    String reason = "it has no recent trusted snapshots of " + strategy;
-    return new Retention.Holder(Names.worker(site, hosted.worker()), reason, position, lost);
+    String reason = "it has no recent trusted snapshots of " + name;
+    return new Retention.Holder(Names.worker(site, strategy.worker()), reason, position, lost);
   }
 }

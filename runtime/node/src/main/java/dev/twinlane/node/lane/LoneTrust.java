@@ -31,19 +31,19 @@ final class LoneTrust {
    *
    * @param unkeptBelow the position below which the log is lost, or leaves a site no room
    */
-  Optional<Site> judge(LaneState state, StrategyRecord hosted, long unkeptBelow, long nowNs) {
-    Site running = retention.absent(hosted, here) ? here.other() : here;
-    if (hosted.agreement.differs()
-        || retention.absent(hosted, running)
-        || !retention.absent(hosted, running.other())
+  Optional<Site> judge(LaneState state, StrategyRecord strategy, long unkeptBelow, long nowNs) {
+    Site running = retention.absent(strategy, here) ? here.other() : here;
+    if (strategy.agreement.differs()
+        || retention.absent(strategy, running)
+        || !retention.absent(strategy, running.other())
         || state.gone == running.other()) {
-      aloneSinceNs.remove(hosted.strategy());
+      aloneSinceNs.remove(strategy.number());
       return Optional.empty();
     }
     boolean due =
-        nowNs - aloneSinceNs.computeIfAbsent(hosted.strategy(), s -> nowNs) > ABSENCE_NS
-            && hosted.restorableFrom(running) < unkeptBelow
-            && !hosted.trustedAlone(running);
+        nowNs - aloneSinceNs.computeIfAbsent(strategy.number(), s -> nowNs) > ABSENCE_NS
+            && strategy.restorableFrom(running) < unkeptBelow
+            && !strategy.trustedAlone(running);
     return due ? Optional.of(running) : Optional.empty();
   }
 }

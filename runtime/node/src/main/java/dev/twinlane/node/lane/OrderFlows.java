@@ -20,7 +20,7 @@ final class OrderFlows {
   /** A replica that stands still seems to move by less, as its renewals' ways differ. */
   private static final long LEAST_STEP_NS = 50_000_000;
 
-  private final WorkerHealth seats;
+  private final WorkerHealth health;
   private final Int2ObjectHashMap<Flow> flows = new Int2ObjectHashMap<>();
   private final SlicedPass pass = new SlicedPass(LOOK_EVERY_NS);
 
@@ -32,8 +32,8 @@ final class OrderFlows {
     long epoch;
   }
 
-  OrderFlows(WorkerHealth seats) {
-    this.seats = seats;
+  OrderFlows(WorkerHealth health) {
+    this.health = health;
   }
 
   /** The state must reflect all that is committed. */
@@ -45,30 +45,30 @@ final class OrderFlows {
   }
 
   /** What went out under a right that has been given up says nothing of the next. */
-  boolean flowing(StrategyRecord hosted, long nowNs) {
-    Flow flow = flows.get(hosted.strategy());
+  boolean flowing(StrategyRecord strategy, long nowNs) {
+    Flow flow = flows.get(strategy.number());
     return flow != null
-        && hosted.right.holder() != 0
-        && flow.epoch == hosted.right.epoch()
+        && strategy.right.holder() != 0
+        && flow.epoch == strategy.right.epoch()
         && nowNs < flow.flowsUntilNs;
   }
 
-  private void look(StrategyRecord hosted) {
-    GrantState right = hosted.right;
-    WorkerHealth.Seat seat = seats.at(right.site(), hosted.worker());
-    if (right.holder() != seat.holder()
-        || !seat.fenced(hosted)
-        || !seat.latest().leased
-        || !seat.latest().ready(hosted.strategy())
-        || seat.tooLateFor(hosted)) {
+  private void look(StrategyRecord strategy) {
+    GrantState right = strategy.right;
+    WorkerHealth.Vitals vitals = health.at(right.site(), strategy.worker());
+    if (right.holder() != vitals.holder()
+        || !vitals.fenced(strategy)
+        || !vitals.latest().leased
+        || !vitals.latest().ready(strategy.number())
+        || vitals.tooLateFor(strategy)) {
       return;
     }
-    Flow flow = flows.computeIfAbsent(hosted.strategy(), (int unused) -> new Flow());
-    long reachedNs = seat.heardNs() - seat.latest().delayNs(hosted.strategy());
+    Flow flow = flows.computeIfAbsent(strategy.number(), (int unused) -> new Flow());
+    long reachedNs = vitals.heardNs() - vitals.latest().delayNs(strategy.number());
     if (reachedNs >= flow.reachedNs + LEAST_STEP_NS) {
       flow.reachedNs = reachedNs;
       flow.epoch = right.epoch();
-      flow.flowsUntilNs = seat.heardNs() + Math.max(LONGEST_BREAK_NS, 3 * pass.passNs());
+      flow.flowsUntilNs = vitals.heardNs() + Math.max(LONGEST_BREAK_NS, 3 * pass.passNs());
     }
   }
 }

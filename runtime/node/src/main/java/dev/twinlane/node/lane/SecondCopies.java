@@ -66,15 +66,15 @@ final class SecondCopies {
     long storedBytes = 0;
     long firstBytes = 0;
     long largestBytes = 0;
-    for (StrategyRecord hosted : state.strategies()) {
-      if (copies.position(hosted.strategy()) != 0) {
-        storedBytes += diskBytes(hosted);
-      } else if (lacksSecond(state, hosted, nowNs)) {
-        firstBytes += diskBytes(hosted);
+    for (StrategyRecord strategy : state.strategies()) {
+      if (copies.position(strategy.number()) != 0) {
+        storedBytes += diskBytes(strategy);
+      } else if (lacksSecond(state, strategy, nowNs)) {
+        firstBytes += diskBytes(strategy);
       } else {
         continue;
       }
-      largestBytes = Math.max(largestBytes, diskBytes(hosted));
+      largestBytes = Math.max(largestBytes, diskBytes(strategy));
     }
     // New copies have used up room that was kept. One that replaces another needs room beside it.
     log.keepRoom(Math.max(0, keptBytes - Math.max(0, storedBytes - reviewedBytes)));
@@ -82,22 +82,22 @@ final class SecondCopies {
     reviewedBytes = storedBytes;
   }
 
-  private static long diskBytes(StrategyRecord hosted) {
-    return hosted.memoryBytes() + 2L * Disk.BLOCK_BYTES;
+  private static long diskBytes(StrategyRecord strategy) {
+    return strategy.memoryBytes() + 2L * Disk.BLOCK_BYTES;
   }
 
   /** Returns whether one of the workers will not renew its start in time. */
-  private boolean lacksSecond(LaneState state, StrategyRecord hosted, long nowNs) {
-    long lesser = lesserStart(hosted);
+  private boolean lacksSecond(LaneState state, StrategyRecord strategy, long nowNs) {
+    long lesser = lesserStart(strategy);
     return state.gone == null
-        && hosted.needsLog()
-        && (retention.absent(hosted, Site.NORTH)
-            || retention.absent(hosted, Site.SOUTH)
-            || (lesser < retention.safeFrom() && isOverdue(hosted.strategy(), lesser, nowNs)));
+        && strategy.needsLog()
+        && (retention.absent(strategy, Site.NORTH)
+            || retention.absent(strategy, Site.SOUTH)
+            || (lesser < retention.safeFrom() && isOverdue(strategy.number(), lesser, nowNs)));
   }
 
-  private static long lesserStart(StrategyRecord hosted) {
-    return Math.min(hosted.restorableFrom(Site.NORTH), hosted.restorableFrom(Site.SOUTH));
+  private static long lesserStart(StrategyRecord strategy) {
+    return Math.min(strategy.restorableFrom(Site.NORTH), strategy.restorableFrom(Site.SOUTH));
   }
 
   void poll(LaneState state, long nowNs) {
@@ -106,24 +106,24 @@ final class SecondCopies {
     }
   }
 
-  private void look(LaneState state, StrategyRecord hosted, long nowNs) {
-    int strategy = hosted.strategy();
-    long copy = copies.position(strategy);
-    long lesser = lesserStart(hosted);
-    if (copy != 0 && (lesser > copy || !hosted.needsLog())) {
-      copies.discard(strategy);
+  private void look(LaneState state, StrategyRecord strategy, long nowNs) {
+    int number = strategy.number();
+    long copy = copies.position(number);
+    long lesser = lesserStart(strategy);
+    if (copy != 0 && (lesser > copy || !strategy.needsLog())) {
+      copies.discard(number);
       return;
     }
     long second = Math.max(lesser, copy + 1);
     boolean ownIsBetter =
-        !retention.absent(hosted, here)
-            && (hosted.restorableFrom(here) > lesser || retention.absent(hosted, here.other()));
+        !retention.absent(strategy, here)
+            && (strategy.restorableFrom(here) > lesser || retention.absent(strategy, here.other()));
     Site donor = ownIsBetter ? here : here.other();
     if (second < retention.safeFrom()
-        && lacksSecond(state, hosted, nowNs)
-        && diskBytes(hosted) <= keptBytes + log.dataRoomBytes() / 2
-        && mayTry(strategy, hosted.held(donor).trusted(), nowNs)) {
-      copies.fetch(strategy, second, Names.endpoint(Names.worker(donor, hosted.worker()), lane));
+        && lacksSecond(state, strategy, nowNs)
+        && diskBytes(strategy) <= keptBytes + log.dataRoomBytes() / 2
+        && mayTry(number, strategy.held(donor).trusted(), nowNs)) {
+      copies.fetch(number, second, Names.endpoint(Names.worker(donor, strategy.worker()), lane));
     }
   }
 

@@ -4,7 +4,7 @@ import dev.twinlane.io.Codec;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.node.lane.feed.RecentFeed;
 import dev.twinlane.node.lane.feed.TickFilter;
-import dev.twinlane.node.lane.limits.Binder;
+import dev.twinlane.node.lane.limits.LimitAppender;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.node.venue.Source;
@@ -47,10 +47,10 @@ final class Sequencer {
   /** A night of 17 hours that was missed is told in steps of a minute. */
   private static final long MOST_CLOCKS_PER_SILENCE = 1000;
 
-  final Binder binder;
+  final LimitAppender limitAppender;
 
   private final LaneState state;
-  private final WorkerHealth seats;
+  private final WorkerHealth health;
   private final Appender appender;
   private final Inputs inputs;
 
@@ -84,12 +84,12 @@ final class Sequencer {
   private long checkpointAtNs;
 
   Sequencer(
-      LaneState state, WorkerHealth seats, Appender appender, Inputs inputs, Settings settings) {
+      LaneState state, WorkerHealth health, Appender appender, Inputs inputs, Settings settings) {
     this.state = state;
-    this.seats = seats;
+    this.health = health;
     this.appender = appender;
     this.inputs = inputs;
-    binder = new Binder(state, appender);
+    limitAppender = new LimitAppender(state, appender);
     int window = RecentFeed.window(settings);
     this.feed = new Feed(inputs, window);
     this.reports = new Reports(inputs, Math.max(64, window / 16));
@@ -102,7 +102,7 @@ final class Sequencer {
     session = state.session;
     sources = state.sources;
     reduceAll = state.reduceAll;
-    halted = !state.halt.isEmpty();
+    halted = !state.stopReason.isEmpty();
     silence = new FeedSilence(state.feedSilentSinceNs);
     timeNs = silence.isOver() ? state.timeNs : silence.sinceNs();
     watch.onClock(timeNs);
@@ -156,7 +156,7 @@ final class Sequencer {
       appender.addLeavingOpen(
           new Entry.LateStart(deployment.strategy(), logTimeNs() + WAIT_FOR_PRICES_NS));
     }
-    binder.behind(deploy).ifPresent(appender::addLeavingOpen);
+    limitAppender.behind(deploy).ifPresent(appender::addLeavingOpen);
   }
 
   private void repeatFor(
@@ -196,14 +196,14 @@ final class Sequencer {
       addRulesAndOpen();
       return;
     } else if (entry instanceof LimitEntry.Policy policy) {
-      binder.command(policy);
+      limitAppender.command(policy);
       return;
     }
     appender.addLeavingOpen(entry);
     if (entry instanceof Entry.Change change) {
       inputs.wanted.onLogged(appender.lastPosition(), change.deployment());
       inputs.wanted.publish();
-      binder.behind(change).forEach(appender::addLeavingOpen);
+      limitAppender.behind(change).forEach(appender::addLeavingOpen);
     } else if (entry instanceof Entry.ReduceOnly order) {
       reduceAll = order.standingForAll(reduceAll);
     }
@@ -226,7 +226,7 @@ final class Sequencer {
       feed.allow(appender.roomForTicks());
       reports.allow(appender.resting() ? 0 : Long.MAX_VALUE);
     }
-    long venueNs = Math.max(reportsNs, seats.venueNs);
+    long venueNs = Math.max(reportsNs, health.venueNs);
     watch.look(timeNs + feed.next, venueNs, nowNs);
     if (!feed.heard) {
       watch.inherit(Math.min(inputs.feedUnheardNs(nowNs), venueNs - timeNs));
@@ -236,7 +236,7 @@ final class Sequencer {
     }
     if (nowNs >= checkpointAtNs) {
       checkpointAtNs = nowNs + CHECKPOINT_INTERVAL_NS;
-      if (!appender.resting() || seats.couldAgreeAnew(state, nowNs)) {
+      if (!appender.resting() || health.couldAgreeAnew(state, nowNs)) {
         appender.add(new Entry.Checkpoint());
       }
     }
@@ -534,7 +534,7 @@ final class Sequencer {
     private void selectStrategies() {
       List<StrategyRecord> all = state.strategies();
       selected = all.size();
-      source.select(Symbols.of(all.stream().mapToInt(StrategyRecord::strategy).toArray()));
+      source.select(Symbols.of(all.stream().mapToInt(StrategyRecord::number).toArray()));
     }
 
     @Override

@@ -137,17 +137,17 @@ final class SignalAppender {
     return new AdminMessage.Signalled(end.through());
   }
 
-  private void requireAddressee(int strategy) {
-    StrategyRecord hosted = state.find(strategy);
+  private void requireAddressee(int number) {
+    StrategyRecord strategy = state.find(number);
     if (state.versionToLead() < SignalEntry.SINCE) {
       throw new BadInputException(
           "signals need the cluster's new version; run cluster finalize first");
-    } else if (hosted == null) {
+    } else if (strategy == null) {
       throw new BadInputException("no such strategy in this lane");
-    } else if (hosted.isBetweenLanes()) {
-      throw new BadInputException(hosted.deployment.name() + " " + hosted.describeCrossing());
-    } else if (hosted.current().retired()) {
-      throw new BadInputException(hosted.deployment.name() + " is retired, and takes no signals");
+    } else if (strategy.isBetweenLanes()) {
+      throw new BadInputException(strategy.deployment.name() + " " + strategy.describeCrossing());
+    } else if (strategy.current().retired()) {
+      throw new BadInputException(strategy.deployment.name() + " is retired, and takes no signals");
     }
   }
 

@@ -26,16 +26,16 @@ final class SitePace {
   private static final long MEASURING_NS = 1_600_000_000L;
 
   private final Site here;
-  private final WorkerHealth seats;
+  private final WorkerHealth health;
   private long logTimeNs;
   private boolean late;
   private long inTimeNs;
   private long lateUntilNs;
   private long memoryNs = FIRST_MEMORY_NS;
 
-  SitePace(Site here, WorkerHealth seats) {
+  SitePace(Site here, WorkerHealth health) {
     this.here = here;
-    this.seats = seats;
+    this.health = health;
   }
 
   boolean keepsUp() {
@@ -45,7 +45,7 @@ final class SitePace {
   void judge(LaneState state, long nowNs) {
     if (state.timeNs != logTimeNs) {
       // The log's first step after a standstill is as long as that was, and no worker's fault.
-      boolean steady = state.timeNs - logTimeNs < seats.settings().readyLagNs();
+      boolean steady = state.timeNs - logTimeNs < health.settings().readyLagNs();
       logTimeNs = state.timeNs;
       if (steady) {
         late = anyIsLate(state, nowNs);
@@ -62,13 +62,13 @@ final class SitePace {
     boolean measuring = false;
     int suspects = anyWorkerLags(nowNs) ? state.strategies().size() : 0;
     for (int i = 0; i < suspects; i++) {
-      StrategyRecord hosted = state.strategies().get(i);
-      WorkerHealth.Seat seat = seats.at(here, hosted.worker());
-      long allowedNs = Math.min(hosted.current().limits().maxAgeNs(), LONGEST_LAG_NS);
-      if (seat.able(hosted.strategy(), nowNs)
-          && lagNs(seat, nowNs) > Math.max(allowedNs, seats.settings().readyLagNs())
-          && !twinIsNoBetter(seat, seats.at(here.other(), hosted.worker()))) {
-        if (nowNs - inTimeNs >= MEASURING_NS || !mayBeOneSlowStrategy(seat.latest())) {
+      StrategyRecord strategy = state.strategies().get(i);
+      WorkerHealth.Vitals vitals = health.at(here, strategy.worker());
+      long allowedNs = Math.min(strategy.current().limits().maxAgeNs(), LONGEST_LAG_NS);
+      if (vitals.able(strategy.number(), nowNs)
+          && lagNs(vitals, nowNs) > Math.max(allowedNs, health.settings().readyLagNs())
+          && !twinIsNoBetter(vitals, health.at(here.other(), strategy.worker()))) {
+        if (nowNs - inTimeNs >= MEASURING_NS || !mayBeOneSlowStrategy(vitals.latest())) {
           return true;
         }
         measuring = true;
@@ -79,36 +79,36 @@ final class SitePace {
   }
 
   private boolean anyWorkerLags(long nowNs) {
-    for (int worker = 1; worker <= seats.workers(); worker++) {
-      WorkerHealth.Seat seat = seats.at(here, worker);
-      if (seat.fresh(nowNs)
-          && seat.latest().readyForAny()
-          && lagNs(seat, nowNs) > seats.settings().readyLagNs()) {
+    for (int worker = 1; worker <= health.workers(); worker++) {
+      WorkerHealth.Vitals vitals = health.at(here, worker);
+      if (vitals.fresh(nowNs)
+          && vitals.latest().readyForAny()
+          && lagNs(vitals, nowNs) > health.settings().readyLagNs()) {
         return true;
       }
     }
     return false;
   }
 
-  private long lagNs(WorkerHealth.Seat seat, long nowNs) {
-    return logTimeNs - seat.latest().reachedNs - (nowNs - seat.heardNs());
+  private long lagNs(WorkerHealth.Vitals vitals, long nowNs) {
+    return logTimeNs - vitals.latest().reachedNs - (nowNs - vitals.heardNs());
   }
 
   private boolean mayBeOneSlowStrategy(Renewal renewal) {
-    return renewal.readyCount() == 1 && renewal.waitingNs <= seats.settings().readyLagNs();
+    return renewal.readyCount() == 1 && renewal.waitingNs <= health.settings().readyLagNs();
   }
 
   /**
    * A twin that was heard during an overload has said how it copes with the same ticks. Without its
    * word, a worker that copes with some other strategy is taken to be sound.
    */
-  private static boolean twinIsNoBetter(WorkerHealth.Seat seat, WorkerHealth.Seat twin) {
-    if (seat.latest().overload == Renewal.Overload.NONE) {
+  private static boolean twinIsNoBetter(WorkerHealth.Vitals vitals, WorkerHealth.Vitals twin) {
+    if (vitals.latest().overload == Renewal.Overload.NONE) {
       return false;
     }
-    boolean twinHasSaid = twin.heardNs() > seat.copedNs() && twin.latest().readyForAny();
+    boolean twinHasSaid = twin.heardNs() > vitals.copedNs() && twin.latest().readyForAny();
     return twinHasSaid
         ? twin.latest().overload != Renewal.Overload.NONE
-        : seat.latest().overload == Renewal.Overload.LANE;
+        : vitals.latest().overload == Renewal.Overload.LANE;
   }
 }

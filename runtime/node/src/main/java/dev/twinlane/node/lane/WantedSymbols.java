@@ -42,12 +42,12 @@ final class WantedSymbols {
 
   /** Takes a strategy as the committed log has it. */
   @SuppressWarnings("ReferenceEquality") // most news of a strategy leaves its deployment alone
-  void update(StrategyRecord hosted) {
-    Counted before = byStrategy.get(hosted.strategy());
-    boolean changing = hosted.changes.pending().isPresent();
-    if (before == null || before.deployment != hosted.current() || before.changing != changing) {
-      Counted now = new Counted(hosted.current(), changing);
-      byStrategy.put(hosted.strategy(), now);
+  void update(StrategyRecord strategy) {
+    Counted before = byStrategy.get(strategy.number());
+    boolean changing = strategy.changes.pending().isPresent();
+    if (before == null || before.deployment != strategy.current() || before.changing != changing) {
+      Counted now = new Counted(strategy.current(), changing);
+      byStrategy.put(strategy.number(), now);
       count(now.symbols(), 1);
       if (before != null) {
         count(before.symbols(), -1);

@@ -93,10 +93,10 @@ final class WorkerControls implements LinkHandler {
       }
       Link link = waiting.remove(i);
       briefed.add(link);
-      for (StrategyRecord hosted : state.strategies()) {
-        if (hosted.hosting().concerns(workers.getValue(link))) {
-          Control.CODEC.send(link, assignment(hosted));
-          Control.CODEC.send(link, standing(state, hosted, link));
+      for (StrategyRecord strategy : state.strategies()) {
+        if (strategy.hosting().concerns(workers.getValue(link))) {
+          Control.CODEC.send(link, assignment(strategy));
+          Control.CODEC.send(link, standing(state, strategy, link));
         }
       }
       halts.briefing().forEach(message -> Control.CODEC.send(link, message));
@@ -130,23 +130,23 @@ final class WorkerControls implements LinkHandler {
   }
 
   /** Tells a strategy's workers of a change. Former ones hear only what they must act on. */
-  void changed(LaneState state, StrategyRecord hosted) {
-    Placement hosting = hosted.hosting();
-    Told before = told.put(hosted.strategy(), new Told(hosting, hosted.right, hosted.hold));
+  void changed(LaneState state, StrategyRecord strategy) {
+    Placement hosting = strategy.hosting();
+    Told before = told.put(strategy.number(), new Told(hosting, strategy.right, strategy.hold));
     boolean rehosted = before == null || !before.hosting.equals(hosting);
     boolean forAll =
         before == null
             || rehosted
-            || !before.right.equals(hosted.right)
-            || !before.hold.equals(hosted.hold);
+            || !before.right.equals(strategy.right)
+            || !before.hold.equals(strategy.hold);
     for (int i = 0; i < briefed.size(); i++) {
       Link link = briefed.get(i);
       int worker = workers.getValue(link);
       if (forAll ? hosting.concerns(worker) : hosting.role(worker) != Control.Role.NONE) {
         if (rehosted) {
-          Control.CODEC.send(link, assignment(hosted));
+          Control.CODEC.send(link, assignment(strategy));
         }
-        Control.CODEC.send(link, standing(state, hosted, link));
+        Control.CODEC.send(link, standing(state, strategy, link));
       }
     }
   }
@@ -178,49 +178,49 @@ final class WorkerControls implements LinkHandler {
     return guests.contains(link) ? here.other() : here;
   }
 
-  private static Control assignment(StrategyRecord hosted) {
-    return new Control.Assigned(hosted.deployment, hosted.deployedAt);
+  private static Control assignment(StrategyRecord strategy) {
+    return new Control.Assigned(strategy.deployment, strategy.deployedAt);
   }
 
-  private Control standing(LaneState state, StrategyRecord hosted, Link link) {
+  private Control standing(LaneState state, StrategyRecord strategy, Link link) {
     Site site = siteOf(link);
     int worker = workers.getValue(link);
-    Placement hosting = hosted.hosting();
+    Placement hosting = strategy.hosting();
     long oldest = peerLog.oldestPosition();
     return new Control.Standing(
-        hosted.strategy(),
+        strategy.number(),
         state.position,
-        hosted.right.epoch(),
-        hosted.right.holder(),
-        hosted.right.recalled() || state.barsEmitter(hosted),
-        !hosted.agreement.suspended().isEmpty(),
-        hosted.agreement.rebuild(),
-        hosted.agreement.agreed(),
-        hosted.agreement.agreedHash(),
+        strategy.right.epoch(),
+        strategy.right.holder(),
+        strategy.right.recalled() || state.barsEmitter(strategy),
+        !strategy.agreement.suspended().isEmpty(),
+        strategy.agreement.rebuild(),
+        strategy.agreement.agreed(),
+        strategy.agreement.agreedHash(),
         new Control.Comparison(
-            hosted.agreement.alone(),
+            strategy.agreement.alone(),
             state.gone == site.other(),
-            hosted.agreement.differs(),
-            hosted.mishaps.loneStateCopied()),
-        hosted.held(site, worker),
-        hosted.held(site.other()).trusted() >= Math.max(1, oldest - 1),
+            strategy.agreement.differs(),
+            strategy.mishaps.loneStateCopied()),
+        strategy.held(site, worker),
+        strategy.held(site.other()).trusted() >= Math.max(1, oldest - 1),
         log.firstPosition(),
         oldest,
         peerLog.known() || state.gone == site.other() ? oldest : 0,
-        hosted.snapshotFrom(site, retention.safeFrom()),
+        strategy.snapshotFrom(site, retention.safeFrom()),
         new Control.Part(
-            retention.loadsInVain(hosted, worker) ? Control.Role.NONE : hosting.role(worker),
+            retention.loadsInVain(strategy, worker) ? Control.Role.NONE : hosting.role(worker),
             hosting.worker(),
             hosting.since(),
-            hosted.heldForMove(site, hosting.worker()),
-            hosting.moving() && retention.absent(hosted, site),
+            strategy.heldForMove(site, hosting.worker()),
+            hosting.moving() && retention.absent(strategy, site),
             hosting.moving()
                 && state.gone != site.other()
-                && retention.absent(hosted, site.other()),
-            hosted.adoptedAt()),
-        hosted.changes.pendingAt(),
-        hosted.windsUp() ? Long.MAX_VALUE : hosted.hold.position(),
-        hosted.hold.stands());
+                && retention.absent(strategy, site.other()),
+            strategy.adoptedAt()),
+        strategy.changes.pendingAt(),
+        strategy.windsUp() ? Long.MAX_VALUE : strategy.hold.position(),
+        strategy.hold.stands());
   }
 
   @Override

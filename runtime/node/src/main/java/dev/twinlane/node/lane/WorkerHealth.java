@@ -1,8 +1,8 @@
 package dev.twinlane.node.lane;
 
 import dev.twinlane.io.Site;
-import dev.twinlane.log.timing.Hiccups;
 import dev.twinlane.log.timing.Judge;
+import dev.twinlane.log.timing.ShortStalls;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.node.link.Renewal;
@@ -22,7 +22,7 @@ final class WorkerHealth {
   private final Settings settings;
 
   /** By worker, then by site. It grows when a worker joins. */
-  private final List<Seat> seats = new ArrayList<>();
+  private final List<Vitals> all = new ArrayList<>();
 
   /** The latest time that any worker has heard from the venue's clock. */
   long venueNs;
@@ -32,9 +32,9 @@ final class WorkerHealth {
     growTo(topology.workersPerSite());
   }
 
-  Seat at(Site site, int worker) {
+  Vitals at(Site site, int worker) {
     growTo(worker);
-    return seats.get(2 * worker + site.ordinal());
+    return all.get(2 * worker + site.ordinal());
   }
 
   Settings settings() {
@@ -43,22 +43,22 @@ final class WorkerHealth {
 
   /** Returns the highest number of a worker that is configured or has been heard of. */
   int workers() {
-    return seats.size() / 2 - 1;
+    return all.size() / 2 - 1;
   }
 
   /** Returns whether a site's workers reach the exchange, and could emit for all of these. */
   boolean ableForAll(Site site, List<StrategyRecord> strategies, boolean alone, long nowNs) {
     for (int i = 0; i < strategies.size(); i++) {
-      StrategyRecord hosted = strategies.get(i);
-      Seat seat = at(site, hosted.worker());
+      StrategyRecord strategy = strategies.get(i);
+      Vitals vitals = at(site, strategy.worker());
       // A new strategy may still be loading, and a site that is cut off has not even heard of it.
       boolean loading =
           alone
-              && hosted.right.epoch() == 0
-              && seat.holder() != 0
-              && nowNs - seat.heardNs < settings.longestLeaseNs();
-      if (!(loading || seat.able(hosted.strategy(), nowNs))
-          || seat.latest.echoNs > 2 * settings.readyLagNs()) {
+              && strategy.right.epoch() == 0
+              && vitals.holder() != 0
+              && nowNs - vitals.heardNs < settings.longestLeaseNs();
+      if (!(loading || vitals.able(strategy.number(), nowNs))
+          || vitals.latest.echoNs > 2 * settings.readyLagNs()) {
         return false;
       }
     }
@@ -70,31 +70,31 @@ final class WorkerHealth {
     return state.strategies().stream()
         .filter(StrategyRecord::awaitsAgreement)
         .anyMatch(
-            hosted ->
+            strategy ->
                 Arrays.stream(Site.values())
-                    .allMatch(site -> hashesAt(state, hosted, site, nowNs)));
+                    .allMatch(site -> hashesAt(state, strategy, site, nowNs)));
   }
 
   /** Returns whether a site would publish a strategy's hash, or need not. */
-  private boolean hashesAt(LaneState state, StrategyRecord hosted, Site site, long nowNs) {
+  private boolean hashesAt(LaneState state, StrategyRecord strategy, Site site, long nowNs) {
     return site == state.gone
-        || hosted.trustedAlone(site.other())
-        || at(site, hosted.worker()).able(hosted.strategy(), nowNs)
-        || (hosted.hosting().moving()
-            && at(site, hosted.hosting().target()).able(hosted.strategy(), nowNs));
+        || strategy.trustedAlone(site.other())
+        || at(site, strategy.worker()).able(strategy.number(), nowNs)
+        || (strategy.hosting().moving()
+            && at(site, strategy.hosting().target()).able(strategy.number(), nowNs));
   }
 
   private void growTo(int worker) {
     while (workers() < worker) {
-      Hiccups silences = new Hiccups();
+      ShortStalls silences = new ShortStalls();
       for (Site site : Site.values()) {
-        seats.add(new Seat(settings, site, silences));
+        all.add(new Vitals(settings, site, silences));
       }
     }
   }
 
   /** One worker. */
-  static final class Seat {
+  static final class Vitals {
     /** A worker whose renewals have waited for this many ready lags is cut off from the log. */
     private static final int CUT_OFF_LAGS = 10;
 
@@ -102,7 +102,7 @@ final class WorkerHealth {
     private final Site site;
 
     /** Its own and its twin's. */
-    private final Hiccups silences;
+    private final ShortStalls silences;
 
     private Renewal latest = new Renewal();
     private Renewal previous = new Renewal();
@@ -113,7 +113,7 @@ final class WorkerHealth {
     private long copedNs;
     private boolean guest;
 
-    private Seat(Settings settings, Site site, Hiccups silences) {
+    private Vitals(Settings settings, Site site, ShortStalls silences) {
       this.site = site;
       this.silences = silences;
       this.settings = settings;
@@ -144,8 +144,8 @@ final class WorkerHealth {
     }
 
     /** Returns whether the holder has the answer to its fence, from the log or the exchange. */
-    boolean fenced(StrategyRecord hosted) {
-      return hosted.right.fenced() || latest.early(hosted.strategy(), hosted.right.epoch());
+    boolean fenced(StrategyRecord strategy) {
+      return strategy.right.fenced() || latest.early(strategy.number(), strategy.right.epoch());
     }
 
     /** Returns whether it is of the other site, and yet is fed by this node. */
@@ -211,51 +211,51 @@ final class WorkerHealth {
     }
 
     /** Returns whether it could be granted a strategy, however far behind it is. */
-    boolean able(int strategy, long nowNs) {
-      return fresh(nowNs) && latest.ready(strategy);
+    boolean able(int number, long nowNs) {
+      return fresh(nowNs) && latest.ready(number);
     }
 
     /** Returns whether it is able, and can tell how far behind it is. */
-    boolean measured(int strategy, long nowNs) {
-      return able(strategy, nowNs) && latest.delayNs(strategy) != Renewal.UNMEASURED_NS;
+    boolean measured(int number, long nowNs) {
+      return able(number, nowNs) && latest.delayNs(number) != Renewal.UNMEASURED_NS;
     }
 
     /** Returns whether it is able, in touch with the log, and nearly level with that. */
-    boolean ready(int strategy, long nowNs) {
-      return able(strategy, nowNs)
-          && lagNs(strategy) <= settings.readyLagNs()
+    boolean ready(int number, long nowNs) {
+      return able(number, nowNs)
+          && lagNs(number) <= settings.readyLagNs()
           && latest.waitingNs <= CUT_OFF_LAGS * settings.readyLagNs();
     }
 
     /** Returns the part of a strategy's delay that the log's own slowness does not explain. */
-    long lagNs(int strategy) {
-      return Math.max(0, latest.delayNs(strategy) - latest.waitingNs);
+    long lagNs(int number) {
+      return Math.max(0, latest.delayNs(number) - latest.waitingNs);
     }
 
     /** Returns what orders from here would cost: their delay, or their wait for a lease. */
-    long costNs(int strategy) {
-      return costNs(latest, latest.delayNs(strategy));
+    long costNs(int number) {
+      return costNs(latest, latest.delayNs(number));
     }
 
     /** Returns the figure that it is judged by. A renewal that is overdue adds to the cost. */
-    long expectedNs(int strategy, long nowNs) {
+    long expectedNs(int number, long nowNs) {
       long paceNs = Math.min(heardNs - heardBeforeNs, settings.leaseNs() / 2);
       long overdueNs = Math.max(0, nowNs - heardNs - Math.max(paceNs, settings.renewalNs()));
-      boolean hosts = latest.holder != 0 && latest.ready(strategy);
+      boolean hosts = latest.holder != 0 && latest.ready(number);
       // A renewal times only two clock entries, which may both have been lucky.
-      long costNs = Math.max(costNs(strategy), costNs(previous, previous.delayNs(strategy)));
+      long costNs = Math.max(costNs(number), costNs(previous, previous.delayNs(number)));
       return hosts ? costNs + overdueNs : Judge.NEVER_NS;
     }
 
     /** Returns whether its last two renewals both say that a strategy's orders would expire. */
-    boolean tooLateFor(StrategyRecord hosted) {
+    boolean tooLateFor(StrategyRecord strategy) {
       long delayNs =
-          Math.min(latest.delayNs(hosted.strategy()), previous.delayNs(hosted.strategy()));
-      return Order.tooOldToSend(delayNs, hosted.current().limits().maxAgeNs());
+          Math.min(latest.delayNs(strategy.number()), previous.delayNs(strategy.number()));
+      return Order.tooOldToSend(delayNs, strategy.current().limits().maxAgeNs());
     }
 
     /** Returns whether it could take over all that another worker emits, and do better. */
-    boolean outdoes(Seat other, long nowNs) {
+    boolean outdoes(Vitals other, long nowNs) {
       return fresh(nowNs)
           && latest.covers(other.latest)
           && costNs(latest, latest.longestDelayNs()) < costNs(other.latest, other.latest.delayNs);

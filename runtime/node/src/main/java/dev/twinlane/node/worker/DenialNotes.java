@@ -5,7 +5,7 @@ import dev.twinlane.engine.Replica;
 import dev.twinlane.engine.orders.Denials;
 import dev.twinlane.io.About;
 import dev.twinlane.io.Environment;
-import dev.twinlane.node.OldNews;
+import dev.twinlane.node.ReplayedAlarms;
 
 /** Tells the operator of a replica's denials: of a runaway at once, of others once a minute. */
 final class DenialNotes {
@@ -24,7 +24,7 @@ final class DenialNotes {
     Denials now = replica.denials();
     String name = replica.deployment().name();
     if (now.runaway() && (!told.runaway() || told.lastNs() != now.lastNs())) {
-      OldNews.tell(
+      ReplayedAlarms.tell(
           environment,
           reliving || replica.timeNs() - now.lastNs() > NEW_FOR_NS,
           About.named(name),

@@ -7,7 +7,7 @@ import dev.twinlane.io.Environment;
 import dev.twinlane.io.Event;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
-import dev.twinlane.node.WorkerSeat;
+import dev.twinlane.node.WorkerLaneId;
 import dev.twinlane.node.link.Control;
 import dev.twinlane.wire.Topology;
 import java.util.function.Supplier;
@@ -37,14 +37,14 @@ final class LogLinks implements Agent {
   LogLinks(
       Environment environment,
       Topology topology,
-      WorkerSeat seat,
+      WorkerLaneId self,
       Supplier<LinkHandler> readers,
       Runnable onLost) {
     this.environment = environment;
     this.onLost = onLost;
     patienceNs = topology.settings().readyLagNs();
-    ownEndpoint = seat.logEndpoint(topology);
-    otherEndpoint = topology.logNodes().endpoint(seat.site().other(), seat.lane());
+    ownEndpoint = self.logEndpoint(topology);
+    otherEndpoint = topology.logNodes().endpoint(self.site().other(), self.lane());
     own = new Dialer(environment, ownEndpoint, Control.SERVICE, new Events(false, readers.get()));
     other =
         new Dialer(environment, otherEndpoint, Control.SERVICE, new Events(true, readers.get()));

@@ -1,6 +1,6 @@
 package dev.twinlane.node.worker;
 
-import dev.twinlane.node.WorkerSeat;
+import dev.twinlane.node.WorkerLaneId;
 import dev.twinlane.node.link.Renewal;
 import dev.twinlane.node.venue.Venue;
 import dev.twinlane.node.worker.replay.Replay;
@@ -24,13 +24,13 @@ final class Renewer {
   private final Renewal renewal = new Renewal();
   private final ExpandableArrayBuffer frame = new ExpandableArrayBuffer();
 
-  Renewer(WorkerSeat seat, Emitter.Means means, WorkerLoad load, Settings settings) {
+  Renewer(WorkerLaneId self, Emitter.Means means, WorkerLoad load, Settings settings) {
     this.means = means;
     this.load = load;
-    lane = seat.lane();
+    lane = self.lane();
     clockGapNs = settings.clockGapNs();
-    renewal.site = seat.site();
-    renewal.worker = seat.worker();
+    renewal.site = self.site();
+    renewal.worker = self.worker();
   }
 
   void ask(Replicas replicas, long nowNs) {

@@ -13,7 +13,7 @@ import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.WorkerHooks;
-import dev.twinlane.node.WorkerSeat;
+import dev.twinlane.node.WorkerLaneId;
 import dev.twinlane.node.link.Control;
 import dev.twinlane.state.Memory;
 import dev.twinlane.state.snapshot.Proof;
@@ -39,13 +39,13 @@ final class ReplicaLoader implements Agent {
   private static final long RETRY_NS = 250_000_000L;
 
   private final Environment environment;
-  private final WorkerSeat seat;
+  private final WorkerLaneId self;
   private final WorkerHooks hooks;
   private final Topology topology;
   private final Snapshots snapshots;
   private final ArtifactCache library;
-  private final BiConsumer<ReplicaSlot, Tracked> loaded;
-  private final BiConsumer<ReplicaSlot, Tracked> kept;
+  private final BiConsumer<ReplicaSlot, TrackedReplica> loaded;
+  private final BiConsumer<ReplicaSlot, TrackedReplica> kept;
   private final Consumer<ReplicaSlot> starved;
   private final Background background;
   private final List<Build> unsupplied = new ArrayList<>();
@@ -56,17 +56,17 @@ final class ReplicaLoader implements Agent {
   ReplicaLoader(
       Environment environment,
       Topology topology,
-      WorkerSeat seat,
+      WorkerLaneId self,
       WorkerHooks hooks,
       Snapshots snapshots,
       ArtifactCache library,
       Background background,
-      BiConsumer<ReplicaSlot, Tracked> loaded,
-      BiConsumer<ReplicaSlot, Tracked> kept,
+      BiConsumer<ReplicaSlot, TrackedReplica> loaded,
+      BiConsumer<ReplicaSlot, TrackedReplica> kept,
       Consumer<ReplicaSlot> starved) {
     this.starved = starved;
     this.environment = environment;
-    this.seat = seat;
+    this.self = self;
     this.hooks = hooks;
     this.topology = topology;
     this.snapshots = snapshots;
@@ -116,7 +116,7 @@ final class ReplicaLoader implements Agent {
     if (!waiting.isEmpty() && nowNs >= retryAtNs) {
       retryAtNs = nowNs + RETRY_NS;
       List<ReplicaSlot> slots =
-          waiting.stream().filter(s -> s.setback.allowsAttempt(nowNs)).toList();
+          waiting.stream().filter(s -> s.loadFailure.allowsAttempt(nowNs)).toList();
       waiting.removeAll(slots);
       slots.forEach(this::begin);
     }
@@ -190,9 +190,9 @@ final class ReplicaLoader implements Agent {
   private List<Source> copySources(ReplicaSlot slot, Snapshots.Wanted like) {
     var wanted =
         new Snapshots.Wanted(like.strategy(), like.minPosition(), like.here(), like.there(), true);
-    return Stream.of(seat.site(), seat.site().other())
+    return Stream.of(self.site(), self.site().other())
         .limit(slot.standing.comparison().twinGone() ? 1 : 2)
-        .map(site -> new Source(wanted, topology.logNodes().endpoint(site, seat.lane())))
+        .map(site -> new Source(wanted, topology.logNodes().endpoint(site, self.lane())))
         .toList();
   }
 
@@ -202,14 +202,14 @@ final class ReplicaLoader implements Agent {
     Proof here = standing.suspended() ? least : slot.distrusted ? Proof.ALONE : Proof.NONE;
     boolean ask = twinAnswers && (standing.twinHasSnapshot() || !canStart(slot));
     return List.of(
-        source(slot, standing.logStart(), here, least, seat.site().other(), ask),
-        source(slot, archiveStart, here, least, seat.site().other(), ask));
+        source(slot, standing.logStart(), here, least, self.site().other(), ask),
+        source(slot, archiveStart, here, least, self.site().other(), ask));
   }
 
   /** This site's host is asked before the other's, unless it is absent. */
   private List<Source> moveSources(ReplicaSlot slot, Proof least) {
     Control.Part part = slot.standing.part();
-    Site first = part.hostAbsent() ? seat.site().other() : seat.site();
+    Site first = part.hostAbsent() ? self.site().other() : self.site();
     boolean ask = part.hostHasSnapshot() || part.earliestStart() == 0;
     return List.of(
         source(slot, archiveStart, least, least, first, ask),
@@ -224,7 +224,7 @@ final class ReplicaLoader implements Agent {
             Math.max(logFrom, archiveStart) - 1, Math.max(slot.deployedAt, slot.earliestStart()));
     return new Source(
         new Snapshots.Wanted(slot.strategy(), minPosition, here, there, askDonor),
-        Names.endpoint(Names.worker(donor, part.host()), seat.lane()));
+        Names.endpoint(Names.worker(donor, part.host()), self.lane()));
   }
 
   /** {@code failed} gets the last search, if none found a snapshot and the log's start is gone. */
@@ -262,11 +262,11 @@ final class ReplicaLoader implements Agent {
 
   /** The strategy stays suspended until this state's hashes are agreed. */
   private void useUntrusted(ReplicaSlot slot) {
-    Tracked former = slot.former;
+    TrackedReplica former = slot.former;
     if (former == null) {
       restore(
           slot,
-          List.of(source(slot, archiveStart, Proof.NONE, Proof.ALONE, seat.site().other(), false)),
+          List.of(source(slot, archiveStart, Proof.NONE, Proof.ALONE, self.site().other(), false)),
           none -> waiting.add(slot));
     } else {
       environment.note(slot.deployment.name() + " keeps its replica: no trusted start is left");
@@ -305,7 +305,7 @@ final class ReplicaLoader implements Agent {
   /** A worker that stops right after a fetch finds the copy on its own disk. */
   private boolean isLoneCopy(Snapshots.Restored from, ReplicaSlot slot) {
     Control.Comparison comparison = slot.standing.comparison();
-    boolean twins = comparison.agreedAlone().equals(Optional.of(seat.site().other()));
+    boolean twins = comparison.agreedAlone().equals(Optional.of(self.site().other()));
     return from.proof() == Proof.ALONE && !comparison.twinGone() && (from.fetched() || twins);
   }
 
@@ -365,7 +365,7 @@ final class ReplicaLoader implements Agent {
       // them.
       Proof start = build.restored.map(Snapshots.Restored::proof).orElse(Proof.TWINS);
       Proof kept = start == Proof.TWINS ? Proof.TWINS : Proof.ALONE;
-      return () -> loaded.accept(build.slot, new Tracked(build.slot, replica, kept));
+      return () -> loaded.accept(build.slot, new TrackedReplica(build.slot, replica, kept));
     } catch (BadInputException | MalformedException | OutOfMemoryError e) {
       return giveUp(build.slot, build.restored, e, hasCode && e instanceof OutOfMemoryError);
     }
@@ -383,7 +383,7 @@ final class ReplicaLoader implements Agent {
 
   private void retry(ReplicaSlot slot, String why, boolean lacksMemory) {
     if (!lacksMemory || slot.former == null) {
-      slot.setback.note(environment, slot.deployment.name(), "cannot run: " + why);
+      slot.loadFailure.note(environment, slot.deployment.name(), "cannot run: " + why);
     }
     if (lacksMemory) {
       starved.accept(slot);

@@ -50,13 +50,13 @@ final class ReplicaSlot {
   private @Nullable ReplayTask task;
 
   CostMeter cost = new CostMeter();
-  @Nullable Tracked tracked;
+  @Nullable TrackedReplica tracked;
 
   /**
    * The replica from before a rebuild, until the new one has come as far. The log may be dropped
    * past every trusted snapshot before or during the rebuild, and then this is all that can run.
    */
-  @Nullable Tracked former;
+  @Nullable TrackedReplica former;
 
   /**
    * Where the replica's snapshots begin, or 0 once they have. That deletes the untrusted ones from
@@ -126,7 +126,7 @@ final class ReplicaSlot {
   final ReplayPace pace = new ReplayPace();
   final Rationer rationer = new Rationer();
   final DaysPeak daysPeak = new DaysPeak();
-  final Setback setback = new Setback();
+  final LoadFailure loadFailure = new LoadFailure();
   final SecondRuns secondRuns = new SecondRuns();
   final DenialNotes denialNotes = new DenialNotes();
   final DenialRecords denialRecords = new DenialRecords();
@@ -384,7 +384,7 @@ final class ReplicaSlot {
     replica = next;
     state = State.STOPPED;
     stoppedAt = next.position();
-    setback.clear();
+    loadFailure.clear();
     secondRuns.applyTo(next);
     right.follow(next);
   }
@@ -470,7 +470,7 @@ final class ReplicaSlot {
   /** Tells the log what the replica, which must be still, uses of its groups' limits. */
   void proposeUsage() {
     if (standing.part().speaksForSite() && !isReliving()) {
-      read(still -> still.ledger().demand.report(still))
+      read(still -> still.ledger().usageReporter.report(still))
           .flatMap(usage -> usage)
           .ifPresent(proposer::propose);
     }

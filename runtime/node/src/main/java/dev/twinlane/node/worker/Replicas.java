@@ -8,9 +8,9 @@ import dev.twinlane.io.Background;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
-import dev.twinlane.node.OldNews;
+import dev.twinlane.node.ReplayedAlarms;
 import dev.twinlane.node.WorkerHooks;
-import dev.twinlane.node.WorkerSeat;
+import dev.twinlane.node.WorkerLaneId;
 import dev.twinlane.node.link.Control;
 import dev.twinlane.node.worker.replay.Replay;
 import dev.twinlane.node.worker.replay.ReplayTask;
@@ -38,7 +38,7 @@ final class Replicas implements Agent {
   private static final int MOST_REPEATS_AT_ONCE = 512;
 
   private final Environment environment;
-  private final WorkerSeat seat;
+  private final WorkerLaneId self;
   private final WorkerHooks hooks;
   private final Emitter.Means means;
   private final int clusterId;
@@ -64,20 +64,20 @@ final class Replicas implements Agent {
 
   Replicas(
       Topology topology,
-      WorkerSeat seat,
+      WorkerLaneId self,
       Supplier<String> logEndpoint,
       WorkerLoad load,
       WorkerHooks hooks,
       Emitter.Means means) {
     this.environment = means.environment();
-    this.seat = seat;
+    this.self = self;
     this.hooks = hooks;
     this.means = means;
     emitQueue = new EmitQueue(means);
     this.clusterId = topology.clusterId();
     this.memoryBytes = hooks.memoryBytes();
     Settings settings = topology.settings();
-    String twin = Names.endpoint(Names.worker(seat.site().other(), seat.worker()), seat.lane());
+    String twin = Names.endpoint(Names.worker(self.site().other(), self.worker()), self.lane());
     snapshots =
         new Snapshots(
             environment,
@@ -95,7 +95,7 @@ final class Replicas implements Agent {
         new ReplicaLoader(
             environment,
             topology,
-            seat,
+            self,
             hooks,
             snapshots,
             artifacts,
@@ -104,7 +104,7 @@ final class Replicas implements Agent {
             (slot, kept) -> run(slot, kept, true),
             this::makeRoomFor);
     replay = new Replay(environment, logEndpoint, settings, hooks, events);
-    hashes = new HashPublisher(seat.site(), means.proposer());
+    hashes = new HashPublisher(self.site(), means.proposer());
     faultTraces = new FaultTraces(environment, background);
     reviser =
         new Reviser(
@@ -157,7 +157,7 @@ final class Replicas implements Agent {
   long dataBytes() {
     return Math.max(
         artifacts.dataBytes(this::mayNeed),
-        artifacts.dataBytes(hash -> reviser.prospects.willNeed(hash, slots)));
+        artifacts.dataBytes(hash -> reviser.preparedSteps.willNeed(hash, slots)));
   }
 
   long memoryBytes() {
@@ -167,7 +167,7 @@ final class Replicas implements Agent {
   void add(ReplicaSlot slot) {
     slots.add(slots.size() - Paging.from(slots, slot.strategy()).size(), slot);
     byNumber.put(slot.strategy(), slot);
-    reviser.prospects.drop(slot.deployment.name());
+    reviser.preparedSteps.drop(slot.deployment.name());
     loader.logStartsAt(slot.standing.archiveStart());
     loader.load(slot);
     wake(slot);
@@ -204,7 +204,7 @@ final class Replicas implements Agent {
     if (match == RecentHashes.Match.SAME) {
       slot.vouchedThrough = standing.agreed();
       snapshots.trust(
-          slot.strategy(), standing.agreed(), alone == seat.site() ? Proof.ALONE : Proof.TWINS);
+          slot.strategy(), standing.agreed(), alone == self.site() ? Proof.ALONE : Proof.TWINS);
     } else if (match == RecentHashes.Match.DIFFERENT_AGAIN
         && alone == null
         && standing.part().speaksForSite()) {
@@ -233,7 +233,7 @@ final class Replicas implements Agent {
     if (!slot.condemned) {
       environment.alarm(About.numbered(slot.strategy()), slot.deployment.name() + ": " + why);
       slot.condemned = true;
-      slot.setback.relapse(environment.nowNs());
+      slot.loadFailure.relapse(environment.nowNs());
       slot.distrusted = true;
       damaged.add(slot);
       wake(slot);
@@ -277,7 +277,7 @@ final class Replicas implements Agent {
     }
   }
 
-  private void onLoaded(ReplicaSlot slot, Tracked loaded) {
+  private void onLoaded(ReplicaSlot slot, TrackedReplica loaded) {
     Replica replica = loaded.replica();
     boolean unwanted =
         slot.role() == Control.Role.NONE || replica.position() < slot.earliestStart();
@@ -290,7 +290,7 @@ final class Replicas implements Agent {
     run(slot, loaded, false);
   }
 
-  private void run(ReplicaSlot slot, Tracked tracked, boolean fromBefore) {
+  private void run(ReplicaSlot slot, TrackedReplica tracked, boolean fromBefore) {
     Replica replica = tracked.replica();
     slot.follow(replica);
     slot.distrusted = false;
@@ -364,7 +364,7 @@ final class Replicas implements Agent {
   /** Both replicas report it, since the emitter may die before it reads its own cancellation. */
   private void noteCancelled(ReplicaSlot slot, Order order) {
     int series = OrderIds.series(clusterId, slot.deployment.series());
-    String id = OrderIds.text(series, seat.lane(), order.strategy, order.id);
+    String id = OrderIds.text(series, self.lane(), order.strategy, order.id);
     boolean hedge = order.maxAgeNs == Order.NEVER_EXPIRES && order.kind != Order.Kind.CANCEL;
     String warning = hedge ? ", a must-send order or later leg: check its positions" : "";
     environment.note("cancelled unsent: order " + id + " of " + slot.deployment.name() + warning);
@@ -373,7 +373,7 @@ final class Replicas implements Agent {
   private void onCondition(ReplicaSlot slot, Replica replica) {
     String problem = WorkerReport.problem(replica);
     if (!problem.equals(slot.problem) && !problem.isEmpty() && replica.damage().isEmpty()) {
-      OldNews.tell(
+      ReplayedAlarms.tell(
           environment,
           slot.isReliving(),
           About.numbered(slot.strategy()),
@@ -383,7 +383,7 @@ final class Replicas implements Agent {
     faultTraces.look(replica);
     slot.noteContradiction(replica);
     condemnIfDamaged(slot, replica);
-    if (replica.ledger().demand.isReportDue()) {
+    if (replica.ledger().usageReporter.isReportDue()) {
       slot.proposeUsage();
     }
     if (replica.stoppedBy().isPresent() && !slot.condemned) {
@@ -402,7 +402,7 @@ final class Replicas implements Agent {
         .ifPresent(
             sound -> {
               slot.denialNotes.look(replica, environment, slot.isReliving());
-              slot.denialRecords.look(replica, seat.site(), means.proposer()::propose, nowNs);
+              slot.denialRecords.look(replica, self.site(), means.proposer()::propose, nowNs);
             });
     long position = replica.position();
     long hash = replica.hash();
@@ -435,7 +435,7 @@ final class Replicas implements Agent {
       environment.note(slot.deployment.name() + " gives up its former replica for lack of memory");
       loader.freeFormer(slot);
     }
-    artifacts.freeUnread(reviser.prospects::names);
+    artifacts.freeUnread(reviser.preparedSteps::names);
   }
 
   private boolean mayNeed(String hash) {
@@ -462,7 +462,7 @@ final class Replicas implements Agent {
     } else if (slot.hasReplica()) {
       Replica replica = slot.replica();
       slot.stop(replay);
-      Tracked old = slot.tracked;
+      TrackedReplica old = slot.tracked;
       boolean sound = !slot.condemned;
       slot.unload();
       snapshots.untrack(slot.strategy());
@@ -502,7 +502,7 @@ final class Replicas implements Agent {
     public void onHeld(int strategy, long older, long newer, long trusted) {
       slotOf(strategy)
           .hold(
-              new Entry.SnapshotsHeld(seat.site(), seat.worker(), strategy, older, newer, trusted));
+              new Entry.SnapshotsHeld(self.site(), self.worker(), strategy, older, newer, trusted));
     }
 
     @Override

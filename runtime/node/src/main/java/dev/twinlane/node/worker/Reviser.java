@@ -33,7 +33,7 @@ final class Reviser {
   /** With fewer, a change takes a few milliseconds even the first time. */
   private static final int MANY_SYMBOLS = 2_000;
 
-  final Prospects prospects = new Prospects();
+  final PreparedSteps preparedSteps = new PreparedSteps();
 
   private final Environment environment;
   private final WorkerHooks hooks;
@@ -75,7 +75,7 @@ final class Reviser {
 
   /** Sees to a replica that has stopped at a change. */
   void onStopped(ReplicaSlot slot, Replica replica) {
-    prospects.drop(slot.deployment.name());
+    preparedSteps.drop(slot.deployment.name());
     errands.add(() -> revise(slot, replica));
   }
 
@@ -84,7 +84,7 @@ final class Reviser {
       @Nullable ReplicaSlot slot, AdminMessage.Prepare request, Consumer<AdminMessage> answer) {
     Deployment next = request.deployment();
     long unused = Replica.memoryBytes(next); // refuses impossible limits and sizes
-    prospects.add(next, environment.nowNs());
+    preparedSteps.add(next, environment.nowNs());
     Artifacts materials = library.find(next);
     String refusal = library.refusal(next);
     if (materials == null && !refusal.isEmpty()) {
@@ -139,12 +139,12 @@ final class Reviser {
         HeapLimit.NEW_STRATEGY.require(hooks, code);
       }
       return () -> {
-        prospects.hold(request.deployment().name(), isNew ? List.of(code) : List.of());
+        preparedSteps.hold(request.deployment().name(), isNew ? List.of(code) : List.of());
         answer.accept(AdminMessage.Answer.DONE);
       };
     } catch (OutOfMemoryError noRoom) {
       return () -> {
-        prospects.holdNone();
+        preparedSteps.holdNone();
         String why = "its worker has no memory for it: " + noRoom.getMessage();
         answer.accept(new AdminMessage.Answer(why, false));
       };
@@ -239,14 +239,14 @@ final class Reviser {
   /** Comes before replay in a poll, so that it finds each replica still between two turns. */
   void poll() {
     reservations.expire(environment.nowNs());
-    prospects.expire(environment.nowNs());
+    preparedSteps.expire(environment.nowNs());
     if (!errands.isEmpty()) {
       errands.removeIf(BooleanSupplier::getAsBoolean);
     }
   }
 
   private boolean revise(ReplicaSlot slot, Replica replica) {
-    if (slot.busy() || !slot.setback.allowsAttempt(environment.nowNs())) {
+    if (slot.busy() || !slot.loadFailure.allowsAttempt(environment.nowNs())) {
       return false;
     }
     Entry.Change change =
@@ -269,7 +269,7 @@ final class Reviser {
               returned.accept(slot, replica);
               return;
             }
-            slot.setback.note(environment, slot.deployment.name(), "cannot change: " + problem);
+            slot.loadFailure.note(environment, slot.deployment.name(), "cannot change: " + problem);
             starved.accept(slot);
             onStopped(slot, replica);
           });

@@ -8,7 +8,7 @@ import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.node.WorkerHooks;
-import dev.twinlane.node.WorkerSeat;
+import dev.twinlane.node.WorkerLaneId;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.AdminService;
 import dev.twinlane.node.link.Confirmation;
@@ -37,10 +37,10 @@ public final class WorkerLane implements Agent {
   private final LogLinks control;
   private final Emitter.Means means;
   private final Replicas replicas;
-  private final Questions questions;
+  private final ReplicaQuestions questions;
   private final Renewer renewer;
   private final Confirmation confirmation = new Confirmation();
-  private final Pauses pauses;
+  private final PauseReporter pauses;
   private final WorkerHalts halts;
   private final HiddenStateWatch watch;
   private final LateWatch lateWatch;
@@ -55,19 +55,19 @@ public final class WorkerLane implements Agent {
   public WorkerLane(
       Environment environment,
       Topology topology,
-      WorkerSeat seat,
+      WorkerLaneId self,
       WorkerLoad load,
       WorkerHooks hooks,
       Venue venue) {
     this.settings = topology.settings();
     this.venue = venue;
-    control = new LogLinks(environment, topology, seat, ControlEvents::new, this::onControlLost);
+    control = new LogLinks(environment, topology, self, ControlEvents::new, this::onControlLost);
     means =
         new Emitter.Means(environment, venue, new Lease(environment, venue), new Proposer(control));
-    replicas = new Replicas(topology, seat, control::endpoint, load, hooks, means);
-    questions = new Questions(replicas);
-    renewer = new Renewer(seat, means, load, settings);
-    pauses = new Pauses(means, control);
+    replicas = new Replicas(topology, self, control::endpoint, load, hooks, means);
+    questions = new ReplicaQuestions(replicas);
+    renewer = new Renewer(self, means, load, settings);
+    pauses = new PauseReporter(means, control);
     halts = new WorkerHalts(means, replicas);
     watch = new HiddenStateWatch(environment, halts::onFound);
     lateWatch = new LateWatch(means, load);
@@ -107,8 +107,8 @@ public final class WorkerLane implements Agent {
           answer);
     } else if (request instanceof AdminMessage.GetMissed get) {
       questions.ask(get, means.environment().nowNs(), answer);
-    } else if (request instanceof AdminMessage.GetLuggage get) {
-      WorkerReport.luggage(replicas.find(get.strategy()), get, answer);
+    } else if (request instanceof AdminMessage.GetCarriedState get) {
+      WorkerReport.carriedState(replicas.find(get.strategy()), get, answer);
     } else if (request instanceof AdminMessage.GetManual get) {
       questions.ask(get, means.environment().nowNs(), answer);
     } else if (request instanceof AdminMessage.ReadBack) {

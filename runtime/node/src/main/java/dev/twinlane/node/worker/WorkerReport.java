@@ -1,6 +1,6 @@
 package dev.twinlane.node.worker;
 
-import dev.twinlane.engine.Luggage;
+import dev.twinlane.engine.CarriedState;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.link.Control;
@@ -68,26 +68,26 @@ final class WorkerReport {
   }
 
   /** Only state on which the twins have agreed since it was frozen may go to another lane. */
-  static void luggage(
-      @Nullable ReplicaSlot slot, AdminMessage.GetLuggage get, Consumer<AdminMessage> done) {
+  static void carriedState(
+      @Nullable ReplicaSlot slot, AdminMessage.GetCarriedState get, Consumer<AdminMessage> done) {
     if (slot == null || !slot.mayAnswer()) {
       done.accept(NO_REPLICA);
     } else if (slot.vouchedThrough < get.frozenAt() || slot.standing.suspended()) {
       done.accept(new AdminMessage.Answer("its replicas have yet to agree", true));
     } else if (slot.busy()) {
-      slot.whenStill(() -> luggage(slot, get, done));
+      slot.whenStill(() -> carriedState(slot, get, done));
     } else {
-      done.accept(slot.read(replica -> piece(new Luggage(replica), get)).orElse(NO_REPLICA));
+      done.accept(slot.read(replica -> piece(new CarriedState(replica), get)).orElse(NO_REPLICA));
     }
   }
 
-  private static AdminMessage piece(Luggage luggage, AdminMessage.GetLuggage get) {
-    if (luggage.frozenAt() != get.frozenAt()) {
+  private static AdminMessage piece(CarriedState carriedState, AdminMessage.GetCarriedState get) {
+    if (carriedState.frozenAt() != get.frozenAt()) {
       return new AdminMessage.Answer("its move was called off", false);
     }
-    byte[] content = luggage.piece(get.offset(), AdminMessage.GetLuggage.PIECE_BYTES);
+    byte[] content = carriedState.piece(get.offset(), AdminMessage.GetCarriedState.PIECE_BYTES);
     return new AdminMessage.LuggagePiece(
-        content, luggage.bytes(), luggage.day(), luggage.obstacle());
+        content, carriedState.bytes(), carriedState.day(), carriedState.obstacle());
   }
 
   private void addLate(ReplicaSlot slot) {
@@ -145,8 +145,8 @@ final class WorkerReport {
       FaultTraces traces,
       LongSupplier exchangeTimeNs,
       Consumer<AdminMessage> done) {
-    if (slot != null && !slot.setback.reason().isEmpty()) {
-      done.accept(new AdminMessage.Answer(slot.setback.reason(), true));
+    if (slot != null && !slot.loadFailure.reason().isEmpty()) {
+      done.accept(new AdminMessage.Answer(slot.loadFailure.reason(), true));
     } else if (slot == null || !slot.mayAnswer()) {
       done.accept(NO_REPLICA);
     } else if (slot.busy()) {

@@ -25,7 +25,7 @@ class DeployUnderHaltTest {
     sequencer =
         new Sequencer(
             log.state,
-            SoloLog.seats(),
+            SoloLog.health(),
             log.appender,
             SoloLog.inputs(new SequencerTest.Played(), new SequencerTest.Played()),
             SoloLog.SETTINGS);

@@ -40,6 +40,6 @@ class ExpiriesTest {
   }
 
   private boolean isExpiring() {
-    return new EmissionReport(log.state, SoloLog.seats(), 1).of(log.hosted(0), true).expiring();
+    return new EmissionReport(log.state, SoloLog.health(), 1).of(log.strategy(0), true).expiring();
   }
 }

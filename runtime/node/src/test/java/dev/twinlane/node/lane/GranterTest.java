@@ -24,7 +24,7 @@ class GranterTest {
   private static final Entry.Grant TO_SOUTH = new Entry.Grant(0, Site.SOUTH, 2);
 
   private final SoloLog log = new SoloLog();
-  private final WorkerHealth seats = SoloLog.seats();
+  private final WorkerHealth health = SoloLog.health();
 
   /** How far behind each site's worker is. One that is missing does not renew. */
   private final Map<Site, Long> lagsMs = new EnumMap<>(Map.of(Site.NORTH, 0L, Site.SOUTH, 0L));
@@ -35,7 +35,7 @@ class GranterTest {
   private final Map<Site, Long> roundTripsMs = new EnumMap<>(Site.class);
   private final Map<Site, Long> holders = new EnumMap<>(Map.of(Site.NORTH, 1L, Site.SOUTH, 2L));
   private final Map<Site, Long> lengthsMs = new EnumMap<>(Site.class);
-  private final EmitterChoice choice = new EmitterChoice(() -> log.state, seats);
+  private final EmitterChoice choice = new EmitterChoice(() -> log.state, health);
   private long nowNs = 1000 * MS;
   private final List<String> told = new ArrayList<>();
   private final GrantEvents chronicle =
@@ -119,7 +119,7 @@ class GranterTest {
       if (ms > 0) {
         renewal.addReady(1, 0);
       }
-      Renewals.deliver(renewal, seats, nowNs);
+      Renewals.deliver(renewal, health, nowNs);
       granter.poll(nowNs);
     }
     assertThat(log.state.position).isEqualTo(beforeGrants);
@@ -143,7 +143,7 @@ class GranterTest {
   void laggingHolderIsRecalledAndItsReleaseEndsTheWait() {
     lagsMs.put(Site.NORTH, 1000L);
     runMs(LEASE_MS);
-    long epoch = log.hosted(0).right.epoch();
+    long epoch = log.strategy(0).right.epoch();
     assertThat(log.entries(Entry.Recall.class)).containsExactly(new Entry.Recall(0, epoch));
     assertThat(grants()).containsExactly(TO_NORTH);
 
@@ -299,11 +299,11 @@ class GranterTest {
     lagsMs.remove(Site.NORTH);
     runMs(1000);
     lagsMs.put(Site.NORTH, 0L);
-    seats.at(Site.NORTH, 1).setGuest(true, nowNs);
+    health.at(Site.NORTH, 1).setGuest(true, nowNs);
     runMs(5000);
     assertThat(recalls()).isZero();
 
-    seats.at(Site.NORTH, 1).setGuest(false, nowNs);
+    health.at(Site.NORTH, 1).setGuest(false, nowNs);
     assertThat(msUntilMove()).isBetween(1900L, 2100L);
   }
 
@@ -380,7 +380,7 @@ class GranterTest {
   void longLeaseOfAnotherWorkerDelaysNoTakeover() {
     Renewal alone = Renewals.of(Site.SOUTH, 2, 7, 0);
     alone.roundTripNs = 400 * MS;
-    leases.confirm(Renewals.deliver(alone, seats, nowNs), nowNs);
+    leases.confirm(Renewals.deliver(alone, health, nowNs), nowNs);
     assertThat(lengthsMs.get(Site.SOUTH)).isGreaterThan(4 * LEASE_MS);
 
     lagsMs.remove(Site.NORTH);
@@ -395,7 +395,7 @@ class GranterTest {
     nowNs += LEASE_MS * MS;
     Renewal first = Renewals.of(Site.NORTH, 1, 1, 0);
     first.waitingNs = LEASE_MS * MS;
-    leases.confirm(Renewals.deliver(first, seats, nowNs), nowNs);
+    leases.confirm(Renewals.deliver(first, health, nowNs), nowNs);
 
     assertThat(lengthsMs.get(Site.NORTH)).isLessThan(2 * LEASE_MS);
   }
@@ -432,7 +432,7 @@ class GranterTest {
 
   @Test
   void suspendedStrategyIsGrantedToNobody() {
-    log.commit(new Entry.Rebuild(0), new Entry.Release(0, log.hosted(0).right.epoch()));
+    log.commit(new Entry.Rebuild(0), new Entry.Release(0, log.strategy(0).right.epoch()));
     runMs(1000);
     assertThat(grants()).containsExactly(TO_NORTH);
   }
@@ -475,7 +475,7 @@ class GranterTest {
   void suspensionIsToldOnceHoweverLongItLasts() {
     confirmFence();
     told();
-    log.commit(new Entry.Rebuild(0), new Entry.Release(0, log.hosted(0).right.epoch()));
+    log.commit(new Entry.Rebuild(0), new Entry.Release(0, log.strategy(0).right.epoch()));
     runMs(1000);
     assertThat(told())
         .containsExactly("s0 stopped trading on north.worker1: trading was suspended");
@@ -483,13 +483,13 @@ class GranterTest {
 
   @Test
   void thousandsOfGrantsAreOneLine() {
-    for (int strategy = 1; strategy < 4000; strategy++) {
-      log.commit(SoloLog.deploy(strategy));
+    for (int number = 1; number < 4000; number++) {
+      log.commit(SoloLog.deploy(number));
     }
     told();
-    for (StrategyRecord hosted : log.state.strategies()) {
-      chronicle.onFree(hosted, false, nowNs, nowNs);
-      chronicle.onGrant(hosted, Site.SOUTH, nowNs);
+    for (StrategyRecord strategy : log.state.strategies()) {
+      chronicle.onFree(strategy, false, nowNs, nowNs);
+      chronicle.onGrant(strategy, Site.SOUTH, nowNs);
     }
     chronicle.poll(nowNs + GrantEvents.GATHER_NS - 1);
     assertThat(told).isEmpty();
@@ -501,7 +501,7 @@ class GranterTest {
   }
 
   private void confirmFence() {
-    log.commitReport(Report.Type.FENCED, 0, log.hosted(0).right.epoch());
+    log.commitReport(Report.Type.FENCED, 0, log.strategy(0).right.epoch());
     granter.wake();
     runMs(1);
   }
@@ -523,7 +523,7 @@ class GranterTest {
         new Leases(
             log,
             log.state,
-            seats,
+            health,
             log.appender,
             SoloLog.SETTINGS,
             this::onConfirmed,
@@ -555,7 +555,7 @@ class GranterTest {
   }
 
   private void release() {
-    log.commit(new Entry.Release(0, log.hosted(0).right.epoch()));
+    log.commit(new Entry.Release(0, log.strategy(0).right.epoch()));
     granter.wake();
     runMs(1);
   }
@@ -581,7 +581,7 @@ class GranterTest {
             }
             renewal.roundTripNs = roundTripsMs.getOrDefault(site, 0L) * MS;
             renewal.waitingNs = renewal.roundTripNs;
-            leases.confirm(Renewals.deliver(renewal, seats, nowNs), nowNs);
+            leases.confirm(Renewals.deliver(renewal, health, nowNs), nowNs);
           });
       if (comparing) {
         choice.weigh(nowNs);

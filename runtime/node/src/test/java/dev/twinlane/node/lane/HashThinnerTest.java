@@ -28,7 +28,7 @@ class HashThinnerTest {
     for (int turn = 0; turn < 8; turn++) {
       assertThat(compare()).isLessThan(HashThinner.SHARE * 5 / 4);
     }
-    assertThat(log.state.strategies()).allMatch(hosted -> hosted.agreement.agreed() > first);
+    assertThat(log.state.strategies()).allMatch(strategy -> strategy.agreement.agreed() > first);
   }
 
   @Test
@@ -39,7 +39,7 @@ class HashThinnerTest {
     publish(Site.NORTH, old);
     IntStream.range(0, 100).forEach(later -> publish(Site.NORTH, checkpoint()));
     publish(Site.SOUTH, old);
-    assertThat(log.state.strategies()).anyMatch(hosted -> hosted.agreement.agreed() == old);
+    assertThat(log.state.strategies()).anyMatch(strategy -> strategy.agreement.agreed() == old);
   }
 
   private void deploy(int count) {

@@ -22,7 +22,7 @@ class LaneStateTest {
 
   @Test
   void everyGrantHasAnEpochOfItsOwn() {
-    assertThat(log.hosted(0).right.epoch())
+    assertThat(log.strategy(0).right.epoch())
         .as("the second epoch")
         .isEqualTo(epoch)
         .isNotEqualTo(oldEpoch);
@@ -34,7 +34,7 @@ class LaneStateTest {
     log.commitReport(Report.Type.CANCELLED_UNSENT, 0, oldEpoch);
     log.commitReport(Report.Type.FENCED, 0, oldEpoch);
 
-    assertThat(log.hosted(0).right)
+    assertThat(log.strategy(0).right)
         .isEqualTo(new GrantState(epoch, Site.SOUTH, 2, false, false, 0, List.of()));
   }
 
@@ -44,9 +44,9 @@ class LaneStateTest {
     log.commitCancellation(0, epoch, 0);
 
     log.commit(new Entry.Acknowledge(0, 2, "ann"));
-    assertThat(log.hosted(0).mishaps.unacknowledged()).isEqualTo(1);
+    assertThat(log.strategy(0).mishaps.unacknowledged()).isEqualTo(1);
     log.commit(new Entry.Acknowledge(0, 3, "ann"), new Entry.Acknowledge(0, 2, "late"));
-    assertThat(log.hosted(0).mishaps.unacknowledged()).isZero();
+    assertThat(log.strategy(0).mishaps.unacknowledged()).isZero();
   }
 
   @Test
@@ -54,7 +54,7 @@ class LaneStateTest {
     log.commitCancellation(0, epoch, 1);
     log.commitCancellation(0, epoch, 0);
 
-    assertThat(log.hosted(0).right.cancellations()).isEqualTo(3);
+    assertThat(log.strategy(0).right.cancellations()).isEqualTo(3);
   }
 
   @Test
@@ -62,7 +62,7 @@ class LaneStateTest {
     log.commit(SoloLog.deploy(1));
     log.commitReport(Report.Type.ACCEPTED, 0, epoch + 100);
 
-    assertThat(log.state.suspension(log.hosted(1))).startsWith("history is lost");
+    assertThat(log.state.suspension(log.strategy(1))).startsWith("history is lost");
     assertThat(log.alarms).singleElement().asString().startsWith("trading is halted");
   }
 
@@ -145,21 +145,21 @@ class LaneStateTest {
     log.commit(new Entry.Rules(Entry.Rules.LATEST, 0));
     publish(Site.NORTH, Site.SOUTH);
     publish(Site.NORTH, Site.SOUTH);
-    assertThat(log.hosted(0).agreement.differedWhenRebuilt()).isTrue();
+    assertThat(log.strategy(0).agreement.differedWhenRebuilt()).isTrue();
 
     log.commit(new Entry.SiteGone(Site.NORTH));
     publish(Site.SOUTH);
-    assertThat(log.state.suspension(log.hosted(0))).contains("not deterministic");
+    assertThat(log.state.suspension(log.strategy(0))).contains("not deterministic");
 
     log.commit(new Entry.Rebuild(0));
     publish(Site.SOUTH);
-    assertThat(log.state.suspension(log.hosted(0))).isEmpty();
+    assertThat(log.state.suspension(log.strategy(0))).isEmpty();
   }
 
   /** Has each site publish a hash of its own for a new checkpoint. */
   private void publish(Site... sites) {
     long checkpoint = log.commit(new Entry.Checkpoint());
-    long rebuild = log.hosted(0).agreement.rebuild();
+    long rebuild = log.strategy(0).agreement.rebuild();
     for (Site site : sites) {
       log.commit(
           new Entry.Hashes(site, checkpoint, List.of(new Entry.Hash(0, rebuild, site.ordinal()))));

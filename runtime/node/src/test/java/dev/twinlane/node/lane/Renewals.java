@@ -19,10 +19,10 @@ final class Renewals {
     return renewal;
   }
 
-  static WorkerHealth.Seat deliver(Renewal renewal, WorkerHealth seats, long nowNs) {
+  static WorkerHealth.Vitals deliver(Renewal renewal, WorkerHealth health, long nowNs) {
     ExpandableArrayBuffer frame = new ExpandableArrayBuffer();
-    WorkerHealth.Seat seat = seats.at(renewal.site, renewal.worker);
-    seat.renew(frame, 0, renewal.write(frame), nowNs);
-    return seat;
+    WorkerHealth.Vitals vitals = health.at(renewal.site, renewal.worker);
+    vitals.renew(frame, 0, renewal.write(frame), nowNs);
+    return vitals;
   }
 }

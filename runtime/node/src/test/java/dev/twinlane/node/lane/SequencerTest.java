@@ -105,8 +105,8 @@ class SequencerTest {
     reports.give(SoloLog.report(Report.Type.FENCED, 0, log.appender.lastPosition(), 0));
     log.commit();
 
-    assertThat(log.state.halt).as("halt").isEmpty();
-    assertThat(log.hosted(0).right.fenced()).isTrue();
+    assertThat(log.state.stopReason).as("halt").isEmpty();
+    assertThat(log.strategy(0).right.fenced()).isTrue();
   }
 
   @Test
@@ -159,7 +159,7 @@ class SequencerTest {
     feed.give(new StreamMessage.Gap(1, 7));
 
     assertThat(log.entries(Entry.FeedGap.class)).containsExactly(new Entry.FeedGap(2, 7));
-    assertThat(log.state.halt).isEmpty();
+    assertThat(log.state.stopReason).isEmpty();
   }
 
   @Test
@@ -167,7 +167,7 @@ class SequencerTest {
     reports.give(new StreamMessage.Gap(0, 5));
     feed.give(ticks(0, 1));
     log.commit();
-    assertThat(log.state.suspension(log.hosted(0))).contains("cannot supply reports 0 to 4");
+    assertThat(log.state.suspension(log.strategy(0))).contains("cannot supply reports 0 to 4");
     assertThat(log.state.ticks).isZero();
 
     sequencer = newLeader();
@@ -199,7 +199,7 @@ class SequencerTest {
     reports.day = 9;
     new Sequencer(
             empty.state,
-            SoloLog.seats(),
+            SoloLog.health(),
             empty.appender,
             SoloLog.inputs(feed, reports),
             SoloLog.SETTINGS)
@@ -219,7 +219,7 @@ class SequencerTest {
     Sequencer first =
         new Sequencer(
             empty.state,
-            SoloLog.seats(),
+            SoloLog.health(),
             empty.appender,
             SoloLog.inputs(feed, reports),
             SoloLog.SETTINGS);
@@ -236,7 +236,7 @@ class SequencerTest {
     reports.life = new StreamMessage.Life(20, 1);
     sequencer = newLeader();
 
-    assertThat(log.state.halt).contains("the exchange has forgotten reports");
+    assertThat(log.state.stopReason).contains("the exchange has forgotten reports");
   }
 
   @Test
@@ -245,7 +245,7 @@ class SequencerTest {
     Objects.requireNonNull(reports.consumer).onHeartbeat(TODAY, 30, 1);
     log.commit();
 
-    assertThat(log.state.halt).contains("the exchange has forgotten reports");
+    assertThat(log.state.stopReason).contains("the exchange has forgotten reports");
   }
 
   @Test
@@ -260,7 +260,7 @@ class SequencerTest {
     Objects.requireNonNull(reports.consumer).onHeartbeat(TODAY, 15, 1);
     log.commit();
 
-    assertThat(log.state.halt).isEmpty();
+    assertThat(log.state.stopReason).isEmpty();
   }
 
   @Test
@@ -367,7 +367,7 @@ class SequencerTest {
 
   @Test
   void symbolThatAChangeDropsIsLoggedUntilTheChangeHasSucceeded() {
-    Deployment without = log.hosted(0).current().with(draft -> draft.unsubscribe(1));
+    Deployment without = log.strategy(0).current().with(draft -> draft.unsubscribe(1));
     long at = log.commit(new Entry.Change(Entry.Change.Action.REVISE, without, 1, "kim"));
     sequencer = newLeader();
     feed.give(ticks(0, 1));
@@ -464,7 +464,7 @@ class SequencerTest {
     Sequencer next =
         new Sequencer(
             log.state,
-            SoloLog.seats(),
+            SoloLog.health(),
             log.appender,
             SoloLog.inputs(feed, reports)
                 .withHours(timeNs -> TradingCalendar.hoursAt(calendars, timeNs)),

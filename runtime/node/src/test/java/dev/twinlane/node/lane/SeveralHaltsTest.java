@@ -39,16 +39,16 @@ class SeveralHaltsTest {
     log.commit(halt(1, "s0"), halt(2, Halt.ALL), new Entry.EndHalts(Halt.ALL, List.of(2L), "bob"));
     log.commit(SoloLog.deploy(1));
     assertThat(standing()).containsExactly(1L);
-    assertThat(log.hosted(1).hold.stands()).isFalse();
+    assertThat(log.strategy(1).hold.stands()).isFalse();
   }
 
   @Test
   void theListIsBoundedAndSaysThatOlderHaltsStand() {
     LongStream.rangeClosed(1, 100).forEach(id -> log.commit(halt(id, "s0")));
     assertThat(standing()).hasSize(8).endsWith(100L);
-    assertThat(log.hosted(0).hold.describe()).contains("older halts");
+    assertThat(log.strategy(0).hold.describe()).contains("older halts");
     assertThat(new LaneState(log.state.summary().get(), log.listener).strategies().get(0).hold)
-        .isEqualTo(log.hosted(0).hold);
+        .isEqualTo(log.strategy(0).hold);
   }
 
   private static Halt halt(long id, String strategy) {
@@ -56,6 +56,6 @@ class SeveralHaltsTest {
   }
 
   private List<Long> standing() {
-    return log.hosted(0).hold.halt().stream().map(Halt::id).toList();
+    return log.strategy(0).hold.halt().stream().map(Halt::id).toList();
   }
 }

@@ -114,11 +114,11 @@ final class SoloLog implements ReplicatedLog {
     return found;
   }
 
-  StrategyRecord hosted(int strategy) {
-    return Objects.requireNonNull(state.find(strategy));
+  StrategyRecord strategy(int number) {
+    return Objects.requireNonNull(state.find(number));
   }
 
-  static WorkerHealth seats() {
+  static WorkerHealth health() {
     return new WorkerHealth(new Topology(1, 1, List.of(Site.SOUTH), SETTINGS));
   }
 
@@ -265,16 +265,16 @@ final class SoloLog implements ReplicatedLog {
 
   private final class Alarms implements LaneState.Listener {
     @Override
-    public void onDeployed(StrategyRecord hosted) {}
+    public void onDeployed(StrategyRecord strategy) {}
 
     @Override
-    public void onChanged(StrategyRecord hosted) {}
+    public void onChanged(StrategyRecord strategy) {}
 
     @Override
     public void onPassing(Entry entry) {}
 
     @Override
-    public void onCancelled(StrategyRecord hosted, long id) {}
+    public void onCancelled(StrategyRecord strategy, long id) {}
 
     @Override
     public void onAlarm(About about, String message) {

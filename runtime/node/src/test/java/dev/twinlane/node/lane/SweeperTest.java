@@ -56,7 +56,7 @@ class SweeperTest {
   @Test
   void anUploadThatIsNeverUsedOutlastsAShortRetentionAndARestartButThenGoes() {
     long marked = log.commit(SoloLog.deploy(0));
-    String used = log.hosted(0).current().jarHash();
+    String used = log.strategy(0).current().jarHash();
     jars.hashes.addAll(Set.of(used, "unused"));
     endpoint.call(owner -> owner.sweeper.onUploaded("unused"));
     sweep(0, 0);
@@ -79,7 +79,7 @@ class SweeperTest {
     for (int number = 1; number <= 4; number++) {
       String next = String.valueOf(number).repeat(64);
       jars.hashes.add(next);
-      Deployment upgraded = log.hosted(0).current().with(draft -> draft.jarHash = next);
+      Deployment upgraded = log.strategy(0).current().with(draft -> draft.jarHash = next);
       long changed =
           log.commit(new Entry.Change(Entry.Change.Action.REVISE, upgraded, number, "kim"));
       log.commit(new ChangeEntry.Outcome(0, changed, 0, Optional.empty()));
@@ -87,7 +87,7 @@ class SweeperTest {
         log.commit(new Entry.SnapshotsHeld(site, 1, 0, changed + 1, changed + 1, changed + 1));
       }
     }
-    assertThat(log.hosted(0).files()).doesNotContain(first);
+    assertThat(log.strategy(0).files()).doesNotContain(first);
 
     sweep(0, 0);
     sweep(2 * HOUR_NS, log.commit(new Entry.Checkpoint()) + 1);

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
  * The rules of takeover and emitting, one at a time. A lease is 150 ms, and an intent lasts 500.
  */
 class EmitterTest {
-  private final Surroundings rig = new Surroundings();
+  private final WorkerRig rig = new WorkerRig();
 
   @Test
   void holderSendsOnlyWhatIsLeftOnceItsOwnFenceIsAnswered() {
@@ -62,7 +62,7 @@ class EmitterTest {
 
   @Test
   void answerThatTheReplicaCannotPlaceStartsNothing() {
-    long pair = rig.tick(Surroundings.PAIR_PRICE, 0);
+    long pair = rig.tick(WorkerRig.PAIR_PRICE, 0);
     fresh();
     long epoch = rig.grant();
     rig.lastTaken(epoch - 1, 0);
@@ -171,7 +171,7 @@ class EmitterTest {
   void linkedLegFollowsTheFirstHoweverLate() {
     start();
     rig.pauseAtNextOrderMs(1_000);
-    long first = rig.tick(Surroundings.PAIR_PRICE, 0);
+    long first = rig.tick(WorkerRig.PAIR_PRICE, 0);
     rig.runMs(1_500);
     assertThat(rig.sent).as("legs sent").containsExactly(first, first + 1);
     assertThat(rig.cancelled).isEmpty();
@@ -180,8 +180,8 @@ class EmitterTest {
   @Test
   void cancellationCarriesItsOwnLinkedLegAndNoOther() {
     start();
-    long first = rig.tick(Surroundings.PAIR_PRICE, 1_000);
-    long second = rig.tick(Surroundings.PAIR_PRICE, 1_000);
+    long first = rig.tick(WorkerRig.PAIR_PRICE, 1_000);
+    long second = rig.tick(WorkerRig.PAIR_PRICE, 1_000);
     rig.runMs(5);
     assertThat(rig.cancelled).containsOnly(first, second);
     assertThat(rig.cancelledLegs).containsOnly(first + 1, second + 1).hasSameSizeAs(rig.cancelled);
@@ -191,7 +191,7 @@ class EmitterTest {
   void restartedWorkerNeedsANewGrant() {
     start();
     long id = fresh();
-    rig.world.node(Surroundings.WORKER).restart();
+    rig.world.node(WorkerRig.WORKER).restart();
     rig.runMs(1_000);
     assertThat(rig.sent).as("sent under the old grant").containsExactly(id);
     assertThat(rig.cancelled).as("cancelled under the old grant").isEmpty();

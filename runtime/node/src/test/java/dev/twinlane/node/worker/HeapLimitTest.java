@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 
 /** A heap that is nearly full refuses what would add to it, and holds up nothing else. */
 class HeapLimitTest {
-  private final Surroundings rig = new Surroundings();
+  private final WorkerRig rig = new WorkerRig();
 
   @BeforeEach
   void fillTheHeap() {

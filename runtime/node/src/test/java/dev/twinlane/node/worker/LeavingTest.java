@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 
 /** A strategy leaves a worker, whose log node may then tell it old news. */
 class LeavingTest {
-  private final Surroundings around = new Surroundings();
+  private final WorkerRig around = new WorkerRig();
 
   @Test
   void strategyThatComesBackUnderItsOldGrantSendsNothingAgain() {
@@ -31,7 +31,7 @@ class LeavingTest {
     around.tick(1, 0);
     around.takeSnapshot();
     around.role = Control.Role.NONE;
-    around.world.node(Surroundings.WORKER).restart();
+    around.world.node(WorkerRig.WORKER).restart();
     around.runMs(500);
     assertThat(around.files()).hasSize(1);
 

@@ -29,7 +29,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** State that is known or suspected to be wrong sends nothing. */
 class WrongStateTest {
-  private final Surroundings rig = new Surroundings();
+  private final WorkerRig rig = new WorkerRig();
 
   @Test
   void noOrderThatAFlippedBitHasTouchedLeaves() {
@@ -41,7 +41,7 @@ class WrongStateTest {
     lines.release();
     long second = rig.tick(1, 0);
     assertThat(rig.sent).containsExactly(first);
-    assertThat(rig.world.node(Surroundings.WORKER).alarms())
+    assertThat(rig.world.node(WorkerRig.WORKER).alarms())
         .anyMatch(alarm -> alarm.contains("flipped"));
 
     rig.runMs(20);
@@ -80,7 +80,7 @@ class WrongStateTest {
     rig.fenced(rig.grant());
     assertThat(rig.sentQuantities).containsExactly(100L);
     assertThat(rig.replica.log().lines()).hasSize(1);
-    assertThat(rig.world.node(Surroundings.WORKER).alarms())
+    assertThat(rig.world.node(WorkerRig.WORKER).alarms())
         .singleElement()
         .matches(alarm -> alarm.contains("two runs of onTick differed"));
   }
@@ -110,7 +110,7 @@ class WrongStateTest {
     rig.fenced(rig.grant());
     assertThat(rig.replica.damage()).isEmpty();
     assertThat(rig.sentQuantities).endsWith(2L);
-    assertThat(rig.world.node(Surroundings.WORKER).alarms())
+    assertThat(rig.world.node(WorkerRig.WORKER).alarms())
         .anyMatch(alarm -> alarm.contains("keeps hidden state"));
   }
 

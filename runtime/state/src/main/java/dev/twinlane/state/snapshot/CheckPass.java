@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class CheckPass extends Pass {
   private final boolean doubted;
   private @Nullable SlotReader reader;
-  private @Nullable Held held;
+  private @Nullable HeldSnapshots held;
 
   CheckPass(SnapshotContext context, SnapshotAccount account, Pace pace) {
     super(context, account, pace);

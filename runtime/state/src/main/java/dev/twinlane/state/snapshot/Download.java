@@ -28,7 +28,7 @@ final class Download {
   private @Nullable Memory memory;
   private long hash;
   private boolean lackedMemory;
-  private Held held = Held.UNKNOWN;
+  private HeldSnapshots held = HeldSnapshots.UNKNOWN;
   private String failure = "";
 
   Download(SnapshotContext context, Header header, Restore restore) {
@@ -82,7 +82,7 @@ final class Download {
     return lackedMemory;
   }
 
-  Held held() {
+  HeldSnapshots held() {
     return held;
   }
 

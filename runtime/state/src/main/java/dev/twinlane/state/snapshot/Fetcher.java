@@ -288,7 +288,7 @@ final class Fetcher implements LinkHandler {
   private void dropDownload() {
     if (download != null) {
       download.discard();
-      queue.element().account.held = Held.UNKNOWN;
+      queue.element().account.held = HeldSnapshots.UNKNOWN;
       download = null;
     }
     nextTurn();

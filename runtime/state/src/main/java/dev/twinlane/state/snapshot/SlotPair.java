@@ -21,10 +21,10 @@ final class SlotPair {
     return slots.stream().allMatch(slot -> slot.header() == null);
   }
 
-  Held held() {
+  HeldSnapshots held() {
     long first = slots.get(0).heldPosition();
     long second = slots.get(1).heldPosition();
-    return new Held(
+    return new HeldSnapshots(
         Math.min(first, second),
         Math.max(first, second),
         newestWith(Proof.ALONE),

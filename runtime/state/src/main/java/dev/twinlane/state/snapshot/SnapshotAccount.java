@@ -45,10 +45,10 @@ final class SnapshotAccount {
   /** The pause after the last of a run of failed snapshots, or 0. */
   long retryNs;
 
-  Held held = Held.UNKNOWN;
+  HeldSnapshots held = HeldSnapshots.UNKNOWN;
 
   /** What the listener last heard, or nothing if it has yet to hear. */
-  @Nullable Held reported;
+  @Nullable HeldSnapshots reported;
 
   /** Set by a scan that failed. No snapshot is taken until the strategy is tracked anew. */
   boolean damaged;

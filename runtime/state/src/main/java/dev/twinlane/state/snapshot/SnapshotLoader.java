@@ -34,7 +34,7 @@ final class SnapshotLoader {
     private final Snapshots.Wanted wanted;
     private @Nullable SlotReader reader;
     private @Nullable Memory memory;
-    private @Nullable Held held;
+    private @Nullable HeldSnapshots held;
     private boolean lackedMemory;
 
     Load(Restore restore) {

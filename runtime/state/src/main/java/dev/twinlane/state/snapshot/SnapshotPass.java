@@ -38,7 +38,7 @@ final class SnapshotPass extends Pass {
   private @Nullable FrozenView view;
   private @Nullable SlotWriter writer;
   private @Nullable Header header;
-  private @Nullable Held held;
+  private @Nullable HeldSnapshots held;
   private long savedBytes;
   private long offset;
   private long contentHash;

@@ -90,7 +90,7 @@ final class SnapshotSchedule {
    * one.
    */
   private long overwritableNs(SnapshotAccount account) {
-    Held held = account.held;
+    HeldSnapshots held = account.held;
     if (held.older() == 0) {
       return 0;
     }

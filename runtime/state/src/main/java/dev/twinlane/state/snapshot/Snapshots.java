@@ -6,8 +6,8 @@ import dev.twinlane.io.Disk;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.SmallFiles;
+import dev.twinlane.state.BarrierWarmup;
 import dev.twinlane.state.Memory;
-import dev.twinlane.state.Rehearsal;
 import java.io.IOException;
 import java.lang.invoke.MethodHandles;
 import java.util.ArrayDeque;
@@ -114,7 +114,7 @@ public final class Snapshots implements Agent {
   private long readBackHoldsNs = Long.MIN_VALUE;
 
   public Snapshots(Environment environment, Config config, Listener listener) {
-    Rehearsal.require();
+    BarrierWarmup.require();
     this.listener = listener;
     context = new SnapshotContext(environment, config);
     fetcher = new Fetcher(context, endedRestores::add);
@@ -233,7 +233,7 @@ public final class Snapshots implements Agent {
     context.submit(
         () -> {
           context.store.shelf(strategy).deleteThrough(position);
-          return Held.UNKNOWN;
+          return HeldSnapshots.UNKNOWN;
         },
         held -> account.held = held);
   }
@@ -347,7 +347,7 @@ public final class Snapshots implements Agent {
     }
     for (SnapshotAccount account : new ArrayList<>(accounts.values())) {
       if (account.takeNewsOfHeld()) {
-        Held held = account.held;
+        HeldSnapshots held = account.held;
         listener.onHeld(account.strategy, held.older(), held.newer(), held.trusted());
       }
       if (account.takeNewsOfDamage()) {

@@ -40,7 +40,7 @@ final class Trust {
     private final SnapshotAccount account;
     private final long position;
     private final long provenPosition;
-    private Held marked = Held.UNKNOWN;
+    private HeldSnapshots marked = HeldSnapshots.UNKNOWN;
     private boolean hadRoom;
 
     Marking(SnapshotContext context, SnapshotAccount account) {
@@ -71,7 +71,7 @@ final class Trust {
     private final long position;
     private final long hash;
     private final Proof kept;
-    private Held held = Held.UNKNOWN;
+    private HeldSnapshots held = HeldSnapshots.UNKNOWN;
 
     Adoption(
         SnapshotContext context, SnapshotAccount account, long position, long hash, Proof kept) {

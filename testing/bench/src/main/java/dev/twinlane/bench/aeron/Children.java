@@ -1,6 +1,6 @@
 package dev.twinlane.bench.aeron;
 
-import dev.twinlane.lab.rig.Warden;
+import dev.twinlane.lab.rig.SignalShell;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -10,12 +10,12 @@ import java.util.List;
 /** The JVMs of one run. They and their scratch directories go, however this process ends. */
 final class Children implements Closeable {
   private final List<String> jvmOptions;
-  private final Warden warden;
+  private final SignalShell signalShell;
   private final List<Process> started = new ArrayList<>();
 
   Children(List<String> jvmOptions, List<Path> scratch) throws IOException {
     this.jvmOptions = jvmOptions;
-    warden = new Warden(scratch);
+    signalShell = new SignalShell(scratch);
   }
 
   /** Starts a JVM whose errors go to {@code log}. */
@@ -27,14 +27,14 @@ final class Children implements Closeable {
     java.command().addAll(List.of(arguments));
     Process process = java.redirectError(log.toFile()).start();
     started.add(process);
-    warden.watch(process.pid(), true);
+    signalShell.watch(process.pid(), true);
     return process;
   }
 
   void signal(String signal, Process child) {
-    warden.signal(signal, child.pid());
+    signalShell.signal(signal, child.pid());
     if (signal.equals("KILL")) {
-      warden.watch(child.pid(), false);
+      signalShell.watch(child.pid(), false);
     }
   }
 
@@ -42,8 +42,8 @@ final class Children implements Closeable {
   public void close() throws IOException {
     for (Process child : started) {
       child.destroyForcibly().onExit().join();
-      warden.watch(child.pid(), false);
+      signalShell.watch(child.pid(), false);
     }
-    warden.close();
+    signalShell.close();
   }
 }

@@ -46,7 +46,7 @@ final class ClientMain implements EgressListener {
     Child.tieToParent();
     Scenario scenario = Scenario.load(Path.of(arguments[0]));
     Layout layout = Layout.parse(arguments[2]);
-    Relay relay = new Relay(layout, scenario.links());
+    LinkRelay relay = new LinkRelay(layout, scenario.links());
     ClientMain client = new ClientMain(scenario);
     AeronCluster cluster = client.connect(layout, arguments[4]);
     client.warmUp(cluster);
@@ -104,7 +104,7 @@ final class ClientMain implements EgressListener {
     play(cluster, MarketConfig.steady(1, ticksPerSecond), Tuning.warmUpNs(), () -> {});
   }
 
-  private ObjectNode measure(AeronCluster cluster, Relay relay) {
+  private ObjectNode measure(AeronCluster cluster, LinkRelay relay) {
     Runnable announce =
         () -> {
           newLeaders = 0;

@@ -4,7 +4,7 @@ import dev.twinlane.evidence.Arrival;
 import dev.twinlane.evidence.Conditions;
 import dev.twinlane.evidence.Fault;
 import dev.twinlane.evidence.Json;
-import dev.twinlane.evidence.Reach;
+import dev.twinlane.evidence.MajorityReach;
 import dev.twinlane.evidence.Replayed;
 import dev.twinlane.evidence.Row;
 import dev.twinlane.evidence.Table;
@@ -25,7 +25,7 @@ import java.util.stream.IntStream;
 public final class CatchUpCheck extends Check {
   private final Conditions conditions;
   private final Replayed log;
-  private final Reach reach;
+  private final MajorityReach reach;
   private final List<Fault> returns;
   private final Set<String> current = new HashSet<>();
 
@@ -39,7 +39,7 @@ public final class CatchUpCheck extends Check {
     super(Promise.P6);
     this.conditions = conditions;
     this.log = log;
-    reach = new Reach(conditions.faults(), conditions.logNodes());
+    reach = new MajorityReach(conditions.faults(), conditions.logNodes());
     returns =
         conditions.faults().stream()
             .filter(f -> f.harmsDisk() && f.endNs() != Fault.NEVER)

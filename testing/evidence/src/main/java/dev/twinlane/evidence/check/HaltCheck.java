@@ -5,7 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.twinlane.evidence.Arrival;
 import dev.twinlane.evidence.Fault;
 import dev.twinlane.evidence.Latencies;
-import dev.twinlane.evidence.Reach;
+import dev.twinlane.evidence.MajorityReach;
 import dev.twinlane.evidence.Words;
 import dev.twinlane.output.Spelling;
 import dev.twinlane.wire.Order;
@@ -37,7 +37,7 @@ public final class HaltCheck extends Check {
     }
   }
 
-  public HaltCheck(List<Fault> faults, Reach reach) {
+  public HaltCheck(List<Fault> faults, MajorityReach reach) {
     super(Promise.HALT);
     this.faults = faults;
     watches =

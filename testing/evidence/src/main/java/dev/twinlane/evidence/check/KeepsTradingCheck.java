@@ -24,9 +24,9 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * P9: each intent that had a healthy {@link Way} reached the exchange in time, and the status and
- * an alert told of each strategy that stood still. In a run with no fault, nothing excuses an
- * expiry.
+ * P9: each intent that had a healthy {@link WayToOrder} reached the exchange in time, and the
+ * status and an alert told of each strategy that stood still. In a run with no fault, nothing
+ * excuses an expiry.
  */
 public final class KeepsTradingCheck extends Check {
   /** A strategy whose intents wait this long does not trade, whatever their age limits. */
@@ -40,7 +40,7 @@ public final class KeepsTradingCheck extends Check {
 
   private static final int TIMEOUTS_PER_FAILOVER = 4;
 
-  private record Seat(int lane, Set<Integer> workers) {}
+  private record Place(int lane, Set<Integer> workers) {}
 
   private final Conditions run;
   private final Replayed log;
@@ -49,7 +49,7 @@ public final class KeepsTradingCheck extends Check {
   private final long failoverNs;
   private final long[] takenNs;
   private final NavigableSet<Long> changesNs = new TreeSet<>();
-  private final List<List<Way>> waysByStrategy;
+  private final List<List<WayToOrder>> waysByStrategy;
   private long owed;
   private long missed;
   private long starved;
@@ -69,15 +69,15 @@ public final class KeepsTradingCheck extends Check {
     takenNs = new long[log.intents.size()];
     Arrays.fill(takenNs, Fault.NEVER);
     run.faults().forEach(fault -> changesNs.addAll(List.of(fault.startNs(), fault.endNs())));
-    Map<Seat, List<Way>> ways = new HashMap<>();
+    Map<Place, List<WayToOrder>> ways = new HashMap<>();
     Stranding stranding = new Stranding(run, log);
     waysByStrategy =
         log.strategies.stream()
-            .map(KeepsTradingCheck::seat)
+            .map(KeepsTradingCheck::place)
             .map(
-                seat ->
+                place ->
                     ways.computeIfAbsent(
-                        seat, s -> Way.of(run, health, stranding, s.lane, s.workers)))
+                        place, s -> WayToOrder.of(run, health, stranding, s.lane, s.workers)))
             .toList();
   }
 
@@ -162,7 +162,7 @@ public final class KeepsTradingCheck extends Check {
       return;
     }
     int expired = unsent ? 1 : 0;
-    Optional<Way> way = healthyWays(intent).filter(w -> !isStarved(w, intent)).findFirst();
+    Optional<WayToOrder> way = healthyWays(intent).filter(w -> !isStarved(w, intent)).findFirst();
     if (unsent && run.faults().isEmpty()) {
       expiredBesideAWay++;
       miss(intent, "was never sent, though the run had no fault");
@@ -194,14 +194,14 @@ public final class KeepsTradingCheck extends Check {
    * limit. When a fault begins or ends, that limit must also leave time for a failover, whose fence
    * waits its turn among the exchange's reports.
    */
-  private Stream<Way> healthyWays(Replayed.Intent intent) {
+  private Stream<WayToOrder> healthyWays(Replayed.Intent intent) {
     Span life = life(intent);
     if (takeovers.stream().anyMatch(life::overlaps)) {
       return Stream.empty();
     }
     long leftNs = leftNs(intent, false);
     return waysByStrategy.get(intent.strategy().index()).stream()
-        .filter(way -> way.worstNs(life) <= Math.min(Way.GOOD_TIME_NS, leftNs));
+        .filter(way -> way.worstNs(life) <= Math.min(WayToOrder.GOOD_TIME_NS, leftNs));
   }
 
   /** Returns how long a way may take, if it is to bring an intent to the exchange in time. */
@@ -215,7 +215,7 @@ public final class KeepsTradingCheck extends Check {
    * Returns whether a way's waits for a core used up the time that was left. Waits as long as the
    * failure timeout can set off a failover too.
    */
-  private boolean isStarved(Way way, Replayed.Intent intent) {
+  private boolean isStarved(WayToOrder way, Replayed.Intent intent) {
     Span life = life(intent);
     long starvedNs = way.starvedNs(health, new Span(life.fromNs() - failoverNs, life.toNs()));
     boolean upset = starvedNs >= run.failureTimeoutNs();
@@ -260,7 +260,7 @@ public final class KeepsTradingCheck extends Check {
       } else {
         toNs = isExcused(intent) ? fromNs : life(intent).toNs();
       }
-      if (toNs > fromNs + Way.GOOD_TIME_NS) {
+      if (toNs > fromNs + WayToOrder.GOOD_TIME_NS) {
         waits.add(new Span(fromNs, toNs + GAP_NS));
       }
     }
@@ -314,9 +314,9 @@ public final class KeepsTradingCheck extends Check {
     return Math.max(Long.MIN_VALUE / 2, Math.min(intent.causeTimeNs(), Long.MAX_VALUE / 2));
   }
 
-  private static Seat seat(Replayed.Deployed strategy) {
+  private static Place place(Replayed.Deployed strategy) {
     Stream<Integer> granted = strategy.grants().values().stream().map(Emitters.Worker::number);
-    return new Seat(
+    return new Place(
         strategy.lane(),
         Stream.concat(granted, Stream.of(strategy.worker())).collect(Collectors.toSet()));
   }

@@ -1,7 +1,7 @@
 package dev.twinlane.evidence.check;
 
 import dev.twinlane.evidence.Arrival;
-import dev.twinlane.evidence.Reach;
+import dev.twinlane.evidence.MajorityReach;
 import dev.twinlane.evidence.Replayed;
 import dev.twinlane.evidence.Span;
 import dev.twinlane.evidence.Words;
@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 public final class OneSiteCheck extends Check {
   private static final long STOP_WITHIN_NS = 3_000_000_000L;
 
-  private final Reach reach;
+  private final MajorityReach reach;
   private final boolean fix;
   private final Map<String, List<Span>> cutOffByWorker = new HashMap<>();
   private final Map<Span, Map<Site, Long>> lastSendInSplit = new LinkedHashMap<>();
@@ -29,7 +29,7 @@ public final class OneSiteCheck extends Check {
   private long moves;
   private long timeToStopNs;
 
-  public OneSiteCheck(Replayed log, Reach reach, boolean fix) {
+  public OneSiteCheck(Replayed log, MajorityReach reach, boolean fix) {
     super(Promise.P5);
     this.fix = fix;
     this.reach = reach;

@@ -1,6 +1,6 @@
 package dev.twinlane.evidence.check;
 
-import dev.twinlane.evidence.Reach;
+import dev.twinlane.evidence.MajorityReach;
 import dev.twinlane.evidence.Replayed;
 import dev.twinlane.evidence.Row;
 import dev.twinlane.evidence.Table;
@@ -25,7 +25,7 @@ public final class PositionsCheck extends Check {
   private record Held(long position, String place) {}
 
   private final Replayed log;
-  private final Reach reach;
+  private final MajorityReach reach;
 
   /** By strategy, symbol and source. */
   private final List<Map<String, Map<String, Held>>> books = new ArrayList<>();
@@ -33,7 +33,7 @@ public final class PositionsCheck extends Check {
   private long compared;
   private long open;
 
-  public PositionsCheck(Path directory, Replayed log, Reach reach) throws IOException {
+  public PositionsCheck(Path directory, Replayed log, MajorityReach reach) throws IOException {
     super(Promise.P8);
     this.log = log;
     this.reach = reach;

@@ -1,7 +1,7 @@
 package dev.twinlane.evidence.check;
 
 import dev.twinlane.evidence.Conditions;
-import dev.twinlane.evidence.Reach;
+import dev.twinlane.evidence.MajorityReach;
 import dev.twinlane.evidence.Replayed;
 import dev.twinlane.evidence.Span;
 import dev.twinlane.io.Site;
@@ -18,7 +18,7 @@ final class Stranding {
   private final Map<Site, List<Span>> spans = new EnumMap<>(Site.class);
 
   Stranding(Conditions run, Replayed log) {
-    Reach reach = new Reach(run.faults(), run.logNodes());
+    MajorityReach reach = new MajorityReach(run.faults(), run.logNodes());
     for (Site site : Site.values()) {
       spans.put(
           site,
@@ -31,13 +31,13 @@ final class Stranding {
   }
 
   /** If neither lost any, nothing tells them apart. */
-  private static boolean shutOut(Site site, Span span, Reach reach, Replayed log) {
+  private static boolean shutOut(Site site, Span span, MajorityReach reach, Replayed log) {
     long lost = lost(site, span, reach, log);
     long otherLost = lost(site.other(), span, reach, log);
     return lost == otherLost ? lost == 0 || site == Site.SOUTH : lost > otherLost;
   }
 
-  private static long lost(Site site, Span span, Reach reach, Replayed log) {
+  private static long lost(Site site, Span span, MajorityReach reach, Replayed log) {
     return log.intents.stream()
         .filter(intent -> holds(span, intent.causeTimeNs()))
         .filter(intent -> intent.outcome().equals("cancelled-unsent"))

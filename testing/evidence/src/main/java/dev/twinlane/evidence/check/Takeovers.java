@@ -2,7 +2,7 @@ package dev.twinlane.evidence.check;
 
 import dev.twinlane.evidence.Conditions;
 import dev.twinlane.evidence.Fault;
-import dev.twinlane.evidence.Reach;
+import dev.twinlane.evidence.MajorityReach;
 import dev.twinlane.evidence.Row;
 import dev.twinlane.evidence.Span;
 import dev.twinlane.evidence.Table;
@@ -37,7 +37,8 @@ public final class Takeovers {
   private Takeovers() {}
 
   /** Returns no span for a run at the simulated exchange. */
-  public static List<Span> of(Path directory, Conditions run, Reach reach) throws IOException {
+  public static List<Span> of(Path directory, Conditions run, MajorityReach reach)
+      throws IOException {
     if (!run.fix()) {
       return List.of();
     }
@@ -57,7 +58,7 @@ public final class Takeovers {
     holdersFromNs.put(row.number("time_ns"), Set.copyOf(holderByLogin.values()));
   }
 
-  private List<Span> spans(Conditions run, Reach reach) {
+  private List<Span> spans(Conditions run, MajorityReach reach) {
     List<Span> spans = new ArrayList<>();
     for (Fault fault : run.faults()) {
       // A login that had no site to go to is taken once a fault ends.
@@ -77,7 +78,7 @@ public final class Takeovers {
     return holdersFromNs.lowerEntry(timeNs).getValue();
   }
 
-  private static boolean harms(Fault fault, String holder, Conditions run, Reach reach) {
+  private static boolean harms(Fault fault, String holder, Conditions run, MajorityReach reach) {
     Span onset = new Span(fault.startNs(), fault.startNs() + 1);
     return fault.stops(holder)
         || fault.blocksDisk(holder)

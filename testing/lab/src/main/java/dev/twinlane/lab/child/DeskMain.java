@@ -8,7 +8,7 @@ public final class DeskMain {
 
   /** Takes the cluster's directory and the desk's name. */
   public static void main(String[] args) {
-    Patient.listen();
+    AilingNode.listen();
     DeskServer.main(args);
   }
 }

@@ -29,7 +29,7 @@ public record FixVenueMain(FixVenue venue, VenueConfig config, Path evidence, Tr
    * Takes the file of the venue's configuration, and the directories for its record and its trace.
    */
   public static void main(String[] args) {
-    Patient.listen();
+    AilingNode.listen();
     NodeProcess.run(
         Names.EXCHANGE,
         (console, onFailure) -> {

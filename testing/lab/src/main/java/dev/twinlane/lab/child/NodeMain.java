@@ -10,14 +10,14 @@ import java.nio.file.Path;
 
 /** A production node, wrapped so that the lab can harm it from within and see its hashes. */
 public final class NodeMain extends HashingNode {
-  private final Patient patient;
+  private final AilingNode ailing;
 
   private final Path traces;
 
   private NodeMain(String node, Path hashes, Path traces) throws IOException {
     super(node, hashes);
     this.traces = traces;
-    patient = Patient.listen();
+    ailing = AilingNode.listen();
   }
 
   /** Takes the cluster's directory, the node's name and the directories for hashes and traces. */
@@ -30,18 +30,18 @@ public final class NodeMain extends HashingNode {
   public Environment environment(String endpoint, Environment real) {
     return new AilingEnvironment(
         real,
-        new TrappedNetwork(real.network(), patient),
-        patient,
-        patient::clockOffsetMs,
-        patient::isSlow,
+        new TrappedNetwork(real.network(), ailing),
+        ailing,
+        ailing::clockOffsetMs,
+        ailing::isSlow,
         Trace.open(traces, endpoint)::passed);
   }
 
   @Override
   public Agent agent(String endpoint, Agent real) {
     if (endpoint.equals(Names.EXCHANGE)) {
-      return patient.watched(real);
+      return ailing.watched(real);
     }
-    return isWorker() ? nowNs -> patient.pollSlowly(real, nowNs) : real;
+    return isWorker() ? nowNs -> ailing.pollSlowly(real, nowNs) : real;
   }
 }

@@ -10,7 +10,7 @@ import java.util.function.Predicate;
 import org.agrona.DirectBuffer;
 
 /** A network on which an order can be held after its lease check, or lost. */
-record TrappedNetwork(Network real, Patient patient) implements Network {
+record TrappedNetwork(Network real, AilingNode ailing) implements Network {
   @Override
   public void listen(String service, Predicate<String> allowed, LinkHandler handler) {
     real.listen(service, allowed, handler);
@@ -36,10 +36,10 @@ record TrappedNetwork(Network real, Patient patient) implements Network {
     @Override
     public void send(DirectBuffer buffer, int offset, int length) {
       boolean order = Codec.tag(buffer, offset) == Submission.TAG;
-      if (order && patient.losesOrder(buffer, offset, length)) {
+      if (order && ailing.losesOrder(buffer, offset, length)) {
         return;
       }
-      boolean held = order && patient.heldAtSend();
+      boolean held = order && ailing.heldAtSend();
       link.send(buffer, offset, length);
       if (held) {
         // The order must leave before the emitter can notice how much time has passed.

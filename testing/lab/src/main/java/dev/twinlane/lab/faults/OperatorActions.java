@@ -1,7 +1,7 @@
 package dev.twinlane.lab.faults;
 
-import dev.twinlane.admin.client.Basis;
 import dev.twinlane.admin.client.Lifting;
+import dev.twinlane.admin.client.LogSeen;
 import dev.twinlane.admin.client.Operator;
 import dev.twinlane.evidence.Fault;
 import dev.twinlane.io.BadInputException;
@@ -99,7 +99,8 @@ final class OperatorActions {
   private void lift() throws IOException {
     if (haltsInForce.get() == 0) {
       // The lab is the only operator, and means to end every halt that it has given.
-      Basis seen = Basis.of(operator.surveyWhenLed(ATTEMPT), operator.config().topology().lanes());
+      LogSeen seen =
+          LogSeen.of(operator.surveyWhenLed(ATTEMPT), operator.config().topology().lanes());
       var wish = new Lifting.Wish(Entry.Halt.ALL, seen, List.of(), "lab");
       Lifting.run(operator, () -> operator.surveyWhenLed(ATTEMPT), wish, ATTEMPT);
     }

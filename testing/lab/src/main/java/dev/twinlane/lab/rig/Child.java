@@ -15,18 +15,18 @@ import java.util.function.Consumer;
 /** One life of one process: its control input, its events, its log file and what it has used. */
 final class Child {
   private final Process process;
-  private final Warden warden;
+  private final SignalShell signalShell;
   private final CompletableFuture<String> ended = new CompletableFuture<>();
   private volatile double cpuSeconds;
   private volatile long peakBytes;
 
-  Child(ProcessBuilder command, Path log, Warden warden, Consumer<String> onEvent)
+  Child(ProcessBuilder command, Path log, SignalShell signalShell, Consumer<String> onEvent)
       throws IOException {
-    this.warden = warden;
+    this.signalShell = signalShell;
     Writer file =
         Files.newBufferedWriter(log, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
     process = command.redirectErrorStream(true).start();
-    warden.watch(process.pid(), true);
+    signalShell.watch(process.pid(), true);
     Thread pump = new Thread(() -> pump(file, onEvent), "output-" + log.getFileName());
     pump.setDaemon(true);
     pump.start();
@@ -52,7 +52,7 @@ final class Child {
   }
 
   void setPaused(boolean paused) {
-    warden.signal(paused ? "STOP" : "CONT", process.pid());
+    signalShell.signal(paused ? "STOP" : "CONT", process.pid());
   }
 
   /** Sends SIGKILL. Unlike {@link Process#destroyForcibly}, it lets the last output be read. */
@@ -99,7 +99,7 @@ final class Child {
     }
     int code = process.onExit().join().exitValue();
     try {
-      warden.watch(process.pid(), false);
+      signalShell.watch(process.pid(), false);
     } finally {
       ended.complete("exit code " + code + ": " + last);
     }

@@ -39,7 +39,7 @@ final class CorePlan implements AutoCloseable {
   /** Each further log node has compilers and writers, and socket threads at the exchange. */
   private static final int SHARED_A_FURTHER_LOG_NODE = 2;
 
-  private record Seat(String process, String thread) {}
+  private record BusyThread(String process, String thread) {}
 
   private final Map<String, Map<String, Integer>> byProcess = new HashMap<>();
   private final Map<String, BitSet> coresByProcess = new HashMap<>();
@@ -69,18 +69,18 @@ final class CorePlan implements AutoCloseable {
     workers.forEach(worker -> coresByProcess.put(worker, take(workerCores, shared)));
     int spare = shared.cardinality() - (shared.cardinality() + SHARED_ONE_IN - 1) / SHARED_ONE_IN;
     spare -= SHARED_A_FURTHER_LOG_NODE * 2 * (topology.logNodesPerSite() - 1);
-    List<List<Seat>> groups =
+    List<List<BusyThread>> groups =
         scenario.cluster().ownCores() ? byUrgency(topology, shaper) : List.of();
-    for (List<Seat> group : groups) {
-      if (group.stream().anyMatch(seat -> coresByProcess.containsKey(seat.process))) {
+    for (List<BusyThread> group : groups) {
+      if (group.stream().anyMatch(busy -> coresByProcess.containsKey(busy.process))) {
         group.forEach(this::seatWithinItsWorker);
         continue;
       }
       spare -= group.size();
-      for (Seat seat : spare < 0 ? List.<Seat>of() : group) {
+      for (BusyThread busy : spare < 0 ? List.<BusyThread>of() : group) {
         int core = shared.length() - 1;
         shared.clear(core);
-        byProcess.computeIfAbsent(seat.process, any -> new TreeMap<>()).put(seat.thread, core);
+        byProcess.computeIfAbsent(busy.process, any -> new TreeMap<>()).put(busy.thread, core);
       }
     }
     if (!groups.isEmpty() && topology.hasFeed() && spare > 0) {
@@ -113,11 +113,12 @@ final class CorePlan implements AutoCloseable {
     return ofFeed;
   }
 
-  private void seatWithinItsWorker(Seat seat) {
-    int[] cores = Objects.requireNonNull(coresByProcess.get(seat.process)).stream().toArray();
-    Map<String, Integer> seats = byProcess.computeIfAbsent(seat.process, any -> new TreeMap<>());
-    if (cores.length - seats.size() >= WORKER_CORES_TO_SPARE) {
-      seats.put(seat.thread, cores[seats.size()]);
+  private void seatWithinItsWorker(BusyThread busy) {
+    int[] cores = Objects.requireNonNull(coresByProcess.get(busy.process)).stream().toArray();
+    Map<String, Integer> busyThreads =
+        byProcess.computeIfAbsent(busy.process, any -> new TreeMap<>());
+    if (cores.length - busyThreads.size() >= WORKER_CORES_TO_SPARE) {
+      busyThreads.put(busy.thread, cores[busyThreads.size()]);
     }
   }
 
@@ -148,23 +149,23 @@ final class CorePlan implements AutoCloseable {
   }
 
   /** Each group gets its cores whole or not at all, and none does after one that did not. */
-  private static List<List<Seat>> byUrgency(Topology topology, ShaperPlan shaper) {
-    List<Seat> links = new ArrayList<>();
-    List<Seat> emitters = new ArrayList<>();
+  private static List<List<BusyThread>> byUrgency(Topology topology, ShaperPlan shaper) {
+    List<BusyThread> links = new ArrayList<>();
+    List<BusyThread> emitters = new ArrayList<>();
     shaper.routes().stream()
-        .map(route -> new Seat(ShaperProcess.NAME, Shaper.threadName(route.thread())))
+        .map(route -> new BusyThread(ShaperProcess.NAME, Shaper.threadName(route.thread())))
         .distinct()
         .forEach(links::add);
     for (String node : ClusterConfig.nodeNames(topology)) {
       for (String endpoint : ClusterConfig.endpointsOf(topology, node)) {
-        Seat seat = new Seat(node, endpoint);
+        BusyThread busy = new BusyThread(node, endpoint);
         if (Names.workerOf(node) > 0) {
           Site home = Names.laneOf(endpoint) % 2 == 0 ? Site.NORTH : Site.SOUTH;
           if (Names.siteOf(node).orElseThrow() == home) {
-            emitters.add(seat);
+            emitters.add(busy);
           }
         } else if (!node.equals(Names.WITNESS)) {
-          links.add(seat);
+          links.add(busy);
         }
       }
     }

@@ -36,11 +36,15 @@ public final class ShaperProcess {
 
   /** Starts the process. Call {@link #awaitListening} before any other method. */
   ShaperProcess(
-      ProcessBuilder command, ShaperPlan plan, Path log, Warden warden, Consumer<String> onLost)
+      ProcessBuilder command,
+      ShaperPlan plan,
+      Path log,
+      SignalShell signalShell,
+      Consumer<String> onLost)
       throws IOException {
     // The selector boxes a file descriptor for each event, which would be its only garbage.
     command.command().add(1, "-XX:AutoBoxCacheMax=65536");
-    child = new Child(command, log, warden, answers::add);
+    child = new Child(command, log, signalShell, answers::add);
     child.send(new Control.Start(plan));
     var unused =
         child

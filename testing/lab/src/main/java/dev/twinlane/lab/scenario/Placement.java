@@ -1,6 +1,6 @@
 package dev.twinlane.lab.scenario;
 
-import dev.twinlane.admin.placement.Tally;
+import dev.twinlane.admin.placement.LoadTally;
 import dev.twinlane.io.Site;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -21,18 +21,18 @@ final class Placement {
   record Need(@Nullable Site home, double load, long bytes, int[] symbols) {}
 
   /** Where a strategy runs. */
-  record Seat(Site home, int worker, int lane) {}
+  record Place(Site home, int worker, int lane) {}
 
   /** A lane sends each of its workers a frame for every batch, so it should have few of them. */
   private static final int WORKERS_A_LANE = 8;
 
   private Placement() {}
 
-  /** Seats the largest first, each where it costs least. {@code rates} has each symbol's ticks. */
-  static List<Seat> place(List<Need> needs, double[] rates, int workers, int lanes) {
+  /** Places the largest first, each where it costs least. {@code rates} has each symbol's ticks. */
+  static List<Place> place(List<Need> needs, double[] rates, int workers, int lanes) {
     double loadShare = needs.stream().mapToDouble(Need::load).sum() / (workers * lanes);
     double bytesShare = needs.stream().mapToDouble(Need::bytes).sum() / workers;
-    Tally tally = new Tally(workers, lanes, loadShare, bytesShare);
+    LoadTally tally = new LoadTally(workers, lanes, loadShare, bytesShare);
     LaneTicks ticks = new LaneTicks(rates, lanes, loadShare);
     Comparator<Integer> bySize =
         Comparator.comparingDouble(i -> tally.size(needs.get(i).load, needs.get(i).bytes));
@@ -40,13 +40,13 @@ final class Placement {
     // Given homes may leave some lanes idle, and the others then need every worker.
     boolean even = needs.stream().allMatch(need -> need.home == null);
     int reach = even ? reach(workers, lanes) : workers;
-    Seat[] seats = new Seat[needs.size()];
+    Place[] places = new Place[needs.size()];
     for (int i : IntStream.range(0, needs.size()).boxed().sorted(bySize.reversed()).toList()) {
       Need need = needs.get(i);
       Site home = homes[i];
       // Even lanes hold North's strategies, and odd lanes South's.
       int firstLane = home == Site.SOUTH && lanes > 1 ? 1 : 0;
-      Seat best = new Seat(home, 1, firstLane);
+      Place best = new Place(home, 1, firstLane);
       double bestCost = Double.MAX_VALUE;
       double[] laneCosts =
           IntStream.range(0, lanes).mapToDouble(lane -> ticks.cost(lane, need.symbols)).toArray();
@@ -56,15 +56,15 @@ final class Placement {
           boolean inReach = Math.floorMod(worker - lane * workers / lanes, workers) < reach;
           if (inReach && cost < bestCost) {
             bestCost = cost;
-            best = new Seat(home, worker + 1, lane);
+            best = new Place(home, worker + 1, lane);
           }
         }
       }
       tally.add(best.worker, best.lane, need.load, need.bytes);
       ticks.add(best.lane, need.symbols);
-      seats[i] = best;
+      places[i] = best;
     }
-    return List.of(seats);
+    return List.of(places);
   }
 
   /**

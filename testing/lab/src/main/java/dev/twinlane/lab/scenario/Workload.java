@@ -67,7 +67,7 @@ public record Workload(Scenario scenario, List<Deployment> deployments, Map<Stri
         IntStream.range(0, scenario.symbols().size())
             .mapToDouble(symbol -> Math.pow(symbol + 1, -zipf))
             .toArray();
-    List<Placement.Seat> seats =
+    List<Placement.Place> places =
         Placement.place(
             drafts.stream().map(draft -> need(rates, draft)).toList(),
             rates,
@@ -78,7 +78,7 @@ public record Workload(Scenario scenario, List<Deployment> deployments, Map<Stri
     SplittableRandom series = new SplittableRandom(scenario.seed());
     List<Deployment> deployments =
         IntStream.range(0, drafts.size())
-            .mapToObj(i -> deployment(scenario, i, drafts.get(i), seats.get(i), random.nextInt()))
+            .mapToObj(i -> deployment(scenario, i, drafts.get(i), places.get(i), random.nextInt()))
             .map(bare -> bare.with(draft -> draft.describeSymbols(directory)))
             .map(named -> named.withSeries(series.nextInt(1, OrderIds.CLUSTER_IDS)))
             .toList();
@@ -112,7 +112,7 @@ public record Workload(Scenario scenario, List<Deployment> deployments, Map<Stri
   }
 
   private static Deployment deployment(
-      Scenario scenario, int strategy, Draft draft, Placement.Seat seat, int seed) {
+      Scenario scenario, int strategy, Draft draft, Placement.Place place, int seed) {
     StrategyGroup group = draft.group;
     Map<String, String> parameters = new TreeMap<>();
     if (group.jar() == null) {
@@ -127,9 +127,9 @@ public record Workload(Scenario scenario, List<Deployment> deployments, Map<Stri
         new Deployment(
                 strategy,
                 group.label() + "-" + strategy,
-                seat.lane(),
-                seat.home(),
-                seat.worker(),
+                place.lane(),
+                place.home(),
+                place.worker(),
                 draft.jarHash,
                 group.className(),
                 parameters,

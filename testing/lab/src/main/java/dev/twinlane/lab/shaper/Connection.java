@@ -16,8 +16,8 @@ final class Connection {
   /** A capped link must not hide a long queue in the relay's own socket. */
   private static final int CAPPED_RECEIVE_BYTES = 256 << 10;
 
-  private final Relay relay;
-  private final Relay.Door door;
+  private final RelayThread relay;
+  private final RelayThread.Door door;
   private final SocketChannel client;
   private final SocketChannel server;
   private final SelectionKey clientKey;
@@ -27,7 +27,7 @@ final class Connection {
   private @Nullable SelectionKey serverKey;
   private boolean established;
 
-  Connection(Relay relay, Relay.Door door, SocketChannel client) throws IOException {
+  Connection(RelayThread relay, RelayThread.Door door, SocketChannel client) throws IOException {
     this.relay = relay;
     this.door = door;
     this.client = configure(client, door);
@@ -42,7 +42,7 @@ final class Connection {
     this.backward = new Pipe(relay, door.backward(), server, client, 0, null);
   }
 
-  private static SocketChannel configure(SocketChannel channel, Relay.Door door)
+  private static SocketChannel configure(SocketChannel channel, RelayThread.Door door)
       throws IOException {
     channel.configureBlocking(false);
     if (door.forward().bottleneck != null) {

@@ -12,7 +12,7 @@ final class Pipe {
 
   private static final int MAX_READS_HELD = 1 << 16;
 
-  private final Relay relay;
+  private final RelayThread relay;
   private final Leg leg;
   private final SocketChannel source;
   private final SocketChannel sink;
@@ -36,7 +36,7 @@ final class Pipe {
 
   /** Makes a pipe that delivers nothing before {@code firstDueNs}. */
   Pipe(
-      Relay relay,
+      RelayThread relay,
       Leg leg,
       SocketChannel source,
       SocketChannel sink,

@@ -21,7 +21,7 @@ public final class Shaper implements AutoCloseable {
   public record Lateness(long p50Ns, long p99Ns, long maxNs) {}
 
   private final Map<Hop, Leg> legs = new HashMap<>();
-  private final Map<Integer, Relay> relays = new TreeMap<>();
+  private final Map<Integer, RelayThread> relays = new TreeMap<>();
   private final Bottleneck[] witnessWires = new Bottleneck[2];
   private final @Nullable Tap tap;
 
@@ -32,9 +32,9 @@ public final class Shaper implements AutoCloseable {
       Arrays.setAll(witnessWires, way -> new Bottleneck(plan.witnessBitsPerSecond()));
     }
     for (ShaperPlan.Route route : plan.routes()) {
-      Relay relay = relays.get(route.thread());
+      RelayThread relay = relays.get(route.thread());
       if (relay == null) {
-        relay = new Relay(plan.spin(), plan.seed() + route.thread());
+        relay = new RelayThread(plan.spin(), plan.seed() + route.thread());
         relays.put(route.thread(), relay);
       }
       relay.listen(
@@ -65,13 +65,13 @@ public final class Shaper implements AutoCloseable {
     Leg leg = legs.get(hop);
     if (leg != null) {
       leg.trouble = trouble;
-      relays.values().forEach(Relay::wake);
+      relays.values().forEach(RelayThread::wake);
     }
   }
 
   /** Returns the lateness of the deliveries since the last call. */
   public Lateness takeLateness() {
-    Histogram all = new Histogram(1, Relay.MAX_ERROR_NS, 2);
+    Histogram all = new Histogram(1, RelayThread.MAX_ERROR_NS, 2);
     relays.values().forEach(relay -> all.add(relay.takeErrors()));
     return new Lateness(
         all.getValueAtPercentile(50), all.getValueAtPercentile(99), all.getMaxValue());
@@ -86,7 +86,7 @@ public final class Shaper implements AutoCloseable {
 
   @Override
   public void close() {
-    relays.values().forEach(Relay::stop);
+    relays.values().forEach(RelayThread::stop);
     CloseHelper.quietClose(tap);
   }
 

@@ -1,7 +1,7 @@
 package dev.twinlane.lab.stages;
 
 import dev.twinlane.exchange.ExchangeControl;
-import dev.twinlane.io.Cells;
+import dev.twinlane.io.CsvCells;
 import dev.twinlane.io.LogNodes;
 import dev.twinlane.io.Milestone;
 import dev.twinlane.io.Names;
@@ -50,7 +50,7 @@ public final class StageTable {
     this.traces = traces;
     this.openNs = openNs;
     this.logNodes = logNodes;
-    deployments.forEach(each -> this.deployments.put(Cells.text(each.name()), each));
+    deployments.forEach(each -> this.deployments.put(CsvCells.text(each.name()), each));
   }
 
   /** Reads the orders in a run's directory, if the exchange wrote any, and writes beside them. */

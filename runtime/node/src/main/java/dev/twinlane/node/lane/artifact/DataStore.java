@@ -40,7 +40,7 @@ public final class DataStore extends FileStore {
         "data",
         ArtifactFinder.DATA_PREFIX,
         0,
-        new Relay(environment, peerEndpoint, DataMessage.SERVICE, bytesPerSecond),
+        new ArtifactRelay(environment, peerEndpoint, DataMessage.SERVICE, bytesPerSecond),
         sweeper);
     intake = new DataIntake(environment, background, bytesPerSecond, new Incoming());
     peer = new DataClient(environment, () -> peerEndpoint, intake);

@@ -24,7 +24,7 @@ abstract class FileStore implements Agent, LinkHandler, ArtifactSweeper.Shelf {
   final Background background;
   final ArtifactSweeper sweeper;
   final Set<String> stored = new HashSet<>();
-  final Relay relay;
+  final ArtifactRelay relay;
   private final Environment environment;
   private final String prefix;
   private final FileCheck check;
@@ -46,7 +46,7 @@ abstract class FileStore implements Agent, LinkHandler, ArtifactSweeper.Shelf {
       String thread,
       String prefix,
       int contentAt,
-      Relay relay,
+      ArtifactRelay relay,
       ArtifactSweeper sweeper) {
     this.environment = environment;
     // Not the data disk: a log counts as recovered before it knows which files it has to get back.

@@ -36,7 +36,7 @@ public final class JarStore extends FileStore {
         "jars",
         PREFIX,
         Integer.BYTES,
-        new Relay(environment, peerEndpoint, JarClient.SERVICE, bytesPerSecond),
+        new ArtifactRelay(environment, peerEndpoint, JarClient.SERVICE, bytesPerSecond),
         sweeper);
     peer = new JarClient(environment, () -> peerEndpoint, (hash, jar) -> onFetched(jar));
     for (String hash : new TreeSet<>(stored)) {

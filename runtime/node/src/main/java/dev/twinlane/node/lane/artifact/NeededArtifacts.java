@@ -16,8 +16,8 @@ public final class NeededArtifacts {
   }
 
   /** The log does not say which of a strategy's earlier files are jars, so both stores ask. */
-  public void need(StrategyRecord hosted) {
-    for (String hash : hosted.files().toList()) {
+  public void need(StrategyRecord strategy) {
+    for (String hash : strategy.files().toList()) {
       if (has(hash)) {
         stores.get(0).sweeper.onNamed(hash);
       } else {
@@ -43,8 +43,8 @@ public final class NeededArtifacts {
       return List.of();
     }
     return state.strategies().stream()
-        .filter(hosted -> !hosted.files().allMatch(this::has))
-        .map(StrategyRecord::strategy)
+        .filter(strategy -> !strategy.files().allMatch(this::has))
+        .map(StrategyRecord::number)
         .toList();
   }
 

@@ -83,7 +83,7 @@ public final class Commands {
   private List<Entry> checkEntries(AdminMessage.Command command, LaneState state, Site here) {
     List<Entry> entries = new ArrayList<>();
     Map<Integer, Deployment> deployed = new HashMap<>();
-    state.strategies().forEach(hosted -> deployed.put(hosted.strategy(), hosted.deployment));
+    state.strategies().forEach(strategy -> deployed.put(strategy.number(), strategy.deployment));
     LaneRoom room = new LaneRoom(state);
     NameClaims names = new NameClaims(state);
     Set<Integer> changed = new HashSet<>();
@@ -199,27 +199,27 @@ public final class Commands {
   /** Returns false for a repeat of the last change. */
   private boolean isNew(Entry.Change change, LaneState state, LaneRoom room) {
     Deployment next = change.deployment();
-    StrategyRecord hosted = state.find(next.strategy());
-    if (hosted == null) {
+    StrategyRecord strategy = state.find(next.strategy());
+    if (strategy == null) {
       throw new BadInputException("no such strategy in lane " + lane);
     }
-    if (hosted.changes.endWith(change)) {
+    if (strategy.changes.endWith(change)) {
       return false;
     }
     require(
-        change.number() == hosted.changes.count() + 1,
+        change.number() == strategy.changes.count() + 1,
         next.name()
             + " was changed meanwhile by "
-            + hosted.changes.operator()
+            + strategy.changes.operator()
             + AdminMessage.Command.LOOK_AGAIN);
     require(!change.operator().isBlank(), "a change needs its operator's name");
     checkOperator(change.operator());
-    next.checkFollows(hosted.current());
+    next.checkFollows(strategy.current());
     require(
-        next.limits().openOrders() == hosted.current().limits().openOrders()
+        next.limits().openOrders() == strategy.current().limits().openOrders()
             || state.versionToLead() >= Deployment.ROOM_GROWS_SINCE,
         "more room for orders needs the cluster's new version; run cluster finalize first");
-    room.change(hosted, next);
+    room.change(strategy, next);
     if (change.action().revises()) {
       check(next, state);
     }
@@ -266,17 +266,17 @@ public final class Commands {
 
   /** A halt keeps both replicas from sending what the adopted one wrongly takes for unsent. */
   private void check(ChangeEntry.Adopt order, LaneState state) {
-    StrategyRecord hosted = state.find(order.strategy());
-    if (hosted == null) {
+    StrategyRecord strategy = state.find(order.strategy());
+    if (strategy == null) {
       throw new BadInputException("no such strategy in lane " + lane);
     }
-    String name = hosted.deployment.name();
+    String name = strategy.deployment.name();
     checkOperator(order.operator());
     require(
-        !hosted.agreement.suspended().isEmpty(),
+        !strategy.agreement.suspended().isEmpty(),
         name + " is not suspended, so there is nothing to adopt");
-    require(!hosted.agreement.isAbandoned(), name + " has no replica left");
-    require(hosted.hold.stands(), name + " must be halted before a replica is adopted");
+    require(!strategy.agreement.isAbandoned(), name + " has no replica left");
+    require(strategy.hold.stands(), name + " must be halted before a replica is adopted");
     require(state.gone != order.site(), order.site().label() + " is declared gone");
   }
 
@@ -293,10 +293,10 @@ public final class Commands {
   }
 
   private void check(Entry.Move move, LaneState state) {
-    StrategyRecord hosted = state.find(move.strategy());
-    require(hosted != null, "no such strategy in lane " + lane);
+    StrategyRecord strategy = state.find(move.strategy());
+    require(strategy != null, "no such strategy in lane " + lane);
     checkWorker(move.worker(), 1);
-    if (hosted != null && hosted.worker() != move.worker()) {
+    if (strategy != null && strategy.worker() != move.worker()) {
       checkOpen(move.worker(), state);
     }
   }

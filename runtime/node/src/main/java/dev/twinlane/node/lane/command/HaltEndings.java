@@ -14,12 +14,12 @@ final class HaltEndings {
   static List<Entry> liftings(Entry.EndHalts end, LaneState state) {
     List<StrategyRecord> halted =
         state.strategies().stream()
-            .filter(hosted -> end.covers(hosted.deployment.name()) && hosted.hold.stands())
+            .filter(strategy -> end.covers(strategy.deployment.name()) && strategy.hold.stands())
             .toList();
     List<String> freed =
         halted.stream()
-            .filter(hosted -> hosted.hold.standsOnlyBy(end.ids()))
-            .map(hosted -> hosted.deployment.name())
+            .filter(strategy -> strategy.hold.standsOnlyBy(end.ids()))
+            .map(strategy -> strategy.deployment.name())
             .toList();
     HaltState later = state.halts.all();
     boolean endsAll =

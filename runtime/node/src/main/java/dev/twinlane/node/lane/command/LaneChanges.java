@@ -20,13 +20,13 @@ final class LaneChanges {
 
   /** What a command did to a frozen strategy would not reach its successor. */
   static void refuseIfBetweenLanes(Entry entry, LaneState state) {
-    int strategy =
+    int number =
         entry instanceof Entry.Addressed addressed
             ? addressed.strategy()
             : entry instanceof Entry.Move move ? move.strategy() : -1;
-    StrategyRecord hosted = state.find(strategy);
-    if (hosted != null && hosted.isBetweenLanes() && !(entry instanceof LaneChange)) {
-      throw new BadInputException(hosted.deployment.name() + " " + hosted.describeCrossing());
+    StrategyRecord strategy = state.find(number);
+    if (strategy != null && strategy.isBetweenLanes() && !(entry instanceof LaneChange)) {
+      throw new BadInputException(strategy.deployment.name() + " " + strategy.describeCrossing());
     }
   }
 
@@ -38,50 +38,54 @@ final class LaneChanges {
     if (step instanceof LaneChange.Arrive arrive) {
       return arrival(arrive, state);
     }
-    StrategyRecord hosted = state.find(((Entry.Addressed) step).strategy());
-    if (hosted == null) {
+    StrategyRecord strategy = state.find(((Entry.Addressed) step).strategy());
+    if (strategy == null) {
       throw new BadInputException("no such strategy in this lane");
     } else if (step instanceof LaneChange.Leave leave) {
-      return isNew(leave, hosted, state) ? List.of(leave) : List.of();
+      return isNew(leave, strategy, state) ? List.of(leave) : List.of();
     } else if (step instanceof LaneChange.Left left) {
-      return isNew(left, hosted) ? List.of(left) : List.of();
+      return isNew(left, strategy) ? List.of(left) : List.of();
     }
-    require(hosted.crossing.hasLeft(), hosted.deployment.name() + " has not left its lane");
-    Deployment retired = hosted.current().with(Draft::retire);
-    return hosted.current().retired()
+    require(strategy.crossing.hasLeft(), strategy.deployment.name() + " has not left its lane");
+    Deployment retired = strategy.current().with(Draft::retire);
+    return strategy.current().retired()
         ? List.of()
         : List.of(
             step,
             new Entry.Change(
-                Entry.Change.Action.REVISE, retired, hosted.changes.count() + 1, step.operator()));
+                Entry.Change.Action.REVISE,
+                retired,
+                strategy.changes.count() + 1,
+                step.operator()));
   }
 
-  private static boolean isNew(LaneChange.Leave leave, StrategyRecord hosted, LaneState state) {
-    Crossing crossing = hosted.crossing;
-    String name = hosted.deployment.name();
-    if (leave.lane() == (crossing.isFrozen() ? crossing.lane() : hosted.deployment.lane())) {
+  private static boolean isNew(LaneChange.Leave leave, StrategyRecord strategy, LaneState state) {
+    Crossing crossing = strategy.crossing;
+    String name = strategy.deployment.name();
+    if (leave.lane() == (crossing.isFrozen() ? crossing.lane() : strategy.deployment.lane())) {
       return false;
     } else if (crossing.isFrozen()) {
       require(
-          !crossing.hasLeft() && leave.lane() == hosted.deployment.lane(),
-          name + " " + hosted.describeCrossing());
+          !crossing.hasLeft() && leave.lane() == strategy.deployment.lane(),
+          name + " " + strategy.describeCrossing());
       return true;
     }
     require(
         state.session == null || !state.session.open(),
         "a strategy changes lanes only while the market is closed");
-    require(!hosted.current().retired(), name + " is retired");
+    require(!strategy.current().retired(), name + " is retired");
     require(
-        state.suspension(hosted).isEmpty(), name + " is suspended: " + state.suspension(hosted));
+        state.suspension(strategy).isEmpty(),
+        name + " is suspended: " + state.suspension(strategy));
     require(
-        !hosted.hosting().moving() && hosted.changes.pending().isEmpty(),
+        !strategy.hosting().moving() && strategy.changes.pending().isEmpty(),
         name + " has a change or a move under way");
     return true;
   }
 
-  private static boolean isNew(LaneChange.Left left, StrategyRecord hosted) {
-    Crossing crossing = hosted.crossing;
-    String name = hosted.deployment.name();
+  private static boolean isNew(LaneChange.Left left, StrategyRecord strategy) {
+    Crossing crossing = strategy.crossing;
+    String name = strategy.deployment.name();
     require(
         crossing.isFrozen()
             && crossing.leaveAt() == left.leaveAt()
@@ -102,10 +106,10 @@ final class LaneChanges {
     if (earlier != null) {
       require(
           earlier.crossing.arrived() && earlier.deployment.name().equals(name),
-          "strategy number " + earlier.strategy() + " is taken by " + earlier.listedName());
+          "strategy number " + earlier.number() + " is taken by " + earlier.listedName());
       return List.of();
     }
-    require(state.halt.isEmpty(), "the lane is halted: " + state.halt);
+    require(state.stopReason.isEmpty(), "the lane is halted: " + state.stopReason);
     require(
         state.strategies().stream().noneMatch(other -> other.listedName().equals(name)),
         "another strategy is named " + name);

@@ -23,8 +23,8 @@ final class ManualCommands {
         "manual control needs the cluster's new version; run cluster finalize first");
     require(!request.operator().isBlank(), "a manual request needs its operator's name");
     manual.check();
-    StrategyRecord hosted = state.find(manual.strategy());
-    if (hosted == null) {
+    StrategyRecord strategy = state.find(manual.strategy());
+    if (strategy == null) {
       throw new BadInputException("no such strategy in this lane");
     }
     Optional<ManualEntry.Key> known = state.manualKeys.find(request);
@@ -35,18 +35,18 @@ final class ManualCommands {
     require(
         state.manualKeys.hasRoom(manual, state.timeNs),
         "the lane has had " + ManualKeys.MOST + " manual orders and adjustments within an hour");
-    String suspension = state.suspension(hosted);
+    String suspension = state.suspension(strategy);
     require(
         suspension.isEmpty(),
         "%s is suspended (%s), so its books may be wrong and it sends nothing"
-            .formatted(hosted.deployment.name(), suspension));
+            .formatted(strategy.deployment.name(), suspension));
     if (!(manual instanceof ManualEntry.Flatten)) {
       return List.of(manual);
     }
     // Even over a pause, so that a resume which has not seen the flatten cannot end it.
-    long number = hosted.changes.count() + 1;
+    long number = strategy.changes.count() + 1;
     return List.of(
-        new Entry.Change(Entry.Change.Action.PAUSE, hosted.current(), number, request.operator()),
+        new Entry.Change(Entry.Change.Action.PAUSE, strategy.current(), number, request.operator()),
         manual);
   }
 }

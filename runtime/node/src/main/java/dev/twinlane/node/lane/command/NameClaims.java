@@ -24,7 +24,7 @@ public final class NameClaims {
     claims.values().forEach(claim -> passOver(claim.strategy()));
     for (StrategyRecord strategy : state.strategies()) {
       deployed.add(strategy.deployment.name());
-      passOver(strategy.strategy());
+      passOver(strategy.number());
     }
   }
 

@@ -5,7 +5,7 @@ import dev.twinlane.io.Codec;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.node.lane.feed.RecentFeed.Cover;
-import dev.twinlane.node.lane.feed.RecentFeed.Seat;
+import dev.twinlane.node.lane.feed.RecentFeed.Reader;
 import dev.twinlane.node.venue.LinkedSource;
 import dev.twinlane.node.venue.Source;
 import dev.twinlane.wire.Sequences;
@@ -64,9 +64,9 @@ public final class FeedTap implements Agent, Source.Consumer {
   public long poll(long nowNs) {
     if (ring.count() > announced) {
       announced = ring.count();
-      for (Seat seat : recent.seats()) {
-        if (seat.leads && seat.lane != hostLane) {
-          seat.waker.run();
+      for (Reader reader : recent.readers()) {
+        if (reader.leads && reader.lane != hostLane) {
+          reader.waker.run();
         }
       }
     }
@@ -74,7 +74,7 @@ public final class FeedTap implements Agent, Source.Consumer {
       countAtNs = nowNs + COUNTING_NS;
       long logged = recent.loggedTicks.getAndSet(0);
       recent.copies =
-          ticks == 0 ? 1 : Math.min(recent.seats().length, Math.max(1, (double) logged / ticks));
+          ticks == 0 ? 1 : Math.min(recent.readers().length, Math.max(1, (double) logged / ticks));
       ticks = 0;
     }
     StreamMessage.Heartbeat venue = source.heartbeat();
@@ -112,20 +112,20 @@ public final class FeedTap implements Agent, Source.Consumer {
   private long target(long published) {
     long leading = FeedRing.NONE;
     long following = FeedRing.NONE;
-    for (Seat seat : recent.seats()) {
-      if (seat.leads) {
-        leading = Math.max(leading, seat.cursor);
+    for (Reader reader : recent.readers()) {
+      if (reader.leads) {
+        leading = Math.max(leading, reader.cursor);
       } else {
-        following = Math.max(following, Math.min(published, seat.cursor));
+        following = Math.max(following, Math.min(published, reader.cursor));
       }
     }
     return leading == FeedRing.NONE ? following : leading;
   }
 
   private boolean coversAll() {
-    for (Seat seat : recent.seats()) {
-      Cover cover = seat.cover;
-      if (cover == null || cover.symbols() != seat.symbols) {
+    for (Reader reader : recent.readers()) {
+      Cover cover = reader.cover;
+      if (cover == null || cover.symbols() != reader.symbols) {
         return false;
       }
     }
@@ -133,8 +133,8 @@ public final class FeedTap implements Agent, Source.Consumer {
   }
 
   private void cover(StreamMessage.Heartbeat venue) {
-    Seat[] seats = recent.seats();
-    List<Symbols> wishes = Stream.of(seats).map(seat -> seat.symbols).toList();
+    Reader[] readers = recent.readers();
+    List<Symbols> wishes = Stream.of(readers).map(reader -> reader.symbols).toList();
     Symbols all = Symbols.union(wishes);
     if (origin == null || !all.isSameAs(selected)) {
       origin = venue;
@@ -144,18 +144,18 @@ public final class FeedTap implements Agent, Source.Consumer {
       source.select(all);
       source.start(allowed, this);
     }
-    for (int i = 0; i < seats.length; i++) {
-      Cover cover = seats[i].cover;
+    for (int i = 0; i < readers.length; i++) {
+      Cover cover = readers[i].cover;
       if (cover == null || cover.symbols() != wishes.get(i)) {
-        seats[i].cover = new Cover(wishes.get(i), ring.count(), venue);
+        readers[i].cover = new Cover(wishes.get(i), ring.count(), venue);
       }
     }
   }
 
   /** The covers go first, so that no lane takes an entry under a cover that is not of it. */
   private void stop() {
-    for (Seat seat : recent.seats()) {
-      seat.cover = null;
+    for (Reader reader : recent.readers()) {
+      reader.cover = null;
     }
     origin = null;
     source.stop();

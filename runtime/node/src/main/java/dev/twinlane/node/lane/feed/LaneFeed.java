@@ -76,7 +76,7 @@ public final class LaneFeed implements Source {
       return dueNs;
     }
     boolean more = draw(taker, nowNs);
-    share.seat.cursor = taker.next();
+    share.reader.cursor = taker.next();
     if (early != null && early.next() <= taker.next()) {
       taker.onHeartbeat(early.source(), early.timeNs(), early.next());
       early = null;
@@ -118,7 +118,7 @@ public final class LaneFeed implements Source {
     long entry = recent.ring.find(next);
     return entry >= cover.fromEntry()
         && recent.ring.read(entry, item)
-        && cover.equals(share.seat.cover)
+        && cover.equals(share.reader.cover)
         && (item.isRun() ? item.first <= next && next < item.end : item.first == next);
   }
 
@@ -141,15 +141,15 @@ public final class LaneFeed implements Source {
     fetched = null;
     early = null;
     own.start(from, ownItems);
-    share.seat.cursor = from;
-    share.seat.leads = true;
+    share.reader.cursor = from;
+    share.reader.leads = true;
     recent.tapWaker.run();
   }
 
   @Override
   public void allow(long limit) {
     if (consumer != null && consumer.next() >= until) {
-      share.seat.waker.run();
+      share.reader.waker.run();
     }
     until = limit;
     if (fetched != null) {
@@ -161,7 +161,7 @@ public final class LaneFeed implements Source {
   public void stop() {
     consumer = null;
     fetched = null;
-    share.seat.leads = false;
+    share.reader.leads = false;
     own.stop();
   }
 

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** One lane's part of its node's feed: the symbols that it logs, and since when it has. */
 public final class LaneShare {
   final RecentFeed recent;
-  final RecentFeed.Seat seat;
+  final RecentFeed.Reader reader;
   private final long settleNs;
   private long settledAtNs;
 
@@ -18,21 +18,21 @@ public final class LaneShare {
   public LaneShare(RecentFeed recent, int lane, Runnable waker, long settleNs) {
     this.recent = recent;
     this.settleNs = settleNs;
-    seat = recent.join(lane, waker);
+    reader = recent.join(lane, waker);
   }
 
   public Symbols symbols() {
-    return seat.symbols;
+    return reader.symbols;
   }
 
   /** From now on the lane's source gives it no run that could lack a tick of these. */
   public void want(Symbols symbols) {
-    if (!symbols.isSameAs(seat.symbols)) {
-      seat.symbols = symbols;
+    if (!symbols.isSameAs(reader.symbols)) {
+      reader.symbols = symbols;
       settledFrom = Long.MAX_VALUE;
       settledAtNs = 0;
       recent.tapWaker.run();
-      seat.waker.run();
+      reader.waker.run();
     }
   }
 
@@ -45,20 +45,20 @@ public final class LaneShare {
     if (newTicks > 0) {
       recent.loggedTicks.addAndGet(newTicks);
     }
-    if (!seat.leads) {
-      seat.cursor = cursor;
+    if (!reader.leads) {
+      reader.cursor = cursor;
     }
     if (!agreed || settledAtNs == 0) {
       settledAtNs = nowNs + settleNs;
     }
     if (agreed && nowNs >= settledAtNs) {
-      settledFrom = settledFrom == Long.MAX_VALUE ? seat.cursor : settledFrom;
+      settledFrom = settledFrom == Long.MAX_VALUE ? reader.cursor : settledFrom;
     }
   }
 
   /** Returns the tap's word, if it is of the present symbols. */
   @Nullable Cover cover() {
-    Cover cover = seat.cover;
-    return cover != null && cover.symbols() == seat.symbols ? cover : null;
+    Cover cover = reader.cover;
+    return cover != null && cover.symbols() == reader.symbols ? cover : null;
   }
 }

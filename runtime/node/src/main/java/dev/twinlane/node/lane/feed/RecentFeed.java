@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the threads of one log node's lanes share of the feed. Each lane says in its {@link Seat}
+ * What the threads of one log node's lanes share of the feed. Each lane says in its {@link Reader}
  * what it needs, and the node's {@link FeedTap} fetches that into the ring, each tick once.
  */
 public final class RecentFeed {
@@ -21,7 +21,7 @@ public final class RecentFeed {
   }
 
   /** One lane's needs. The tap writes the cover, and the lane all else. */
-  static final class Seat {
+  static final class Reader {
     final int lane;
     final Runnable waker;
     volatile Symbols symbols = Symbols.NONE;
@@ -32,7 +32,7 @@ public final class RecentFeed {
     volatile boolean leads;
     volatile @Nullable Cover cover;
 
-    private Seat(int lane, Runnable waker) {
+    private Reader(int lane, Runnable waker) {
       this.lane = lane;
       this.waker = waker;
     }
@@ -53,7 +53,7 @@ public final class RecentFeed {
 
   /** The array is replaced whole. */
   @SuppressWarnings("VolatileArrayField")
-  private volatile Seat[] seats = {};
+  private volatile Reader[] readers = {};
 
   public RecentFeed(Settings settings) {
     this(FeedRing.siteBytes(settings), FeedRing.witnessBytes(settings));
@@ -77,24 +77,24 @@ public final class RecentFeed {
         && one.life().equals(other.life());
   }
 
-  /** Seats a lane, in place of any earlier life of it. */
-  synchronized Seat join(int lane, Runnable waker) {
-    Seat seat = new Seat(lane, waker);
-    Stream<Seat> others = Stream.of(seats).filter(other -> other.lane != lane);
-    seats = Stream.concat(others, Stream.of(seat)).toArray(Seat[]::new);
-    return seat;
+  /** Adds a lane, in place of any earlier life of it. */
+  synchronized Reader join(int lane, Runnable waker) {
+    Reader reader = new Reader(lane, waker);
+    Stream<Reader> others = Stream.of(readers).filter(other -> other.lane != lane);
+    readers = Stream.concat(others, Stream.of(reader)).toArray(Reader[]::new);
+    return reader;
   }
 
-  Seat[] seats() {
-    return seats;
+  Reader[] readers() {
+    return readers;
   }
 
   /** Returns whether the lanes that the node leads log more ticks together than its ring takes. */
   boolean sharingSaves() {
-    Seat[] all = seats;
+    Reader[] all = readers;
     int leaders = 0;
-    for (Seat seat : all) {
-      leaders += seat.leads ? 1 : 0;
+    for (Reader reader : all) {
+      leaders += reader.leads ? 1 : 0;
     }
     // After a standstill the count of copies is too low, just when the link is needed most.
     return leaders > 1 && (leaders == all.length || copies * leaders > all.length);

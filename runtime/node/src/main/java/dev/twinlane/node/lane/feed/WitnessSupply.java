@@ -91,11 +91,11 @@ final class WitnessSupply implements Agent, LinkHandler, Job {
   }
 
   private void tellSymbols(Link link) {
-    for (RecentFeed.Seat seat : recent.seats()) {
-      Symbols symbols = seat.symbols;
-      if (told.put(seat.lane, symbols) != symbols) {
+    for (RecentFeed.Reader reader : recent.readers()) {
+      Symbols symbols = reader.symbols;
+      if (told.put(reader.lane, symbols) != symbols) {
         byte[] bytes = symbols.toBytes();
-        frame.clear().put(WitnessFeed.SYMBOLS).put(seat.lane).put(bytes.length);
+        frame.clear().put(WitnessFeed.SYMBOLS).put(reader.lane).put(bytes.length);
         frame.putBytes(new UnsafeBuffer(bytes), 0, bytes.length);
         link.send(frame.buffer(), 0, frame.length());
       }

@@ -2,8 +2,8 @@ package dev.twinlane.node.lane.limits;
 
 import dev.twinlane.io.Background;
 import dev.twinlane.io.Environment;
+import dev.twinlane.node.lane.state.GroupStake;
 import dev.twinlane.node.lane.state.LaneState;
-import dev.twinlane.node.lane.state.Stake;
 import dev.twinlane.wire.LimitEntry;
 import dev.twinlane.wire.RiskGroup;
 import dev.twinlane.wire.Topology;
@@ -31,7 +31,7 @@ public final class Allotter {
 
   private final Environment environment;
   private final LaneState state;
-  private final Binder binder;
+  private final LimitAppender limitAppender;
   private final List<LaneLine> lanes = new ArrayList<>();
   private final Supplier<Background> background;
 
@@ -56,12 +56,12 @@ public final class Allotter {
       Supplier<Background> background,
       Topology topology,
       LaneState state,
-      Binder binder,
+      LimitAppender limitAppender,
       long term) {
     this.environment = environment;
     this.background = background;
     this.state = state;
-    this.binder = binder;
+    this.limitAppender = limitAppender;
     for (int lane = 0; lane < topology.lanes(); lane++) {
       lanes.add(new LaneLine(environment, topology, lane, term));
     }
@@ -74,7 +74,7 @@ public final class Allotter {
     } else if (nowNs >= lookAtNs) {
       lookAtNs = nowNs + LOOK_EVERY_NS;
       lanes.forEach(lane -> lane.poll(nowNs));
-      binder.adopt(stop);
+      limitAppender.adopt(stop);
     }
     if (!dividing
         && (hasNews()
@@ -107,7 +107,7 @@ public final class Allotter {
       membership = new Membership(policy);
     }
     Membership groups = membership;
-    List<Stake> stakes = new ArrayList<>();
+    List<GroupStake> stakes = new ArrayList<>();
     lanes.forEach(lane -> stakes.addAll(lane.takeStock()));
     boolean heardAll = lanes.stream().allMatch(lane -> lane.isKnownUnder(policy));
     Set<Integer> silent = silentAmong(stakes, nowNs);
@@ -118,9 +118,9 @@ public final class Allotter {
         .submit(() -> plan(groups, stakes, silent, heardAll), plan -> carryOut(policy, plan));
   }
 
-  private Set<Integer> silentAmong(List<Stake> stakes, long nowNs) {
+  private Set<Integer> silentAmong(List<GroupStake> stakes, long nowNs) {
     Set<Integer> silent = new HashSet<>();
-    for (Stake stake : stakes) {
+    for (GroupStake stake : stakes) {
       if (stake.unreleased().isEmpty()) {
         owingSinceNs.remove(stake.strategy());
       } else if (nowNs - owingSinceNs.computeIfAbsent(stake.strategy(), any -> nowNs)
@@ -132,13 +132,13 @@ public final class Allotter {
   }
 
   private static Plan plan(
-      Membership groups, List<Stake> stakes, Set<Integer> silent, boolean heardAll) {
+      Membership groups, List<GroupStake> stakes, Set<Integer> silent, boolean heardAll) {
     List<GroupBook> books = groups.books(stakes);
     boolean allBound =
         heardAll && stakes.stream().allMatch(stake -> stake.policy() == groups.policy.number());
     // The members that are not yet known may have gained what the others have lost.
     return new Plan(
-        Division.of(books, silent, allBound),
+        ShareDivision.of(books, silent, allBound),
         allBound ? books.stream().map(GroupBook::judged).toList() : groups.policy.groups());
   }
 
@@ -154,7 +154,7 @@ public final class Allotter {
     }
     if (!plan.judged.equals(policy.groups())) {
       stop = new LimitEntry.Policy(policy.number() + 1, plan.judged, "");
-      binder.adopt(stop);
+      limitAppender.adopt(stop);
     }
   }
 }

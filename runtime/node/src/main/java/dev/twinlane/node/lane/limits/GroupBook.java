@@ -1,13 +1,13 @@
 package dev.twinlane.node.lane.limits;
 
 import dev.twinlane.api.Prices;
-import dev.twinlane.node.lane.state.Stake;
+import dev.twinlane.node.lane.state.GroupStake;
 import dev.twinlane.wire.RiskGroup;
 import java.util.List;
 import java.util.function.ToLongFunction;
 
 /** A group, and what the lanes' logs say of its members. Sums stop at {@link Long#MAX_VALUE}. */
-public record GroupBook(RiskGroup group, List<Stake> members) {
+public record GroupBook(RiskGroup group, List<GroupStake> members) {
   public long used(int measure) {
     return sum(stake -> stake.used(measure));
   }
@@ -31,7 +31,7 @@ public record GroupBook(RiskGroup group, List<Stake> members) {
     int day = day();
     return (long)
         members.stream()
-            .map(Stake::usage)
+            .map(GroupStake::usage)
             .filter(usage -> usage.day() == day)
             .mapToDouble(usage -> (double) usage.dayPnl())
             .sum();
@@ -45,9 +45,9 @@ public record GroupBook(RiskGroup group, List<Stake> members) {
         : group;
   }
 
-  private long sum(ToLongFunction<Stake> amount) {
+  private long sum(ToLongFunction<GroupStake> amount) {
     long sum = 0;
-    for (Stake stake : members) {
+    for (GroupStake stake : members) {
       sum += Math.min(amount.applyAsLong(stake), Long.MAX_VALUE - sum);
     }
     return sum;

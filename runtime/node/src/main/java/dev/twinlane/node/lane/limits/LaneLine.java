@@ -5,7 +5,7 @@ import dev.twinlane.io.Environment;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.Site;
-import dev.twinlane.node.lane.state.Stake;
+import dev.twinlane.node.lane.state.GroupStake;
 import dev.twinlane.wire.LimitEntry;
 import dev.twinlane.wire.Topology;
 import java.util.ArrayList;
@@ -28,7 +28,7 @@ final class LaneLine implements LinkHandler {
 
   private final List<Dialer> members = new ArrayList<>();
 
-  private final Map<Integer, Stake> stakes = new HashMap<>();
+  private final Map<Integer, GroupStake> stakes = new HashMap<>();
 
   private LimitMessage.Allot sent;
   private boolean committed;
@@ -62,10 +62,10 @@ final class LaneLine implements LinkHandler {
   }
 
   /** Returns the stakes for a division. The shares that are on their way count as given. */
-  Collection<Stake> takeStock() {
+  Collection<GroupStake> takeStock() {
     hasNews = false;
     stockIsCertain = committed;
-    Map<Integer, Stake> stock = new HashMap<>(stakes);
+    Map<Integer, GroupStake> stock = new HashMap<>(stakes);
     if (!committed) {
       sent.shares()
           .forEach(

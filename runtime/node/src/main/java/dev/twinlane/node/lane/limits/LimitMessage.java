@@ -2,7 +2,7 @@ package dev.twinlane.node.lane.limits;
 
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Tag;
-import dev.twinlane.node.lane.state.Stake;
+import dev.twinlane.node.lane.state.GroupStake;
 import dev.twinlane.wire.LimitEntry;
 import java.util.List;
 import java.util.Optional;
@@ -50,6 +50,6 @@ public sealed interface LimitMessage {
       Optional<LimitEntry.Policy> policy,
       boolean preventsSelfTrade,
       int strategies,
-      List<Stake> stakes)
+      List<GroupStake> stakes)
       implements LimitMessage {}
 }

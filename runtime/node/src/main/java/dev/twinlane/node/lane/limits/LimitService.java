@@ -5,8 +5,8 @@ import dev.twinlane.io.Environment;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.Names;
+import dev.twinlane.node.lane.state.GroupStakes;
 import dev.twinlane.node.lane.state.LaneState;
-import dev.twinlane.node.lane.state.Stakes;
 import dev.twinlane.wire.LimitEntry;
 import dev.twinlane.wire.Topology;
 import java.util.Optional;
@@ -23,7 +23,7 @@ public final class LimitService implements LinkHandler {
   private final int lane;
   private final Supplier<LaneState> state;
   private @Nullable Background background;
-  private @Nullable Binder binder;
+  private @Nullable LimitAppender limitAppender;
   private @Nullable Allotter allotter;
 
   public LimitService(
@@ -38,8 +38,8 @@ public final class LimitService implements LinkHandler {
             LimitMessage.SERVICE, node -> Names.isLogNode(node) || Names.mayOperate(node), this);
   }
 
-  public void onLeading(Binder ofTerm, long term) {
-    binder = ofTerm;
+  public void onLeading(LimitAppender ofTerm, long term) {
+    limitAppender = ofTerm;
     if (lane == LimitEntry.Policy.LANE) {
       allotter = new Allotter(environment, this::background, topology, state.get(), ofTerm, term);
     }
@@ -50,7 +50,7 @@ public final class LimitService implements LinkHandler {
       allotter.end();
     }
     allotter = null;
-    binder = null;
+    limitAppender = null;
   }
 
   public long poll(long nowNs) {
@@ -61,12 +61,12 @@ public final class LimitService implements LinkHandler {
   public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
     LimitMessage message = LimitMessage.CODEC.decode(buffer, offset, length);
     if (message instanceof LimitMessage.Allot round
-        && binder != null
+        && limitAppender != null
         && Names.isLogNode(link.peer())) {
-      binder.take(round);
+      limitAppender.take(round);
     } else if (message instanceof LimitMessage.Look look
         && !look.round().isAfter(state.get().stakes.round)) {
-      LimitMessage.CODEC.send(link, view(state.get(), binder != null, look.after()));
+      LimitMessage.CODEC.send(link, view(state.get(), limitAppender != null, look.after()));
     }
   }
 
@@ -79,7 +79,7 @@ public final class LimitService implements LinkHandler {
   }
 
   private static LimitMessage.View view(LaneState state, boolean leads, long after) {
-    Stakes stakes = state.stakes;
+    GroupStakes stakes = state.stakes;
     return new LimitMessage.View(
         state.position,
         leads,

@@ -1,6 +1,6 @@
 package dev.twinlane.node.lane.limits;
 
-import dev.twinlane.node.lane.state.Stake;
+import dev.twinlane.node.lane.state.GroupStake;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.LimitEntry;
 import dev.twinlane.wire.Measures;
@@ -61,10 +61,10 @@ public final class Membership {
   }
 
   /** Returns each group with its members among some strategies, in the policy's order. */
-  public List<GroupBook> books(Collection<Stake> stakes) {
+  public List<GroupBook> books(Collection<GroupStake> stakes) {
     Map<String, GroupBook> books = new LinkedHashMap<>();
     groups.forEach(one -> books.put(one.group.name(), new GroupBook(one.group, new ArrayList<>())));
-    for (Stake stake : stakes) {
+    for (GroupStake stake : stakes) {
       groupsOf(stake.name())
           .forEach(one -> Objects.requireNonNull(books.get(one.group.name())).members().add(stake));
     }

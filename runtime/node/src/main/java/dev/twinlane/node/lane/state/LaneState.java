@@ -50,15 +50,15 @@ public final class LaneState {
 
   /** Hears of changes, in log order. */
   public interface Listener {
-    void onDeployed(StrategyRecord hosted);
+    void onDeployed(StrategyRecord strategy);
 
-    void onChanged(StrategyRecord hosted);
+    void onChanged(StrategyRecord strategy);
 
     /** An entry that the node acts on: a request for snapshots, a strategy's change. */
     void onPassing(Entry entry);
 
     /** A cancellation has counted, under the present grant. */
-    void onCancelled(StrategyRecord hosted, long id);
+    void onCancelled(StrategyRecord strategy, long id);
 
     void onAlarm(About about, String message);
   }
@@ -69,7 +69,7 @@ public final class LaneState {
       Entry.Clock clock,
       long ticks,
       long bytes,
-      String halt,
+      String stopReason,
       Halts halts,
       List<Entry.Sources> sources,
       List<Entry.Session> session,
@@ -87,7 +87,7 @@ public final class LaneState {
       @Since(4) List<Long> cursors,
       @Since(4) long feedSilentSinceNs,
       @Since(4) List<String> changedJars,
-      @Since(4) Stakes.Saved stakes,
+      @Since(4) GroupStakes.Saved stakes,
       @Since(4) SignalSources.Saved signals,
       @Since(4) List<ManualEntry.Key> manualKeys) {}
 
@@ -98,7 +98,7 @@ public final class LaneState {
 
   public final Absences absences = new Absences();
   public final Decisions decisions = new Decisions();
-  public final Stakes stakes = new Stakes();
+  public final GroupStakes stakes = new GroupStakes();
   public final SignalSources signals = new SignalSources();
   public final ManualKeys manualKeys = new ManualKeys();
 
@@ -135,7 +135,7 @@ public final class LaneState {
   public final LeaseLimits leaseLimits = new LeaseLimits();
   public long ticks;
   public long bytes;
-  public String halt = "";
+  public String stopReason = "";
   public Halts halts = Halts.NONE;
   public Entry.@Nullable Sources sources;
   public Entry.@Nullable Session session;
@@ -157,7 +157,7 @@ public final class LaneState {
       leaseLimits.apply(new Entry.LeaseLimit(saved.leaseLimitNs(), 0));
       saved.holderLimits().forEach(leaseLimits::apply);
       bytes = saved.bytes();
-      halt = saved.halt();
+      stopReason = saved.stopReason();
       halts = saved.halts();
       reduceAll = saved.reduceAll();
       sources = saved.sources().stream().findAny().orElse(null);
@@ -198,7 +198,7 @@ public final class LaneState {
             new Entry.Clock(timeNs, cursors.next(Input.FEED), cursors.next(Input.REPORTS)),
             ticks,
             bytes,
-            halt,
+            stopReason,
             halts,
             Stream.ofNullable(sources).toList(),
             Stream.ofNullable(session).toList(),
@@ -274,13 +274,14 @@ public final class LaneState {
   }
 
   /** Returns whether no worker may emit for a strategy. */
-  public boolean barsEmitter(StrategyRecord hosted) {
-    return !halt.isEmpty() || (!hosted.agreement.suspended().isEmpty() && !hosted.windsUp());
+  public boolean barsEmitter(StrategyRecord strategy) {
+    return !stopReason.isEmpty()
+        || (!strategy.agreement.suspended().isEmpty() && !strategy.windsUp());
   }
 
   /** Returns why a strategy may not trade, or empty. */
-  public String suspension(StrategyRecord hosted) {
-    return halt.isEmpty() ? hosted.agreement.suspended() : halt;
+  public String suspension(StrategyRecord strategy) {
+    return stopReason.isEmpty() ? strategy.agreement.suspended() : stopReason;
   }
 
   public boolean drained(Site site, int worker) {
@@ -296,11 +297,11 @@ public final class LaneState {
     return needed;
   }
 
-  private long neededFrom(StrategyRecord hosted) {
+  private long neededFrom(StrategyRecord strategy) {
     long needed = position + 1;
     for (Site site : SITES) {
-      if (site != gone && hosted.needsLog()) {
-        needed = Math.min(needed, hosted.neededFrom(site));
+      if (site != gone && strategy.needsLog()) {
+        needed = Math.min(needed, strategy.neededFrom(site));
       }
     }
     return needed;
@@ -339,48 +340,48 @@ public final class LaneState {
     if (fromExchange) {
       cursors.set(Input.REPORTS, report.sequence + 1);
     }
-    StrategyRecord hosted = find(report.order.strategy);
-    if (hosted == null) {
+    StrategyRecord strategy = find(report.order.strategy);
+    if (strategy == null) {
       return;
     }
 
-    if (hosted.crossing.isFrozen() && fromExchange && report.type != Report.Type.FENCED) {
-      onReportAfterLeaving(hosted);
+    if (strategy.crossing.isFrozen() && fromExchange && report.type != Report.Type.FENCED) {
+      onReportAfterLeaving(strategy);
     }
     if (report.type == Report.Type.FILL && version() >= FILLS_COUNTED_SINCE) {
-      hosted.fills++;
+      strategy.fills++;
     } else if (fromExchange && report.type.isOutcome()) {
-      hosted.expiries.onTaken();
+      strategy.expiries.onTaken();
     }
-    if (fromExchange && report.epoch > hosted.right.epoch()) {
-      halt(
+    if (fromExchange && report.epoch > strategy.right.epoch()) {
+      stopLane(
           "history is lost: the exchange knows the epoch "
               + report.epoch
               + " and the log does not");
-    } else if (report.epoch == hosted.right.epoch() && report.type == Report.Type.FENCED) {
-      hosted.right = hosted.right.withFence();
-    } else if (report.epoch == hosted.right.epoch() && !fromExchange) {
-      if (!hosted.right.hasCancelled(report.order.id)) {
-        hosted.right = hosted.right.withCancelled(report.order.id, intents, report.sequence);
-        hosted.mishaps =
-            hosted.mishaps.withCancellation(position, timeNs, intents, report.order.causeTimeNs);
+    } else if (report.epoch == strategy.right.epoch() && report.type == Report.Type.FENCED) {
+      strategy.right = strategy.right.withFence();
+    } else if (report.epoch == strategy.right.epoch() && !fromExchange) {
+      if (!strategy.right.hasCancelled(report.order.id)) {
+        strategy.right = strategy.right.withCancelled(report.order.id, intents, report.sequence);
+        strategy.mishaps =
+            strategy.mishaps.withCancellation(position, timeNs, intents, report.order.causeTimeNs);
         if (report.unsent() != Report.Unsent.HALTED) {
-          hosted.expiries.onCancelled(timeNs);
+          strategy.expiries.onCancelled(timeNs);
         }
       }
-      listener.onCancelled(hosted, report.order.id);
+      listener.onCancelled(strategy, report.order.id);
     }
   }
 
-  private void onReportAfterLeaving(StrategyRecord hosted) {
-    hosted.crossing = hosted.crossing.withReport();
-    if (hosted.crossing.hasLeft()) {
+  private void onReportAfterLeaving(StrategyRecord strategy) {
+    strategy.crossing = strategy.crossing.withReport();
+    if (strategy.crossing.hasLeft()) {
       listener.onAlarm(
-          About.numbered(hosted.strategy()),
+          About.numbered(strategy.number()),
           "the venue reports on an order from before "
-              + hosted.deployment.name()
+              + strategy.deployment.name()
               + " changed lanes. It is booked to "
-              + hosted.listedName()
+              + strategy.listedName()
               + "; check both with twinlane positions");
     }
   }
@@ -424,14 +425,14 @@ public final class LaneState {
     } else if (entry instanceof Entry.Sources named) {
       sources = named;
     } else if (entry instanceof Entry.HistoryLost order) {
-      halt(order.reason());
+      stopLane(order.reason());
     } else if (entry instanceof Entry.Claim claim) {
       claims.put(claim.name(), claim);
     } else if (entry instanceof Entry.Deploy deploy) {
-      StrategyRecord hosted = new StrategyRecord(deploy, position);
-      hosted.hold = halts.all().stands() ? halts.all() : HaltState.NONE;
-      add(hosted);
-      listener.onDeployed(hosted);
+      StrategyRecord strategy = new StrategyRecord(deploy, position);
+      strategy.hold = halts.all().stands() ? halts.all() : HaltState.NONE;
+      add(strategy);
+      listener.onDeployed(strategy);
     } else if (entry instanceof Entry.Halt
         || entry instanceof Entry.Lift
         || entry instanceof Entry.EndHalts) {
@@ -464,11 +465,11 @@ public final class LaneState {
 
   private void haltOrLift(Entry entry) {
     halts = halts.with(entry, position);
-    for (StrategyRecord hosted : strategies) {
-      HaltState next = hosted.hold.with(entry, hosted.deployment.name(), position);
-      if (!next.equals(hosted.hold)) {
-        hosted.hold = next;
-        listener.onChanged(hosted);
+    for (StrategyRecord strategy : strategies) {
+      HaltState next = strategy.hold.with(entry, strategy.deployment.name(), position);
+      if (!next.equals(strategy.hold)) {
+        strategy.hold = next;
+        listener.onChanged(strategy);
       }
     }
     listener.onPassing(entry);
@@ -478,9 +479,9 @@ public final class LaneState {
     if (entry instanceof Entry.Grant grant) {
       change(
           grant.strategy(),
-          hosted -> {
-            hosted.right = hosted.right.granted(position, grant);
-            hosted.whyGranted = grant.reason();
+          strategy -> {
+            strategy.right = strategy.right.granted(position, grant);
+            strategy.whyGranted = grant.reason();
           });
     } else if (entry instanceof Entry.Recall recall) {
       changeRight(recall.strategy(), recall.epoch(), GrantState::withRecall);
@@ -489,58 +490,60 @@ public final class LaneState {
     } else if (entry instanceof Entry.SnapshotsHeld held) {
       change(
           held.strategy(),
-          hosted -> {
-            hosted.hold(held);
-            hosted.endAdoptionIfHeld(held.site(), position);
-            hosted.forgetFilesBefore(neededFrom(hosted));
+          strategy -> {
+            strategy.hold(held);
+            strategy.endAdoptionIfHeld(held.site(), position);
+            strategy.forgetFilesBefore(neededFrom(strategy));
           });
     } else if (entry instanceof Entry.TrustAlone order) {
-      change(order.strategy(), hosted -> hosted.trustAlone(order.site(), position));
+      change(order.strategy(), strategy -> strategy.trustAlone(order.site(), position));
     } else if (entry instanceof Entry.LoneStateCopied news) {
-      change(news.strategy(), hosted -> hosted.mishaps = hosted.mishaps.withLoneStateCopied());
+      change(
+          news.strategy(), strategy -> strategy.mishaps = strategy.mishaps.withLoneStateCopied());
     } else if (entry instanceof PeakLoad peak) {
-      change(peak.strategy(), hosted -> hosted.note(peak));
+      change(peak.strategy(), strategy -> strategy.note(peak));
     } else if (entry instanceof LaneChange step) {
       cross(step);
     } else if (entry instanceof Entry.Abandon order) {
-      change(order.strategy(), hosted -> hosted.agreement = hosted.agreement.abandoned());
+      change(order.strategy(), strategy -> strategy.agreement = strategy.agreement.abandoned());
     } else if (entry instanceof Entry.Move move) {
-      change(move.strategy(), hosted -> hosted.move(move.worker(), position));
+      change(move.strategy(), strategy -> strategy.move(move.worker(), position));
     } else if (entry instanceof Entry.Moved moved) {
-      change(moved.strategy(), hosted -> hosted.moved(moved.since()));
+      change(moved.strategy(), strategy -> strategy.moved(moved.since()));
     } else if (entry instanceof Entry.Change order) {
       keepJars(order);
       change(
           order.deployment().strategy(),
-          hosted ->
-              hosted.revise(
-                  hosted.changes.with(order, position, hosted.current(), version()), position));
+          strategy ->
+              strategy.revise(
+                  strategy.changes.with(order, position, strategy.current(), version()), position));
       listener.onPassing(order);
     } else if (entry instanceof ChangeEntry.Outcome outcome) {
       change(
           outcome.strategy(),
-          hosted -> hosted.revise(hosted.changes.with(outcome, hosted.current()), position));
+          strategy ->
+              strategy.revise(strategy.changes.with(outcome, strategy.current()), position));
     } else if (entry instanceof Entry.Acknowledge seen) {
       change(
           seen.strategy(),
-          hosted ->
-              hosted.mishaps =
-                  hosted.mishaps.acknowledgedBut(hosted.right.cancellations() - seen.count()));
+          strategy ->
+              strategy.mishaps =
+                  strategy.mishaps.acknowledgedBut(strategy.right.cancellations() - seen.count()));
     } else if (entry instanceof Entry.Rebuild order) {
       change(
           order.strategy(),
-          hosted -> agree(hosted, hosted.agreement.rebuilding(position, Suspension.ASKED)));
+          strategy -> agree(strategy, strategy.agreement.rebuilding(position, Suspension.ASKED)));
     } else if (entry instanceof ChangeEntry.Adopt order) {
       change(
           order.strategy(),
-          hosted -> {
-            hosted.adopt(order.site(), position);
-            agree(hosted, hosted.agreement.adopting());
+          strategy -> {
+            strategy.adopt(order.site(), position);
+            agree(strategy, strategy.agreement.adopting());
           });
     } else if (entry instanceof Entry.Recheck order) {
       change(
           order.strategy(),
-          hosted -> agree(hosted, hosted.agreement.rechecking(position, order.rebuild())));
+          strategy -> agree(strategy, strategy.agreement.rechecking(position, order.rebuild())));
     } else if (entry instanceof Entry.Hashes hashes) {
       for (Entry.Hash hash : hashes.hashes()) {
         compare(find(hash.strategy()), hashes, hash);
@@ -554,110 +557,112 @@ public final class LaneState {
     if (step instanceof LaneChange.Leave leave) {
       change(
           leave.strategy(),
-          hosted ->
-              hosted.crossing =
-                  leave.lane() == hosted.deployment.lane()
-                      ? hosted.crossing.calledOff()
-                      : hosted.crossing.leaving(leave.lane(), position));
+          strategy ->
+              strategy.crossing =
+                  leave.lane() == strategy.deployment.lane()
+                      ? strategy.crossing.calledOff()
+                      : strategy.crossing.leaving(leave.lane(), position));
     } else if (step instanceof LaneChange.Left left) {
-      change(left.strategy(), hosted -> hosted.crossing = hosted.crossing.left(left.successor()));
+      change(
+          left.strategy(),
+          strategy -> strategy.crossing = strategy.crossing.left(left.successor()));
     } else if (step instanceof LaneChange.Arrive arrive) {
       int number = arrive.successor().strategy();
       arrive.baggage().signals().forEach(batch -> signals.apply(batch.forStrategy(number)));
       manualKeys.takeOver(number, arrive.baggage().manualKeys(), timeNs);
       change(
           number,
-          hosted -> {
-            hosted.crossing = Crossing.ARRIVED;
-            if (hosted.hold.standsOnlyBy(arrive.baggage().haltsLifted())) {
-              hosted.hold = HaltState.NONE;
+          strategy -> {
+            strategy.crossing = Crossing.ARRIVED;
+            if (strategy.hold.standsOnlyBy(arrive.baggage().haltsLifted())) {
+              strategy.hold = HaltState.NONE;
             }
-            hosted.changes =
+            strategy.changes =
                 ChangeHistory.none(
-                    hosted.deployedAt, arrive.operator(), arrive.baggage().formerCode());
+                    strategy.deployedAt, arrive.operator(), arrive.baggage().formerCode());
           });
     }
   }
 
-  public AdminMessage.Passage passage(StrategyRecord hosted) {
+  public AdminMessage.Passage passage(StrategyRecord strategy) {
     var baggage =
         new LaneChange.Baggage(
-            hosted.hold.halt(),
-            hosted.changes.paused(),
-            hosted.reduceOnly,
-            hosted.changes.formerCode(),
-            signals.latestOf(hosted.strategy(), MOST_SOURCES_CARRIED),
+            strategy.hold.halt(),
+            strategy.changes.paused(),
+            strategy.reduceOnly,
+            strategy.changes.formerCode(),
+            signals.latestOf(strategy.number(), MOST_SOURCES_CARRIED),
             halts.all().halt().stream()
-                .filter(any -> !hosted.hold.stands())
+                .filter(any -> !strategy.hold.stands())
                 .map(Entry.Halt::id)
                 .toList(),
-            reduceAll.isPresent() && !hosted.reduceOnly,
-            manualKeys.latestOf(hosted.strategy()));
+            reduceAll.isPresent() && !strategy.reduceOnly,
+            manualKeys.latestOf(strategy.number()));
     boolean saved =
-        Stream.of(SITES).allMatch(site -> site == gone || hosted.held(site).trusted() > 0);
+        Stream.of(SITES).allMatch(site -> site == gone || strategy.held(site).trusted() > 0);
     return new AdminMessage.Passage(
-        hosted.describe(), hosted.worker(), hosted.crossing, baggage, saved);
+        strategy.describe(), strategy.worker(), strategy.crossing, baggage, saved);
   }
 
   private void keepJars(Entry.Change order) {
-    StrategyRecord hosted = find(order.deployment().strategy());
-    if (hosted != null) {
-      Stream.of(hosted.current(), order.deployment())
+    StrategyRecord strategy = find(order.deployment().strategy());
+    if (strategy != null) {
+      Stream.of(strategy.current(), order.deployment())
           .filter(version -> !version.retired())
           .forEach(version -> changedJars.add(version.jarHash()));
     }
   }
 
-  private void compare(@Nullable StrategyRecord hosted, Entry.Hashes hashes, Entry.Hash hash) {
-    if (hosted != null
-        && hash.rebuild() == hosted.agreement.rebuild()
-        && !hosted.isAdopting(hashes.site().other())) {
-      Agreement before = hosted.agreement;
+  private void compare(@Nullable StrategyRecord strategy, Entry.Hashes hashes, Entry.Hash hash) {
+    if (strategy != null
+        && hash.rebuild() == strategy.agreement.rebuild()
+        && !strategy.isAdopting(hashes.site().other())) {
+      Agreement before = strategy.agreement;
       var published = new Agreement.Published(hashes.site(), hashes.checkpoint(), hash.hash());
       boolean alone =
           gone == hashes.site().other()
-              || hosted.trustedAlone(hashes.site())
-              || hosted.isAdopting(hashes.site());
-      agree(hosted, hosted.agreement.with(position, published, alone, version()));
-      if (hosted.agreement.rebuild() != before.rebuild()) {
-        hosted.mishaps = hosted.mishaps.withMismatch(timeNs);
+              || strategy.trustedAlone(hashes.site())
+              || strategy.isAdopting(hashes.site());
+      agree(strategy, strategy.agreement.with(position, published, alone, version()));
+      if (strategy.agreement.rebuild() != before.rebuild()) {
+        strategy.mishaps = strategy.mishaps.withMismatch(timeNs);
       }
       // A hash that only waits for its twin's is no news to a worker.
-      if (!hosted.agreement.sameVerdict(before)) {
-        listener.onChanged(hosted);
+      if (!strategy.agreement.sameVerdict(before)) {
+        listener.onChanged(strategy);
       }
     }
   }
 
-  private void agree(StrategyRecord hosted, Agreement agreement) {
+  private void agree(StrategyRecord strategy, Agreement agreement) {
     String reason = agreement.suspended();
-    if (!reason.isEmpty() && !reason.equals(hosted.agreement.suspended())) {
+    if (!reason.isEmpty() && !reason.equals(strategy.agreement.suspended())) {
       listener.onAlarm(
-          About.numbered(hosted.strategy()),
-          "strategy " + hosted.deployment.name() + " is suspended: " + reason);
+          About.numbered(strategy.number()),
+          "strategy " + strategy.deployment.name() + " is suspended: " + reason);
     }
-    hosted.agreement = agreement;
+    strategy.agreement = agreement;
   }
 
-  private void changeRight(int strategy, long epoch, UnaryOperator<GrantState> change) {
+  private void changeRight(int number, long epoch, UnaryOperator<GrantState> change) {
     change(
-        strategy,
-        hosted ->
-            hosted.right =
-                hosted.right.epoch() == epoch ? change.apply(hosted.right) : hosted.right);
+        number,
+        strategy ->
+            strategy.right =
+                strategy.right.epoch() == epoch ? change.apply(strategy.right) : strategy.right);
   }
 
-  private void change(int strategy, Consumer<StrategyRecord> change) {
-    StrategyRecord hosted = find(strategy);
-    if (hosted != null) {
-      change.accept(hosted);
-      listener.onChanged(hosted);
+  private void change(int number, Consumer<StrategyRecord> change) {
+    StrategyRecord strategy = find(number);
+    if (strategy != null) {
+      change.accept(strategy);
+      listener.onChanged(strategy);
     }
   }
 
-  private void halt(String reason) {
-    if (halt.isEmpty()) {
-      halt = reason;
+  private void stopLane(String reason) {
+    if (stopReason.isEmpty()) {
+      stopReason = reason;
       listener.onAlarm(About.ALL, "trading is halted: " + reason);
       strategies.forEach(listener::onChanged);
     }
@@ -669,8 +674,8 @@ public final class LaneState {
     cursors.set(Input.REPORTS, clock.nextReportSequence());
   }
 
-  private void add(StrategyRecord hosted) {
-    byNumber.put(hosted.strategy(), hosted);
-    strategies.add(hosted);
+  private void add(StrategyRecord strategy) {
+    byNumber.put(strategy.number(), strategy);
+    strategies.add(strategy);
   }
 }

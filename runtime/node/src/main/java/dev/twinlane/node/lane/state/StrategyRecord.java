@@ -218,7 +218,7 @@ public final class StrategyRecord {
         .formatted(deployment.name(), crossing.lane());
   }
 
-  public int strategy() {
+  public int number() {
     return deployment.strategy();
   }
 
@@ -288,7 +288,7 @@ public final class StrategyRecord {
         return held.get(i);
       }
     }
-    return new Entry.SnapshotsHeld(site, worker, strategy(), 0, 0, 0);
+    return new Entry.SnapshotsHeld(site, worker, number(), 0, 0, 0);
   }
 
   void hold(Entry.SnapshotsHeld snapshots) {

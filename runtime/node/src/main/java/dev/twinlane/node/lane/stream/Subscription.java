@@ -65,8 +65,8 @@ final class Subscription {
       judgeAtNs = nowNs + JUDGE_EVERY_NS + SlicedPass.restAfterNs(request.strategies().length);
       emits = false;
       for (int i = 0; i < request.strategies().length && !emits; i++) {
-        StrategyRecord hosted = state.find(request.strategies()[i]);
-        emits = hosted != null && hosted.right.holder() != 0 && hosted.right.site() == site;
+        StrategyRecord strategy = state.find(request.strategies()[i]);
+        emits = strategy != null && strategy.right.holder() != 0 && strategy.right.site() == site;
       }
     }
     return emits;
@@ -170,14 +170,14 @@ final class Subscription {
       return false;
     }
     IntStream.Builder wanted = IntStream.builder();
-    for (int strategy : request.strategies()) {
-      StrategyRecord hosted = state.find(strategy);
-      if (hosted == null) {
+    for (int number : request.strategies()) {
+      StrategyRecord strategy = state.find(number);
+      if (strategy == null) {
         return false;
       }
-      strategies.add(strategy);
+      strategies.add(number);
       // A replica stops at a later change, and subscribes anew.
-      IntStream.of(hosted.current().symbols()).forEach(wanted);
+      IntStream.of(strategy.current().symbols()).forEach(wanted);
     }
     symbolList = wanted.build().toArray();
     symbols = Symbols.of(symbolList);

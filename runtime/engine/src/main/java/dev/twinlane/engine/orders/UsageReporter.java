@@ -1,0 +1,115 @@
+package dev.twinlane.engine.orders;
+
+import dev.twinlane.engine.Ledger;
+import dev.twinlane.engine.Replica;
+import dev.twinlane.engine.ReplicaFields;
+import dev.twinlane.wire.LimitEntry;
+import dev.twinlane.wire.Measures;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.agrona.collections.Long2LongHashMap;
+
+/**
+ * Makes a replica's reports of what it uses and wants of its groups' limits, and says when one
+ * should not wait for the next checkpoint. What it remembers only advises the allotter, so it is no
+ * part of the replica's state.
+ */
+public final class UsageReporter {
+  private static final long LEAST_GAP_NS = 20_000_000;
+
+  /** A strategy that tries again this much later still finds the room that it lacked. */
+  private static final long WANTED_FOR_NS = 120_000_000_000L;
+
+  private final Ledger ledger;
+  private final PotentialExposure potential;
+
+  /** By measure, the level of the last order that was denied, and when a report first said so. */
+  private final Long2LongHashMap wanted = new Long2LongHashMap(-1);
+
+  private final Long2LongHashMap wantedSinceNs = new Long2LongHashMap(-1);
+
+  /** By measure, the level at which half of the room at the last report is gone. */
+  private final Long2LongHashMap halfway = new Long2LongHashMap(-1);
+
+  private boolean runsShort;
+  private boolean reportDue;
+  private long urgedNs;
+
+  public UsageReporter(Ledger ledger) {
+    this.ledger = ledger;
+    potential = new PotentialExposure(ledger);
+  }
+
+  /** Notes an order that would take a measure to a level. */
+  void onAttempt(int measure, long level, long share) {
+    if (level > share) {
+      runsShort |= wanted.put(measure, level) <= share;
+      wantedSinceNs.remove(measure);
+    } else {
+      runsShort |= level > halfway.get(measure);
+      if (level >= wanted.get(measure)) {
+        wanted.remove(measure);
+      }
+    }
+  }
+
+  /** Returns whether the last attempts have made a report due. */
+  boolean urges(long nowNs) {
+    if (!runsShort || nowNs - urgedNs < LEAST_GAP_NS) {
+      return false;
+    }
+    urgedNs = nowNs;
+    reportDue = true;
+    return true;
+  }
+
+  public void onSharesChanged() {
+    reportDue = true;
+  }
+
+  public boolean isReportDue() {
+    return reportDue;
+  }
+
+  /** Returns the report of a replica that stands between two entries, if it is under any limit. */
+  public Optional<LimitEntry.Usage> report(Replica replica) {
+    reportDue = false;
+    runsShort = false;
+    if (!ledger.shares.isLimited()) {
+      return Optional.empty();
+    }
+    potential.sumAll();
+    Map<Integer, Long> used = new TreeMap<>();
+    Map<Integer, Long> wishes = new TreeMap<>();
+    PotentialExposure.MEASURES.forEach(measure -> used.put(measure, level(measure)));
+    for (int measure : ledger.shares.measures()) {
+      long level = level(measure);
+      used.put(measure, level);
+      halfway.put(measure, level + (ledger.shares.of(measure) - level) / 2);
+      if (wanted.containsKey(measure)
+          && replica.timeNs() - wantedSinceNs.computeIfAbsent(measure, any -> replica.timeNs())
+              < WANTED_FOR_NS) {
+        wishes.put(measure, wanted.get(measure));
+      }
+    }
+    used.values().removeIf(level -> level == 0);
+    return Optional.of(
+        new LimitEntry.Usage(
+            replica.strategy(),
+            replica.position(),
+            used,
+            wishes,
+            (int) ledger.fields.get(ReplicaFields.Field.DAY),
+            (long) Valuation.of(replica).dayPnl()));
+  }
+
+  private long level(int measure) {
+    return Math.max(
+        0,
+        Measures.isPosition(measure)
+            ? potential.shares(
+                ledger.subscription.symbol(Measures.symbolId(measure)), Measures.side(measure))
+            : (long) potential.values[PotentialExposure.index(measure)]);
+  }
+}

@@ -1,0 +1,289 @@
+package dev.twinlane.feed;
+
+import dev.twinlane.api.TickKind;
+import dev.twinlane.feed.book.Books;
+import dev.twinlane.feed.book.ItchDecoder;
+import dev.twinlane.feed.book.TickSink;
+import dev.twinlane.feed.mold.Messages;
+import dev.twinlane.feed.mold.MoldReceiver;
+import dev.twinlane.io.Environment;
+import dev.twinlane.io.MalformedException;
+import dev.twinlane.wire.BookNews;
+import dev.twinlane.wire.Ticks;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Turns ITCH messages into numbered ticks. Both depend only on the messages, so two sites agree
+ * without asking each other.
+ *
+ * <p>At a session's start and after a loss, the numbers leap to one that the next message's time
+ * gives. They then rise more slowly than time does, so no leap can land on a number that was used.
+ *
+ * <p>Only a clock can tell that a message is from the future, and a site that reads it later may
+ * believe it. So the numbers also leap before and after such messages, and two sites that judge
+ * them differently share no number from there on.
+ */
+final class TickNumberer implements MoldReceiver.Listener, TickSink {
+  /** It allows 31 million ticks a second, on average since the last leap. */
+  static final long NS_PER_NUMBER = 32;
+
+  /** The wall clock only picks the date, and may be this far behind. */
+  private static final long CLOCK_ERROR_NS = TimeUnit.HOURS.toNanos(1);
+
+  /** A message whose time is further ahead of the venue's clock does not move time. */
+  private static final long MOST_AHEAD_NS = TimeUnit.SECONDS.toNanos(1);
+
+  /** No line is this late, and time zones differ by more. */
+  private static final long MOST_BEHIND_NS = TimeUnit.MINUTES.toNanos(10);
+
+  /** So many packets in a row are no accident. */
+  private static final int MISTIMED_PACKETS = 3;
+
+  /** Why the numbers are to leap at the next message. */
+  enum Leap {
+    NONE,
+    NEW_SESSION,
+    LOSS
+  }
+
+  /**
+   * All of a ticker but its books.
+   *
+   * @param lineage the number of the last leap. Two tickers that share it give the same ticks
+   * @param booksFrom the message from which the books have missed none
+   * @param disbelieved whether the last message was from the future
+   */
+  record State(
+      long nextTick,
+      long lineage,
+      long booksFrom,
+      long midnightNs,
+      long timeNs,
+      Leap due,
+      boolean disbelieved) {}
+
+  private final Environment environment;
+  private final FeedSettings settings;
+  private final Tape tape;
+  private final VenueDays days;
+  private final Map<String, Integer> numbers = new HashMap<>();
+  private final BitSet withDepth = new BitSet();
+  private Books books;
+  private ItchDecoder decoder;
+  private boolean muted;
+  private long lineage;
+  private long booksFrom = 1;
+  private long midnightNs;
+  private long timeNs;
+  private Leap due = Leap.NEW_SESSION;
+  private boolean disbelieved;
+  private long malformed;
+  private long aheadNs;
+  private int mistimedPackets;
+
+  TickNumberer(Environment environment, FeedSettings settings, Tape tape, VenueDays days) {
+    this.days = days;
+    this.environment = environment;
+    this.settings = settings;
+    this.tape = tape;
+    settings.symbols().forEach(symbol -> numbers.put(symbol, numbers.size()));
+    settings.depth().forEach(symbol -> withDepth.set(number(symbol)));
+    replaceBooks(new byte[numbers.size()]);
+  }
+
+  State state() {
+    return new State(tape.next(), lineage, booksFrom, midnightNs, timeNs, due, disbelieved);
+  }
+
+  long timeNs() {
+    return timeNs;
+  }
+
+  long malformed() {
+    return malformed;
+  }
+
+  /** Returns whether messages were lost, and the tape does not yet show it. */
+  boolean hidesLoss() {
+    return due == Leap.LOSS;
+  }
+
+  /** Notes that the last message came straight from a line, so that its time should be now. */
+  void onLiveMessage() {
+    boolean wrong = aheadNs > MOST_AHEAD_NS || aheadNs < -MOST_BEHIND_NS;
+    mistimedPackets = wrong ? Math.min(mistimedPackets + 1, MISTIMED_PACKETS) : 0;
+  }
+
+  /** Returns how far the feed's times are ahead of the venue's clock, or 0 if they are credible. */
+  long timeErrorNs() {
+    return mistimedPackets == MISTIMED_PACKETS ? aheadNs : 0;
+  }
+
+  byte[] saveBooks() {
+    return books.save(numbers.size(), true);
+  }
+
+  void restore(State state, byte[] savedBooks) {
+    timeNs = state.timeNs;
+    replaceBooks(savedBooks);
+    tape.restartAt(state.nextTick, state.timeNs);
+    lineage = state.lineage;
+    booksFrom = state.booksFrom;
+    midnightNs = state.midnightNs;
+    due = state.due;
+    disbelieved = state.disbelieved;
+  }
+
+  void onNewSession(boolean afterLoss) {
+    replaceBooks(new byte[numbers.size()]);
+    booksFrom = 1;
+    due = afterLoss || hidesLoss() ? Leap.LOSS : Leap.NEW_SESSION;
+  }
+
+  /**
+   * Forgets all orders, since one whose end was lost would show as a price for the rest of the day.
+   */
+  void onLoss(long nextMessage) {
+    replaceBooks(books.save(numbers.size(), false));
+    booksFrom = nextMessage;
+    due = Leap.LOSS;
+  }
+
+  /** Keeps the books, but goes on above a numbering that has got so far by a time. */
+  void leapPast(long number, long atNs) {
+    timeNs = Math.max(timeNs, atNs);
+    leap(Math.max(number + 1, timeNs / NS_PER_NUMBER), timeNs);
+  }
+
+  @Override
+  public void onMessages(Messages messages) {
+    byte[] packet = messages.packet().array();
+    for (int from = 0; from < messages.count(); from += Books.MOST_EXPECTED) {
+      int to = Math.min(messages.count(), from + Books.MOST_EXPECTED);
+      for (int i = from; i < to; i++) {
+        decoder.expect(packet, messages.offset(i), messages.length(i));
+      }
+      decoder.fetchExpected();
+      for (int i = from; i < to; i++) {
+        onMessage(packet, messages.offset(i), messages.length(i));
+      }
+    }
+  }
+
+  private void onMessage(byte[] packet, int offset, int length) {
+    try {
+      if (length > 0) {
+        decoder.decode(packet, offset, length);
+      }
+    } catch (MalformedException e) {
+      if (Long.bitCount(++malformed) == 1) {
+        environment.alarm(
+            "passed over an ITCH message, " + malformed + " so far: " + e.getMessage());
+      }
+    }
+  }
+
+  @Override
+  public int number(String symbol) {
+    return numbers.getOrDefault(symbol, UNLISTED);
+  }
+
+  @Override
+  public boolean wantsDepth(int symbol) {
+    return symbol != UNLISTED && withDepth.get(symbol);
+  }
+
+  @Override
+  public void onTick(long tickNs, int symbol, TickKind kind, long price, double size) {
+    if (isTaped(symbol)) {
+      tape.add(tickNs, Ticks.firstWord(kind, symbol, price), Math.min((long) size, Ticks.MAX_SIZE));
+    }
+  }
+
+  @Override
+  public void onNews(long tickNs, int symbol, BookNews kind, long price, long size) {
+    if (isTaped(symbol)) {
+      tape.add(tickNs, kind.firstWord(symbol, price), Math.min(size, Ticks.MAX_SIZE));
+    }
+  }
+
+  private boolean isTaped(int symbol) {
+    return symbol != UNLISTED && !muted && due == Leap.NONE;
+  }
+
+  private void replaceBooks(byte[] saved) {
+    muted = true;
+    books = new Books(this);
+    books.repeatForLateReaders();
+    for (String symbol : settings.symbols()) {
+      books.book(symbol);
+    }
+    books.restore(numbers.size(), saved);
+    books.advanceTo(timeNs);
+    muted = false;
+    decoder = new ItchDecoder(books, false, this::advance);
+    settings.symbols().forEach(decoder::list);
+  }
+
+  /** Returns a message's time since 1970, which never goes back, nor far past the venue's clock. */
+  private long advance(long sinceMidnightNs) {
+    long dayNs = midnightNs;
+    if (due != Leap.NONE) {
+      Instant latest =
+          Instant.EPOCH.plusNanos(environment.wallClockNs() + CLOCK_ERROR_NS - sinceMidnightNs);
+      dayNs =
+          TimeUnit.SECONDS.toNanos(
+              LocalDate.ofInstant(latest, settings.timeZone())
+                  .atStartOfDay(settings.timeZone())
+                  .toEpochSecond());
+    } else if (dayNs + sinceMidnightNs < timeNs - ItchDecoder.DAY_NS + CLOCK_ERROR_NS) {
+      dayNs += ItchDecoder.DAY_NS;
+    }
+    aheadNs = days.aheadNs(dayNs + sinceMidnightNs);
+    if (aheadNs > MOST_AHEAD_NS) {
+      setDisbelieved(true);
+      return timeNs;
+    }
+    midnightNs = dayNs;
+    timeNs = Math.max(timeNs, midnightNs + sinceMidnightNs);
+    setDisbelieved(false);
+    if (due != Leap.NONE) {
+      long lostUntilNs = due == Leap.LOSS ? timeNs : 0;
+      due = Leap.NONE;
+      leap(timeNs / NS_PER_NUMBER, lostUntilNs);
+    }
+    return timeNs;
+  }
+
+  private void setDisbelieved(boolean now) {
+    if (now != disbelieved) {
+      disbelieved = now;
+      if (due == Leap.NONE) {
+        lineage = Math.max(timeNs / NS_PER_NUMBER, tape.next() + 1);
+        tape.leapTo(lineage, 0);
+      }
+    }
+  }
+
+  /**
+   * The quotes that lanes have may be from other books, so a fixed range of numbers replaces them.
+   * A handler with no past skips that range.
+   */
+  private void leap(long number, long lostUntilNs) {
+    boolean hasPast = lineage != 0 || lostUntilNs != 0;
+    lineage = Math.max(number, tape.next() + 1);
+    muted = true;
+    books.advanceTo(timeNs);
+    muted = false;
+    if (hasPast) {
+      tape.leapTo(lineage, lostUntilNs);
+      books.startOver();
+    }
+    tape.leapTo(lineage + (long) Books.TICKS_TO_START_OVER * numbers.size() + 1, 0);
+  }
+}

@@ -1,0 +1,14 @@
+package dev.twinlane.gateway.log;
+
+import dev.twinlane.gateway.state.GatewayState;
+
+/** One site's place at the gateway's log. */
+public interface GatewayLog {
+  /** Returns the state, which a summary from the other site may replace between two polls. */
+  GatewayState state();
+
+  Proposer proposer();
+
+  /** Returns whether it has committed so lately that a further input is unlikely to be lost. */
+  boolean prompt();
+}

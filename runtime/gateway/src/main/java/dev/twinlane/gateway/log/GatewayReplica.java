@@ -1,0 +1,378 @@
+package dev.twinlane.gateway.log;
+
+import dev.twinlane.gateway.FixSettings;
+import dev.twinlane.gateway.GatewayClock;
+import dev.twinlane.gateway.state.Effects;
+import dev.twinlane.gateway.state.GatewayState;
+import dev.twinlane.gateway.state.Input;
+import dev.twinlane.gateway.state.Tenure;
+import dev.twinlane.io.About;
+import dev.twinlane.io.Agent;
+import dev.twinlane.io.Background;
+import dev.twinlane.io.Environment;
+import dev.twinlane.io.Event;
+import dev.twinlane.io.MalformedException;
+import dev.twinlane.io.Site;
+import dev.twinlane.log.Batch;
+import dev.twinlane.log.LogConfig;
+import dev.twinlane.log.LogReader;
+import dev.twinlane.log.Logs;
+import dev.twinlane.log.ReplicatedLog;
+import dev.twinlane.wire.Records;
+import dev.twinlane.wire.Settings;
+import dev.twinlane.wire.Topology;
+import java.util.List;
+import java.util.function.Supplier;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One site's copy of the gateway's log and state. It applies what is committed, leads when it is
+ * elected, and keeps a tenure for its member.
+ */
+public final class GatewayReplica implements Agent, GatewayLog {
+  /** A member that has committed nothing for this long gives up its tenure, and all its sockets. */
+  private static final long LEAST_PATIENCE_NS = 1_000_000_000L;
+
+  /** Pulses move the feed's time on, so they come this often whatever the failure timeout. */
+  private static final long PULSE_GAP_NS = 10_000_000L;
+
+  /**
+   * On an open market they come sooner, so that a successor finds a low ceiling of early writes.
+   */
+  private static final long TRADING_PULSE_GAP_NS = 4_000_000L;
+
+  private static final long READING_GAP_NS = 100_000_000L;
+  private static final long SUMMARY_GAP_NS = 5_000_000_000L;
+  private static final int APPLY_SLICE_BYTES = 1 << 20;
+
+  private final Environment environment;
+  private final Site site;
+  private final Settings settings;
+  private final List<FixSettings> venues;
+  private final Member member;
+  private final ReplicatedLog log;
+  private final Proposer proposer;
+  private final Background summaries;
+  private final long patienceNs;
+  private GatewayState state;
+  private @Nullable LogReader reader;
+  private @Nullable GatewaySequencer sequencer;
+  private long term;
+
+  /** Once this position is applied, a new leader takes proposals, so the lost ones go again. */
+  private long leaderWorksAt = Long.MAX_VALUE;
+
+  private long polledNs;
+  private long joiningLife;
+  private long joinAtNs;
+  private long pulseAtNs;
+  private boolean pulsing;
+  private long pulsedNs;
+  private long pulseSentNs;
+  private long readingAtNs;
+  private long otherSilentNs;
+  private long summaryAtNs;
+  private long unsummedBytes;
+  private boolean summing;
+
+  /** The rest of the site's member. */
+  public interface Member extends Effects {
+    GatewayClock clock();
+
+    /** Returns the number below which every lane is known to have logged the reports. */
+    long reportsLogged();
+
+    /** Returns whether the venue has been within reach lately, as far as it was tried. */
+    boolean reachesVenue();
+
+    /** Effects and inputs may have been lost, so every connection must end. */
+    void onTenureEnded();
+  }
+
+  public GatewayReplica(
+      Environment environment,
+      Topology topology,
+      LogConfig config,
+      Site site,
+      List<FixSettings> venues,
+      Member member) {
+    this.environment = environment;
+    this.site = site;
+    this.venues = venues;
+    this.member = member;
+    settings = topology.settings();
+    patienceNs = Math.max(LEAST_PATIENCE_NS, 6 * settings.failureTimeoutNs());
+    summaries = environment.bulkBackground("gateway-summary");
+    state = new GatewayState(new byte[0], member);
+    proposer = new Proposer(site, this::toLeader);
+    log = Logs.open(environment, config, site, topology.gatewayLog(), new Owner());
+    joiningLife = environment.random().nextLong() | 1;
+  }
+
+  public ReplicatedLog log() {
+    return log;
+  }
+
+  @Override
+  public GatewayState state() {
+    return state;
+  }
+
+  @Override
+  public Proposer proposer() {
+    return proposer;
+  }
+
+  /** Returns whether its inputs commit in good time, so that what it serves is current. */
+  public boolean current() {
+    return proposer.joined() && state.timeNs() > 0 && proposer.stalledNs() < patienceNs / 4;
+  }
+
+  @Override
+  public boolean prompt() {
+    return proposer.joined() && environment.nowNs() - pulsedNs < patienceNs / 10;
+  }
+
+  /** Applies what is committed. The member then acts on that, and calls {@link #flush}. */
+  @Override
+  public long poll(long nowNs) {
+    if (proposer.joined() && nowNs - polledNs > patienceNs) {
+      endTenure("it stood still for " + (nowNs - polledNs) / 1_000_000 + " ms");
+    }
+    polledNs = nowNs;
+    proposer.setTime(nowNs);
+    flushSequencer(nowNs);
+    long deadlineNs = log.poll(nowNs);
+    boolean applying = log.serving() || log.applicablePosition() > 0;
+    if (applying && follow()) {
+      deadlineNs = nowNs;
+    }
+    lead();
+    if (applying) {
+      summarize(nowNs);
+    }
+    return Math.min(deadlineNs, keepTenure(nowNs));
+  }
+
+  /** Appends and sends what this round has proposed. Returns when the log is due, if it has. */
+  public long flush(long nowNs) {
+    long lastPosition = log.lastPosition();
+    long dueNs = flushSequencer(nowNs);
+    return log.lastPosition() == lastPosition ? dueNs : pollAgain(nowNs);
+  }
+
+  private long pollAgain(long nowNs) {
+    long deadlineNs = log.poll(nowNs);
+    return log.commitPosition() > state.position() && log.serving() ? nowNs : deadlineNs;
+  }
+
+  private long flushSequencer(long nowNs) {
+    return sequencer == null ? Long.MAX_VALUE : sequencer.flushUnlessSyncing(nowNs);
+  }
+
+  /** Returns whether more is ready. */
+  private boolean follow() {
+    if (reader == null || reader.trimmed()) {
+      if (reader != null) {
+        reader.close();
+      }
+      GatewayState saved = new GatewayState(log.summary(), member);
+      if (saved.position() > state.position()) {
+        state = saved;
+        endTenure("it fell too far behind");
+      }
+      reader = log.ownersReader(state.position() + 1);
+    }
+    int bytes = 0;
+    Batch batch;
+    while (bytes < APPLY_SLICE_BYTES && (batch = reader.next()) != null) {
+      bytes += batch.length();
+      unsummedBytes += batch.length();
+      // An effect may propose, and an append would end the view.
+      byte[] payload = new byte[batch.length()];
+      batch.buffer().getBytes(batch.offset(), payload);
+      apply(new UnsafeBuffer(payload), batch.lastPosition());
+    }
+    return bytes >= APPLY_SLICE_BYTES;
+  }
+
+  private void apply(DirectBuffer payload, long lastPosition) {
+    for (int record = 0; record < payload.capacity(); record += Records.length(payload, record)) {
+      if (Records.position(payload, record) > state.position()) {
+        int body = Records.body(record);
+        state.moveTo(Records.position(payload, record), payload.getLong(body));
+        apply(payload, body + Long.BYTES, Records.bodyLength(payload, record) - Long.BYTES);
+      }
+    }
+    state.moveTo(Math.max(state.position(), lastPosition), 0);
+  }
+
+  private void apply(DirectBuffer buffer, int offset, int length) {
+    Site from = Proposal.site(buffer, offset);
+    long life = Proposal.life(buffer, offset);
+    Input input = Proposal.input(buffer, offset, length);
+    if (input instanceof Input.Join join) {
+      state.join(from, life, join);
+    } else if (state.admit(from, life, Proposal.number(buffer, offset))) {
+      String refusal = state.apply(from, input);
+      if (from == site && life == proposer.life()) {
+        proposer.onApplied(refusal);
+      } else if (from != site && proposer.joined() && input instanceof Input.Reading reading) {
+        member.clock().onReading(reading.timeNs(), reading.isSet());
+      }
+    }
+    otherSilentNs = from == site ? otherSilentNs : 0;
+    long logged = state.tenure(site).life();
+    if (proposer.joined() && logged != proposer.life()) {
+      endTenure("the other site found it silent");
+    } else if (!proposer.joined() && logged == joiningLife) {
+      proposer.begin(logged);
+    }
+  }
+
+  private void lead() {
+    if (sequencer != null && !sequencer.current()) {
+      sequencer = null;
+    }
+    boolean begins =
+        sequencer == null && log.leading() && state.position() >= log.inheritedPosition();
+    if (begins) {
+      sequencer = new GatewaySequencer(log, state, settings.segmentBytes());
+    }
+    boolean changed = begins || log.term() != term || state.position() >= leaderWorksAt;
+    if (changed) {
+      // A term is known from its vote, when nobody takes proposals yet. Its first entry is empty.
+      leaderWorksAt = log.term() == term ? Long.MAX_VALUE : log.lastPosition() + 2;
+    }
+    term = log.term();
+    proposer.repeatAfter(changed ? 0 : settings.failureTimeoutNs() / 2);
+  }
+
+  private void toLeader(DirectBuffer proposal) {
+    if (!offer(proposal, 0, proposal.capacity())) {
+      log.forward(proposal, 0, proposal.capacity());
+    }
+  }
+
+  private boolean offer(DirectBuffer buffer, int offset, int length) {
+    if (sequencer == null || !sequencer.current()) {
+      return false;
+    }
+    sequencer.offer(buffer, offset, length, member.clock().timeNs());
+    return true;
+  }
+
+  private long keepTenure(long nowNs) {
+    if (proposer.stalledNs() > patienceNs) {
+      endTenure("it has committed nothing for " + patienceNs / 1_000_000 + " ms");
+    }
+    if (!proposer.joined()) {
+      if (nowNs >= joinAtNs && log.serving() && state.position() >= log.commitPosition()) {
+        joinAtNs = nowNs + settings.failureTimeoutNs();
+        Input.Join join = Input.Join.of(state.tenure(site).generation(), venues);
+        toLeader(Proposal.of(site, joiningLife, Proposal.JOIN, join));
+      }
+      return nowNs + PULSE_GAP_NS;
+    }
+    if (!pulsing && nowNs >= readingAtNs) {
+      readingAtNs = nowNs + READING_GAP_NS;
+      proposer.propose(new Input.Reading(member.clock().readingNs(), member.clock().isSet()));
+    }
+    if (!pulsing && nowNs >= pulseAtNs) {
+      pulsing = true;
+      pulse(nowNs);
+    }
+    return pulsing ? nowNs + PULSE_GAP_NS : pulseAtNs;
+  }
+
+  /** The ceiling must last until the next pulse is committed. */
+  private void pulse(long nowNs) {
+    boolean hasSuccessor = state.tenure(site.other()).present();
+    long gapNs = state.feed().isOpen() && hasSuccessor ? TRADING_PULSE_GAP_NS : PULSE_GAP_NS;
+    long commitNs = Math.max(0, Math.min(pulsedNs - pulseSentNs, patienceNs / 10));
+    long ceilingNs = member.clock().timeNs() + Math.max(gapNs, commitNs) + commitNs;
+    pulseSentNs = nowNs;
+    pulseAtNs = nowNs + gapNs;
+    proposer.propose(new Input.Pulse(member.reportsLogged(), ceilingNs), refusal -> onPulsed());
+  }
+
+  /** A time in which this site could commit nothing either does not count against the other. */
+  private void onPulsed() {
+    pulsing = false;
+    long nowNs = environment.nowNs();
+    otherSilentNs += Math.min(nowNs - pulsedNs, patienceNs / 10);
+    pulsedNs = nowNs;
+    Tenure other = state.tenure(site.other());
+    if (other.present() && otherSilentNs > patienceNs / 2) {
+      otherSilentNs = 0;
+      proposer.propose(new Input.Evict(other.generation()));
+    }
+  }
+
+  private void endTenure(String why) {
+    joiningLife = environment.random().nextLong() | 1;
+    if (proposer.joined()) {
+      environment.event(
+          Event.Kind.PAUSE, About.NONE, "the gateway here closes its connections: " + why);
+      pulsing = false;
+      proposer.end();
+      member.onTenureEnded();
+    }
+  }
+
+  private void summarize(long nowNs) {
+    long position = state.position();
+    // A small disk may not last until the next is due, and a full one has no room for it.
+    boolean crowded = unsummedBytes > Math.max(settings.segmentBytes(), log.dataRoomBytes() / 2);
+    if (summing
+        || (nowNs < summaryAtNs && !crowded)
+        || position == 0
+        || position > log.applicablePosition()) {
+      return;
+    }
+    summaryAtNs = nowNs + SUMMARY_GAP_NS;
+    unsummedBytes = 0;
+    summing = true;
+    Supplier<byte[]> summary = state.summary();
+    summaries.submit(
+        summary::get,
+        bytes -> {
+          summing = false;
+          log.trim(position, bytes);
+        });
+  }
+
+  private final class Owner implements ReplicatedLog.Owner {
+    @Override
+    public void onSyncEnded() {
+      if (sequencer != null) {
+        sequencer.flush();
+      }
+    }
+
+    @Override
+    public boolean useful() {
+      return member.reachesVenue();
+    }
+
+    @Override
+    public void checkSummary(byte[] summary) {
+      GatewayState.check(summary);
+    }
+
+    @Override
+    public void onForwarded(DirectBuffer buffer, int offset, int length) {
+      // What cannot be read must not get into the log, where it would stop both sites.
+      Proposal.input(buffer, offset, length);
+      MalformedException.check(
+          Proposal.site(buffer, offset) == site.other(), "a proposal names another site");
+      offer(buffer, offset, length);
+    }
+
+    /** The lanes' audit trail has every order and outcome, so nothing is kept for good here. */
+    @Override
+    public void beforeExpiry(long first, long last, Iterable<Batch> batches) {}
+  }
+}

@@ -1,0 +1,44 @@
+package dev.twinlane.gateway.session;
+
+import dev.twinlane.adapter.FixDialect;
+import dev.twinlane.gateway.FixSettings;
+import dev.twinlane.gateway.GatewayClock;
+import dev.twinlane.gateway.Passwords;
+import dev.twinlane.gateway.log.Proposer;
+import dev.twinlane.io.Environment;
+import dev.twinlane.wire.SymbolTable;
+import java.util.function.Supplier;
+
+/** What all of a site's connections share. */
+public record SiteContext(
+    Environment environment,
+    FixSettings venue,
+    Passwords passwords,
+    Tickers tickers,
+    OrderMapping requests,
+    ReportMapping reports,
+    GatewayClock clock,
+    Schedule schedule,
+    Proposer proposer) {
+  public static SiteContext of(
+      Environment environment,
+      FixSettings venue,
+      Passwords passwords,
+      Supplier<SymbolTable> symbols,
+      GatewayClock clock,
+      Schedule schedule,
+      Proposer proposer) {
+    FixDialect dialect = venue.orders().loadDialect();
+    Tickers tickers = new Tickers(venue, symbols);
+    return new SiteContext(
+        environment,
+        venue,
+        passwords,
+        tickers,
+        new OrderMapping(venue, tickers, dialect),
+        new ReportMapping(venue, tickers, dialect),
+        clock,
+        schedule,
+        proposer);
+  }
+}

@@ -1,0 +1,128 @@
+package dev.twinlane.gateway.state;
+
+import dev.twinlane.io.Site;
+import dev.twinlane.wire.CancelScope;
+import dev.twinlane.wire.Order;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * What a strategy's last emitter may have had written early, unknown to the log. Only an intent in
+ * the outbox can have been, so each new emitter declares its outbox before its fence.
+ */
+final class InheritedIntents {
+  /** By ID, the declarations whose fence is yet to come. */
+  private final TreeMap<Long, Input.Declare> declared = new TreeMap<>();
+
+  /** By ID, until {@code FENCED}: what the fence found declared and not logged. */
+  final TreeMap<Long, byte[]> doubtful = new TreeMap<>();
+
+  /** The venue's news from the first of an unlogged intent on. It waits for that intent's terms. */
+  final ArrayDeque<Parked> parked = new ArrayDeque<>();
+
+  /** What {@link Strays} has tried to cancel of that. */
+  final Set<Chased> chased = new LinkedHashSet<>();
+
+  /** The last epoch that traded. */
+  Reign reign;
+
+  /** The widest that was asked for since then. */
+  CancelScope cancelled;
+
+  /**
+   * {@code stopPosition} is where it was revoked or fenced. {@code endPosition} and {@code endNs}
+   * are those of the next fence. Each is 0 until then.
+   */
+  record Reign(long epoch, Site site, long stopPosition, long endPosition, long endNs) {}
+
+  record Parked(String login, Execution news) {}
+
+  record Chased(String id, long connection) {}
+
+  record Saved(
+      List<Input.Declare> declared,
+      List<byte[]> doubtful,
+      List<Parked> parked,
+      List<Chased> chased,
+      Reign reign,
+      CancelScope cancelled) {
+    static final Saved EMPTY =
+        new Saved(
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            new Reign(0, Site.NORTH, 0, 0, 0),
+            CancelScope.NONE);
+  }
+
+  InheritedIntents(Saved saved) {
+    saved.declared.forEach(this::declare);
+    saved.doubtful.forEach(intent -> doubtful.put(OrderBytes.read(intent).id, intent));
+    parked.addAll(saved.parked);
+    chased.addAll(saved.chased);
+    reign = saved.reign;
+    cancelled = saved.cancelled;
+  }
+
+  Saved saved() {
+    return new Saved(
+        List.copyOf(declared.values()),
+        List.copyOf(doubtful.values()),
+        List.copyOf(parked),
+        List.copyOf(chased),
+        reign,
+        cancelled);
+  }
+
+  boolean tradedAt(Site site) {
+    return reign.epoch != 0 && reign.site == site;
+  }
+
+  /** Returns whether a holder may have written for the reign since it last told the log of all. */
+  boolean mayHaveUsed(EarlyWriteLicence licence) {
+    return tradedAt(licence.site())
+        && (reign.stopPosition == 0 || reign.stopPosition > licence.seenPosition());
+  }
+
+  void onStopped(long position) {
+    if (reign.stopPosition == 0) {
+      reign = new Reign(reign.epoch, reign.site, position, 0, 0);
+    }
+  }
+
+  void declare(Input.Declare intent) {
+    declared.merge(
+        OrderBytes.read(intent.order()).id,
+        intent,
+        (old, next) -> next.epoch() > old.epoch() ? next : old);
+  }
+
+  /** Only the first fence since a reign counts, since nothing was written under a later epoch. */
+  void onFence(Account account, long position, long timeNs) {
+    if (reign.endPosition == 0) {
+      onStopped(position);
+      reign = new Reign(reign.epoch, reign.site, reign.stopPosition, position, timeNs);
+      for (Input.Declare one : declared.values()) {
+        Order intent = OrderBytes.read(one.order());
+        if (one.epoch() >= account.epoch && intent.id > account.trackOf(intent).seenId) {
+          doubtful.put(intent.id, one.order());
+        }
+      }
+    }
+    declared.values().removeIf(one -> one.epoch() <= account.epoch);
+  }
+
+  void onCancel(CancelScope scope) {
+    cancelled = scope.compareTo(cancelled) > 0 ? scope : cancelled;
+  }
+
+  void begin(long epoch, Site site) {
+    reign = new Reign(epoch, site, 0, 0, 0);
+    doubtful.clear();
+    cancelled = CancelScope.NONE;
+  }
+}

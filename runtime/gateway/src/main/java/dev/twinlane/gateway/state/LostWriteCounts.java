@@ -1,0 +1,242 @@
+package dev.twinlane.gateway.state;
+
+import dev.twinlane.wire.Order;
+import dev.twinlane.wire.OrderIds;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes good the early writes that a lost tenure has left out of the log. It keeps a {@link
+ * LostWriteCount} for each such connection, and books each intent that the venue names with the
+ * terms that the next emitter has declared.
+ */
+final class LostWriteCounts {
+  /** A venue may repeat the ID of a question, whatever it has consumed. */
+  private static final Set<Execution.Kind> REPLIES =
+      Set.of(
+          Execution.Kind.FOUND_RESTING,
+          Execution.Kind.FOUND_CANCELLED,
+          Execution.Kind.INCONCLUSIVE);
+
+  private final GatewayState state;
+  private final Book book;
+  private final Router router;
+  private final Answers answers;
+  private final List<LostWriteCount> counts = new ArrayList<>();
+
+  /** An intent that only a count, or an operator, can show to be taken or not. */
+  record Doubt(Account account, Order intent, LostWriteCount count) {
+    String id() {
+      return account.clientOrderId(intent);
+    }
+
+    long sinceNs() {
+      return account.inherited.reign.endNs();
+    }
+  }
+
+  LostWriteCounts(
+      GatewayState state,
+      Book book,
+      Router router,
+      Answers answers,
+      List<LostWriteCount.Saved> saved) {
+    this.state = state;
+    this.book = book;
+    this.router = router;
+    this.answers = answers;
+    saved.forEach(one -> counts.add(new LostWriteCount(one)));
+  }
+
+  List<LostWriteCount.Saved> saved() {
+    return counts.stream().map(LostWriteCount::saved).toList();
+  }
+
+  /** Ends any licence of a login without its holder's word. Each suspect needs a new epoch. */
+  void onLost(Login login) {
+    EarlyWriteLicence licence = login.licence;
+    if (licence == null) {
+      return;
+    }
+    List<LostWriteCount.Suspect> suspects = new ArrayList<>();
+    for (Account account : book.accounts()) {
+      // News of an earlier connection's unlogged orders would balance this count too soon.
+      if (account.inherited.mayHaveUsed(licence)) {
+        long seenId = account.track(login.venue()).seenId;
+        suspects.add(
+            new LostWriteCount.Suspect(
+                account.strategy, account.series, seenId, licence.ceilingNs()));
+        router.revoke(account);
+      }
+    }
+    List<String> logged =
+        login.unanswered.tailMap(licence.exactBelow()).values().stream()
+            .map(one -> one.request().id())
+            .toList();
+    login.loseLicence();
+    counts.add(
+        new LostWriteCount(
+            login.name(), licence.exactBelow(), login.nextOutgoing(), logged, suspects));
+  }
+
+  /** Ends a takeover. */
+  void open(Login login) {
+    long firstUnconsumed = login.firstUnconsumed();
+    List<AwaitedRequest> dead = login.open(state.timeNs());
+    for (LostWriteCount count : of(login)) {
+      count.onOpened(firstUnconsumed);
+      // They may be sent again, and those answers must not count.
+      dead.forEach(one -> count.logged.remove(one.request().id()));
+    }
+    router.giveBack(dead);
+    endBalanced();
+  }
+
+  void onRenumbered(Login login) {
+    of(login).forEach(LostWriteCount::onRenumbered);
+  }
+
+  /** Counts the venue's news, and books it as soon as the intents that it concerns are known. */
+  void apply(Login login, Execution heard) {
+    if (counts.isEmpty() && book.parking.isEmpty()) {
+      answers.apply(login, heard);
+      return;
+    }
+    Execution news = heard;
+    String id = news.clientOrderId();
+    OrderIds.Parts parts = Book.parse(id).orElse(null);
+    boolean unlogged = false;
+    for (LostWriteCount count : of(login)) {
+      news = count.isInexact(news.refusedNumber()) ? news.withoutNumber() : news;
+      boolean suspected = parts != null && count.suspects(parts);
+      if (!REPLIES.contains(news.kind()) && (suspected || count.logged.contains(id))) {
+        count.onNamed(id);
+        unlogged |= suspected;
+      }
+    }
+    LiveOrder order = book.find(news);
+    OrderIds.Parts subject = parts != null ? parts : Book.parse(news.originalId()).orElse(null);
+    int strategy = order != null ? order.root.strategy : subject != null ? subject.strategy() : -1;
+    if (unlogged || book.parking.contains(strategy)) {
+      book.parking.add(strategy);
+      book.account(strategy).inherited.parked.add(new InheritedIntents.Parked(login.name(), news));
+      bookParked(book.account(strategy));
+    } else {
+      answers.apply(login, news);
+    }
+    endBalanced();
+  }
+
+  /** Does nothing before the fence. */
+  void bookParked(Account account) {
+    if (account.right != Account.Right.FENCING) {
+      return;
+    }
+    for (InheritedIntents.Parked next; (next = account.inherited.parked.poll()) != null; ) {
+      Login login = state.login(next.login());
+      Book.parse(next.news().clientOrderId())
+          .filter(id -> id.series() == account.series)
+          .ifPresent(id -> adopt(account, id.id(), login));
+      answers.apply(login, next.news());
+    }
+    account.inherited.chased.clear();
+    book.parking.remove(account.strategy);
+  }
+
+  /** Its number is unknown, so it gets one that no cut, resend or reject can name. */
+  private void adopt(Account account, long id, Login login) {
+    InheritedIntents inherited = account.inherited;
+    byte[] intent = inherited.doubtful.remove(id);
+    if (intent != null) {
+      long number = Math.min(0, login.unanswered.isEmpty() ? 0 : login.unanswered.firstKey()) - 1;
+      String text = account.clientOrderId(OrderBytes.read(intent));
+      LiveOrder order =
+          router.addWritten(
+              login,
+              new LiveOrder.Request(
+                  number, text, intent, inherited.reign.epoch(), inherited.reign.endNs()));
+      order.doomed |= inherited.cancelled.covers(order.root);
+    }
+  }
+
+  private void endBalanced() {
+    for (LostWriteCount count : counts.stream().filter(LostWriteCount::balances).toList()) {
+      counts.remove(count);
+      router.giveBack(unanswered(count).toList());
+      router.advanceAll();
+    }
+  }
+
+  private Stream<AwaitedRequest> unanswered(LostWriteCount count) {
+    return state.login(count.login).unanswered.values().stream()
+        .filter(one -> count.logged.contains(one.request().id()));
+  }
+
+  /** Returns whether a track has a request that may yet prove dead, and which none may pass. */
+  boolean blocks(StrategyTrack track) {
+    for (int i = 0; i < counts.size(); i++) {
+      for (String id : counts.get(i).logged) {
+        LiveOrder order = book.find(id);
+        if (order != null && order.awaited(id) != null && book.trackOf(order) == track) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether an account's {@code FENCED} must wait. */
+  boolean holds(Account account) {
+    return book.parking.contains(account.strategy) || !doubts(account).isEmpty();
+  }
+
+  void onTrading(Account account) {
+    counts.forEach(count -> count.suspects.remove(account.strategy));
+    counts.removeIf(count -> count.suspects.isEmpty() && unanswered(count).findAny().isEmpty());
+  }
+
+  Stream<Doubt> doubts() {
+    return book.accounts().stream().flatMap(account -> doubts(account).stream());
+  }
+
+  private List<Doubt> doubts(Account account) {
+    List<Doubt> doubts = new ArrayList<>();
+    for (byte[] bytes : account.inherited.doubtful.values()) {
+      Order intent = OrderBytes.read(bytes);
+      LostWriteCount count = countOf(account, intent);
+      if (count != null) {
+        doubts.add(new Doubt(account, intent, count));
+      }
+    }
+    return doubts;
+  }
+
+  private @Nullable LostWriteCount countOf(Account account, Order intent) {
+    for (LostWriteCount count : counts) {
+      LostWriteCount.Suspect suspect = count.suspects.get(account.strategy);
+      if (suspect != null
+          && intent.id > suspect.seenId()
+          && intent.causeTimeNs <= suspect.ceilingNs()
+          && state.login(count.login).venue() == account.trackOf(intent).venue) {
+        return count;
+      }
+    }
+    return null;
+  }
+
+  /** Reports an outcome on an operator's word, and sends nothing again. Returns a refusal. */
+  String settle(String id, boolean accepted) {
+    for (Doubt doubt : doubts().filter(one -> one.id().equals(id)).toList()) {
+      adopt(doubt.account, doubt.intent.id, state.login(doubt.count.login));
+      doubt.count.logged.add(id);
+    }
+    return answers.settle(id, accepted);
+  }
+
+  private List<LostWriteCount> of(Login login) {
+    return counts.stream().filter(count -> count.login.equals(login.name())).toList();
+  }
+}

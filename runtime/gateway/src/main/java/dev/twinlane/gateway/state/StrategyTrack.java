@@ -1,0 +1,84 @@
+package dev.twinlane.gateway.state;
+
+import dev.twinlane.api.Reason;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** One strategy's intents for one venue. They keep their order, and need not wait for others. */
+final class StrategyTrack {
+  final Account account;
+  final int venue;
+  final IntentQueue queue;
+
+  /** What the gateway itself rejects, once all intents before it are answered. */
+  final ArrayDeque<Refusal> refusals = new ArrayDeque<>();
+
+  /** The IDs of its intents that have a number and no answer. They are all on {@link #login}. */
+  final TreeSet<Long> unanswered = new TreeSet<>();
+
+  @Nullable Login login;
+
+  /** How many of its orders are not finished. */
+  int liveOrders;
+
+  /** The highest ID that has an outcome. */
+  long answeredId = -1;
+
+  /** The highest ID that this epoch has sent, or that an earlier one had taken. */
+  long seenId = -1;
+
+  /** Its place in the order in which tracks last sent a request. */
+  long turn;
+
+  /** When it last sent a replace. */
+  long replacedNs;
+
+  record Refusal(long id, byte[] intent, long epoch, Reason reason, String words) {}
+
+  record Saved(
+      int venue,
+      long answeredId,
+      long seenId,
+      long turn,
+      long replacedNs,
+      IntentQueue.Saved queue,
+      List<Refusal> refusals) {}
+
+  StrategyTrack(Account account, int venue) {
+    this.account = account;
+    this.venue = venue;
+    queue = new IntentQueue();
+  }
+
+  StrategyTrack(Account account, Saved saved) {
+    this.account = account;
+    venue = saved.venue;
+    answeredId = saved.answeredId;
+    seenId = saved.seenId;
+    turn = saved.turn;
+    replacedNs = saved.replacedNs;
+    queue = new IntentQueue(saved.queue);
+    refusals.addAll(saved.refusals);
+  }
+
+  Saved saved() {
+    return new Saved(
+        venue, answeredId, seenId, turn, replacedNs, queue.saved(), List.copyOf(refusals));
+  }
+
+  /** Returns the IDs that have left the queue, and whose outcomes are still to come. */
+  LongStream awaited() {
+    return LongStream.concat(
+        unanswered.stream().mapToLong(id -> id), refusals.stream().mapToLong(Refusal::id));
+  }
+
+  /** Returns whether it has an intent that is without an outcome. */
+  boolean holds(long id) {
+    return queue.holds(id)
+        || unanswered.contains(id)
+        || refusals.stream().anyMatch(refusal -> refusal.id == id);
+  }
+}

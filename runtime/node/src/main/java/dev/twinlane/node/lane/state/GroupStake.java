@@ -1,0 +1,117 @@
+package dev.twinlane.node.lane.state;
+
+import dev.twinlane.wire.LimitEntry;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * What a lane's log says of one strategy's part in its groups' limits. Amounts are by {@link
+ * dev.twinlane.wire.Measures measure}.
+ *
+ * @param policy the number of the policy that binds it
+ * @param shares has each measure that binds it
+ * @param unreleased the higher shares that it had before, and may have used for all that is known
+ * @param loweredAt a usage from this position on releases those
+ * @param changedAt the position of the last entry that changed this
+ */
+public record GroupStake(
+    String name,
+    long policy,
+    boolean limited,
+    boolean stopped,
+    Map<Integer, Long> shares,
+    Map<Integer, Long> unreleased,
+    long loweredAt,
+    LimitEntry.Usage usage,
+    long changedAt) {
+  /** Before a measure bound a strategy, it could use any amount. */
+  public static final long UNKNOWN = Long.MAX_VALUE;
+
+  public static GroupStake none(int strategy, String name) {
+    return new GroupStake(
+        name, 0, false, false, Map.of(), Map.of(), 0, LimitEntry.Usage.none(strategy), 0);
+  }
+
+  public int strategy() {
+    return usage.strategy();
+  }
+
+  public long share(int measure) {
+    return shares.getOrDefault(measure, 0L);
+  }
+
+  public long used(int measure) {
+    return usage.used().getOrDefault(measure, 0L);
+  }
+
+  /** Returns the highest level to which an order may have taken a measure since the last usage. */
+  public long ceiling(int measure) {
+    return Math.max(share(measure), unreleased.getOrDefault(measure, 0L));
+  }
+
+  /** Returns how much of a limit no other strategy may be given. */
+  public long charge(int measure) {
+    return Math.max(ceiling(measure), used(measure));
+  }
+
+  public GroupStake with(LimitEntry.Binding binding, long position) {
+    Map<Integer, Long> bound = new TreeMap<>();
+    Map<Integer, Long> held = new TreeMap<>(unreleased);
+    for (int measure : binding.measures()) {
+      bound.put(measure, share(measure));
+      if (!shares.containsKey(measure) && !binding.startsFlat()) {
+        held.put(measure, UNKNOWN);
+      }
+    }
+    held.keySet().retainAll(bound.keySet());
+    return new GroupStake(
+        name,
+        binding.policy(),
+        binding.limited(),
+        binding.stopped(),
+        bound,
+        held,
+        position,
+        binding.limited() ? usage : LimitEntry.Usage.none(strategy()),
+        position);
+  }
+
+  public GroupStake with(LimitEntry.Share share, long position) {
+    Map<Integer, Long> next = new TreeMap<>(shares);
+    Map<Integer, Long> held = new TreeMap<>(unreleased);
+    long lowered = loweredAt;
+    for (Map.Entry<Integer, Long> amount : share.amounts().entrySet()) {
+      next.replace(amount.getKey(), amount.getValue());
+      if (amount.getValue() < share(amount.getKey())) {
+        held.put(amount.getKey(), ceiling(amount.getKey()));
+        lowered = position;
+      }
+    }
+    return new GroupStake(name, policy, limited, stopped, next, held, lowered, usage, position);
+  }
+
+  public GroupStake with(LimitEntry.Usage next, long position) {
+    return isNews(next)
+        ? new GroupStake(
+            name,
+            policy,
+            limited,
+            stopped,
+            shares,
+            releases(next) ? Map.of() : unreleased,
+            loweredAt,
+            next,
+            position)
+        : this;
+  }
+
+  public boolean isNews(LimitEntry.Usage next) {
+    return limited
+        && next.position() > usage.position()
+        && (releases(next) || !next.hasFiguresOf(usage));
+  }
+
+  private boolean releases(LimitEntry.Usage next) {
+    return !unreleased.isEmpty() && next.position() >= loweredAt;
+  }
+}
