@@ -97,7 +97,7 @@ public final class CopiedFiles {
   }
 
   /** Returns whether one of {@link #files} has the hash that its name gives. */
-  boolean isSound(Path file) throws IOException {
+  synchronized boolean isSound(Path file) throws IOException {
     if (!sound.containsKey(file)) {
       sound.put(file, nameByContent(file).filter(file::endsWith).isPresent());
     }

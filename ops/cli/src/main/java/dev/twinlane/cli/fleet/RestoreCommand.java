@@ -1,5 +1,6 @@
 package dev.twinlane.cli.fleet;
 
+import java.util.Optional;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.twinlane.admin.backup.ClusterCopy;
 import dev.twinlane.admin.backup.RetiredBooks;
@@ -125,6 +126,7 @@ public final class RestoreCommand extends RolloutCommand {
     for (String name : copy.names()) {
       all.add(review(copy, venue, restraints, name));
     }
+    new CopiedStates(copy).tryStarts(all);
     List<Deployment> holders = reviewRetired(copy, venue);
 
     ApiClient desk = desks.best();
@@ -329,7 +331,6 @@ public final class RestoreCommand extends RolloutCommand {
       for (String hash : next.data().values()) {
         checked.dataSet(copy.files().dataSet(next, hash));
       }
-      tryStart(next, replica, copy);
       return next;
     } finally {
       replica.memory().free();
@@ -353,30 +354,6 @@ public final class RestoreCommand extends RolloutCommand {
       differences.forEach(line -> out.println("  " + line));
     }
     return holders;
-  }
-
-  /** Starts it here as the cluster will, so that nothing is refused once the first has begun. */
-  private static void tryStart(Deployment next, Replica saved, ClusterCopy copy)
-      throws IOException {
-    Map<String, LoadedData> data = new TreeMap<>();
-    Path state = Files.createTempFile("twinlane-restore", ".state");
-    try {
-      for (Map.Entry<String, String> named : next.data().entrySet()) {
-        data.put(named.getKey(), LoadedData.read(copy.files().dataSet(next, named.getValue())));
-      }
-      if (save(saved, state)) {
-        data.put(SavedState.DATA_SET, LoadedData.read(state));
-      }
-      Strategy code = new StrategyCode(copy.files().jar(next)).create(next.className());
-      Replica started = Replica.start(next, 1, code, Map.copyOf(data));
-      started.memory().free();
-      if (SavedState.exists(saved) && !started.fault().isEmpty()) {
-        throw new BadInputException(next.name() + " would be faulted: " + started.fault());
-      }
-    } finally {
-      data.values().forEach(LoadedData::free);
-      Files.delete(state);
-    }
   }
 
   private void checkSymbols(Deployment saved) {
@@ -410,20 +387,17 @@ public final class RestoreCommand extends RolloutCommand {
     try {
       Uploads uploads = new Uploads();
       List<Spec> specs = new ArrayList<>();
+      List<Optional<Path>> states = new CopiedStates(copy).save(batch, directory);
       for (Deployment deployment : batch) {
-        uploads.jar(
-            Files.write(
-                directory.resolve(deployment.jarHash() + ".jar"), copy.files().jar(deployment)));
+        Path jar = directory.resolve(deployment.jarHash() + ".jar");
+        if (Files.notExists(jar)) {
+          uploads.jar(Files.write(jar, copy.files().jar(deployment)));
+        }
         Map<String, String> data = new TreeMap<>(deployment.data());
         for (String hash : data.values()) {
           uploads.dataSet(copy.files().dataSet(deployment, hash));
         }
-        Path state = directory.resolve(deployment.name() + ".state");
-        Replica replica = copy.open(deployment.name());
-        if (save(replica, state)) {
-          data.put(SavedState.DATA_SET, uploads.dataSet(state));
-        }
-        replica.memory().free();
+        states.get(specs.size()).ifPresent(state -> data.put(SavedState.DATA_SET, uploads.dataSet(state)));
         specs.add(Spec.restoring(deployment, data, symbols));
       }
       apply(specs, uploads, desks.best());
@@ -480,13 +454,6 @@ public final class RestoreCommand extends RolloutCommand {
   private static void require(int exitCode) throws IOException {
     if (exitCode != 0) {
       throw new IOException("not every strategy is restored; give the same command again");
-    }
-  }
-
-  private static boolean save(Replica replica, Path file) throws IOException {
-    try (OutputStream to = Files.newOutputStream(file)) {
-      SavedState.write(replica, to);
-      return SavedState.exists(replica);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.twinlane.cli.fleet;
 
+import java.util.ArrayList;
 import dev.twinlane.admin.client.DataFile;
 import dev.twinlane.admin.client.Parallel;
 import dev.twinlane.admin.fleet.Plan;
@@ -113,10 +114,9 @@ public final class Uploads {
         starts.stream().flatMap(first -> first.data().values().stream()).distinct().toList()) {
       loaded.put(hash, LoadedData.read(Objects.requireNonNull(dataSets.get(hash)).path()));
     }
-    boolean small = starts.stream().allMatch(first -> first.stateBytes() <= SMALL_STATE_BYTES);
     Parallel.map(
         starts,
-        small ? Math.min(8, Runtime.getRuntime().availableProcessors()) : 1,
+        statesAtOnce(starts),
         first -> {
           Jar jar = Objects.requireNonNull(jars.get(first.jarHash()));
           Map<String, DataSet> data = new TreeMap<>();
@@ -133,10 +133,17 @@ public final class Uploads {
         });
   }
 
+  /** Returns how many of these strategies' states a command may hold at a time. */
+  static int statesAtOnce(List<Deployment> deployments) {
+    boolean small = deployments.stream().allMatch(one -> one.stateBytes() <= SMALL_STATE_BYTES);
+    return small ? Math.min(8, Runtime.getRuntime().availableProcessors()) : 1;
+  }
+
   /** Sends those of the files here that a plan needs. */
   void send(Plan plan, ApiClient desk, Duration timeout) throws IOException {
     String options = "?oneSite=" + oneSite + "&timeoutSeconds=" + timeout.toSeconds();
     Duration patience = timeout.multipliedBy(3);
+    Map<Integer, List<DataFile>> byLane = new TreeMap<>();
     for (Map.Entry<String, Set<Integer>> upload : plan.uploads().entrySet()) {
       Jar jar = jars.get(upload.getKey());
       if (jar != null) {
@@ -145,10 +152,17 @@ public final class Uploads {
       DataFile data = dataSets.get(upload.getKey());
       if (data != null) {
         for (int lane : upload.getValue()) {
-          send(data, desk, Route.UPLOADS + "data" + options + "&lane=" + lane, patience);
+          byLane.computeIfAbsent(lane, any -> new ArrayList<>()).add(data);
         }
       }
     }
+    // A lane takes one data set at a time.
+    Parallel.map(byLane.entrySet(), lane -> {
+      for (DataFile data : lane.getValue()) {
+        send(data, desk, Route.UPLOADS + "data" + options + "&lane=" + lane.getKey(), patience);
+      }
+      return lane;
+    });
   }
 
   private static void send(DataFile data, ApiClient desk, String target, Duration patience)
