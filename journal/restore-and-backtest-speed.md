@@ -14,7 +14,8 @@ Three quarters of the CPU time looked for the last used word of each 8 MB state,
 
 Uploading four files at once was written and dropped unmeasured, since a log node takes one data set at a time.
 
-The aim of a fifth is missed. What is left is reading each snapshot three times, on one thread.
+Another fleet of 416 then took 51 s under a profiler, at a load of 25. Trying and saving eight states at once, checking each jar once, and uploading to the lanes side by side brought it to 25 s, at a load of 17. The three were not timed apart.
+The aim, a fifth of 121 s, is nearly met. Half of what is left is uploading the states.
 
 ## A backtest of 9.3 million ticks and 8.1 million replaces
 
