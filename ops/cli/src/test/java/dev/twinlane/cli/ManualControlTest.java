@@ -131,8 +131,12 @@ class ManualControlTest extends DashboardRig {
     for (String node : List.of("north.log", "north.worker1", "north.desk")) {
       cluster.powerOff(node);
     }
-    assertThat(risk("flatten book --yes --timeout 60").succeeded()).contains("book is flat");
+    String flatten = "flatten book --yes --timeout 60 --key k9";
+    assertThat(risk(flatten).succeeded()).contains("book is flat");
+    assertThat(risk(flatten).succeeded()).contains("book is flat");
     cluster.await("export fills --strategy book", ",rita");
+    cluster.run("adjust book S4=+5 --reason test").succeeded();
+    assertThat(risk(flatten).out()).contains("NOT FLAT", "It holds 5 S4");
   }
 
   private Outcome risk(String line) {

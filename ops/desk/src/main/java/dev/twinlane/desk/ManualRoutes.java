@@ -14,6 +14,7 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** The actions by which an operator trades and corrects a strategy's books by hand. */
@@ -42,6 +43,7 @@ public record ManualRoutes(Desk desk) {
       @Nullable Integer maxSlippageBps,
       boolean dryRun,
       String reason,
+      String key,
       int timeoutSeconds) {}
 
   /** {@code shares} are added to the position. */
@@ -100,8 +102,13 @@ public record ManualRoutes(Desk desk) {
     if (body.strategy.isBlank() == body.group.isBlank()) {
       throw new BadInputException("name either strategies or a group");
     }
+    // A second flatten cannot overshoot, so a caller need not give a key.
+    String key = body.key.isEmpty() ? UUID.randomUUID().toString() : body.key;
     Flattening flattening =
-        new Flattening(roster(body.timeoutSeconds), desk::whereabouts, user, body.reason);
+        new Flattening(
+            roster(body.timeoutSeconds),
+            desk::whereabouts,
+            new ManualControl.Asker(user, body.reason, key));
     List<Health.StrategyHealth> chosen =
         body.group.isBlank() ? flattening.select(body.strategy) : flattening.members(body.group);
     Outcome outcome =

@@ -17,7 +17,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -39,12 +38,9 @@ public final class Flattening {
   private final ManualControl control;
   private final Map<Integer, String> failures = new ConcurrentHashMap<>();
 
-  public Flattening(Roster roster, ManualControl.Locator locator, String who, String reason) {
+  public Flattening(Roster roster, ManualControl.Locator locator, ManualControl.Asker asker) {
     this.roster = roster;
-    // A repeat finds nothing more to close, and so needs no key of its operator's.
-    control =
-        new ManualControl(
-            roster, locator, new ManualControl.Asker(who, reason, UUID.randomUUID().toString()));
+    control = new ManualControl(roster, locator, asker);
   }
 
   /** Returns the strategies that names or patterns select, or else the members of such a group. */

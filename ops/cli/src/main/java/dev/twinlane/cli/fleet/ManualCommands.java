@@ -42,7 +42,11 @@ public final class ManualCommands {
     String key = Long.toHexString(UUID.randomUUID().getLeastSignificantBits());
 
     Keyed(PrintStream out) {
-      super(out, TIMEOUT_SECONDS);
+      this(out, TIMEOUT_SECONDS);
+    }
+
+    Keyed(PrintStream out, int timeoutSeconds) {
+      super(out, timeoutSeconds);
     }
 
     /** Tries a second time, at whichever desk is best by then. */
@@ -139,7 +143,7 @@ public final class ManualCommands {
       sortOptions = false,
       description =
           "Pauses strategies, cancels their orders and closes their positions. It tries until --timeout, and says what is left.")
-  public static final class Flatten extends DeskAction {
+  public static final class Flatten extends Keyed {
     @Parameters(
         arity = "1..*",
         paramLabel = "NAME",
@@ -158,9 +162,6 @@ public final class ManualCommands {
         description =
             "How far from each price at the start it may trade (default: 500, which is 5%%).")
     @Nullable Integer slippageBps;
-
-    @Option(names = "--reason", paramLabel = "TEXT", description = "Why, for the audit trail.")
-    String reason = "";
 
     public Flatten(PrintStream out) {
       super(out, 30);
@@ -181,12 +182,14 @@ public final class ManualCommands {
       String name = String.join(",", names);
       var body =
           new ManualRoutes.Flatten(
-              group ? "" : name, group ? name : "", slippageBps, dryRun, reason, timeoutSeconds);
-      try {
-        return act(desks, "/api/flatten", body);
-      } catch (IOException deskLost) {
-        return act(desks, "/api/flatten", body);
-      }
+              group ? "" : name,
+              group ? name : "",
+              slippageBps,
+              dryRun,
+              reason,
+              key,
+              timeoutSeconds);
+      return actOnce(desks, "/api/flatten", body);
     }
   }
 

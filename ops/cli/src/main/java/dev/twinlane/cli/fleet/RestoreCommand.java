@@ -1,6 +1,5 @@
 package dev.twinlane.cli.fleet;
 
-import java.util.Optional;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.twinlane.admin.backup.ClusterCopy;
 import dev.twinlane.admin.backup.RetiredBooks;
@@ -10,7 +9,6 @@ import dev.twinlane.admin.client.SymbolNames;
 import dev.twinlane.admin.fleet.Fleet;
 import dev.twinlane.admin.fleet.GroupSpec;
 import dev.twinlane.admin.fleet.Spec;
-import dev.twinlane.api.Strategy;
 import dev.twinlane.desk.ExposureRoutes;
 import dev.twinlane.desk.FleetRoutes;
 import dev.twinlane.desk.HaltRoutes;
@@ -20,8 +18,6 @@ import dev.twinlane.desk.client.ApiClients;
 import dev.twinlane.desk.client.HaltCall;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.engine.SavedState;
-import dev.twinlane.engine.artifact.LoadedData;
-import dev.twinlane.engine.sandbox.StrategyCode;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.node.admin.PendingHalts;
 import dev.twinlane.server.ClusterConfig;
@@ -33,7 +29,6 @@ import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.RiskGroup;
 import dev.twinlane.wire.SymbolTable;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,6 +38,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.agrona.IoUtil;
@@ -397,7 +393,9 @@ public final class RestoreCommand extends RolloutCommand {
         for (String hash : data.values()) {
           uploads.dataSet(copy.files().dataSet(deployment, hash));
         }
-        states.get(specs.size()).ifPresent(state -> data.put(SavedState.DATA_SET, uploads.dataSet(state)));
+        states
+            .get(specs.size())
+            .ifPresent(state -> data.put(SavedState.DATA_SET, uploads.dataSet(state)));
         specs.add(Spec.restoring(deployment, data, symbols));
       }
       apply(specs, uploads, desks.best());

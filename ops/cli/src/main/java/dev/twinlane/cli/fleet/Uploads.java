@@ -1,6 +1,5 @@
 package dev.twinlane.cli.fleet;
 
-import java.util.ArrayList;
 import dev.twinlane.admin.client.DataFile;
 import dev.twinlane.admin.client.Parallel;
 import dev.twinlane.admin.fleet.Plan;
@@ -20,6 +19,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -157,12 +157,14 @@ public final class Uploads {
       }
     }
     // A lane takes one data set at a time.
-    Parallel.map(byLane.entrySet(), lane -> {
-      for (DataFile data : lane.getValue()) {
-        send(data, desk, Route.UPLOADS + "data" + options + "&lane=" + lane.getKey(), patience);
-      }
-      return lane;
-    });
+    Parallel.map(
+        byLane.entrySet(),
+        lane -> {
+          for (DataFile data : lane.getValue()) {
+            send(data, desk, Route.UPLOADS + "data" + options + "&lane=" + lane.getKey(), patience);
+          }
+          return lane;
+        });
   }
 
   private static void send(DataFile data, ApiClient desk, String target, Duration patience)

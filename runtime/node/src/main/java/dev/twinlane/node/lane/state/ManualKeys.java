@@ -7,8 +7,8 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * The keys of a lane's latest manual orders and adjustments. A cancel or a flatten does no harm
- * twice, and so never needs room here.
+ * The keys of a lane's latest manual orders, adjustments and flattens. A flatten does little harm
+ * twice, so it is never refused for lack of room here. A cancel does none.
  */
 public final class ManualKeys {
   public static final int MOST = 16_384;
@@ -26,13 +26,16 @@ public final class ManualKeys {
 
   /** Returns whether an entry would push out no key that was used within the hour. */
   public boolean hasRoom(ManualEntry entry, long timeNs) {
-    return !isKept(entry)
-        || keys.size() < MOST
+    return !needsRoom(entry) || hasRoom(timeNs);
+  }
+
+  private boolean hasRoom(long timeNs) {
+    return keys.size() < MOST
         || timeNs - keys.values().iterator().next().timeNs() > KEPT_AT_LEAST_NS;
   }
 
   void apply(ManualEntry entry, long timeNs) {
-    if (isKept(entry)) {
+    if (needsRoom(entry) || (entry instanceof ManualEntry.Flatten && hasRoom(timeNs))) {
       add(
           new ManualEntry.Key(
               entry.strategy(), entry.request().key(), entry.request().digest(), timeNs));
@@ -61,7 +64,7 @@ public final class ManualKeys {
     carried.forEach(old -> add(new ManualEntry.Key(strategy, old.key(), old.digest(), timeNs)));
   }
 
-  private static boolean isKept(ManualEntry entry) {
+  private static boolean needsRoom(ManualEntry entry) {
     return entry instanceof ManualEntry.ManualOrder || entry instanceof ManualEntry.Adjust;
   }
 }
