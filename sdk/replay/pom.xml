@@ -25,5 +25,10 @@
       <artifactId>twinlane-output</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>dev.twinlane</groupId>
+      <artifactId>twinlane-exchange</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

@@ -3,6 +3,7 @@ package dev.twinlane.cli;
 import dev.twinlane.admin.setup.CommandProvider;
 import dev.twinlane.cli.author.BacktestCommand;
 import dev.twinlane.cli.author.ReplayCommand;
+import dev.twinlane.cli.author.ShadowCommand;
 import dev.twinlane.cli.author.StrategyCommands;
 import dev.twinlane.cli.doctor.DoctorCommand;
 import dev.twinlane.cli.fleet.ApplyCommand;
@@ -134,6 +135,7 @@ public final class Main {
                 new ReviseCommands.Subscribe(out),
                 new ReviseCommands.Attach(out),
                 new ReviseCommands.Positions(out),
+                new ShadowCommand(out),
                 new ReviseCommands.Upgrade(out),
                 new ReviseCommands.Rollback(out),
                 new SteerCommands.Retire(out))

@@ -3,6 +3,7 @@ package dev.twinlane.cli;
 import dev.twinlane.admin.audit.Audit;
 import dev.twinlane.admin.audit.Filter;
 import dev.twinlane.admin.audit.LogDirectories;
+import dev.twinlane.admin.audit.LoggedTicks;
 import dev.twinlane.admin.audit.Selection;
 import dev.twinlane.admin.audit.UnknownOrderException;
 import dev.twinlane.desk.AuditRoutes;
@@ -22,6 +23,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IDefaultValueProvider;
@@ -69,15 +71,29 @@ final class TrailCommands {
     @Override
     public Integer call() throws IOException {
       check();
-      boolean hasCluster = !cluster.directory.toString().isEmpty();
-      if (!logs.isEmpty()) {
-        return run(open(logs, hasCluster ? cluster.directory : null));
-      } else if (!hasCluster) {
+      Path clusterDirectory = findCluster();
+      return logs.isEmpty() ? super.call() : run(open(logs, clusterDirectory));
+    }
+
+    /** Returns null if only files are named. */
+    @Nullable Path findCluster() {
+      if (cluster.directory.toString().isEmpty()) {
+        if (!logs.isEmpty()) {
+          return null;
+        }
         String need = "give --cluster DIR to ask a cluster, or --log DIR to read files";
         cluster.directory =
             ClusterOption.fromEnvironment().orElseThrow(() -> new BadInputException(need));
       }
-      return super.call();
+      return cluster.directory;
+    }
+
+    List<Path> logsOnThisMachine() {
+      ClusterConfig config = ClusterFiles.read(cluster.directory);
+      return IntStream.range(0, config.topology().lanes())
+          .mapToObj(config::logDirectories)
+          .flatMap(List::stream)
+          .toList();
     }
 
     static Audit open(List<Path> roots, @Nullable Path clusterDirectory) throws IOException {
@@ -111,11 +127,7 @@ final class TrailCommands {
       try {
         return show(api, "/api/explain/" + id);
       } catch (IOException stopped) {
-        ClusterConfig config = ClusterFiles.read(cluster.directory);
-        List<Path> here = new ArrayList<>();
-        for (int lane = 0; lane < config.topology().lanes(); lane++) {
-          here.addAll(config.logDirectories(lane));
-        }
+        List<Path> here = logsOnThisMachine();
         if (here.isEmpty()) {
           throw stopped;
         }
@@ -162,13 +174,14 @@ final class TrailCommands {
       name = "export",
       sortOptions = false,
       defaultValueProvider = OptionalCluster.class,
-      description = "Writes, as CSV, every intent that has an outcome, or every fill.")
+      description =
+          "Writes, as CSV, every intent that has an outcome, every fill, or a strategy's ticks.")
   static final class Export extends TrailCommand {
     @Parameters(
         arity = "0..1",
         paramLabel = "WHAT",
         description =
-            "orders, fills, denials, or the venue's own updates (default: ${DEFAULT-VALUE}).")
+            "orders, fills, denials, ticks, or the venue's own updates (default: ${DEFAULT-VALUE}).")
     String what = "orders";
 
     @Option(
@@ -231,8 +244,32 @@ final class TrailCommands {
     }
 
     @Override
+    public Integer call() throws IOException {
+      if (!what.equals(LoggedTicks.LABEL)) {
+        return super.call();
+      }
+      check();
+      Path clusterDirectory = findCluster();
+      List<Path> roots = logs.isEmpty() ? logsOnThisMachine() : logs;
+      if (roots.isEmpty()) {
+        throw new BadInputException(
+            "ticks are read from files; run this on a log node's machine, or give --log DIR");
+      }
+      LogDirectories files = new LogDirectories(roots);
+      LoggedTicks ticks = new LoggedTicks(files, files.symbols(clusterDirectory), filter());
+      save(stream -> ticks.writeCsv(stream, partial));
+      ticks.gaps().forEach(this::warn);
+      err.println("twinlane: " + ticks.extent());
+      return 0;
+    }
+
+    @Override
     protected void check() {
-      filter();
+      int named = filter().strategies().size();
+      if (what.equals(LoggedTicks.LABEL) && (named != 1 || follow || !outcome.isEmpty())) {
+        throw new BadInputException(
+            "ticks need --strategy with one name, and take neither --follow nor --outcome");
+      }
       if (json) {
         throw new BadInputException("an export is CSV, so it takes no --json");
       } else if (file != null && Files.exists(file) && !Files.isRegularFile(file)) {
@@ -318,7 +355,8 @@ final class TrailCommands {
     }
 
     private Filter filter() {
-      return Filter.ofExport(what, strategies, outcome, day, from, to).since(since);
+      String table = what.equals(LoggedTicks.LABEL) ? "orders" : what;
+      return Filter.ofExport(table, strategies, outcome, day, from, to).since(since);
     }
 
     private void save(Response.Body csv) throws IOException {

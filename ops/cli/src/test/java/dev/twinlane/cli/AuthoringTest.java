@@ -8,12 +8,14 @@ import dev.twinlane.server.ClusterFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -68,6 +70,67 @@ class AuthoringTest {
                 .map(row -> row.subList(6, 14))
                 .toList());
     assertThat(rows("all/state.csv")).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void theSameJarSendsTheSameOrdersThroughASitesLoss(int strategy) throws IOException {
+    String name = NAMES.get(strategy);
+    String replay = "replay " + name + " --cluster DIR/run --out DIR/same --diff --jar " + EXAMPLES;
+    String summary = run(replay).succeeded();
+
+    assertThat(summary.replace(",", ""))
+        .contains(" " + rows("same/orders.csv").size() + " the same 0 only live 0 only new");
+    assertThat(rows("same/new-positions.csv")).isEqualTo(rows("same/positions.csv"));
+
+    assertThat(run(replay + " --from " + liveHashes(name).get(2).get(0)).succeeded())
+        .contains("on a copy of the state");
+    assertThat(rows("same/new-state.csv")).isEqualTo(rows("same/state.csv"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aJarThatDecidesOtherwiseIsShownAndGoesOnTrading(int strategy) throws IOException {
+    Outcome outcome =
+        run(
+            "replay %s --cluster DIR/run --out DIR/new --diff --param seed=77 --jar %s"
+                .formatted(NAMES.get(strategy), EXAMPLES));
+
+    assertThat(outcome.exitCode()).isEqualTo(1);
+    assertThat(outcome.out())
+        .contains("they part at position " + rows("new/diff.csv").get(0).get(1))
+        .doesNotContain("paused", "FAULTED");
+    assertThat(rows("new/diff.csv"))
+        .filteredOn(row -> row.get(2).equals("new"))
+        .hasSizeGreaterThan(20);
+  }
+
+  @Test
+  void exportedTicksHoldEveryCauseAndABacktestReadsThem() throws IOException {
+    String name = NAMES.get(0);
+    String export = "export ticks --cluster DIR/run --strategy " + name;
+    run(export + " --day 1 --out DIR/logged.csv").succeeded();
+    List<List<String>> ticks = rows("logged.csv");
+
+    run("replay " + name + " --cluster DIR/run --out DIR/causes").succeeded();
+    assertThat(
+            rows("causes/orders.csv").stream()
+                .filter(row -> row.get(7).equals("tick"))
+                .map(row -> Instant.EPOCH.plusNanos(Long.parseLong(row.get(8)))))
+        .isNotEmpty()
+        .allMatch(
+            ticks.stream().map(row -> Instant.parse(row.get(0))).collect(Collectors.toSet())
+                ::contains);
+    String middle = ticks.get(ticks.size() / 2).get(0);
+    assertThat(
+            run(export + " --to " + middle).succeeded().lines().count()
+                + run(export + " --from " + middle).succeeded().lines().count())
+        .isEqualTo(ticks.size() + 2L);
+    assertThat(
+            run("backtest --class dev.twinlane.examples.Twap --data DIR/logged.csv --out DIR/logged --jar "
+                    + EXAMPLES)
+                .succeeded())
+        .contains("symbols " + ticks.stream().map(row -> row.get(1)).distinct().count());
   }
 
   @Test
@@ -235,6 +298,14 @@ class AuthoringTest {
           backtest --jar JAR TWAP --data DIR/ticks.csv --latency-us 0 | --latency-us
           backtest --jar JAR TWAP --data DIR/ticks.csv --param seed=x | does not start
           backtest --jar JAR TWAP --data DIR/ticks.csv --param sead=1 | has no parameter sead
+          replay pairs-hedger-1 --cluster DIR/run --diff | give --jar
+          replay pairs-hedger-1 --cluster DIR/run --out DIR/none --jar JAR --class Gone | Gone
+          replay pairs-hedger-1 --cluster DIR/run --out DIR/none --jar JAR --param sead=1 | no parameter sead
+          replay pairs-hedger-1 --cluster DIR/run --out DIR/none --jar JAR --from 999999999 | ends at position
+          shadow nobody --cluster DIR/run --out DIR/none --jar JAR | its names include
+          export ticks --cluster DIR/run | --strategy with one name
+          export ticks --cluster DIR/run --strategy nobody | no strategy named nobody
+          export ticks --log DIR/run --strategy pairs-hedger-1 --day 2 | no ticks of pairs-hedger-1
           replay nobody --out DIR/none | give --cluster
           replay nobody --cluster DIR/run --out DIR/none | its names include
           """)

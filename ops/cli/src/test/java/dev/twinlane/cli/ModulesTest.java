@@ -51,7 +51,7 @@ class ModulesTest {
           server, api io wire state engine log trail adapter gateway feed node host
           admin, api io wire state engine log trail adapter gateway feed node host server
           desk, api io wire state engine log trail adapter gateway feed node host server admin
-          replay, api io wire state engine log output
+          replay, api io wire state engine log output exchange
           backtest, api io wire state engine output market exchange
           """)
   void aModuleUsesOnlyThoseBeneathIt(String module, String beneath) {

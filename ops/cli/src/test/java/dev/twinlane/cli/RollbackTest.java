@@ -63,6 +63,7 @@ class RollbackTest {
 
   @Test
   void aRollbackUndoesTheLastUpgradeWhateverItsJar() {
+    aShadowOfTheUpgradeSendsNothing();
     run(upgrade + "First$Second --param lot=1");
     run(upgrade + "First$Second --param lot=2");
     run("set one --max-notional 900000");
@@ -74,6 +75,18 @@ class RollbackTest {
     run(upgrade + "First$Second");
     run("rollback one");
     assertThat(run("fleet")).contains("class = \"First\"");
+  }
+
+  private void aShadowOfTheUpgradeSendsNothing() {
+    Outcome shadow =
+        cluster.run(
+            upgrade.replaceFirst("upgrade", "shadow")
+                + "First$Second --param lot=1 --seconds 3 --out "
+                + directory.resolve("shadow"));
+
+    assertThat(shadow.out()).containsPattern("Orders +0 the same, 0 only live, [1-9]");
+    assertThat(shadow.exitCode()).isEqualTo(1);
+    assertThat(run("export orders").lines()).hasSize(1);
   }
 
   @Test

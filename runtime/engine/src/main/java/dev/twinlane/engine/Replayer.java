@@ -9,6 +9,7 @@ import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Ticks;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -95,6 +96,12 @@ public final class Replayer {
     } else {
       applyRare(buffer, record);
     }
+  }
+
+  /** Applies a report that no log holds. What it causes counts to the present position. */
+  public void applyBetweenRecords(Report unlogged) {
+    cursor.meter = Meter.current();
+    Objects.requireNonNull(byStrategy.get(unlogged.order.strategy)).bookkeeper().report(unlogged);
   }
 
   /** Notes that nothing more up to {@code position} concerns these replicas. */

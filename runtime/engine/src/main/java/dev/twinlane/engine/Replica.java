@@ -183,10 +183,21 @@ public final class Replica implements Stateful {
 
   /** Throws {@link BadInputException} if the code of a started replica ignores a parameter. */
   public void checkParameters() {
-    String problem = unusedParameters(deployment.parameters().keySet());
+    checkParameters(deployment.parameters().keySet());
+  }
+
+  private void checkParameters(Collection<String> given) {
+    String problem = unusedParameters(given);
     if (!problem.isEmpty()) {
       throw new BadInputException(problem);
     }
+  }
+
+  /** Like {@link #checkParameters()}, but excuses those that another deployment has too. */
+  public void checkParametersBeyond(Deployment other) {
+    Map<String, String> changed = new TreeMap<>(deployment.parameters());
+    changed.entrySet().removeAll(other.parameters().entrySet());
+    checkParameters(changed.keySet());
   }
 
   String unusedParameters(Collection<String> given) {

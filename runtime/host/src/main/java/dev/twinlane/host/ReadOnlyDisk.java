@@ -1,11 +1,13 @@
 package dev.twinlane.host;
 
+import com.sun.nio.file.ExtendedOpenOption;
 import dev.twinlane.io.Disk;
 import dev.twinlane.io.DiskFile;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -15,6 +17,7 @@ public final class ReadOnlyDisk implements Disk {
   private final Path directory;
 
   private final Map<String, String> aliases;
+  private boolean direct;
 
   public ReadOnlyDisk(Path directory) {
     this(directory, Map.of());
@@ -24,6 +27,16 @@ public final class ReadOnlyDisk implements Disk {
   public ReadOnlyDisk(Path directory, Map<String, String> aliases) {
     this.directory = directory;
     this.aliases = aliases;
+  }
+
+  /**
+   * Returns one whose {@link #openDirect} bypasses the page cache where it can. A node's direct
+   * writes would have to evict, and wait for, the pages that a reader had left there.
+   */
+  public static ReadOnlyDisk uncached(Path directory) {
+    ReadOnlyDisk disk = new ReadOnlyDisk(directory);
+    disk.direct = true;
+    return disk;
   }
 
   @Override
@@ -45,7 +58,17 @@ public final class ReadOnlyDisk implements Disk {
 
   @Override
   public DiskFile openDirect(String name) throws IOException {
-    return open(name);
+    if (!direct) {
+      return open(name);
+    }
+    try {
+      DirectoryDisk.checkAlignment(directory, Files.getFileStore(directory).getBlockSize());
+      return new ChannelFile(
+          file(name),
+          FileChannel.open(file(name), StandardOpenOption.READ, ExtendedOpenOption.DIRECT));
+    } catch (IOException | UnsupportedOperationException noDirectAccess) {
+      return open(name);
+    }
   }
 
   @Override

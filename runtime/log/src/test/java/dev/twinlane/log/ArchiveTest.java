@@ -9,7 +9,10 @@ import dev.twinlane.io.Disk;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.store.ArchivedSegment;
 import dev.twinlane.log.store.History;
+import dev.twinlane.log.store.LogTail;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
@@ -75,6 +78,35 @@ class ArchiveTest {
       next = batch.lastPosition() + 1;
     }
     assertThat(next).isGreaterThan(committed);
+  }
+
+  @Test
+  void aTailOfTheFilesGivesTheCommittedLogThroughArchivingAndNewLeaders() throws IOException {
+    Cluster cluster = trimming(Cluster.NEVER_MS, Long.MAX_VALUE);
+    cluster.runMs(1_000);
+    List<Disk> disks = cluster.disks(NORTH, 0).stream().map(Disk::readOnly).toList();
+    LogTail tail = new LogTail(disks, 1);
+    List<String> followed = new ArrayList<>();
+    for (int poll = 1; poll <= 150; poll++) {
+      tail.forEach(batch -> followed.add(describe(batch)));
+      if (poll % 20 == 0) {
+        cluster.node(cluster.leads(NORTH, 0) ? NORTH : SOUTH).restart();
+      }
+      cluster.runMs(poll == 70 ? 2_000 : 30);
+    }
+    long committed = cluster.log(NORTH).commitPosition();
+    cluster.runMs(100);
+    tail.forEach(batch -> followed.add(describe(batch)));
+
+    List<String> stored = new ArrayList<>();
+    History.read(disks, committed).forEach(batch -> stored.add(describe(batch)));
+    assertThat(followed.subList(0, stored.size())).hasSizeGreaterThan(500).isEqualTo(stored);
+  }
+
+  private static String describe(Batch batch) {
+    byte[] payload = new byte[batch.length()];
+    batch.buffer().getBytes(batch.offset(), payload);
+    return batch.firstPosition() + ": " + Arrays.hashCode(payload);
   }
 
   @Test

@@ -246,7 +246,23 @@ public final class Order {
         && rootId == other.rootId
         && quantity == other.quantity
         && price == other.price
-        && ((codes() ^ other.codes()) & TERMS) == 0;
+        && termCodes() == other.termCodes();
+  }
+
+  /** Returns those of its {@link #codes} that a venue is told. */
+  public long termCodes() {
+    return codes() & TERMS;
+  }
+
+  /** Returns a word for each term that a plain day order lacks, with spaces between. */
+  public String describeTerms() {
+    String lasting = fillOrKill ? "fok " : immediate ? "ioc " : "";
+    return (lasting
+            + (auction == Auction.NONE ? "" : auction == Auction.OPEN ? "at-open " : "at-close ")
+            + (postOnly ? "post-only " : "")
+            + (shortSale ? "short " : "")
+            + (profile == 0 ? "" : "profile-" + profile))
+        .strip();
   }
 
   static <T> T choice(T[] values, int index) {

@@ -67,7 +67,8 @@ public final class Backtest {
     this.blotter = blotter;
     nowNs = market.openTimeNs();
     instruments.putAll(replica.deployment().instrumentsBySymbol());
-    exchange = new LocalExchange(market.symbolCount(), this::isListed, surpriseRatio, this::queue);
+    exchange =
+        new LocalExchange(market.symbolCount(), instruments::get, surpriseRatio, this::queue);
     lane = new LocalLane(replica, new Sender(), nowNs);
   }
 
@@ -173,13 +174,6 @@ public final class Backtest {
     lane.append(new Entry.Session(Sequences.first(day), nowNs, false));
     exchange.close(nowNs);
     deliverReports();
-  }
-
-  private boolean isListed(Order order) {
-    Instrument instrument = instruments.get(order.symbol);
-    return instrument == null
-        || (instrument.pricing().steps(order.price) % instrument.tickSize() == 0
-            && order.quantity % instrument.lotSize() == 0);
   }
 
   private void advanceTo(long timeNs) {

@@ -1,5 +1,7 @@
 package dev.twinlane.output;
 
+import java.math.BigDecimal;
+import java.nio.CharBuffer;
 import java.util.Locale;
 
 /** How tables and reports spell their values. */
@@ -13,5 +15,10 @@ public final class Spelling {
 
   public static String count(long count) {
     return String.format(Locale.ROOT, "%,d", count);
+  }
+
+  /** It is no string, which a table would guard as text if it began with a minus. */
+  public static CharSequence number(BigDecimal number) {
+    return CharBuffer.wrap(number.stripTrailingZeros().toPlainString());
   }
 }

@@ -35,6 +35,10 @@ public final class TableWriter implements Closeable {
     }
   }
 
+  public void flush() throws IOException {
+    printer.flush();
+  }
+
   @Override
   public void close() throws IOException {
     printer.close();

@@ -37,6 +37,7 @@ public final class ReplayGroup implements Replayer.Listener {
   private final Function<Deployment, Artifacts> code;
   private final ArrayDeque<Probe> probes;
   private @Nullable Replayer replayer;
+  private Replayer.Listener watcher = new Replayer.Listener() {};
   private long position;
   private long deliveries;
 
@@ -55,7 +56,12 @@ public final class ReplayGroup implements Replayer.Listener {
     return members.values();
   }
 
-  /** Takes in a replica that was restored from a snapshot, before any record is applied. */
+  /** Has another listener hear of intents and their outcomes too. */
+  void watch(Replayer.Listener listener) {
+    watcher = listener;
+  }
+
+  /** Takes in a replica that was started or restored elsewhere, before any record is applied. */
   void add(Replica replica) {
     IntentLedger intents = new IntentLedger();
     Order order = new Order();
@@ -113,12 +119,18 @@ public final class ReplayGroup implements Replayer.Listener {
       return member;
     }
     dropReplayer(at);
+    Replica next = revise(old, code.apply(change.deployment()));
+    return new Member(next, member.intents, member.hashByPosition);
+  }
+
+  /** Makes the change that a replica is stopped by, and frees a memory that is left over. */
+  static Replica revise(Replica old, Artifacts materials) {
     Memory memory = old.memory();
-    Replica next = old.revise(code.apply(change.deployment()));
+    Replica next = old.revise(materials);
     if (!memory.equals(next.memory())) {
       memory.free();
     }
-    return new Member(next, member.intents, member.hashByPosition);
+    return next;
   }
 
   private void dropReplayer(long at) {
@@ -143,11 +155,13 @@ public final class ReplayGroup implements Replayer.Listener {
   @Override
   public void onIntent(Replica replica, Order order) {
     member(replica).intents.onIntent(order);
+    watcher.onIntent(replica, order);
   }
 
   @Override
   public void onOutcome(Replica replica, Order order, Report.Type outcome) {
     member(replica).intents.onOutcome(order.id, outcome);
+    watcher.onOutcome(replica, order, outcome);
   }
 
   @Override

@@ -1,11 +1,6 @@
 package dev.twinlane.replay;
 
-import dev.twinlane.api.Prices;
-import dev.twinlane.engine.NamedState;
 import dev.twinlane.engine.Replica;
-import dev.twinlane.engine.artifact.ArtifactFinder;
-import dev.twinlane.engine.artifact.Artifacts;
-import dev.twinlane.engine.orders.Holding;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Disk;
 import dev.twinlane.io.MalformedException;
@@ -13,7 +8,6 @@ import dev.twinlane.log.Batch;
 import dev.twinlane.log.store.History;
 import dev.twinlane.output.Spelling;
 import dev.twinlane.output.TableWriter;
-import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.Order;
@@ -21,20 +15,12 @@ import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Records;
 import dev.twinlane.wire.Ticks;
 import java.io.IOException;
-import java.math.BigDecimal;
-import java.math.RoundingMode;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
+import java.util.Objects;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.stream.Collectors;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -60,46 +46,46 @@ public final class StrategyReplay {
    */
   public record Lane(List<Disk> logs, List<Disk> snapshots) {}
 
-  private static final int DEPLOY_TAG = Entry.CODEC.tagOf(Entry.Deploy.class);
+  /**
+   * A candidate to run beside the strategy.
+   *
+   * @param from the position after which it takes over, or 0 for the replay's start
+   */
+  public record Trial(Candidate candidate, long from, Comparison comparison) {}
+
   private static final int HASHES_TAG = Entry.CODEC.tagOf(Entry.Hashes.class);
 
   /** Half a day of checkpoints, within which a replica that lags may still log its hash. */
   private static final int HASHES_KEPT = 100_000;
 
-  private final String name;
-
-  /** The number that the strategy got when it changed lanes, or 0 for any. */
-  private final int wantedNumber;
-
+  private final Origin origin;
+  private final ReplayGroup group;
+  private final int strategy;
+  private final long startPosition;
   private final long to;
   private final IntFunction<String> symbols;
   private final TableWriter orders;
   private final TableWriter hashes;
-  private final TreeSet<String> otherNames = new TreeSet<>();
   private final TreeMap<Long, Long> recentHashes = new TreeMap<>();
   private final UnsafeBuffer one = new UnsafeBuffer(new byte[0]);
-  private final Set<String> obstacles = new LinkedHashSet<>();
-  private boolean expired;
-  private long snapshotPosition;
-  private int strategy = -1;
+  private @Nullable Shadow shadow;
+  private long takeOverAt = Long.MAX_VALUE;
   private long position;
   private long intents;
   private long matches;
   private String mismatch = "";
 
   private StrategyReplay(
-      String name,
-      int wantedNumber,
-      long to,
-      IntFunction<String> symbols,
-      TableWriter orders,
-      TableWriter hashes) {
-    this.wantedNumber = wantedNumber;
-    this.name = name;
+      Origin origin, long to, IntFunction<String> symbols, TableWriter orders, TableWriter hashes) {
+    this.origin = origin;
     this.to = to;
     this.symbols = symbols;
     this.orders = orders;
     this.hashes = hashes;
+    group = origin.newGroup();
+    strategy = origin.replica().strategy();
+    startPosition = origin.replica().position();
+    position = startPosition;
   }
 
   /**
@@ -110,145 +96,92 @@ public final class StrategyReplay {
    * @param to {@code Long.MAX_VALUE} for all that is committed
    */
   public static Result run(
-      List<Lane> lanes, String name, long to, IntFunction<String> symbols, Path directory)
-      throws IOException {
-    Result result = run(lanes, name, 0, to, symbols, directory);
-    // A position means something in one lane only.
-    while (result.agrees
-        && result.replica.successor() != 0
-        && lanes.size() > 1
-        && to == Long.MAX_VALUE) {
-      int successor = result.replica.successor();
-      result.replica.memory().free();
-      result = run(lanes, name, successor, to, symbols, directory);
-    }
-    return result;
-  }
-
-  private static Result run(
       List<Lane> lanes,
       String name,
-      int number,
       long to,
+      @Nullable Trial trial,
       IntFunction<String> symbols,
       Path directory)
       throws IOException {
-    Files.createDirectories(directory);
     String columns = "position,ordinal,kind,symbol,side,quantity,price,cause,cause_time_ns,outcome";
-    try (TableWriter orders = table(directory, "orders", columns);
-        TableWriter hashes = table(directory, "hashes", "position,hash")) {
-      StrategyReplay replay = new StrategyReplay(name, number, to, symbols, orders, hashes);
-      ReplayGroup group = replay.fromDeployment(lanes);
-      group = group == null ? replay.fromSnapshot(lanes) : group;
-      if (group == null) {
-        throw replay.notFound();
+    for (int number = 0; ; ) {
+      Origin origin = new OriginSearch(lanes, name, number, to).earliest();
+      Files.createDirectories(directory);
+      try (TableWriter orders = ReplicaTables.open(directory, "orders", columns);
+          TableWriter hashes = ReplicaTables.open(directory, "hashes", "position,hash");
+          TableWriter log = ReplicaTables.open(directory, "log", ReplicaTables.LOG_COLUMNS)) {
+        ReplicaTables.follow(origin.replica(), log);
+        StrategyReplay replay = new StrategyReplay(origin, to, symbols, orders, hashes);
+        if (trial != null) {
+          replay.prepare(trial);
+        }
+        replay.play();
+        Result result = replay.finish(directory);
+        number = result.replica.successor();
+        // A position means something in one lane only.
+        boolean bound = to != Long.MAX_VALUE || (trial != null && trial.from != 0);
+        if (!result.agrees || number == 0 || lanes.size() == 1 || bound) {
+          if (trial != null) {
+            trial.comparison.finish(result.replica, replay.candidate());
+          }
+          return result;
+        }
+        result.replica.memory().free();
       }
-      return replay.finish(group, directory);
+    }
+  }
+
+  private void prepare(Trial trial) {
+    shadow = new Shadow(origin, group, trial.candidate, trial.comparison);
+    if (trial.from == 0) {
+      shadow.startAtOrigin();
+    } else if (trial.from < startPosition) {
+      throw new BadInputException("--from: the replay starts only at position " + startPosition);
+    } else {
+      takeOverAt = trial.from;
     }
   }
 
-  private @Nullable ReplayGroup fromDeployment(List<Lane> lanes) throws IOException {
-    for (Lane lane : lanes) {
-      ReplayGroup group = newGroup(new ArtifactFinder(Map.of(), lane.logs)::of);
-      play(group, lane.logs, History.unbrokenFrom(lane.logs, to));
-      if (strategy >= 0) {
-        return group;
-      }
-    }
-    return null;
+  private Replica candidate() {
+    return Objects.requireNonNull(shadow)
+        .replica()
+        .orElseThrow(
+            () -> new BadInputException("--from: the replay ends at position " + position));
   }
 
-  private @Nullable ReplayGroup fromSnapshot(List<Lane> lanes) throws IOException {
-    for (int i = 0; i < lanes.size(); i++) {
-      Lane lane = lanes.get(i);
-      int number = i;
-      long logStart = History.unbrokenFrom(lane.logs, to);
-      if (logStart == 1) {
-        continue;
-      }
-      expired = true;
-      obstacles.add("a lane's log starts at position " + logStart);
-      Function<Deployment, Artifacts> code = new ArtifactFinder(Map.of(), lane.logs)::of;
-      Optional<Replica> replica =
-          SnapshotStart.find(
-              lane.snapshots,
-              its -> isWanted(its) && (lanes.size() == 1 || its.lane() == number),
-              logStart,
-              to,
-              code,
-              obstacles::add);
-      if (replica.isPresent()) {
-        ReplayGroup group = newGroup(code);
-        group.add(replica.get());
-        strategy = replica.get().strategy();
-        snapshotPosition = replica.get().position();
-        play(group, lane.logs, snapshotPosition + 1);
-        position = Math.max(position, snapshotPosition);
-        return group;
-      }
-    }
-    return null;
-  }
-
-  private boolean isWanted(Deployment deployment) {
-    return deployment.name().equals(name)
-        && (wantedNumber == 0 || deployment.strategy() == wantedNumber);
-  }
-
-  private ReplayGroup newGroup(Function<Deployment, Artifacts> code) {
-    return new ReplayGroup(number -> number == strategy, code, List.of());
-  }
-
-  private BadInputException notFound() {
-    String upTo = to == Long.MAX_VALUE ? "" : " up to position " + to;
-    String what =
-        expired
-            ? "what is left of the log holds no deployment of "
-                + name
-                + upTo
-                + ", and no snapshot of it here fits; give a worker's directory of its lane with --snapshots"
-            : "the log on this machine deploys no strategy named " + name + upTo;
-    return new BadInputException(
-        what
-            + someOtherNames()
-            + obstacles.stream().map("; "::concat).collect(Collectors.joining()));
-  }
-
-  private String someOtherNames() {
-    List<String> first = otherNames.stream().limit(10).toList();
-    return first.isEmpty() ? "" : "; its names include " + String.join(", ", first);
-  }
-
-  private void play(ReplayGroup group, List<Disk> disks, long from) throws IOException {
-    position = 0;
+  private void play() throws IOException {
     try {
-      for (Batch batch : History.readCommitted(disks, from)) {
+      for (Batch batch : History.readCommitted(origin.logs(), startPosition + 1)) {
         MalformedException.check(!batch.packed(), "a replay cannot read the witness's files");
         DirectBuffer records = batch.buffer();
         int end = batch.offset() + batch.length();
         for (int at = batch.offset();
             at < end && Records.position(records, at) <= to;
             at += Records.length(records, at)) {
-          apply(group, records, at);
+          apply(records, at);
         }
-        drain(group, false);
+        drain(false);
         if (batch.lastPosition() >= to) {
           return;
         }
       }
     } catch (MalformedException e) {
-      if (strategy >= 0) {
-        throw new BadInputException(
-            "the log cannot be replayed past position " + position + "; " + e.getMessage());
-      }
-      obstacles.add(String.valueOf(e.getMessage()));
+      throw new BadInputException(
+          "the log cannot be replayed past position " + position + "; " + e.getMessage());
     }
   }
 
-  private void apply(ReplayGroup group, DirectBuffer records, int at) {
+  private void apply(DirectBuffer records, int at) {
     int tag = Records.tag(records, at);
     long first = Records.position(records, at);
-    position = first + (tag == Ticks.TAG ? ReplayGroup.tickCount(records, at) - 1 : 0);
+    long last = first + (tag == Ticks.TAG ? ReplayGroup.tickCount(records, at) - 1 : 0);
+    if (last <= startPosition) {
+      return;
+    } else if (shadow != null && position >= takeOverAt) {
+      shadow.takeOver(position);
+      takeOverAt = Long.MAX_VALUE;
+    }
+    position = last;
     one.wrap(records, at, Records.length(records, at));
     if (position > to) {
       // The end lies within a run of ticks.
@@ -257,18 +190,14 @@ public final class StrategyReplay {
       one.putBytes(0, records, at, one.capacity());
       Records.putHeader(one, 0, first, bodyLength);
       position = to;
-    } else if (tag == DEPLOY_TAG) {
-      Deployment deployment = ((Entry.Deploy) Records.entry(records, at)).deployment();
-      if (!deployment.name().equals(name)) {
-        otherNames.add(deployment.name());
-      } else if (strategy < 0 && isWanted(deployment)) {
-        strategy = deployment.strategy();
-      }
     } else if (tag == HASHES_TAG) {
-      drain(group, false);
+      drain(false);
       compare((Entry.Hashes) Records.entry(records, at));
     }
     group.apply(one, one.capacity());
+    if (shadow != null) {
+      shadow.apply(one, 0);
+    }
   }
 
   private void compare(Entry.Hashes live) {
@@ -285,7 +214,7 @@ public final class StrategyReplay {
     }
   }
 
-  private void drain(ReplayGroup group, boolean ended) {
+  private void drain(boolean ended) {
     for (ReplayGroup.Member member : group.members()) {
       member.intents().drain(ended, line -> write(member.replica(), line.order, line.outcome()));
       member.hashByPosition().forEach(hashes::row);
@@ -298,7 +227,7 @@ public final class StrategyReplay {
   }
 
   private void write(Replica replica, Order order, String outcome) {
-    Instrument instrument = instrument(replica, order.symbol);
+    Instrument instrument = ReplicaTables.instrument(replica, order.symbol, symbols);
     intents++;
     orders.row(
         OrderIds.position(order.id),
@@ -313,65 +242,33 @@ public final class StrategyReplay {
         outcome);
   }
 
-  private Result finish(ReplayGroup group, Path directory) throws IOException {
+  private Result finish(Path directory) throws IOException {
     if (position < to && to != Long.MAX_VALUE) {
       throw new BadInputException("the log is committed only up to position " + position);
     }
     group.finish(position);
-    drain(group, true);
+    drain(true);
     Replica replica = group.members().iterator().next().replica();
-    dump(replica, directory);
+    ReplicaTables.write(replica, symbols, directory, "");
     return new Result(
         replica,
         mismatch.isEmpty(),
         List.of(
-            name
+            replica.deployment().name()
                 + " at position "
                 + position
                 + " has the hash "
                 + replica.hash()
                 + "."
-                + (snapshotPosition == 0
+                + (!origin.isSnapshot()
                     ? ""
-                    : " It was replayed from its snapshot at position " + snapshotPosition + ".")
+                    : " It was replayed from its snapshot at position " + startPosition + ".")
                 + (replica.successor() == 0 ? "" : " It has left this lane."),
             "Intents " + Spelling.count(intents) + "; open orders " + replica.openOrderCount(),
             mismatch.isEmpty()
                 ? "Hashes  all " + matches + " that the live replicas logged are the replay's"
                 : "DIFFERS " + mismatch,
-            "Files   orders.csv, hashes.csv, positions.csv and state.csv in " + directory));
-  }
-
-  private void dump(Replica replica, Path directory) throws IOException {
-    try (TableWriter state = table(directory, "state", "name,value");
-        TableWriter held = table(directory, "positions", "symbol,position,cost,realized_pnl")) {
-      for (NamedState piece : replica.state()) {
-        for (long cell = 0; cell < piece.cells(); cell++) {
-          piece.visitUnlessZero(cell, (place, value) -> state.row(piece.name() + place, value));
-        }
-      }
-      for (Holding in : replica.holdings()) {
-        held.row(
-            instrument(replica, in.symbolId()).name(),
-            in.quantity(),
-            fixed(in.paid()),
-            fixed(in.realized()));
-      }
-    }
-  }
-
-  private Instrument instrument(Replica replica, int symbol) {
-    return replica.deployment().instruments().isEmpty()
-        ? Instrument.named(symbols.apply(symbol))
-        : replica.subscription().instrument(replica.subscription().symbol(symbol));
-  }
-
-  /** Returns money as a strategy sees it. */
-  private static BigDecimal fixed(BigDecimal money) {
-    return money.multiply(BigDecimal.valueOf(Prices.UNIT)).setScale(0, RoundingMode.HALF_EVEN);
-  }
-
-  private static TableWriter table(Path directory, String name, String columns) throws IOException {
-    return new TableWriter(directory.resolve(name + ".csv"), List.of(columns.split(",")));
+            "Files   orders.csv, hashes.csv, log.csv, positions.csv and state.csv in "
+                + directory));
   }
 }

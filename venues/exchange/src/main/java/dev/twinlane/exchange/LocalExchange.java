@@ -3,13 +3,15 @@ package dev.twinlane.exchange;
 import dev.twinlane.exchange.journal.Event;
 import dev.twinlane.market.MarketConfig;
 import dev.twinlane.wire.CancelScope;
+import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Ticks;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.function.IntFunction;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The exchange's matching alone, with no journal, links or clock, for a backtest or another venue.
@@ -27,14 +29,17 @@ public final class LocalExchange {
   private long nextSequence;
 
   /**
-   * Makes one for a backtest. It uses quotes up, and rejects only what is invalid or not {@code
-   * listed}. {@code reports} takes each report during the call that causes it, and must not call
-   * back.
+   * Makes one for a backtest. It uses quotes up, and rejects only what is invalid or off its
+   * instrument's steps. {@code reports} takes each report during the call that causes it, and must
+   * not call back.
    */
   public LocalExchange(
-      int symbols, Predicate<Order> listed, double surpriseRatio, Consumer<Report> reports) {
+      int symbols,
+      IntFunction<@Nullable Instrument> instruments,
+      double surpriseRatio,
+      Consumer<Report> reports) {
     this(NO_LUCK.withSurprises(surpriseRatio), symbols, reports);
-    matcher.beStrict(listed);
+    matcher.beStrict(order -> fits(order, instruments.apply(order.symbol)));
   }
 
   /**
@@ -77,6 +82,12 @@ public final class LocalExchange {
   public void close(long timeNs) {
     nowNs = timeNs;
     matcher.close();
+  }
+
+  private static boolean fits(Order order, @Nullable Instrument instrument) {
+    return instrument == null
+        || (instrument.pricing().steps(order.price) % instrument.tickSize() == 0
+            && order.quantity % instrument.lotSize() == 0);
   }
 
   private void publish(Event.Kind kind, Event event) {

@@ -23,7 +23,7 @@ class TermsTest {
   private long bought;
 
   private LocalExchange open(double surpriseRatio) {
-    exchange = new LocalExchange(1, order -> true, surpriseRatio, this::hear);
+    exchange = new LocalExchange(1, symbol -> null, surpriseRatio, this::hear);
     tick(TickKind.BID, 90);
     tick(TickKind.ASK, 110);
     return exchange;

@@ -38,6 +38,7 @@ public final class LogDirectories {
   private static final Pattern LANE_DIRECTORY = Pattern.compile("lane(\\d{1,2})");
 
   private final Map<Integer, List<Disk>> lanes = new TreeMap<>();
+  private final Set<Disk> ofWitness = new HashSet<>();
   private final Map<Integer, Path> clusters = new TreeMap<>();
   private final Set<Path> searched = new TreeSet<>();
   private final Set<Path> seen = new HashSet<>();
@@ -71,6 +72,13 @@ public final class LogDirectories {
   /** Returns each lane's directories, opened only for reading. */
   public Map<Integer, List<Disk>> lanes() {
     return lanes;
+  }
+
+  /** Returns a lane's directories, but for the witness's. */
+  List<Disk> ofLogNodes(int lane) {
+    return lanes.getOrDefault(lane, List.of()).stream()
+        .filter(disk -> !ofWitness.contains(disk))
+        .toList();
   }
 
   /**
@@ -231,6 +239,9 @@ public final class LogDirectories {
     Disk disk = new ReadOnlyDisk(directory, StableCopies.needed(new ReadOnlyDisk(directory)));
     Path node = directory.toRealPath().resolve("..").normalize();
     OptionalInt owner = NodeDirectories.clusterOf(new ReadOnlyDisk(node));
+    if (ownerAbove(directory).equals(Optional.of(Names.WITNESS))) {
+      ofWitness.add(disk);
+    }
     for (int lane : itsLanes) {
       lanes.computeIfAbsent(lane, first -> new ArrayList<>()).add(disk);
       noteKind(directory, lane);

@@ -1,27 +1,20 @@
 package dev.twinlane.cli.author;
 
-import dev.twinlane.admin.client.SymbolNames;
-import dev.twinlane.cli.ClusterOption;
 import dev.twinlane.cli.Ranges;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.host.ReadOnlyDisk;
 import dev.twinlane.io.BadInputException;
-import dev.twinlane.io.Disk;
-import dev.twinlane.io.Names;
+import dev.twinlane.replay.Candidate;
+import dev.twinlane.replay.Comparison;
 import dev.twinlane.replay.StrategyReplay;
-import dev.twinlane.server.ClusterConfig;
-import dev.twinlane.server.ClusterFiles;
-import dev.twinlane.server.NodeDirectories;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -34,26 +27,7 @@ public final class ReplayCommand implements Callable<Integer> {
   @Parameters(paramLabel = "NAME", description = "The strategy.")
   String name = "";
 
-  @Option(
-      names = "--cluster",
-      paramLabel = "DIR",
-      description = "The cluster's directory, which says where its logs are on this machine.")
-  @Nullable Path cluster;
-
-  @Option(
-      names = "--log",
-      paramLabel = "DIR",
-      description =
-          "Reads this data or archive directory of the strategy's lane instead. Repeatable.")
-  List<Path> logs = new ArrayList<>();
-
-  @Option(
-      names = "--snapshots",
-      paramLabel = "DIR",
-      description =
-          "A worker's directory of the lane, for a strategy whose deployment has expired from the"
-              + " log. Repeatable.")
-  List<Path> snapshots = new ArrayList<>();
+  @Mixin LogOptions files = new LogOptions();
 
   @Option(
       names = "--lane",
@@ -73,6 +47,25 @@ public final class ReplayCommand implements Callable<Integer> {
       description = "Where the results go (default: ${DEFAULT-VALUE}).")
   Path directory = Path.of("runs", "replay");
 
+  @Option(
+      names = "--jar",
+      paramLabel = "JAR",
+      description = "Also runs this new jar over the log, and compares their orders.")
+  @Nullable Path jarFile;
+
+  @Option(
+      names = "--diff",
+      description = "Prints the first orders that differ, and exits with 1 if there are any.")
+  boolean diff;
+
+  @Option(
+      names = "--from",
+      paramLabel = "POSITION",
+      description = "Where the new jar takes over, as in an upgrade (default: at the start).")
+  long from;
+
+  @Mixin CandidateOptions candidate = new CandidateOptions();
+
   private final PrintStream out;
 
   public ReplayCommand(PrintStream out) {
@@ -82,13 +75,29 @@ public final class ReplayCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Ranges.check("--to", to, 1, Long.MAX_VALUE);
-    if (cluster == null && logs.isEmpty()) {
-      cluster = ClusterOption.fromEnvironment().orElse(null);
+    Ranges.check("--from", from, 0, to);
+    if (jarFile == null) {
+      if (diff || from != 0 || candidate.areGiven()) {
+        throw new BadInputException("give --jar with the new jar that those options are for");
+      }
+      return report(replay(null));
     }
-    ClusterConfig config = cluster == null ? null : ClusterFiles.read(cluster);
-    SymbolNames symbols = new SymbolNames(config);
-    StrategyReplay.Result result =
-        StrategyReplay.run(lanes(config), name, to, symbols::name, directory);
+    Candidate loaded = candidate.load(jarFile);
+    try (Comparison comparison = new Comparison(files.symbols(), directory, out::println, diff)) {
+      StrategyReplay.Result live = replay(new StrategyReplay.Trial(loaded, from, comparison));
+      if (!live.agrees()) {
+        return report(live);
+      }
+      return printFault(comparison.candidate(), out) || (diff && comparison.differs()) ? 1 : 0;
+    }
+  }
+
+  private StrategyReplay.Result replay(StrategyReplay.@Nullable Trial trial) throws IOException {
+    List<StrategyReplay.Lane> lanes = files.lanes(onlyLane, ReadOnlyDisk::new);
+    return StrategyReplay.run(lanes, name, to, trial, files.symbols(), directory);
+  }
+
+  private int report(StrategyReplay.Result result) {
     result.lines().forEach(out::println);
     printFault(result.replica(), out);
     return result.agrees() ? 0 : 1;
@@ -102,38 +111,5 @@ public final class ReplayCommand implements Callable<Integer> {
     out.println("FAULTED " + replica.fault());
     replica.faultCause().ifPresent(cause -> cause.printStackTrace(out));
     return true;
-  }
-
-  private List<StrategyReplay.Lane> lanes(@Nullable ClusterConfig config) throws IOException {
-    for (Path log : logs) {
-      // Its one directory holds all lanes.
-      if (NodeDirectories.nodeOf(new ReadOnlyDisk(log.resolve("..")))
-          .equals(Optional.of(Names.WITNESS))) {
-        throw new BadInputException(log + " is the witness's; give the directories of log nodes");
-      } else if (log.endsWith(ClusterConfig.GATEWAY_DIRECTORY)) {
-        throw new BadInputException(log + " is the gateway's; give the directories of a lane");
-      }
-    }
-    if (!logs.isEmpty()) {
-      return List.of(new StrategyReplay.Lane(disks(logs), disks(snapshots)));
-    }
-    if (config == null) {
-      throw new BadInputException("give --cluster DIR, or --log DIR for each directory of the log");
-    }
-    if (onlyLane != null) {
-      Ranges.check("--lane", onlyLane, 0, config.topology().lanes() - 1);
-    }
-    return IntStream.range(0, config.topology().lanes())
-        .filter(lane -> onlyLane == null || onlyLane == lane)
-        .mapToObj(
-            lane ->
-                new StrategyReplay.Lane(
-                    disks(config.logDirectories(lane)),
-                    disks(snapshots.isEmpty() ? config.workerDirectories(lane) : snapshots)))
-        .toList();
-  }
-
-  private static List<Disk> disks(List<Path> directories) {
-    return directories.stream().<Disk>map(ReadOnlyDisk::new).toList();
   }
 }

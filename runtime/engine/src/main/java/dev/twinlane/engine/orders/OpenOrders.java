@@ -126,7 +126,7 @@ public final class OpenOrders {
       return values.shown(symbol(), storedPrice());
     }
 
-    long storedPrice() {
+    public long storedPrice() {
       return rows.get(row, PRICE);
     }
 

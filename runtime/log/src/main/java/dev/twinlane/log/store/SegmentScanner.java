@@ -49,6 +49,11 @@ final class SegmentScanner {
     return next(file, offset() + BatchView.HEADER_BYTES + ReplicatedLog.MAX_PAYLOAD_BYTES + 1);
   }
 
+  /** Like {@link #next}, but does not search the unwritten rest of a segment. */
+  @Nullable BatchView nextAdjacent(DiskFile file) throws IOException {
+    return next(file, offset() + Disk.BLOCK_BYTES + 1);
+  }
+
   /** Starts shortly before the batch that holds a position, which it finds by bisection. */
   void seek(DiskFile file, long position, long first, long last) throws IOException {
     long low = 0;
