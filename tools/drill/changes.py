@@ -35,6 +35,7 @@ def upgrade(firm: Firm) -> None:
     firm.kill(*SOUTH)
     firm.run("cluster finalize", "no answer from south.log", codes=(2,))
     firm.run("cluster finalize --without-silent", "No earlier release can run")
+    firm.run("cluster finalize", "already")  # It says so only once every log, the gateway's too, has the version.
     firm.launcher = present
     firm.start("south.log")
     output = firm.directory / "south.log.out"

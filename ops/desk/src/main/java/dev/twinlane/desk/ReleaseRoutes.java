@@ -4,14 +4,10 @@ import dev.twinlane.admin.client.Releases;
 import dev.twinlane.desk.http.Reply;
 import dev.twinlane.desk.http.Route;
 import dev.twinlane.desk.http.TextTable;
-import dev.twinlane.gateway.GatewayControl;
-import dev.twinlane.server.GatewayVenue;
-import dev.twinlane.wire.Finalize;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 
 /** Which release each node runs, and the end of an upgrade. */
 public record ReleaseRoutes(Desk desk) {
@@ -53,13 +49,12 @@ public record ReleaseRoutes(Desk desk) {
           "The cluster is at version " + releases.version() + " already. Nothing has changed.");
     }
     releases.requireAllUpgraded(body.withoutSilent);
-    desk.operator().commandAllLanes(new Finalize(releases.target(), user), timeout);
-    Optional<GatewayVenue> gateway = desk.config().gateway();
-    if (gateway.isPresent()) {
-      gateway
-          .get()
-          .ask(desk.operator()::ask, new GatewayControl.Finalize(releases.target()), timeout);
-    }
+    releases.raiseAllLogs(
+        user,
+        desk.operator()::commandAllLanes,
+        desk.config().gateway(),
+        desk.operator()::ask,
+        timeout);
     return Reply.message(
         "The cluster is at version "
             + releases.target()

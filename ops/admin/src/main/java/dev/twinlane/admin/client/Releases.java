@@ -4,7 +4,10 @@ import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Versions;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.gateway.GatewayControl;
 import dev.twinlane.server.GatewayVenue;
+import dev.twinlane.server.Venue;
+import dev.twinlane.wire.Finalize;
 import dev.twinlane.server.Telemetry;
 import java.io.IOException;
 import java.time.Duration;
@@ -26,6 +29,11 @@ import java.util.TreeSet;
  */
 public record Releases(List<Integer> logVersions, Map<String, Versions> nodes, Set<String> silent) {
   private static final Duration PATIENCE_WITH_A_NODE = Duration.ofSeconds(3);
+
+  /** Logs an entry in every lane. */
+  public interface Lanes {
+    void command(Finalize entry, Duration timeout) throws IOException;
+  }
 
   /**
    * Asks all nodes, each lane's leader and the gateway. {@code desk} is the name of whoever asks.
@@ -63,6 +71,16 @@ public record Releases(List<Integer> logVersions, Map<String, Versions> nodes, S
   /** Returns the highest version that any node knows. */
   public int target() {
     return nodes.values().stream().mapToInt(Versions::newest).max().orElseThrow();
+  }
+
+  /** Raises each lane, and then the gateway's log, to the {@link #target}. It may be repeated. */
+  public void raiseAllLogs(
+      String user, Lanes lanes, Optional<GatewayVenue> gateway, Venue.Client client, Duration timeout)
+      throws IOException {
+    lanes.command(new Finalize(target(), user), timeout);
+    if (gateway.isPresent()) {
+      gateway.get().ask(client, new GatewayControl.Finalize(target()), timeout);
+    }
   }
 
   /** Throws {@link BadInputException} if a node could not follow the {@link #target}. */

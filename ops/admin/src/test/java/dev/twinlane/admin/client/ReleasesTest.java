@@ -4,7 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.twinlane.gateway.GatewayControl;
+import dev.twinlane.io.Codec;
+import dev.twinlane.io.Site;
 import dev.twinlane.io.Versions;
+import dev.twinlane.server.GatewayVenue;
+import dev.twinlane.server.Venue;
+import dev.twinlane.wire.Finalize;
+import dev.twinlane.wire.Settings;
+import dev.twinlane.wire.Topology;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Optional;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,6 +33,37 @@ class ReleasesTest {
 
     assertThatThrownBy(() -> mixed.requireAllUpgraded(true))
         .hasMessageEndingWith("release: witness");
+  }
+
+  @Test
+  void finalizingGoesOnToEitherSitesGatewayAndFailsIfThatRefuses() {
+    Releases ready = new Releases(List.of(3, 3), Map.of("south.log", NEW), Set.of("north.log"));
+    Topology topology = new Topology(7, 1, List.of(Site.SOUTH), Settings.DEFAULTS).withGateway();
+    List<Object> heard = new ArrayList<>();
+    Venue.Client onlySouth =
+        new Venue.Client() {
+          @Override
+          public <T> T ask(String endpoint, String service, Codec<T> codec, T request, Duration timeout)
+              throws IOException {
+            if (!endpoint.equals(topology.gatewayEndpoint(Site.SOUTH))) {
+              throw new IOException("no answer");
+            }
+            heard.add(request);
+            return codec.fromBytes(
+                GatewayControl.CODEC.toBytes(new GatewayControl.Refused("it is too old", false)));
+          }
+        };
+
+    assertThatThrownBy(
+            () ->
+                ready.raiseAllLogs(
+                    "ann",
+                    (entry, timeout) -> heard.add(entry),
+                    Optional.of(new GatewayVenue(topology, List.of())),
+                    onlySouth,
+                    Duration.ofSeconds(10)))
+        .hasMessage("it is too old");
+    assertThat(heard).containsExactly(new Finalize(4, "ann"), new GatewayControl.Finalize(4));
   }
 
   @Test
