@@ -85,3 +85,6 @@ A profile at 8,000 symbols was spread over orders, ladders and the table of symb
 
 The idle figures are from three different hosts, and the last host was crowded just before and after. So the array's effect here is not known, and it may be a loss.
 It was kept because the handler in a running cluster went from 0.97 busy to between 0.75 and 0.80 ([the runs](gateway-price.md#a-second-try-at-the-whole-load)). The goal of 5 million is still missed.
+
+A third of what was left lay in the ladders, so their deferred changes moved into flat pages, and a full batch now reads its ladder ahead. The search fell from 9% of a profile to 2%, but the misses only moved.
+On one idle machine of family 25, three rounds gave 3.95 to 4.08 million before and 3.92 to 4.14 after. With no gain, it was taken out again. Its commit is `761eaf7a`.

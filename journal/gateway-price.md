@@ -1,7 +1,7 @@
 # The gateway's price
 
 At a tenth of `open.toml`, the median FIX order took 12 to 18 ms and p99 was 147 to 245 ms, against about 3 and 5 on the direct path. The whole load did not run.
-The aim was a p50 within 1.3 ms of the direct path's at the whole load. **That is missed, since the whole load overloads the one machine.** The gateway itself now adds about 0.35 ms.
+The aim was a p50 within 1.3 ms of the direct path's at the whole load. It was missed twice, and [met in one quiet pair of runs](#the-collapse-was-the-feeds-repair) once the feed's repairs were mended. The gateway itself adds about 0.35 ms.
 
 ## The design
 
@@ -97,7 +97,7 @@ Its leader now gathers entries during a sync, which was not timed alone. With FI
 
 ## A second try at the whole load
 
-`open.toml` with states cut to 128 MB, 6 to 8 s of calm and 8 to 10 s of peak, on family 25. Rows are in the order of time. **The aim is still missed.**
+`open.toml` with states cut to 128 MB, 6 to 8 s of calm and 8 to 10 s of peak, on family 25. Rows are in the order of time. The aim was missed again.
 
 | Path | Handler busy | p50, ms | p99, ms | Expired | Withheld, s |
 |---|---|---|---|---|---|
@@ -116,4 +116,33 @@ The one quiet run with all changes was of `site-loss.toml`, with 3.1 s withheld.
 None of the 193 held strategies with nothing unanswered was back in 150 ms, and their median was 2.3 s. That figure counts any wait over 40 ms, so the surviving site's overload is in it.
 
 A profile of the first row's code put 58% of the handler's work in decoding, nearly half of that in reading ahead, and the rest in sockets and serving.
-Taking the ticks from the simulated exchange was not built. It needs as many cores of their own as the handlers and their feed do, and a cluster with both an exchange and a gateway. It would take the busiest thread off the path, so it is the next thing to try.
+Taking the ticks from the simulated exchange was not built. It needs as many cores of their own as the handlers and their feed do, and a cluster with both an exchange and a gateway. No user's cluster could be set up so.
+
+## The collapse was the feed's repair
+
+**The guess that the machine was simply full was wrong.** A cluster of only 60 strategies collapsed in the same way on a busy machine. Its profile showed half of all packets being decoded from the queue behind a gap, and its handlers took each other's books every second or two.
+The lab's sockets hold some tens of milliseconds of the peak, so one stall leaves a gap of 100,000 messages. Two faults then kept a handler behind for good:
+
+- It had one request under way, and asked again at each answer for all the rest. The lab's server gave up to 16 packets for each, nearly all repeats, from the thread that feeds both sites.
+- It learns from its twin which messages exist. So one that was only 1 ms late asked at every poll for what lay in its own sockets.
+
+`Repairs` now keeps up to 64 requests for successive pieces under way. It asks once every living line has passed the gap, or after 1 ms without progress. The lab's server now gives one packet a request, as `FeedHandlerTest`'s does.
+
+`open.toml` with states cut to 128 MB, 10 s of calm and 10 s of peak, on family 25, in the order of time. The new commit also has the ladders' flat pages. None of these changes was timed alone.
+
+| Path | Handler busy | p50, ms | p99, ms | Emitter to venue, p50 | Expired | Withheld, s |
+|---|---|---|---|---|---|---|
+| FIX, before | 0.83 | never sent | never sent | 6.7 | 15,686 of 33,049 | 43.7 |
+| FIX, after | 0.81 | 11.4 | 144 | 2.6 | 0 | 39.3 |
+| Direct | | 3.64 | 8.7 | 0.58 | 0 | 6.5 |
+| FIX, after | 0.62 | 4.74 | 15.8 | 1.27 | 0 | 2.0 |
+
+Of the 1.1 ms between the last two, 0.7 lie between the emitter and the venue's record, and so does most of the tail. The gateway's thread is 0.6 busy with a flat profile.
+The test venue needs 1.3 cores and has one of its own. An order passes two of its threads, and the lock that its market holds. Which of the two costs more was not measured.
+
+### A site's loss at the whole load
+
+One run of `site-loss.toml` on family 26, with states of at most 32 MB, was stopped before its verdict. Counted from North's last order, South's strategies traded again from 62 ms on.
+North's did from 133 ms on, and 98 of the 200 within 150 ms. So that goal is still not met for all.
+From the grant to `FENCED` took 62 ms, and about 45 for later grants. By reading, that is three commits by way of the witness: the fence, the living holder's `Mark`, and `FENCED` in the lane.
+A holder at the emitter's own site might propose its `Mark` right behind the fence. That changes the takeover, so it needs the model first, and was not built.
