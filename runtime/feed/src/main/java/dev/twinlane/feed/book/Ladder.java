@@ -10,8 +10,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Ladder {
   private static final int WIDTH = 2;
-  private static final int WORDS_A_LINE = 8;
-  private static final int MOST_FETCHED_LEVELS = 256;
   private static final TickKind[] KINDS = {TickKind.BID, TickKind.ASK};
 
   final int symbol;
@@ -28,13 +26,12 @@ public final class Ladder {
 
   private int end;
 
-  private final DeferredChanges deferred;
+  /** Changes to {@link #levels}, in the same form, that have yet to be made. */
+  private final long[] deferred = new long[32 * WIDTH];
 
-  /** Keeps the compiler from dropping the reads of {@link #fetch}. */
-  long fetched;
+  private int deferredEnd;
 
-  Ladder(int symbol, int number, DeferredChanges deferred) {
-    this.deferred = deferred;
+  Ladder(int symbol, int number) {
     this.symbol = symbol;
     this.number = number;
     kind = kind(number);
@@ -49,13 +46,8 @@ public final class Ladder {
     return 1 - 2 * (number & 1);
   }
 
-  /** Reads the best levels in one go. Searches would wait for each of their cache lines in turn. */
-  void fetch() {
-    long sum = 0;
-    for (int at = Math.max(0, end - MOST_FETCHED_LEVELS * WIDTH); at < end; at += WORDS_A_LINE) {
-      sum += levels[at];
-    }
-    fetched = sum;
+  long fetch() {
+    return deferred[deferredEnd];
   }
 
   /** Moves the price and size of its first level into an array, if it has one. */
@@ -79,11 +71,19 @@ public final class Ladder {
     }
   }
 
-  void catchUp() {
-    for (int change = 0, count = deferred.count(number); change < count; change++) {
-      apply(sign * deferred.price(number, change), deferred.size(number, change));
+  void change(long price, long size) {
+    deferred[deferredEnd++] = sign * price;
+    deferred[deferredEnd++] = size;
+    if (deferredEnd == deferred.length) {
+      catchUp();
     }
-    deferred.clear(number);
+  }
+
+  private void catchUp() {
+    for (int at = 0; at < deferredEnd; at += WIDTH) {
+      apply(deferred[at], deferred[at + 1]);
+    }
+    deferredEnd = 0;
   }
 
   private void apply(long key, long size) {

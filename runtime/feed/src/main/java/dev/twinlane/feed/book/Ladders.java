@@ -13,7 +13,6 @@ final class Ladders {
   /** Set in a price's word if the {@link Ladder} may have further levels. */
   private static final long DEEP = Long.MIN_VALUE;
 
-  private final DeferredChanges deferred = new DeferredChanges();
   private Ladder[] all = new Ladder[2];
 
   /** For each ladder its best price and the size there, or zeros. */
@@ -34,8 +33,7 @@ final class Ladders {
       all = Arrays.copyOf(all, 2 * count);
       best = Arrays.copyOf(best, WIDTH * all.length);
     }
-    deferred.admit(count);
-    all[count] = new Ladder(symbol, count, deferred);
+    all[count] = new Ladder(symbol, count);
     return all[count++];
   }
 
@@ -49,7 +47,7 @@ final class Ladders {
 
   /** Reads what a change will need, and returns a sum of no meaning. */
   long fetch(int ladder) {
-    return isDeep(ladder) ? deferred.price(ladder, deferred.count(ladder)) : 0;
+    return isDeep(ladder) ? all[ladder].fetch() : 0;
   }
 
   /** Returns whether there is a level better than {@code price}, or at it if {@code inclusive}. */
@@ -88,10 +86,7 @@ final class Ladders {
 
   private void putBehind(int ladder, long price, long size) {
     best[WIDTH * ladder] |= DEEP;
-    if (!deferred.add(ladder, price, size)) {
-      all[ladder].fetch();
-      all[ladder].catchUp();
-    }
+    all[ladder].change(price, size);
   }
 
   private void promote(int ladder) {
