@@ -143,6 +143,6 @@ The test venue needs 1.3 cores and has one of its own. An order passes two of it
 ### A site's loss at the whole load
 
 One run of `site-loss.toml` on family 26, with states of at most 32 MB, was stopped before its verdict. Counted from North's last order, South's strategies traded again from 62 ms on.
-North's did from 133 ms on, and 98 of the 200 within 150 ms. So that goal is still not met for all.
+North's did from 133 ms on, and 99 of the 200 within 150 ms. So that goal is still not met for all.
 From the grant to `FENCED` took 62 ms, and about 45 for later grants. By reading, that is three commits by way of the witness: the fence, the living holder's `Mark`, and `FENCED` in the lane.
 A holder at the emitter's own site might propose its `Mark` right behind the fence. That changes the takeover, so it needs the model first, and was not built.

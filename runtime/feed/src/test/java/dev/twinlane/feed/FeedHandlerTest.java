@@ -46,6 +46,11 @@ class FeedHandlerTest {
     long closeNs = rig.timeNs();
 
     closeAndExpect("open", "close");
+    Lane south = rig.lane(SOUTH);
+    rig.lane(NORTH)
+        .ticks
+        .forEach(
+            (number, tick) -> assertThat(south.ticks.getOrDefault(number, tick)).isEqualTo(tick));
     // Each site hears of the close in its own time, and may serve a few later ticks until then.
     for (Site site : Site.values()) {
       rig.lane(site).ticks.values().removeIf(tick -> tick.timeNs() >= closeNs);

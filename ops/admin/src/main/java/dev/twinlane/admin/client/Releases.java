@@ -1,14 +1,14 @@
 package dev.twinlane.admin.client;
 
+import dev.twinlane.gateway.GatewayControl;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Versions;
 import dev.twinlane.node.admin.AdminMessage;
-import dev.twinlane.gateway.GatewayControl;
 import dev.twinlane.server.GatewayVenue;
+import dev.twinlane.server.Telemetry;
 import dev.twinlane.server.Venue;
 import dev.twinlane.wire.Finalize;
-import dev.twinlane.server.Telemetry;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -75,7 +75,11 @@ public record Releases(List<Integer> logVersions, Map<String, Versions> nodes, S
 
   /** Raises each lane, and then the gateway's log, to the {@link #target}. It may be repeated. */
   public void raiseAllLogs(
-      String user, Lanes lanes, Optional<GatewayVenue> gateway, Venue.Client client, Duration timeout)
+      String user,
+      Lanes lanes,
+      Optional<GatewayVenue> gateway,
+      Venue.Client client,
+      Duration timeout)
       throws IOException {
     lanes.command(new Finalize(target(), user), timeout);
     if (gateway.isPresent()) {

@@ -16,9 +16,9 @@ import dev.twinlane.wire.Topology;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Optional;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -43,7 +43,8 @@ class ReleasesTest {
     Venue.Client onlySouth =
         new Venue.Client() {
           @Override
-          public <T> T ask(String endpoint, String service, Codec<T> codec, T request, Duration timeout)
+          public <T> T ask(
+              String endpoint, String service, Codec<T> codec, T request, Duration timeout)
               throws IOException {
             if (!endpoint.equals(topology.gatewayEndpoint(Site.SOUTH))) {
               throw new IOException("no answer");
