@@ -12,6 +12,7 @@ import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.Order;
+import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Records;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Sequences;
@@ -62,6 +63,7 @@ public final class LogFacts {
   private final Report report = new Report();
   private final Set<List<Long>> resting = new HashSet<>();
   private final Set<List<Long>> rejectedWhileResting = new HashSet<>();
+  private final Set<List<Long>> settledUnsent = new HashSet<>();
   private long lastOpenNs;
   private IntConsumer moved = strategy -> {};
 
@@ -245,6 +247,15 @@ public final class LogFacts {
     } else if (report.type == Report.Type.ACCEPTED) {
       resting.add(root);
     }
+  }
+
+  /** The operator has ended an intent that the venue never got. */
+  public void onSettledUnsent(OrderIds.Parts id) {
+    settledUnsent.add(List.of((long) id.strategy(), id.id()));
+  }
+
+  boolean wasSettledUnsent(Order order) {
+    return settledUnsent.contains(List.of((long) order.strategy, order.id));
   }
 
   /** Returns whether the log showed a change's order as resting when it rejected that change. */
