@@ -7,13 +7,13 @@ import dev.twinlane.io.Environment;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.sim.check.LogFacts;
-import dev.twinlane.wire.StreamMessage;
 import dev.twinlane.wire.OrderIds;
+import dev.twinlane.wire.StreamMessage;
 import java.util.ArrayDeque;
 import java.util.HashSet;
-import java.util.Set;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -220,7 +220,10 @@ final class GatewayLine implements VenueLine {
   private boolean neverArrives(GatewayControl.Overdue overdue, GatewayControl.Status status) {
     return status.timeNs() - overdue.sentNs() > INQUIRY_NS
         && status.logins().stream()
-            .anyMatch(one -> one.name().equals(overdue.login()) && one.stage() == GatewayControl.LoginStage.OPEN)
+            .anyMatch(
+                one ->
+                    one.name().equals(overdue.login())
+                        && one.stage() == GatewayControl.LoginStage.OPEN)
         && venues.stream()
             .flatMap(one -> one.venue.market.consumed.stream())
             .noneMatch(order -> order.get(11).equals(overdue.clientOrderId()));

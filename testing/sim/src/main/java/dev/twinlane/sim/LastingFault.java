@@ -83,9 +83,9 @@ final class LastingFault {
           case 2 -> sever("cut", network.between(List.of(node), List.of(network.peer(node))));
           case 3 -> sever("one-way cut", network.oneWay(node));
           case 4 -> {
- stalled = node.name();
- yield hold("stalled disk", node::stallDisk);
-}
+            stalled = node.name();
+            yield hold("stalled disk", node::stallDisk);
+          }
           case 5 -> hold("slow disk", on -> node.slowSyncs(on ? slowNs : 0));
           case 6 -> hold("slow node", on -> endpoints.forEach(e -> e.slow(on ? slowNs : 0)));
           case 7 -> hold("full disk", on -> disks.keepFull(node, on));
@@ -154,7 +154,9 @@ final class LastingFault {
 
   /** A site whose disk has stalled may lead a moment longer. Nobody would give up the sound one. */
   private void declareOtherGone(String endpoint, AdminMessage.LaneStatus lane) {
-    if (lane.member().role().equals("leader") && !Names.nodeOf(endpoint).equals(stalled) && lane.goneSite().isEmpty()) {
+    if (lane.member().role().equals("leader")
+        && !Names.nodeOf(endpoint).equals(stalled)
+        && lane.goneSite().isEmpty()) {
       Site other = Names.siteOf(endpoint).orElseThrow().other();
       var command =
           new AdminMessage.Command(List.of(Entry.CODEC.toBytes(new Entry.SiteGone(other))));

@@ -126,10 +126,14 @@ public final class OrderCheck implements Observer {
     }
   }
 
-  /** The gateway itself refuses an order of a day that is over, a change to a finished one, and what an operator has settled. */
+  /**
+   * The gateway itself refuses an order of a day that is over, a change to a finished one, and what
+   * an operator has settled.
+   */
   private boolean gatewayMayRefuse(Order order) {
     boolean finished = order.kind != Order.Kind.NEW && !facts.wasRejectedWhileResting(order);
-    return hasGateway && (finished || order.causeTimeNs < facts.lastOpenNs() || facts.wasSettledUnsent(order));
+    return hasGateway
+        && (finished || order.causeTimeNs < facts.lastOpenNs() || facts.wasSettledUnsent(order));
   }
 
   /**
