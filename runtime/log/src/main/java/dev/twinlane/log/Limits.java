@@ -36,7 +36,7 @@ public final class Limits {
   /** To pack this much takes less than to wake another thread for it. */
   final int packedInLineBytes;
 
-  Limits(long timeoutNs, int segmentBytes, int memoryBytes, int lanesPerDisk) {
+  public Limits(long timeoutNs, int segmentBytes, int memoryBytes, int lanesPerDisk) {
     this.lanesPerDisk = lanesPerDisk;
     this.timeoutNs = timeoutNs;
     this.heartbeatNs = timeoutNs / 10;

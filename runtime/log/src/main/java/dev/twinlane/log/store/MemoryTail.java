@@ -8,14 +8,16 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The newest batches, in chunks that are reused. It holds every batch that is not committed, so the
+ * The newest batches, in chunks of slabs that are reused. It holds every batch that is not committed, so the
  * disk is only ever read for batches that can no longer change.
  */
 final class MemoryTail {
 
   private final Limits limits;
   private final List<Chunk> chunks = new ArrayList<>();
-  private final ArrayDeque<Chunk> free = new ArrayDeque<>();
+  private final ArrayDeque<Chunk> freeChunks = new ArrayDeque<>();
+  private final ArrayDeque<Slab> freeSlabs = new ArrayDeque<>();
+  private final int slabBytes;
   private final BatchView view = new BatchView();
   private long heldBytes;
   private long slabsBytes;
@@ -23,6 +25,8 @@ final class MemoryTail {
 
   MemoryTail(Limits limits) {
     this.limits = limits;
+    int chunksASlab = Math.min(Limits.SLAB_BYTES, limits.memoryBytes / 16) / limits.chunkBytes;
+    slabBytes = Math.max(1, chunksASlab) * limits.chunkBytes;
   }
 
   long first() {
@@ -36,36 +40,42 @@ final class MemoryTail {
   void add(BatchView batch) {
     Chunk chunk = chunks.isEmpty() ? null : chunks.get(chunks.size() - 1);
     if (chunk == null || chunk.end + batch.size() > chunk.start + chunk.capacity) {
-      chunk = emptyChunk(batch.size());
+      chunk = chunkAfter(chunk, Math.max(batch.size(), limits.chunkBytes));
       chunk.first = batch.firstPosition();
       chunks.add(chunk);
       heldBytes += chunk.capacity;
     }
-    batch.copyTo(chunk.bytes, chunk.end);
+    batch.copyTo(chunk.slab.bytes, chunk.end);
     chunk.end += batch.size();
     last = batch.lastPosition();
   }
 
-  private Chunk emptyChunk(int leastBytes) {
-    if (free.isEmpty()) {
-      addSlab();
+  /** A busy lane's batches are larger than the usual chunk, and must make no garbage either. */
+  private Chunk chunkAfter(@Nullable Chunk newest, int capacity) {
+    int start = newest == null ? 0 : newest.start + newest.capacity;
+    Slab slab = newest == null ? null : newest.slab;
+    if (slab == null || start + capacity > slab.bytes.length) {
+      slab = emptySlab(capacity);
+      start = 0;
     }
-    if (leastBytes <= limits.chunkBytes && !free.isEmpty()) {
-      return free.pop();
-    }
-    int capacity = Math.max(leastBytes, limits.chunkBytes);
-    return new Chunk(new byte[capacity], 0, capacity, false);
+    Chunk chunk = freeChunks.isEmpty() ? new Chunk() : freeChunks.pop();
+    chunk.slab = slab;
+    chunk.start = start;
+    chunk.end = start;
+    chunk.capacity = capacity;
+    slab.chunks++;
+    return chunk;
   }
 
-  /** Slabs are kept for good, so they cover only what the tail usually holds. */
-  private void addSlab() {
-    long wantedBytes = limits.memoryBytes + limits.memoryBytes / 8 - slabsBytes;
-    int count = (int) (Math.min(Limits.SLAB_BYTES, wantedBytes) / limits.chunkBytes);
-    byte[] slab = new byte[count * limits.chunkBytes];
-    slabsBytes += slab.length;
-    for (int i = 0; i < count; i++) {
-      free.add(new Chunk(slab, i * limits.chunkBytes, limits.chunkBytes, true));
+  /** Those that are kept for good cover only what the tail usually holds. */
+  private Slab emptySlab(int leastBytes) {
+    if (leastBytes <= slabBytes && !freeSlabs.isEmpty()) {
+      return freeSlabs.pop();
+    } else if (leastBytes > slabBytes || slabsBytes + slabBytes > limits.memoryBytes / 4 * 5L) {
+      return new Slab(leastBytes, false);
     }
+    slabsBytes += slabBytes;
+    return new Slab(slabBytes, true);
   }
 
   /** Frees the oldest chunks, as far as they are committed and memory is short. */
@@ -102,11 +112,12 @@ final class MemoryTail {
 
   private void release(Chunk chunk) {
     heldBytes -= chunk.capacity;
-    chunk.end = chunk.start;
-    chunk.version++;
-    if (chunk.reused) {
-      free.push(chunk);
+    if (--chunk.slab.chunks == 0 && chunk.slab.reused) {
+      freeSlabs.push(chunk.slab);
     }
+    chunk.slab = Slab.NONE;
+    chunk.version++;
+    freeChunks.push(chunk);
   }
 
   private Chunk chunkOf(long position) {
@@ -135,38 +146,44 @@ final class MemoryTail {
       Chunk holder = chunkOf(position);
       if (holder != chunk
           || holder.version != version
-          || view.wrap(holder.bytes, offset).firstPosition() > position) {
+          || view.wrap(holder.slab.bytes, offset).firstPosition() > position) {
         chunk = holder;
         version = holder.version;
         offset = holder.start;
       }
-      while (found.wrap(holder.bytes, offset).lastPosition() < position) {
+      while (found.wrap(holder.slab.bytes, offset).lastPosition() < position) {
         offset += found.size();
       }
       return found;
     }
   }
 
-  private static final class Chunk {
-    final byte[] bytes;
-    final int start;
-    final int capacity;
+  private static final class Slab {
+    static final Slab NONE = new Slab(0, false);
 
-    /** Whether it is part of a slab. Any other is dropped once it is empty. */
+    final byte[] bytes;
+
+    /** Any other is dropped once it is empty. */
     final boolean reused;
 
+    int chunks;
+
+    Slab(int length, boolean reused) {
+      bytes = new byte[length];
+      this.reused = reused;
+    }
+  }
+
+  /** Neighbouring batches, few enough to be searched one by one. */
+  private static final class Chunk {
+    Slab slab = Slab.NONE;
+    int start;
+    int capacity;
     long first;
     int end;
 
     /** Changes whenever offsets into the chunk lose their meaning. */
     long version;
 
-    Chunk(byte[] bytes, int start, int capacity, boolean reused) {
-      this.bytes = bytes;
-      this.start = start;
-      this.capacity = capacity;
-      this.reused = reused;
-      end = start;
-    }
   }
 }
