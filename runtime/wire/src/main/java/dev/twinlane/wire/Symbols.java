@@ -25,15 +25,16 @@ public final class Symbols {
 
   private final BitSet bits;
 
-  /** The last element is always 0, and stands for every higher symbol. */
-  private final byte[] bySymbol;
+  /**
+   * The same bits, which for 100,000 symbols still fit the nearest cache. The last word is always 0,
+   * and stands for every higher symbol.
+   */
+  private final long[] words;
 
   private Symbols(BitSet bits) {
     this.bits = bits;
-    bySymbol = new byte[bits.length() + 1];
-    for (int symbol = bits.nextSetBit(0); symbol >= 0; symbol = bits.nextSetBit(symbol + 1)) {
-      bySymbol[symbol] = 1;
-    }
+    long[] set = bits.toLongArray();
+    words = Arrays.copyOf(set, set.length + 1);
   }
 
   public static Symbols of(BitSet bits) {
@@ -72,7 +73,11 @@ public final class Symbols {
 
   /** Returns 1 for a symbol of the set and 0 for another, without a branch. */
   public int oneIfHas(int symbol) {
-    return bySymbol[Math.min(symbol, bySymbol.length - 1)];
+    return (int) oneIfIn(words, symbol);
+  }
+
+  private static long oneIfIn(long[] set, int symbol) {
+    return (set[Math.min(symbol >>> 6, set.length - 1)] >>> symbol) & 1;
   }
 
   /**
@@ -101,9 +106,10 @@ public final class Symbols {
 
   /** Returns a bit for each of up to 64 ticks, which is set if it is wanted. */
   private long picks(byte[] ticks, int first, int count) {
+    long[] set = words;
     long picks = 0;
     for (int i = 0; i < count; i++) {
-      picks |= (long) oneIfHas(Ticks.symbol(Words.get(ticks, first + i * Ticks.TICK_BYTES))) << i;
+      picks |= oneIfIn(set, Ticks.symbol(Words.get(ticks, first + i * Ticks.TICK_BYTES))) << i;
     }
     return picks;
   }

@@ -1,4 +1,5 @@
 package dev.twinlane.wire;
+import org.agrona.ExpandableArrayBuffer;
 
 import dev.twinlane.io.VarintReader;
 import dev.twinlane.io.VarintWriter;
@@ -17,21 +18,21 @@ public final class TickColumns {
   private final TickColumn symbols = new TickColumn();
   private final TickColumn prices = new TickColumn();
   private final TickColumn priceChanges = new TickColumn();
+  private final MutableDirectBuffer onHeap = new ExpandableArrayBuffer();
 
   /**
    * Returns false if the ticks' indexes are not their places, which is all that it can give back.
    */
   public boolean write(DirectBuffer in, int run, int count, VarintWriter out) {
-    int misplaced = 0;
-    int timeNs = 0;
-    for (int i = 0; i < count; i++) {
-      long second = in.getLong(Ticks.at(run, i) + Long.BYTES);
-      misplaced |= Ticks.index(second) ^ i;
-      sizes.values[i] = Ticks.size(second);
-      gapsNs.values[i] = (long) Ticks.timeOffsetNs(second) - timeNs;
-      timeNs = Ticks.timeOffsetNs(second);
+    byte[] ticks = in.byteArray();
+    int start = in.wrapAdjustment() + run;
+    if (ticks == null) {
+      onHeap.putBytes(0, in, run, Ticks.at(0, count));
+      ticks = onHeap.byteArray();
+      start = 0;
     }
-    int changes = splitFirstWords(in, run, count);
+    boolean inPlace = splitSecondWords(ticks, start, count);
+    int changes = splitFirstWords(ticks, start, count);
     newSymbols.write(count, out);
     kinds.write(count, out);
     sizes.write(count, out);
@@ -39,6 +40,22 @@ public final class TickColumns {
     symbols.write(changes, out);
     prices.write(changes, out);
     priceChanges.write(count - changes, out);
+    return inPlace;
+  }
+
+  /** Returns whether each tick's index is its place. */
+  private boolean splitSecondWords(byte[] in, int run, int count) {
+    long[] size = sizes.values;
+    long[] gapNs = gapsNs.values;
+    int misplaced = 0;
+    int timeNs = 0;
+    for (int i = 0; i < count; i++) {
+      long second = Words.get(in, Ticks.at(run, i) + Long.BYTES);
+      misplaced |= Ticks.index(second) ^ i;
+      size[i] = Ticks.size(second);
+      gapNs[i] = (long) Ticks.timeOffsetNs(second) - timeNs;
+      timeNs = Ticks.timeOffsetNs(second);
+    }
     return misplaced == 0;
   }
 
@@ -46,20 +63,25 @@ public final class TickColumns {
    * Returns how often the symbol changes. That cannot be predicted, so each tick is written in both
    * forms, and the one that does not apply is overwritten.
    */
-  private int splitFirstWords(DirectBuffer in, int run, int count) {
+  private int splitFirstWords(byte[] in, int run, int count) {
+    long[] kind = kinds.values;
+    long[] isNewSymbol = newSymbols.values;
+    long[] newSymbol = symbols.values;
+    long[] newPrice = prices.values;
+    long[] priceChange = priceChanges.values;
     int changes = 0;
     int symbol = Ticks.MAX_SYMBOLS;
     long price = 0;
     for (int i = 0; i < count; i++) {
-      long first = in.getLong(Ticks.at(run, i));
+      long first = Words.get(in, Ticks.at(run, i));
       int isNew = -(Ticks.symbol(first) ^ symbol) >>> (Integer.SIZE - 1);
-      priceChanges.values[i - changes] = Ticks.price(first) - price;
+      priceChange[i - changes] = Ticks.price(first) - price;
       symbol = Ticks.symbol(first);
       price = Ticks.price(first);
-      kinds.values[i] = Ticks.kindOrdinal(first);
-      newSymbols.values[i] = isNew;
-      symbols.values[changes] = symbol;
-      prices.values[changes] = price;
+      kind[i] = Ticks.kindOrdinal(first);
+      isNewSymbol[i] = isNew;
+      newSymbol[changes] = symbol;
+      newPrice[changes] = price;
       changes += isNew;
     }
     return changes;
@@ -68,9 +90,10 @@ public final class TickColumns {
   /** Fills in the ticks of a run. */
   public void read(VarintReader in, MutableDirectBuffer out, int run, int count) {
     newSymbols.read(in, count);
+    long[] isNewSymbol = newSymbols.values;
     int changes = 0;
     for (int i = 0; i < count; i++) {
-      changes += (int) newSymbols.values[i] & 1;
+      changes += (int) isNewSymbol[i] & 1;
     }
     kinds.read(in, count);
     sizes.read(in, count);
@@ -78,23 +101,37 @@ public final class TickColumns {
     symbols.read(in, changes);
     prices.read(in, changes);
     priceChanges.read(in, count - changes);
-    join(Words.arrayOf(out, Ticks.at(run, count)), run, count);
+    byte[] ticks = Words.arrayOf(out, Ticks.at(run, count));
+    joinFirstWords(ticks, run, count);
+    joinSecondWords(ticks, run, count);
   }
 
-  private void join(byte[] out, int run, int count) {
+  private void joinFirstWords(byte[] out, int run, int count) {
+    long[] kind = kinds.values;
+    long[] isNewSymbol = newSymbols.values;
+    long[] newSymbol = symbols.values;
+    long[] newPrice = prices.values;
+    long[] priceChange = priceChanges.values;
     int changes = 0;
     long symbol = 0;
     long price = 0;
+    for (int i = 0; i < count; i++) {
+      long ifNew = -(isNewSymbol[i] & 1);
+      symbol = (newSymbol[changes] & ifNew) | (symbol & ~ifNew);
+      price =
+          (newPrice[changes] & ifNew) | ((price + priceChange[i - changes]) & ~ifNew);
+      changes -= (int) ifNew;
+      Words.put(out, Ticks.at(run, i), Ticks.firstWord((int) kind[i], (int) symbol, price));
+    }
+  }
+
+  private void joinSecondWords(byte[] out, int run, int count) {
+    long[] size = sizes.values;
+    long[] gapNs = gapsNs.values;
     int timeNs = 0;
     for (int i = 0; i < count; i++) {
-      long ifNew = -(newSymbols.values[i] & 1);
-      symbol = (symbols.values[changes] & ifNew) | (symbol & ~ifNew);
-      price =
-          (prices.values[changes] & ifNew) | ((price + priceChanges.values[i - changes]) & ~ifNew);
-      changes -= (int) ifNew;
-      timeNs += (int) gapsNs.values[i];
-      Words.put(out, Ticks.at(run, i), Ticks.firstWord((int) kinds.values[i], (int) symbol, price));
-      Words.put(out, Ticks.at(run, i) + Long.BYTES, Ticks.secondWord(sizes.values[i], timeNs, i));
+      timeNs += (int) gapNs[i];
+      Words.put(out, Ticks.at(run, i) + Long.BYTES, Ticks.secondWord(size[i], timeNs, i));
     }
   }
 }
