@@ -28,11 +28,11 @@ public record Settings(
     int streamFramesPerSecond,
     boolean spin) {
   /**
-   * More than a lane's thread can send, so {@code stream_rate} is off by default. At 4,000 it cut a
-   * tunnel's share of a log node's core from 80% to 33%, with 4 workers and 2 lanes, and left p50
-   * as it was (4.37 ms against 4.41). It is off because spacing frames costs latency on a network
-   * that does not need it. Set it where many workers make the network queue packets. See
-   * journal/many-machines.md.
+   * More than a lane's thread can send, so with one log node a site {@code stream_rate} is off by
+   * default. At 4,000 it cut a tunnel's share of a log node's core from 80% to 33%, with 4 workers
+   * and 2 lanes, and left p50 as it was (4.37 ms against 4.41). It is off because spacing frames
+   * costs latency on a network that does not need it. Set it where many workers make the network
+   * queue packets. See journal/many-machines.md.
    */
   public static final int MAX_STREAM_RATE = 1_000_000;
 
@@ -60,6 +60,12 @@ public record Settings(
 
   /** The most that keeps a lease, and so a cut-off side's last order, well within 3 s. */
   public static final long MAX_FAILURE_TIMEOUT_MS = 1_500;
+
+  private static final int LARGE_STREAM_RATE = 8000;
+  private static final int MOST_MEMORY_FACTOR = 4;
+
+  /** Larger defaults leave a log node no more in memory than this many lanes usually keep. */
+  private static final int LANES_IN_MEMORY = 8;
 
   private static final long LONGEST_LEASE_NS = 1_500_000_000L;
   private static final long MIN_READY_LAG_NS = 100_000_000L;
@@ -90,6 +96,25 @@ public record Settings(
         snapshotIntervalMs,
         snapshotBytesPerSecond,
         streamFramesPerSecond,
+        spin);
+  }
+
+  /**
+   * Returns these defaults for a cluster's size. More log nodes mean a faster feed, of which each
+   * must hold as many seconds, and more links on which frames can queue. See journal/next-size.md.
+   */
+  public Settings sizedFor(int logNodesPerSite, int lanes) {
+    int affordable = Math.min(MOST_MEMORY_FACTOR, LANES_IN_MEMORY * logNodesPerSite / lanes);
+    return new Settings(
+        failureTimeoutMs,
+        segmentBytes,
+        logMemoryBytes * Math.max(1, Math.min(logNodesPerSite, affordable)),
+        witnessQuotaBytes,
+        archiveRetentionMs,
+        archiveLimitBytes,
+        snapshotIntervalMs,
+        snapshotBytesPerSecond,
+        logNodesPerSite > 1 ? LARGE_STREAM_RATE : streamFramesPerSecond,
         spin);
   }
 

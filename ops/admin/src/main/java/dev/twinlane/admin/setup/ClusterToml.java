@@ -69,7 +69,10 @@ public final class ClusterToml {
     Path data = directory(top, "data");
     Path archive = directory(top, "archive");
     basePort = top.count("base_port", 1, MAX_PORT, BASE_PORT);
-    ClusterTable table = ClusterTable.read(top.table("cluster"), Settings.DEFAULTS);
+    int laneCount = ClusterTable.lanes(top.table("cluster"));
+    int logNodes = count("logs", laneCount, ", one for each lane");
+    Settings usual = Settings.DEFAULTS.sizedFor(logNodes, laneCount);
+    ClusterTable table = ClusterTable.read(top.table("cluster"), usual);
     checkWorkable(top.table("cluster"), table);
     top.table("witness").allow("host");
     top.table("exchange").allow("host", "market", "closes");
@@ -82,7 +85,7 @@ public final class ClusterToml {
         table.topology(
             clusterId,
             count("workers", MAX_WORKERS, ""),
-            count("logs", table.lanes(), ", one for each lane"));
+            logNodes);
     List<FeedSettings> feeds = FeedTable.read(top, venues);
     Topology trading = venues.isEmpty() ? lanes : lanes.withGateway();
     Topology asNew = feeds.isEmpty() ? trading : trading.withFeed();

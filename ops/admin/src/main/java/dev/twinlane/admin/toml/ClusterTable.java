@@ -33,7 +33,7 @@ public record ClusterTable(int lanes, boolean crossed, Settings settings) {
   public static ClusterTable read(Section cluster, Settings usual, String... ownKeys) {
     cluster.allow(Stream.concat(Stream.of(ownKeys), KEYS.stream()).toArray(String[]::new));
     return new ClusterTable(
-        cluster.count("lanes", 1, OrderIds.MAX_LANES, 2),
+        lanes(cluster),
         // "home" confines a site's loss to its own lanes, and is off because no gain was measured:
         // p50 was 3.85 ms against 2.75, p99 6.62 against 4.11, and a failover 167 against 93 to
         // 101.
@@ -41,6 +41,10 @@ public record ClusterTable(int lanes, boolean crossed, Settings settings) {
         !cluster.has("leaders")
             || cluster.choice("leaders", List.of("crossed", "home")).equals("crossed"),
         settings(cluster, usual));
+  }
+
+  public static int lanes(Section cluster) {
+    return cluster.count("lanes", 1, OrderIds.MAX_LANES, 2);
   }
 
   public Topology topology(int clusterId, int workersPerSite, int logNodesPerSite) {

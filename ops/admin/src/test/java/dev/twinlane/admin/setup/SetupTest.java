@@ -247,6 +247,18 @@ class SetupTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"1, 4, 64, 1000000", "2, 4, 128, 8000", "8, 16, 256, 8000", "4, 62, 64, 8000"})
+  void defaultsFollowTheClustersSize(int logNodes, int lanes, int memoryMb, int streamRate)
+      throws IOException {
+    String toml =
+        TOML.replace("lanes = 4", "lanes = " + lanes).replace("north.log2", "north.log")
+            .replaceAll("logs = \\[(\"..\",).*", "logs = [" + "$1".repeat(logNodes) + "]");
+    var settings = apply(toml).config().topology().settings();
+    assertThat(settings.logMemoryBytes()).isEqualTo(memoryMb << 20);
+    assertThat(settings.streamFramesPerSecond()).isEqualTo(streamRate);
+  }
+
+  @ParameterizedTest
   @CsvSource(
       delimiter = '|',
       textBlock =

@@ -147,14 +147,16 @@ final class ScenarioReader {
 
   private static Scenario.Cluster cluster(
       Section cluster, Scenario.Links links, boolean fix, boolean feed) {
-    Settings usual = Settings.DEFAULTS.withFailureTimeoutMs(usualTimeoutMs(links));
+    int lanes = ClusterTable.lanes(cluster);
+    int logNodes = cluster.count("log_nodes_per_site", 1, lanes, 1);
+    Settings usual = Settings.DEFAULTS.sizedFor(logNodes, lanes).withFailureTimeoutMs(usualTimeoutMs(links));
     ClusterTable table =
         ClusterTable.read(
             cluster, usual, "workers_per_site", "log_nodes_per_site", "own_cores", "worker_cores");
     return new Scenario.Cluster(
         cluster.count("workers_per_site", 1, MAX_WORKERS, 1),
         table.lanes(),
-        cluster.count("log_nodes_per_site", 1, table.lanes(), 1),
+        logNodes,
         table.crossed(),
         cluster.flag("own_cores", Scenario.CORES_TO_SPARE),
         cluster.count("worker_cores", 0, Long.SIZE, 0),
