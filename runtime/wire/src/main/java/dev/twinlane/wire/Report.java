@@ -167,6 +167,11 @@ public final class Report {
   /** Only {@link #readWithDetails} fills it in, since that makes garbage. */
   public Details details = Details.NONE;
 
+  /** Reads just the sequence number of an encoded report. */
+  public static long sequence(DirectBuffer buffer, int offset) {
+    return buffer.getLong(offset + 2);
+  }
+
   /** Reads just the strategy of an encoded report. */
   public static int strategy(DirectBuffer buffer, int offset) {
     return buffer.getInt(offset + 50 + 48);

@@ -7,29 +7,28 @@ import java.util.Arrays;
 final class AuctionPrices {
   private long[] openings;
   private long[] openedNs;
-  private long[] latest;
+  private final Tops tops;
 
-  AuctionPrices(int symbols) {
+  AuctionPrices(int symbols, Tops tops) {
     openings = new long[symbols];
     openedNs = new long[symbols];
-    latest = new long[symbols];
+    this.tops = tops;
   }
 
   void makeRoom(int symbols) {
     openings = Arrays.copyOf(openings, symbols);
     openedNs = Arrays.copyOf(openedNs, symbols);
-    latest = Arrays.copyOf(latest, symbols);
   }
 
   void beginDay() {
     Arrays.fill(openings, 0);
-    Arrays.fill(latest, 0);
+    tops.forgetTrades();
   }
 
   /** Returns whether it is the symbol's first. */
   boolean onTrade(int symbol, long price, long timeNs) {
-    boolean first = latest[symbol] == 0;
-    latest[symbol] = price;
+    boolean first = tops.lastTrade(symbol) == 0;
+    tops.setLastTrade(symbol, price);
     if (first) {
       openings[symbol] = price;
       openedNs[symbol] = timeNs;
@@ -39,7 +38,7 @@ final class AuctionPrices {
 
   /** Returns the price of an order's auction as it stands, or 0. */
   long of(Order order) {
-    return (order.auction == Order.Auction.OPEN ? openings : latest)[order.symbol];
+    return order.auction == Order.Auction.OPEN ? openings[order.symbol] : tops.lastTrade(order.symbol);
   }
 
   /**

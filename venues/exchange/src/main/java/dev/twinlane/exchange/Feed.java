@@ -1,4 +1,6 @@
 package dev.twinlane.exchange;
+import dev.twinlane.wire.Ticks;
+import org.agrona.concurrent.UnsafeBuffer;
 
 import dev.twinlane.io.Environment;
 import dev.twinlane.market.Market;
@@ -20,7 +22,13 @@ final class Feed {
   /** What one cursor gets in one poll, so that a reader far behind holds up nothing for long. */
   private static final int TICKS_PER_POLL = 4000;
 
-  private static final int PACKED_TICKS_PER_POLL = 4 * TICKS_PER_POLL;
+  private static final int PACKED_TICKS_PER_POLL = 4 * TickBlock.TICKS;
+
+  /**
+   * A reader that is further behind waits for the {@link TickMaker}. If this thread made ticks for
+   * each such reader, all the others would fall behind too, and none would catch up.
+   */
+  private static final int LIVE_TICKS = 1 << 16;
 
   /** Ticks further back than this passed while the exchange was down, and fill nothing. */
   private static final long MATCHED_PAST_NS = 250_000_000;
@@ -67,9 +75,9 @@ final class Feed {
     this.history = history;
     this.matcher = matcher;
 
-    RecentTicks ticks = new RecentTicks(history.market, relistings);
-    run = new TickRun(ticks);
-    maker = TickMaker.of(environment, config, ticks);
+    long busiest = RecentTicks.busiestSecond(history.market);
+    maker = TickMaker.isNeeded(config, busiest) ? new TickMaker(environment, config, busiest) : null;
+    run = new TickRun(new RecentTicks(maker == null ? busiest : LIVE_TICKS), maker, relistings);
     keptNs = config.feedKeptNs();
     frameNs = config.feedFrameNs();
     subscribers =
@@ -82,14 +90,20 @@ final class Feed {
   static Market warmed(ExchangeConfig config, Market market) {
     int symbols = market.symbolCount();
     Matcher matcher = new Matcher(config, symbols, new Ledger(symbols), (kind, event) -> {});
-    TickRun run = new TickRun(new RecentTicks(market, new Relistings(market)));
+    TickRun run = new TickRun(new RecentTicks(WARMING_RUN_TICKS), null, new Relistings(market));
     Day day = new Day(1, 0, config.durationNs(), market);
     long end = Math.min(day.firstTickSequence() + WARMING_TICKS, day.closeSequence());
+    TickBlock block = new TickBlock();
+    UnsafeBuffer scratch = new UnsafeBuffer(new byte[Ticks.at(0, WARMING_RUN_TICKS)]);
     for (long next = day.firstTickSequence(); next < end; next += run.count()) {
       run.encode(day, next, Math.min(end, next + WARMING_RUN_TICKS));
       matcher.onTicks(run.buffer(), run.length());
       run.packed();
       day.firstFrom(day.timeNs(next));
+      block.first = next;
+      block.end = Math.min(end, next + WARMING_RUN_TICKS / 8);
+      block.make(market, day);
+      block.encode(next, WARMING_RUN_TICKS, scratch);
     }
     return market;
   }
@@ -134,7 +148,9 @@ final class Feed {
       nextBatchNs = Math.max(nextItemNs + 1, timeNs + BATCH_NS);
     }
     if (timeNs >= releaseAtNs) {
-      released = published;
+      // A long batch ends with a run that is packed already. The rest waits for the next.
+      boolean isCut = maker != null && maker.packing && published - released > TickBlock.TICKS;
+      released = isCut ? published - published % TickBlock.RUN_TICKS : published;
       releaseAtNs = timeNs + subscribers.withCredit() * frameNs;
     }
     nextBatchNs = released < published ? releaseAtNs : Math.max(nextBatchNs, releaseAtNs);
@@ -143,16 +159,20 @@ final class Feed {
 
   /** Moves every cursor on, and returns how soon there is more to do, or {@code Long.MAX_VALUE}. */
   long serve() {
-    PackedFrames packed =
-        maker != null && subscribers.nodesSeen() >= PACKED_FROM_NODES ? maker.packed : null;
+    boolean packing = maker != null && subscribers.nodesSeen() >= PACKED_FROM_NODES;
+    if (maker != null && today != null) {
+      maker.packing = packing;
+      maker.keepAheadOf(today, published);
+    }
+    int mostTicks = packing ? PACKED_TICKS_PER_POLL : TICKS_PER_POLL;
     for (int i = 0; i < subscribers.size(); i++) {
-      beginTurn(subscribers.get(i), packed == null ? TICKS_PER_POLL : PACKED_TICKS_PER_POLL);
+      beginTurn(subscribers.get(i), mostTicks);
     }
     // Each gets one run at a time, so that those who are level share its encoding.
     for (boolean more = true; more; ) {
       more = false;
       for (int i = 0; i < subscribers.size(); i++) {
-        more |= sendRun(subscribers.get(i), packed);
+        more |= sendRun(subscribers.get(i), packing);
       }
     }
 
@@ -160,13 +180,15 @@ final class Feed {
     for (int i = 0; i < subscribers.size(); i++) {
       Subscriber subscriber = subscribers.get(i);
       if (subscriber.wants(released)) {
-        waitNs = Math.min(waitNs, subscriber.isBackedUp() ? Subscriber.BACKLOG_RETRY_NS : 0);
+        boolean waits = subscriber.isBackedUp() || !isAtHand(subscriber.next);
+        waitNs = Math.min(waitNs, waits ? Subscriber.BACKLOG_RETRY_NS : 0);
       }
     }
-    if (maker != null && today != null) {
-      maker.keepAheadOf(today, published, packed != null);
-    }
-    return match() ? waitNs : 0;
+    return Math.min(waitNs, match());
+  }
+
+  private boolean isAtHand(long sequence) {
+    return maker == null || published - sequence <= LIVE_TICKS || maker.find(sequence) != null;
   }
 
   /** Sends what comes before a subscriber's ticks, and notes which of those it is to get. */
@@ -189,20 +211,20 @@ final class Feed {
     }
     subscriber.turnDay = day;
     subscriber.turnEnd =
-        Math.min(Math.min(subscriber.until, released), limitFor(day, subscriber.next + mostTicks));
+        Math.min(Math.min(subscriber.until, released), limitFor(day, subscriber.next, mostTicks));
   }
 
   /** Returns whether the subscriber's turn goes on. */
-  private boolean sendRun(Subscriber subscriber, @Nullable PackedFrames packed) {
+  private boolean sendRun(Subscriber subscriber, boolean packing) {
     Day day = subscriber.turnDay;
     if (day == null) {
       return false;
     }
     if (subscriber.next < subscriber.turnEnd) {
-      if (packed == null) {
+      if (maker == null || !packing) {
         subscriber.sendFiltered(day, subscriber.turnEnd, run);
       } else {
-        subscriber.sendShorter(day, subscriber.turnEnd, run, packed);
+        subscriber.sendShorter(day, subscriber.turnEnd, run, maker.find(subscriber.next));
       }
     }
     if (subscriber.next < subscriber.turnEnd) {
@@ -225,14 +247,14 @@ final class Feed {
         subscriber.link, new StreamMessage.Session(subscriber.next++, timeNs, open));
   }
 
-  /** Shows the matcher what is published, and returns whether it has seen all. */
-  private boolean match() {
+  /** Shows the matcher what is published, and returns how soon there is more for it. */
+  private long match() {
     Day day = today;
     if (day == null || matched >= published) {
-      return true;
+      return Long.MAX_VALUE;
     }
     matched = oldestWithin(MATCHED_PAST_NS, day, matched);
-    long until = limitFor(day, matched + TICKS_PER_POLL);
+    long until = limitFor(day, matched, TICKS_PER_POLL);
     while (matched < until) {
       run.encode(day, matched, until);
       matcher.onTicks(run.buffer(), run.length());
@@ -242,12 +264,23 @@ final class Feed {
       matcher.close();
       matched++;
     }
-    return matched == published;
+    if (matched == published) {
+      return Long.MAX_VALUE;
+    }
+    return isAtHand(matched) ? 0 : Subscriber.BACKLOG_RETRY_NS;
   }
 
-  /** Returns the end of the ticks that a cursor may take in this poll. */
-  private long limitFor(Day day, long wish) {
-    return Math.min(Math.min(published, day.closeSequence()), wish);
+  /** Returns the end of the ticks that a cursor may take in this poll, and has its next ones made. */
+  private long limitFor(Day day, long cursor, int mostTicks) {
+    long limit = Math.min(Math.min(published, day.closeSequence()), cursor + mostTicks);
+    if (maker != null) {
+      maker.order(day, Math.max(cursor, day.firstTickSequence()), cursor + LIVE_TICKS);
+    }
+    long end = cursor;
+    while (end < limit && isAtHand(end)) {
+      end += TickBlock.TICKS - end % TickBlock.TICKS;
+    }
+    return Math.min(end, limit);
   }
 
   /** Returns the first item from {@code cursor} on that is at most {@code pastNs} old. */

@@ -27,10 +27,10 @@ final class Ledger {
   /** For each symbol and side, the head of a list in order of price, then time. */
   private @Nullable RestingOrder[] best = {};
 
-  /**
-   * Each head's price times its side's sign, so that most ticks are dismissed by one comparison.
-   */
-  private long[] reach = {};
+  private @Nullable PriceLevels[] levels = {};
+
+  /** It has each head's rank, so that most ticks are dismissed by one comparison. */
+  final Tops tops = new Tops();
 
   private final ArrayDeque<RestingOrder> unused = new ArrayDeque<>();
   private long restingOrders;
@@ -43,10 +43,9 @@ final class Ledger {
   }
 
   void makeRoom(int symbols) {
-    int before = reach.length;
     best = Arrays.copyOf(best, 2 * symbols);
-    reach = Arrays.copyOf(reach, 2 * symbols);
-    Arrays.fill(reach, before, reach.length, Long.MIN_VALUE);
+    levels = Arrays.copyOf(levels, 2 * symbols);
+    tops.makeRoom(symbols);
   }
 
   /** Returns the index of one side of one symbol in a table of twice as many slots as symbols. */
@@ -64,7 +63,7 @@ final class Ledger {
 
   /** Returns whether any order on one side of a symbol would trade at {@code price}. */
   boolean reaches(int symbol, Side side, long price) {
-    return reach[slot(symbol, side)] >= side.sign() * price;
+    return tops.bestRank(slot(symbol, side)) >= side.sign() * price;
   }
 
   /**
@@ -157,16 +156,19 @@ final class Ledger {
     if (report.order.kind == Order.Kind.NEW) {
       resting = unused.isEmpty() ? new RestingOrder() : unused.pop();
       resting.root.copyFrom(report.order);
+      resting.sign = report.order.side.sign();
       account.resting.put(report.order.rootId, resting);
       restingOrders++;
     } else {
       resting = root(account, report);
+    }
+    if (report.order.kind == Order.Kind.REPLACE) {
       unlink(resting);
     }
     if (report.order.kind != Order.Kind.CANCEL) {
       resting.price = report.order.price;
+      link(resting);
     }
-    link(resting);
     setLeaves(account, resting, report);
   }
 
@@ -191,14 +193,8 @@ final class Ledger {
       return;
     }
     int slot = slot(resting.root.symbol, resting.root.side);
-    RestingOrder better = null;
-    RestingOrder worse = best[slot];
-    // Asking each order for its side would double the cache misses of a long walk.
-    long sign = resting.root.side.sign();
-    while (worse != null && (worse.price == 0 || sign * (worse.price - resting.price) >= 0)) {
-      better = worse;
-      worse = worse.worse;
-    }
+    RestingOrder better = levelsOf(slot).add(resting);
+    RestingOrder worse = better == null ? best[slot] : better.worse;
     join(slot, better, resting);
     join(slot, resting, worse);
   }
@@ -208,13 +204,24 @@ final class Ledger {
       forAuction.remove(resting);
       return;
     }
-    join(slot(resting.root.symbol, resting.root.side), resting.better, resting.worse);
+    int slot = slot(resting.root.symbol, resting.root.side);
+    levelsOf(slot).remove(resting);
+    join(slot, resting.better, resting.worse);
+  }
+
+  private PriceLevels levelsOf(int slot) {
+    PriceLevels known = levels[slot];
+    if (known == null) {
+      known = new PriceLevels();
+      levels[slot] = known;
+    }
+    return known;
   }
 
   private void join(int slot, @Nullable RestingOrder better, @Nullable RestingOrder worse) {
     if (better == null) {
       best[slot] = worse;
-      reach[slot] = worse == null ? Long.MIN_VALUE : worse.root.side.sign() * worse.price;
+      tops.setBestRank(slot, worse == null ? Long.MIN_VALUE : worse.rank());
     } else {
       better.worse = worse;
     }

@@ -23,14 +23,15 @@ import org.jspecify.annotations.Nullable;
 final class Matcher {
   static final int MAX_RESTING_ORDERS = 1 << 16;
 
+  private static final int FETCHED_TICKS = 128;
+
   private final ExchangeConfig config;
   private int symbols;
   private final Ledger ledger;
   private final EventSink recorder;
 
-  // The last quotes, by Ledger.slot. A restart forgets them until the next ticks.
-  private long[] quotePrices;
-  private long[] quoteSizes;
+  /** A restart forgets the quotes until the next ticks. */
+  private final Tops tops;
 
   /** The symbols that have had a quote. */
   private final BitSet quoted = new BitSet();
@@ -55,9 +56,8 @@ final class Matcher {
     this.symbols = symbols;
     this.ledger = ledger;
     this.recorder = recorder;
-    quotePrices = new long[2 * symbols];
-    quoteSizes = new long[2 * symbols];
-    auctions = new AuctionPrices(symbols);
+    tops = ledger.tops;
+    auctions = new AuctionPrices(symbols, tops);
     surprises = new VenueCorrections(config);
   }
 
@@ -76,8 +76,6 @@ final class Matcher {
   void makeRoom(int symbolsEnd) {
     if (symbolsEnd > symbols) {
       symbols = symbolsEnd;
-      quotePrices = Arrays.copyOf(quotePrices, 2 * symbols);
-      quoteSizes = Arrays.copyOf(quoteSizes, 2 * symbols);
       auctions.makeRoom(symbols);
       ledger.makeRoom(symbols);
     }
@@ -141,6 +139,9 @@ final class Matcher {
     long baseTimeNs = Ticks.baseTimeNs(run, 0);
     surprises.onTime(baseTimeNs, amendments);
     for (int i = 0, count = Ticks.count(length); i < count; i++) {
+      if (i % FETCHED_TICKS == 0) {
+        tops.fetch(run, i, Math.min(count, i + FETCHED_TICKS));
+      }
       long first = run.getLong(Ticks.at(0, i));
       long second = run.getLong(Ticks.at(0, i) + Long.BYTES);
       TickKind kind = Ticks.kind(first);
@@ -152,11 +153,10 @@ final class Matcher {
         int slot = Ledger.slot(symbol, kind == TickKind.BID ? Side.BUY : Side.SELL);
         if (listed != null) {
           quoted.set(symbol);
-          takenSizes[slot] = price == quotePrices[slot] ? Math.min(size, takenSizes[slot]) : 0;
+          takenSizes[slot] = price == tops.quotePrice(slot) ? Math.min(size, takenSizes[slot]) : 0;
           size -= takenSizes[slot];
         }
-        quotePrices[slot] = price;
-        quoteSizes[slot] = size;
+        tops.setQuote(slot, price, size);
       } else if (auctions.onTrade(symbol, price, timeNs)) {
         holdAuction(order -> order.auction == Order.Auction.OPEN && order.symbol == symbol);
       }
@@ -192,7 +192,7 @@ final class Matcher {
   }
 
   void forgetQuotes() {
-    Arrays.fill(quoteSizes, 0);
+    tops.emptyQuotes();
     Arrays.fill(takenSizes, 0);
   }
 
@@ -253,8 +253,8 @@ final class Matcher {
     } else if (root.auction != Order.Auction.NONE) {
       return closed || auctions.missedTheOpening(root) ? Reason.AUCTION_OVER : Reason.NONE;
     } else if (root.postOnly
-        && quoteSizes[facing] > 0
-        && root.side.sign() * (request.price - quotePrices[facing]) >= 0) {
+        && tops.quoteSize(facing) > 0
+        && root.side.sign() * (request.price - tops.quotePrice(facing)) >= 0) {
       return Reason.WOULD_TAKE;
     }
     return request.kind == Order.Kind.REPLACE && ledger.ownFacing(root, request.price) != null
@@ -291,9 +291,11 @@ final class Matcher {
     int facing = Ledger.slot(placed.root.symbol, placed.root.side.opposite());
     long least = placed.root.fillOrKill ? placed.leavesQuantity : 1;
     boolean ownIsBetter =
-        own != null && placed.root.side.sign() * (quotePrices[facing] - own.price) > 0;
-    if (quoteSizes[facing] >= least && placed.accepts(quotePrices[facing]) && !ownIsBetter) {
-      take(facing, fill(placed, quotePrices[facing], quoteSizes[facing]));
+        own != null && placed.root.side.sign() * (tops.quotePrice(facing) - own.price) > 0;
+    if (tops.quoteSize(facing) >= least
+        && placed.accepts(tops.quotePrice(facing))
+        && !ownIsBetter) {
+      take(facing, fill(placed, tops.quotePrice(facing), tops.quoteSize(facing)));
     }
     if ((own != null || closed || placed.root.immediate) && placed.leavesQuantity > 0) {
       cancel(placed, own == null ? Reason.NONE : Reason.SELF_TRADE);
@@ -306,8 +308,8 @@ final class Matcher {
     boolean auction =
         kind == TickKind.TRADE
             && quoted.get(symbol)
-            && quotePrices[facing] == 0
-            && quotePrices[Ledger.slot(symbol, side)] == 0;
+            && tops.quotePrice(facing) == 0
+            && tops.quotePrice(Ledger.slot(symbol, side)) == 0;
     long left = size;
     RestingOrder order = ledger.best(symbol, side);
     while (order != null && left > 0 && order.accepts(price)) {
@@ -324,7 +326,7 @@ final class Matcher {
 
   private void take(int slot, long quantity) {
     if (listed != null) {
-      quoteSizes[slot] -= quantity;
+      tops.setQuote(slot, tops.quotePrice(slot), tops.quoteSize(slot) - quantity);
       takenSizes[slot] += quantity;
     }
   }

@@ -142,10 +142,9 @@ final class Reports {
 
   /** Sends an entry's report if it is the very one that the subscriber wants next. */
   private void offer(Subscriber subscriber, DirectBuffer buffer, int offset) {
-    if (event.read(buffer, offset).kind == Event.Kind.REPORT
-        && event.report.sequence == subscriber.next
+    if (Event.isReport(buffer, offset, subscriber.next)
         && subscriber.wants(published)) {
-      if (subscriber.selection.has(event.report.order.strategy)) {
+      if (subscriber.selection.has(Event.strategy(buffer, offset))) {
         subscriber.passedOver.flush(subscriber.link);
         Event.sendReport(buffer, offset, subscriber.link);
       } else {

@@ -1,6 +1,5 @@
 package dev.twinlane.exchange;
 
-import dev.twinlane.api.Side;
 import dev.twinlane.wire.Order;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +11,9 @@ final class RestingOrder {
   /** It is 0 for a market order. */
   long price;
 
+  /** That of its side. To ask the root would double the cache misses of a walk along the list. */
+  long sign;
+
   long leavesQuantity;
 
   /** When it last changed. Only a later tick can fill it. */
@@ -20,8 +22,13 @@ final class RestingOrder {
   @Nullable RestingOrder better;
   @Nullable RestingOrder worse;
 
+  /** Returns a number that is higher for a better price. */
+  long rank() {
+    return sign * price;
+  }
+
   /** Returns whether it would trade at {@code otherPrice}. */
   boolean accepts(long otherPrice) {
-    return price == 0 || (root.side == Side.BUY ? price >= otherPrice : price <= otherPrice);
+    return price == 0 || rank() >= sign * otherPrice;
   }
 }

@@ -57,15 +57,14 @@ final class Subscriber {
   }
 
   /** Like {@link #sendFiltered}, but sends the whole run packed if that is shorter. */
-  void sendShorter(Day day, long end, TickRun run, PackedFrames ready) {
+  void sendShorter(Day day, long end, TickRun run, @Nullable TickBlock made) {
     boolean packs = share >= PACKED_FROM_SHARE;
-    if (packs && ready.has(next, end)) {
-      ready.send(next, link);
-      next += PackedFrames.RUN_TICKS;
+    if (packs && made != null && !run.hasRelistings() && made.hasPacked(next, end)) {
+      made.sendPacked(next, link);
+      next += TickBlock.RUN_TICKS;
       return;
     }
-    long start = PackedFrames.startAfter(next);
-    long runEnd = ready.has(start, end) ? start : end;
+    long runEnd = packs ? Math.min(end, TickBlock.runAfter(next)) : end;
     run.encode(day, next, runEnd);
     if (packs && run.count() >= LONG_RUN_TICKS && ++longRuns % FILTERED_ONE_IN != 0) {
       link.send(run.packed().buffer(), 0, run.packed().length());

@@ -1,4 +1,6 @@
 package dev.twinlane.exchange;
+import dev.twinlane.market.Relistings;
+import org.jspecify.annotations.Nullable;
 
 import dev.twinlane.wire.PackedRun;
 import dev.twinlane.wire.Ticks;
@@ -10,6 +12,8 @@ final class TickRun {
 
   private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[0]);
   private final RecentTicks ticks;
+  private final @Nullable TickMaker maker;
+  private final Relistings relistings;
   private long firstSequence;
   private int count;
 
@@ -19,7 +23,9 @@ final class TickRun {
   private final PackedRun packed = new PackedRun();
   private boolean isPacked;
 
-  TickRun(RecentTicks ticks) {
+  TickRun(RecentTicks ticks, @Nullable TickMaker maker, Relistings relistings) {
+    this.relistings = relistings;
+    this.maker = maker;
     this.ticks = ticks;
   }
 
@@ -34,6 +40,32 @@ final class TickRun {
     if (buffer.capacity() < Ticks.at(0, most)) {
       buffer.wrap(new byte[Ticks.at(0, Math.min(Ticks.MAX_COUNT, 2 * most))]);
     }
+    TickBlock made = maker == null ? null : maker.find(from);
+    count = made == null ? make(day, from, most) : made.encode(from, most, buffer);
+    firstSequence = from;
+    isFull = from + count < until;
+    isPacked = false;
+    if (hasRelistings()) {
+      relist(day);
+    }
+  }
+
+  /** Returns whether its ticks may differ from those that a {@link TickMaker} has packed. */
+  boolean hasRelistings() {
+    return !relistings.isEmpty();
+  }
+
+  private void relist(Day day) {
+    long baseNs = Ticks.baseTimeNs(buffer, 0) - day.openNs;
+    for (int i = 0; i < count; i++) {
+      int at = Ticks.at(0, i);
+      long tick = firstSequence + i - day.firstTickSequence();
+      long timeNs = baseNs + Ticks.timeOffsetNs(buffer.getLong(at + Long.BYTES));
+      buffer.putLong(at, relistings.apply(day.market, day.number, tick, timeNs, buffer.getLong(at)));
+    }
+  }
+
+  private int make(Day day, long from, int most) {
     ticks.moveTo(day, from);
     long baseNs = ticks.sinceOpenNs();
     int i = 0;
@@ -47,11 +79,8 @@ final class TickRun {
       buffer.putLong(at, ticks.firstWord());
       buffer.putLong(at + Long.BYTES, Ticks.secondWord(ticks.size(), (int) (timeNs - baseNs), i));
     }
-    firstSequence = from;
-    count = i;
-    isFull = from + count < until;
-    isPacked = false;
-    Ticks.putHeader(buffer, 0, day.openNs + baseNs, from, count);
+    Ticks.putHeader(buffer, 0, day.openNs + baseNs, from, i);
+    return i;
   }
 
   DirectBuffer buffer() {

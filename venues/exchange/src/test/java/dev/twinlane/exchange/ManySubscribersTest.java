@@ -1,4 +1,9 @@
 package dev.twinlane.exchange;
+import dev.twinlane.wire.Lineage;
+import dev.twinlane.market.Market;
+import dev.twinlane.wire.Instrument;
+import java.lang.reflect.Proxy;
+import java.lang.reflect.InvocationHandler;
 
 import static dev.twinlane.exchange.Rig.MS;
 import static dev.twinlane.exchange.Rig.send;
@@ -43,7 +48,7 @@ class ManySubscribersTest {
     List<Tick> ticks = live.get(0).ticks().subList(0, (int) end - 1);
     assertThat(ticks.get(ticks.size() - 1).sequence()).isEqualTo(end - 1);
     assertThat(late.ticks()).isEqualTo(ticks.subList(30_000, ticks.size()));
-    assertThat(late.frames).anyMatch(frame -> Peer.ticksOf(frame).size() == PackedFrames.RUN_TICKS);
+    assertThat(late.frames).anyMatch(frame -> Peer.ticksOf(frame).size() == TickBlock.RUN_TICKS);
     for (Peer reader : List.of(live.get(0), late)) {
       assertThat(reader.frames.stream().mapToInt(frame -> frame.length).sum())
           .isLessThan(6 * reader.ticks().size());
@@ -52,6 +57,57 @@ class ManySubscribersTest {
     List<Tick> few = ticks.stream().filter(tick -> Ticks.symbol(tick.firstWord()) == 7).toList();
     assertThat(live.get(2).ticks().subList(0, few.size())).isNotEmpty().isEqualTo(few);
     assertThat(live.get(2).frames).noneMatch(frame -> frame[0] == PackedRun.TAG);
+  }
+
+  @Test
+  void aReaderThatIsFarBehindHasItsTicksMadeOnOtherThreads() {
+    ExchangeConfig config = Rig.config(MarketConfig.steady(SYMBOLS, 530_000), 3000 * MS, 0, 0);
+    Market market = config.loadMarket();
+    int[] made = {0};
+    InvocationHandler counting =
+        (proxy, method, arguments) -> {
+          made[0] += method.getName().equals("firstWord") ? 1 : 0;
+          return method.invoke(market, arguments);
+        };
+    Class<?>[] types = {Market.class};
+    Market counted = (Market) Proxy.newProxyInstance(types[0].getClassLoader(), types, counting);
+    Rig rig = new Rig(1, config, () -> counted);
+    rig.open();
+    rig.runMs(2500);
+    made[0] = 0;
+
+    Peer late = subscribe(rig, StreamMessage.FEED, ALL, 1, 100_001);
+    rig.runMs(200);
+
+    assertThat(made[0]).isZero();
+    assertThat(late.ticks())
+        .hasSize(100_000)
+        .allMatch(tick -> tick.size() == market.size(tick.sequence() - 1))
+        .allMatch(
+            tick ->
+                tick.firstWord()
+                    == market.firstWord(tick.sequence() - 1, market.timeNs(tick.sequence() - 1)));
+  }
+
+  @Test
+  void packedRunsHaveTheTicksOfASymbolThatWasListedLater() {
+    Rig rig = new Rig(1, Rig.config(MarketConfig.steady(SYMBOLS, 1_000_000), 400 * MS, 0, 0));
+    List<Peer> live =
+        Stream.of(ALL, Symbols.of(SYMBOLS), Symbols.NONE, Symbols.NONE)
+            .map(wish -> subscribe(rig, StreamMessage.FEED, wish, 0, 80_000))
+            .toList();
+    rig.open();
+    rig.ask(
+        new ExchangeControl.Relist(SYMBOLS, new Instrument("NEWCO", 100, 1).with(Lineage.NONE.at(1))),
+        ExchangeControl.Relisted.class);
+    rig.runMs(100);
+    Symbols withIt = Symbols.union(List.of(ALL, Symbols.of(SYMBOLS)));
+    Peer late = subscribe(rig, StreamMessage.FEED, withIt, 0, 80_000);
+    rig.runMs(50);
+
+    assertThat(late.ticks().stream().filter(tick -> Ticks.symbol(tick.firstWord()) == SYMBOLS))
+        .isNotEmpty()
+        .isEqualTo(live.get(1).ticks());
   }
 
   @Test

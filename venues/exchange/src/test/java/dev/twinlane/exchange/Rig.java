@@ -1,4 +1,6 @@
 package dev.twinlane.exchange;
+import java.util.function.Supplier;
+import dev.twinlane.market.Market;
 
 import dev.twinlane.api.Side;
 import dev.twinlane.exchange.ExchangeControl.Status;
@@ -42,13 +44,18 @@ final class Rig implements Observer {
   private int endpoints;
 
   Rig(long seed, ExchangeConfig config) {
+    this(seed, config, config::loadMarket);
+  }
+
+  /** {@code market} serves the exchange's own thread. */
+  Rig(long seed, ExchangeConfig config, Supplier<Market> market) {
     world = new World(seed);
     exchange =
         world.start(
             Names.EXCHANGE,
             env ->
                 new Exchange(
-                    archive.around(env), config, config.loadMarket(), this, ENTRIES_IN_MEMORY));
+                    archive.around(env), config, market.get(), this, ENTRIES_IN_MEMORY));
     node = exchange.node();
   }
 

@@ -40,9 +40,6 @@ public record SimulatedExchange(ExchangeConfig config, @Nullable PinnedFile pinn
   /** The ticks a second, over all log nodes, that the exchange's thread has time to send itself. */
   private static final double SENT_ALONE = 5e6;
 
-  /** Links are dealt out before it is known which carry ticks. With so many, few share a thread. */
-  private static final int THREADS_A_LOG_NODE = 5;
-
   private static final ExchangeControl GET_STATUS = new ExchangeControl.GetStatus(false);
 
   /**
@@ -155,7 +152,7 @@ public record SimulatedExchange(ExchangeConfig config, @Nullable PinnedFile pinn
   @Override
   public int socketThreads(int logNodes) {
     return logNodes * peakTicksPerSecond().orElse(0) > SENT_ALONE
-        ? THREADS_A_LOG_NODE * logNodes
+        ? logNodes
         : 0;
   }
 

@@ -75,6 +75,17 @@ public final class Event {
     return kind == Kind.STALE_FENCE || (kind == Kind.REPORT && report.type == Report.Type.FENCED);
   }
 
+  /** Returns whether an encoded entry is the report of that sequence number. */
+  public static boolean isReport(DirectBuffer buffer, int offset, long sequence) {
+    return buffer.getByte(offset + KIND_AT) == Kind.REPORT.ordinal()
+        && Report.sequence(buffer, offset + REPORT_AT) == sequence;
+  }
+
+  /** Returns the strategy of an encoded report. */
+  public static int strategy(DirectBuffer buffer, int offset) {
+    return Report.strategy(buffer, offset + REPORT_AT);
+  }
+
   /** Copies this entry's report, as the stream carries it, from an encoded entry to a link. */
   public static void sendReport(DirectBuffer buffer, int offset, Link link) {
     link.send(buffer, offset + REPORT_AT, Report.BYTES);
