@@ -104,6 +104,13 @@ Those are a loop's best times, in turn, on a busy machine. The exchange's walk o
 **The audit.** It copied each lane's prepared segments too, up to 2 GB of zeros, and needed room for all lanes at once. Lanes now come in rounds. It copied 135 MB/s in pieces of 4 MiB, with its one network thread full.
 Pieces are now 1 MiB. Run 12's 16 GB took about 7 minutes to copy, replay and judge, which is no clear gain.
 
+## The second question
+
+Runs 11 and 13 settled 0.5 s late, which is the age at which intents expire. That suggests a limit in taking orders, relieved by their expiry, and not one in sending ticks.
+One machine cannot hold this mix at these rates. So the same 24 machines are asked: with the exchange's cost for each order cut, which thread is full at 6, 8 and 10 million?
+Then, with the tap on its own thread and sized defaults: how far do four log nodes go, with both sites and with one? And how far do two?
+Those runs found the exchange making ticks again for readers that were behind. With that mended, the same is asked again.
+
 ## Left
 
 - The exchange's thread matches, takes orders and serves every link. A feed that does not come from it would show the product's own limit.

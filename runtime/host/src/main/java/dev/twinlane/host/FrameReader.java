@@ -64,6 +64,12 @@ final class FrameReader extends ByteToMessageDecoder {
     }
   }
 
+  /** Nothing follows in the pipeline, and to pass this on would wake a socket's own thread. */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    discardSomeReadBytes();
+  }
+
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof SslHandshakeCompletionEvent handshake) {

@@ -90,7 +90,7 @@ final class TlsNetwork implements Network {
   }
 
   void startSocketThreads(int count) {
-    socketThreads = SocketThreads.start(config.endpoint(), count);
+    socketThreads = SocketThreads.start(config, count);
   }
 
   /** Any thread may ask. */

@@ -70,7 +70,7 @@ public final class Nodes {
     LaneShare share =
         new LaneShare(recent, lane, environment.waker(), settings.failureTimeoutNs() / 2);
     FeedTap tap =
-        lane == tapLane(topology, site, lane)
+        !tapsRunApart(topology) && lane == tapLane(topology, site, lane)
             ? new FeedTap(environment, ticks, settings, recent, lane)
             : null;
     Inputs inputs =
@@ -83,6 +83,25 @@ public final class Nodes {
                 share)
             .withHours(timeNs -> TradingCalendar.hoursAt(calendars, timeNs));
     return new LogLane(environment, topology, logConfig(topology), site, lane, inputs, hooks);
+  }
+
+  /**
+   * Returns whether each log node needs a {@link #feedTap} beside its lanes. That costs every tick
+   * a wake-up. But a feed that needs several log nodes would take a third of a lane's thread.
+   */
+  public static boolean tapsRunApart(Topology topology) {
+    return topology.logNodesPerSite() > 1;
+  }
+
+  public static String tapThread(String logNode) {
+    return logNode + "-tap";
+  }
+
+  /** Makes the agent that reads the feed for a log node's lanes. It only dials. */
+  public static Agent feedTap(
+      Environment environment, Topology topology, Site site, RecentFeed recent) {
+    return new FeedTap(
+        environment, topology.feedEndpoint(site), topology.settings(), recent, FeedTap.NO_LANE);
   }
 
   /**

@@ -19,6 +19,12 @@ public interface HostedVenue extends Venue {
                     .read(settings));
   }
 
+  /** Returns the {@link #socketThreads} of a cluster's venue, or 0 if it runs none. */
+  static int socketThreadsOf(ClusterConfig config) {
+    int logNodes = 2 * config.topology().logNodesPerSite();
+    return of(config).map(venue -> venue.socketThreads(logNodes)).orElse(0);
+  }
+
   Agent start(Environment environment);
 
   /**

@@ -3,6 +3,7 @@ package dev.twinlane.server;
 import dev.twinlane.feed.FeedWarmup;
 import dev.twinlane.gateway.Passwords;
 import dev.twinlane.gateway.warmup.Warmup;
+import dev.twinlane.host.Address;
 import dev.twinlane.host.Console;
 import dev.twinlane.host.Host;
 import dev.twinlane.host.HostConfig;
@@ -34,6 +35,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One node's agents, each on a host of its own. */
@@ -69,26 +71,27 @@ final class RunningNode implements Closeable {
       KernelPages.installOnLinux();
       MemoryBudget.limitTo(NodeJvm.stateBytes());
     }
-    int socketThreads =
-        node.equals(Names.EXCHANGE)
-            ? HostedVenue.of(config)
-                .orElseThrow()
-                .socketThreads(2 * config.topology().logNodesPerSite())
-            : 0;
+    int socketThreads = node.equals(Names.EXCHANGE) ? HostedVenue.socketThreadsOf(config) : 0;
+    BiFunction<String, @Nullable Address, HostConfig> hostConfig =
+        (thread, listen) ->
+            new HostConfig(
+                thread,
+                identity,
+                listen,
+                addresses::find,
+                config.topology().settings().spin() && OwnCores.has(thread),
+                alarm -> console.alarm(thread, alarm),
+                failure -> onFailure.accept(thread, failure));
     List<String> endpoints = ClusterConfig.endpointsOf(config.topology(), node);
+    if (recentFeed != null && Nodes.tapsRunApart(config.topology())) {
+      HostEnvironment.Disks disks = directories.disks(endpoints.get(0));
+      startTap(hostConfig.apply(Nodes.tapThread(node), null), recentFeed, disks, console);
+    }
     for (String endpoint : endpoints) {
-      HostConfig hostConfig =
-          new HostConfig(
-              endpoint,
-              identity,
-              config.endpoint(endpoint).listen(),
-              addresses::find,
-              config.topology().settings().spin() && OwnCores.has(endpoint),
-              alarm -> console.alarm(endpoint, alarm),
-              failure -> onFailure.accept(endpoint, failure));
+      Address listen = config.endpoint(endpoint).listen();
       hosts.add(
           Host.start(
-              hostConfig,
+              hostConfig.apply(endpoint, listen),
               host -> {
                 if (socketThreads > 0) {
                   host.startSocketThreads(socketThreads);
@@ -98,10 +101,23 @@ final class RunningNode implements Closeable {
                 Agent agent = agent(decorators.environment(endpoint, real), Names.laneOf(endpoint));
                 EchoService.listen(host.network());
                 TelemetryService.listen(real, config.dataDirectory(endpoint), identity.endMs());
-                real.event(Event.Kind.START, About.ALL, "listening at " + hostConfig.listen());
+                real.event(Event.Kind.START, About.ALL, "listening at " + listen);
                 return decorators.agent(endpoint, agent);
               }));
     }
+  }
+
+  private void startTap(
+      HostConfig tap, RecentFeed recent, HostEnvironment.Disks disks, Console console) {
+    Site site = Names.siteOf(node).orElseThrow();
+    hosts.add(
+        Host.start(
+            tap,
+            host -> {
+              Environment real = new HostEnvironment(host, tap.endpoint(), disks, console);
+              Environment seen = decorators.environment(tap.endpoint(), real);
+              return Nodes.feedTap(seen, config.topology(), site, recent);
+            }));
   }
 
   @Override

@@ -26,8 +26,8 @@ public final class Symbols {
   private final BitSet bits;
 
   /**
-   * The same bits, which for 100,000 symbols still fit the nearest cache. The last word is always 0,
-   * and stands for every higher symbol.
+   * The same bits, which for 100,000 symbols still fit the nearest cache. The last word is always
+   * 0, and stands for every higher symbol.
    */
   private final long[] words;
 

@@ -1,15 +1,15 @@
 package dev.twinlane.wire;
-import java.util.Arrays;
 
 import dev.twinlane.io.VarintReader;
 import dev.twinlane.io.VarintWriter;
+import java.util.Arrays;
 
 /**
  * One field of a run's ticks. It is stored as its lowest value, the step that all values share, and
  * for each value the number of steps, in as many bits as the highest needs.
  *
- * <p>Its loops take their arrays from local variables. With a node's compiler options and collector,
- * a field would be loaded and checked again for every value.
+ * <p>Its loops take their arrays from local variables. With a node's compiler options and
+ * collector, a field would be loaded and checked again for every value.
  */
 final class TickColumn {
   /** The widest is the difference of two prices. */
@@ -77,7 +77,9 @@ final class TickColumn {
     return step;
   }
 
-  /** The inverse turns the step's multiples into small numbers, and so all others into large ones. */
+  /**
+   * The inverse turns the step's multiples into small numbers, and so all others into large ones.
+   */
   private static int firstOffStep(long[] column, int from, int count, long lowest, long step) {
     long inverse = inverseOfOddPart(step);
     int shift = Long.numberOfTrailingZeros(step);

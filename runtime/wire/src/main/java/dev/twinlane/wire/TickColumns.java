@@ -1,9 +1,9 @@
 package dev.twinlane.wire;
-import org.agrona.ExpandableArrayBuffer;
 
 import dev.twinlane.io.VarintReader;
 import dev.twinlane.io.VarintWriter;
 import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
 
 /**
@@ -118,8 +118,7 @@ public final class TickColumns {
     for (int i = 0; i < count; i++) {
       long ifNew = -(isNewSymbol[i] & 1);
       symbol = (newSymbol[changes] & ifNew) | (symbol & ~ifNew);
-      price =
-          (newPrice[changes] & ifNew) | ((price + priceChange[i - changes]) & ~ifNew);
+      price = (newPrice[changes] & ifNew) | ((price + priceChange[i - changes]) & ~ifNew);
       changes -= (int) ifNew;
       Words.put(out, Ticks.at(run, i), Ticks.firstWord((int) kind[i], (int) symbol, price));
     }

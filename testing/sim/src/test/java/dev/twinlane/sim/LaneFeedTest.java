@@ -10,7 +10,9 @@ import dev.twinlane.io.Agent;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
 import dev.twinlane.market.Market;
+import dev.twinlane.node.Nodes;
 import dev.twinlane.node.lane.feed.FeedTap;
 import dev.twinlane.node.lane.feed.LaneFeed;
 import dev.twinlane.node.lane.feed.LaneShare;
@@ -29,24 +31,31 @@ import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Lanes that share a tap change their symbols, stall and go back, and compare with the market. */
 class LaneFeedTest {
   private static final int TICKS_PER_SECOND = 20_000;
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3})
-  void eachLaneGetsEveryTickOfItsSymbolsOnce(long seed) {
+  @CsvSource({"1, false", "2, false", "3, false", "4, true", "5, true"})
+  void eachLaneGetsEveryTickOfItsSymbolsOnce(long seed, boolean tapIsApart) {
     Setting setting = new Setting(seed);
     setting.ticksPerSecond = TICKS_PER_SECOND;
     Plan plan = setting.plan();
     World world = new World(seed);
     world.start(Names.EXCHANGE, env -> new Exchange(env, plan.exchange()));
     RecentFeed recent = new RecentFeed(plan.topology().settings());
+    if (tapIsApart) {
+      world.start("north.log/3", env -> Nodes.feedTap(env, plan.topology(), Site.NORTH, recent));
+    }
     List<FakeEndpoint<Lane>> lanes =
         IntStream.range(0, 3)
-            .mapToObj(i -> world.start("north.log/" + i, env -> new Lane(env, plan, recent, i)))
+            .mapToObj(
+                i ->
+                    world.start(
+                        "north.log/" + i,
+                        env -> new Lane(env, plan, recent, i, i == 0 && !tapIsApart)))
             .toList();
     world.network().delay("north.log", Names.EXCHANGE, MILLISECOND_NS, MILLISECOND_NS);
     Operator.start(world, List.of()).openMarket();
@@ -73,7 +82,8 @@ class LaneFeedTest {
     World world = new World(1);
     world.start(Names.EXCHANGE, env -> new Exchange(env, plan.exchange()));
     RecentFeed recent = new RecentFeed(plan.topology().settings());
-    FakeEndpoint<Lane> lane = world.start("north.log/0", env -> new Lane(env, plan, recent, 0));
+    FakeEndpoint<Lane> lane =
+        world.start("north.log/0", env -> new Lane(env, plan, recent, 0, true));
     Operator.start(world, List.of()).openMarket();
     world.runFor(10 * MILLISECOND_NS);
     lane.call(agent -> agent.share.want(Symbols.fromBytes(new byte[] {15})));
@@ -92,11 +102,11 @@ class LaneFeedTest {
     private long takenInPolls;
     private boolean stalled;
 
-    Lane(Environment env, Plan plan, RecentFeed recent, int lane) {
+    Lane(Environment env, Plan plan, RecentFeed recent, int lane, boolean runsTap) {
       Settings settings = plan.topology().settings();
       market = plan.exchange().loadMarket();
       share = new LaneShare(recent, lane, env.waker(), 0);
-      FeedTap tap = lane == 0 ? new FeedTap(env, Names.EXCHANGE, settings, recent, lane) : null;
+      FeedTap tap = runsTap ? new FeedTap(env, Names.EXCHANGE, settings, recent, lane) : null;
       feed = new LaneFeed(env, Names.EXCHANGE, settings, share, tap);
       feed.start(0, this);
     }

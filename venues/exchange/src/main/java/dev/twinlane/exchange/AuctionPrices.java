@@ -38,7 +38,9 @@ final class AuctionPrices {
 
   /** Returns the price of an order's auction as it stands, or 0. */
   long of(Order order) {
-    return order.auction == Order.Auction.OPEN ? openings[order.symbol] : tops.lastTrade(order.symbol);
+    return order.auction == Order.Auction.OPEN
+        ? openings[order.symbol]
+        : tops.lastTrade(order.symbol);
   }
 
   /**

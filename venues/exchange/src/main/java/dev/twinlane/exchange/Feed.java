@@ -1,11 +1,11 @@
 package dev.twinlane.exchange;
-import dev.twinlane.wire.Ticks;
-import org.agrona.concurrent.UnsafeBuffer;
 
 import dev.twinlane.io.Environment;
 import dev.twinlane.market.Market;
 import dev.twinlane.market.Relistings;
 import dev.twinlane.wire.StreamMessage;
+import dev.twinlane.wire.Ticks;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,7 +76,8 @@ final class Feed {
     this.matcher = matcher;
 
     long busiest = RecentTicks.busiestSecond(history.market);
-    maker = TickMaker.isNeeded(config, busiest) ? new TickMaker(environment, config, busiest) : null;
+    maker =
+        TickMaker.isNeeded(config, busiest) ? new TickMaker(environment, config, busiest) : null;
     run = new TickRun(new RecentTicks(maker == null ? busiest : LIVE_TICKS), maker, relistings);
     keptNs = config.feedKeptNs();
     frameNs = config.feedFrameNs();
@@ -270,7 +271,9 @@ final class Feed {
     return isAtHand(matched) ? 0 : Subscriber.BACKLOG_RETRY_NS;
   }
 
-  /** Returns the end of the ticks that a cursor may take in this poll, and has its next ones made. */
+  /**
+   * Returns the end of the ticks that a cursor may take in this poll, and has its next ones made.
+   */
   private long limitFor(Day day, long cursor, int mostTicks) {
     long limit = Math.min(Math.min(published, day.closeSequence()), cursor + mostTicks);
     if (maker != null) {

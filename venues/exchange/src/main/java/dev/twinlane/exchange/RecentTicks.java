@@ -1,15 +1,12 @@
 package dev.twinlane.exchange;
 
 import dev.twinlane.market.Market;
-import dev.twinlane.market.Relistings;
-import dev.twinlane.wire.Ticks;
 import java.util.stream.LongStream;
 import org.agrona.BitUtil;
-import org.agrona.MutableDirectBuffer;
 
 /**
- * Remembers the ticks that the exchange's own thread has made. Without it, readers that fall behind would each have every
- * tick made again, just when the exchange has no time to spare.
+ * Remembers the ticks that the exchange's own thread has made. Without it, readers that fall behind
+ * would each have every tick made again, just when the exchange has no time to spare.
  */
 final class RecentTicks {
   private static final long SECOND_NS = 1_000_000_000;

@@ -142,8 +142,7 @@ final class Reports {
 
   /** Sends an entry's report if it is the very one that the subscriber wants next. */
   private void offer(Subscriber subscriber, DirectBuffer buffer, int offset) {
-    if (Event.isReport(buffer, offset, subscriber.next)
-        && subscriber.wants(published)) {
+    if (Event.isReport(buffer, offset, subscriber.next) && subscriber.wants(published)) {
       if (subscriber.selection.has(Event.strategy(buffer, offset))) {
         subscriber.passedOver.flush(subscriber.link);
         Event.sendReport(buffer, offset, subscriber.link);

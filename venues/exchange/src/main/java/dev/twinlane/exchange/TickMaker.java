@@ -1,4 +1,5 @@
 package dev.twinlane.exchange;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.twinlane.io.Background;
@@ -13,8 +14,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes a busy market's ticks on other threads, ahead of their time and ahead of each reader that is
- * behind. It keeps the last two seconds' worth that it made.
+ * Makes a busy market's ticks on other threads, ahead of their time and ahead of each reader that
+ * is behind. It keeps the last two seconds' worth that it made.
  */
 final class TickMaker {
   /** A market whose busiest second has fewer needs no thread. */

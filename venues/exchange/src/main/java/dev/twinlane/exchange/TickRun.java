@@ -1,11 +1,11 @@
 package dev.twinlane.exchange;
-import dev.twinlane.market.Relistings;
-import org.jspecify.annotations.Nullable;
 
+import dev.twinlane.market.Relistings;
 import dev.twinlane.wire.PackedRun;
 import dev.twinlane.wire.Ticks;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes runs of ticks. It keeps the last, so that all who are live share one encoding. */
 final class TickRun {
@@ -61,7 +61,8 @@ final class TickRun {
       int at = Ticks.at(0, i);
       long tick = firstSequence + i - day.firstTickSequence();
       long timeNs = baseNs + Ticks.timeOffsetNs(buffer.getLong(at + Long.BYTES));
-      buffer.putLong(at, relistings.apply(day.market, day.number, tick, timeNs, buffer.getLong(at)));
+      buffer.putLong(
+          at, relistings.apply(day.market, day.number, tick, timeNs, buffer.getLong(at)));
     }
   }
 

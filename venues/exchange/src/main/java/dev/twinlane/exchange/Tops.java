@@ -61,7 +61,9 @@ final class Tops {
     clear(QUOTE_SIZE);
   }
 
-  /** Returns the {@link RestingOrder#rank} of the best order, or the lowest number if none rests. */
+  /**
+   * Returns the {@link RestingOrder#rank} of the best order, or the lowest number if none rests.
+   */
   long bestRank(int slot) {
     return words[slot * SLOT_WORDS + BEST_RANK];
   }

@@ -1,9 +1,4 @@
 package dev.twinlane.exchange;
-import dev.twinlane.wire.Lineage;
-import dev.twinlane.market.Market;
-import dev.twinlane.wire.Instrument;
-import java.lang.reflect.Proxy;
-import java.lang.reflect.InvocationHandler;
 
 import static dev.twinlane.exchange.Rig.MS;
 import static dev.twinlane.exchange.Rig.send;
@@ -11,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.exchange.Peer.Tick;
 import dev.twinlane.fakes.FakeEndpoint;
+import dev.twinlane.market.Market;
 import dev.twinlane.market.MarketConfig;
+import dev.twinlane.wire.Instrument;
+import dev.twinlane.wire.Lineage;
 import dev.twinlane.wire.OthersReports;
 import dev.twinlane.wire.PackedRun;
 import dev.twinlane.wire.Report;
@@ -19,6 +17,8 @@ import dev.twinlane.wire.StreamMessage;
 import dev.twinlane.wire.Symbols;
 import dev.twinlane.wire.Ticks;
 import dev.twinlane.wire.VenueMessage;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -98,7 +98,8 @@ class ManySubscribersTest {
             .toList();
     rig.open();
     rig.ask(
-        new ExchangeControl.Relist(SYMBOLS, new Instrument("NEWCO", 100, 1).with(Lineage.NONE.at(1))),
+        new ExchangeControl.Relist(
+            SYMBOLS, new Instrument("NEWCO", 100, 1).with(Lineage.NONE.at(1))),
         ExchangeControl.Relisted.class);
     rig.runMs(100);
     Symbols withIt = Symbols.union(List.of(ALL, Symbols.of(SYMBOLS)));

@@ -1,6 +1,4 @@
 package dev.twinlane.exchange;
-import java.util.function.Supplier;
-import dev.twinlane.market.Market;
 
 import dev.twinlane.api.Side;
 import dev.twinlane.exchange.ExchangeControl.Status;
@@ -9,6 +7,7 @@ import dev.twinlane.fakes.FakeNode;
 import dev.twinlane.fakes.World;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
+import dev.twinlane.market.Market;
 import dev.twinlane.market.MarketConfig;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
@@ -17,6 +16,7 @@ import dev.twinlane.wire.Submission;
 import dev.twinlane.wire.VenueMessage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** An exchange in a fake world, with the clients that tests need. */
@@ -54,8 +54,7 @@ final class Rig implements Observer {
         world.start(
             Names.EXCHANGE,
             env ->
-                new Exchange(
-                    archive.around(env), config, market.get(), this, ENTRIES_IN_MEMORY));
+                new Exchange(archive.around(env), config, market.get(), this, ENTRIES_IN_MEMORY));
     node = exchange.node();
   }
 

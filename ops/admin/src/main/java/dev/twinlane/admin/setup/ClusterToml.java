@@ -81,11 +81,7 @@ public final class ClusterToml {
         top.has("exchange") || !venues.isEmpty(),
         "exchange",
         "the cluster needs a [venues.NAME] to trade at, or an [exchange] with a host");
-    Topology lanes =
-        table.topology(
-            clusterId,
-            count("workers", MAX_WORKERS, ""),
-            logNodes);
+    Topology lanes = table.topology(clusterId, count("workers", MAX_WORKERS, ""), logNodes);
     List<FeedSettings> feeds = FeedTable.read(top, venues);
     Topology trading = venues.isEmpty() ? lanes : lanes.withGateway();
     Topology asNew = feeds.isEmpty() ? trading : trading.withFeed();

@@ -251,7 +251,8 @@ class SetupTest {
   void defaultsFollowTheClustersSize(int logNodes, int lanes, int memoryMb, int streamRate)
       throws IOException {
     String toml =
-        TOML.replace("lanes = 4", "lanes = " + lanes).replace("north.log2", "north.log")
+        TOML.replace("lanes = 4", "lanes = " + lanes)
+            .replace("north.log2", "north.log")
             .replaceAll("logs = \\[(\"..\",).*", "logs = [" + "$1".repeat(logNodes) + "]");
     var settings = apply(toml).config().topology().settings();
     assertThat(settings.logMemoryBytes()).isEqualTo(memoryMb << 20);

@@ -8,8 +8,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The newest batches, in chunks of slabs that are reused. It holds every batch that is not committed, so the
- * disk is only ever read for batches that can no longer change.
+ * The newest batches, in chunks of slabs that are reused. It holds every batch that is not
+ * committed, so the disk is only ever read for batches that can no longer change.
  */
 final class MemoryTail {
 
@@ -184,6 +184,5 @@ final class MemoryTail {
 
     /** Changes whenever offsets into the chunk lose their meaning. */
     long version;
-
   }
 }

@@ -2,13 +2,16 @@ package dev.twinlane.lab.rig;
 
 import dev.twinlane.host.Affinity;
 import dev.twinlane.host.OwnCores;
+import dev.twinlane.host.SocketThreads;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.lab.scenario.Scenario;
 import dev.twinlane.lab.shaper.Shaper;
 import dev.twinlane.lab.shaper.ShaperPlan;
+import dev.twinlane.node.Nodes;
 import dev.twinlane.server.ClusterConfig;
+import dev.twinlane.server.HostedVenue;
 import dev.twinlane.wire.Topology;
 import java.io.IOException;
 import java.net.ServerSocket;
@@ -20,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +51,8 @@ final class CorePlan implements AutoCloseable {
   private final @Nullable ServerSocket claim;
   private final BitSet all;
 
-  CorePlan(Scenario scenario, Topology topology, ShaperPlan shaper) throws IOException {
+  CorePlan(Scenario scenario, ClusterConfig config, ShaperPlan shaper) throws IOException {
+    Topology topology = config.topology();
     int workerCores = scenario.cluster().workerCores();
     List<String> workers =
         ClusterConfig.nodeNames(topology).stream()
@@ -70,7 +75,7 @@ final class CorePlan implements AutoCloseable {
     int spare = shared.cardinality() - (shared.cardinality() + SHARED_ONE_IN - 1) / SHARED_ONE_IN;
     spare -= SHARED_A_FURTHER_LOG_NODE * 2 * (topology.logNodesPerSite() - 1);
     List<List<BusyThread>> groups =
-        scenario.cluster().ownCores() ? byUrgency(topology, shaper) : List.of();
+        scenario.cluster().ownCores() ? byUrgency(config, shaper) : List.of();
     for (List<BusyThread> group : groups) {
       if (group.stream().anyMatch(busy -> coresByProcess.containsKey(busy.process))) {
         group.forEach(this::seatWithinItsWorker);
@@ -149,7 +154,8 @@ final class CorePlan implements AutoCloseable {
   }
 
   /** Each group gets its cores whole or not at all, and none does after one that did not. */
-  private static List<List<BusyThread>> byUrgency(Topology topology, ShaperPlan shaper) {
+  private static List<List<BusyThread>> byUrgency(ClusterConfig config, ShaperPlan shaper) {
+    Topology topology = config.topology();
     List<BusyThread> links = new ArrayList<>();
     List<BusyThread> emitters = new ArrayList<>();
     shaper.routes().stream()
@@ -169,6 +175,15 @@ final class CorePlan implements AutoCloseable {
         }
       }
     }
-    return List.of(links, emitters);
+    List<BusyThread> sockets =
+        IntStream.rangeClosed(1, HostedVenue.socketThreadsOf(config))
+            .mapToObj(n -> new BusyThread(Names.EXCHANGE, SocketThreads.name(Names.EXCHANGE, n)))
+            .toList();
+    List<BusyThread> taps =
+        ClusterConfig.nodeNames(topology).stream()
+            .filter(node -> Names.isLogNode(node) && Nodes.tapsRunApart(topology))
+            .map(node -> new BusyThread(node, Nodes.tapThread(node)))
+            .toList();
+    return List.of(links, emitters, sockets, taps);
   }
 }

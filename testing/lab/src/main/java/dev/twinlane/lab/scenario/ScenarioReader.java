@@ -149,7 +149,8 @@ final class ScenarioReader {
       Section cluster, Scenario.Links links, boolean fix, boolean feed) {
     int lanes = ClusterTable.lanes(cluster);
     int logNodes = cluster.count("log_nodes_per_site", 1, lanes, 1);
-    Settings usual = Settings.DEFAULTS.sizedFor(logNodes, lanes).withFailureTimeoutMs(usualTimeoutMs(links));
+    Settings usual =
+        Settings.DEFAULTS.sizedFor(logNodes, lanes).withFailureTimeoutMs(usualTimeoutMs(links));
     ClusterTable table =
         ClusterTable.read(
             cluster, usual, "workers_per_site", "log_nodes_per_site", "own_cores", "worker_cores");

@@ -151,9 +151,7 @@ public record SimulatedExchange(ExchangeConfig config, @Nullable PinnedFile pinn
 
   @Override
   public int socketThreads(int logNodes) {
-    return logNodes * peakTicksPerSecond().orElse(0) > SENT_ALONE
-        ? logNodes
-        : 0;
+    return logNodes * peakTicksPerSecond().orElse(0) > SENT_ALONE ? logNodes : 0;
   }
 
   @Override

@@ -21,9 +21,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * A log node's one subscription to the feed, for the symbols of all its lanes. It keeps pace with
  * the foremost lane that the node leads, or else follows, so a backlog too is fetched once. It runs
- * on the thread of one of the lanes.
+ * on the thread of one of the lanes, or on its own.
  */
 public final class FeedTap implements Agent, Source.Consumer {
+  /** In place of the lane that runs it, if none does. */
+  public static final int NO_LANE = -1;
+
   private static final long COUNTING_NS = 1_000_000_000;
 
   private final RecentFeed recent;
