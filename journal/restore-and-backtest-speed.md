@@ -34,3 +34,17 @@ That was not enough. In the next whole audit, one of the two scenarios took 11.8
 The two changes were not timed apart, and the limit is 10 s.
 
 The same audit's reader of the stream fell behind, at 1,000 to 2,000 events a second. The readers and judges of eight runs shared one Python process. Each run now has its own, and that scenario's reader kept up. No limit was changed.
+
+## The busy backtest with room for more open orders
+
+A market maker over `BusyDay`'s 9.6 million ticks made 9.6 million replaces. Each figure is one run, the three side by side on a shared machine, and all ended on one hash. Reading took about 2 s more.
+
+| Change | Time |
+|---|---|
+| None | 27.9 s |
+| All memory off the heap, as in a node | 26.9 s, which may be noise |
+| A checked guess in `TieredRows.find`, which always searches | 21.7 s |
+
+In the profile, checking lines' sums is 31% of the samples, and the search for an open order 22%, with its checks. So even with both gone it would be far from a fifth.
+
+Neither change was kept. The guess is on a live order's path too, where each removal shifts the rows and makes guesses miss, and that cost was not measured.
