@@ -1,6 +1,5 @@
 package dev.twinlane.gateway.serve;
 
-import dev.twinlane.gateway.GatewayClock;
 import dev.twinlane.gateway.log.GatewayReplica;
 import dev.twinlane.gateway.state.Feed;
 import dev.twinlane.gateway.state.GatewayState;
@@ -19,9 +18,6 @@ import org.agrona.concurrent.UnsafeBuffer;
 public final class FeedServer extends StreamServer {
   private static final long KEPT_BYTES = 16 << 20;
 
-  /** The log's time is usually newer than this. */
-  private static final long NIGHT_LAG_NS = 20_000_000L;
-
   private static final int KEPT_GAPS = 4096;
 
   /** What a run costs in memory besides its bytes. */
@@ -35,13 +31,10 @@ public final class FeedServer extends StreamServer {
   /** By their numbers, the latest gaps that concern only one of several venues. */
   private final TreeMap<Long, Integer> venueOfGap = new TreeMap<>();
 
-  private final GatewayClock clock;
   private long bytes;
-  private long toldNs;
 
-  public FeedServer(GatewayReplica replica, Topology topology, GatewayClock clock) {
+  public FeedServer(GatewayReplica replica, Topology topology) {
     super(replica, topology.settings());
-    this.clock = clock;
     onlyDays = topology.hasFeed();
   }
 
@@ -67,16 +60,9 @@ public final class FeedServer extends StreamServer {
     return replica.state().feed().next();
   }
 
-  /**
-   * At night only pulses move the log's time. Their uneven steps would make now one site's workers
-   * and now the other's look late, and keep emitters from going home.
-   */
   @Override
   long timeNs(GatewayState state) {
-    long loggedNs = onlyDays ? state.timeNs() : state.feed().timeNs(state.timeNs());
-    long evenNs = state.feed().isOpen() ? loggedNs : clock.timeNs() - NIGHT_LAG_NS;
-    toldNs = Math.min(loggedNs, Math.max(toldNs, evenNs));
-    return toldNs;
+    return onlyDays ? state.timeNs() : state.feed().timeNs(state.timeNs());
   }
 
   @Override
