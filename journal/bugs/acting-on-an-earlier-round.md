@@ -7,7 +7,7 @@ Three procedures were right when run once, and wrong when a second run began bef
 A count ends once the venue has named as many requests as it consumed. It took every strategy that had last traded at the lost site, and had not been fenced since, for a suspect.
 One that was revoked at an earlier loss and still had no emitter was thus a suspect again. A fill of its old unlogged order balanced the new count, and another strategy's unanswered order was taken for dead and sent again.
 
-`counting.pml` has one lost holder, so it cannot show this. A reign now stores where it was revoked, and is a suspect only if the holder may not have seen that. Passing over parked IDs would have missed an answer that is still on its way.
+`counting.pml` had one lost holder, and shows this only with `-DTWICE -DM_SUSPECT_AGAIN`. A reign now stores where it was revoked, and is a suspect only if the holder may not have seen that. Passing over parked IDs would have missed an answer that is still on its way.
 `EarlyWritesTest` has the story. A second guess was wrong: the refusal of an OrderStatusRequest balances no count, since `ReportMapping` drops its ID.
 
 ## A longer timeout dropped an inherited lease limit

@@ -2,6 +2,7 @@
  * Strategy A emits beside the holder, and has intents 1 and 2. B emits at the other site, and has 3, and 4 after the takeover.
  * The holder sees the log late, and the log gets some first part of what it proposes.
  * gateway.pml shows that a takeover finds the first number not consumed, so here that is one step.
+ * With -DTWICE the successor writes early too, and is lost while the first count may still be open.
  * With no -D flag this is docs/internals/gateway.md. Each -DM_... drops one rule. */
 #define B(i) (1 << (i))
 #define OF_A (B(1) | B(2))
@@ -30,6 +31,17 @@ chan proposals = [12] of { mtype, byte, byte };
 byte wire[MOST], given, written, marked, emitted, slow;
 bool fenced, pulsed;
 byte allowed = CEILING;
+
+/* The second holder and its count. The first shows how numbers move, so this one only writes early. */
+#ifdef TWICE
+mtype successor = Held;
+#else
+mtype successor = Reopened;
+#endif
+byte wire2[MOST], written2, exact2, expected2, unlogged2, suspects2, named2;
+bool counting2, filled;
+#define LAST_IS_OPEN (login == Reopened && successor == Reopened)
+#define SECOND_HOLDS (login == Reopened && successor == Held)
 
 /* The venue. A session Reject is not replayed. */
 byte expected, has, matching, answers, rejected;
@@ -90,7 +102,14 @@ inline see() {
   kind = 0
 }
 
-#define LEFT(s) ((s) & ~(unanswered | concluded))
+inline writeSecond(s) { i = FIRST(s); wire2[written2] = i; written2++; unlogged2 = unlogged2 | B(i) }
+
+#define LEFT(s) ((s) & ~(unanswered | concluded | unlogged2))
+#ifdef M_SUSPECT_AGAIN
+#define A_IS_SUSPECT (right != Fencing)
+#else
+#define A_IS_SUSPECT (right == Moved)
+#endif
 #ifdef M_PASSES_THE_LOG
 #define MAY_WRITE_EARLY (!fenced && written == given)
 #elif defined(M_WRITES_PAST_FENCE)
@@ -142,8 +161,8 @@ active proctype world() {
   /* The log. */
   :: d_step { login == Held && nempty(proposals) -> apply() }
   :: d_step { login == Held && !heartbeat -> heartbeat = true; next++; effects!Numbered, HEARTBEAT }
-  :: d_step { ((login == Held && LEFT(B(3))) || login == Reopened) && LEFT(OF_B) && !BLOCKED(OF_B) -> i = FIRST(LEFT(OF_B)); admit(i) }
-  :: d_step { (login == Held || login == Reopened) && right == Moved && LEFT(OF_A) && !BLOCKED(OF_A) -> i = FIRST(LEFT(OF_A)); admit(i) }
+  :: d_step { ((login == Held && LEFT(B(3))) || (LAST_IS_OPEN && !LEFT(suspects2 & OF_B))) && LEFT(OF_B) && !BLOCKED(OF_B) -> i = FIRST(LEFT(OF_B)); admit(i) }
+  :: d_step { (login == Held || (LAST_IS_OPEN && !LEFT(suspects2 & OF_A))) && right == Moved && LEFT(OF_A) && !BLOCKED(OF_A) -> i = FIRST(LEFT(OF_A)); admit(i) }
   :: d_step { right == Trading || right == Revoked ->
               right = Fencing; doubtful = OF_A & ~seen; fenceUnseen = (login == Held); if :: fenceUnseen -> effects!RollCall, 0 :: else fi }
   :: d_step { right == Fencing && parked -> conclude(parked); parked = 0 }
@@ -159,10 +178,14 @@ active proctype world() {
               do :: effects?_, _ :: empty(effects) -> break od;
               for (i : 0 .. MOST - 1) { wire[i] = 0 };
               given = 0; written = 0; marked = 0; emitted = 0; slow = 0; fenced = false }
-  :: d_step { (login == Cut || login == Reopened) && answers ->
-              i = FIRST(answers); answers = answers & ~B(i);
+  :: d_step { (login == Cut || login == Reopened) && (answers & ~unlogged2) ->
+              i = FIRST(answers & ~unlogged2); answers = answers & ~B(i);
               if
-              :: (unanswered | concluded) & B(i) -> named = named | (B(i) & logged); conclude(B(i))
+              :: suspects2 & B(i) -> named2 = named2 | B(i); conclude(B(i))
+#ifdef M_SUSPECT_FOR_GOOD
+                 ; named = named | (B(i) & OF_A)
+#endif
+              :: (unanswered | concluded) & ~suspects2 & B(i) -> named = named | (B(i) & logged); conclude(B(i))
               :: else -> named = named | B(i); parked = parked | B(i)
               fi }
   :: d_step { login == Cut && !answers ->
@@ -183,9 +206,23 @@ active proctype world() {
               forget(logged & ~named)
 #endif
             }
+  /* The second holder, its loss and its takeover. A fill names an order once more. */
+  :: d_step { SECOND_HOLDS && LEFT(OF_B) && !BLOCKED(OF_B) -> writeSecond(LEFT(OF_B)) }
+  :: d_step { SECOND_HOLDS && right == Moved && LEFT(OF_A) && !BLOCKED(OF_A) -> writeSecond(LEFT(OF_A)) }
+  :: d_step { SECOND_HOLDS && exact2 < written2 ->
+              unanswered = unanswered | B(wire2[exact2]); unlogged2 = unlogged2 & ~unanswered; exact2++ }
+  :: d_step { successor != Reopened && expected2 < written2 -> i = wire2[expected2]; expected2++; take(i); matching = matching | B(i) }
+  :: d_step { SECOND_HOLDS ->
+              successor = Lost; counting2 = true; unlogged2 = 0; suspects2 = LEFT(OF_B | (A_IS_SUSPECT -> OF_A : 0)) }
+  :: d_step { counting2 && !filled && (has & ~(matching | rejected)) ->
+              filled = true; answers = answers | B(FIRST(has & ~(matching | rejected))) }
+  :: d_step { successor == Lost && !answers ->
+              successor = Reopened;
+              for (i : 0 .. MOST - 1) { if :: i >= expected2 && i < exact2 -> forget(B(wire2[i])) :: else fi; wire2[i] = 0 }; skip }
+  :: d_step { LAST_IS_OPEN && counting2 && SIZE(named2) + exact2 >= expected2 -> counting2 = false; suspects2 = 0 }
   /* An operator is needed only for a lost Reject, and settles without sending. */
-  :: d_step { login == Reopened && rejected && !matching && !answers && !parked && (unanswered | doubtful) ->
-              i = FIRST(unanswered | doubtful); conclude(B(i)) }
+  :: d_step { LAST_IS_OPEN && rejected && !matching && !answers && !parked && (unanswered | doubtful | LEFT(suspects2)) ->
+              i = FIRST(unanswered | doubtful | LEFT(suspects2)); conclude(B(i)) }
   :: timeout -> break
   od;
   CHECK("BROKE unresolved\n", concluded == (OF_A | OF_B) && (rejected || has == concluded))
