@@ -12,8 +12,14 @@ The first version rejected every order, for a fence that allowed no profile, and
 **The guess that cold code was the whole cause was wrong.** With the warm-up alone, on a busy machine and with a timeout of 150 ms, three handovers to a new process still held an order for 123, 359 and 208 ms.
 The logs showed the emitters, the gateway's log, the order logins and the data all moving at once. An order could wait for a fence, a new leader, and a takeover that queued behind 800 snapshots.
 These moves are now 200 ms apart. On a quiet machine, with a timeout of 40 ms and 3.5 s withheld, the same three handovers gave 57, 72 and 32 ms.
-The two runs differ in more than that change, so neither change has been timed alone. The whole drill has not been run to its end since.
+The two runs differ in more than that change, so neither change has been timed alone.
 
 ## Still cold
 
 The class loader's log of a handover now has a handful of the gateway's classes, and over 100 others. Most belong to a lane's first leadership and its group limits, and to the codec's reflection. The socket to the venue and a custom dialect are not warmed either.
+
+## The whole drill
+
+One run at the test venue, with a timeout of 40 ms and beside other work, went to its end: `cluster finalize` succeeded, nothing expired, and the hashes agreed. Its 48,152 requests waited 5.3 ms at the median and 26.6 at p99.
+**It still fails the limit of 100 ms:** 12 requests of one handover waited up to 428 ms. South dialled 4 ms after North's Logout. The venue's engine accepted that socket, then saw an end of stream, probably North's, and closed the new one.
+South dialled again 400 ms later. A prompt second try after a planned handover should cure that, and is not built.
