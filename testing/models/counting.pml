@@ -37,9 +37,9 @@ byte allowed = CEILING;
 mtype successor = Held;
 #else
 mtype successor = Reopened;
+hidden /* They stay 0, and would only take memory. */
 #endif
-byte wire2[MOST], written2, exact2, expected2, unlogged2, suspects2, named2;
-bool counting2, filled;
+byte wire2[MOST], written2, exact2, expected2, unlogged2, suspects2, named2, counting2, filled;
 #define LAST_IS_OPEN (login == Reopened && successor == Reopened)
 #define SECOND_HOLDS (login == Reopened && successor == Held)
 
