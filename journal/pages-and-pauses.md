@@ -1,6 +1,6 @@
 # Pages, instructions and pauses of a worker
 
-**Problem.** Workers' lanes kept 11 cores busy at the reference load, and on full cores a collection stopped a worker for up to 231 ms. The lanes now take about 9 cores. **The long pauses have a known cause, and no cure.**
+**Problem.** Workers' lanes kept 11 cores busy at the reference load, and on full cores a collection stopped a worker for up to 231 ms. The lanes now take about 9 cores. **The long pauses have a known cause, and no cure.** [A later change](crowded-cores.md) made them rare.
 
 Cluster runs were on two virtual machines of 32 AMD EPYC threads (family 25), A and B. They had 6 or 8 s of calm and 10 s of the peak, with states of 2 GB cut to 256 MB. No comparison has three runs.
 The result then had [three in turn with Aeron](../docs/performance.md#the-opening-minute) on a third machine, for a ratio of 0.98 at p99. Release 0.2.0 had 1.70, on family 26: 8.3, 9.9 and 8.1 ms against 4.0, 4.4 and 4.3.
