@@ -133,7 +133,7 @@ class ManualControlTest extends DashboardRig {
     }
     String flatten = "flatten book --yes --timeout 60 --key k9";
     assertThat(risk(flatten).succeeded()).contains("book is flat");
-    assertThat(risk(flatten).succeeded()).contains("book is flat");
+    assertThat(risk(flatten).succeeded()).contains("book is flat", "The key was known");
     cluster.await("export fills --strategy book", ",rita");
     cluster.run("adjust book S4=+5 --reason test").succeeded();
     assertThat(risk(flatten).out()).contains("NOT FLAT", "It holds 5 S4");

@@ -135,7 +135,8 @@ public final class Flattening {
         ManualResult result =
             control.await(
                 one, Flattening::isUnfinished, Duration.ofNanos(endNs - System.nanoTime()));
-        return ManualText.ofFlatten(one.name(), result, roster.symbols);
+        Outcome outcome = ManualText.ofFlatten(one.name(), result, roster.symbols);
+        return control.isRepeat(one, result) ? Outcome.join(List.of(outcome, Outcome.of("  " + ManualControl.KEY_KNOWN))) : outcome;
       }
     } catch (IOException silent) {
       failure =

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Has one request of an operator logged, and follows it at the strategy's replicas. */
 public final class ManualControl {
+  static final String KEY_KNOWN = "The key was known, so nothing new was done.";
+
   private static final long LOOK_AGAIN_NS = 10_000_000;
   private static final Duration LAST_LOOK = Duration.ofSeconds(2);
 
@@ -201,11 +203,11 @@ public final class ManualControl {
       StrategyHealth one, ManualResult result, String text, boolean done, @Nullable String orderId)
       throws IOException {
     String state = result.verdict().fate().name().toLowerCase(Locale.ROOT).replace('_', '-');
-    String note = isRepeat(one, result) ? " The key was known, so nothing new was done." : "";
+    String note = isRepeat(one, result) ? " " + KEY_KNOWN : "";
     return new Answer(text + note, done, state, orderId, result.shares());
   }
 
-  private boolean isRepeat(StrategyHealth one, ManualResult result) throws IOException {
+  boolean isRepeat(StrategyHealth one, ManualResult result) throws IOException {
     return OrderIds.position(result.id()) <= roster.led(one.lane()).position();
   }
 
