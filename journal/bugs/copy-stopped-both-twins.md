@@ -1,6 +1,6 @@
 # COPY: a change that copied a large state let intents expire
 
-Found by the review before this round, as a weakened promise. Both twins stood still at the change for about a second a GiB.
+Found by a review, as a weakened promise. Both twins stood still at the change for about a second a GiB.
 
 **Cause.** The whole state was copied before the next entry was applied. Letting one twin trade meanwhile is no way out: every order after the change must come from the new state.
 

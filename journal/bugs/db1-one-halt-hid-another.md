@@ -1,6 +1,6 @@
 # DB1: one halt hid another
 
-Found by the review before this round. Ann halted one strategy, and then all were halted. Her halt vanished from the page, the alerts and `show`, and
+Found by a review. Ann halted one strategy, and then all were halted. Her halt vanished from the page, the alerts and `show`, and
 "Lift all" ended it unlisted.
 
 **Cause.** A strategy kept only its newest halt.

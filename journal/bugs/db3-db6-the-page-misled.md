@@ -1,6 +1,6 @@
 # DB3 to DB6: the dashboard misled
 
-Found by the review before this round, in a browser.
+Found by a review, in a browser.
 
 | | How it showed | Cause | Fix |
 |---|---|---|---|

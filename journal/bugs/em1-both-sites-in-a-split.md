@@ -1,7 +1,7 @@
 # EM1, TS4: both sites traded in a split
 
 **How it showed.** If a site's link to the witness stalled for over half the failure timeout, again and again, the witness never chose, and both sites
-traded for as long as the split lasted. The simulator missed it: its check restarted at every fault, and took a one-way cut for no split. Found by the review before this round.
+traded for as long as the split lasted. The simulator missed it: its check restarted at every fault, and took a one-way cut for no split. Found by a review.
 
 **Cause.** `TieBreak` wanted both sites heard at every poll of its patience. Three more windows had no choice: the patience itself when a site or the witness
 came back into an old split, the write of the choice, and the time after a chosen site had failed.

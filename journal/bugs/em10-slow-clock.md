@@ -1,6 +1,6 @@
 # EM10: a slow clock voided every lease
 
-Found by the review before this round. A worker whose monotonic clock ran 10% slow, as the fault model allows, had no lease at any of 20 looks in a quiet market.
+Found by a review. A worker whose monotonic clock ran 10% slow, as the fault model allows, had no lease at any of 20 looks in a quiet market.
 
 **Cause.** `VenueClock` took any 2 ms by which another clock had got ahead for a clock that had stood still, however long the interval.
 

@@ -1,6 +1,6 @@
 # EM11: a repeated cancellation counted twice
 
-**How it showed.** The status counted 239 intents cancelled unsent, of 238. Found by the review before this round.
+**How it showed.** The status counted 239 intents cancelled unsent, of 238. Found by a review.
 
 **Cause.** An emitter that misses the news of a cancellation proposes it again, and `LaneState` counted each entry.
 

@@ -1,7 +1,7 @@
 # EM2: an exchange with an old journal halted nothing
 
 **How it showed.** With both copies of its journal old, the exchange used report numbers again. The leader dropped those reports, and a strategy held 5 shares where the exchange had 4.
-Found by the review before this round.
+Found by a review.
 
 **Cause.** `Sequencer` compared only the source's ID, which an old copy keeps.
 

@@ -1,6 +1,6 @@
 # EM3: an order resent from `onCancelledUnsent` counted as fresh
 
-**How it showed.** While the feed caught up after an outage, a strategy that retried its expired orders traded on prices 9 s old, and on the next day. Found by the review before this round.
+**How it showed.** While the feed caught up after an outage, a strategy that retried its expired orders traded on prices 9 s old, and on the next day. Found by a review.
 
 **Cause.** The new order's age counted from the emitter's time of the cancellation.
 

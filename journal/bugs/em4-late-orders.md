@@ -1,6 +1,6 @@
 # EM4: an order that was held up traded past its age limit
 
-**How it showed.** Orders limited to 300 ms were accepted at 3 s when a link or a paused exchange had held them. Found by the review before this round.
+**How it showed.** Orders limited to 300 ms were accepted at 3 s when a link or a paused exchange had held them. Found by a review.
 
 **Cause.** Only the emitter checked the age.
 

@@ -1,6 +1,6 @@
 # EM5: a new strategy never traded if its home could not load it
 
-Found by the review before this round. The home worker ran, but had no memory for the strategy, or a stalled disk. The twin was ready, and the strategy sent nothing.
+Found by a review. The home worker ran, but had no memory for the strategy, or a stalled disk. The twin was ready, and the strategy sent nothing.
 
 **Cause.** The first grant waited for a running home without end, to spare a second move.
 

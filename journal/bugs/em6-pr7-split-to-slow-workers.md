@@ -1,6 +1,6 @@
 # EM6, PR7: a split went to a site whose workers were too slow
 
-Found by the review before this round. The witness chose, or kept, a site whose worker got the log 1 to 2 s late. Every intent expired for as long as the split lasted.
+Found by a review. The witness chose, or kept, a site whose worker got the log 1 to 2 s late. Every intent expired for as long as the split lasted.
 
 **Cause.** A site counted as able to trade if its workers renewed and had their replicas, however late.
 

@@ -1,6 +1,6 @@
 # EM7: a slow twin never took over from a dead emitter
 
-Found by the review before this round. With the twin's rounds a little further apart than the failure timeout, nothing was sent, not even hedges and cancels. The same worker traded well once it had the right.
+Found by a review. With the twin's rounds a little further apart than the failure timeout, nothing was sent, not even hedges and cancels. The same worker traded well once it had the right.
 
 **Cause.** A twin had to have renewed without a break, which such a worker never does.
 

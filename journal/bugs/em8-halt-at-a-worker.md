@@ -1,6 +1,6 @@
 # EM8: a halt that only a worker held stayed on its side of a split
 
-Found by the review before this round. The other site sent about 1,850 more orders.
+Found by a review. The other site sent about 1,850 more orders.
 
 **Cause.** Only the halts that an operator gave to the log node itself went by the witness.
 

@@ -1,6 +1,6 @@
 # G1, ST5: jars filled the workers' heaps
 
-Found by the review before this round. 31 jars of 7.7 MB, or 55 of 4 MB, stopped both workers.
+Found by a review. 31 jars of 7.7 MB, or 55 of 4 MB, stopped both workers.
 
 **Cause.** The heap was fixed at 752 MB, and held every jar twice: packed, and as all its classes.
 

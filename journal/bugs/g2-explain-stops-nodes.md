@@ -1,6 +1,6 @@
 # G2: `explain` stopped both log nodes
 
-Found by the review before this round. After 40 changes of a large strategy `explain` failed, and after 700 a viewer's request ran both log nodes out of memory.
+Found by a review. After 40 changes of a large strategy `explain` failed, and after 700 a viewer's request ran both log nodes out of memory.
 
 **Cause.** `Search` collected every version that the strategy ever had, and so did the desk's `LaneReader`.
 

@@ -1,6 +1,6 @@
 # G3: requests within the limits ran a desk out of memory
 
-Found by the review before this round. 16 uploads at once failed with `OutOfMemoryError`, and a viewer's `/api/actions` stopped the desk.
+Found by a review. 16 uploads at once failed with `OutOfMemoryError`, and a viewer's `/api/actions` stopped the desk.
 
 **Cause.** Threads were bounded, but bytes were not.
 

@@ -1,6 +1,6 @@
 # G4, NC4: an archive that was read-only, failed or hung
 
-The review before this round found that a read-only archive stopped a log node at every start. The tester of the core found that one that hung raised no alert, that workers got no jar,
+A review found that a read-only archive stopped a log node at every start. The tester of the core found that one that hung raised no alert, that workers got no jar,
 and that a restarted node never listened.
 
 **Cause.** Files were always opened for writing. Constructors read the archive and let errors through, and no call had a time limit.

@@ -1,6 +1,6 @@
 # G5: commands sent the operator's secret to a revoked certificate
 
-Found by the review before this round. A server with a desk's old key was sent the name and secret.
+Found by a review. A server with a desk's old key was sent the name and secret.
 
 **Cause.** `WebTls.client` never read the revoked list.
 

@@ -1,6 +1,6 @@
 # G6: a late mount left the node down
 
-Found by the review before this round, by reading. If the archive could not be mounted at boot, the node stayed inactive after the mount came back.
+Found by a review, by reading. If the archive could not be mounted at boot, the node stayed inactive after the mount came back.
 
 **Cause.** `RequiresMountsFor` fails the start job, and `Restart=always` covers only a process that ran.
 

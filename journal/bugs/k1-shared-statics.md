@@ -1,6 +1,6 @@
 # K1: one strategy traded with another's size
 
-Found by the review before this round. A strategy with `size=1` sent orders of 500, the size of another strategy of its class. Its twin agreed, and
+Found by a review. A strategy with `size=1` sent orders of 500, the size of another strategy of its class. Its twin agreed, and
 the check passed it.
 
 **Cause.** The check lets `declare` and constructors write fields, also of an object that a static field holds, and a worker loaded a class once for

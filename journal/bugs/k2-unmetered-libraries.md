@@ -1,6 +1,6 @@
 # K2: runaway code inside a library call hung the lane
 
-Found by the review before this round. Recursion through `List.forEach`, or a loop round `LongMap.forEach`, hung a lane at both sites. Deep recursion
+Found by a review. Recursion through `List.forEach`, or a loop round `LongMap.forEach`, hung a lane at both sites. Deep recursion
 gave two hashes for one input.
 
 **Cause.** Lambdas that the JDK calls were neither charged nor counted as nested, and a call that passes millions of elements cost nothing.

@@ -1,6 +1,6 @@
 # K3, ST6: a full heap became a strategy's fault
 
-Found by the review before this round. An `OutOfMemoryError` at one site was recorded as a fault, so the replicas differed and a sound strategy was suspended for good. Tables made in `declare`
+Found by a review. An `OutOfMemoryError` at one site was recorded as a fault, so the replicas differed and a sound strategy was suspended for good. Tables made in `declare`
 filled the heap, and so did undo logs.
 
 **Cause.** `Runner` hashed whatever a callback threw. Each replica kept the longest undo log that it had ever needed.

@@ -1,6 +1,6 @@
 # K4: state in a lambda's captured array passed the check
 
-Found by the review before this round. One restart suspended such a strategy for good. `catch (Throwable)` could hide an error of the machine.
+Found by a review. One restart suspended such a strategy for good. `catch (Throwable)` could hide an error of the machine.
 
 **Cause.** `FieldWrites` followed fields and arguments, but not a lambda that is stored.
 

@@ -1,6 +1,6 @@
 # K5: limits failed in a symbol that was dropped
 
-Found by the review before this round. About 4,000,000 was bought under a limit of 50,000, in a symbol that was dropped and added again. A position in
+Found by a review. About 4,000,000 was bought under a limit of 50,000, in a symbol that was dropped and added again. A position in
 a dropped symbol could be closed twice.
 
 **Cause.** A change kept the quotes from before the drop. The exception for closing orders ignored those that were already working.

@@ -1,6 +1,6 @@
 # K6: `set-positions` gave false profits
 
-Found by the review before this round. A carried position's past gain counted as today's. A corrected typo turned +1,000 realized into -1,000. 12,000
+Found by a review. A carried position's past gain counted as today's. A corrected typo turned +1,000 realized into -1,000. 12,000
 positions could not be set twice.
 
 **Cause.** With no price at the open there was no mark. A change of quantity lost the order of the day's fills. A change in place has an event's limit

@@ -1,6 +1,6 @@
 # K8: three layouts of market data gave false fills
 
-Found by the review before this round. Two share classes were one symbol, a last price that each quote repeats counted as a trade each time, and a
+Found by a review. Two share classes were one symbol, a last price that each quote repeats counted as a trade each time, and a
 running volume counted as each trade's size.
 
 **Cause.** The reader ignored the suffix column, and took every row with a price for a trade.

@@ -1,6 +1,6 @@
 # K9: the harness sent other orders than a cluster
 
-Found by the review before this round. The harness cancelled a fresh order at a feed gap, let an order from `onClose` rest over night, and sent a hedge that an outage
+Found by a review. The harness cancelled a fresh order at a feed gap, let an order from `onClose` rest over night, and sent a hedge that an outage
 had held back on the next day. The backtest sent orders of any age.
 
 **Cause.** `Emitter`, `Harness` and `Backtest` each had a rule. The harness's stand-in for the log also leaves out idle clock entries, so a feed gap bore an old time.

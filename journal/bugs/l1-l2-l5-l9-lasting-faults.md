@@ -1,6 +1,6 @@
 # L1, L2, L5, L9, EM9: two sound members elected nobody
 
-Found by the review before this round. One member had a fault that lasted, and the two others never committed.
+Found by a review. One member had a fault that lasted, and the two others never committed.
 
 | | Cause | Fix |
 |---|---|---|

@@ -1,6 +1,6 @@
 # L3: an old log disk passed as current
 
-Found by the review before this round. A log node went back to a machine that it had left, and that had not been rebooted. Its old disk passed as
+Found by a review. A log node went back to a machine that it had left, and that had not been rebooted. Its old disk passed as
 current, committed entries were lost, and the lane halted for good.
 
 **Cause.** The sync counter proves only that a disk is as one machine left it.

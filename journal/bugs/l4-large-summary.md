@@ -1,6 +1,6 @@
 # L4: a summary over 16 MiB stopped the only good log node
 
-Found by the review before this round. When a site that was declared gone came back, the leader stopped with "cannot send a frame", at every start.
+Found by a review. When a site that was declared gone came back, the leader stopped with "cannot send a frame", at every start.
 
 **Cause.** `Replicator` sent the summary whole.
 

@@ -1,6 +1,6 @@
 # L6: a lost segment file let uncommitted batches through
 
-Found by the review before this round. With one segment file missing, workers were fed batches that had never committed.
+Found by a review. With one segment file missing, workers were fed batches that had never committed.
 
 **Cause.** A segment can end in batches that a later leader overrode, and only the next file's name says so.
 

@@ -1,6 +1,6 @@
 # L7: a log that was not yet read back passed for sound
 
-Found by the review before this round. A member served and reported no trouble while its older segments were unread, even after an alarm of damage.
+Found by a review. A member served and reported no trouble while its older segments were unread, even after an alarm of damage.
 The status said that the other site could be lost, and `maintenance` or `site-gone` could let the good copy go.
 
 **Cause.** Only damage that the read-back itself had found made a disk suspect, and nothing else asked whether the read-back had ended.

@@ -1,6 +1,6 @@
 # L8: `vouch` took a disk that was known to be bad
 
-Found by the review before this round. `vouch` was accepted for a disk that the node had found damaged, or old in its last life.
+Found by a review. `vouch` was accepted for a disk that the node had found damaged, or old in its last life.
 
 **Cause.** The evidence was soon repaired, or lost with the process.
 

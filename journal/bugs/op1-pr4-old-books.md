@@ -1,6 +1,6 @@
 # OP1, PR4: a lagging replica's books passed for the present
 
-Found by the review before this round. `positions` said +190 where the exchange had -1,070, with an age of 1 ms and exit code 0. `exposure`, `orders`
+Found by a review. `positions` said +190 where the exchange had -1,070, with an age of 1 ms and exit code 0. `exposure`, `orders`
 and `show` did the same.
 
 **Cause.** The age was the worker's lag, which leaves overloaded replicas out. A worker with only such replicas reported a lag of 0.

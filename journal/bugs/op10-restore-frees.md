@@ -1,6 +1,6 @@
 # OP10: `restore` freed restrained strategies
 
-Found by the review before this round. Runaway, reduce-only and paused strategies traded freely after `lift --all`.
+Found by a review. Runaway, reduce-only and paused strategies traded freely after `lift --all`.
 
 **Cause.** Only state and timers were carried over.
 

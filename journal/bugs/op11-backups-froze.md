@@ -1,6 +1,6 @@
 # OP11: snapshots stopped while the twin was down
 
-**Showed:** with South down, `snapshot north` exited with 0, and a backup held the state of the moment when South died. Found by the review before this round.
+**Showed:** with South down, `snapshot north` exited with 0, and a backup held the state of the moment when South died. Found by a review.
 
 **Cause:** no slot was rewritten until the newer snapshot was trusted, which takes a twin.
 

@@ -1,6 +1,6 @@
 # OP12: a restored strategy heard `onReconfigure`
 
-Found by the review before this round. One that starts over there lost the state that had just been restored.
+Found by a review. One that starts over there lost the state that had just been restored.
 
 **Cause.** The saved state is a data set, and an ordinary change detached it.
 

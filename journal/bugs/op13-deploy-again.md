@@ -1,6 +1,6 @@
 # OP13: `deploy` of a retired or changed strategy said "is deployed"
 
-Found by the review before this round. It exited with 0 and did nothing.
+Found by a review. It exited with 0 and did nothing.
 
 **Cause.** The leader compared it with the first deployment, and took it for a repeat.
 

@@ -1,6 +1,6 @@
 # OP14: an entry that was too large left `apply` partly done
 
-Found by the review before this round. The first entry was deployed although the last was refused.
+Found by a review. The first entry was deployed although the last was refused.
 
 **Cause.** Only the leader checked the lane's room, one command at a time.
 

@@ -1,6 +1,6 @@
 # OP15: exposure used a frozen price
 
-Found by the review before this round. The firm's 1,002 shares were valued at the last price seen by a strategy that held 2 and had dropped the
+Found by a review. The firm's 1,002 shares were valued at the last price seen by a strategy that held 2 and had dropped the
 symbol.
 
 **Cause.** Each holding carried its own strategy's last price, and the desk set aside only those of retired strategies.

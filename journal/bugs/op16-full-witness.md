@@ -1,6 +1,6 @@
 # OP16: a full witness blamed a missing site
 
-Found by the review before this round. Another program filled the witness's disk. `WitnessFull` said to bring back a site, with none missing.
+Found by a review. Another program filled the witness's disk. `WitnessFull` said to bring back a site, with none missing.
 
 **Cause.** The witness's quota follows its disk, and reaching it had one text.
 

@@ -1,6 +1,6 @@
 # OP16: `restore` refused a retired strategy's positions
 
-Found by the review before this round. A strategy retired with `--keep-positions` is in the venue's file, and `restore` refused that row. Without it
+Found by a review. A strategy retired with `--keep-positions` is in the venue's file, and `restore` refused that row. Without it
 the firm's exposure was wrong.
 
 **Cause.** The copy's retired strategies were passed over, since they have no code to deploy.

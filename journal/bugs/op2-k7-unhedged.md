@@ -1,6 +1,6 @@
 # OP2, K7: `unhedged` missed a naked leg, and listed flat books
 
-Found by the review before this round. A strategy that undid one leg while the other was open was listed when flat, and not listed when the other then
+Found by a review. A strategy that undid one leg while the other was open was listed when flat, and not listed when the other then
 filled.
 
 **Cause.** `LinkedGroups` took an open leg for a filled one, so fills in that time were dropped. Groups never met each other.

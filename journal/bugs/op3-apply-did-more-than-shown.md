@@ -1,6 +1,6 @@
 # OP3: "yes" to `apply` did more than it had shown
 
-Found by the review before this round. It undid another operator's lower limit, and with `--prune` retired a strategy that the prompt never named.
+Found by a review. It undid another operator's lower limit, and with `--prune` retired a strategy that the prompt never named.
 
 **Cause.** The desk worked the difference out again after the answer.
 

@@ -1,6 +1,6 @@
 # OP5: `restore` reused order IDs
 
-Found by the review before this round. 68 of 1,121 order IDs were used twice after the documented steps.
+Found by a review. 68 of 1,121 order IDs were used twice after the documented steps.
 
 **Cause.** `configure` keeps the ID of a cluster directory that still exists, and `restore` never compared it with the copy's.
 

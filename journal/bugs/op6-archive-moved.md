@@ -1,6 +1,6 @@
 # OP6: a new `archive` halted every lane
 
-Found by the review before this round. `cluster configure` accepted a new `archive`, and the exchange restarted without its older journal.
+Found by a review. `cluster configure` accepted a new `archive`, and the exchange restarted without its older journal.
 
 **Cause.** `Changes.losesDisk` compared only `data`.
 

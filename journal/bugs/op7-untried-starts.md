@@ -1,6 +1,6 @@
 # OP7: a fleet entry that named its jar by hash was never tried
 
-Found by the review before this round. It traded on the default of a misspelt parameter, and `apply` exited with 0.
+Found by a review. It traded on the default of a misspelt parameter, and `apply` exited with 0.
 
 **Cause.** Only the command tried new strategies, and only with files on its own disk.
 

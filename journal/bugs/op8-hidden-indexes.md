@@ -1,6 +1,6 @@
 # OP8: two equal fleet entries traded different symbols
 
-Found by the review before this round. After an edit of `symbols`, one entry's symbol 1 was S1, and the other's S2.
+Found by a review. After an edit of `symbols`, one entry's symbol 1 was S1, and the other's S2.
 
 **Cause.** A fleet file listed only the subscribed symbols, while dropped ones kept their indexes.
 

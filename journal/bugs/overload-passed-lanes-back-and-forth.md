@@ -1,6 +1,6 @@
 # Under overload, lanes and emitters went back and forth
 
-The review before this round found that `headroom.toml` collapsed. [SR6](sr6-right-to-a-replica-behind.md) mended the moves of emitters to replicas that were behind. These two were found in later runs of it, and of a
+A review found that `headroom.toml` collapsed. [SR6](sr6-right-to-a-replica-behind.md) mended the moves of emitters to replicas that were behind. These two were found in later runs of it, and of a
 smaller copy: 1,000 strategies and 1,200,000 ticks a second, on 8 cores that other work used too.
 
 ## Lanes changed sites about once a second

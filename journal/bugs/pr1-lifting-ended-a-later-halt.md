@@ -1,6 +1,6 @@
 # PR1: a lifting ended a halt that came after it
 
-Found by the review before this round. A `lift` that waited for a majority ended a `halt --all` that was given 5 s later. The same race
+Found by a review. A `lift` that waited for a majority ended a `halt --all` that was given 5 s later. The same race
 could refuse a new halt as one that had been lifted before.
 
 **Cause.** `Lifting` chose how far it reached after the wait.

@@ -1,6 +1,6 @@
 # PR2, DB2: an old command was logged over a newer one
 
-Found by the review before this round. A confirmed `reduce-only --undo` was logged again 6 s later, over another operator's `reduce-only`. A Resume dialog that
+Found by a review. A confirmed `reduce-only --undo` was logged again 6 s later, over another operator's `reduce-only`. A Resume dialog that
 was left open cleared a later runaway latch. Undoing a handover ended a worker's maintenance, and so could `maintenance end` of its log node.
 
 **Cause.** A command goes to both log nodes, and the slower copy stayed in flight. No command said what it was based on. Handover and maintenance were one flag.

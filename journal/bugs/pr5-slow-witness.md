@@ -1,6 +1,6 @@
 # PR5: "safe to stop" ignored a slow witness
 
-Found by the review before this round. With the witness 600 ms away, a log node was called safe to stop. Then every intent expired.
+Found by a review. With the witness 600 ms away, a log node was called safe to stop. Then every intent expired.
 
 **Cause.** `Cover` asked whether the other members served, and not how quickly.
 

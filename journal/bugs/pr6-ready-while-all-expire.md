@@ -1,6 +1,6 @@
 # PR6: READY, while every intent expired
 
-Found by the review before this round, with an age limit of 40 ms and orders that took 55.
+Found by a review, with an age limit of 40 ms and orders that took 55.
 
 **Cause.** The status compared the delay with the age limit or the ready lag, whichever was more, and left out the emitter's margin.
 

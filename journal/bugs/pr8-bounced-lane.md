@@ -1,6 +1,6 @@
 # PR8: a lane that had bounced stayed at a late site
 
-Found by the review before this round. After three short delays had passed a lane back and forth, it stayed for 8 s at a site whose feed was 800 ms late, and intents expired.
+Found by a review. After three short delays had passed a lane back and forth, it stayed for 8 s at a site whose feed was 800 ms late, and intents expired.
 
 **Cause.** A lane that bounces is kept, in case leading itself makes a site late. Nothing ended that early.
 

@@ -1,6 +1,6 @@
 # PR9: one long lease delayed every takeover
 
-Found by the review before this round. A worker's twin was dead and the leader stalled for 30 ms. When the site died half a second later, the takeover took 880 ms at a timeout of 40 ms.
+Found by a review. A worker's twin was dead and the leader stalled for 30 ms. When the site died half a second later, the takeover took 880 ms at a timeout of 40 ms.
 
 **Cause.** The log held one limit for all leases of a lane, at twice the longest, for at least a second. The next leader waited it out for every holder. And after a pause of the leader, any twin whose renewal was still unread looked lost, which gave the longest lease.
 

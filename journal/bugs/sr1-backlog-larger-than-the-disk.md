@@ -1,6 +1,6 @@
 # SR1: a rebooted site never caught up with a backlog larger than its disk
 
-Found by the review before this round. North filled its disk while it recovered, South filled while it waited, and nothing traded.
+Found by a review. North filled its disk while it recovered, South filled while it waited, and nothing traded.
 
 **Cause.** A recovering member did not trim.
 

@@ -1,6 +1,6 @@
 # SR10: with a far witness, a site's loss let intents expire
 
-Found by the review before this round. `sim --slow 'outage witness 150ms'` let 14 to 20 intents expire on 6 of seeds 2 to 21.
+Found by a review. `sim --slow 'outage witness 150ms'` let 14 to 20 intents expire on 6 of seeds 2 to 21.
 
 **Cause.** When the leader falls silent, the other site passes its last batches to the witness, so that they are committed before the election ends. On those seeds the witness's pre-vote came early, and the site stood before the acknowledgement arrived. The new term
 voided it. Elected about 50 ms sooner, the leader then spent a whole round trip on committing what it had inherited.

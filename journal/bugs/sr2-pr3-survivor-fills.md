@@ -1,6 +1,6 @@
 # SR2, PR3: the survivor's disk filled beside an empty archive
 
-Found by the review before this round. With one site away, all trading stopped once the other's data disk was full, while the alert said "room for 7 hours more".
+Found by a review. With one site away, all trading stopped once the other's data disk was full, while the alert said "room for 7 hours more".
 
 **Cause.** No segment past the floor could leave the log. The forecast counted the archive all the same.
 

@@ -1,6 +1,6 @@
 # SR4: a segment that failed to expire counted as lost
 
-Found by the review before this round, with seed 3132871. A rebuild kept a spoiled replica for good, although no file was gone.
+Found by a review, with seed 3132871. A rebuild kept a spoiled replica for good, although no file was gone.
 
 **Cause.** `ArchiveKeeper.expire` gave the segment up before it tried to save its trail, and never took that back.
 

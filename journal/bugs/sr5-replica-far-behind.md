@@ -1,6 +1,6 @@
 # SR5: a replica far behind held the log
 
-Found by the review before this round. A replica that ran but never caught up held the log until all strategies stopped. A site that had filled its disk never freed it.
+Found by a review. A replica that ran but never caught up held the log until all strategies stopped. A site that had filled its disk never freed it.
 
 **Cause.** Retention counted a replica as present however far behind it was. A full site could not store the entries that would have told it of newer snapshots.
 

@@ -1,6 +1,6 @@
 # SR6: the right went to replicas that were seconds behind
 
-Found by the review before this round. With both replicas overloaded, a stall of 0.3 s silenced a strategy for 15 s, and a return home for 6 s.
+Found by a review. With both replicas overloaded, a stall of 0.3 s silenced a strategy for 15 s, and a return home for 6 s.
 
 **Cause.** A new holder sends nothing until it has replayed up to its grant, while a late holder sends all the time. The choice compared only their delays.
 

@@ -1,6 +1,6 @@
 # SR7, PR10, NC7, NC10: a full data disk stopped a log node or the witness
 
-The review before this round found that a log node whose disk another program keeps full stopped at every start. The tester of the core found the
+A review found that a log node whose disk another program keeps full stopped at every start. The tester of the core found the
 same of the witness.
 
 **Cause.** Every failed write of the data disk was fatal, and summaries, votes, repairs, new segments and the tie-break all need new blocks.

@@ -1,6 +1,6 @@
 # SR8: a failed snapshot waited for the next interval
 
-Found by the review before this round. Ticks stayed paused for up to 300 s after the workers had got room.
+Found by a review. Ticks stayed paused for up to 300 s after the workers had got room.
 
 **Cause.** A snapshot that failed was not tried again, though the log waited for it.
 

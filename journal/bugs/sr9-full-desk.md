@@ -1,6 +1,6 @@
 # SR9: one desk's full disk failed commands at random
 
-Found by the review before this round. Two of ten commands failed with `not done, since it cannot be recorded`, beside a healthy desk.
+Found by a review. Two of ten commands failed with `not done, since it cannot be recorded`, beside a healthy desk.
 
 **Cause.** A command tried only the desk that answered first.
 

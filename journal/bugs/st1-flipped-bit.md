@@ -1,6 +1,6 @@
 # ST1: a flipped bit sent wrong orders, and ended the strategy
 
-Found by the review before this round. One flipped bit in an emitter's state sent orders of 1,124 for 100. Their reports then contradicted both sound replicas for
+Found by a review. One flipped bit in an emitter's state sent orders of 1,124 for 100. Their reports then contradicted both sound replicas for
 good: no cancel left, and even `retire` never ended.
 
 **Cause.** State was checked only at checkpoints and snapshots, long after a decision had left. A contradiction was a dead end.

@@ -1,6 +1,6 @@
 # ST10: a rebuild without twice the memory never ended
 
-Found by the review before this round. The strategy stayed suspended, with "there is no memory for it".
+Found by a review. The strategy stayed suspended, with "there is no memory for it".
 
 **Cause.** The former replica was freed only once the new one had come as far.
 

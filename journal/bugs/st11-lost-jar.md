@@ -1,6 +1,6 @@
 # ST11: an emptied archive went unnoticed
 
-Found by the review before this round. An archive was emptied under a running node. No alert came, and `maintenance` let the last copy of every jar go.
+Found by a review. An archive was emptied under a running node. No alert came, and `maintenance` let the last copy of every jar go.
 
 **Cause.** The stores listed their files only at a start.
 

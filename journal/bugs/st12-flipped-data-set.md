@@ -1,6 +1,6 @@
 # ST12: a flipped bit in a data set suspended its readers
 
-Found by the review before this round. Both readers ended as "not deterministic".
+Found by a review. Both readers ended as "not deterministic".
 
 **Cause.** A loaded data set was never checked again, so each rebuild read the same damage.
 

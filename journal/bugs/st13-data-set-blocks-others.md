@@ -1,6 +1,6 @@
 # ST13: a data set that did not fit blocked all later ones
 
-Found by the review before this round. An `attach` of 24 bytes got no answer.
+Found by a review. An `attach` of 24 bytes got no answer.
 
 **Cause.** `DataClient` asked only for the head of its queue, and never forgot it.
 

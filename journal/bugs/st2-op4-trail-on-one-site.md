@@ -1,6 +1,6 @@
 # ST2, OP4: replacing both log machines lost the audit trail
 
-Found by the review before this round. Both log machines were replaced in turn, with "safe to stop" and no alert. Most earlier orders were then in no record.
+Found by a review. Both log machines were replaced in turn, with "safe to stop" and no alert. Most earlier orders were then in no record.
 
 **Cause.** Nothing copied the trail between the sites, and `Cover` did not count it.
 

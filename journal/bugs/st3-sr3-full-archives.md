@@ -1,6 +1,6 @@
 # ST3, SR3: full archives lost the record of orders
 
-Found by the review before this round. While both archives were full for 20 s, half of all outcomes were lost for good.
+Found by a review. While both archives were full for 20 s, half of all outcomes were lost for good.
 
 **Cause.** A segment that the archive did not take was dropped without `beforeExpiry`, and the trail's writer discarded what it could not write.
 

@@ -1,7 +1,7 @@
 # ST4: state on one disk after TrustAlone
 
 **Showed:** with South's worker down and both archives full, the log was dropped past South's snapshots. When North's worker then lost its disk, neither worker ever
-loaded a replica again. Found by the review before this round.
+loaded a replica again. Found by a review.
 
 **Cause:** `LastStarts` kept only the running replica's start, whose snapshots lie on one disk.
 

@@ -1,6 +1,6 @@
 # ST7, OP9: a change that did not fit was logged
 
-Found by the review before this round. `set --state-mb` passed where `deploy` was refused. Strategies then stood still at both sites, and no command took the change back.
+Found by a review. `set --state-mb` passed where `deploy` was refused. Strategies then stood still at both sites, and no command took the change back.
 
 **Cause.** Only new strategies were checked for room, and data sets counted nowhere.
 

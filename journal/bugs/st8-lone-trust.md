@@ -1,7 +1,7 @@
 # ST8: a lone replica's divergence became trusted
 
 **Showed:** North diverged while South was declared gone. South then copied North's state, or the strategy ended as "not deterministic", though South's snapshots and the whole log were there.
-Found by the review before this round.
+Found by a review.
 
 **Cause:** a snapshot was trusted or not, and lone hashes earned the same mark as compared ones.
 

@@ -1,6 +1,6 @@
 # ST9: a replica known to differ got the right to emit
 
-**Showed:** a move's new replica sent 39 to 53 orders though its hash had not been the agreed one for seconds. Found by the review before this round.
+**Showed:** a move's new replica sent 39 to 53 orders though its hash had not been the agreed one for seconds. Found by a review.
 
 **Cause:** `RecentHashes.confirm` answered "no" both for another hash and for none.
 

@@ -1,6 +1,6 @@
 # TS1: scripts held only on their own seeds
 
-Found by the review before this round. `-DseedShift=N` now moves every script's seed. Shifts of 10 to 60 were played, some only in part.
+Found by a review. `-DseedShift=N` now moves every script's seed. Shifts of 10 to 60 were played, some only in part.
 
 | Failure | Cause | Cure |
 |---|---|---|

@@ -1,6 +1,6 @@
 # TS2, TS3: the random seeds asked too little
 
-Found by the review before this round. The seeds held with an emitter that cancelled every ordinary order. They healed every fault before they asked for progress, their
+Found by a review. The seeds held with an emitter that cancelled every ordinary order. They healed every fault before they asked for progress, their
 log disks were endless, their archives never rotted or turned read-only, and their clocks drifted by a hundredth of what the fault model allows.
 
 **Fix.** After the faults a trial opens the market again, and requires ticks, orders and a status that shows them. One seed in three keeps one fault while it does so. One in four has

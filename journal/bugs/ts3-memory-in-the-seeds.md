@@ -1,6 +1,6 @@
 # TS3: memory never failed in the random seeds
 
-Found by the review before this round. Memory never ran out, and a planted divergence changed no order.
+Found by a review. Memory never ran out, and a planted divergence changed no order.
 
 **Fix.** One seed in four has four more faults.
 

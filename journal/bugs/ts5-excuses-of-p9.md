@@ -1,6 +1,6 @@
 # TS5: P9 was excused too easily
 
-Found by the review before this round. Any starved thread, even a compiler's, excused every intent within 2 s, and 11 of CI's 17 audit runs had one. Any alert counted
+Found by a review. Any starved thread, even a compiler's, excused every intent within 2 s, and 11 of CI's 17 audit runs had one. Any alert counted
 as telling of an outage.
 
 **Fix,** in the lab's checker and in the audit's alike.

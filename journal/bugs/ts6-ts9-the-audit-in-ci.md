@@ -1,6 +1,6 @@
 # TS6, TS7, TS9: what CI's audit missed, and what failed by chance
 
-Found by the review before this round. CI's audit gave no operator's command and hardly met the default failure timeout. It compared the books only after a run.
+Found by a review. CI's audit gave no operator's command and hardly met the default failure timeout. It compared the books only after a run.
 
 **Now in the short set.** Two operated runs and one with both sites overloaded. From 16 cores, eight more runs at 40 ms, half of them operated. The set fails below
 least counts of takeovers, commands, halts and compared listings.

@@ -1,6 +1,6 @@
 # TS8: tests excused lost halts and hid alerts
 
-Found by the review before this round. In the simulator, harm to any disk excused a lost halt, and the last step gave a lost halt again. Three tests waited until
+Found by a review. In the simulator, harm to any disk excused a lost halt, and the last step gave a lost halt again. Three tests waited until
 `PartSlow` cleared, and so missed any alert that cleared with it.
 
 **Fix.** A node that confirmed a halt is excused only if its own file of halts was harmed. Only a halt that no node still owes is given again. The three tests judge

@@ -1,6 +1,6 @@
 # Why uneven loads let intents expire with no fault
 
-The review before this round saw 23 to 37 intents of one strategy expire in `uneven.toml`, in the peak's first 5 s, and asked whether that strategy needs more than a core. Three of six random mixes had let intents expire too.
+A review saw 23 to 37 intents of one strategy expire in `uneven.toml`, in the peak's first 5 s, and asked whether that strategy needs more than a core. Three of six random mixes had let intents expire too.
 
 **It needs about two thirds of one.** `momentum-391` gets 399,000 ticks a second at the peak, the most of the costly strategies. At a quarter of that rate its worker measured 15 to 21% of a core, in processor time.
 `work = "1us"` is 1,000 rounds of arithmetic, and those figures fit 1.5 ns a round.

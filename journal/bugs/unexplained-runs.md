@@ -1,6 +1,6 @@
 # Runs that were not explained
 
-The review before this round listed these. Each was tried again with every node on one machine.
+A review listed these. Each was tried again with every node on one machine.
 
 | What was seen | Now |
 |---|---|

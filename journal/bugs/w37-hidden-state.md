@@ -1,6 +1,6 @@
 # W37: the check missed state that was changed by a roundabout way
 
-Found by the review before this round. `long[][] all = {seen}; all[0][0]++` passed the check, and so did a change in a helper's constructor or through
+Found by a review. `long[][] all = {seen}; all[0][0]++` passed the check, and so did a change in a helper's constructor or through
 `Arrays.fill`, `orElseGet` or a kept comparator. Such a strategy lost its standby at a restart, or was suspended.
 
 **Cause.** The check traced a value back to the field that it was read from. It lost the trail wherever the value was stored and loaded again, and K4
