@@ -41,7 +41,7 @@ the collections means ending that, or making them rare with a large nursery, whi
 
 # Second round: a concurrent collector
 
-This collector was [taken out again](compiler-load.md#the-concurrent-collector-lost). The other cures of this round stay.
+This collector was [taken out again](compiler-load.md#the-concurrent-collector-lost). The other cures stay.
 
 ## The garbage cannot go
 

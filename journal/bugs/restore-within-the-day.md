@@ -1,6 +1,6 @@
 # Restore: a second `onOpen`, and a position that could not be closed
 
-Both were leads of the testers before this round, and both showed on real processes. A strategy that was restored into a market that had been open since before its
+Both were suspected in earlier testing, and both showed on real processes. A strategy that was restored into a market that had been open since before its
 snapshot counted 2 opens, so it would start its day over. Its 10 shares in a dropped symbol stayed, while 832 orders to close them were denied with `NO_MARKET_PRICE`.
 
 **Cause.** The saved state left out what the strategy had been told of the day. A closing order in a dropped symbol is judged by the last tick, and the new cluster never gets one.

@@ -26,5 +26,5 @@ though the witness shuns that site, so its stalled disk did not show. And the ch
 **Open (FAR).** The one case that still fails owes at most 55 ms to a lease. The witness keeps its choice for 240 ms, so that one lost packet does not move the trading. The election, the term's first commit,
 the grant and the way to the workers then take five round trips to the witness. A timeout of 200 ms fails likewise, since the witness waits for three and the next leader for one. The case is kept, and marked as expected to fail.
 
-**Cost.** Real runs of `site-loss.toml` waited longer after this round's fixes than before, and this rule was suspected. In the simulator, on the reference links, the longest wait after a site's death was
+**Cost.** Real runs of `site-loss.toml` waited longer after this release's fixes than before, and this rule was suspected. In the simulator, on the reference links, the longest wait after a site's death was
 63 to 78 ms with it and 65 to 77 ms without, over 14 seeds. So it is not the cause there.

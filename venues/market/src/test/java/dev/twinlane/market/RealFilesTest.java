@@ -56,7 +56,7 @@ class RealFilesTest {
   }
 
   private static Path sample(String name) {
-    Path file = Path.of(System.getProperty("twinlane.root", "."), "../shared/market-data", name);
+    Path file = Path.of(System.getenv().getOrDefault("TWINLANE_MARKET_DATA", ""), name);
     assumeTrue(Files.exists(file), "the recording is not present");
     return file;
   }

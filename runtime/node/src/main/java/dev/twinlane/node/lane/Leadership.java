@@ -183,10 +183,10 @@ final class Leadership {
       }
     }
     if (!others.isEmpty() && others.get(0) instanceof LaneChange.Arrive arrive) {
-      sequencer.arrive(entries, arrive.baggage(), halts.haltOfAll());
+      sequencer.commands.arrive(entries, arrive.baggage(), halts.haltOfAll());
     } else {
-      sequencer.deploy(deploys, halts.haltOfAll());
-      others.forEach(sequencer::command);
+      sequencer.commands.deploy(deploys, halts.haltOfAll());
+      others.forEach(sequencer.commands::command);
     }
     if (others.stream().anyMatch(LaneChange.class::isInstance)) {
       signals.onLaneChange();

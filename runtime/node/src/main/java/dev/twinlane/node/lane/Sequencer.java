@@ -42,11 +42,11 @@ import org.jspecify.annotations.Nullable;
 final class Sequencer {
   private static final long CLOCK_INTERVAL_NS = 5_000_000L;
   private static final long CHECKPOINT_INTERVAL_NS = 500_000_000L;
-  private static final long WAIT_FOR_PRICES_NS = 1_000_000_000L;
 
   /** A night of 17 hours that was missed is told in steps of a minute. */
   private static final long MOST_CLOCKS_PER_SILENCE = 1000;
 
+  final CommandAppender commands;
   final LimitAppender limitAppender;
 
   private final LaneState state;
@@ -67,7 +67,6 @@ final class Sequencer {
   private final Report report = new Report();
   private Entry.@Nullable Session session;
   private Entry.@Nullable Sources sources;
-  private Optional<Entry.ReduceOnly> reduceAll;
   private FeedSilence silence;
   private boolean halted;
   private boolean deployed;
@@ -89,6 +88,7 @@ final class Sequencer {
     this.health = health;
     this.appender = appender;
     this.inputs = inputs;
+    commands = new CommandAppender(this, state, appender, inputs.wanted);
     limitAppender = new LimitAppender(state, appender);
     int window = RecentFeed.window(settings);
     this.feed = new Feed(inputs, window);
@@ -101,7 +101,6 @@ final class Sequencer {
     version = state.versionToLead();
     session = state.session;
     sources = state.sources;
-    reduceAll = state.reduceAll;
     halted = !state.stopReason.isEmpty();
     silence = new FeedSilence(state.feedSilentSinceNs);
     timeNs = silence.isOver() ? state.timeNs : silence.sinceNs();
@@ -115,57 +114,17 @@ final class Sequencer {
     }
   }
 
-  /**
-   * Logs deployments. From here on their ticks are logged.
-   *
-   * <p>A new replica sees nothing from before its deployment, so a halt or reduce-only of all is
-   * repeated for it, and then the rules and the open. They share its batch, or a change of leader
-   * could keep it and lose them.
-   */
-  void deploy(List<Entry.Deploy> deploys, Optional<Entry.Halt> haltOfAll) {
-    for (int i = 0; i < deploys.size(); i++) {
-      addDeployment(deploys.get(i));
-      repeatFor(deploys.get(i).deployment().name(), haltOfAll, reduceAll);
-      if (appender.full() || i == deploys.size() - 1) {
-        addRulesAndOpen();
-      }
-    }
-    inputs.wanted.publish();
-  }
-
-  /** Likewise for the entries of an arrival from another lane, of which the first deploys it. */
-  void arrive(List<Entry> entries, LaneChange.Baggage baggage, Optional<Entry.Halt> haltOfAll) {
-    Entry.Deploy deploy = (Entry.Deploy) entries.get(0);
-    addDeployment(deploy);
-    entries.stream().skip(1).forEach(appender::addLeavingOpen);
-    boolean lifted = state.halts.all().standsOnlyBy(baggage.haltsLifted());
-    repeatFor(
-        deploy.deployment().name(),
-        haltOfAll.filter(halt -> !lifted || !baggage.haltsLifted().contains(halt.id())),
-        reduceAll.filter(any -> !baggage.reduceAllUndone()));
-    addRulesAndOpen();
-    inputs.wanted.publish();
-  }
-
-  private void addDeployment(Entry.Deploy deploy) {
-    Deployment deployment = deploy.deployment();
-    appender.addLeavingOpen(deploy);
+  /** Notes a deployment that is logged, which the lane's state shows only once it is committed. */
+  void onDeployed() {
     deployed = true;
-    inputs.wanted.onLogged(appender.lastPosition(), deployment);
-    if (isOpen()) {
-      appender.addLeavingOpen(
-          new Entry.LateStart(deployment.strategy(), logTimeNs() + WAIT_FOR_PRICES_NS));
-    }
-    limitAppender.behind(deploy).ifPresent(appender::addLeavingOpen);
   }
 
-  private void repeatFor(
-      String name, Optional<Entry.Halt> halt, Optional<Entry.ReduceOnly> reduce) {
-    halt.ifPresent(order -> appender.addLeavingOpen(order.repeatedFor(name)));
-    reduce.ifPresent(order -> appender.addLeavingOpen(order.repeatedFor(name)));
+  void raiseVersion(int next) {
+    version = Math.max(version, next);
   }
 
-  private void addRulesAndOpen() {
+  /** Repeats what a replica needs that starts at this position, and ends the batch. */
+  void addRulesAndOpen() {
     if (!silence.isOver()) {
       appender.addLeavingOpen(silence);
     }
@@ -179,37 +138,12 @@ final class Sequencer {
     appender.flush();
   }
 
-  private long logTimeNs() {
+  long logTimeNs() {
     return Math.max(timeNs, clockNs);
   }
 
-  private boolean isOpen() {
+  boolean isOpen() {
     return session != null && session.open();
-  }
-
-  /** Logs any other command. */
-  void command(Entry entry) {
-    if (entry instanceof Finalize order) {
-      // They share a batch, or a change of leader could keep the order and lose its effect.
-      appender.addLeavingOpen(order);
-      version = Math.max(version, order.version());
-      addRulesAndOpen();
-      return;
-    } else if (entry instanceof LimitEntry.Policy policy) {
-      limitAppender.command(policy);
-      return;
-    }
-    appender.addLeavingOpen(entry);
-    if (entry instanceof Entry.Change change) {
-      inputs.wanted.onLogged(appender.lastPosition(), change.deployment());
-      inputs.wanted.publish();
-      limitAppender.behind(change).forEach(appender::addLeavingOpen);
-    } else if (entry instanceof Entry.ReduceOnly order) {
-      reduceAll = order.standingForAll(reduceAll);
-    }
-    if (appender.full()) {
-      appender.flush();
-    }
   }
 
   void poll(long nowNs) {

@@ -88,7 +88,7 @@ class DeployUnderHaltTest {
   }
 
   private void deploy(Entry.Deploy... deploys) {
-    sequencer.deploy(List.of(deploys), halter.haltOfAll());
+    sequencer.commands.deploy(List.of(deploys), halter.haltOfAll());
     log.commit();
   }
 

@@ -65,9 +65,9 @@ class SequencerTest {
     log.commit();
     int before = log.batches.size();
 
-    sequencer.command(new Finalize(next, "ann"));
-    sequencer.command(new Finalize(1, "late"));
-    sequencer.deploy(List.of(SoloLog.deploy(1)), Optional.empty());
+    sequencer.commands.command(new Finalize(next, "ann"));
+    sequencer.commands.command(new Finalize(1, "late"));
+    sequencer.commands.deploy(List.of(SoloLog.deploy(1)), Optional.empty());
 
     assertThat(SoloLog.entries(log.batches.get(before), Finalize.class)).hasSize(1);
     assertThat(log.batches.subList(before, log.batches.size()))

@@ -92,6 +92,7 @@ public final class LaneState {
       @Since(4) List<ManualEntry.Key> manualKeys) {}
 
   private final Listener listener;
+  private final StrategyEntries strategyEntries;
   private final Report report = new Report();
   private final Int2ObjectHashMap<StrategyRecord> byNumber = new Int2ObjectHashMap<>();
   private final List<StrategyRecord> strategies = new ArrayList<>();
@@ -135,7 +136,10 @@ public final class LaneState {
   public final LeaseLimits leaseLimits = new LeaseLimits();
   public long ticks;
   public long bytes;
+
+  /** Why the lane has stopped for good, or empty. Operators' halts are in {@link #halts}. */
   public String stopReason = "";
+
   public Halts halts = Halts.NONE;
   public Entry.@Nullable Sources sources;
   public Entry.@Nullable Session session;
@@ -146,6 +150,7 @@ public final class LaneState {
 
   public LaneState(byte[] summary, Listener listener) {
     this.listener = listener;
+    strategyEntries = new StrategyEntries(this, listener);
     if (summary.length > 0) {
       Summary saved = CODEC.fromBytes(summary);
       adopt(saved.rules());
@@ -297,7 +302,7 @@ public final class LaneState {
     return needed;
   }
 
-  private long neededFrom(StrategyRecord strategy) {
+  long neededFrom(StrategyRecord strategy) {
     long needed = position + 1;
     for (Site site : SITES) {
       if (site != gone && strategy.needsLog()) {
@@ -459,7 +464,7 @@ public final class LaneState {
     } else if (entry instanceof Entry.TakeSnapshots || entry instanceof Entry.Unanswered) {
       listener.onPassing(entry);
     } else {
-      applyToStrategy(entry);
+      strategyEntries.apply(entry);
     }
   }
 
@@ -473,115 +478,6 @@ public final class LaneState {
       }
     }
     listener.onPassing(entry);
-  }
-
-  private void applyToStrategy(Entry entry) {
-    if (entry instanceof Entry.Grant grant) {
-      change(
-          grant.strategy(),
-          strategy -> {
-            strategy.right = strategy.right.granted(position, grant);
-            strategy.whyGranted = grant.reason();
-          });
-    } else if (entry instanceof Entry.Recall recall) {
-      changeRight(recall.strategy(), recall.epoch(), GrantState::withRecall);
-    } else if (entry instanceof Entry.Release release) {
-      changeRight(release.strategy(), release.epoch(), GrantState::withRelease);
-    } else if (entry instanceof Entry.SnapshotsHeld held) {
-      change(
-          held.strategy(),
-          strategy -> {
-            strategy.hold(held);
-            strategy.endAdoptionIfHeld(held.site(), position);
-            strategy.forgetFilesBefore(neededFrom(strategy));
-          });
-    } else if (entry instanceof Entry.TrustAlone order) {
-      change(order.strategy(), strategy -> strategy.trustAlone(order.site(), position));
-    } else if (entry instanceof Entry.LoneStateCopied news) {
-      change(
-          news.strategy(), strategy -> strategy.mishaps = strategy.mishaps.withLoneStateCopied());
-    } else if (entry instanceof PeakLoad peak) {
-      change(peak.strategy(), strategy -> strategy.note(peak));
-    } else if (entry instanceof LaneChange step) {
-      cross(step);
-    } else if (entry instanceof Entry.Abandon order) {
-      change(order.strategy(), strategy -> strategy.agreement = strategy.agreement.abandoned());
-    } else if (entry instanceof Entry.Move move) {
-      change(move.strategy(), strategy -> strategy.move(move.worker(), position));
-    } else if (entry instanceof Entry.Moved moved) {
-      change(moved.strategy(), strategy -> strategy.moved(moved.since()));
-    } else if (entry instanceof Entry.Change order) {
-      keepJars(order);
-      change(
-          order.deployment().strategy(),
-          strategy ->
-              strategy.revise(
-                  strategy.changes.with(order, position, strategy.current(), version()), position));
-      listener.onPassing(order);
-    } else if (entry instanceof ChangeEntry.Outcome outcome) {
-      change(
-          outcome.strategy(),
-          strategy ->
-              strategy.revise(strategy.changes.with(outcome, strategy.current()), position));
-    } else if (entry instanceof Entry.Acknowledge seen) {
-      change(
-          seen.strategy(),
-          strategy ->
-              strategy.mishaps =
-                  strategy.mishaps.acknowledgedBut(strategy.right.cancellations() - seen.count()));
-    } else if (entry instanceof Entry.Rebuild order) {
-      change(
-          order.strategy(),
-          strategy -> agree(strategy, strategy.agreement.rebuilding(position, Suspension.ASKED)));
-    } else if (entry instanceof ChangeEntry.Adopt order) {
-      change(
-          order.strategy(),
-          strategy -> {
-            strategy.adopt(order.site(), position);
-            agree(strategy, strategy.agreement.adopting());
-          });
-    } else if (entry instanceof Entry.Recheck order) {
-      change(
-          order.strategy(),
-          strategy -> agree(strategy, strategy.agreement.rechecking(position, order.rebuild())));
-    } else if (entry instanceof Entry.Hashes hashes) {
-      for (Entry.Hash hash : hashes.hashes()) {
-        compare(find(hash.strategy()), hashes, hash);
-      }
-    } else {
-      throw EntryKinds.unhandled(entry, LaneState.class);
-    }
-  }
-
-  private void cross(LaneChange step) {
-    if (step instanceof LaneChange.Leave leave) {
-      change(
-          leave.strategy(),
-          strategy ->
-              strategy.crossing =
-                  leave.lane() == strategy.deployment.lane()
-                      ? strategy.crossing.calledOff()
-                      : strategy.crossing.leaving(leave.lane(), position));
-    } else if (step instanceof LaneChange.Left left) {
-      change(
-          left.strategy(),
-          strategy -> strategy.crossing = strategy.crossing.left(left.successor()));
-    } else if (step instanceof LaneChange.Arrive arrive) {
-      int number = arrive.successor().strategy();
-      arrive.baggage().signals().forEach(batch -> signals.apply(batch.forStrategy(number)));
-      manualKeys.takeOver(number, arrive.baggage().manualKeys(), timeNs);
-      change(
-          number,
-          strategy -> {
-            strategy.crossing = Crossing.ARRIVED;
-            if (strategy.hold.standsOnlyBy(arrive.baggage().haltsLifted())) {
-              strategy.hold = HaltState.NONE;
-            }
-            strategy.changes =
-                ChangeHistory.none(
-                    strategy.deployedAt, arrive.operator(), arrive.baggage().formerCode());
-          });
-    }
   }
 
   public AdminMessage.Passage passage(StrategyRecord strategy) {
@@ -602,62 +498,6 @@ public final class LaneState {
         Stream.of(SITES).allMatch(site -> site == gone || strategy.held(site).trusted() > 0);
     return new AdminMessage.Passage(
         strategy.describe(), strategy.worker(), strategy.crossing, baggage, saved);
-  }
-
-  private void keepJars(Entry.Change order) {
-    StrategyRecord strategy = find(order.deployment().strategy());
-    if (strategy != null) {
-      Stream.of(strategy.current(), order.deployment())
-          .filter(version -> !version.retired())
-          .forEach(version -> changedJars.add(version.jarHash()));
-    }
-  }
-
-  private void compare(@Nullable StrategyRecord strategy, Entry.Hashes hashes, Entry.Hash hash) {
-    if (strategy != null
-        && hash.rebuild() == strategy.agreement.rebuild()
-        && !strategy.isAdopting(hashes.site().other())) {
-      Agreement before = strategy.agreement;
-      var published = new Agreement.Published(hashes.site(), hashes.checkpoint(), hash.hash());
-      boolean alone =
-          gone == hashes.site().other()
-              || strategy.trustedAlone(hashes.site())
-              || strategy.isAdopting(hashes.site());
-      agree(strategy, strategy.agreement.with(position, published, alone, version()));
-      if (strategy.agreement.rebuild() != before.rebuild()) {
-        strategy.mishaps = strategy.mishaps.withMismatch(timeNs);
-      }
-      // A hash that only waits for its twin's is no news to a worker.
-      if (!strategy.agreement.sameVerdict(before)) {
-        listener.onChanged(strategy);
-      }
-    }
-  }
-
-  private void agree(StrategyRecord strategy, Agreement agreement) {
-    String reason = agreement.suspended();
-    if (!reason.isEmpty() && !reason.equals(strategy.agreement.suspended())) {
-      listener.onAlarm(
-          About.numbered(strategy.number()),
-          "strategy " + strategy.deployment.name() + " is suspended: " + reason);
-    }
-    strategy.agreement = agreement;
-  }
-
-  private void changeRight(int number, long epoch, UnaryOperator<GrantState> change) {
-    change(
-        number,
-        strategy ->
-            strategy.right =
-                strategy.right.epoch() == epoch ? change.apply(strategy.right) : strategy.right);
-  }
-
-  private void change(int number, Consumer<StrategyRecord> change) {
-    StrategyRecord strategy = find(number);
-    if (strategy != null) {
-      change.accept(strategy);
-      listener.onChanged(strategy);
-    }
   }
 
   private void stopLane(String reason) {
