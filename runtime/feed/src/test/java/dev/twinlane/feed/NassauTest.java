@@ -87,7 +87,8 @@ class NassauTest {
   void nasdaqsSampleEndsWithItsKnownBook() throws Exception {
     Path file =
         Path.of(
-            System.getenv().getOrDefault("TWINLANE_MARKET_DATA", ""), "nasdaq-aapl-2020-01-30.itch50");
+            System.getenv().getOrDefault("TWINLANE_MARKET_DATA", ""),
+            "nasdaq-aapl-2020-01-30.itch50");
     assumeTrue(Files.exists(file), "the recording is not present");
 
     Map<TickKind, List<Long>> last = new TreeMap<>();

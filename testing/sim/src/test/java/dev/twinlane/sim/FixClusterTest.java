@@ -4,9 +4,7 @@ import static dev.twinlane.fakes.World.MILLISECOND_NS;
 import static dev.twinlane.fakes.World.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.twinlane.api.Strategy;
 import dev.twinlane.engine.Replica;
-import dev.twinlane.engine.artifact.Artifacts;
 import dev.twinlane.fakes.FakeEndpoint;
 import dev.twinlane.fakes.FakeNode;
 import dev.twinlane.fakes.World;
@@ -21,7 +19,6 @@ import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.LaneHooks;
 import dev.twinlane.node.Nodes;
-import dev.twinlane.node.WorkerHooks;
 import dev.twinlane.node.WorkerLaneId;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.lane.feed.RecentFeed;
@@ -476,27 +473,11 @@ class FixClusterTest {
       return positions;
     }
 
-    private final class Hooks implements WorkerHooks {
+    private final class Hooks implements SimulatedHooks {
       private final Site site;
 
       Hooks(Site site) {
         this.site = site;
-      }
-
-      @Override
-      public Function<String, Strategy> load(byte[] jar) {
-        return Strategies::create;
-      }
-
-      @Override
-      public void warm(Deployment deployment, Artifacts materials) {}
-
-      @Override
-      public void requireHeapBelow(int percent, boolean retried) {}
-
-      @Override
-      public long cpuNs() {
-        return 0;
       }
 
       @Override

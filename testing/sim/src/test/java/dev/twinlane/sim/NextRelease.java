@@ -2,9 +2,7 @@ package dev.twinlane.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.twinlane.api.Strategy;
 import dev.twinlane.engine.Replica;
-import dev.twinlane.engine.artifact.Artifacts;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Names;
@@ -14,7 +12,6 @@ import dev.twinlane.node.LaneHooks;
 import dev.twinlane.node.WorkerHooks;
 import dev.twinlane.node.WorkerLaneId;
 import dev.twinlane.sim.check.Checks;
-import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Topology;
@@ -25,7 +22,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Function;
 import javax.tools.ToolProvider;
 import org.tomlj.Toml;
 import org.tomlj.TomlArray;
@@ -161,23 +157,7 @@ final class NextRelease extends ClassLoader {
     }
   }
 
-  private record Hooks(String endpoint, Watcher watcher) implements WorkerHooks {
-    @Override
-    public Function<String, Strategy> load(byte[] jar) {
-      return Strategies::create;
-    }
-
-    @Override
-    public void warm(Deployment deployment, Artifacts materials) {}
-
-    @Override
-    public void requireHeapBelow(int percent, boolean retried) {}
-
-    @Override
-    public long cpuNs() {
-      return 0;
-    }
-
+  private record Hooks(String endpoint, Watcher watcher) implements SimulatedHooks {
     @Override
     public void onCheckpoint(Replica replica) {
       watcher.onHash(endpoint, replica.strategy(), replica.position(), replica.hash());

@@ -2,16 +2,13 @@ package dev.twinlane.admin.client;
 
 import dev.twinlane.admin.health.Health;
 import dev.twinlane.admin.health.StrategyState;
-import dev.twinlane.engine.orders.Holding;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage;
-import dev.twinlane.node.admin.AdminMessage.Prepare.Scrutiny;
 import dev.twinlane.node.lane.command.LaneRoom;
 import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Deployment;
-import dev.twinlane.wire.Draft;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Topology;
@@ -21,14 +18,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -37,9 +31,6 @@ import java.util.stream.Stream;
  */
 public final class StrategyClient {
   static final Duration ATTEMPT = Duration.ofSeconds(2);
-  private static final int POSITIONS_NAMED = 5;
-  private static final String CLOSE_FIRST =
-      ". Close that first, or give retire --keep-positions to leave it open for good";
   private static final long PAUSE_NS = 20_000_000L;
 
   /** A worker that fetches data or copies state more slowly than this is not waited for. */
@@ -174,47 +165,12 @@ public final class StrategyClient {
         + " is pending: no replica has said yet whether it took effect";
   }
 
-  /**
-   * Waits until the workers in reach have loaded all that a deployment names, with so much data.
-   */
-  public void prepare(Deployment next, long dataBytes) throws IOException {
-    AdminMessage request = new AdminMessage.Prepare(next, Optional.empty(), Scrutiny.LOAD);
-    List<String> endpoints = workersInReach();
-    // Both are set fetching before either is waited for.
-    for (String endpoint : endpoints) {
-      operator.ask(endpoint, AdminMessage.SERVICE, AdminMessage.CODEC, request, timeout);
-    }
-    for (String endpoint : endpoints) {
-      operator.insist(List.of(endpoint), request, timeout, patience(dataBytes));
-    }
+  public Preparation preparation() {
+    return new Preparation(this, operator, survey, lane, timeout);
   }
 
-  /**
-   * Has one worker try code that it has loaded. Throws {@link BadInputException} if it is unfit.
-   */
-  public void scrutinize(Deployment next, Scrutiny scrutiny) throws IOException {
-    Duration patience = patience(next.stateBytes());
-    operator.insist(
-        someWorkers(),
-        new AdminMessage.Prepare(next, Optional.empty(), scrutiny),
-        patience,
-        patience);
-  }
-
-  /** Has both workers ready the memory that a change will copy into. It can do without. */
-  public void readyCopy(Deployment next) throws IOException {
-    AdminMessage request = new AdminMessage.Prepare(next, Optional.empty(), Scrutiny.COPY);
-    Duration patience = patience(next.stateBytes());
-    Parallel.map(
-        workersInReach(),
-        endpoint -> {
-          try {
-            operator.ask(endpoint, AdminMessage.SERVICE, AdminMessage.CODEC, request, patience);
-            return true;
-          } catch (IOException silent) {
-            return false;
-          }
-        });
+  public Retirement retirement() {
+    return new Retirement(this, operator);
   }
 
   /** Returns what its lane can still take. */
@@ -226,46 +182,6 @@ public final class StrategyClient {
             AdminMessage.Room.class,
             ATTEMPT,
             timeout));
-  }
-
-  /**
-   * Tries the change that is to follow {@code before} on the present state, at the site that is not
-   * emitting if that is ready and up to date.
-   */
-  public AgedAnswer<AdminMessage.Rehearsed> rehearse(
-      AdminMessage.Description before, Entry.Change.Action action, Deployment next)
-      throws IOException {
-    Duration patience = patience(next.stateBytes());
-    Map<String, Long> lateNs = lateness(before);
-    if (Collections.min(lateNs.values()) == Long.MAX_VALUE) {
-      await(before, any -> true);
-      lateNs = lateness(before);
-    }
-    AdminMessage.Rehearsed tried =
-        operator.insist(
-            someWorkers().stream().sorted(Comparator.comparing(lateNs::get)).toList(),
-            new AdminMessage.Prepare(next, Optional.of(action), Scrutiny.LOAD),
-            AdminMessage.Rehearsed.class,
-            patience,
-            patience);
-    return AgedAnswer.of(tried, tried.age(), survey, lane);
-  }
-
-  /**
-   * Returns each worker's age: 0 if it is up to date, and the most if it has yet to reach {@code
-   * last}.
-   */
-  private Map<String, Long> lateness(AdminMessage.Description last) throws IOException {
-    Map<String, Long> lateNs = new HashMap<>();
-    for (String endpoint : someWorkers()) {
-      lateNs.put(
-          endpoint,
-          glance(endpoint)
-              .filter(books -> books.value().position() >= last.position())
-              .map(books -> books.isOld(settings()) ? books.ageNs() : 0)
-              .orElse(Long.MAX_VALUE));
-    }
-    return lateNs;
   }
 
   /** Returns the heaps of its workers in reach. */
@@ -366,66 +282,6 @@ public final class StrategyClient {
     return change(now, Entry.Change.Action.RESUME, now.deployment(), who);
   }
 
-  /**
-   * Ends a strategy for good, and returns what the log then says. Unless {@code keepPositions}, one
-   * that holds shares is refused, since nothing could close them afterwards.
-   */
-  public AdminMessage.Description retire(LogSeen seen, String who, boolean keepPositions)
-      throws IOException {
-    AdminMessage.Description now = describeLatest();
-    if (!now.deployment().retired()) {
-      seen.requireSeen(now);
-      Deployment retired = now.deployment().with(Draft::retire);
-      now =
-          keepPositions
-              ? change(now, Entry.Change.Action.REVISE, retired, who)
-              : changeFurther(stopFlat(now, who), Entry.Change.Action.REVISE, retired, who);
-    }
-    return now;
-  }
-
-  /** Returns the books of a retired strategy, once its orders are closed. */
-  public AdminMessage.Books lastBooks(AdminMessage.Description retired) throws IOException {
-    if (workersInReach().isEmpty()) {
-      throw new IOException(
-          retired.deployment().name()
-              + " is retired, but its orders stay open until one of its workers runs; if none will,"
-              + " cancel them at the venue");
-    }
-    return await(retired, books -> books.openOrders() == 0);
-  }
-
-  /** Throws {@link BadInputException} if it holds shares. Returns the strategy as it found it. */
-  public AdminMessage.Description requireFlat() throws IOException {
-    return requireFlat(describe());
-  }
-
-  private AdminMessage.Description requireFlat(AdminMessage.Description now) throws IOException {
-    String held = held(freshest(now).value());
-    if (!held.isEmpty()) {
-      throw new BadInputException(now.deployment().name() + " holds " + held + CLOSE_FIRST);
-    }
-    return now;
-  }
-
-  private AdminMessage.Description stopFlat(AdminMessage.Description before, String who)
-      throws IOException {
-    Deployment deployment = requireFlat(before).deployment();
-    // It is flat now, but a resting order can fill, or a new one be sent, before it is retired.
-    AdminMessage.Description now =
-        before.paused() ? before : change(before, Entry.Change.Action.PAUSE, deployment, who);
-    now = changeFurther(now, Entry.Change.Action.CANCEL_ORDERS, deployment, who);
-    String held = held(await(now, books -> books.openOrders() == 0));
-    if (!held.isEmpty()) {
-      throw new IOException(
-          deployment.name()
-              + " is paused but not retired, since it came to hold "
-              + held
-              + CLOSE_FIRST);
-    }
-    return now;
-  }
-
   /** Returns the books of a replica that is past a description, and up to date if either is. */
   public AgedAnswer<AdminMessage.Books> freshest(AdminMessage.Description after)
       throws IOException {
@@ -433,7 +289,7 @@ public final class StrategyClient {
     return !first.isOld(settings())
         ? first
         : someWorkers().stream()
-            .flatMap(endpoint -> glance(endpoint).stream())
+            .flatMap(endpoint -> booksAt(endpoint).stream())
             .filter(other -> other.value().position() >= after.position())
             .reduce(first, AgedAnswer::fresher);
   }
@@ -444,7 +300,7 @@ public final class StrategyClient {
         .toList();
   }
 
-  private Optional<AgedAnswer<AdminMessage.Books>> glance(String endpoint) {
+  Optional<AgedAnswer<AdminMessage.Books>> booksAt(String endpoint) {
     try {
       return Optional.of(aged(describeAt(endpoint, AdminMessage.Books.class)));
     } catch (IOException silent) {
@@ -463,20 +319,8 @@ public final class StrategyClient {
     return AgedAnswer.of(books, books.age(), survey, lane);
   }
 
-  private Settings settings() {
+  Settings settings() {
     return operator.config().topology().settings();
-  }
-
-  private String held(AdminMessage.Books books) {
-    SymbolNames symbols = SymbolNames.orNumbers(operator.config());
-    List<Holding> open = books.holdings().stream().filter(held -> held.quantity() != 0).toList();
-    return open.stream()
-            .limit(POSITIONS_NAMED)
-            .map(held -> held.quantity() + " " + symbols.name(held.symbolId()))
-            .collect(Collectors.joining(", "))
-        + (open.size() > POSITIONS_NAMED
-            ? " and " + (open.size() - POSITIONS_NAMED) + " more"
-            : "");
   }
 
   private static boolean needsReset(AdminMessage.Books books) {
@@ -514,7 +358,7 @@ public final class StrategyClient {
     }
   }
 
-  private Duration patience(long bytes) {
+  Duration patience(long bytes) {
     return timeout.plusSeconds(bytes / SLOWEST_BYTES_PER_SECOND);
   }
 
@@ -523,7 +367,7 @@ public final class StrategyClient {
   }
 
   /** Returns the strategy's workers whose log nodes answer too, the standby first. */
-  private List<String> workersInReach() {
+  List<String> workersInReach() {
     return Arrays.stream(Site.values())
         .filter(
             site ->
@@ -535,7 +379,7 @@ public final class StrategyClient {
         .toList();
   }
 
-  private List<String> someWorkers() throws IOException {
+  List<String> someWorkers() throws IOException {
     List<String> endpoints = workersInReach();
     if (endpoints.isEmpty()) {
       throw new IOException("worker " + worker + " is out of reach at both sites");

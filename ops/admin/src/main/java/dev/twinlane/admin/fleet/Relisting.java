@@ -228,7 +228,7 @@ public record Relisting(Roster roster, Venue venue, int closedDay, String who) {
       List<Integer> symbols, Health.StrategyHealth retired, AdminMessage.Description now)
       throws IOException {
     return roster.suspensions.reason(retired.number()).isEmpty()
-        && roster.client(retired).lastBooks(now).holdings().stream()
+        && roster.client(retired).retirement().lastBooks(now).holdings().stream()
             .anyMatch(
                 held ->
                     symbols.contains(held.symbolId())

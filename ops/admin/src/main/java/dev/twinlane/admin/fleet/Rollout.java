@@ -126,15 +126,15 @@ final class Rollout {
   private Outcome rehearse(Step step, long dataBytes) throws IOException {
     StrategyClient client = roster.client(step);
     try {
-      client.prepare(step.next(), dataBytes);
+      client.preparation().prepare(step.next(), dataBytes);
       if (step.scrutiny() != AdminMessage.Prepare.Scrutiny.LOAD) {
-        client.scrutinize(step.next(), step.scrutiny());
+        client.preparation().scrutinize(step.next(), step.scrutiny());
       }
       if (step.before() == null) {
         return Outcome.join(List.of());
       }
       AgedAnswer<AdminMessage.Rehearsed> tried =
-          client.rehearse(step.before(), step.triedAs(), step.next());
+          client.preparation().rehearse(step.before(), step.triedAs(), step.next());
       Replica.Rehearsal rehearsal = tried.value().outcome();
       heapGrowth.merge(step.worker(), tried.value().heapGrowthBytes(), Long::sum);
       if (!rehearsal.problem().isEmpty()) {
@@ -257,7 +257,7 @@ final class Rollout {
 
   private Step readyCopy(Step step) throws IOException {
     if (largeCopies.contains(step.name())) {
-      roster.client(step).readyCopy(step.next());
+      roster.client(step).preparation().readyCopy(step.next());
     }
     return step;
   }

@@ -206,7 +206,7 @@ public final class Roster {
           "%s is suspended (%s), so its books may be wrong. Give retire --keep-positions"
               .formatted(one.name(), suspended));
     }
-    return client(one).requireFlat();
+    return client(one).retirement().requireFlat();
   }
 
   StrategyClient client(Health.StrategyHealth one) {

@@ -83,10 +83,10 @@ public record Steering(Roster roster, LogSeen seen, String who) {
         begun,
         one -> {
           StrategyClient client = roster.client(one);
-          AdminMessage.Description retired = client.retire(seen, who, keepPositions);
+          AdminMessage.Description retired = client.retirement().retire(seen, who, keepPositions);
           return roster.suspensions.reason(one.number()).isEmpty()
               ? Outcome.of(one.name() + " is retired, and has no open orders.")
-                  .followedBy(client.lastBooks(retired).holdings(), roster.symbols)
+                  .followedBy(client.retirement().lastBooks(retired).holdings(), roster.symbols)
               : cancelByHalt(one.name());
         });
   }

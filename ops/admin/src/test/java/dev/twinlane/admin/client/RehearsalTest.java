@@ -69,6 +69,7 @@ class RehearsalTest extends ScriptedNodes {
 
     var tried =
         new StrategyClient(operator, survey, 0, 0, 1, PATIENCE)
+            .preparation()
             .rehearse(last, Entry.Change.Action.REVISE, DEPLOYMENT);
 
     assertThat(tried.value().outcome().fate()).isEqualTo(judge);

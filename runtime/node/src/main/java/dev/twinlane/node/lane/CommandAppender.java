@@ -1,33 +1,13 @@
 package dev.twinlane.node.lane;
 
-import dev.twinlane.io.Codec;
-import dev.twinlane.io.MalformedException;
-import dev.twinlane.node.lane.feed.RecentFeed;
-import dev.twinlane.node.lane.feed.TickFilter;
-import dev.twinlane.node.lane.limits.LimitAppender;
 import dev.twinlane.node.lane.state.LaneState;
-import dev.twinlane.node.lane.state.StrategyRecord;
-import dev.twinlane.node.venue.Source;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
-import dev.twinlane.wire.FeedSilence;
 import dev.twinlane.wire.Finalize;
-import dev.twinlane.wire.Input;
 import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.LimitEntry;
-import dev.twinlane.wire.OthersReports;
-import dev.twinlane.wire.Report;
-import dev.twinlane.wire.Sequences;
-import dev.twinlane.wire.Settings;
-import dev.twinlane.wire.StreamMessage;
-import dev.twinlane.wire.Symbols;
-import dev.twinlane.wire.Ticks;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
-import org.agrona.DirectBuffer;
-import org.agrona.MutableDirectBuffer;
-import org.jspecify.annotations.Nullable;
 
 /** Logs operators' commands for one term, each with the entries that must share its batch. */
 final class CommandAppender {

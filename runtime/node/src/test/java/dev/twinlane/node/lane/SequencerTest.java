@@ -223,7 +223,7 @@ class SequencerTest {
             empty.appender,
             SoloLog.inputs(feed, reports),
             SoloLog.SETTINGS);
-    first.deploy(List.of(SoloLog.deploy(0)), Optional.empty());
+    first.commands.deploy(List.of(SoloLog.deploy(0)), Optional.empty());
     first.poll(1);
     empty.commit();
     assertThat(List.of(feed.from, reports.from, empty.state.cursors.next(Input.REPORTS)))

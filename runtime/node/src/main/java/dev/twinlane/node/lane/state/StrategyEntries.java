@@ -1,40 +1,15 @@
 package dev.twinlane.node.lane.state;
 
 import dev.twinlane.io.About;
-import dev.twinlane.io.Codec;
-import dev.twinlane.io.Since;
-import dev.twinlane.io.Site;
-import dev.twinlane.io.Versions;
-import dev.twinlane.log.Batch;
-import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Crossing;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.EntryKinds;
-import dev.twinlane.wire.FeedSilence;
-import dev.twinlane.wire.Input;
 import dev.twinlane.wire.LaneChange;
-import dev.twinlane.wire.LimitEntry;
-import dev.twinlane.wire.ManualEntry;
 import dev.twinlane.wire.PeakLoad;
-import dev.twinlane.wire.Records;
-import dev.twinlane.wire.Report;
-import dev.twinlane.wire.Sequences;
-import dev.twinlane.wire.SignalEntry;
-import dev.twinlane.wire.Ticks;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import org.agrona.DirectBuffer;
-import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the entries that concern single strategies to their records in a {@link LaneState}. */
@@ -88,7 +63,8 @@ final class StrategyEntries {
           order.deployment().strategy(),
           strategy ->
               strategy.revise(
-                  strategy.changes.with(order, state.position, strategy.current(), state.version()), state.position));
+                  strategy.changes.with(order, state.position, strategy.current(), state.version()),
+                  state.position));
       listener.onPassing(order);
     } else if (entry instanceof ChangeEntry.Outcome outcome) {
       change(
@@ -104,7 +80,8 @@ final class StrategyEntries {
     } else if (entry instanceof Entry.Rebuild order) {
       change(
           order.strategy(),
-          strategy -> agree(strategy, strategy.agreement.rebuilding(state.position, Suspension.ASKED)));
+          strategy ->
+              agree(strategy, strategy.agreement.rebuilding(state.position, Suspension.ASKED)));
     } else if (entry instanceof ChangeEntry.Adopt order) {
       change(
           order.strategy(),
@@ -115,7 +92,8 @@ final class StrategyEntries {
     } else if (entry instanceof Entry.Recheck order) {
       change(
           order.strategy(),
-          strategy -> agree(strategy, strategy.agreement.rechecking(state.position, order.rebuild())));
+          strategy ->
+              agree(strategy, strategy.agreement.rechecking(state.position, order.rebuild())));
     } else if (entry instanceof Entry.Hashes hashes) {
       for (Entry.Hash hash : hashes.hashes()) {
         compare(state.find(hash.strategy()), hashes, hash);

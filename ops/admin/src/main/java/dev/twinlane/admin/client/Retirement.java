@@ -1,0 +1,92 @@
+package dev.twinlane.admin.client;
+
+import dev.twinlane.engine.orders.Holding;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Draft;
+import dev.twinlane.wire.Entry;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** The steps by which an operator ends one strategy, so that it leaves no position by mistake. */
+public record Retirement(StrategyClient client, Operator operator) {
+  private static final int POSITIONS_NAMED = 5;
+  private static final String CLOSE_FIRST =
+      ". Close that first, or give retire --keep-positions to leave it open for good";
+
+  /**
+   * Ends a strategy for good, and returns what the log then says. Unless {@code keepPositions}, one
+   * that holds shares is refused, since nothing could close them afterwards.
+   */
+  public AdminMessage.Description retire(LogSeen seen, String who, boolean keepPositions)
+      throws IOException {
+    AdminMessage.Description now = client.describeLatest();
+    if (!now.deployment().retired()) {
+      seen.requireSeen(now);
+      Deployment retired = now.deployment().with(Draft::retire);
+      now =
+          keepPositions
+              ? client.change(now, Entry.Change.Action.REVISE, retired, who)
+              : client.changeFurther(stopFlat(now, who), Entry.Change.Action.REVISE, retired, who);
+    }
+    return now;
+  }
+
+  /** Returns the books of a retired strategy, once its orders are closed. */
+  public AdminMessage.Books lastBooks(AdminMessage.Description retired) throws IOException {
+    if (client.workersInReach().isEmpty()) {
+      throw new IOException(
+          retired.deployment().name()
+              + " is retired, but its orders stay open until one of its workers runs; if none will,"
+              + " cancel them at the venue");
+    }
+    return client.await(retired, books -> books.openOrders() == 0);
+  }
+
+  /** Throws {@link BadInputException} if it holds shares. Returns the strategy as it found it. */
+  public AdminMessage.Description requireFlat() throws IOException {
+    return requireFlat(client.describe());
+  }
+
+  private AdminMessage.Description requireFlat(AdminMessage.Description now) throws IOException {
+    String held = held(client.freshest(now).value());
+    if (!held.isEmpty()) {
+      throw new BadInputException(now.deployment().name() + " holds " + held + CLOSE_FIRST);
+    }
+    return now;
+  }
+
+  private AdminMessage.Description stopFlat(AdminMessage.Description before, String who)
+      throws IOException {
+    Deployment deployment = requireFlat(before).deployment();
+    // It is flat now, but a resting order can fill, or a new one be sent, before it is retired.
+    AdminMessage.Description now =
+        before.paused()
+            ? before
+            : client.change(before, Entry.Change.Action.PAUSE, deployment, who);
+    now = client.changeFurther(now, Entry.Change.Action.CANCEL_ORDERS, deployment, who);
+    String held = held(client.await(now, books -> books.openOrders() == 0));
+    if (!held.isEmpty()) {
+      throw new IOException(
+          deployment.name()
+              + " is paused but not retired, since it came to hold "
+              + held
+              + CLOSE_FIRST);
+    }
+    return now;
+  }
+
+  private String held(AdminMessage.Books books) {
+    SymbolNames symbols = SymbolNames.orNumbers(operator.config());
+    List<Holding> open = books.holdings().stream().filter(held -> held.quantity() != 0).toList();
+    return open.stream()
+            .limit(POSITIONS_NAMED)
+            .map(held -> held.quantity() + " " + symbols.name(held.symbolId()))
+            .collect(Collectors.joining(", "))
+        + (open.size() > POSITIONS_NAMED
+            ? " and " + (open.size() - POSITIONS_NAMED) + " more"
+            : "");
+  }
+}
