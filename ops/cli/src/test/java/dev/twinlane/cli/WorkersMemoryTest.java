@@ -61,7 +61,7 @@ public class Counter implements Strategy {
       cluster.startOnDemoMarket();
       for (String worker : List.of("north.worker1", "south.worker1")) {
         cluster.stop(worker);
-        cluster.start("node --print-command", worker, "-Xms192m -Xmx192m");
+        cluster.start("node --print-command", worker, "-Xms192m -Xmx192m -Xmn16m");
       }
       cluster.awaitStatus("no strategy is deployed");
       cluster.jar("hoarder", "Hoarder", HOARDER);
@@ -83,7 +83,7 @@ public class Counter implements Strategy {
         cluster.start(
             "node --print-command",
             node,
-            heapMb == 0 ? "" : "-Xms%1$dm -Xmx%1$dm".formatted(heapMb));
+            heapMb == 0 ? "" : "-Xms%1$dm -Xmx%1$dm -Xmn16m".formatted(heapMb));
       }
       cluster.awaitStatus("no strategy is deployed");
       String deploy =
