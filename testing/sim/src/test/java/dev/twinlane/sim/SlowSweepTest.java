@@ -5,10 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A slice of {@code twinlane sim --slow}. Its times are simulated, so no machine affects them. */
 class SlowSweepTest {
@@ -20,6 +18,7 @@ class SlowSweepTest {
     "3, link south.worker1>exchange 1000ms",
     "2, process north.log rising 25ms",
     "3, process south.log rising 25ms",
+    "5, process south.log rising 12ms",
     "2, outage worker",
     "3, outage handover",
     "2, outage witness 100ms",
@@ -31,13 +30,5 @@ class SlowSweepTest {
     PrintStream out = new PrintStream(lines, true, StandardCharsets.UTF_8);
     boolean held = SlowSweep.run(seed, seed, words, false, out);
     assertThat(held).as(lines.toString(StandardCharsets.UTF_8)).isTrue();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "SLOW: a lane leaves a log node whose process slows down later than the bound allows",
-      withExceptions = AssertionError.class)
-  void aLogNodeThatSlowsDownCostsNoMoreThanTheWayByTheWitness() {
-    oneSickPartCostsNoOrders(5, "process south.log rising 12ms");
   }
 }

@@ -1,6 +1,5 @@
 package dev.twinlane.sim;
 
-
 import dev.twinlane.api.Strategy;
 import dev.twinlane.engine.artifact.Artifacts;
 import dev.twinlane.exchange.Exchange;

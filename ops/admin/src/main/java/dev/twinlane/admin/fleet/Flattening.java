@@ -136,7 +136,9 @@ public final class Flattening {
             control.await(
                 one, Flattening::isUnfinished, Duration.ofNanos(endNs - System.nanoTime()));
         Outcome outcome = ManualText.ofFlatten(one.name(), result, roster.symbols);
-        return control.isRepeat(one, result) ? Outcome.join(List.of(outcome, Outcome.of("  " + ManualControl.KEY_KNOWN))) : outcome;
+        return control.isRepeat(one, result)
+            ? Outcome.join(List.of(outcome, Outcome.of("  " + ManualControl.KEY_KNOWN)))
+            : outcome;
       }
     } catch (IOException silent) {
       failure =
