@@ -74,6 +74,8 @@ so it may name classes and figures that have since changed. [The manual](../READ
 - [The feed handler](feed-handler.md)
 - [The gateway's price](gateway-price.md)
 - [Several venues, and answers that are late](several-venues.md)
+- [The gateway's warm-up](gateway-warm-up.md)
+- [Cancelling an unlogged order with no emitter](unlogged-orders-at-a-halt.md)
 
 ## Speed
 
@@ -97,6 +99,10 @@ so it may name classes and figures that have since changed. [The manual](../READ
 - [Why a cluster gains less than one thread](cores-of-a-cluster.md)
 - [Thousands of light strategies](crowded-lanes.md)
 - [One subscription for each log node, and one copy for the witness](partitioned-feed.md)
+- [A cold open on crowded cores](crowded-cores.md)
+- [The next size, on separate machines](next-size.md)
+- [Pages, instructions and pauses of a worker](pages-and-pauses.md)
+- [The start of a command](start-of-a-command.md)
 
 ## Operating
 
@@ -127,6 +133,7 @@ so it may name classes and figures that have since changed. [The manual](../READ
 - [A stream of orders and fills](stream-of-fills.md)
 - [Manual control](manual-control.md)
 - [Signals](signals.md)
+- [Instruments: a multiplier, a scale, and changes with no restart](instruments.md)
 
 ## Authors, and the simulated exchange
 
@@ -135,6 +142,8 @@ so it may name classes and figures that have since changed. [The manual](../READ
 - [Holding the examples to an order rate](example-pacing.md)
 - [A feed that keeps no history](exchange-feed.md)
 - [An exchange that does not forget](exchange-journal.md)
+- [Baskets of 1,000 legs](baskets.md)
+- [Trying a new jar beside a live strategy](shadows.md)
 
 ## Structure and testing
 
@@ -162,6 +171,8 @@ so it may name classes and figures that have since changed. [The manual](../READ
 - [Checking groups and the stream](checking-groups-and-the-stream.md)
 - [Auditing what strategies hear](auditing-inputs.md)
 - [Checking signals, manual control, the feed and several venues](checking-inputs-and-venues.md)
+- [Following the manual as a newcomer](following-the-manual.md)
+- [Names, and the review's five worst](names.md)
 
 ## Bugs
 

@@ -262,3 +262,5 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [`site-gone` never reached a gateway that waited for the witness](site-gone-at-a-silent-gateway.md)
 - [A deployment in a split passed trading to the other site](deployment-turned-a-split.md)
 - [Orders passed a confirmed halt at a FIX venue](orders-passed-a-confirmed-halt.md)
+- [A message from the future, read later](a-message-from-the-future-read-later.md)
+- [What ten thousand FIX seeds found](ten-thousand-fix-seeds.md)
