@@ -9,7 +9,9 @@ On 32 cores the lab, both sites and the exchange fill the machine before the pro
 
 The machines at hand have 8 cores each, and their traffic passes through tunnels. So the first test, on four of them, asks what one machine can send, receive and sync. That decides how many the rest needs.
 
-## The answers
+## The first answers
+
+[Later runs](#the-second-question) follow below.
 
 1. **Only the first doubling does.** One, two and four log nodes a site carried 3, 6 and 8 million ticks a second for 8 s, which is 2.0 and then 1.33 times. On other machines one log node carried 4, which would make the first 1.5.
 2. **4 million ticks and 40,000 orders a second held for a minute,** through the loss of a site. 5 and 6 million did not. The aim of 10 million is missed, on 88 cores a site of the 192 that it allows.
@@ -110,12 +112,47 @@ Runs 11 and 13 settled 0.5 s late, which is the age at which intents expire. Tha
 One machine cannot hold this mix at these rates. So the same 24 machines are asked: with the exchange's cost for each order cut, which thread is full at 6, 8 and 10 million?
 Then, with the tap on its own thread and sized defaults: how far do four log nodes go, with both sites and with one? And how far do two?
 Those runs found the exchange making ticks again for readers that were behind. With that mended, the same is asked again.
+Last, on the same machines: what is the highest rate that the release holds for a minute, through a power cut, with its promises checked?
+
+Runs 14 to 17 had a profiler and raised the rate in steps. Runs 18 to 20 are of the release, with default settings, for a minute, and North's power was cut 36 s into it. From run 15 on a site had eight workers. Only run 20 had its promises checked.
+
+| Run | What was new | Result |
+|---|---|---|
+| 14 | Orders find their place by price level | Lag was level at 6 million, and grew at 8. The lanes that ran a tap were 83 to 97% busy, and the others 61 to 72%. A log node stopped for 265 ms to collect. |
+| 15 | The tap's own thread, reused memory, sized defaults | **Collapsed from 6 million,** to a tenth of the rate. The exchange spent 74% of its thread making ticks again for readers that were behind. |
+| 16 | The same, with North cut off | Median lag was 55 ms at 8 million and 180 ms at 10, where some lanes fell seconds behind. It also reached 1 s at 7. The exchange was 92% busy. |
+| 17 | Other threads make ticks for such readers | No such collapse, but 0.5 s late from 6 million on. The exchange's host withheld 1 to 2.5 cores. |
+| 18 | 8 million, seed 517529 | At least 1,910,266 intents expired. The exchange was 91% busy. After the cut, three of South's four log nodes fell behind for good, and the makers of ticks were full. |
+| 19 | 6 million, seed 669694 | 3,487,509 expired. It was late even in the calm, while the exchange's host withheld 3.6 cores. |
+| 20 | Run 19 again, with the roles dealt anew and the exchange on the fastest machine | 2,246 of 3,840,277 expired. **P7 and P9 broke.** |
+
+Run 20 is a second try on chosen machines, which flatters it. Its p50 and p99 were 9.9 and 69 ms with both sites, and 21.6 and 39.5 without North. The exchange was 53% busy, and emitters changed sites 6,842 times.
+Every expired intent was caused 27 to 29 s after the open, long before the cut. I did not find why. Between 28.4 and 28.5 s the exchange refused 402 orders as too late. The breach of P7 that the checker named is one of those, 601 ms old.
+I do not know whether it was sent late or delayed on its way. The floor ran afterwards on five of North's machines, with 25 CPU seconds withheld from its exchange.
+
+## What those changes did
+
+Only the packing was timed by itself.
+
+| Change | Why, and what is known |
+|---|---|
+| Price levels | An order walked its symbol's list. Linking is now under 3% of the exchange's thread. But the lag of 0.5 s came back in run 17, so my guess that orders were the limit was at best half right. |
+| The tap's thread | Unpacking was 22% of one lane. With both sites at 8 million, lanes went from 61 to 97% busy (run 14, profiled) to 51 to 72% (run 18). |
+| `MemoryTail` | A full batch is a little larger than a chunk, so each got an array of its own. Chunks of any size are now cut from the slabs. |
+| Packing | In a loop on a busy machine, a tick took 17 and 19 ns in place of 25 and 24. Unpacking hardly changed. Unchecked access gained too little to keep. |
+| Bits for a set of symbols | No gain in that loop, whose table fits the cache anyway. |
+| Blocks of ticks | The exchange's thread reads them in place, and makes none for a reader that is behind. Run 18 shows that readers at different places can still fill the makers. |
+| A symbol's prices side by side | No clear gain. Matching was still 41% of the thread in run 17, over half of that in waiting for memory. |
+| Defaults | They are the values that had been set by hand, scaled by the number of log nodes. No others were tried. |
+
+**On one machine.** I profiled `headroom.toml` with a quarter of its strategies, each with four times the symbols. The exchange's ten socket threads shared cores with the standbys, and 2.6 of them were waiting for one on average.
+There is now one for each log node, which the lab gives a core, and 0.04 waited. Each figure is one run. The whole scenario was not run again.
 
 ## Left
 
-- The exchange's thread matches, takes orders and serves every link. A feed that does not come from it would show the product's own limit.
-- The lane that runs a node's tap also unpacks for it, and is about 15 points busier than the other.
-- Workers get 141 bytes for each tick of the feed. By extrapolation, four log nodes would each send 400 MB/s at the aim, which is near these machines' limit.
+- Matching is still on the exchange's thread, which is the limit. The product's own limit is not known.
+- The gain from doubling the log nodes was not measured again.
+- The stall of run 20, and its breach of P7, are not explained.
+- Workers get about 130 bytes for each tick of the feed, so four log nodes each send nearly 400 MB/s at the aim. That is near these machines' limit.
 - Each worker that is behind costs its lane another pass over the log. In run 5 some never caught up.
 - On these links the witness is fed, and passes batches on, all the time.
-- The defaults do not serve this size on such a network. `stream_rate` and `log_memory` were set by hand, and neither was tried at its default with the later code.
