@@ -2,7 +2,7 @@ package dev.twinlane.cli;
 
 import dev.twinlane.admin.client.Operator;
 import dev.twinlane.admin.client.StrategyClient;
-import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.DeployMessage;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import java.io.IOException;
@@ -116,7 +116,7 @@ final class KeptHistory {
     try (Operator operator = new Operator(directory)) {
       StrategyClient client =
           StrategyClient.named(operator, operator.surveyWhenLed(patience), "rough", patience);
-      AdminMessage.Description now = client.describeLatest();
+      DeployMessage.Description now = client.describeLatest();
       Deployment failing = now.deployment().with(draft -> draft.parameters.put("lot", "104"));
       client.change(now, Entry.Change.Action.REVISE, failing, "keeper");
     }

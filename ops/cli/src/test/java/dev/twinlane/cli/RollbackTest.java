@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.admin.client.Operator;
 import dev.twinlane.admin.client.StrategyClient;
-import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.DeployMessage;
 import dev.twinlane.wire.Draft;
 import dev.twinlane.wire.Entry;
 import java.io.IOException;
@@ -272,7 +272,7 @@ class RollbackTest {
     try (Operator operator = new Operator(directory)) {
       StrategyClient client =
           StrategyClient.named(operator, operator.surveyWhenLed(patience), "one", patience);
-      AdminMessage.Description now = client.describeLatest();
+      DeployMessage.Description now = client.describeLatest();
       client.change(now, action, now.deployment().with(edit), "kim");
     }
   }

@@ -4,6 +4,7 @@ import dev.twinlane.admin.client.Operator;
 import dev.twinlane.engine.orders.Inventory;
 import dev.twinlane.engine.orders.Valuation;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.BooksMessage;
 import java.io.IOException;
 import java.lang.ref.SoftReference;
 import java.time.Duration;
@@ -39,9 +40,9 @@ record Book(
     if (known != null) {
       return known;
     }
-    AdminMessage question = new AdminMessage.GetInventories(valuation.strategy());
+    AdminMessage question = new BooksMessage.GetInventories(valuation.strategy());
     if (operator.ask(worker, AdminMessage.SERVICE, AdminMessage.CODEC, question, PATIENCE)
-        instanceof AdminMessage.Inventories page) {
+        instanceof BooksMessage.Inventories page) {
       for (Inventory one : page.inventories()) {
         if (one.valuation().strategy() == valuation.strategy()) {
           return one;

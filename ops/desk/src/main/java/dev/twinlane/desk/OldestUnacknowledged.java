@@ -2,7 +2,7 @@ package dev.twinlane.desk;
 
 import dev.twinlane.admin.audit.Row;
 import dev.twinlane.admin.audit.Selection;
-import dev.twinlane.node.admin.AdminMessage.StrategyStatus;
+import dev.twinlane.node.admin.StatusMessage.StrategyStatus;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

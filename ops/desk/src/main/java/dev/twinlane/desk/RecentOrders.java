@@ -6,7 +6,7 @@ import dev.twinlane.desk.http.Reply;
 import dev.twinlane.desk.http.Request;
 import dev.twinlane.desk.http.Route;
 import dev.twinlane.desk.http.TextTable;
-import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.StatusMessage;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
@@ -42,7 +42,7 @@ record RecentOrders(Desk desk) {
   private Instant logTime() throws IOException {
     return Instant.EPOCH.plusNanos(
         desk.views().latest().survey().lanes().values().stream()
-            .mapToLong(AdminMessage.LaneStatus::timeNs)
+            .mapToLong(StatusMessage.LaneStatus::timeNs)
             .max()
             .orElseThrow(() -> new IOException("no log node is in reach")));
   }

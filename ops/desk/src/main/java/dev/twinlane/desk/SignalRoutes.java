@@ -9,7 +9,7 @@ import dev.twinlane.desk.http.Request;
 import dev.twinlane.desk.http.Response;
 import dev.twinlane.desk.http.Route;
 import dev.twinlane.io.BadInputException;
-import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.SignalMessage;
 import dev.twinlane.server.Json;
 import dev.twinlane.wire.SignalBatch;
 import dev.twinlane.wire.SignalEntry;
@@ -86,7 +86,8 @@ public record SignalRoutes(Desk desk) {
     try {
       return new ReplicaClient(desk.operator(), () -> desk.whereabouts(strategy.name()), timeout)
           .ask(
-              new AdminMessage.GetMissed(strategy.number(), first, last), AdminMessage.Missed.class)
+              new SignalMessage.GetMissed(strategy.number(), first, last),
+              SignalMessage.Missed.class)
           .numbers()
           .orElseThrow(() -> new Refusal(410, doubt + ": it has had too many faults since"));
     } catch (IOException silent) {

@@ -15,6 +15,7 @@ import dev.twinlane.log.LogConfig;
 import dev.twinlane.log.Witness;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.AdminService;
+import dev.twinlane.node.admin.StatusMessage;
 import dev.twinlane.node.lane.Inputs;
 import dev.twinlane.node.lane.LogLane;
 import dev.twinlane.node.lane.feed.FeedTap;
@@ -168,8 +169,8 @@ public final class Nodes {
     AdminService.listen(
         environment,
         (link, request) -> {
-          if (request instanceof AdminMessage.GetStatus) {
-            AdminMessage.CODEC.send(link, new AdminMessage.WitnessStatus(witness.status()));
+          if (request instanceof StatusMessage.GetStatus) {
+            AdminMessage.CODEC.send(link, new StatusMessage.WitnessStatus(witness.status()));
           } else if (request instanceof AdminMessage.Vouch vouch) {
             AdminMessage.CODEC.send(
                 link, new AdminMessage.Answer(witness.vouch(vouch.moved()), false));

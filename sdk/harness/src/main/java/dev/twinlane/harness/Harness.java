@@ -1,7 +1,6 @@
 package dev.twinlane.harness;
 
 import dev.twinlane.api.DataSet;
-import dev.twinlane.api.OrderEvent.Request;
 import dev.twinlane.api.Reason;
 import dev.twinlane.api.Setup;
 import dev.twinlane.api.Side;
@@ -11,18 +10,13 @@ import dev.twinlane.api.TradingStatus;
 import dev.twinlane.engine.LocalLane;
 import dev.twinlane.engine.Replayer;
 import dev.twinlane.engine.Replica;
-import dev.twinlane.engine.artifact.LoadedData;
 import dev.twinlane.engine.insight.StrategyLog;
 import dev.twinlane.engine.orders.Denials;
 import dev.twinlane.state.Memory;
 import dev.twinlane.wire.BookNews;
 import dev.twinlane.wire.CancelScope;
-import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.FeedSilence;
-import dev.twinlane.wire.Guards;
-import dev.twinlane.wire.Instrument;
-import dev.twinlane.wire.InstrumentTerms;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Pricing;
 import dev.twinlane.wire.Report;
@@ -30,19 +24,12 @@ import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.Staleness;
 import dev.twinlane.wire.Ticks;
 import dev.twinlane.wire.TradingHours;
-import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,7 +61,7 @@ public final class Harness implements AutoCloseable {
   private final GroupLimits group = new GroupLimits(this::number, this::limit);
   private Replica replica;
   private LocalLane lane;
-  private final long stepsALook;
+  private final long stepsBetweenSearches;
   private long steps;
   private int day;
   private boolean open;
@@ -85,14 +72,14 @@ public final class Harness implements AutoCloseable {
 
   private Harness(Builder setup) {
     type = setup.type;
-    symbols = List.copyOf(setup.symbols.keySet());
+    symbols = setup.symbolNames();
     data = Map.copyOf(setup.data);
     nowNs = nanos(setup.time);
     replica = Replica.start(setup.deployment(), 1, ClassPath.load(type), data);
     if (replica.fault().isEmpty()) {
       replica.checkParameters();
     }
-    stepsALook = 1 + replica.heapBytes() / SET_UP_BYTES_A_STEP;
+    stepsBetweenSearches = 1 + replica.heapBytes() / SET_UP_BYTES_A_STEP;
     lane = new LocalLane(replica, new Replayer.Listener() {}, nowNs);
   }
 
@@ -473,14 +460,15 @@ public final class Harness implements AutoCloseable {
       if (Staleness.isStale(order, nowNs, dayEndedNs)) {
         report(Counterparty.report(Report.Type.CANCELLED_UNSENT, order, 0));
       } else {
-        unread.add(describe(order));
+        String symbol = symbols.get(order.symbol);
+        unread.add(SentOrder.of(order, symbol, pricing(symbol)));
         exchange.take(order);
       }
     }
     if (!replica.fault().isEmpty()) {
       throw new AssertionError(replica.fault(), replica.faultCause().orElse(null));
     }
-    if (++steps % stepsALook == 0) {
+    if (++steps % stepsBetweenSearches == 0) {
       replica
           .hiddenState()
           .ifPresent(
@@ -496,89 +484,13 @@ public final class Harness implements AutoCloseable {
     lane.append(report);
   }
 
-  private SentOrder describe(Order order) {
-    return new SentOrder(
-        order.rootId,
-        Request.valueOf(order.kind.name()),
-        order.side,
-        order.quantity,
-        symbols.get(order.symbol),
-        pricing(symbols.get(order.symbol)).decimal(order.price).doubleValue(),
-        order.immediate,
-        order.fillOrKill,
-        order.shortSale,
-        order.postOnly,
-        order.auction == Order.Auction.OPEN,
-        order.auction == Order.Auction.CLOSE,
-        order.profile,
-        order.price == 0);
-  }
-
-  /** What a strategy is deployed with. The defaults are those of {@code twinlane deploy}. */
-  public static final class Builder {
-    private final Class<? extends Strategy> type;
-    private final Map<String, String> parameters = new HashMap<>();
-    private final Map<String, DataSet> data = new HashMap<>();
-    private final Map<String, Instrument> symbols = new LinkedHashMap<>();
+  /** Takes the terms of the deployment and the hours of the first day, and starts the harness. */
+  public static final class Builder extends DeploymentTerms {
     private Instant time = Instant.parse("2024-01-02T14:30:00Z");
     private @Nullable Instant close;
-    private long stateBytes = 8 << 20;
-    private long maxPosition = Deployment.Limits.DEFAULTS.maxPosition();
-
-    private long maxQuantity = Deployment.Limits.DEFAULTS.maxOrderQuantity();
-    private long maxPositionValue;
-    private UnaryOperator<Deployment> room = Deployment::withUsualRoom;
-    private Guards guards = Guards.DEFAULTS;
-    private long maxSteps = Deployment.Limits.DEFAULTS.steps();
 
     private Builder(Class<? extends Strategy> type) {
-      this.type = type;
-    }
-
-    /** Subscribes to symbols. The strategy knows the first as 0. */
-    public Builder symbols(String... names) {
-      symbols.clear();
-      Stream.of(names).forEach(name -> symbols.put(name, Instrument.named(name)));
-      return this;
-    }
-
-    /** Adds a symbol behind the others, or gives one of them other steps than 0.0001 and 1. */
-    public Builder symbol(String name, double tickSize, long lotSize) {
-      return list(
-          name, new InstrumentTerms(BigDecimal.valueOf(tickSize), lotSize, null, null, null));
-    }
-
-    /** Sets what one contract of a symbol gains when its price rises by 1. */
-    public Builder multiplier(String name, double multiplier) {
-      return list(name, new InstrumentTerms(null, null, multiplier, null, null));
-    }
-
-    /**
-     * Gives a symbol's prices more decimals than its tick size has. Call it after {@link #symbol}.
-     */
-    public Builder decimals(String name, int decimals) {
-      return list(name, new InstrumentTerms(null, null, null, decimals, null));
-    }
-
-    /** Lets a symbol's prices be zero or negative. */
-    public Builder negativePrices(String name) {
-      return list(name, new InstrumentTerms(null, null, null, null, true));
-    }
-
-    private Builder list(String name, InstrumentTerms terms) {
-      symbols.put(name, terms.create(name, symbols.getOrDefault(name, Instrument.named(name))));
-      return this;
-    }
-
-    public Builder parameter(String name, Object value) {
-      parameters.put(name, String.valueOf(value));
-      return this;
-    }
-
-    /** Attaches a data set. */
-    public Builder data(String name, byte[] content) {
-      data.put(name, LoadedData.of(content));
-      return this;
+      super(type);
     }
 
     /** Sets the time of the open. */
@@ -593,81 +505,15 @@ public final class Harness implements AutoCloseable {
       return this;
     }
 
-    public Builder stateBytes(long bytes) {
-      stateBytes = bytes;
-      return this;
-    }
-
-    public Builder maxPosition(long shares) {
-      maxPosition = shares;
-      return this;
-    }
-
-    /** Sets the most that a position in one symbol may be worth, in whole units of currency. */
-    public Builder maxPositionValue(long amount) {
-      maxPositionValue = amount;
-      return this;
-    }
-
-    public Builder maxOpenOrders(int orders) {
-      room = first -> first.with(draft -> draft.limits = draft.limits.withRoomFor(orders));
-      return this;
-    }
-
-    public Builder maxQuantity(long shares) {
-      maxQuantity = shares;
-      return this;
-    }
-
-    /** Sets the most that one order may be worth, in whole units of currency. */
-    public Builder maxNotional(long amount) {
-      guards = guards.withNotional(amount);
-      return this;
-    }
-
-    public Builder priceBandBps(long bps) {
-      guards = guards.withBand(bps);
-      return this;
-    }
-
-    /** Sets how many orders, and how many breaches of its limits, it is allowed in a second. */
-    public Builder rates(long ordersPerSecond, long runawayDenials) {
-      guards = guards.withRates(ordersPerSecond, runawayDenials);
-      return this;
-    }
-
-    /** Sets the budget of one callback. */
-    public Builder maxSteps(long steps) {
-      maxSteps = steps;
-      return this;
-    }
-
     /** Checks the strategy as a deployment would, starts it, and opens the market. */
     public Harness start() {
       Harness harness = new Harness(this);
       return (close == null ? harness : harness.hours(time, close)).openMarket();
     }
 
-    private Deployment deployment() {
-      Deployment.Limits usual = Deployment.Limits.DEFAULTS;
-      List<Instrument> instruments = List.copyOf(symbols.values());
-      return room.apply(
-          LocalLane.deployment(
-                  type.getName(),
-                  parameters,
-                  IntStream.range(0, symbols.size()).toArray(),
-                  stateBytes,
-                  new Deployment.Limits(
-                      usual.maxAgeNs(),
-                      maxQuantity,
-                      maxPosition,
-                      usual.openOrders(),
-                      usual.outboxIntents(),
-                      maxSteps,
-                      guards))
-              .with(draft -> draft.describeSymbols(symbol -> Optional.of(instruments.get(symbol))))
-              .with(draft -> draft.maxPositionValue = maxPositionValue)
-              .withUsualPositionLimit());
+    @Override
+    Builder self() {
+      return this;
     }
   }
 }

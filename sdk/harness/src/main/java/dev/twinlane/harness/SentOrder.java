@@ -2,6 +2,8 @@ package dev.twinlane.harness;
 
 import dev.twinlane.api.OrderEvent.Request;
 import dev.twinlane.api.Side;
+import dev.twinlane.wire.Order;
+import dev.twinlane.wire.Pricing;
 import java.math.BigDecimal;
 
 /**
@@ -50,6 +52,24 @@ public record SentOrder(
         false,
         0,
         price == 0);
+  }
+
+  static SentOrder of(Order order, String symbol, Pricing pricing) {
+    return new SentOrder(
+        order.rootId,
+        Request.valueOf(order.kind.name()),
+        order.side,
+        order.quantity,
+        symbol,
+        pricing.decimal(order.price).doubleValue(),
+        order.immediate,
+        order.fillOrKill,
+        order.shortSale,
+        order.postOnly,
+        order.auction == Order.Auction.OPEN,
+        order.auction == Order.Auction.CLOSE,
+        order.profile,
+        order.price == 0);
   }
 
   /**

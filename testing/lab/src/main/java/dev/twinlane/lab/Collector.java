@@ -8,7 +8,7 @@ import dev.twinlane.io.Names;
 import dev.twinlane.lab.rig.Workspace;
 import dev.twinlane.lab.scenario.Scenario;
 import dev.twinlane.lab.scenario.Workload;
-import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.StatusMessage;
 import dev.twinlane.server.ClusterConfig;
 import java.io.IOException;
 import java.time.Duration;
@@ -55,7 +55,7 @@ record Collector(
         .lanes()
         .forEach(
             (endpoint, lane) -> {
-              for (AdminMessage.StrategyStatus s : lane.strategies()) {
+              for (StatusMessage.StrategyStatus s : lane.strategies()) {
                 placed.putIfAbsent(
                     s.strategy(),
                     new Settling.Placed(

@@ -10,7 +10,7 @@ import dev.twinlane.io.Disk;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.MemberStatus;
-import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.StatusMessage;
 import dev.twinlane.server.ClusterConfig;
 import dev.twinlane.wire.Topology;
 import java.io.IOException;
@@ -58,7 +58,7 @@ record FinalStatuses(Optional<ExchangeControl.Status> exchange, Survey survey) {
   List<Conditions.Member> members() {
     List<Conditions.Member> members = new ArrayList<>();
     for (Map.Entry<String, MemberStatus> member : Readiness.members(survey).entrySet()) {
-      AdminMessage.LaneStatus lane = survey.lanes().get(member.getKey());
+      StatusMessage.LaneStatus lane = survey.lanes().get(member.getKey());
       members.add(
           new Conditions.Member(
               Names.nodeOf(member.getKey()), member.getValue(), lane == null ? "" : lane.halt()));
@@ -84,7 +84,7 @@ record FinalStatuses(Optional<ExchangeControl.Status> exchange, Survey survey) {
   }
 
   private long committed(String endpoint) {
-    AdminMessage.LaneStatus status = survey.lanes().get(endpoint);
+    StatusMessage.LaneStatus status = survey.lanes().get(endpoint);
     return status == null ? 0 : status.position();
   }
 

@@ -12,7 +12,7 @@ import dev.twinlane.lab.child.AuditMessage.Shelf;
 import dev.twinlane.lab.remote.AuditLine;
 import dev.twinlane.lab.rig.Workspace;
 import dev.twinlane.log.store.History;
-import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.StatusMessage;
 import dev.twinlane.server.ClusterConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -119,7 +119,7 @@ final class Gatherer implements LaneSupply {
   private long bytesOf(int lane) {
     return answering(lane).stream()
         .map(last.survey().lanes()::get)
-        .mapToLong(AdminMessage.LaneStatus::bytes)
+        .mapToLong(StatusMessage.LaneStatus::bytes)
         .max()
         .orElse(0);
   }

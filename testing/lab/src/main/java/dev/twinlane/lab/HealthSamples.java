@@ -5,7 +5,7 @@ import dev.twinlane.admin.health.Health;
 import dev.twinlane.evidence.HealthLog.Finding;
 import dev.twinlane.evidence.Table;
 import dev.twinlane.io.Names;
-import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.StatusMessage;
 import dev.twinlane.output.Spelling;
 import dev.twinlane.output.TableWriter;
 import dev.twinlane.wire.Topology;
@@ -86,8 +86,8 @@ final class HealthSamples implements Closeable {
             .flatMap(worker -> worker.replicas().stream())
             .collect(
                 Collectors.toMap(
-                    AdminMessage.ReplicaStatus::strategy,
-                    AdminMessage.ReplicaStatus::overloaded,
+                    StatusMessage.ReplicaStatus::strategy,
+                    StatusMessage.ReplicaStatus::overloaded,
                     Boolean::logicalAnd));
     return strategies.stream()
         .filter(strategy -> overloadedEverywhere.getOrDefault(strategy.number(), false))

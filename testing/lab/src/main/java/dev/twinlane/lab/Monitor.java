@@ -6,7 +6,7 @@ import dev.twinlane.exchange.ExchangeControl;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.lab.faults.Timeline;
-import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.StatusMessage;
 import dev.twinlane.wire.Sequences;
 import java.io.Closeable;
 import java.io.IOException;
@@ -123,7 +123,7 @@ final class Monitor implements Closeable {
   }
 
   private String describe(Look look) {
-    List<AdminMessage.StrategyStatus> strategies =
+    List<StatusMessage.StrategyStatus> strategies =
         Readiness.strategies(look.survey, operator.config().topology());
     Function<Site, Long> trading =
         site ->
@@ -135,7 +135,7 @@ final class Monitor implements Closeable {
         .formatted(
             trading.apply(Site.NORTH),
             trading.apply(Site.SOUTH),
-            strategies.stream().filter(AdminMessage.StrategyStatus::standbyReady).count(),
+            strategies.stream().filter(StatusMessage.StrategyStatus::standbyReady).count(),
             market);
   }
 }

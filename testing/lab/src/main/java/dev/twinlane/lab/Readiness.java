@@ -4,7 +4,7 @@ import dev.twinlane.admin.client.Survey;
 import dev.twinlane.io.Names;
 import dev.twinlane.lab.scenario.Workload;
 import dev.twinlane.log.MemberStatus;
-import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.StatusMessage;
 import dev.twinlane.wire.Topology;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 /** Judges from a survey whether a new cluster is ready for the open. */
 record Readiness(Workload workload, Topology topology) {
   /** Returns every strategy that the lanes know of. */
-  static List<AdminMessage.StrategyStatus> strategies(Survey survey, Topology topology) {
+  static List<StatusMessage.StrategyStatus> strategies(Survey survey, Topology topology) {
     return IntStream.range(0, topology.lanes())
         .mapToObj(survey::lane)
         .flatMap(Optional::stream)
@@ -28,7 +28,7 @@ record Readiness(Workload workload, Topology topology) {
   static Map<String, MemberStatus> members(Survey survey) {
     Map<String, MemberStatus> members = new TreeMap<>();
     survey.lanes().forEach((endpoint, lane) -> members.put(endpoint, lane.member()));
-    AdminMessage.WitnessStatus witness = survey.witness();
+    StatusMessage.WitnessStatus witness = survey.witness();
     if (witness != null) {
       witness.lanes().forEach(l -> members.put(Names.endpoint(Names.WITNESS, l.lane()), l));
     }

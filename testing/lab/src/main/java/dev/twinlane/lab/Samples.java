@@ -3,7 +3,7 @@ package dev.twinlane.lab;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.lab.rig.Reading;
 import dev.twinlane.log.MemberStatus;
-import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.StatusMessage;
 import dev.twinlane.wire.Topology;
 import java.io.Closeable;
 import java.io.IOException;
@@ -89,19 +89,19 @@ final class Samples implements Closeable {
               m.waiting());
       printStatus(timeNs, row.getKey(), values, Collections.nCopies(WORKER_COLUMNS.size(), ""));
     }
-    for (Map.Entry<String, AdminMessage.WorkerStatus> row : survey.workers().entrySet()) {
-      AdminMessage.WorkerStatus w = row.getValue();
+    for (Map.Entry<String, StatusMessage.WorkerStatus> row : survey.workers().entrySet()) {
+      StatusMessage.WorkerStatus w = row.getValue();
       LongSummaryStatistics emitters =
           w.replicas().stream()
-              .filter(AdminMessage.ReplicaStatus::emitting)
-              .collect(Collectors.summarizingLong(AdminMessage.ReplicaStatus::position));
+              .filter(StatusMessage.ReplicaStatus::emitting)
+              .collect(Collectors.summarizingLong(StatusMessage.ReplicaStatus::position));
       List<?> values =
           List.of(
               w.position(),
               w.lagNs(),
               w.loading(),
               emitters.getCount(),
-              w.replicas().stream().mapToLong(AdminMessage.ReplicaStatus::outbox).sum(),
+              w.replicas().stream().mapToLong(StatusMessage.ReplicaStatus::outbox).sum(),
               w.snapshots().taken(),
               w.snapshots().fetched(),
               w.snapshots().pending(),
@@ -109,7 +109,7 @@ final class Samples implements Closeable {
               w.longestStepNs(),
               emitters.getCount() == 0 ? "" : emitters.getMin(),
               w.replicas().stream()
-                  .mapToLong(AdminMessage.ReplicaStatus::position)
+                  .mapToLong(StatusMessage.ReplicaStatus::position)
                   .max()
                   .orElse(0));
       printStatus(timeNs, row.getKey(), Collections.nCopies(MEMBER_COLUMNS.size(), ""), values);

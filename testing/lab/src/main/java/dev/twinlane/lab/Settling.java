@@ -9,7 +9,7 @@ import dev.twinlane.feed.FeedHandler;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.MemberStatus;
-import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.StatusMessage;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.Topology;
@@ -73,9 +73,9 @@ final class Settling {
   List<Run.LastReplica> liveReplicas(Survey survey) {
     List<Run.LastReplica> live = new ArrayList<>();
     for (Site site : Site.values()) {
-      Map<Integer, AdminMessage.ReplicaStatus> replicas = replicas(survey, site);
+      Map<Integer, StatusMessage.ReplicaStatus> replicas = replicas(survey, site);
       for (Placed strategy : strategies) {
-        AdminMessage.ReplicaStatus r = replicas.get(strategy.number());
+        StatusMessage.ReplicaStatus r = replicas.get(strategy.number());
         String worker = Names.worker(site, strategy.worker());
         if (r != null
             && !reach.cutOffAtEnd(worker, strategy.lane())
@@ -90,7 +90,7 @@ final class Settling {
   }
 
   private String laneBehind(int lane, ExchangeControl.Status exchange, Survey survey) {
-    AdminMessage.LaneStatus status = survey.lane(lane).orElse(null);
+    StatusMessage.LaneStatus status = survey.lane(lane).orElse(null);
     if (status == null) {
       return "no log node answers for lane " + lane;
     }
@@ -140,7 +140,7 @@ final class Settling {
    * After a lasting split, either site's replica will do, as the witness may have chosen either.
    */
   private Stream<String> replicasBehind(Survey survey) {
-    List<Map<Integer, AdminMessage.ReplicaStatus>> bySite =
+    List<Map<Integer, StatusMessage.ReplicaStatus>> bySite =
         Arrays.stream(Site.values()).map(site -> replicas(survey, site)).toList();
     return strategies.stream()
         .map(
@@ -160,7 +160,7 @@ final class Settling {
             });
   }
 
-  private String behind(Placed strategy, AdminMessage.@Nullable ReplicaStatus replica) {
+  private String behind(Placed strategy, StatusMessage.@Nullable ReplicaStatus replica) {
     if (replica == null) {
       return "is not running";
     }
@@ -171,8 +171,8 @@ final class Settling {
     return replica.outbox() == 0 ? "" : "has " + replica.outbox() + " intents with no outcome";
   }
 
-  private static Map<Integer, AdminMessage.ReplicaStatus> replicas(Survey survey, Site site) {
-    Map<Integer, AdminMessage.ReplicaStatus> replicas = new HashMap<>();
+  private static Map<Integer, StatusMessage.ReplicaStatus> replicas(Survey survey, Site site) {
+    Map<Integer, StatusMessage.ReplicaStatus> replicas = new HashMap<>();
     survey
         .workers()
         .forEach(

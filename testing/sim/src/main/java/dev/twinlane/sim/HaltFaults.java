@@ -4,7 +4,7 @@ import dev.twinlane.fakes.FakeDisk;
 import dev.twinlane.fakes.FakeNode;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
-import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.HaltMessage;
 import dev.twinlane.sim.check.LogFacts;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
@@ -53,10 +53,10 @@ final class HaltFaults {
   private void latch(String endpoint, Entry.Halt halt) {
     stage.operator.ask(
         endpoint,
-        new AdminMessage.Latch(halt, false),
+        new HaltMessage.Latch(halt, false),
         reply -> {
-          AdminMessage.Latched latched = (AdminMessage.Latched) reply;
-          if (latched.stage() == AdminMessage.HaltStage.LATCHED && latched.problem().isEmpty()) {
+          HaltMessage.Latched latched = (HaltMessage.Latched) reply;
+          if (latched.stage() == HaltMessage.HaltStage.LATCHED && latched.problem().isEmpty()) {
             stage.events.log(endpoint, "halt latched ahead of the log");
             stage.checks.facts().halts().confirmed(endpoint, diskOf(endpoint), halt);
           }

@@ -7,6 +7,7 @@ import dev.twinlane.io.Site;
 import dev.twinlane.log.MemberStatus;
 import dev.twinlane.log.Trouble;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.StatusMessage;
 import dev.twinlane.wire.Entry;
 import java.util.HashSet;
 import java.util.List;
@@ -153,7 +154,7 @@ final class LastingFault {
   }
 
   /** A site whose disk has stalled may lead a moment longer. Nobody would give up the sound one. */
-  private void declareOtherGone(String endpoint, AdminMessage.LaneStatus lane) {
+  private void declareOtherGone(String endpoint, StatusMessage.LaneStatus lane) {
     if (lane.member().role().equals("leader")
         && !Names.nodeOf(endpoint).equals(stalled)
         && lane.goneSite().isEmpty()) {

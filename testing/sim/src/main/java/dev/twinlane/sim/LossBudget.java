@@ -7,6 +7,7 @@ import dev.twinlane.io.Site;
 import dev.twinlane.log.MemberStatus;
 import dev.twinlane.log.Trouble;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.StatusMessage;
 import dev.twinlane.sim.check.LogFacts;
 import java.util.Arrays;
 import java.util.List;
@@ -139,12 +140,12 @@ final class LossBudget {
       GatewayControl.Status gateway = stage.operator.survey().gateways().get(endpoint);
       return gateway != null && gateway.current() && recovered(gateway.member());
     }
-    if (status instanceof AdminMessage.LaneStatus lane) {
+    if (status instanceof StatusMessage.LaneStatus lane) {
       return recovered(lane.member())
           && lane.retention().lackingFiles().isEmpty()
           && lane.position() > needed(loss, lane.member().lane());
     }
-    return status instanceof AdminMessage.WitnessStatus witness
+    return status instanceof StatusMessage.WitnessStatus witness
         && witness.lanes().stream().allMatch(LossBudget::recovered);
   }
 

@@ -6,7 +6,7 @@ import dev.twinlane.admin.health.SiteLoss;
 import dev.twinlane.fakes.FakeNode;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
-import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.StatusMessage;
 import dev.twinlane.sim.check.LogFacts;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
@@ -152,7 +152,7 @@ final class MachineFaults {
     return stage.operator.statuses().values().stream()
         .anyMatch(
             status ->
-                status instanceof AdminMessage.LaneStatus lane
+                status instanceof StatusMessage.LaneStatus lane
                     && lane.strategies().stream()
                         .anyMatch(s -> s.suspended().contains("not deterministic")));
   }

@@ -12,6 +12,8 @@ import dev.twinlane.io.Environment;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.DeployMessage;
+import dev.twinlane.node.admin.StatusMessage;
 import dev.twinlane.node.link.DataMessage;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
@@ -111,7 +113,7 @@ final class Operator implements Agent {
     for (Site site : List.of(Site.SOUTH, Site.NORTH)) {
       for (byte[] jar : files.jars) {
         Runnable then = next;
-        next = () -> request(site, lane, new AdminMessage.PutJar(jar), expectNone(then));
+        next = () -> request(site, lane, new DeployMessage.PutJar(jar), expectNone(then));
       }
       for (byte[] data : files.data) {
         Runnable then = next;
@@ -239,7 +241,7 @@ final class Operator implements Agent {
     statusLines.forEach(
         (endpoint, line) -> {
           if (line.idle()) {
-            line.ask(new AdminMessage.GetStatus(true), status -> statuses.put(endpoint, status));
+            line.ask(new StatusMessage.GetStatus(true), status -> statuses.put(endpoint, status));
           }
         });
     venue.refresh();
@@ -261,14 +263,14 @@ final class Operator implements Agent {
 
   /** Returns the last statuses as an operator's command would have gathered them. */
   Survey survey() {
-    Map<String, AdminMessage.LaneStatus> lanes = new TreeMap<>();
-    Map<String, AdminMessage.WorkerStatus> workers = new TreeMap<>();
+    Map<String, StatusMessage.LaneStatus> lanes = new TreeMap<>();
+    Map<String, StatusMessage.WorkerStatus> workers = new TreeMap<>();
     Map<String, String> unreachable = new TreeMap<>();
     for (String endpoint : statusLines.keySet()) {
       AdminMessage status = statuses.get(endpoint);
-      if (status instanceof AdminMessage.LaneStatus lane) {
+      if (status instanceof StatusMessage.LaneStatus lane) {
         lanes.put(endpoint, lane);
-      } else if (status instanceof AdminMessage.WorkerStatus worker) {
+      } else if (status instanceof StatusMessage.WorkerStatus worker) {
         workers.put(endpoint, worker);
       } else if (status == null) {
         unreachable.put(endpoint, "it does not answer");
@@ -277,7 +279,7 @@ final class Operator implements Agent {
     return new Survey(
         lanes,
         workers,
-        (AdminMessage.WitnessStatus) statuses.get(Names.WITNESS),
+        (StatusMessage.WitnessStatus) statuses.get(Names.WITNESS),
         unreachable,
         new TreeMap<>(venue.gateways()),
         Map.of());

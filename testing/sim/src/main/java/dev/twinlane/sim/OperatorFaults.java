@@ -5,6 +5,7 @@ import dev.twinlane.fakes.World;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.StatusMessage;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import java.util.List;
@@ -88,8 +89,8 @@ final class OperatorFaults {
    */
   void rebuildIfSpoiledDuringRebuild() {
     for (AdminMessage status : stage.operator.statuses().values()) {
-      if (status instanceof AdminMessage.LaneStatus lane) {
-        for (AdminMessage.StrategyStatus strategy : lane.strategies()) {
+      if (status instanceof StatusMessage.LaneStatus lane) {
+        for (StatusMessage.StrategyStatus strategy : lane.strategies()) {
           int number = strategy.strategy();
           if (strategy.suspended().contains("not deterministic")
               && upsets[number] > 1
@@ -135,7 +136,7 @@ final class OperatorFaults {
 
   private boolean cannotRestore(Site site, Deployment deployment) {
     String member = Names.endpoint(Names.logNode(site), deployment.lane());
-    return stage.operator.statuses().get(member) instanceof AdminMessage.LaneStatus view
+    return stage.operator.statuses().get(member) instanceof StatusMessage.LaneStatus view
         && view.retention().unrestorable().contains(deployment.strategy());
   }
 

@@ -1,9 +1,9 @@
 package dev.twinlane.sim;
 
 import dev.twinlane.exchange.ExchangeControl;
-import dev.twinlane.node.admin.AdminMessage.LaneStatus;
-import dev.twinlane.node.admin.AdminMessage.ReplicaStatus;
-import dev.twinlane.node.admin.AdminMessage.StrategyStatus;
+import dev.twinlane.node.admin.StatusMessage.LaneStatus;
+import dev.twinlane.node.admin.StatusMessage.ReplicaStatus;
+import dev.twinlane.node.admin.StatusMessage.StrategyStatus;
 import dev.twinlane.wire.Guards;
 import java.util.List;
 import java.util.function.Supplier;

@@ -7,6 +7,7 @@ import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.Emission;
+import dev.twinlane.node.admin.StatusMessage;
 import dev.twinlane.sim.check.JournalCheck;
 import dev.twinlane.wire.Deployment;
 import java.util.Arrays;
@@ -57,7 +58,7 @@ final class Progress {
   }
 
   private boolean healthy(AdminMessage status) {
-    if (status instanceof AdminMessage.LaneStatus lane) {
+    if (status instanceof StatusMessage.LaneStatus lane) {
       int number = lane.member().lane();
       long deployed = stage.operator.deployedIn(number);
       return lane.strategies().size() == deployed
@@ -69,11 +70,11 @@ final class Progress {
                           && (s.trading() || limitTooTight(s.emission()))
                           && s.standbyReady()
                           && s.emitter().equals(s.home().label()));
-    } else if (status instanceof AdminMessage.WorkerStatus worker) {
+    } else if (status instanceof StatusMessage.WorkerStatus worker) {
       return worker.loading() == 0
           && worker.replicas().stream().allMatch(r -> r.problem().isEmpty());
     }
-    return ((AdminMessage.WitnessStatus) status)
+    return ((StatusMessage.WitnessStatus) status)
         .lanes().stream().allMatch(member -> member.waiting().isEmpty());
   }
 
@@ -86,7 +87,7 @@ final class Progress {
   private String strays() {
     for (Map.Entry<String, AdminMessage> status : stage.operator.statuses().entrySet()) {
       int number = Names.workerOf(Names.nodeOf(status.getKey()));
-      if (status.getValue() instanceof AdminMessage.WorkerStatus worker
+      if (status.getValue() instanceof StatusMessage.WorkerStatus worker
           && worker.replicas().stream()
               .anyMatch(replica -> stage.checks.facts().host(replica.strategy()) != number)) {
         return status.getKey() + " keeps a replica of a strategy that has left";
@@ -121,7 +122,7 @@ final class Progress {
 
   private String inputs(ExchangeControl.Status exchange) {
     for (AdminMessage status : stage.operator.statuses().values()) {
-      if (status instanceof AdminMessage.LaneStatus lane
+      if (status instanceof StatusMessage.LaneStatus lane
           && (lane.nextFeedSequence() != exchange.nextFeedSequence()
               || lane.nextReportSequence() != exchange.nextReportSequence())) {
         return "a lane lacks input: " + lane + " against " + exchange;
@@ -145,7 +146,7 @@ final class Progress {
       for (Site site : Site.values()) {
         int host = stage.checks.facts().host(deployment.strategy());
         String endpoint = Names.endpoint(Names.worker(site, host), deployment.lane());
-        if (!(stage.operator.statuses().get(endpoint) instanceof AdminMessage.WorkerStatus worker)
+        if (!(stage.operator.statuses().get(endpoint) instanceof StatusMessage.WorkerStatus worker)
             || worker.replicas().stream()
                 .noneMatch(
                     replica ->

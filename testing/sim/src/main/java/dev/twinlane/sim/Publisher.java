@@ -4,6 +4,7 @@ import dev.twinlane.fakes.World;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.SignalMessage;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.SignalBatch;
 import java.util.List;
@@ -55,12 +56,14 @@ final class Publisher {
           delayNs,
           () ->
               stage.operator.askApart(
-                  endpoint, new AdminMessage.Publish(batch), reply -> onReply(site, batch, reply)));
+                  endpoint,
+                  new SignalMessage.Publish(batch),
+                  reply -> onReply(site, batch, reply)));
     }
   }
 
   private void onReply(Site site, SignalBatch batch, AdminMessage reply) {
-    if (reply instanceof AdminMessage.Signalled done) {
+    if (reply instanceof SignalMessage.Signalled done) {
       stage.checks.facts().signals().onConfirmed(batch, done.through());
       stage.events.count(
           batch.sequence() == sequence ? "signals confirmed" : "signals confirmed again");
@@ -81,9 +84,9 @@ final class Publisher {
     String worker = Names.worker(site, stage.checks.facts().host(batch.strategy()));
     stage.operator.askApart(
         Names.endpoint(worker, strategy.lane()),
-        new AdminMessage.GetMissed(batch.strategy(), last - batch.signals().size() + 1, last),
+        new SignalMessage.GetMissed(batch.strategy(), last - batch.signals().size() + 1, last),
         reply -> {
-          if (reply instanceof AdminMessage.Missed answer) {
+          if (reply instanceof SignalMessage.Missed answer) {
             List<Long> missed = answer.numbers().orElseThrow();
             stage.checks.facts().signals().onAnswered(batch, last, missed);
             stage.events.count(missed.isEmpty() ? "signals heard" : "signals missed");

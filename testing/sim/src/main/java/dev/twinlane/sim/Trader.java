@@ -7,7 +7,7 @@ import dev.twinlane.engine.orders.Verdict.Fate;
 import dev.twinlane.fakes.World;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
-import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.BooksMessage;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.ManualEntry;
 import java.util.List;
@@ -89,9 +89,9 @@ final class Trader {
     String worker = Names.worker(site, stage.checks.facts().host(entry.strategy()));
     stage.operator.askApart(
         Names.endpoint(worker, strategy.lane()),
-        new AdminMessage.GetManual(entry.strategy(), entry.request().key()),
+        new BooksMessage.GetManual(entry.strategy(), entry.request().key()),
         reply -> {
-          if (reply instanceof AdminMessage.Manual answer
+          if (reply instanceof BooksMessage.Manual answer
               && !List.of(Fate.CLOSING, Fate.SAVED).contains(answer.result().verdict().fate())) {
             stage.events.count(
                 entry.getClass().getSimpleName() + " " + answer.result().verdict().fate());

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.StatusMessage;
 import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Entry;
 import java.util.List;
@@ -68,7 +69,7 @@ class AdoptionTest {
     return script;
   }
 
-  private static AdminMessage.StrategyStatus status(Script script) {
+  private static StatusMessage.StrategyStatus status(Script script) {
     return script.lane(SOUTH_LOG).strategies().stream()
         .filter(one -> one.strategy() == 0)
         .findAny()

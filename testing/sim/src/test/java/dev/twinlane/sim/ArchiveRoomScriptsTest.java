@@ -19,7 +19,7 @@ import dev.twinlane.fakes.FakeDisk;
 import dev.twinlane.fakes.FakeVolume;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
-import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.StatusMessage;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -61,7 +61,7 @@ class ArchiveRoomScriptsTest {
     script.runMs(4000);
 
     var witness =
-        (AdminMessage.WitnessStatus) script.ask(Names.WITNESS, new AdminMessage.GetStatus(false));
+        (StatusMessage.WitnessStatus) script.ask(Names.WITNESS, new StatusMessage.GetStatus(false));
     assertThat(script.lane(SOUTH_LOG).member().firstPosition()).isGreaterThan(lastHeld + 1000);
     assertThat(witness.lanes().get(0).firstPosition()).isLessThan(lastHeld + 1000);
   }

@@ -12,6 +12,8 @@ import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.DeployMessage;
+import dev.twinlane.node.admin.StatusMessage;
 import dev.twinlane.node.link.Confirmation;
 import dev.twinlane.node.link.Control;
 import dev.twinlane.node.link.JarClient;
@@ -74,14 +76,14 @@ class BadRequestsTest {
     assertThat(refusal(Names.WITNESS, drain)).contains("takes no commands");
     assertThat(refusal("north.worker1/0", drain)).contains("only reports its status");
     assertThat(refusal(LEADER, AdminMessage.Answer.DONE)).contains("does not take");
-    assertThat(refusal(LEADER, new AdminMessage.PutJar(new byte[AdminMessage.MAX_JAR_BYTES + 1])))
+    assertThat(refusal(LEADER, new DeployMessage.PutJar(new byte[AdminMessage.MAX_JAR_BYTES + 1])))
         .contains("at most");
   }
 
   @Test
   void malformedFrameClosesItsLinkWithAnAlarm() {
     script.tap.expectMalformedFrames();
-    byte[] status = AdminMessage.CODEC.toBytes(new AdminMessage.GetStatus(true));
+    byte[] status = AdminMessage.CODEC.toBytes(new StatusMessage.GetStatus(true));
     for (String endpoint : List.of(LEADER, "north.worker1/0", Names.WITNESS)) {
       assertSpoiledFormsClose(Names.OPERATOR, endpoint, AdminMessage.SERVICE, status);
     }

@@ -9,7 +9,9 @@ import dev.twinlane.fakes.World;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage;
-import dev.twinlane.node.admin.AdminMessage.Prepare.Scrutiny;
+import dev.twinlane.node.admin.DeployMessage;
+import dev.twinlane.node.admin.DeployMessage.Prepare.Scrutiny;
+import dev.twinlane.node.admin.StatusMessage;
 import dev.twinlane.node.link.DataMessage;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Draft;
@@ -137,7 +139,7 @@ class ChangeScriptsTest {
 
   private static AdminMessage prepare(Script script, Deployment next, Scrutiny scrutiny) {
     return script.ask(
-        "north.worker1/0", new AdminMessage.Prepare(next, Optional.empty(), scrutiny));
+        "north.worker1/0", new DeployMessage.Prepare(next, Optional.empty(), scrutiny));
   }
 
   private static Entry.Change grow(Script script, int strategy) {
@@ -150,7 +152,7 @@ class ChangeScriptsTest {
     return status(script, MARKET_MAKER).twins().agreedPosition();
   }
 
-  private static AdminMessage.StrategyStatus status(Script script, int strategy) {
+  private static StatusMessage.StrategyStatus status(Script script, int strategy) {
     return script.lane(Script.SOUTH_LOG).strategies().stream()
         .filter(one -> one.strategy() == strategy)
         .findAny()

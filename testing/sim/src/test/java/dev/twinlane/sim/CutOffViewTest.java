@@ -8,7 +8,7 @@ import dev.twinlane.admin.health.Health;
 import dev.twinlane.admin.health.StrategyState;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
-import dev.twinlane.node.admin.AdminMessage.LaneStatus;
+import dev.twinlane.node.admin.StatusMessage.LaneStatus;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

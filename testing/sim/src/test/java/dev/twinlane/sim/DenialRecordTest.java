@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.fakes.FakeEndpoint;
 import dev.twinlane.io.Site;
-import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.StatusMessage;
 import dev.twinlane.trail.StoredTrail;
 import dev.twinlane.trail.Trail;
 import dev.twinlane.wire.AuditEntry;
@@ -31,7 +31,7 @@ class DenialRecordTest {
     long denied =
         script.worker(Script.NORTH_WORKER).replicas().stream()
             .filter(replica -> replica.strategy() == 0)
-            .map(AdminMessage.ReplicaStatus::denials)
+            .map(StatusMessage.ReplicaStatus::denials)
             .findAny()
             .orElseThrow()
             .count();

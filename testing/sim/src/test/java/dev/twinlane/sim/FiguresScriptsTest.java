@@ -11,9 +11,12 @@ import dev.twinlane.engine.orders.Holding;
 import dev.twinlane.engine.orders.Valuation;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage;
-import dev.twinlane.node.admin.AdminMessage.Hashes;
-import dev.twinlane.node.admin.AdminMessage.Twins;
-import dev.twinlane.node.admin.AdminMessage.Valuations;
+import dev.twinlane.node.admin.BooksMessage;
+import dev.twinlane.node.admin.BooksMessage.Valuations;
+import dev.twinlane.node.admin.DeployMessage;
+import dev.twinlane.node.admin.StatusMessage;
+import dev.twinlane.node.admin.StatusMessage.Hashes;
+import dev.twinlane.node.admin.StatusMessage.Twins;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -65,9 +68,9 @@ class FiguresScriptsTest {
     assertThat(north).isEqualTo(valuations(script, SOUTH_WORKER));
     assertThat(north).allMatch(one -> one.unpriced() == 0).anyMatch(v -> v.unrealizedPnl() != 0);
     for (Valuation one : north) {
-      AdminMessage request = new AdminMessage.Describe(one.strategy());
+      AdminMessage request = new DeployMessage.Describe(one.strategy());
       List<Holding> held =
-          ((AdminMessage.Books) script.ask(script.firstLane(NORTH_WORKER).name(), request))
+          ((BooksMessage.Books) script.ask(script.firstLane(NORTH_WORKER).name(), request))
               .holdings();
       assertThat(one.netShares()).isEqualTo(held.stream().mapToLong(Holding::quantity).sum());
       assertThat(one.longValue() - one.shortValue() - one.unrealizedPnl())
@@ -77,14 +80,14 @@ class FiguresScriptsTest {
 
   private static List<Twins> twins(Script script) {
     return script.lane(SOUTH_LOG).strategies().stream()
-        .map(AdminMessage.StrategyStatus::twins)
+        .map(StatusMessage.StrategyStatus::twins)
         .toList();
   }
 
   private static List<Valuation> valuations(Script script, String worker) {
     List<Valuation> all = new ArrayList<>();
     for (int from = 0; from != Valuations.END; ) {
-      AdminMessage request = new AdminMessage.GetValuations(from);
+      AdminMessage request = new BooksMessage.GetValuations(from);
       Valuations page = (Valuations) script.ask(script.firstLane(worker).name(), request);
       all.addAll(page.valuations());
       from = page.next();

@@ -21,6 +21,7 @@ import dev.twinlane.node.LaneHooks;
 import dev.twinlane.node.Nodes;
 import dev.twinlane.node.WorkerLaneId;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.HaltMessage;
 import dev.twinlane.node.lane.feed.RecentFeed;
 import dev.twinlane.node.link.Control;
 import dev.twinlane.wire.CancelScope;
@@ -308,8 +309,7 @@ class FixClusterTest {
     }
 
     void haltAllAt(Function<Site, String> node) {
-      var latch =
-          new AdminMessage.Latch(new Entry.Halt(1, Entry.Halt.ALL, false, "ann", ""), false);
+      var latch = new HaltMessage.Latch(new Entry.Halt(1, Entry.Halt.ALL, false, "ann", ""), false);
       for (Site site : Site.values()) {
         for (int lane = 0; lane < topology.lanes(); lane++) {
           operator.ask(Names.endpoint(node.apply(site), lane), latch, answer -> {});

@@ -11,8 +11,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
-import dev.twinlane.node.admin.AdminMessage;
-import dev.twinlane.node.admin.AdminMessage.HaltStage;
+import dev.twinlane.node.admin.BooksMessage;
+import dev.twinlane.node.admin.DeployMessage;
+import dev.twinlane.node.admin.HaltMessage;
+import dev.twinlane.node.admin.HaltMessage.HaltStage;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
@@ -85,11 +87,10 @@ class HaltScriptsTest {
     script.runMs(100);
     assertSilentFor(script, 1000);
     assertThat(
-            script.ask(
-                Names.endpoint(Names.logNode(loser), 0), new AdminMessage.Latch(halt, false)))
+            script.ask(Names.endpoint(Names.logNode(loser), 0), new HaltMessage.Latch(halt, false)))
         .usingRecursiveComparison()
         .ignoringFields("lanes")
-        .isEqualTo(new AdminMessage.Latched(HaltStage.LOGGED, true, false, false, ""));
+        .isEqualTo(new HaltMessage.Latched(HaltStage.LOGGED, true, false, false, ""));
     script.network.healAll();
     script.awaitHealth();
     assertSilentFor(script, 500);
@@ -166,10 +167,10 @@ class HaltScriptsTest {
     long fromNs = script.nowNs();
     var halt = order(ALL, true);
     script.stage.checks.facts().halts().given(0, halt);
-    assertThat(script.ask(Names.endpoint(SOUTH_WORKER, 0), new AdminMessage.Latch(halt, false)))
+    assertThat(script.ask(Names.endpoint(SOUTH_WORKER, 0), new HaltMessage.Latch(halt, false)))
         .usingRecursiveComparison()
         .ignoringFields("lanes")
-        .isEqualTo(new AdminMessage.Latched(HaltStage.LATCHED, true, false, true, ""));
+        .isEqualTo(new HaltMessage.Latched(HaltStage.LATCHED, true, false, true, ""));
     script.runMs(200);
     long cancelledNs = script.nowNs();
     script.network.healAll();
@@ -180,8 +181,8 @@ class HaltScriptsTest {
         .anyMatch(heard -> heard.report().type == Report.Type.CANCELLED);
     assertThat(script.tap.sentSince(fromNs)).noneMatch(seen -> seen.timeNs() < cancelledNs);
     for (int strategy = 0; strategy < Setting.KINDS.size(); strategy++) {
-      var books = script.ask(Names.endpoint(NORTH_WORKER, 0), new AdminMessage.Describe(strategy));
-      assertThat(((AdminMessage.Books) books).openOrders()).isZero();
+      var books = script.ask(Names.endpoint(NORTH_WORKER, 0), new DeployMessage.Describe(strategy));
+      assertThat(((BooksMessage.Books) books).openOrders()).isZero();
     }
     liftAndFinish(script);
   }
@@ -278,8 +279,8 @@ class HaltScriptsTest {
 
   private static List<HaltStage> stages(Script script, Entry.Halt halt, boolean anyName) {
     return Stream.of(EVERY_NODE)
-        .map(node -> script.ask(Names.endpoint(node, 0), new AdminMessage.Latch(halt, anyName)))
-        .map(answer -> ((AdminMessage.Latched) answer).stage())
+        .map(node -> script.ask(Names.endpoint(node, 0), new HaltMessage.Latch(halt, anyName)))
+        .map(answer -> ((HaltMessage.Latched) answer).stage())
         .toList();
   }
 
@@ -288,12 +289,12 @@ class HaltScriptsTest {
     Script script = script(1);
     for (String node : List.of(NORTH_LOG, NORTH_WORKER)) {
       String endpoint = Names.endpoint(node, 0);
-      assertThat(script.ask(endpoint, new AdminMessage.Latch(order("nobody", true), false)))
+      assertThat(script.ask(endpoint, new HaltMessage.Latch(order("nobody", true), false)))
           .usingRecursiveComparison()
           .ignoringFields("lanes")
-          .isEqualTo(new AdminMessage.Latched(HaltStage.IGNORED, false, false, false, ""));
+          .isEqualTo(new HaltMessage.Latched(HaltStage.IGNORED, false, false, false, ""));
       var nameless = new Entry.Halt(9, ALL, false, " ", "");
-      assertThat(script.ask(endpoint, new AdminMessage.Latch(nameless, false)).toString())
+      assertThat(script.ask(endpoint, new HaltMessage.Latch(nameless, false)).toString())
           .contains("needs its operator's name");
     }
     script.awaitTradingFrom(Site.NORTH);

@@ -11,7 +11,9 @@ import dev.twinlane.engine.orders.Holding;
 import dev.twinlane.exchange.ExchangeControl;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Names;
-import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.HaltMessage;
+import dev.twinlane.node.admin.LaneChangeMessage;
+import dev.twinlane.node.admin.SignalMessage;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.LaneChange;
@@ -127,7 +129,7 @@ class LaneChangeScriptsTest {
     ScriptedMover mover = new ScriptedMover(script, () -> {});
     Entry.Halt halt = new Entry.Halt(9, NAME, false, "ann", "a doubt");
     assertThat(signal(mover, 0, 0).through()).isOne();
-    mover.askLane(0, new AdminMessage.Latch(halt, false), AdminMessage.Latched.class);
+    mover.askLane(0, new HaltMessage.Latch(halt, false), HaltMessage.Latched.class);
     mover.command(0, new Entry.ReduceOnly(NAME, true, false, "ann"), false);
     mover.command(
         0,
@@ -137,7 +139,9 @@ class LaneChangeScriptsTest {
 
     cutOffAfter(script, "entry Arrive");
     LaneChange.Baggage arrived =
-        mover.askLane(1, new AdminMessage.GetPassage(4), AdminMessage.Passage.class).baggage();
+        mover
+            .askLane(1, new LaneChangeMessage.GetPassage(4), LaneChangeMessage.Passage.class)
+            .baggage();
     assertThat(arrived.halts()).containsExactly(halt);
     assertThat(arrived.paused() && arrived.reduceOnly()).isTrue();
     assertThat(signal(mover, 1, 4).through()).as("the number of a repeat").isOne();
@@ -152,9 +156,9 @@ class LaneChangeScriptsTest {
   void strategyThatWasFreedFromTheRestraintsOfAllStaysFree() throws IOException {
     Script script = afterTheClose(9, false);
     ScriptedMover mover = new ScriptedMover(script, () -> {});
-    var latch = new AdminMessage.Latch(new Entry.Halt(9, Entry.Halt.ALL, false, "ann", ""), false);
-    mover.askLane(0, latch, AdminMessage.Latched.class);
-    mover.askLane(1, latch, AdminMessage.Latched.class);
+    var latch = new HaltMessage.Latch(new Entry.Halt(9, Entry.Halt.ALL, false, "ann", ""), false);
+    mover.askLane(0, latch, HaltMessage.Latched.class);
+    mover.askLane(1, latch, HaltMessage.Latched.class);
     script.command(new Entry.ReduceOnly(Entry.Halt.ALL, true, false, "ann"));
     script.submit(
         new Entry.Lift(NAME, script.stage.checks.facts().position(0), "ann"), Operator.Files.NONE);
@@ -166,10 +170,10 @@ class LaneChangeScriptsTest {
     awaitOrdersOf(script, 4);
   }
 
-  private static AdminMessage.Signalled signal(ScriptedMover mover, int lane, int strategy)
+  private static SignalMessage.Signalled signal(ScriptedMover mover, int lane, int strategy)
       throws IOException {
     var batch = new SignalBatch(strategy, "ann", "model", 1, List.of(Map.of("id", "1")));
-    return mover.askLane(lane, new AdminMessage.Publish(batch), AdminMessage.Signalled.class);
+    return mover.askLane(lane, new SignalMessage.Publish(batch), SignalMessage.Signalled.class);
   }
 
   private static Script afterTheClose(long seed, boolean fix) {

@@ -9,6 +9,7 @@ import dev.twinlane.admin.client.Survey;
 import dev.twinlane.engine.orders.Outbox;
 import dev.twinlane.io.Names;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.BooksMessage;
 import dev.twinlane.wire.Settings;
 import java.util.List;
 
@@ -82,9 +83,9 @@ class LateReportsTest {
 
     long laneTimeNs = script.lane(Script.SOUTH_LOG).timeNs();
     var page =
-        (AdminMessage.Inventories)
+        (BooksMessage.Inventories)
             script.ask(
-                script.firstLane(Script.SOUTH_WORKER).name(), new AdminMessage.GetInventories(0));
+                script.firstLane(Script.SOUTH_WORKER).name(), new BooksMessage.GetInventories(0));
     assertThat(page.ages())
         .isNotEmpty()
         .allSatisfy(age -> assertThat(age.ns(laneTimeNs)).isBetween(4 * SECOND_NS, 7 * SECOND_NS));
@@ -115,9 +116,9 @@ class LateReportsTest {
 
   private static long ageNs(Script script, Survey survey) {
     var page =
-        (AdminMessage.Inventories)
+        (BooksMessage.Inventories)
             script.ask(
-                script.firstLane(Script.NORTH_WORKER).name(), new AdminMessage.GetInventories(0));
+                script.firstLane(Script.NORTH_WORKER).name(), new BooksMessage.GetInventories(0));
     return AgedAnswer.of("books", page.ages().get(0), survey, 0).ageNs();
   }
 

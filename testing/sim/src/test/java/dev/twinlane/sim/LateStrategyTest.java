@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.twinlane.admin.health.AlertKind;
 import dev.twinlane.engine.TickRation;
 import dev.twinlane.io.Site;
-import dev.twinlane.node.admin.AdminMessage.ReplicaStatus;
+import dev.twinlane.node.admin.StatusMessage.ReplicaStatus;
 import dev.twinlane.wire.CancelScope;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Order;

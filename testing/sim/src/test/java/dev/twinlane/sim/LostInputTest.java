@@ -18,7 +18,7 @@ import dev.twinlane.node.LaneHooks;
 import dev.twinlane.node.Nodes;
 import dev.twinlane.node.WorkerHooks;
 import dev.twinlane.node.WorkerLaneId;
-import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.StatusMessage;
 import dev.twinlane.node.lane.feed.RecentFeed;
 import dev.twinlane.wire.Deployment;
 import java.util.ArrayList;
@@ -152,7 +152,8 @@ class LostInputTest {
     operator.refresh();
     assertThat(trades()).isFalse();
     for (String lane : LANES) {
-      assertThat(((AdminMessage.LaneStatus) operator.statuses().get(lane)).halt()).contains(reason);
+      assertThat(((StatusMessage.LaneStatus) operator.statuses().get(lane)).halt())
+          .contains(reason);
     }
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.twinlane.engine.orders.ManualResult;
 import dev.twinlane.engine.orders.Verdict;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.BooksMessage;
 import dev.twinlane.sim.check.ManualCheck;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.ManualEntry;
@@ -64,8 +65,8 @@ class ManualScriptsTest {
         new ManualEntry.Adjust(
             new ManualEntry.Request(0, "kim", "a break", timeNs, key, 0), symbol, 1, 1));
     AdminMessage answer =
-        script.ask(Script.NORTH_WORKER + "/0", new AdminMessage.GetManual(0, key));
-    return ((AdminMessage.Manual) answer).result();
+        script.ask(Script.NORTH_WORKER + "/0", new BooksMessage.GetManual(0, key));
+    return ((BooksMessage.Manual) answer).result();
   }
 
   @Test

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.StatusMessage;
 import dev.twinlane.wire.Entry;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -118,7 +119,7 @@ class MoveScriptsTest {
         - (first.timeNs() - first.order().causeTimeNs);
   }
 
-  private static AdminMessage.StrategyStatus first(Script script) {
+  private static StatusMessage.StrategyStatus first(Script script) {
     return script.lane(SOUTH_LOG).strategies().stream()
         .filter(s -> s.strategy() == 0)
         .findAny()

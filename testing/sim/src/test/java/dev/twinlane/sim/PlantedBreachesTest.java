@@ -15,7 +15,7 @@ import dev.twinlane.fakes.FakeEndpoint;
 import dev.twinlane.fakes.FakeVolume;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
-import dev.twinlane.node.admin.AdminMessage.ReplicaStatus;
+import dev.twinlane.node.admin.StatusMessage.ReplicaStatus;
 import dev.twinlane.sim.check.HaltCheck;
 import dev.twinlane.sim.check.LogCheck;
 import dev.twinlane.sim.check.ReplicaCheck;

@@ -16,6 +16,7 @@ import dev.twinlane.fakes.FakeNode;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.StatusMessage;
 import dev.twinlane.trail.StoredTrail;
 import dev.twinlane.trail.Trail;
 import dev.twinlane.wire.Entry;
@@ -135,7 +136,7 @@ class RecoveryScriptsTest {
     script.runUntil(() -> alarmed(script.node(NORTH_LOG), "juggler-0 is suspended"));
     assertThat(script.lane(NORTH_LOG).strategies())
         .filteredOn(status -> !status.trading())
-        .extracting(AdminMessage.StrategyStatus::name)
+        .extracting(StatusMessage.StrategyStatus::name)
         .containsExactly("juggler-0");
 
     script.finish();

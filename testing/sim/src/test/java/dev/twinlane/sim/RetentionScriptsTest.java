@@ -13,7 +13,8 @@ import dev.twinlane.admin.health.Alert;
 import dev.twinlane.admin.health.AlertKind;
 import dev.twinlane.engine.sandbox.StrategyCode;
 import dev.twinlane.io.Site;
-import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.DeployMessage;
+import dev.twinlane.node.admin.StatusMessage;
 import dev.twinlane.wire.Entry;
 import java.util.List;
 import java.util.Random;
@@ -137,8 +138,8 @@ class RetentionScriptsTest {
     script.runMs(OUTAGE_MS);
 
     var lane =
-        (AdminMessage.LaneStatus)
-            script.ask(SOUTH_LOG + "/" + ALL, new AdminMessage.GetStatus(false));
+        (StatusMessage.LaneStatus)
+            script.ask(SOUTH_LOG + "/" + ALL, new StatusMessage.GetStatus(false));
     assertThat(lane.strategies()).isEmpty();
     assertThat(lane.member().firstPosition()).isGreaterThan(1);
   }
@@ -200,7 +201,7 @@ class RetentionScriptsTest {
     Script script = new Script(Setting.northTrades(1));
     script.node(NORTH_LOG).archive().setCapacityBytes(1);
 
-    assertThat(script.ask(NORTH_LOG + "/0", new AdminMessage.PutJar(new byte[10_000])))
+    assertThat(script.ask(NORTH_LOG + "/0", new DeployMessage.PutJar(new byte[10_000])))
         .asString()
         .contains("the jar cannot be stored");
     script.finish();

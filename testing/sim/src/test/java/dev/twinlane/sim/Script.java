@@ -12,6 +12,7 @@ import dev.twinlane.fakes.World;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.StatusMessage;
 import dev.twinlane.sim.check.ChangeCheck;
 import dev.twinlane.wire.Draft;
 import dev.twinlane.wire.Entry;
@@ -153,13 +154,14 @@ final class Script {
     return answers.get(0);
   }
 
-  AdminMessage.LaneStatus lane(String node) {
-    return (AdminMessage.LaneStatus) ask(firstLane(node).name(), new AdminMessage.GetStatus(true));
+  StatusMessage.LaneStatus lane(String node) {
+    return (StatusMessage.LaneStatus)
+        ask(firstLane(node).name(), new StatusMessage.GetStatus(true));
   }
 
-  AdminMessage.WorkerStatus worker(String node) {
-    return (AdminMessage.WorkerStatus)
-        ask(firstLane(node).name(), new AdminMessage.GetStatus(true));
+  StatusMessage.WorkerStatus worker(String node) {
+    return (StatusMessage.WorkerStatus)
+        ask(firstLane(node).name(), new StatusMessage.GetStatus(true));
   }
 
   /** Returns what {@code twinlane status} would say now. */
@@ -208,7 +210,7 @@ final class Script {
   private String ledFromHome() {
     Topology topology = stage.plan.topology();
     String home = topology.logNodes().endpoint(topology.preferredLeaders().get(0), 0);
-    return stage.operator.statuses().get(home) instanceof AdminMessage.LaneStatus status
+    return stage.operator.statuses().get(home) instanceof StatusMessage.LaneStatus status
             && status.member().role().equals("leader")
         ? progress.trading()
         : home + " does not lead yet";

@@ -9,6 +9,7 @@ import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.DeployMessage;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import java.io.IOException;
@@ -72,8 +73,8 @@ final class ScriptedMover implements LaneMove.Cluster {
     var claims =
         askLane(
             Entry.Claim.LANE,
-            new AdminMessage.GetClaims(List.of(claimedAs)),
-            AdminMessage.Claims.class);
+            new DeployMessage.GetClaims(List.of(claimedAs)),
+            DeployMessage.Claims.class);
     if (claims.claims().isEmpty()) {
       throw new IOException("the log node has restarted");
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.DeployMessage;
 import java.util.function.Consumer;
 
 /** A worker lacks memory for a while. */
@@ -35,7 +36,7 @@ class ShortOfMemoryTest {
     script.awaitTradingFrom(Site.NORTH);
     assertThat(script.lane(SOUTH_LOG).strategies())
         .anyMatch(s -> s.strategy() == 0 && !s.standbyReady());
-    assertThat(script.ask(script.firstLane(SOUTH_WORKER).name(), new AdminMessage.Describe(0)))
+    assertThat(script.ask(script.firstLane(SOUTH_WORKER).name(), new DeployMessage.Describe(0)))
         .isInstanceOfSatisfying(
             AdminMessage.Answer.class, answer -> assertThat(answer.toString()).contains(reason));
 

@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.io.MoveReason;
 import dev.twinlane.io.Names;
-import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.StatusMessage;
 import dev.twinlane.node.admin.WorkerPath;
 import org.junit.jupiter.api.Test;
 
@@ -68,7 +68,7 @@ class SicknessStatusTest {
     tight.runMs(2000);
 
     assertThat(tight.lane(SOUTH_LOG).strategies())
-        .noneMatch(AdminMessage.StrategyStatus::trading)
+        .noneMatch(StatusMessage.StrategyStatus::trading)
         .allMatch(strategy -> strategy.emission().obstacle().contains("old, and expire"));
   }
 
@@ -95,7 +95,7 @@ class SicknessStatusTest {
     script.runMs(1900);
   }
 
-  private AdminMessage.StrategyStatus strategy() {
+  private StatusMessage.StrategyStatus strategy() {
     return script.lane(SOUTH_LOG).strategies().get(0);
   }
 }

@@ -9,7 +9,8 @@ import static dev.twinlane.sim.Script.SOUTH_WORKER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.io.Site;
-import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.BooksMessage;
+import dev.twinlane.node.admin.StatusMessage;
 import dev.twinlane.sim.check.OrderCheck;
 import dev.twinlane.wire.Report;
 import java.util.List;
@@ -79,7 +80,7 @@ class SlowStrategyTest {
     assertThat(
             script.lane(SOUTH_LOG).strategies().stream()
                 .filter(s -> s.strategy() == SLOW)
-                .mapToLong(AdminMessage.StrategyStatus::cancelledUnsent)
+                .mapToLong(StatusMessage.StrategyStatus::cancelledUnsent)
                 .sum())
         .as("cancellations in the log")
         .isGreaterThan(20)
@@ -96,8 +97,8 @@ class SlowStrategyTest {
 
   private static List<Integer> overloaded(Script script, String worker) {
     return script.worker(worker).replicas().stream()
-        .filter(AdminMessage.ReplicaStatus::overloaded)
-        .map(AdminMessage.ReplicaStatus::strategy)
+        .filter(StatusMessage.ReplicaStatus::overloaded)
+        .map(StatusMessage.ReplicaStatus::strategy)
         .toList();
   }
 
@@ -106,9 +107,9 @@ class SlowStrategyTest {
     Script script = slowed(seed, 100 * MILLISECOND_NS, Site.NORTH);
     script.runMs(3000);
     var page =
-        (AdminMessage.Inventories)
+        (BooksMessage.Inventories)
             script.ask(
-                script.firstLane(NORTH_WORKER).name(), new AdminMessage.GetInventories(SLOW));
+                script.firstLane(NORTH_WORKER).name(), new BooksMessage.GetInventories(SLOW));
     assertThat(page.inventories().get(0).valuation().strategy()).isEqualTo(SLOW);
     assertThat(page.ages().get(0).ns(0)).isGreaterThan(2 * SECOND_NS);
   }

@@ -10,7 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
-import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.StatusMessage;
 import dev.twinlane.sim.Tap.Seen;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Order;
@@ -37,7 +37,7 @@ class TakeoverHazardsTest {
     script.node(SOUTH_WORKER).resume();
 
     script.runUntil(() -> script.count("grant") > grants);
-    AdminMessage.WorkerStatus granted = script.worker(SOUTH_WORKER);
+    StatusMessage.WorkerStatus granted = script.worker(SOUTH_WORKER);
     assertThat(granted.lagNs()).as("its lag once it holds the grant").isGreaterThan(SECOND_NS);
     assertThat(granted.position()).isLessThan(script.stage.checks.facts().epoch(0));
     assertThat(script.tap.sent).noneMatch(seen -> seen.site() == Site.SOUTH);
@@ -94,7 +94,7 @@ class TakeoverHazardsTest {
     Script script = new Script(Setting.northTrades(seed));
     script.command(new Entry.Handover(Site.NORTH, 0, true));
     script.awaitTradingFrom(Site.SOUTH);
-    AdminMessage.LaneStatus before = script.lane(SOUTH_LOG);
+    StatusMessage.LaneStatus before = script.lane(SOUTH_LOG);
     assertThat(before.member().role()).isEqualTo("leader");
 
     // The stuck leader's own site holds every right to emit.

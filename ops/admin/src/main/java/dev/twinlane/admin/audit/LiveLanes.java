@@ -4,7 +4,7 @@ import dev.twinlane.admin.client.Operator;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.admin.client.SymbolLookup;
 import dev.twinlane.io.Site;
-import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.StatusMessage;
 import dev.twinlane.trail.TrailMessage;
 import dev.twinlane.wire.Topology;
 import java.io.IOException;
@@ -120,7 +120,7 @@ public final class LiveLanes {
     @Override
     public long surveyed() {
       Survey latest = survey;
-      AdminMessage.LaneStatus status = latest == null ? null : latest.lanes().get(endpoint);
+      StatusMessage.LaneStatus status = latest == null ? null : latest.lanes().get(endpoint);
       return status == null ? 0 : status.position();
     }
   }

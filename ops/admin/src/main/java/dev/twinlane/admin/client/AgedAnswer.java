@@ -1,6 +1,7 @@
 package dev.twinlane.admin.client;
 
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.StatusMessage;
 import dev.twinlane.wire.Settings;
 import java.util.List;
 import java.util.Locale;
@@ -17,7 +18,7 @@ public record AgedAnswer<T>(T value, long ageNs) {
 
   /** Dates an answer from a lane. The survey must be from before the question. */
   public static <T> AgedAnswer<T> of(T value, AdminMessage.Age age, Survey survey, int lane) {
-    long laneTimeNs = survey.lane(lane).map(AdminMessage.LaneStatus::timeNs).orElse(0L);
+    long laneTimeNs = survey.lane(lane).map(StatusMessage.LaneStatus::timeNs).orElse(0L);
     if (age.reachedNs() != 0) {
       return new AgedAnswer<>(value, age.ns(laneTimeNs));
     }

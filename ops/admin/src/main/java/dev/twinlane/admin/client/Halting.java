@@ -4,8 +4,9 @@ import dev.twinlane.gateway.GatewayControl;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Names;
 import dev.twinlane.node.admin.AdminMessage;
-import dev.twinlane.node.admin.AdminMessage.HaltStage;
-import dev.twinlane.node.admin.AdminMessage.Latched;
+import dev.twinlane.node.admin.HaltMessage;
+import dev.twinlane.node.admin.HaltMessage.HaltStage;
+import dev.twinlane.node.admin.HaltMessage.Latched;
 import dev.twinlane.node.admin.PendingHalts;
 import dev.twinlane.server.ClusterConfig;
 import dev.twinlane.wire.CancelScope;
@@ -157,7 +158,7 @@ final class Halting {
   }
 
   private void start(List<String> endpoints, Duration timeout) {
-    byte[] request = AdminMessage.CODEC.toBytes(new AdminMessage.Latch(halt, anyName));
+    byte[] request = AdminMessage.CODEC.toBytes(new HaltMessage.Latch(halt, anyName));
     endpoints.forEach(to -> asked.put(to, calls.start(to, AdminMessage.SERVICE, request, timeout)));
   }
 

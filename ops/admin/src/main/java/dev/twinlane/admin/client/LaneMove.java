@@ -3,9 +3,12 @@ package dev.twinlane.admin.client;
 import dev.twinlane.engine.SavedState;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.node.admin.AdminMessage;
-import dev.twinlane.node.admin.AdminMessage.GetCarriedState;
-import dev.twinlane.node.admin.AdminMessage.LuggagePiece;
-import dev.twinlane.node.admin.AdminMessage.Passage;
+import dev.twinlane.node.admin.DeployMessage;
+import dev.twinlane.node.admin.HaltMessage;
+import dev.twinlane.node.admin.LaneChangeMessage;
+import dev.twinlane.node.admin.LaneChangeMessage.CarriedStatePiece;
+import dev.twinlane.node.admin.LaneChangeMessage.GetCarriedState;
+import dev.twinlane.node.admin.LaneChangeMessage.Passage;
 import dev.twinlane.wire.Crossing;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
@@ -92,8 +95,8 @@ public final class LaneMove {
       Deployment successor = ship(old, bare);
       cluster.command(to, new LaneChange.Arrive(successor, strategy, old.baggage(), user), true);
       var start =
-          new AdminMessage.Prepare(
-              successor, Optional.empty(), AdminMessage.Prepare.Scrutiny.RESTORE);
+          new DeployMessage.Prepare(
+              successor, Optional.empty(), DeployMessage.Prepare.Scrutiny.RESTORE);
       cluster.askWorker(successor, start, AdminMessage.Answer.class);
       cluster.command(
           from,
@@ -127,13 +130,13 @@ public final class LaneMove {
   }
 
   private void fetchLuggage(Passage old, Path file) throws IOException {
-    LuggagePiece first = piece(old, 0);
+    CarriedStatePiece first = piece(old, 0);
     if (!first.obstacle().isEmpty() && !old.crossing().hasLeft()) {
       throw new BadInputException(first.obstacle());
     }
     try (RandomAccessFile out = new RandomAccessFile(file.toFile(), "rw")) {
       for (int number = 0; (long) number * GetCarriedState.PIECE_BYTES < first.bytes(); number++) {
-        LuggagePiece piece = number == 0 ? first : piece(old, number);
+        CarriedStatePiece piece = number == 0 ? first : piece(old, number);
         if (piece.day() != first.day()) {
           throw new IOException("the market opened meanwhile");
         }
@@ -143,11 +146,11 @@ public final class LaneMove {
     }
   }
 
-  private LuggagePiece piece(Passage old, int number) throws IOException {
+  private CarriedStatePiece piece(Passage old, int number) throws IOException {
     return cluster.askWorker(
         deploymentOf(old),
         new GetCarriedState(strategy, old.crossing().leaveAt(), number),
-        LuggagePiece.class);
+        CarriedStatePiece.class);
   }
 
   private boolean hasArrived(Crossing crossing) throws IOException {
@@ -170,9 +173,9 @@ public final class LaneMove {
     String name = old.description().deployment().name();
     // One may have been given just before the new lane knew the name.
     for (Entry.Halt halt : old.baggage().halts()) {
-      var latch = new AdminMessage.Latch(halt.repeatedFor(name), true);
-      while (cluster.askLane(to, latch, AdminMessage.Latched.class).stage()
-          == AdminMessage.HaltStage.LATCHED) {
+      var latch = new HaltMessage.Latch(halt.repeatedFor(name), true);
+      while (cluster.askLane(to, latch, HaltMessage.Latched.class).stage()
+          == HaltMessage.HaltStage.LATCHED) {
         cluster.await("the halt of " + name + " to be logged in lane " + to);
       }
     }
@@ -201,7 +204,7 @@ public final class LaneMove {
   }
 
   private Passage passage(int lane, int number) throws IOException {
-    return cluster.askLane(lane, new AdminMessage.GetPassage(number), Passage.class);
+    return cluster.askLane(lane, new LaneChangeMessage.GetPassage(number), Passage.class);
   }
 
   private static Deployment deploymentOf(Passage passage) {

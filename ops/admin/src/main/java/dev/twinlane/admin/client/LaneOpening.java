@@ -1,7 +1,8 @@
 package dev.twinlane.admin.client;
 
-import dev.twinlane.node.admin.AdminMessage;
-import dev.twinlane.node.admin.AdminMessage.StandingOrders;
+import dev.twinlane.node.admin.HaltMessage;
+import dev.twinlane.node.admin.LaneChangeMessage;
+import dev.twinlane.node.admin.LaneChangeMessage.StandingOrders;
 import dev.twinlane.wire.Entry;
 import java.io.IOException;
 import java.time.Duration;
@@ -30,8 +31,7 @@ record LaneOpening(Operator operator, int lane, Duration timeout) {
     List<Entry> commands = model.commands().stream().map(Entry.CODEC::fromBytes).toList();
     operator.command(Map.of(lane, commands), seen, timeout);
     for (Entry.Halt halt : model.halts()) {
-      operator.askBoth(
-          lane, new AdminMessage.Latch(halt, true), AdminMessage.Latched.class, timeout);
+      operator.askBoth(lane, new HaltMessage.Latch(halt, true), HaltMessage.Latched.class, timeout);
     }
     long endNs = System.nanoTime() + timeout.toNanos();
     for (String lack = lack(model); !lack.isEmpty(); lack = lack(model)) {
@@ -55,6 +55,6 @@ record LaneOpening(Operator operator, int lane, Duration timeout) {
   private StandingOrders ordersIn(int asked) throws IOException {
     List<String> leader = List.of(operator.provenLeader(asked, timeout));
     return operator.insist(
-        leader, new AdminMessage.GetStandingOrders(), StandingOrders.class, timeout, timeout);
+        leader, new LaneChangeMessage.GetStandingOrders(), StandingOrders.class, timeout, timeout);
   }
 }

@@ -2,6 +2,7 @@ package dev.twinlane.admin.client;
 
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.HaltMessage;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -22,15 +23,15 @@ public final class LateHalt {
     if (seen.size() != lanes) {
       return false;
     }
-    AdminMessage question = new AdminMessage.GetFreed(strategy);
+    AdminMessage question = new HaltMessage.GetFreed(strategy);
     try {
       List<Long> freedAt =
           Parallel.map(
               IntStream.range(0, lanes).boxed().toList(),
               lane ->
-                  operator.askBoth(lane, question, AdminMessage.Freed.class, PATIENCE).position());
+                  operator.askBoth(lane, question, HaltMessage.Freed.class, PATIENCE).position());
       // A lane of which nothing was seen makes every lifting look new.
-      return freedAt.stream().anyMatch(position -> position != AdminMessage.Freed.NONE)
+      return freedAt.stream().anyMatch(position -> position != HaltMessage.Freed.NONE)
           && IntStream.range(0, lanes)
               .allMatch(lane -> seen.get(lane) > 0 && freedAt.get(lane) > seen.get(lane));
     } catch (IOException | BadInputException unknown) {

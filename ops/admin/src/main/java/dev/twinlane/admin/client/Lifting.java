@@ -1,8 +1,8 @@
 package dev.twinlane.admin.client;
 
 import dev.twinlane.io.BadInputException;
-import dev.twinlane.node.admin.AdminMessage.LaneStatus;
-import dev.twinlane.node.admin.AdminMessage.StrategyStatus;
+import dev.twinlane.node.admin.StatusMessage.LaneStatus;
+import dev.twinlane.node.admin.StatusMessage.StrategyStatus;
 import dev.twinlane.wire.Entry;
 import java.io.IOException;
 import java.time.Duration;

@@ -1,7 +1,8 @@
 package dev.twinlane.admin.client;
 
 import dev.twinlane.node.admin.AdminMessage;
-import dev.twinlane.node.admin.AdminMessage.LaneStatus;
+import dev.twinlane.node.admin.StatusMessage;
+import dev.twinlane.node.admin.StatusMessage.LaneStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -22,7 +23,7 @@ final class LogEndQuery {
       enough.thenApply(any -> List.copyOf(answers));
 
   LogEndQuery(Operator operator, int lane) {
-    AdminMessage noStrategies = new AdminMessage.GetStatus(false, Integer.MAX_VALUE, 1);
+    AdminMessage noStrategies = new StatusMessage.GetStatus(false, Integer.MAX_VALUE, 1);
     CompletableFuture<?>[] calls =
         operator.logEndpoints(lane).stream()
             .map(endpoint -> operator.start(endpoint, noStrategies, PATIENCE))

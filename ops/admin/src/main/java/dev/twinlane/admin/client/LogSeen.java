@@ -2,7 +2,8 @@ package dev.twinlane.admin.client;
 
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.node.admin.AdminMessage;
-import dev.twinlane.node.admin.AdminMessage.LaneStatus;
+import dev.twinlane.node.admin.DeployMessage;
+import dev.twinlane.node.admin.StatusMessage.LaneStatus;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -66,7 +67,7 @@ public record LogSeen(List<Long> positions) {
   }
 
   /** Throws {@link BadInputException} if a strategy was deployed or changed since. */
-  public void requireSeen(AdminMessage.Description now) {
+  public void requireSeen(DeployMessage.Description now) {
     if (now.position() > position(now.deployment().lane())) {
       throw new BadInputException(
           now.deployment().name()

@@ -12,6 +12,8 @@ import dev.twinlane.io.Site;
 import dev.twinlane.log.MemberStatus;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.AdminMessage.Answer;
+import dev.twinlane.node.admin.DeployMessage;
+import dev.twinlane.node.admin.StatusMessage;
 import dev.twinlane.server.AddressBook;
 import dev.twinlane.server.ClusterConfig;
 import dev.twinlane.server.ClusterFiles;
@@ -177,7 +179,7 @@ public final class Operator implements AutoCloseable {
     }
     for (int lane : byLane.keySet()) {
       for (String endpoint : logEndpoints(lane)) {
-        insist(List.of(endpoint), new AdminMessage.PutJar(jar), timeout, timeout);
+        insist(List.of(endpoint), new DeployMessage.PutJar(jar), timeout, timeout);
       }
     }
     for (Map.Entry<Integer, List<Entry>> lane : byLane.entrySet()) {
@@ -218,7 +220,11 @@ public final class Operator implements AutoCloseable {
   public List<Entry.Claim> claims(List<String> names, Duration timeout) throws IOException {
     List<String> leader = List.of(provenLeader(Entry.Claim.LANE, timeout));
     return insist(
-            leader, new AdminMessage.GetClaims(names), AdminMessage.Claims.class, ATTEMPT, timeout)
+            leader,
+            new DeployMessage.GetClaims(names),
+            DeployMessage.Claims.class,
+            ATTEMPT,
+            timeout)
         .claims();
   }
 
@@ -321,12 +327,12 @@ public final class Operator implements AutoCloseable {
             && !gateway.member().role().equals("recovering");
       }
       AdminMessage status =
-          start(endpoint, new AdminMessage.GetStatus(false, 0, 1), ATTEMPT)
+          start(endpoint, new StatusMessage.GetStatus(false, 0, 1), ATTEMPT)
               .await(AdminMessage.CODEC);
       List<MemberStatus> lanes =
-          status instanceof AdminMessage.LaneStatus lane
+          status instanceof StatusMessage.LaneStatus lane
               ? List.of(lane.member())
-              : status instanceof AdminMessage.WitnessStatus witness ? witness.lanes() : List.of();
+              : status instanceof StatusMessage.WitnessStatus witness ? witness.lanes() : List.of();
       return !lanes.isEmpty() && lanes.stream().noneMatch(one -> one.role().equals("recovering"));
     } catch (IOException silent) {
       return false;

@@ -3,11 +3,12 @@ package dev.twinlane.admin.client;
 import dev.twinlane.engine.orders.Inventory;
 import dev.twinlane.engine.orders.Valuation;
 import dev.twinlane.io.Names;
-import dev.twinlane.node.admin.AdminMessage;
-import dev.twinlane.node.admin.AdminMessage.Inventories;
-import dev.twinlane.node.admin.AdminMessage.StrategyStatus;
-import dev.twinlane.node.admin.AdminMessage.Valuations;
-import dev.twinlane.node.admin.AdminMessage.WorkerStatus;
+import dev.twinlane.node.admin.BooksMessage;
+import dev.twinlane.node.admin.BooksMessage.Inventories;
+import dev.twinlane.node.admin.BooksMessage.Valuations;
+import dev.twinlane.node.admin.StatusMessage;
+import dev.twinlane.node.admin.StatusMessage.StrategyStatus;
+import dev.twinlane.node.admin.StatusMessage.WorkerStatus;
 import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.Settings;
 import java.time.Duration;
@@ -35,7 +36,7 @@ public final class PositionSurvey {
             survey,
             timeout,
             new WorkerPoll.Question<Valuation>(
-                AdminMessage.GetValuations::new,
+                BooksMessage.GetValuations::new,
                 answer ->
                     answer instanceof Valuations page
                         ? new WorkerPoll.Page<>(page.valuations(), page.ages(), page.next())
@@ -70,7 +71,7 @@ public final class PositionSurvey {
             survey,
             timeout,
             new WorkerPoll.Question<Inventory>(
-                AdminMessage.GetInventories::new,
+                BooksMessage.GetInventories::new,
                 answer ->
                     answer instanceof Inventories page
                         ? new WorkerPoll.Page<>(page.inventories(), page.ages(), page.next())
@@ -122,7 +123,7 @@ public final class PositionSurvey {
                 .thenComparingLong(
                     worker ->
                         worker.replicas().stream()
-                            .filter(AdminMessage.ReplicaStatus::emitting)
+                            .filter(StatusMessage.ReplicaStatus::emitting)
                             .count()));
     return survey.workers().entrySet().stream()
         .filter(worker -> worker.getValue().position() > 0)

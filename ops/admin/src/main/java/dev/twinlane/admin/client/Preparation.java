@@ -2,7 +2,8 @@ package dev.twinlane.admin.client;
 
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.node.admin.AdminMessage;
-import dev.twinlane.node.admin.AdminMessage.Prepare.Scrutiny;
+import dev.twinlane.node.admin.DeployMessage;
+import dev.twinlane.node.admin.DeployMessage.Prepare.Scrutiny;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import java.io.IOException;
@@ -21,7 +22,7 @@ public record Preparation(
    * Waits until the workers in reach have loaded all that a deployment names, with so much data.
    */
   public void prepare(Deployment next, long dataBytes) throws IOException {
-    AdminMessage request = new AdminMessage.Prepare(next, Optional.empty(), Scrutiny.LOAD);
+    AdminMessage request = new DeployMessage.Prepare(next, Optional.empty(), Scrutiny.LOAD);
     List<String> endpoints = client.workersInReach();
     // Both are set fetching before either is waited for.
     for (String endpoint : endpoints) {
@@ -39,14 +40,14 @@ public record Preparation(
     Duration patience = client.patience(next.stateBytes());
     operator.insist(
         client.someWorkers(),
-        new AdminMessage.Prepare(next, Optional.empty(), scrutiny),
+        new DeployMessage.Prepare(next, Optional.empty(), scrutiny),
         patience,
         patience);
   }
 
   /** Has both workers ready the memory that a change will copy into. It can do without. */
   public void readyCopy(Deployment next) throws IOException {
-    AdminMessage request = new AdminMessage.Prepare(next, Optional.empty(), Scrutiny.COPY);
+    AdminMessage request = new DeployMessage.Prepare(next, Optional.empty(), Scrutiny.COPY);
     Duration patience = client.patience(next.stateBytes());
     Parallel.map(
         client.workersInReach(),
@@ -64,8 +65,8 @@ public record Preparation(
    * Tries the change that is to follow {@code before} on the present state, at the site that is not
    * emitting if that is ready and up to date.
    */
-  public AgedAnswer<AdminMessage.Rehearsed> rehearse(
-      AdminMessage.Description before, Entry.Change.Action action, Deployment next)
+  public AgedAnswer<DeployMessage.Rehearsed> rehearse(
+      DeployMessage.Description before, Entry.Change.Action action, Deployment next)
       throws IOException {
     Duration patience = client.patience(next.stateBytes());
     Map<String, Long> lateNs = lateness(before);
@@ -73,11 +74,11 @@ public record Preparation(
       client.await(before, any -> true);
       lateNs = lateness(before);
     }
-    AdminMessage.Rehearsed tried =
+    DeployMessage.Rehearsed tried =
         operator.insist(
             client.someWorkers().stream().sorted(Comparator.comparing(lateNs::get)).toList(),
-            new AdminMessage.Prepare(next, Optional.of(action), Scrutiny.LOAD),
-            AdminMessage.Rehearsed.class,
+            new DeployMessage.Prepare(next, Optional.of(action), Scrutiny.LOAD),
+            DeployMessage.Rehearsed.class,
             patience,
             patience);
     return AgedAnswer.of(tried, tried.age(), survey, lane);
@@ -87,7 +88,7 @@ public record Preparation(
    * Returns each worker's age: 0 if it is up to date, and the most if it has yet to reach {@code
    * last}.
    */
-  private Map<String, Long> lateness(AdminMessage.Description last) throws IOException {
+  private Map<String, Long> lateness(DeployMessage.Description last) throws IOException {
     Map<String, Long> lateNs = new HashMap<>();
     for (String endpoint : client.someWorkers()) {
       lateNs.put(

@@ -5,6 +5,9 @@ import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.Trouble;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.BooksMessage;
+import dev.twinlane.node.admin.DeployMessage;
+import dev.twinlane.node.admin.StatusMessage;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -18,8 +21,8 @@ record RebuildGuard(
     Operator operator, Survey survey, int strategy, int lane, int worker, Duration timeout) {
   /** Throws if the rebuild must wait, and says for what. */
   void check() throws IOException {
-    Optional<AdminMessage.LaneStatus> view = survey.lane(lane);
-    String gone = view.map(AdminMessage.LaneStatus::goneSite).orElse("");
+    Optional<StatusMessage.LaneStatus> view = survey.lane(lane);
+    String gone = view.map(StatusMessage.LaneStatus::goneSite).orElse("");
     for (Site site : Site.values()) {
       if (!isSuspended() && !gone.equals(site.label())) {
         requireReplica(site);
@@ -57,8 +60,8 @@ record RebuildGuard(
     List<String> endpoint = List.of(Names.endpoint(Names.worker(site, worker), lane));
     operator.insist(
         endpoint,
-        new AdminMessage.Describe(strategy),
-        AdminMessage.Books.class,
+        new DeployMessage.Describe(strategy),
+        BooksMessage.Books.class,
         StrategyClient.ATTEMPT,
         Duration.ZERO);
     operator.insist(endpoint, new AdminMessage.ProbeDisk(), timeout, Duration.ZERO);
@@ -76,7 +79,7 @@ record RebuildGuard(
   /** A worker whose log node is away still answers, but replays nothing. */
   private void requireLog(Site site) throws IOException {
     String endpoint = operator.config().topology().logNodes().endpoint(site, lane);
-    AdminMessage.LaneStatus log = survey.lanes().get(endpoint);
+    StatusMessage.LaneStatus log = survey.lanes().get(endpoint);
     if (log == null
         || !log.member().waiting().isEmpty()
         || log.member().has(Trouble.Kind.DISK_STALLED)) {

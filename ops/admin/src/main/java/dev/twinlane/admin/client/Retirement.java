@@ -2,7 +2,8 @@ package dev.twinlane.admin.client;
 
 import dev.twinlane.engine.orders.Holding;
 import dev.twinlane.io.BadInputException;
-import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.BooksMessage;
+import dev.twinlane.node.admin.DeployMessage;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Draft;
 import dev.twinlane.wire.Entry;
@@ -20,9 +21,9 @@ public record Retirement(StrategyClient client, Operator operator) {
    * Ends a strategy for good, and returns what the log then says. Unless {@code keepPositions}, one
    * that holds shares is refused, since nothing could close them afterwards.
    */
-  public AdminMessage.Description retire(LogSeen seen, String who, boolean keepPositions)
+  public DeployMessage.Description retire(LogSeen seen, String who, boolean keepPositions)
       throws IOException {
-    AdminMessage.Description now = client.describeLatest();
+    DeployMessage.Description now = client.describeLatest();
     if (!now.deployment().retired()) {
       seen.requireSeen(now);
       Deployment retired = now.deployment().with(Draft::retire);
@@ -35,7 +36,7 @@ public record Retirement(StrategyClient client, Operator operator) {
   }
 
   /** Returns the books of a retired strategy, once its orders are closed. */
-  public AdminMessage.Books lastBooks(AdminMessage.Description retired) throws IOException {
+  public BooksMessage.Books lastBooks(DeployMessage.Description retired) throws IOException {
     if (client.workersInReach().isEmpty()) {
       throw new IOException(
           retired.deployment().name()
@@ -46,11 +47,11 @@ public record Retirement(StrategyClient client, Operator operator) {
   }
 
   /** Throws {@link BadInputException} if it holds shares. Returns the strategy as it found it. */
-  public AdminMessage.Description requireFlat() throws IOException {
+  public DeployMessage.Description requireFlat() throws IOException {
     return requireFlat(client.describe());
   }
 
-  private AdminMessage.Description requireFlat(AdminMessage.Description now) throws IOException {
+  private DeployMessage.Description requireFlat(DeployMessage.Description now) throws IOException {
     String held = held(client.freshest(now).value());
     if (!held.isEmpty()) {
       throw new BadInputException(now.deployment().name() + " holds " + held + CLOSE_FIRST);
@@ -58,11 +59,11 @@ public record Retirement(StrategyClient client, Operator operator) {
     return now;
   }
 
-  private AdminMessage.Description stopFlat(AdminMessage.Description before, String who)
+  private DeployMessage.Description stopFlat(DeployMessage.Description before, String who)
       throws IOException {
     Deployment deployment = requireFlat(before).deployment();
     // It is flat now, but a resting order can fill, or a new one be sent, before it is retired.
-    AdminMessage.Description now =
+    DeployMessage.Description now =
         before.paused()
             ? before
             : client.change(before, Entry.Change.Action.PAUSE, deployment, who);
@@ -78,7 +79,7 @@ public record Retirement(StrategyClient client, Operator operator) {
     return now;
   }
 
-  private String held(AdminMessage.Books books) {
+  private String held(BooksMessage.Books books) {
     SymbolNames symbols = SymbolNames.orNumbers(operator.config());
     List<Holding> open = books.holdings().stream().filter(held -> held.quantity() != 0).toList();
     return open.stream()

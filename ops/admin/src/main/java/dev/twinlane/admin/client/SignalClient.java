@@ -1,6 +1,6 @@
 package dev.twinlane.admin.client;
 
-import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.SignalMessage;
 import dev.twinlane.wire.SignalBatch;
 import dev.twinlane.wire.SignalEntry;
 import java.io.IOException;
@@ -13,7 +13,7 @@ public record SignalClient(Operator operator, Duration timeout) {
   public long publish(int lane, SignalBatch batch) throws IOException {
     batch.check();
     return operator
-        .askBoth(lane, new AdminMessage.Publish(batch), AdminMessage.Signalled.class, timeout)
+        .askBoth(lane, new SignalMessage.Publish(batch), SignalMessage.Signalled.class, timeout)
         .through();
   }
 
@@ -22,8 +22,8 @@ public record SignalClient(Operator operator, Duration timeout) {
     return operator
         .insist(
             List.of(logEndpoint),
-            new AdminMessage.GetSignals(),
-            AdminMessage.Signals.class,
+            new SignalMessage.GetSignals(),
+            SignalMessage.Signals.class,
             timeout,
             Duration.ZERO)
         .latest();

@@ -4,8 +4,9 @@ import dev.twinlane.feed.FeedControl;
 import dev.twinlane.gateway.GatewayControl;
 import dev.twinlane.io.Codec;
 import dev.twinlane.node.admin.AdminMessage;
-import dev.twinlane.node.admin.AdminMessage.LaneStatus;
-import dev.twinlane.node.admin.AdminMessage.WorkerStatus;
+import dev.twinlane.node.admin.StatusMessage;
+import dev.twinlane.node.admin.StatusMessage.LaneStatus;
+import dev.twinlane.node.admin.StatusMessage.WorkerStatus;
 import dev.twinlane.server.ClusterConfig;
 import java.io.IOException;
 import java.time.Duration;
@@ -74,14 +75,14 @@ final class StatusCall {
   private void ask(int from) {
     Calls.Call call =
         operator.start(
-            endpoint, new AdminMessage.GetStatus(withPositions, from, STRATEGIES_A_PART), timeout);
+            endpoint, new StatusMessage.GetStatus(withPositions, from, STRATEGIES_A_PART), timeout);
     var unused = call.ended().thenRun(() -> take(call, from));
   }
 
   private void take(Calls.Call call, int from) {
     try {
       AdminMessage answer = call.await(AdminMessage.CODEC);
-      if (answer instanceof AdminMessage.Part part && part.next() > from) {
+      if (answer instanceof StatusMessage.Part part && part.next() > from) {
         parts.add(AdminMessage.CODEC.fromBytes(part.status()));
         ask(part.next());
       } else {

@@ -6,6 +6,9 @@ import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.BooksMessage;
+import dev.twinlane.node.admin.DeployMessage;
+import dev.twinlane.node.admin.StatusMessage;
 import dev.twinlane.node.lane.command.LaneRoom;
 import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Deployment;
@@ -69,8 +72,8 @@ public final class StrategyClient {
   }
 
   /** Returns the strategy as the more advanced log node has it. */
-  public AdminMessage.Description describe() throws IOException {
-    List<AdminMessage.Description> views = new ArrayList<>();
+  public DeployMessage.Description describe() throws IOException {
+    List<DeployMessage.Description> views = new ArrayList<>();
     IOException failure = new IOException("no log node of lane " + lane + " is in reach");
     for (String endpoint : logsInReach()) {
       try {
@@ -84,7 +87,7 @@ public final class StrategyClient {
     }
     return Collections.max(
         views,
-        Comparator.comparingLong(AdminMessage.Description::changes)
+        Comparator.comparingLong(DeployMessage.Description::changes)
             .thenComparing(one -> !one.pending()));
   }
 
@@ -92,7 +95,7 @@ public final class StrategyClient {
    * Returns the strategy with every change so far, which needs a majority. A command must start
    * from this: a log node that is cut off could make it seem that there is nothing to do.
    */
-  public AdminMessage.Description describeLatest() throws IOException {
+  public DeployMessage.Description describeLatest() throws IOException {
     return describe(provenLeader());
   }
 
@@ -102,17 +105,17 @@ public final class StrategyClient {
   }
 
   /** Returns the strategy as one log node has it. */
-  public AdminMessage.Description describe(String endpoint) throws IOException {
-    return describeAt(endpoint, AdminMessage.Description.class);
+  public DeployMessage.Description describe(String endpoint) throws IOException {
+    return describeAt(endpoint, DeployMessage.Description.class);
   }
 
   /**
    * Likewise, once no change is pending, or else as it stands. {@code awaitsLoading} gives a
    * replica the time to load.
    */
-  public AdminMessage.Description settled(String endpoint, boolean awaitsLoading)
+  public DeployMessage.Description settled(String endpoint, boolean awaitsLoading)
       throws IOException {
-    AdminMessage.Description now = describe(endpoint);
+    DeployMessage.Description now = describe(endpoint);
     Duration patience =
         awaitsLoading && !workersInReach().isEmpty()
             ? patience(now.deployment().stateBytes())
@@ -123,7 +126,7 @@ public final class StrategyClient {
   }
 
   /** Like {@link #describe()}, but gives a pending change a moment to settle. */
-  public AdminMessage.Description describeSoon() throws IOException {
+  public DeployMessage.Description describeSoon() throws IOException {
     return poll(this::describe, now -> !now.pending(), ATTEMPT);
   }
 
@@ -131,10 +134,10 @@ public final class StrategyClient {
    * Waits for the outcome of the change that a description ends with, and returns whether it
    * failed.
    */
-  public boolean hasFailed(AdminMessage.Description after) throws IOException {
-    Predicate<AdminMessage.Description> known =
+  public boolean hasFailed(DeployMessage.Description after) throws IOException {
+    Predicate<DeployMessage.Description> known =
         one -> one.changes() >= after.changes() && !one.pending();
-    AdminMessage.Description now =
+    DeployMessage.Description now =
         poll(this::describe, known, patience(after.deployment().stateBytes()));
     if (!known.test(now)) {
       throw new IOException(pendingChange(after.deployment().name()));
@@ -143,14 +146,15 @@ public final class StrategyClient {
   }
 
   private interface Look {
-    AdminMessage.Description take() throws IOException;
+    DeployMessage.Description take() throws IOException;
   }
 
   /** Returns the first description that is good enough, or the last when the time is up. */
-  private static AdminMessage.Description poll(
-      Look look, Predicate<AdminMessage.Description> enough, Duration patience) throws IOException {
+  private static DeployMessage.Description poll(
+      Look look, Predicate<DeployMessage.Description> enough, Duration patience)
+      throws IOException {
     long endNs = System.nanoTime() + patience.toNanos();
-    AdminMessage.Description now = look.take();
+    DeployMessage.Description now = look.take();
     while (!enough.test(now) && System.nanoTime() - endNs < 0) {
       LockSupport.parkNanos(PAUSE_NS);
       now = look.take();
@@ -178,8 +182,8 @@ public final class StrategyClient {
     return new LaneRoom(
         operator.insist(
             List.of(provenLeader()),
-            new AdminMessage.GetRoom(),
-            AdminMessage.Room.class,
+            new DeployMessage.GetRoom(),
+            DeployMessage.Room.class,
             ATTEMPT,
             timeout));
   }
@@ -195,16 +199,16 @@ public final class StrategyClient {
   }
 
   /** Commits the change that follows {@code before}, and returns what the log then says. */
-  public AdminMessage.Description change(
-      AdminMessage.Description before, Entry.Change.Action action, Deployment next, String who)
+  public DeployMessage.Description change(
+      DeployMessage.Description before, Entry.Change.Action action, Deployment next, String who)
       throws IOException {
     commit(new Entry.Change(action, next, before.changes() + 1, who));
     return describeAfter(before);
   }
 
   /** Like {@link #change}, for a command that has changed something and so cannot be refused. */
-  public AdminMessage.Description changeFurther(
-      AdminMessage.Description before, Entry.Change.Action action, Deployment next, String who)
+  public DeployMessage.Description changeFurther(
+      DeployMessage.Description before, Entry.Change.Action action, Deployment next, String who)
       throws IOException {
     try {
       return change(before, action, next, who);
@@ -214,9 +218,9 @@ public final class StrategyClient {
   }
 
   /** Returns what the log says once the change that follows {@code before} is committed. */
-  public AdminMessage.Description describeAfter(AdminMessage.Description before)
+  public DeployMessage.Description describeAfter(DeployMessage.Description before)
       throws IOException {
-    AdminMessage.Description after = describe();
+    DeployMessage.Description after = describe();
     if (after.changes() <= before.changes()) {
       throw new IOException("the change is committed, but the log node that knows where has gone");
     }
@@ -249,9 +253,9 @@ public final class StrategyClient {
    * Ends a pause, a fault or the latch on a runaway, and returns what the log then says. The last
    * two are in no log entry, so they must be among the restraints that were {@code shown}.
    */
-  public AdminMessage.Description resume(LogSeen seen, List<String> shown, String who)
+  public DeployMessage.Description resume(LogSeen seen, List<String> shown, String who)
       throws IOException {
-    AdminMessage.Description now = settled(provenLeader(), true);
+    DeployMessage.Description now = settled(provenLeader(), true);
     String name = now.deployment().name();
     if (now.deployment().retired()) {
       throw new BadInputException(name + " is retired");
@@ -260,8 +264,8 @@ public final class StrategyClient {
     }
     // A replica that is behind may have yet to meet the fault, and so cannot say that there is
     // none.
-    long askedNs = survey.lane(lane).map(AdminMessage.LaneStatus::timeNs).orElse(0L);
-    AdminMessage.Books books =
+    long askedNs = survey.lane(lane).map(StatusMessage.LaneStatus::timeNs).orElse(0L);
+    BooksMessage.Books books =
         await(now, any -> now.paused() || needsReset(any) || any.age().hasReached(askedNs));
     if (!now.paused() && !needsReset(books)) {
       return now;
@@ -283,9 +287,9 @@ public final class StrategyClient {
   }
 
   /** Returns the books of a replica that is past a description, and up to date if either is. */
-  public AgedAnswer<AdminMessage.Books> freshest(AdminMessage.Description after)
+  public AgedAnswer<BooksMessage.Books> freshest(DeployMessage.Description after)
       throws IOException {
-    AgedAnswer<AdminMessage.Books> first = aged(await(after, any -> true));
+    AgedAnswer<BooksMessage.Books> first = aged(await(after, any -> true));
     return !first.isOld(settings())
         ? first
         : someWorkers().stream()
@@ -300,9 +304,9 @@ public final class StrategyClient {
         .toList();
   }
 
-  Optional<AgedAnswer<AdminMessage.Books>> booksAt(String endpoint) {
+  Optional<AgedAnswer<BooksMessage.Books>> booksAt(String endpoint) {
     try {
-      return Optional.of(aged(describeAt(endpoint, AdminMessage.Books.class)));
+      return Optional.of(aged(describeAt(endpoint, BooksMessage.Books.class)));
     } catch (IOException silent) {
       return Optional.empty();
     }
@@ -312,10 +316,10 @@ public final class StrategyClient {
   private <T extends AdminMessage> T describeAt(String endpoint, Class<T> answer)
       throws IOException {
     return operator.insist(
-        List.of(endpoint), new AdminMessage.Describe(strategy), answer, ATTEMPT, Duration.ZERO);
+        List.of(endpoint), new DeployMessage.Describe(strategy), answer, ATTEMPT, Duration.ZERO);
   }
 
-  private AgedAnswer<AdminMessage.Books> aged(AdminMessage.Books books) {
+  private AgedAnswer<BooksMessage.Books> aged(BooksMessage.Books books) {
     return AgedAnswer.of(books, books.age(), survey, lane);
   }
 
@@ -323,29 +327,29 @@ public final class StrategyClient {
     return operator.config().topology().settings();
   }
 
-  private static boolean needsReset(AdminMessage.Books books) {
+  private static boolean needsReset(BooksMessage.Books books) {
     return !books.problem().isEmpty() || books.denials().runaway();
   }
 
   /** Returns the books of a replica that is past a description and meets a condition. */
-  public AdminMessage.Books await(
-      AdminMessage.Description after, Predicate<AdminMessage.Books> condition) throws IOException {
+  public BooksMessage.Books await(
+      DeployMessage.Description after, Predicate<BooksMessage.Books> condition) throws IOException {
     return await(after, condition, patience(after.deployment().stateBytes()));
   }
 
-  private AdminMessage.Books await(
-      AdminMessage.Description after, Predicate<AdminMessage.Books> condition, Duration patience)
+  private BooksMessage.Books await(
+      DeployMessage.Description after, Predicate<BooksMessage.Books> condition, Duration patience)
       throws IOException {
     long endNs = System.nanoTime() + patience.toNanos();
     List<String> endpoints = new ArrayList<>(someWorkers());
     while (true) {
       Collections.rotate(endpoints, 1);
       Duration left = Duration.ofNanos(endNs - System.nanoTime());
-      AdminMessage.Books books =
+      BooksMessage.Books books =
           operator.insist(
               endpoints,
-              new AdminMessage.Describe(strategy),
-              AdminMessage.Books.class,
+              new DeployMessage.Describe(strategy),
+              BooksMessage.Books.class,
               ATTEMPT,
               left);
       if (books.position() >= after.position() && condition.test(books)) {

@@ -5,12 +5,12 @@ import dev.twinlane.gateway.GatewayControl;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.MemberStatus;
-import dev.twinlane.node.admin.AdminMessage;
-import dev.twinlane.node.admin.AdminMessage.LaneStatus;
-import dev.twinlane.node.admin.AdminMessage.StrategyStatus;
-import dev.twinlane.node.admin.AdminMessage.WitnessStatus;
-import dev.twinlane.node.admin.AdminMessage.WorkerStatus;
 import dev.twinlane.node.admin.Reported;
+import dev.twinlane.node.admin.StatusMessage;
+import dev.twinlane.node.admin.StatusMessage.LaneStatus;
+import dev.twinlane.node.admin.StatusMessage.StrategyStatus;
+import dev.twinlane.node.admin.StatusMessage.WitnessStatus;
+import dev.twinlane.node.admin.StatusMessage.WorkerStatus;
 import dev.twinlane.wire.Topology;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -189,7 +189,7 @@ public record Survey(
   }
 
   private boolean mayHaveOpenOrders(LaneStatus view) {
-    List<AdminMessage.ReplicaStatus> replicas =
+    List<StatusMessage.ReplicaStatus> replicas =
         workersOf(view).flatMap(worker -> worker.replicas().stream()).toList();
     return replicas.isEmpty()
         ? view.ticks() > 0

@@ -2,7 +2,7 @@ package dev.twinlane.admin.client;
 
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Site;
-import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.DeployMessage;
 import dev.twinlane.node.link.DataMessage;
 import java.io.IOException;
 import java.time.Duration;
@@ -56,7 +56,7 @@ public final class Uploader {
     Parallel.map(
         endpoints,
         endpoint -> {
-          operator.insist(List.of(endpoint), new AdminMessage.PutJar(jar), timeout, timeout);
+          operator.insist(List.of(endpoint), new DeployMessage.PutJar(jar), timeout, timeout);
           return endpoint;
         });
   }

@@ -3,6 +3,7 @@ package dev.twinlane.admin.client;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Names;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.DeployMessage;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -16,9 +17,9 @@ public record WorkerHeaps(Operator operator, List<String> endpoints, Duration ti
   public long weigh(int strategy) {
     for (String endpoint : endpoints) {
       try {
-        AdminMessage weigh = new AdminMessage.Weigh(strategy);
+        AdminMessage weigh = new DeployMessage.Weigh(strategy);
         if (operator.ask(endpoint, AdminMessage.SERVICE, AdminMessage.CODEC, weigh, WEIGHING)
-            instanceof AdminMessage.Weight weight) {
+            instanceof DeployMessage.Weight weight) {
           return weight.heapBytes();
         }
       } catch (IOException silent) {
@@ -35,7 +36,7 @@ public record WorkerHeaps(Operator operator, List<String> endpoints, Duration ti
     }
     for (String endpoint : endpoints) {
       try {
-        operator.insist(List.of(endpoint), new AdminMessage.CheckHeap(bytes), timeout, timeout);
+        operator.insist(List.of(endpoint), new DeployMessage.CheckHeap(bytes), timeout, timeout);
       } catch (BadInputException full) {
         throw new BadInputException(
             "%s would need %d MB more heap on %s, where %s"

@@ -2,6 +2,8 @@ package dev.twinlane.admin.client;
 
 import dev.twinlane.io.Names;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.BooksMessage;
+import dev.twinlane.node.admin.StatusMessage;
 import dev.twinlane.wire.Settings;
 import java.io.IOException;
 import java.time.Duration;
@@ -87,7 +89,7 @@ final class WorkerPoll<T, K> {
   }
 
   private boolean couldHelp(String worker) {
-    AdminMessage.WorkerStatus status = survey.workers().get(worker);
+    StatusMessage.WorkerStatus status = survey.workers().get(worker);
     return status != null
         && status.replicas().stream()
             .map(replica -> found.get(replica.strategy()))
@@ -141,7 +143,7 @@ final class WorkerPoll<T, K> {
           new Found<>(new AgedAnswer<>(keep.apply(aged, worker), aged.ageNs()), nowNs),
           (one, other) -> new Found<>(AgedAnswer.fresher(one.at(nowNs), other.aged), nowNs));
     }
-    if (page.next != AdminMessage.Valuations.END) {
+    if (page.next != BooksMessage.Valuations.END) {
       ask(worker, page.next);
     }
   }

@@ -4,7 +4,7 @@ import dev.twinlane.admin.client.SymbolNames;
 import dev.twinlane.admin.health.Health;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Site;
-import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.DeployMessage;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import java.io.IOException;
@@ -36,7 +36,7 @@ record Difference(
     List<Health.StrategyHealth> all = roster.all();
     List<Health.StrategyHealth> listed =
         all.stream().filter(one -> names.contains(one.name())).toList();
-    List<AdminMessage.Description> described = roster.describe(listed);
+    List<DeployMessage.Description> described = roster.describe(listed);
     Map<String, Integer> indexes = new HashMap<>();
     IntStream.range(0, listed.size()).forEach(i -> indexes.put(listed.get(i).name(), i));
     List<String> fresh = names.stream().filter(name -> !indexes.containsKey(name)).toList();
@@ -64,7 +64,7 @@ record Difference(
     steps.removeIf(Step::changesNothing);
     return new Difference(
         steps,
-        described.stream().map(AdminMessage.Description::deployment).toList(),
+        described.stream().map(DeployMessage.Description::deployment).toList(),
         all.stream().filter(one -> Roster.isLive(one) && !names.contains(one.name())).toList());
   }
 
@@ -87,7 +87,7 @@ record Difference(
 
   private static Step again(
       Spec spec,
-      AdminMessage.Description now,
+      DeployMessage.Description now,
       int worker,
       boolean deployOnly,
       SymbolNames symbols) {

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.twinlane.admin.client.SymbolNames;
 import dev.twinlane.io.BadInputException;
-import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.DeployMessage;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import java.math.BigDecimal;
@@ -117,7 +117,7 @@ public record Edit(
     return only ? Entry.Change.Action.CORRECT_POSITIONS : Entry.Change.Action.SET_POSITIONS;
   }
 
-  Deployment applyTo(AdminMessage.Description now, SymbolNames symbols) {
+  Deployment applyTo(DeployMessage.Description now, SymbolNames symbols) {
     Deployment next =
         Limit.apply(limits, now.deployment())
             .with(

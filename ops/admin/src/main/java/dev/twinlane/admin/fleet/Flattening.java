@@ -7,7 +7,7 @@ import dev.twinlane.engine.orders.ManualResult;
 import dev.twinlane.engine.orders.Verdict.Fate;
 import dev.twinlane.host.Failures;
 import dev.twinlane.io.BadInputException;
-import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.BooksMessage;
 import dev.twinlane.node.lane.state.GroupStake;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.ManualEntry;
@@ -75,7 +75,7 @@ public final class Flattening {
   private Outcome preview(StrategyHealth one) {
     try {
       StrategyClient client = roster.client(one);
-      AdminMessage.Books books = client.freshest(client.describe()).value();
+      BooksMessage.Books books = client.freshest(client.describe()).value();
       return Outcome.of(one.name() + " has " + books.openOrders() + " open orders.")
           .followedBy(books.holdings(), roster.symbols);
     } catch (IOException unknown) {

@@ -7,7 +7,7 @@ import dev.twinlane.admin.client.LogSeen;
 import dev.twinlane.admin.client.Parallel;
 import dev.twinlane.admin.health.Health;
 import dev.twinlane.io.BadInputException;
-import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.DeployMessage;
 import dev.twinlane.wire.Deployment;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -178,10 +178,10 @@ public record Fleet(Roster roster, LogSeen seen, String who) {
 
   private List<Step> steps(Edit edit) throws IOException {
     List<Health.StrategyHealth> chosen = roster.select(edit.strategy());
-    List<AdminMessage.Description> described = roster.describe(chosen);
+    List<DeployMessage.Description> described = roster.describe(chosen);
     List<Step> steps = new ArrayList<>();
     for (int i = 0; i < chosen.size(); i++) {
-      AdminMessage.Description now = described.get(i);
+      DeployMessage.Description now = described.get(i);
       Deployment next = edit.applyTo(now, roster.symbols);
       next.checkFollows(now.deployment());
       steps.add(Step.changing(now, edit.action(), next, chosen.get(i).worker(), ""));

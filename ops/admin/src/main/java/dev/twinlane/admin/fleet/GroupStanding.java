@@ -5,7 +5,7 @@ import dev.twinlane.admin.client.Operator;
 import dev.twinlane.admin.client.Parallel;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.io.BadInputException;
-import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.StatusMessage;
 import dev.twinlane.node.lane.limits.GroupBook;
 import dev.twinlane.node.lane.limits.LimitMessage;
 import dev.twinlane.node.lane.limits.Membership;
@@ -58,7 +58,7 @@ public final class GroupStanding {
       throws IOException {
     List<String> endpoints = new ArrayList<>();
     for (int lane = 0; lane < operator.config().topology().lanes(); lane++) {
-      AdminMessage.LaneStatus best =
+      StatusMessage.LaneStatus best =
           survey.leader(lane).map(Map.Entry::getValue).orElse(survey.lane(lane).orElse(null));
       if (best == null) {
         throw new IOException("no log node of lane " + lane + " answers");

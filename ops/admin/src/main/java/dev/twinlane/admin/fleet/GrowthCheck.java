@@ -3,7 +3,7 @@ package dev.twinlane.admin.fleet;
 import dev.twinlane.admin.placement.Layout;
 import dev.twinlane.admin.placement.Planner;
 import dev.twinlane.engine.SavedState;
-import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.DeployMessage;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -24,7 +24,7 @@ final class GrowthCheck {
    * goes again at once.
    */
   static boolean addsData(Step step) {
-    AdminMessage.Description before = step.before();
+    DeployMessage.Description before = step.before();
     Collection<String> had = before == null ? Set.of() : before.deployment().data().values();
     return step.next().data().entrySet().stream()
         .anyMatch(
@@ -59,7 +59,7 @@ final class GrowthCheck {
   }
 
   private static long bytes(Step step) {
-    AdminMessage.Description before = step.before();
+    DeployMessage.Description before = step.before();
     return before == null ? 0 : step.next().stateBytes() - before.deployment().stateBytes();
   }
 }

@@ -8,7 +8,7 @@ import dev.twinlane.engine.orders.Verdict.Fate;
 import dev.twinlane.engine.sandbox.StrategyCode;
 import dev.twinlane.host.Failures;
 import dev.twinlane.io.BadInputException;
-import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.BooksMessage;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.ManualEntry;
 import dev.twinlane.wire.OrderIds;
@@ -190,7 +190,7 @@ public final class ManualControl {
       Duration left = Duration.ofNanos(Math.max(LAST_LOOK.toNanos(), endNs - System.nanoTime()));
       ManualResult result =
           new ReplicaClient(roster.operator, () -> locator.find(one.name()), left)
-              .ask(new AdminMessage.GetManual(one.number(), key()), AdminMessage.Manual.class)
+              .ask(new BooksMessage.GetManual(one.number(), key()), BooksMessage.Manual.class)
               .result();
       if (!unfinished.test(result) || System.nanoTime() - endNs >= 0) {
         return result;

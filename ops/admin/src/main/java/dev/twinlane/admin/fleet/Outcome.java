@@ -3,7 +3,8 @@ package dev.twinlane.admin.fleet;
 import dev.twinlane.admin.client.StrategyClient;
 import dev.twinlane.admin.client.SymbolNames;
 import dev.twinlane.engine.orders.Holding;
-import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.BooksMessage;
+import dev.twinlane.node.admin.DeployMessage;
 import java.io.IOException;
 import java.util.List;
 
@@ -25,9 +26,9 @@ public record Outcome(List<String> lines, boolean good) {
 
   /** Waits for a replica to get past a change, and says how the strategy then stands. */
   static Outcome past(
-      StrategyClient client, AdminMessage.Description after, boolean failed, String done)
+      StrategyClient client, DeployMessage.Description after, boolean failed, String done)
       throws IOException {
-    AdminMessage.Books books = client.await(after, any -> true);
+    BooksMessage.Books books = client.await(after, any -> true);
     String problem = books.problem();
 
     String line =

@@ -5,7 +5,7 @@ import dev.twinlane.admin.health.Health;
 import dev.twinlane.admin.toml.Listings;
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.io.BadInputException;
-import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.DeployMessage;
 import dev.twinlane.server.Venue;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
@@ -112,7 +112,7 @@ public record Relisting(Roster roster, Venue venue, int closedDay, String who) {
   /** Returns, by symbol, the running strategies that know it otherwise than the venue does. */
   public static Map<Integer, List<String>> behind(Roster roster) throws IOException {
     Map<Integer, List<String>> behind = new TreeMap<>();
-    for (AdminMessage.Description one :
+    for (DeployMessage.Description one :
         roster.describe(roster.all().stream().filter(Roster::isLive).toList(), false)) {
       Deployment now = one.deployment();
       Map<Integer, Instrument> known = now.instrumentsBySymbol();
@@ -204,10 +204,10 @@ public record Relisting(Roster roster, Venue venue, int closedDay, String who) {
   private List<Step> steps(Map<Integer, Instrument> changed, SymbolNames symbols)
       throws IOException {
     List<Health.StrategyHealth> all = roster.all();
-    List<AdminMessage.Description> described = roster.describe(all);
+    List<DeployMessage.Description> described = roster.describe(all);
     List<Step> steps = new ArrayList<>();
     for (int i = 0; i < all.size(); i++) {
-      AdminMessage.Description now = described.get(i);
+      DeployMessage.Description now = described.get(i);
       Deployment before = now.deployment();
       Map<Integer, Instrument> known = before.instrumentsBySymbol();
       List<Integer> outdated =
@@ -225,7 +225,7 @@ public record Relisting(Roster roster, Venue venue, int closedDay, String who) {
   }
 
   private boolean hasBooksIn(
-      List<Integer> symbols, Health.StrategyHealth retired, AdminMessage.Description now)
+      List<Integer> symbols, Health.StrategyHealth retired, DeployMessage.Description now)
       throws IOException {
     return roster.suspensions.reason(retired.number()).isEmpty()
         && roster.client(retired).retirement().lastBooks(now).holdings().stream()

@@ -11,7 +11,7 @@ import dev.twinlane.admin.placement.Layout;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.engine.orders.Holding;
 import dev.twinlane.io.BadInputException;
-import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.DeployMessage;
 import dev.twinlane.node.lane.command.LaneRoom;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
@@ -127,13 +127,13 @@ final class Rollout {
     StrategyClient client = roster.client(step);
     try {
       client.preparation().prepare(step.next(), dataBytes);
-      if (step.scrutiny() != AdminMessage.Prepare.Scrutiny.LOAD) {
+      if (step.scrutiny() != DeployMessage.Prepare.Scrutiny.LOAD) {
         client.preparation().scrutinize(step.next(), step.scrutiny());
       }
       if (step.before() == null) {
         return Outcome.join(List.of());
       }
-      AgedAnswer<AdminMessage.Rehearsed> tried =
+      AgedAnswer<DeployMessage.Rehearsed> tried =
           client.preparation().rehearse(step.before(), step.triedAs(), step.next());
       Replica.Rehearsal rehearsal = tried.value().outcome();
       heapGrowth.merge(step.worker(), tried.value().heapGrowthBytes(), Long::sum);
@@ -286,7 +286,7 @@ final class Rollout {
 
   private Outcome changed(Step step, String done) throws IOException {
     StrategyClient client = roster.client(step);
-    AdminMessage.Description after = client.describeAfter(Objects.requireNonNull(step.before()));
+    DeployMessage.Description after = client.describeAfter(Objects.requireNonNull(step.before()));
     return roster.past(step, after, client.hasFailed(after), done);
   }
 }

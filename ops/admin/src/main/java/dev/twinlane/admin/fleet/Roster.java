@@ -10,7 +10,8 @@ import dev.twinlane.admin.health.Health;
 import dev.twinlane.admin.health.StrategyState;
 import dev.twinlane.admin.placement.Layout;
 import dev.twinlane.io.BadInputException;
-import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.DeployMessage;
+import dev.twinlane.node.admin.StatusMessage;
 import dev.twinlane.wire.OrderIds;
 import java.io.IOException;
 import java.time.Duration;
@@ -133,7 +134,7 @@ public final class Roster {
   }
 
   /** Returns a lane as its leader had it when this request first found one. */
-  AdminMessage.LaneStatus led(int lane) throws IOException {
+  StatusMessage.LaneStatus led(int lane) throws IOException {
     Survey found = ledSurveys.getOrDefault(lane, survey);
     if (!found.hasLeader(lane)) {
       operator.provenLeader(lane, timeout);
@@ -153,26 +154,26 @@ public final class Roster {
    * Returns strategies with every change so far that did not fail. Each lane's leader is proven
    * once. One whose change stays pending is among the {@link #gaps}.
    */
-  List<AdminMessage.Description> describe(List<Health.StrategyHealth> strategies)
+  List<DeployMessage.Description> describe(List<Health.StrategyHealth> strategies)
       throws IOException {
     return describe(strategies, true);
   }
 
-  List<AdminMessage.Description> describe(
+  List<DeployMessage.Description> describe(
       List<Health.StrategyHealth> strategies, boolean awaitsLoading) throws IOException {
     for (Health.StrategyHealth one : strategies) {
       if (!leaders.containsKey(one.lane())) {
         leaders.put(one.lane(), client(one).provenLeader());
       }
     }
-    List<AdminMessage.Description> described =
+    List<DeployMessage.Description> described =
         Parallel.map(
             strategies,
             one ->
                 client(one)
                     .settled(Objects.requireNonNull(leaders.get(one.lane())), awaitsLoading));
     described.stream()
-        .filter(AdminMessage.Description::pending)
+        .filter(DeployMessage.Description::pending)
         .forEach(
             one ->
                 gaps.add("INCOMPLETE: " + StrategyClient.pendingChange(one.deployment().name())));
@@ -192,14 +193,14 @@ public final class Roster {
   }
 
   /** Waits for a replica to get past a step, and says how the strategy then stands. */
-  Outcome past(Step step, AdminMessage.Description after, boolean failed, String done)
+  Outcome past(Step step, DeployMessage.Description after, boolean failed, String done)
       throws IOException {
     return Outcome.past(client(step), after, failed, done)
         .suspendedFor(suspensions.reason(step.next().strategy()));
   }
 
   /** Throws {@link BadInputException} unless it is known to hold no shares. */
-  AdminMessage.Description requireFlat(Health.StrategyHealth one) throws IOException {
+  DeployMessage.Description requireFlat(Health.StrategyHealth one) throws IOException {
     String suspended = suspensions.reason(one.number());
     if (!suspended.isEmpty()) {
       throw new BadInputException(

@@ -6,7 +6,7 @@ import dev.twinlane.admin.client.StrategyClient;
 import dev.twinlane.admin.health.Health;
 import dev.twinlane.host.Failures;
 import dev.twinlane.io.BadInputException;
-import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.DeployMessage;
 import dev.twinlane.wire.Entry;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -29,7 +29,7 @@ public record Steering(Roster roster, LogSeen seen, String who) {
         false,
         one -> {
           StrategyClient client = roster.client(one);
-          AdminMessage.Description now = client.describeLatest();
+          DeployMessage.Description now = client.describeLatest();
           // Even over a pause, so that a resume which has not seen this one cannot end it.
           if (!now.paused() || !now.deployment().retired()) {
             now = client.change(now, Entry.Change.Action.PAUSE, now.deployment(), who);
@@ -58,7 +58,7 @@ public record Steering(Roster roster, LogSeen seen, String who) {
         false,
         one -> {
           StrategyClient client = roster.client(one);
-          AdminMessage.Description now = client.resume(seen, shown, who);
+          DeployMessage.Description now = client.resume(seen, shown, who);
           String suspended = roster.suspensions.reason(one.number());
           String runs =
               now.halt().isEmpty() ? "is running" : "waits only for its halt to be lifted,";
@@ -83,7 +83,7 @@ public record Steering(Roster roster, LogSeen seen, String who) {
         begun,
         one -> {
           StrategyClient client = roster.client(one);
-          AdminMessage.Description retired = client.retirement().retire(seen, who, keepPositions);
+          DeployMessage.Description retired = client.retirement().retire(seen, who, keepPositions);
           return roster.suspensions.reason(one.number()).isEmpty()
               ? Outcome.of(one.name() + " is retired, and has no open orders.")
                   .followedBy(client.retirement().lastBooks(retired).holdings(), roster.symbols)

@@ -2,8 +2,8 @@ package dev.twinlane.admin.fleet;
 
 import dev.twinlane.admin.client.SymbolNames;
 import dev.twinlane.engine.SavedState;
-import dev.twinlane.node.admin.AdminMessage;
-import dev.twinlane.node.admin.AdminMessage.Prepare.Scrutiny;
+import dev.twinlane.node.admin.DeployMessage;
+import dev.twinlane.node.admin.DeployMessage.Prepare.Scrutiny;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Instrument;
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param known whether it repeats a deployment that was taken before, and needs no trial
  */
 record Step(
-    AdminMessage.@Nullable Description before,
+    DeployMessage.@Nullable Description before,
     Entry.Change.Action action,
     Deployment next,
     int worker,
@@ -38,7 +38,7 @@ record Step(
 
   /** {@code now} has the deployment in force. */
   static Step changing(
-      AdminMessage.Description now,
+      DeployMessage.Description now,
       Entry.Change.Action asked,
       Deployment next,
       int worker,

@@ -8,7 +8,8 @@ import dev.twinlane.admin.health.Health;
 import dev.twinlane.admin.health.LoneState;
 import dev.twinlane.admin.health.RiskHealth;
 import dev.twinlane.engine.orders.Holding;
-import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.BooksMessage;
+import dev.twinlane.node.admin.DeployMessage;
 import dev.twinlane.wire.Deployment;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -29,9 +30,9 @@ public final class StrategyText {
   private static Outcome show(
       StrategyClient client, Health.StrategyHealth health, SymbolNames symbols) throws IOException {
     RiskHealth risk = health.risk();
-    AdminMessage.Description now = client.describeSoon();
-    AgedAnswer<AdminMessage.Books> freshest = client.freshest(now);
-    AdminMessage.Books books = freshest.value();
+    DeployMessage.Description now = client.describeSoon();
+    AgedAnswer<BooksMessage.Books> freshest = client.freshest(now);
+    BooksMessage.Books books = freshest.value();
 
     Deployment deployment = now.deployment();
     List<String> lines = new ArrayList<>();

@@ -2,8 +2,8 @@ package dev.twinlane.admin.fleet;
 
 import dev.twinlane.admin.client.Operator;
 import dev.twinlane.admin.client.Survey;
-import dev.twinlane.node.admin.AdminMessage.Hashes;
-import dev.twinlane.node.admin.AdminMessage.StrategyStatus;
+import dev.twinlane.node.admin.StatusMessage.Hashes;
+import dev.twinlane.node.admin.StatusMessage.StrategyStatus;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;

@@ -5,7 +5,7 @@ import dev.twinlane.gateway.GatewayControl;
 import dev.twinlane.gateway.GatewayControl.LoginStage;
 import dev.twinlane.gateway.GatewayControl.LoginStatus;
 import dev.twinlane.gateway.state.GatewayState;
-import dev.twinlane.node.admin.AdminMessage.StrategyStatus;
+import dev.twinlane.node.admin.StatusMessage.StrategyStatus;
 import dev.twinlane.wire.Topology;
 import dev.twinlane.wire.VenueSymbols;
 import java.util.ArrayList;

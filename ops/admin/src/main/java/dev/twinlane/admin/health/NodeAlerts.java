@@ -5,7 +5,7 @@ import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.MemberStatus;
 import dev.twinlane.log.Trouble;
-import dev.twinlane.node.admin.AdminMessage.LaneStatus;
+import dev.twinlane.node.admin.StatusMessage.LaneStatus;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.LimitEntry;
 import dev.twinlane.wire.RiskGroup;

@@ -7,8 +7,8 @@ import dev.twinlane.gateway.GatewayControl;
 import dev.twinlane.gateway.GatewayControl.LoginStage;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.MemberStatus;
-import dev.twinlane.node.admin.AdminMessage;
-import dev.twinlane.node.admin.AdminMessage.HaltStage;
+import dev.twinlane.node.admin.HaltMessage;
+import dev.twinlane.node.admin.HaltMessage.HaltStage;
 import dev.twinlane.wire.Entry.Halt;
 import dev.twinlane.wire.Instrument;
 import java.io.IOException;
@@ -54,7 +54,7 @@ class HaltAtAGatewayTest extends ScriptedNodes {
   @BeforeEach
   void theLanesLogIt() throws InterruptedException {
     for (String leader : List.of("north.log/0", "north.log/1")) {
-      serve(leader, request -> new AdminMessage.Latched(HaltStage.LOGGED, true, true, false, ""));
+      serve(leader, request -> new HaltMessage.Latched(HaltStage.LOGGED, true, true, false, ""));
     }
   }
 

@@ -2,8 +2,8 @@ package dev.twinlane.admin.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.twinlane.node.admin.AdminMessage;
-import dev.twinlane.node.admin.AdminMessage.HaltStage;
+import dev.twinlane.node.admin.HaltMessage;
+import dev.twinlane.node.admin.HaltMessage.HaltStage;
 import dev.twinlane.wire.Entry.Halt;
 import java.time.Duration;
 import java.util.List;
@@ -26,8 +26,8 @@ class HaltIdTest extends ScriptedNodes {
       serve(
           follower,
           request -> {
-            ids.add(((AdminMessage.Latch) request).halt().id());
-            return new AdminMessage.Latched(HaltStage.LOGGED, true, false, false, "");
+            ids.add(((HaltMessage.Latch) request).halt().id());
+            return new HaltMessage.Latched(HaltStage.LOGGED, true, false, false, "");
           });
     }
   }

@@ -8,6 +8,8 @@ import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.AdminMessage.Answer;
+import dev.twinlane.node.admin.DeployMessage;
+import dev.twinlane.node.admin.HaltMessage;
 import dev.twinlane.server.ClusterFiles;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
@@ -135,7 +137,7 @@ class OperatorTest extends ScriptedNodes {
 
   @Test
   void aHaltThatIsLiftedAtOnceIsNotTakenForAnOldOne() throws Exception {
-    var lifted = new AdminMessage.Latched(AdminMessage.HaltStage.LIFTED, true, true, false, "");
+    var lifted = new HaltMessage.Latched(HaltMessage.HaltStage.LIFTED, true, true, false, "");
     serve("south.log/0", request -> lifted);
     serve("south.log/1", request -> lifted);
 
@@ -175,8 +177,8 @@ class OperatorTest extends ScriptedNodes {
 
   private static UnaryOperator<AdminMessage> describing(long changes, Answer toCommands) {
     return request ->
-        request instanceof AdminMessage.Describe
-            ? new AdminMessage.Description(
+        request instanceof DeployMessage.Describe
+            ? new DeployMessage.Description(
                 DEPLOYMENT, changes, 9, "", false, "", Optional.empty(), false, 0)
             : toCommands;
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.twinlane.engine.orders.Denials;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.BooksMessage;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -15,7 +16,7 @@ class RebuildGuardTest extends ScriptedNodes {
   @Test
   void aRebuildIsRefusedWhileAWorkersDiskHangs() throws Exception {
     var age = new AdminMessage.Age(1, 1, 1);
-    var books = new AdminMessage.Books(1, age, "", "", 0, List.of(), Denials.NONE);
+    var books = new BooksMessage.Books(1, age, "", "", 0, List.of(), Denials.NONE);
     serve("north.worker1/0", request -> request instanceof AdminMessage.ProbeDisk ? null : books);
     Survey survey = new Survey(Map.of(), Map.of(), null, Map.of());
     var client = new StrategyClient(operator, survey, 0, 0, 1, Duration.ofSeconds(1));

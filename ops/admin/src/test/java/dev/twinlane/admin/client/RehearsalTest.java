@@ -8,7 +8,10 @@ import dev.twinlane.engine.orders.Denials;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.MemberStatus;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.BooksMessage;
+import dev.twinlane.node.admin.DeployMessage;
 import dev.twinlane.node.admin.Reported;
+import dev.twinlane.node.admin.StatusMessage;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import java.util.List;
@@ -35,7 +38,7 @@ class RehearsalTest extends ScriptedNodes {
     var member =
         new MemberStatus(0, "", 0, 0, 0, 0, 0, "", List.of(), false, 0, 0, null, List.of());
     var lane =
-        new AdminMessage.LaneStatus(
+        new StatusMessage.LaneStatus(
             member,
             true,
             true,
@@ -65,7 +68,7 @@ class RehearsalTest extends ScriptedNodes {
             null,
             Map.of());
     var last =
-        new AdminMessage.Description(DEPLOYMENT, 1, 9, "", false, "", Optional.empty(), false, 0);
+        new DeployMessage.Description(DEPLOYMENT, 1, 9, "", false, "", Optional.empty(), false, 0);
 
     var tried =
         new StrategyClient(operator, survey, 0, 0, 1, PATIENCE)
@@ -80,15 +83,15 @@ class RehearsalTest extends ScriptedNodes {
     serve(
         endpoint,
         request ->
-            request instanceof AdminMessage.Describe
-                ? new AdminMessage.Books(position, age, "", "", 0, List.of(), Denials.NONE)
-                : new AdminMessage.Rehearsed(
+            request instanceof DeployMessage.Describe
+                ? new BooksMessage.Books(position, age, "", "", 0, List.of(), Denials.NONE)
+                : new DeployMessage.Rehearsed(
                     new Replica.Rehearsal("", endpoint, List.of(), false, List.of()), age, 0));
   }
 
-  private static AdminMessage.WorkerStatus worker(boolean emitting) {
+  private static StatusMessage.WorkerStatus worker(boolean emitting) {
     var replica =
-        new AdminMessage.ReplicaStatus(
+        new StatusMessage.ReplicaStatus(
             0,
             0,
             0,
@@ -103,6 +106,6 @@ class RehearsalTest extends ScriptedNodes {
             Denials.NONE,
             "",
             TickRation.Summary.NONE);
-    return new AdminMessage.WorkerStatus(0, 0, 0, 0, 0, 0, 0, null, List.of(replica), 0);
+    return new StatusMessage.WorkerStatus(0, 0, 0, 0, 0, 0, 0, null, List.of(replica), 0);
   }
 }

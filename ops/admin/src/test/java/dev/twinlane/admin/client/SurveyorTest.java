@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.log.MemberStatus;
 import dev.twinlane.log.Trouble;
-import dev.twinlane.node.admin.AdminMessage.WitnessStatus;
+import dev.twinlane.node.admin.StatusMessage.WitnessStatus;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.twinlane.admin.placement.Layout;
 import dev.twinlane.engine.SavedState;
 import dev.twinlane.io.Site;
-import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.DeployMessage;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import java.util.List;
@@ -27,7 +27,7 @@ class GrowthCheckTest {
   @Test
   void aDataSetThatReplacesOneOfItsNameMustLeaveRoomToo() {
     Deployment first = deployment("weights");
-    var now = new AdminMessage.Description(first, 0, 1, "", false, "", Optional.empty(), false, 0);
+    var now = new DeployMessage.Description(first, 0, 1, "", false, "", Optional.empty(), false, 0);
     Deployment next = first.with(draft -> draft.data.put("weights", "b".repeat(64)));
     List<Step> steps = List.of(Step.changing(now, Entry.Change.Action.REVISE, next, 1, ""));
     Layout full =

@@ -10,6 +10,7 @@ import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.AdminMessage.Answer;
+import dev.twinlane.node.admin.DeployMessage;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import java.io.IOException;
@@ -98,7 +99,7 @@ class RolloutTest extends ScriptedNodes {
             new int[0],
             0,
             Deployment.Limits.DEFAULTS);
-    var now = new AdminMessage.Description(first, 0, 1, "", false, "", Optional.empty(), false, 0);
+    var now = new DeployMessage.Description(first, 0, 1, "", false, "", Optional.empty(), false, 0);
     Deployment next = first.with(draft -> draft.parameters.put("lot", "2"));
     return Step.changing(now, Entry.Change.Action.REVISE, next, 1, "");
   }

@@ -8,7 +8,7 @@ import dev.twinlane.admin.health.SiteLoss;
 import dev.twinlane.engine.orders.Valuation;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
-import dev.twinlane.node.admin.AdminMessage.LaneStatus;
+import dev.twinlane.node.admin.StatusMessage.LaneStatus;
 import dev.twinlane.wire.Topology;
 import java.util.Arrays;
 import java.util.Collection;

@@ -10,7 +10,7 @@ import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.io.Versions;
 import dev.twinlane.log.MemberStatus;
-import dev.twinlane.node.admin.AdminMessage.StrategyStatus;
+import dev.twinlane.node.admin.StatusMessage.StrategyStatus;
 import dev.twinlane.server.Telemetry;
 import dev.twinlane.wire.Topology;
 import java.time.Instant;

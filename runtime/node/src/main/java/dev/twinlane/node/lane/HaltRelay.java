@@ -6,9 +6,9 @@ import dev.twinlane.io.Environment;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.Names;
-import dev.twinlane.node.admin.AdminMessage;
-import dev.twinlane.node.admin.AdminMessage.HaltStage;
-import dev.twinlane.node.admin.AdminMessage.Latched;
+import dev.twinlane.node.admin.HaltMessage;
+import dev.twinlane.node.admin.HaltMessage.HaltStage;
+import dev.twinlane.node.admin.HaltMessage.Latched;
 import dev.twinlane.node.admin.PendingHalts;
 import dev.twinlane.node.lane.state.Halts;
 import dev.twinlane.node.lane.state.LaneState;
@@ -68,7 +68,7 @@ final class HaltRelay implements LinkHandler {
     this.proposer = proposer;
   }
 
-  void onRequest(AdminMessage.Latch request, boolean leads, Consumer<Latched> answer) {
+  void onRequest(HaltMessage.Latch request, boolean leads, Consumer<Latched> answer) {
     Halt halt = request.halt();
     PendingHalts.check(halt);
     boolean known = halt.strategy().equals(Halt.ALL) || named(halt).findAny().isPresent();
@@ -83,14 +83,14 @@ final class HaltRelay implements LinkHandler {
     }
   }
 
-  AdminMessage.Freed freed(String name) {
-    return new AdminMessage.Freed(
+  HaltMessage.Freed freed(String name) {
+    return new HaltMessage.Freed(
         state.get().strategies().stream()
             .filter(strategy -> name.equals(Halt.ALL) || name.equals(strategy.deployment.name()))
             .filter(strategy -> !strategy.hold.stands())
             .mapToLong(strategy -> strategy.hold.position())
             .min()
-            .orElse(AdminMessage.Freed.NONE));
+            .orElse(HaltMessage.Freed.NONE));
   }
 
   /**

@@ -7,6 +7,7 @@ import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.Emission;
 import dev.twinlane.node.admin.Reported;
 import dev.twinlane.node.admin.Retention;
+import dev.twinlane.node.admin.StatusMessage;
 import dev.twinlane.node.lane.state.GrantState;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
@@ -22,7 +23,7 @@ final class LaneReport {
   private LaneReport() {}
 
   static AdminMessage of(
-      AdminMessage.GetStatus get,
+      StatusMessage.GetStatus get,
       ReplicatedLog log,
       boolean aside,
       Inputs inputs,
@@ -41,7 +42,7 @@ final class LaneReport {
     int from = Math.min(get.from(), all.size());
     int to = from + Math.min(get.most(), all.size() - from);
     AdminMessage status =
-        new AdminMessage.LaneStatus(
+        new StatusMessage.LaneStatus(
             log.status().inMaintenance(aside),
             inputs.heard(nowNs),
             state.session != null && state.session.open(),
@@ -69,7 +70,7 @@ final class LaneReport {
             state.stakes.groupStops());
     return to == all.size()
         ? status
-        : new AdminMessage.Part(AdminMessage.CODEC.toBytes(status), to);
+        : new StatusMessage.Part(AdminMessage.CODEC.toBytes(status), to);
   }
 
   private static long shortestAgeNs(List<StrategyRecord> strategies) {
@@ -93,7 +94,7 @@ final class LaneReport {
     return workers;
   }
 
-  private static AdminMessage.StrategyStatus strategy(
+  private static StatusMessage.StrategyStatus strategy(
       StrategyRecord strategy,
       LaneState state,
       LeaseTraffic traffic,
@@ -111,7 +112,7 @@ final class LaneReport {
         present
             ? new EmissionReport(state, health, nowNs).of(strategy, flowing)
             : new Emission(-1, "the log node is catching up", flowing, "", false, false, 0);
-    return new AdminMessage.StrategyStatus(
+    return new StatusMessage.StrategyStatus(
         deployment.strategy(),
         strategy.listedName(),
         strategy.version(),
@@ -137,7 +138,7 @@ final class LaneReport {
         state.stakes.isStopped(strategy));
   }
 
-  private static AdminMessage.Twins twins(
+  private static StatusMessage.Twins twins(
       StrategyRecord strategy,
       boolean present,
       WorkerHealth.Vitals emitter,
@@ -145,13 +146,13 @@ final class LaneReport {
       long nowNs) {
     int number = strategy.number();
     boolean hasStandby = present && standby.measured(number, nowNs);
-    AdminMessage.Hashes hashes = AdminMessage.Hashes.UNCHECKED;
+    StatusMessage.Hashes hashes = StatusMessage.Hashes.UNCHECKED;
     if (strategy.agreement.differs()) {
-      hashes = AdminMessage.Hashes.DIFFER;
+      hashes = StatusMessage.Hashes.DIFFER;
     } else if (hasStandby && emitter.able(number, nowNs) && strategy.agreement.recent()) {
-      hashes = AdminMessage.Hashes.AGREE;
+      hashes = StatusMessage.Hashes.AGREE;
     }
-    return new AdminMessage.Twins(
+    return new StatusMessage.Twins(
         hasStandby ? standby.lagNs(number) : -1, hashes, strategy.agreement.agreed());
   }
 }

@@ -19,6 +19,11 @@ import dev.twinlane.node.LaneHooks;
 import dev.twinlane.node.ReplayedAlarms;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.AdminService;
+import dev.twinlane.node.admin.DeployMessage;
+import dev.twinlane.node.admin.HaltMessage;
+import dev.twinlane.node.admin.LaneChangeMessage;
+import dev.twinlane.node.admin.SignalMessage;
+import dev.twinlane.node.admin.StatusMessage;
 import dev.twinlane.node.lane.command.CommandNotes;
 import dev.twinlane.node.lane.command.Commands;
 import dev.twinlane.node.lane.command.LaneRoom;
@@ -275,7 +280,7 @@ public final class LogLane implements Agent {
 
   private void onRequest(Link link, AdminMessage request) {
     long nowNs = environment.nowNs();
-    if (request instanceof AdminMessage.GetStatus get) {
+    if (request instanceof StatusMessage.GetStatus get) {
       AdminMessage.CODEC.send(
           link,
           LaneReport.of(
@@ -289,36 +294,36 @@ public final class LogLane implements Agent {
               traffic,
               housekeeping.retention,
               nowNs));
-    } else if (request instanceof AdminMessage.Describe describe) {
+    } else if (request instanceof DeployMessage.Describe describe) {
       StrategyRecord strategy = state.find(describe.strategy());
       AdminMessage.CODEC.send(
           link,
           strategy == null
               ? new AdminMessage.Answer("it knows no such strategy", true)
               : strategy.describe());
-    } else if (request instanceof AdminMessage.GetPassage get) {
+    } else if (request instanceof LaneChangeMessage.GetPassage get) {
       AdminMessage.CODEC.send(link, passage(get.strategy()));
-    } else if (request instanceof AdminMessage.GetStandingOrders) {
+    } else if (request instanceof LaneChangeMessage.GetStandingOrders) {
       AdminMessage.CODEC.send(link, state.standingOrders(topology.lanes()));
     } else if (request instanceof AdminMessage.GetVersion) {
       AdminMessage.CODEC.send(link, new AdminMessage.Version(state.versionToLead()));
-    } else if (request instanceof AdminMessage.GetSignals) {
-      AdminMessage.CODEC.send(link, new AdminMessage.Signals(state.signals.lastOfEachStrategy()));
-    } else if (request instanceof AdminMessage.Publish publish) {
+    } else if (request instanceof SignalMessage.GetSignals) {
+      AdminMessage.CODEC.send(link, new SignalMessage.Signals(state.signals.lastOfEachStrategy()));
+    } else if (request instanceof SignalMessage.Publish publish) {
       onPublish(link, publish);
-    } else if (request instanceof AdminMessage.GetRoom) {
+    } else if (request instanceof DeployMessage.GetRoom) {
       AdminMessage.CODEC.send(link, new LaneRoom(state).taken());
-    } else if (request instanceof AdminMessage.GetClaims get) {
+    } else if (request instanceof DeployMessage.GetClaims get) {
       AdminMessage.CODEC.send(
           link,
-          new AdminMessage.Claims(
+          new DeployMessage.Claims(
               get.names().stream().map(state.claims::get).filter(Objects::nonNull).toList()));
-    } else if (request instanceof AdminMessage.Latch latch) {
+    } else if (request instanceof HaltMessage.Latch latch) {
       halts.onRequest(
           latch,
           leadership != null,
           answer -> AdminMessage.CODEC.send(link, answer.withLanes(topology.lanes())));
-    } else if (request instanceof AdminMessage.GetFreed get) {
+    } else if (request instanceof HaltMessage.GetFreed get) {
       AdminMessage.CODEC.send(link, halts.freed(get.strategy()));
     } else if (request instanceof AdminMessage.Vouch vouch) {
       AdminMessage.CODEC.send(link, new AdminMessage.Answer(log.vouch(vouch.moved()), false));
@@ -326,7 +331,7 @@ public final class LogLane implements Agent {
       housekeeping.readBack(wish.withArchivedLog());
       AdminMessage.CODEC.send(link, AdminMessage.Answer.DONE);
 
-    } else if (request instanceof AdminMessage.PutJar put) {
+    } else if (request instanceof DeployMessage.PutJar put) {
       if (put.jar().length > AdminMessage.MAX_JAR_BYTES) {
         throw new BadInputException(
             "a jar may have at most " + AdminMessage.MAX_JAR_BYTES + " bytes");
@@ -356,7 +361,7 @@ public final class LogLane implements Agent {
         : state.passage(strategy);
   }
 
-  private void onPublish(Link link, AdminMessage.Publish publish) {
+  private void onPublish(Link link, SignalMessage.Publish publish) {
     if (leadership == null || !leadership.current()) {
       String why = "lane " + lane + " is not led from " + site.label();
       AdminMessage.CODEC.send(link, new AdminMessage.Answer(why, true));

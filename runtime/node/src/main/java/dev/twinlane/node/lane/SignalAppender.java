@@ -3,6 +3,7 @@ package dev.twinlane.node.lane;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Link;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.SignalMessage;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.SignalSources;
 import dev.twinlane.node.lane.state.StrategyRecord;
@@ -44,7 +45,7 @@ final class SignalAppender {
    * Answers once an entry from here on is committed. Until then this may be a deposed leader, which
    * has judged by a log that will not last.
    */
-  void publish(AdminMessage.Publish request, Link link) {
+  void publish(SignalMessage.Publish request, Link link) {
     // Like ticks, signals must leave the room with which a full log gets trimmed.
     if (!appender.isOpen() || appender.roomForTicks() <= 0) {
       AdminMessage.CODEC.send(link, new AdminMessage.Answer("the log has no room now", true));
@@ -83,7 +84,7 @@ final class SignalAppender {
     waiting.clear();
   }
 
-  private AdminMessage.Signalled log(SignalBatch batch) {
+  private SignalMessage.Signalled log(SignalBatch batch) {
     batch.check();
     if (appended == null) {
       appended = state.signals.copy();
@@ -92,7 +93,7 @@ final class SignalAppender {
     SignalEntry.Published last =
         appended.last(batch.strategy(), batch.publisher(), batch.source()).orElse(null);
     if (last != null && batch.sequence() == last.sequence() && digest == last.digest()) {
-      return new AdminMessage.Signalled(last.through());
+      return new SignalMessage.Signalled(last.through());
     } else if (last != null && batch.sequence() == last.sequence()) {
       throw new BadInputException(
           "source "
@@ -134,7 +135,7 @@ final class SignalAppender {
             shown(batch.signals().get(count - 1)));
     appender.add(end);
     appended.apply(end);
-    return new AdminMessage.Signalled(end.through());
+    return new SignalMessage.Signalled(end.through());
   }
 
   private void requireAddressee(int number) {

@@ -4,6 +4,7 @@ import dev.twinlane.engine.Replica;
 import dev.twinlane.engine.orders.Inventory;
 import dev.twinlane.engine.orders.Valuation;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.BooksMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -48,7 +49,7 @@ final class Paging {
         Valuation::of,
         any -> 1,
         (List<Valuation> page, List<AdminMessage.Age> ages, int next) ->
-            done.accept(new AdminMessage.Valuations(page, ages, next)));
+            done.accept(new BooksMessage.Valuations(page, ages, next)));
   }
 
   static void inventories(
@@ -60,7 +61,7 @@ final class Paging {
         Inventory::of,
         one -> 1 + one.positions().size() + one.orders().size(),
         (List<Inventory> page, List<AdminMessage.Age> ages, int next) ->
-            done.accept(new AdminMessage.Inventories(page, ages, next)));
+            done.accept(new BooksMessage.Inventories(page, ages, next)));
   }
 
   private static <T> void make(
@@ -93,6 +94,6 @@ final class Paging {
       ages.add(WorkerReport.age(replica, exchangeTimeNs));
       symbols += ROW_SYMBOLS * rows.applyAsInt(item) + replica.deployment().symbols().length;
     }
-    done.accept(page, ages, AdminMessage.Valuations.END);
+    done.accept(page, ages, BooksMessage.Valuations.END);
   }
 }

@@ -2,6 +2,8 @@ package dev.twinlane.node.worker;
 
 import dev.twinlane.engine.Replica;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.BooksMessage;
+import dev.twinlane.node.admin.SignalMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -23,21 +25,21 @@ final class ReplicaQuestions {
     this.replicas = replicas;
   }
 
-  void ask(AdminMessage.GetMissed get, long nowNs, Consumer<AdminMessage> answer) {
+  void ask(SignalMessage.GetMissed get, long nowNs, Consumer<AdminMessage> answer) {
     ask(
         get.strategy(),
         replica ->
             Optional.of(replica.ledger().signals)
                 .filter(tally -> tally.hasPassed(get.last()))
-                .map(tally -> new AdminMessage.Missed(tally.missedAmong(get.first(), get.last()))),
+                .map(tally -> new SignalMessage.Missed(tally.missedAmong(get.first(), get.last()))),
         nowNs,
         answer);
   }
 
-  void ask(AdminMessage.GetManual get, long nowNs, Consumer<AdminMessage> answer) {
+  void ask(BooksMessage.GetManual get, long nowNs, Consumer<AdminMessage> answer) {
     ask(
         get.strategy(),
-        replica -> replica.ledger().manual.result(get.key()).map(AdminMessage.Manual::new),
+        replica -> replica.ledger().manual.result(get.key()).map(BooksMessage.Manual::new),
         nowNs,
         answer);
   }

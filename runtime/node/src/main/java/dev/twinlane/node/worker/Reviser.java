@@ -10,6 +10,7 @@ import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Environment;
 import dev.twinlane.node.WorkerHooks;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.DeployMessage;
 import dev.twinlane.state.Memory;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
@@ -79,9 +80,9 @@ final class Reviser {
     errands.add(() -> revise(slot, replica));
   }
 
-  /** Answers a {@link AdminMessage.Prepare}. The slot is null if the strategy is not here. */
+  /** Answers a {@link DeployMessage.Prepare}. The slot is null if the strategy is not here. */
   void prepare(
-      @Nullable ReplicaSlot slot, AdminMessage.Prepare request, Consumer<AdminMessage> answer) {
+      @Nullable ReplicaSlot slot, DeployMessage.Prepare request, Consumer<AdminMessage> answer) {
     Deployment next = request.deployment();
     long unused = Replica.memoryBytes(next); // refuses impossible limits and sizes
     preparedSteps.add(next, environment.nowNs());
@@ -92,7 +93,7 @@ final class Reviser {
           new AdminMessage.Answer("a worker cannot take in a data set: " + refusal, false));
     } else if (materials == null) {
       answer.accept(new AdminMessage.Answer("it is fetching the jar or the data", true));
-    } else if (request.scrutiny() == AdminMessage.Prepare.Scrutiny.COPY) {
+    } else if (request.scrutiny() == DeployMessage.Prepare.Scrutiny.COPY) {
       readyMemory(next, answer);
     } else if (slot != null && !reserveGrowth(slot, next)) {
       answer.accept(new AdminMessage.Answer(noRoomToGrow(next), false));
@@ -120,7 +121,7 @@ final class Reviser {
 
   /** Returns what the agent is to do about it. */
   private Runnable tryCode(
-      AdminMessage.Prepare request,
+      DeployMessage.Prepare request,
       Artifacts materials,
       boolean isNew,
       Consumer<AdminMessage> answer) {
@@ -162,7 +163,7 @@ final class Reviser {
       slot.whenStill(() -> weigh(slot, answer));
     } else {
       Replica replica = slot.replica();
-      answerOfHeap(() -> new AdminMessage.Weight(replica.heapBytes()), answer);
+      answerOfHeap(() -> new DeployMessage.Weight(replica.heapBytes()), answer);
     }
   }
 
@@ -328,7 +329,7 @@ final class Reviser {
           }
           boolean fits = !outcome.problem().isEmpty() || reserveGrowth(slot, next);
           answer.accept(
-              new AdminMessage.Rehearsed(
+              new DeployMessage.Rehearsed(
                   fits ? outcome : Replica.Rehearsal.failed(noRoomToGrow(next)),
                   age,
                   tried.heapGrowthBytes));

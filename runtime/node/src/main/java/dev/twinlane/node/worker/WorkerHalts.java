@@ -3,7 +3,8 @@ package dev.twinlane.node.worker;
 import dev.twinlane.io.About;
 import dev.twinlane.io.Event;
 import dev.twinlane.node.admin.AdminMessage;
-import dev.twinlane.node.admin.AdminMessage.HaltStage;
+import dev.twinlane.node.admin.HaltMessage;
+import dev.twinlane.node.admin.HaltMessage.HaltStage;
 import dev.twinlane.node.admin.PendingHalts;
 import dev.twinlane.node.venue.Venue;
 import dev.twinlane.wire.CancelScope;
@@ -24,14 +25,14 @@ final class WorkerHalts {
   }
 
   /** An operator asks. Orders stop before this returns; the answer waits for the disk. */
-  void onRequest(AdminMessage.Latch request, Consumer<AdminMessage> answer) {
+  void onRequest(HaltMessage.Latch request, Consumer<AdminMessage> answer) {
     Halt halt = request.halt();
     PendingHalts.check(halt);
     List<ReplicaSlot> named =
         replicas.slots().stream().filter(slot -> halt.covers(slot.deployment.name())).toList();
     boolean known = !named.isEmpty() || halt.strategy().equals(Halt.ALL);
     if (!known && !request.anyName()) {
-      answer.accept(new AdminMessage.Latched(HaltStage.IGNORED, false, false, false, ""));
+      answer.accept(new HaltMessage.Latched(HaltStage.IGNORED, false, false, false, ""));
       return;
     }
     latch(halt);
@@ -39,7 +40,7 @@ final class WorkerHalts {
     latches.save(
         problem ->
             answer.accept(
-                new AdminMessage.Latched(stage(halt, named), known, false, asked, problem)));
+                new HaltMessage.Latched(stage(halt, named), known, false, asked, problem)));
   }
 
   /** The worker itself has found a reason. The log's halt cancels what rests. */

@@ -11,6 +11,12 @@ import dev.twinlane.node.WorkerHooks;
 import dev.twinlane.node.WorkerLaneId;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.AdminService;
+import dev.twinlane.node.admin.BooksMessage;
+import dev.twinlane.node.admin.DeployMessage;
+import dev.twinlane.node.admin.HaltMessage;
+import dev.twinlane.node.admin.LaneChangeMessage;
+import dev.twinlane.node.admin.SignalMessage;
+import dev.twinlane.node.admin.StatusMessage;
 import dev.twinlane.node.link.Confirmation;
 import dev.twinlane.node.link.Control;
 import dev.twinlane.node.venue.Venue;
@@ -93,39 +99,39 @@ public final class WorkerLane implements Agent {
 
   private void onRequest(Link link, AdminMessage request) {
     Consumer<AdminMessage> answer = message -> AdminMessage.CODEC.send(link, message);
-    if (request instanceof AdminMessage.GetStatus get) {
+    if (request instanceof StatusMessage.GetStatus get) {
       WorkerReport.make(replicas, get, replicas.exchangeTimeNs(), answer);
-    } else if (request instanceof AdminMessage.GetValuations get) {
+    } else if (request instanceof BooksMessage.GetValuations get) {
       Paging.valuations(replicas.slots(), get.from(), replicas::exchangeTimeNs, answer);
-    } else if (request instanceof AdminMessage.GetInventories get) {
+    } else if (request instanceof BooksMessage.GetInventories get) {
       Paging.inventories(replicas.slots(), get.from(), replicas::exchangeTimeNs, answer);
-    } else if (request instanceof AdminMessage.Describe describe) {
+    } else if (request instanceof DeployMessage.Describe describe) {
       WorkerReport.books(
           replicas.find(describe.strategy()),
           replicas.faultTraces(),
           replicas::exchangeTimeNs,
           answer);
-    } else if (request instanceof AdminMessage.GetMissed get) {
+    } else if (request instanceof SignalMessage.GetMissed get) {
       questions.ask(get, means.environment().nowNs(), answer);
-    } else if (request instanceof AdminMessage.GetCarriedState get) {
+    } else if (request instanceof LaneChangeMessage.GetCarriedState get) {
       WorkerReport.carriedState(replicas.find(get.strategy()), get, answer);
-    } else if (request instanceof AdminMessage.GetManual get) {
+    } else if (request instanceof BooksMessage.GetManual get) {
       questions.ask(get, means.environment().nowNs(), answer);
     } else if (request instanceof AdminMessage.ReadBack) {
       replicas.snapshots().readBack();
       answer.accept(AdminMessage.Answer.DONE);
     } else if (request instanceof AdminMessage.ProbeDisk) {
       replicas.snapshots().probeDisk(() -> answer.accept(AdminMessage.Answer.DONE));
-    } else if (request instanceof AdminMessage.Latch latch) {
+    } else if (request instanceof HaltMessage.Latch latch) {
       halts.onRequest(latch, answer);
     } else if (request instanceof AdminMessage.Command command && asksForSnapshots(command)) {
       replicas.snapshots().takeAll();
       answer.accept(AdminMessage.Answer.DONE);
-    } else if (request instanceof AdminMessage.Prepare prepare) {
+    } else if (request instanceof DeployMessage.Prepare prepare) {
       replicas.reviser().prepare(replicas.find(prepare.deployment().strategy()), prepare, answer);
-    } else if (request instanceof AdminMessage.Weigh weigh) {
+    } else if (request instanceof DeployMessage.Weigh weigh) {
       replicas.reviser().weigh(replicas.find(weigh.strategy()), answer);
-    } else if (request instanceof AdminMessage.CheckHeap check) {
+    } else if (request instanceof DeployMessage.CheckHeap check) {
       replicas.reviser().checkHeap(check.bytes(), answer);
     } else {
       throw new BadInputException("a worker only reports its status, prepares changes and halts");

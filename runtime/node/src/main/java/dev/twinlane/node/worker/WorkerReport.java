@@ -3,6 +3,9 @@ package dev.twinlane.node.worker;
 import dev.twinlane.engine.CarriedState;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.BooksMessage;
+import dev.twinlane.node.admin.LaneChangeMessage;
+import dev.twinlane.node.admin.StatusMessage;
 import dev.twinlane.node.link.Control;
 import dev.twinlane.node.worker.replay.Replay;
 import dev.twinlane.state.snapshot.Snapshots;
@@ -23,7 +26,7 @@ final class WorkerReport {
   private final boolean withPositions;
   private final long exchangeTimeNs;
   private final Consumer<AdminMessage> done;
-  private final List<AdminMessage.ReplicaStatus> statuses = new ArrayList<>();
+  private final List<StatusMessage.ReplicaStatus> statuses = new ArrayList<>();
 
   /** Only that has the figures which take a pass over the whole lane. */
   private boolean isFirstPart;
@@ -43,7 +46,7 @@ final class WorkerReport {
   /** Calls {@code done} once each replica has been still for a moment. */
   static void make(
       Replicas replicas,
-      AdminMessage.GetStatus get,
+      StatusMessage.GetStatus get,
       long exchangeTimeNs,
       Consumer<AdminMessage> done) {
     WorkerReport report = new WorkerReport(replicas, get.withPositions(), exchangeTimeNs, done);
@@ -69,7 +72,9 @@ final class WorkerReport {
 
   /** Only state on which the twins have agreed since it was frozen may go to another lane. */
   static void carriedState(
-      @Nullable ReplicaSlot slot, AdminMessage.GetCarriedState get, Consumer<AdminMessage> done) {
+      @Nullable ReplicaSlot slot,
+      LaneChangeMessage.GetCarriedState get,
+      Consumer<AdminMessage> done) {
     if (slot == null || !slot.mayAnswer()) {
       done.accept(NO_REPLICA);
     } else if (slot.vouchedThrough < get.frozenAt() || slot.standing.suspended()) {
@@ -81,12 +86,14 @@ final class WorkerReport {
     }
   }
 
-  private static AdminMessage piece(CarriedState carriedState, AdminMessage.GetCarriedState get) {
+  private static AdminMessage piece(
+      CarriedState carriedState, LaneChangeMessage.GetCarriedState get) {
     if (carriedState.frozenAt() != get.frozenAt()) {
       return new AdminMessage.Answer("its move was called off", false);
     }
-    byte[] content = carriedState.piece(get.offset(), AdminMessage.GetCarriedState.PIECE_BYTES);
-    return new AdminMessage.LuggagePiece(
+    byte[] content =
+        carriedState.piece(get.offset(), LaneChangeMessage.GetCarriedState.PIECE_BYTES);
+    return new LaneChangeMessage.CarriedStatePiece(
         content, carriedState.bytes(), carriedState.day(), carriedState.obstacle());
   }
 
@@ -99,7 +106,7 @@ final class WorkerReport {
     loading += slot.serving() || slot.role() == Control.Role.NONE ? 0 : 1;
     slot.read(
             replica ->
-                new AdminMessage.ReplicaStatus(
+                new StatusMessage.ReplicaStatus(
                     slot.strategy(),
                     replica.position(),
                     withPositions && !replica.isFilling() ? replica.hash() : 0,
@@ -121,9 +128,9 @@ final class WorkerReport {
     if (--awaited == 0) {
       Replay replay = replicas.replay();
       long timeNs = isFirstPart ? replay.timeNs() : 0;
-      statuses.sort(Comparator.comparingInt(AdminMessage.ReplicaStatus::strategy));
+      statuses.sort(Comparator.comparingInt(StatusMessage.ReplicaStatus::strategy));
       AdminMessage status =
-          new AdminMessage.WorkerStatus(
+          new StatusMessage.WorkerStatus(
               isFirstPart ? replay.position() : 0,
               timeNs == 0 ? 0 : Math.max(0, exchangeTimeNs - timeNs),
               replay.longestStepNs(),
@@ -135,7 +142,7 @@ final class WorkerReport {
               statuses,
               exchangeTimeNs);
       done.accept(
-          next == 0 ? status : new AdminMessage.Part(AdminMessage.CODEC.toBytes(status), next));
+          next == 0 ? status : new StatusMessage.Part(AdminMessage.CODEC.toBytes(status), next));
     }
   }
 
@@ -155,7 +162,7 @@ final class WorkerReport {
       done.accept(
           slot.<AdminMessage>read(
                   replica ->
-                      new AdminMessage.Books(
+                      new BooksMessage.Books(
                           replica.position(),
                           age(replica, exchangeTimeNs),
                           problem(replica),

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.engine.Replica;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.DeployMessage;
 import dev.twinlane.wire.Draft;
 import dev.twinlane.wire.Entry;
 import java.util.Optional;
@@ -49,10 +50,10 @@ class HeapLimitTest {
   private String rehearse(Consumer<Draft> edit) {
     AdminMessage answer =
         rig.ask(
-            new AdminMessage.Prepare(
+            new DeployMessage.Prepare(
                 rig.replica.deployment().with(edit),
                 Optional.of(Entry.Change.Action.REVISE),
-                AdminMessage.Prepare.Scrutiny.LOAD));
-    return ((AdminMessage.Rehearsed) answer).outcome().problem();
+                DeployMessage.Prepare.Scrutiny.LOAD));
+    return ((DeployMessage.Rehearsed) answer).outcome().problem();
   }
 }

@@ -10,6 +10,9 @@ import dev.twinlane.fakes.Observer;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Names;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.BooksMessage;
+import dev.twinlane.node.admin.DeployMessage;
+import dev.twinlane.node.admin.StatusMessage;
 import dev.twinlane.state.Lines;
 import dev.twinlane.state.Memory;
 import dev.twinlane.wire.Deployment;
@@ -177,10 +180,10 @@ class WrongStateTest {
 
   static Stream<AdminMessage> questions() {
     return Stream.of(
-        new AdminMessage.GetInventories(0),
-        new AdminMessage.GetValuations(0),
-        new AdminMessage.Describe(0),
-        new AdminMessage.GetStatus(true));
+        new BooksMessage.GetInventories(0),
+        new BooksMessage.GetValuations(0),
+        new DeployMessage.Describe(0),
+        new StatusMessage.GetStatus(true));
   }
 
   @ParameterizedTest
@@ -199,10 +202,10 @@ class WrongStateTest {
   }
 
   private static boolean showsAReplica(AdminMessage answer) {
-    return answer instanceof AdminMessage.Books
-        || (answer instanceof AdminMessage.Inventories page && !page.inventories().isEmpty())
-        || (answer instanceof AdminMessage.Valuations sums && !sums.valuations().isEmpty())
-        || (answer instanceof AdminMessage.WorkerStatus status && !status.replicas().isEmpty());
+    return answer instanceof BooksMessage.Books
+        || (answer instanceof BooksMessage.Inventories page && !page.inventories().isEmpty())
+        || (answer instanceof BooksMessage.Valuations sums && !sums.valuations().isEmpty())
+        || (answer instanceof StatusMessage.WorkerStatus status && !status.replicas().isEmpty());
   }
 
   @Test

@@ -1,7 +1,7 @@
 package dev.twinlane.node.lane.command;
 
 import dev.twinlane.io.BadInputException;
-import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.DeployMessage;
 import dev.twinlane.node.lane.Appender;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
@@ -33,13 +33,13 @@ public final class LaneRoom {
   }
 
   /** Makes one from what a log node has told, so that a request can be checked whole. */
-  public LaneRoom(AdminMessage.Room taken) {
+  public LaneRoom(DeployMessage.Room taken) {
     strategies = taken.strategies();
     bytes = taken.bytes();
   }
 
-  public AdminMessage.Room taken() {
-    return new AdminMessage.Room(strategies, bytes);
+  public DeployMessage.Room taken() {
+    return new DeployMessage.Room(strategies, bytes);
   }
 
   public void add(Deployment deployment) {

@@ -6,7 +6,7 @@ import dev.twinlane.io.Since;
 import dev.twinlane.io.Site;
 import dev.twinlane.io.Versions;
 import dev.twinlane.log.Batch;
-import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.LaneChangeMessage;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.EntryKinds;
 import dev.twinlane.wire.FeedSilence;
@@ -251,12 +251,12 @@ public final class LaneState {
     }
   }
 
-  public AdminMessage.StandingOrders standingOrders(int lanes) {
+  public LaneChangeMessage.StandingOrders standingOrders(int lanes) {
     List<Entry> commands = new ArrayList<>(absences.handovers);
     absences.maintenance.stream().filter(order -> order.worker() > 0).forEach(commands::add);
     retired.forEach(worker -> commands.add(new Entry.DrainWorker(worker, true)));
     reduceAll.ifPresent(commands::add);
-    return new AdminMessage.StandingOrders(
+    return new LaneChangeMessage.StandingOrders(
         lanes,
         !strategies.isEmpty(),
         timeNs,
@@ -475,7 +475,7 @@ public final class LaneState {
     listener.onPassing(entry);
   }
 
-  public AdminMessage.Passage passage(StrategyRecord strategy) {
+  public LaneChangeMessage.Passage passage(StrategyRecord strategy) {
     var baggage =
         new LaneChange.Baggage(
             strategy.hold.halt(),
@@ -491,7 +491,7 @@ public final class LaneState {
             manualKeys.latestOf(strategy.number()));
     boolean saved =
         Stream.of(SITES).allMatch(site -> site == gone || strategy.held(site).trusted() > 0);
-    return new AdminMessage.Passage(
+    return new LaneChangeMessage.Passage(
         strategy.describe(), strategy.worker(), strategy.crossing, baggage, saved);
   }
 

@@ -4,7 +4,7 @@ import dev.twinlane.engine.Replica;
 import dev.twinlane.io.MoveReason;
 import dev.twinlane.io.Since;
 import dev.twinlane.io.Site;
-import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.DeployMessage;
 import dev.twinlane.node.admin.Mishaps;
 import dev.twinlane.node.link.Control;
 import dev.twinlane.wire.ChangeEntry;
@@ -173,8 +173,8 @@ public final class StrategyRecord {
         .flatMap(files -> files);
   }
 
-  public AdminMessage.Description describe() {
-    return new AdminMessage.Description(
+  public DeployMessage.Description describe() {
+    return new DeployMessage.Description(
         current(),
         changes.count(),
         changes.position(),
