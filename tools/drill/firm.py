@@ -160,15 +160,19 @@ class Firm(Stage):
             raise Failure("an order ID was used twice")
         waits_ms: list[float] = []
         late: Counter[str] = Counter()
+        slowest: dict[str, tuple[float, datetime]] = {}
         for order in orders:
             caused, ended = (datetime.fromisoformat(order[column]) for column in ("cause_time", "outcome_time"))
             step = next((what for at, what in reversed(self.steps) if at <= caused), "close")
             if step != "close":
                 waits_ms.append((ended - caused) / timedelta(milliseconds=1))
+                slowest[step] = max(slowest.get(step, (0, caused)), (waits_ms[-1], caused))
                 if order["outcome"] == "cancelled-unsent":
                     late[f"expired at {caused:%T} in {step}"] += 1
                 elif waits_ms[-1] > longest_ms:
                     late[f"late at {caused:%T} in {step}"] += 1
+        for step, (wait_ms, caused) in sorted(slowest.items(), key=lambda item: item[1], reverse=True):
+            self.say(f"WAITED {wait_ms:.1f} ms from {caused:%T.%f} in {step}")
         waits_ms.sort()
         figures = (
             f"{len(waits_ms)} requests waited {waits_ms[len(waits_ms) // 2]:.1f} ms at the median,"

@@ -8,7 +8,7 @@ import java.util.Set;
  * it from a failover within 2 s.
  */
 final class LookPace {
-  static final long PERIOD_NS = 750_000_000L;
+  static final long PERIOD_NS = 500_000_000L;
   static final Duration SECOND_LOOK = Duration.ofMillis(250);
 
   private Set<String> known = Set.of();

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The one source of {@link View}s, so that many readers cost the nodes no more than one. */
 public final class StatusPoller implements AutoCloseable {
-  private static final long STALE_NS = 2 * LookPace.PERIOD_NS;
+  private static final long STALE_NS = 3 * LookPace.PERIOD_NS;
   private static final long SHORTEST_GAP_NS = 100_000_000L;
   private static final long LEADER_CHANGE_NS = 500_000_000L;
   private static final Duration PATIENCE = Duration.ofMillis(1500);

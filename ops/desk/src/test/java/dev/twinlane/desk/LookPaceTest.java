@@ -12,16 +12,16 @@ class LookPaceTest {
 
   @Test
   void onlyANewStopIsLookedAtAgainSoon() {
-    assertThat(dueMs(0)).isEqualTo(750);
-    assertThat(dueMs(750, "worker 1")).isEqualTo(1000);
-    assertThat(dueMs(1000, "worker 1")).isEqualTo(1750);
+    assertThat(dueMs(0)).isEqualTo(500);
+    assertThat(dueMs(500, "worker 1")).isEqualTo(750);
+    assertThat(dueMs(750, "worker 1")).isEqualTo(1250);
   }
 
   @Test
   void readersLookWithinTheHoldIsNotTheSecondLook() {
     assertThat(dueMs(0, "worker 1")).isEqualTo(250);
     assertThat(dueMs(100, "worker 1")).isEqualTo(250);
-    assertThat(dueMs(250, "worker 1")).isEqualTo(1000);
+    assertThat(dueMs(250, "worker 1")).isEqualTo(750);
   }
 
   private long dueMs(long askedMs, String... stops) {

@@ -115,7 +115,7 @@ public sealed interface GatewayControl {
     OPEN,
     /** It waits for an operator. */
     STOPPED,
-    /** It is logged on, but the venue has not answered for a second. Only cancels are sent. */
+    /** It is logged on, but the venue has not answered for half a second. */
     SILENT
   }
 
@@ -124,6 +124,7 @@ public sealed interface GatewayControl {
    *
    * @param holder the site that has its socket, or empty
    * @param problem why it stopped or last lost its connection, or empty
+   * @param failsHere whether this member has tried in vain since it was last open
    */
   record LoginStatus(
       int venue,
@@ -135,7 +136,8 @@ public sealed interface GatewayControl {
       long nextOutgoing,
       long nextIncoming,
       int unanswered,
-      boolean hasOrders) {}
+      boolean hasOrders,
+      boolean failsHere) {}
 
   /** A request whose fate is unknown. */
   record Overdue(String clientOrderId, int strategy, String login, long sentNs) {}

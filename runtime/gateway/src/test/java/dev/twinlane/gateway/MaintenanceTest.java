@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.twinlane.io.Site;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MaintenanceTest {
   @Test
@@ -22,6 +24,60 @@ class MaintenanceTest {
     assertThat(openAtNorth(rig)).isOne();
 
     rig.await(() -> openAtNorth(rig) == 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 40", "15, 70", "100, 260"})
+  void aLoginOpensSoonAfterTheVenueHasWoundItUp(long windingUpMs, long mostMs) {
+    Rig rig = leavingNorth(windingUpMs * Rig.MS);
+    long leftNs = rig.world.nowNs();
+
+    rig.await(() -> isOpenAt(rig, Site.SOUTH));
+    assertThat(rig.world.nowNs() - leftNs).isLessThan(mostMs * Rig.MS);
+    assertThat(rig.node(Site.SOUTH).alarms()).isEmpty();
+  }
+
+  @Test
+  void aRefusalIsTriedAgainAtOnceOnlyOnce() {
+    Rig rig = leavingNorth(0);
+    int logons = rig.session("A").heard("A").size();
+    rig.session("A").refusal = "wrong password";
+
+    rig.world.runFor(Rig.SECOND);
+    assertThat(rig.session("A").heard("A")).hasSize(logons + 2);
+  }
+
+  @Test
+  void theSiteInMaintenanceTriesTooIfTheOthersLogonsAreDropped() {
+    Rig rig = leavingNorth(10 * Rig.SECOND);
+
+    rig.world.runFor(2 * Rig.SECOND);
+    assertThat(login(rig, Site.SOUTH).failsHere()).isTrue();
+    assertThat(login(rig, Site.NORTH).failsHere()).isFalse();
+
+    rig.world.runFor(3 * Rig.SECOND);
+    assertThat(login(rig, Site.NORTH).failsHere()).isTrue();
+  }
+
+  /** Returns once North has begun to log out of its one login. */
+  private static Rig leavingNorth(long windingUpNs) {
+    Rig rig = Rig.scripted("A");
+    rig.lane.inMaintenance = List.of(Site.SOUTH);
+    rig.await(() -> isOpenAt(rig, Site.NORTH));
+    rig.world.runFor(Rig.SECOND);
+    rig.session("A").windingUpNs = windingUpNs;
+    rig.lane.inMaintenance = List.of(Site.NORTH);
+    rig.await(() -> !isOpenAt(rig, Site.NORTH));
+    return rig;
+  }
+
+  private static boolean isOpenAt(Rig rig, Site site) {
+    GatewayControl.LoginStatus login = login(rig, site);
+    return login.stage() == GatewayControl.LoginStage.OPEN && login.holder().equals(site.label());
+  }
+
+  private static GatewayControl.LoginStatus login(Rig rig, Site site) {
+    return rig.status(site).logins().get(0);
   }
 
   private static boolean leads(Rig rig, Site site) {

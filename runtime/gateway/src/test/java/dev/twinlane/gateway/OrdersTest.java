@@ -234,6 +234,8 @@ class OrdersTest {
     rig.world.network().cutOneWay(Rig.VENUE, "south.log");
     rig.world.network().cutOneWay(Rig.VENUE, "north.log");
     rig.await(() -> rig.login("A").stage() == LoginStage.SILENT);
+    // The status says so after half of that second.
+    rig.world.runFor(500 * MS);
     rig.save(Order.Kind.CANCEL, id, 0);
     rig.save(Order.Kind.NEW, "", 100);
     rig.world.runFor(100 * MS);

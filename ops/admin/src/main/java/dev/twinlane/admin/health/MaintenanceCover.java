@@ -236,9 +236,13 @@ public record MaintenanceCover(Topology topology, String node, Survey survey) {
       return;
     }
     for (GatewayControl.LoginStatus login : view.logins()) {
-      boolean onItsWay =
-          login.stage() == GatewayControl.LoginStage.CONNECTING && !bothFailAt(login.name());
-      if (onItsWay || login.holder().equals(heir.other().label())) {
+      boolean inTheWay =
+          switch (login.stage()) {
+            case CONNECTING -> !bothFailAt(login.name());
+            case SILENT -> true;
+            case IDLE, OPEN, STOPPED -> login.holder().equals(heir.other().label());
+          };
+      if (inTheWay) {
         String why = login.problem().isEmpty() ? "" : ": " + login.problem();
         obstacles.add(
             "the login " + login.name() + " is not open at " + heir.label() + " yet" + why);
@@ -249,7 +253,7 @@ public record MaintenanceCover(Topology topology, String node, Survey survey) {
   private boolean bothFailAt(String login) {
     return survey.gateways().values().stream()
         .flatMap(view -> view.logins().stream())
-        .noneMatch(one -> one.name().equals(login) && one.problem().isEmpty());
+        .noneMatch(one -> one.name().equals(login) && !one.failsHere());
   }
 
   /** The leader knows of a member's maintenance before that node does, and while it restarts. */

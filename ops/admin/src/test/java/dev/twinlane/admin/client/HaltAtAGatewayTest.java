@@ -67,7 +67,8 @@ class HaltAtAGatewayTest extends ScriptedNodes {
 
   private static GatewayControl login(LoginStage stage, Site holder) {
     var login =
-        new GatewayControl.LoginStatus(0, "A", false, stage, holder.label(), "", 1, 1, 0, false);
+        new GatewayControl.LoginStatus(
+            0, "A", false, stage, holder.label(), "", 1, 1, 0, false, false);
     return new GatewayControl.Status(
         MEMBER,
         true,

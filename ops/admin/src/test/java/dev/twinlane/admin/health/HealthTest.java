@@ -102,35 +102,65 @@ class HealthTest {
         .noneMatch(line -> line.contains("CalendarEnding") || line.contains("LoginDown"));
   }
 
+  @Test
+  void maintenanceWaitsForALoginUntilItIsOpenOrBothSitesHaveTriedInVain() {
+    assertThat(awaitsLogin(LoginStage.CONNECTING, false)).isTrue();
+    assertThat(awaitsLogin(LoginStage.SILENT, false)).isTrue();
+    assertThat(awaitsLogin(LoginStage.OPEN, false)).isFalse();
+    assertThat(awaitsLogin(LoginStage.CONNECTING, true)).isFalse();
+  }
+
+  /** South's last Logon has failed, which both members know from the log. */
+  private boolean awaitsLogin(LoginStage stage, boolean northFails) {
+    Topology topology = ONE_LANE.withGateway();
+    Map<String, GatewayControl.Status> gateways =
+        Map.of(
+            topology.gatewayEndpoint(Site.NORTH),
+            gateway(List.of(login("A", false, stage, northFails))),
+            topology.gatewayEndpoint(Site.SOUTH),
+            gateway(List.of(login("A", false, stage, true))));
+    Survey survey = new Survey(lanes, Map.of(), null, Map.of(), gateways, Map.of());
+    return new MaintenanceCover(topology, "north.log", survey)
+        .stillOnIt()
+        .contains("the login A is not open at south yet: why");
+  }
+
+  private static GatewayControl.LoginStatus login(
+      String name, boolean forData, LoginStage stage, boolean fails) {
+    return new GatewayControl.LoginStatus(
+        0, name, forData, stage, "south", "why", 1, 1, 0, false, fails);
+  }
+
   private List<String> throughGateway(
       LoginStage orders, LoginStage data, GatewayControl.Overdue... overdue) {
-    List<GatewayControl.LoginStatus> logins =
-        List.of(
-            new GatewayControl.LoginStatus(0, "A", false, orders, "south", "why", 1, 1, 0, false),
-            new GatewayControl.LoginStatus(0, "D", true, data, "south", "why", 1, 1, 0, false));
     var status =
-        new GatewayControl.Status(
-            member("leader", "", List.of()),
-            true,
-            0,
-            1,
-            true,
-            0,
-            false,
-            0,
-            0,
-            0,
-            0,
-            keptReports,
-            List.of("broker"),
-            logins,
-            List.of(overdue),
-            held,
-            calendarEndsNs,
-            Versions.OWN.newest());
+        gateway(List.of(login("A", false, orders, false), login("D", true, data, false)), overdue);
     Survey survey =
         new Survey(lanes, Map.of(), null, Map.of(), Map.of("south.log/1", status), Map.of());
     return StatusText.lines(Health.of(ONE_LANE.withGateway(), survey));
+  }
+
+  private GatewayControl.Status gateway(
+      List<GatewayControl.LoginStatus> logins, GatewayControl.Overdue... overdue) {
+    return new GatewayControl.Status(
+        member("leader", "", List.of()),
+        true,
+        0,
+        1,
+        true,
+        0,
+        false,
+        0,
+        0,
+        0,
+        0,
+        keptReports,
+        List.of("broker"),
+        logins,
+        List.of(overdue),
+        held,
+        calendarEndsNs,
+        Versions.OWN.newest());
   }
 
   @Test

@@ -174,7 +174,7 @@ public final class OperatorLinks implements LinkHandler {
   private GatewayControl.LoginStatus status(Login login) {
     LoginHolder holder = holders.get(login.venue());
     Holding holding = login.holding();
-    boolean silent = login.isSilent(replica.state().timeNs());
+    boolean silent = login.isStalled(replica.state().timeNs());
     return new GatewayControl.LoginStatus(
         login.venue(),
         login.name(),
@@ -187,7 +187,8 @@ public final class OperatorLinks implements LinkHandler {
         login.nextOutgoing(),
         login.nextIncoming(),
         login.unansweredCount(),
-        login.hasOrders());
+        login.hasOrders(),
+        !holder.problem(login.name()).isEmpty());
   }
 
   private GatewayControl.LoginStatus status(FixSettings venue, String name, Feed feed) {
@@ -197,8 +198,19 @@ public final class OperatorLinks implements LinkHandler {
         venue.dataLogins().contains(holding.login()) ? holding.login() : venue.dataLogins().get(0);
     if (!feed.isOpen() || !name.equals(inUse)) {
       return new GatewayControl.LoginStatus(
-          venue.number(), name, true, GatewayControl.LoginStage.IDLE, "", "", 0, 0, 0, false);
+          venue.number(),
+          name,
+          true,
+          GatewayControl.LoginStage.IDLE,
+          "",
+          "",
+          0,
+          0,
+          0,
+          false,
+          false);
     }
+    String local = holders.get(venue.number()).dataProblem();
     String site = holding.holder().map(Site::label).orElse("");
     return new GatewayControl.LoginStatus(
         venue.number(),
@@ -206,11 +218,12 @@ public final class OperatorLinks implements LinkHandler {
         true,
         stage(holding, silent),
         site,
-        problem(holding, silent, holders.get(venue.number()).dataProblem()),
+        problem(holding, silent, local),
         0,
         0,
         0,
-        false);
+        false,
+        !local.isEmpty());
   }
 
   /** A failure to dial never gets into the log, so only this site knows of it. */

@@ -36,6 +36,8 @@ abstract class Connection implements ByteStream.Handler {
   private final long heartbeatNs;
   private final FixWriter header = MsgTypes.begin(MsgTypes.HEARTBEAT);
   private @Nullable FixReader reader;
+  private boolean heldBack;
+  private boolean dialled;
   private boolean claiming;
   private boolean claimed;
   private boolean loggedOn;
@@ -108,6 +110,20 @@ abstract class Connection implements ByteStream.Handler {
     return loggedOn;
   }
 
+  /** Has it claim nothing until {@link #proceed}, since the other site still holds the login. */
+  final void holdBack() {
+    heldBack = true;
+  }
+
+  final boolean isHeldBack() {
+    return heldBack;
+  }
+
+  final void proceed() {
+    heldBack = false;
+    claimIfReady();
+  }
+
   final void poll(long nowNs) {
     if (claimed && !ended()) {
       work(nowNs);
@@ -134,6 +150,14 @@ abstract class Connection implements ByteStream.Handler {
 
   @Override
   public final void onOpen(ByteStream opened) {
+    dialled = true;
+    claimIfReady();
+  }
+
+  private void claimIfReady() {
+    if (!dialled || heldBack || ended()) {
+      return;
+    }
     claiming = true;
     context
         .proposer()
@@ -209,7 +233,7 @@ abstract class Connection implements ByteStream.Handler {
     return context.passwords().of(login).map(secret -> text.replace(secret, "***")).orElse(text);
   }
 
-  /** Returns whether it only waits for the venue to confirm its Logout. */
+  /** Returns whether it only waits for the venue to confirm its Logout, and to close. */
   boolean hasLoggedOut() {
     return false;
   }

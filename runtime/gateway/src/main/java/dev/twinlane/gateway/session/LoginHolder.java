@@ -7,21 +7,16 @@ import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.gateway.state.Holding;
 import dev.twinlane.gateway.state.Login;
 import dev.twinlane.gateway.state.Outgoing;
-import dev.twinlane.gateway.state.Tenure;
 import dev.twinlane.io.Site;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Dials each of a venue's logins that the log shows free. Both sites do, and the log gives it to
- * the first that claims it. A login's home has a head start, and a site that has just failed gives
- * way. A site in maintenance gives its logins up, and takes only those that the other site does
- * not.
+ * A site's {@link LoginSlot}s at one venue, and when it gives a login up: in maintenance, to spread
+ * them over the sites, or because the other site would fare better.
  */
 public final class LoginHolder {
   /**
@@ -30,33 +25,18 @@ public final class LoginHolder {
    */
   public static final long MOVE_GAP_NS = 200_000_000L;
 
-  private static final long HEAD_START_NS = 200_000_000L;
-  private static final long RETRY_NS = 400_000_000L;
-
-  /** Venues lock a login that is refused too often. */
-  private static final long LONGEST_RETRY_NS = 30 * Connection.SECOND_NS;
-
-  private static final long FAILURE_REMEMBERED_NS = 10 * Connection.SECOND_NS;
-
   /** How long the other site must have been back before it is offered a login. */
   private static final long FIRST_OFFER_NS = 5 * Connection.SECOND_NS;
 
   private static final long LONGEST_OFFER_GAP_NS = 600 * Connection.SECOND_NS;
 
-  /**
-   * The head start against a site that is slow or in maintenance, which covers a few refused
-   * Logons.
-   */
-  private static final long LAST_RESORT_NS = 3 * Connection.SECOND_NS;
-
   private final SiteContext context;
   private final Site site;
-  private final Map<String, Slot> orderSlots = new LinkedHashMap<>();
-  private final Slot dataSlot;
-  private final List<Slot> slots = new ArrayList<>();
+  private final Map<String, LoginSlot> orderSlots = new LinkedHashMap<>();
+  private final LoginSlot dataSlot;
+  private final List<LoginSlot> slots = new ArrayList<>();
   private final Lateness lateness = new Lateness();
-  private long unreachableUntilNs;
-  private List<Site> inMaintenance = List.of();
+  private final LoginSlot.Dialling dialling;
   private int nextToLeave;
   private long offerAtNs;
   private long offerGapNs = FIRST_OFFER_NS;
@@ -68,17 +48,24 @@ public final class LoginHolder {
   public LoginHolder(SiteContext context, Site site, Site usualLeader) {
     this.context = context;
     this.site = site;
+    dialling = new LoginSlot.Dialling(context.environment(), site);
     Site home = usualLeader;
     for (String login : new TreeSet<>(context.venue().logins())) {
       home = home.other();
       orderSlots.put(
           login,
-          new Slot(
-              home, state -> state.holding(login), last -> new OrderConnection(context, login)));
+          new LoginSlot(
+              dialling,
+              home,
+              state -> state.holding(login),
+              last -> new OrderConnection(context, login)));
     }
     dataSlot =
-        new Slot(
-            usualLeader, state -> state.feed().holding(context.venue().number()), this::dialData);
+        new LoginSlot(
+            dialling,
+            usualLeader,
+            state -> state.feed().holding(context.venue().number()),
+            this::dialData);
     slots.addAll(orderSlots.values());
     slots.add(dataSlot);
   }
@@ -95,7 +82,7 @@ public final class LoginHolder {
   }
 
   public void onNumbered(long connection, Outgoing message) {
-    for (Slot slot : slots) {
+    for (LoginSlot slot : slots) {
       if (slot.connection != null && slot.connection.id == connection) {
         slot.connection.onNumbered(message);
       }
@@ -104,7 +91,7 @@ public final class LoginHolder {
 
   /** Returns whether it has written the request, and proposed it with that outcome. */
   boolean writeEarly(EarlyWrites.Plan plan, long epoch, Proposer.Outcome outcome) {
-    for (Slot slot : slots) {
+    for (LoginSlot slot : slots) {
       if (slot.connection instanceof OrderConnection orders && orders.id == plan.connection()) {
         return orders.writeEarly(plan.request(), epoch, outcome);
       }
@@ -113,7 +100,7 @@ public final class LoginHolder {
   }
 
   public void flush() {
-    for (Slot slot : slots) {
+    for (LoginSlot slot : slots) {
       if (slot.connection != null) {
         slot.connection.flush();
       }
@@ -122,10 +109,10 @@ public final class LoginHolder {
 
   /** Call it only during a tenure. It needs no deadline, since the pulses come often enough. */
   public void poll(GatewayState state, List<Site> nowInMaintenance, long nowNs) {
-    if (!inMaintenance.equals(nowInMaintenance)) {
-      inMaintenance = nowInMaintenance;
+    if (!dialling.inMaintenance.equals(nowInMaintenance)) {
+      dialling.inMaintenance = nowInMaintenance;
       offerGapNs = FIRST_OFFER_NS;
-      offerAtNs = nowNs + (inMaintenance.contains(site) ? 2 * MOVE_GAP_NS : offerGapNs);
+      offerAtNs = nowNs + (dialling.inMaintenance.contains(site) ? 2 * MOVE_GAP_NS : offerGapNs);
       nextToLeave = 0;
     }
     dataSlot.poll(
@@ -133,15 +120,15 @@ public final class LoginHolder {
         context.schedule().trades(state.feed()) && !context.venue().dataLogins().isEmpty(),
         nowNs);
     for (Login login : state.logins()) {
-      Slot slot = orderSlots.get(login.name());
+      LoginSlot slot = orderSlots.get(login.name());
       if (slot != null) {
         slot.poll(state, wants(login, state), nowNs);
         giveWayIfUnheard(slot, login, state);
       }
     }
-    if (isAvailable(site.other(), state) && inMaintenance.contains(site)) {
+    if (isAvailable(site.other(), state) && dialling.inMaintenance.contains(site)) {
       giveUp(state, nowNs);
-    } else if (!inMaintenance.contains(site)) {
+    } else if (!dialling.inMaintenance.contains(site)) {
       spread(state, nowNs);
     }
   }
@@ -154,20 +141,18 @@ public final class LoginHolder {
   }
 
   /** The venue serves the other site, so the fault is likely on this site's way to it. */
-  private void giveWayIfUnheard(Slot slot, Login login, GatewayState state) {
+  private void giveWayIfUnheard(LoginSlot slot, Login login, GatewayState state) {
     Holding data = state.feed().holding(context.venue().number());
-    if (slot.connection != null
+    if (login.holding().isAt(site)
         && login.isUnheard(state.timeNs())
         && ((data.isOpen() && data.isAt(site.other()))
             || state.echoesAt(site.other(), login.venue()))) {
-      slot.connection.end(Connection.Cause.BROKEN, "the venue does not answer in time");
-      // The venue frees the login only once that has come the slow way, just ahead of a new Logon.
-      slot.yielded = true;
+      slot.giveWay("the venue does not answer in time");
     }
   }
 
   private boolean isAvailable(Site candidate, GatewayState state) {
-    return state.tenure(candidate).present() && !inMaintenance.contains(candidate);
+    return state.tenure(candidate).present() && !dialling.inMaintenance.contains(candidate);
   }
 
   /**
@@ -179,7 +164,7 @@ public final class LoginHolder {
       return;
     }
     for (int i = nextToLeave; i < slots.size(); i++) {
-      Slot slot = slots.get(i);
+      LoginSlot slot = slots.get(i);
       Holding holding = slot.holdingIn.apply(state);
       if (slot.connection != null && holding.isOpen() && holding.isAt(site)) {
         slot.connection.leave();
@@ -205,9 +190,9 @@ public final class LoginHolder {
    */
   private void spread(GatewayState state, long nowNs) {
     int held = 0;
-    Slot spare = null;
+    LoginSlot spare = null;
     for (Login login : state.logins()) {
-      Slot slot = orderSlots.get(login.name());
+      LoginSlot slot = orderSlots.get(login.name());
       if (slot != null && login.holding().isOpen()) {
         boolean here = login.holding().isAt(site);
         offerGapNs = here ? offerGapNs : FIRST_OFFER_NS;
@@ -224,7 +209,7 @@ public final class LoginHolder {
   }
 
   public void closeAll() {
-    for (Slot slot : slots) {
+    for (LoginSlot slot : slots) {
       if (slot.connection != null) {
         slot.connection.end(Connection.Cause.RELEASED, "");
       }
@@ -232,101 +217,17 @@ public final class LoginHolder {
   }
 
   public boolean reachesVenue() {
-    return context.environment().nowNs() >= unreachableUntilNs;
+    return context.environment().nowNs() >= dialling.unreachableUntilNs;
   }
 
   /** Returns why this site's last attempt at an order login failed, or empty. */
   public String problem(String login) {
-    Slot slot = orderSlots.get(login);
+    LoginSlot slot = orderSlots.get(login);
     return slot == null ? "" : slot.problem;
   }
 
   /** Like {@link #problem}, for the data. */
   public String dataProblem() {
     return dataSlot.problem;
-  }
-
-  private final class Slot {
-    private final Site home;
-    private final Function<GatewayState, Holding> holdingIn;
-    private final Function<Holding, Connection> dial;
-    private @Nullable Connection connection;
-    private long takenNs;
-    private boolean otherHeldLast;
-    private boolean yielded;
-    private long retryAtNs;
-    private long refusedRetryNs = RETRY_NS;
-    private String problem = "";
-
-    Slot(Site home, Function<GatewayState, Holding> holdingIn, Function<Holding, Connection> dial) {
-      this.home = home;
-      this.holdingIn = holdingIn;
-      this.dial = dial;
-    }
-
-    void poll(GatewayState state, boolean wanted, long nowNs) {
-      Holding holding = holdingIn.apply(state);
-      boolean free = wanted && holding.isFree();
-      takenNs = free && takenNs > 0 ? takenNs : nowNs;
-      otherHeldLast = wanted && (holding.isAt(site.other()) || (otherHeldLast && holding.isFree()));
-      if (holding.isOpen()) {
-        yielded &= holding.isAt(site);
-        problem = "";
-        refusedRetryNs = RETRY_NS;
-      }
-      if (connection != null) {
-        if (!wanted) {
-          connection.leave();
-        }
-        tend(connection, holding, nowNs);
-      } else if (free && nowNs >= retryAtNs && nowNs - takenNs >= othersHeadStartNs(state)) {
-        connection = dial.apply(holding);
-        yielded = false;
-      }
-    }
-
-    private long othersHeadStartNs(GatewayState state) {
-      // At a cluster's start, the other site may be a moment behind.
-      Tenure other = state.tenure(site.other());
-      if (inMaintenance.contains(site.other()) || (!other.present() && other.generation() > 0)) {
-        return 0;
-      } else if (inMaintenance.contains(site) || yielded) {
-        return LAST_RESORT_NS;
-      }
-      // A site that has just lost the login needs no head start.
-      return site == home || otherHeldLast ? 0 : HEAD_START_NS;
-    }
-
-    private void tend(Connection present, Holding holding, long nowNs) {
-      if (present.claimed() && holding.connection() != present.id) {
-        present.end(Connection.Cause.RELEASED, "");
-      }
-      if (!present.ended()) {
-        present.poll(nowNs);
-      }
-      Connection.Ending ending = present.ending();
-      if (ending == null) {
-        unreachableUntilNs = present.loggedOn() ? 0 : unreachableUntilNs;
-        return;
-      }
-      connection = null;
-      switch (ending.cause()) {
-        case RELEASED, NEEDS_OPERATOR -> {
-          return;
-        }
-        case LEFT -> {
-          retryAtNs = nowNs + 2 * RETRY_NS;
-          return;
-        }
-        case REFUSED -> refusedRetryNs = Math.min(2 * refusedRetryNs, LONGEST_RETRY_NS);
-        case UNREACHABLE -> unreachableUntilNs = nowNs + FAILURE_REMEMBERED_NS;
-        case BROKEN -> {}
-      }
-      retryAtNs = nowNs + (ending.cause() == Connection.Cause.REFUSED ? refusedRetryNs : RETRY_NS);
-      if (!ending.problem().equals(problem)) {
-        problem = ending.problem();
-        context.environment().alarm("the login " + present.login + " is not connected: " + problem);
-      }
-    }
   }
 }

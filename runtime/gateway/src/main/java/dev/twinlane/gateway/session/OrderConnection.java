@@ -33,6 +33,9 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
   /** The values of BusinessRejectReason that speak of a throttle. */
   private static final Set<String> THROTTLED = Set.of("8", "9", "10");
 
+  /** A venue may leave it to the one who logged out to close the socket. */
+  private static final long CLOSE_LIMIT_NS = 10_000_000L;
+
   private final Transcript transcript;
   private final ArrayDeque<Numbered> numbered = new ArrayDeque<>();
   private Arrivals<Arrival> arrivals = new Arrivals<>(1, this);
@@ -62,6 +65,7 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
   private boolean withdrawing;
   private String farewell = "";
   private boolean leaving;
+  private long closeAtNs = Long.MAX_VALUE;
 
   /** {@code number} is the message's own, plus the early writes that the log lacked at the time. */
   private record Numbered(Outgoing message, long number) {}
@@ -191,7 +195,9 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
     if (wrote) {
       flush();
     }
-    if (!loggedOn() || nowNs - progressNs <= STEP_LIMIT_NS) {
+    if (nowNs >= closeAtNs) {
+      end(Cause.LEFT, "");
+    } else if (!loggedOn() || nowNs - progressNs <= STEP_LIMIT_NS) {
       return;
     } else if (hasLoggedOut()) {
       end(Cause.LEFT, "");
@@ -406,7 +412,8 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
       case MsgTypes.TEST_REQUEST -> say(Outgoing.Word.HEARTBEAT, message.text(Tags.TEST_REQ_ID));
       case MsgTypes.LOGOUT -> {
         if (hasLoggedOut()) {
-          end(Cause.LEFT, "");
+          closeAtNs = context.environment().nowNs() + CLOSE_LIMIT_NS;
+          return;
         }
         farewell = "the venue logged out: " + message.remark();
         // To confirm it would tell the venue that the reports in a gap have arrived.
@@ -455,7 +462,6 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
 
   private Arrival read(Fields message) {
     try {
-
       boolean repeated = message.flag(Tags.POSS_DUP_FLAG);
       long sentNs =
           time(

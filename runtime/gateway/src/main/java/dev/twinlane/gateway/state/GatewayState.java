@@ -294,7 +294,7 @@ public final class GatewayState {
         .filter(track -> track.queue.waitedNs(timeNs) > HELD_NS)
         .forEach(track -> held.add(new Held(track.account.strategy, track.venue)));
     for (Login login : logins.values()) {
-      if (!login.holding().isOpen() || login.isSilent(timeNs)) {
+      if (!login.holding().isOpen() || login.isStalled(timeNs)) {
         login
             .unansweredBefore(timeNs - HELD_NS)
             .filter(one -> !one.request().isOwn())
@@ -438,7 +438,7 @@ public final class GatewayState {
     boolean anyUnheard = logins.values().stream().anyMatch(login -> login.isUnheard(timeNs));
     for (Login login : logins.values()) {
       answers.query(login);
-      login.onTime(timeNs, anyUnheard);
+      login.onTime(timeNs, feed.isOpen(), anyUnheard);
       readUpToNs = Math.min(readUpToNs, login.readUpToNs());
     }
     reports.onCompleteUpTo(readUpToNs);

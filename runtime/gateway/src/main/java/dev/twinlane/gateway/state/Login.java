@@ -16,6 +16,7 @@ public final class Login {
   private static final long NONE = 0;
   private static final long QUIET_NS = 500_000_000L;
   private static final long SILENT_NS = 1_000_000_000L;
+  private static final long STALLED_NS = 500_000_000L;
   private static final long DOUBT_NS = 50_000_000L;
   private static final long SLOW_NS = 400_000_000L;
   private static final long ECHO_LOST_NS = 2_000_000_000L;
@@ -399,6 +400,11 @@ public final class Login {
     return silentNs(timeNs) > SILENT_NS;
   }
 
+  /** Returns whether the status calls it silent, which must be early enough for an alert. */
+  public boolean isStalled(long timeNs) {
+    return silentNs(timeNs) > STALLED_NS;
+  }
+
   void onAsked(long timeNs) {
     askedNs = askedNs == 0 ? timeNs : askedNs;
   }
@@ -439,11 +445,11 @@ public final class Login {
 
   /**
    * Only the venue's next message shows that no fill is on its way, so a quiet login with orders
-   * asks for one. A login without orders has no reports to wait for. An echo also tells a request
-   * that is slow from a venue that does not hear, and shows whether a login that is unheard would
-   * fare better here.
+   * asks for one. A login without orders has no reports to wait for, but on an open market it asks
+   * too, or only an order would find its link dead. An echo also tells a request that is slow from
+   * a venue that does not hear, and shows whether a login that is unheard would fare better here.
    */
-  void onTime(long timeNs, boolean anyUnheard) {
+  void onTime(long timeNs, boolean marketOpen, boolean anyUnheard) {
     throttle.onTime(timeNs);
     if (liveOrders == 0) {
       onReadUpTo(timeNs);
@@ -451,6 +457,7 @@ public final class Login {
     boolean doubtful =
         anyUnheard
             || timeNs - readUpToNs > QUIET_NS
+            || (marketOpen && timeNs - lastAnswerNs() > QUIET_NS)
             || Math.max(silentNs(timeNs), probe.roundTripNs()) > DOUBT_NS
             || unansweredBefore(timeNs - DOUBT_NS).findAny().isPresent();
     if (holding.isOpen()
@@ -460,6 +467,10 @@ public final class Login {
       onAsked(timeNs);
       say(Outgoing.Word.TEST_REQUEST, "quiet");
     }
+  }
+
+  private long lastAnswerNs() {
+    return Math.max(openedNs, Math.max(reportedNs, probe.echoedNs()));
   }
 
   /** The venue has shown that it has one of our messages. */

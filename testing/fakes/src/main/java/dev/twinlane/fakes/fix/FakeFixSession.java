@@ -26,6 +26,9 @@ public final class FakeFixSession {
   /** If not empty, it answers each Logon with a Logout that has this text. */
   public String refusal = "";
 
+  /** For how long after a Logout it drops a Logon without a word, as an engine that cleans up. */
+  public long windingUpNs;
+
   /** Whether its SendingTime has no fraction, which FIX allows. */
   public boolean wholeSeconds;
 
@@ -38,6 +41,7 @@ public final class FakeFixSession {
   private final TreeMap<Long, FakeFixMessage> stored = new TreeMap<>();
   private @Nullable Line current;
   private long spokenNs;
+  private long woundUpNs;
 
   /** One connection. An earlier one goes on delivering beside the present one. */
   static final class Line {
@@ -144,7 +148,7 @@ public final class FakeFixSession {
   }
 
   private boolean logOn(Line line, FakeFixMessage logon, boolean oneLineOnly) {
-    if (oneLineOnly && connected()) {
+    if ((oneLineOnly && connected()) || environment.nowNs() < woundUpNs) {
       return false;
     }
     if (logon.get(141).equals("Y")) {
@@ -163,7 +167,10 @@ public final class FakeFixSession {
   private void consume(Line line, FakeFixMessage message) {
     switch (message.type()) {
       case "1" -> send("0", "112=" + message.get(112) + "|");
-      case "5" -> close(line);
+      case "5" -> {
+        woundUpNs = environment.nowNs() + windingUpNs;
+        close(line);
+      }
       case "0", "2", "4", "A" -> {}
       default -> application.accept(this, message);
     }

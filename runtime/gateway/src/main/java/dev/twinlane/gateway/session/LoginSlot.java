@@ -1,0 +1,191 @@
+package dev.twinlane.gateway.session;
+
+import dev.twinlane.gateway.state.GatewayState;
+import dev.twinlane.gateway.state.Holding;
+import dev.twinlane.gateway.state.Tenure;
+import dev.twinlane.io.Environment;
+import dev.twinlane.io.Site;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Dials one login while the log shows it free. Both sites do, and the log gives it to the first
+ * that claims it. A login's home has a head start, and a site that has just failed gives way. A
+ * site in maintenance takes only what the other does not.
+ *
+ * <p>If the other site is about to give the login up, it dials ahead, so that no order waits for
+ * the socket and its handshake.
+ */
+final class LoginSlot {
+  private static final long HEAD_START_NS = 200_000_000L;
+  private static final long RETRY_NS = 400_000_000L;
+
+  /**
+   * A venue ends a session a moment after its socket, and drops a Logon that comes in between. So a
+   * successor leaves it this long, and doubles that after each failure up to the usual gap.
+   */
+  private static final long SETTLE_NS = 5_000_000L;
+
+  /** Venues lock a login that is refused too often. */
+  private static final long LONGEST_RETRY_NS = 30 * Connection.SECOND_NS;
+
+  private static final long FAILURE_REMEMBERED_NS = 10 * Connection.SECOND_NS;
+
+  /** A site that is slow or in maintenance waits until a login has not been open for this long. */
+  private static final long LAST_RESORT_NS = 3 * Connection.SECOND_NS;
+
+  final Function<GatewayState, Holding> holdingIn;
+  @Nullable Connection connection;
+
+  /** Why this site's last attempt failed, until the login is open at either site. */
+  String problem = "";
+
+  private final Dialling dialling;
+  private final Site site;
+  private final Site home;
+  private final Function<Holding, Connection> dial;
+  private long takenNs;
+  private long servedNs;
+  private boolean otherHeldLast;
+  private boolean yielded;
+  private long retryAtNs;
+  private long dialAheadAtNs;
+  private long retryNs = RETRY_NS;
+  private int refusals;
+
+  /** What a site's slots at one venue share. */
+  static final class Dialling {
+    private final Environment environment;
+    private final Site site;
+    List<Site> inMaintenance = List.of();
+    long unreachableUntilNs;
+
+    Dialling(Environment environment, Site site) {
+      this.environment = environment;
+      this.site = site;
+    }
+  }
+
+  LoginSlot(
+      Dialling dialling,
+      Site home,
+      Function<GatewayState, Holding> holdingIn,
+      Function<Holding, Connection> dial) {
+    this.dialling = dialling;
+    this.site = dialling.site;
+    this.home = home;
+    this.holdingIn = holdingIn;
+    this.dial = dial;
+  }
+
+  void poll(GatewayState state, boolean wanted, long nowNs) {
+    Holding holding = holdingIn.apply(state);
+    boolean free = wanted && holding.isFree();
+    takenNs = free && takenNs > 0 ? takenNs : nowNs;
+    servedNs = wanted && !holding.isOpen() && servedNs > 0 ? servedNs : nowNs;
+    otherHeldLast = wanted && (holding.isAt(site.other()) || (otherHeldLast && holding.isFree()));
+    if (holding.isOpen()) {
+      yielded &= holding.isAt(site);
+      problem = "";
+      refusals = 0;
+      retryNs = RETRY_NS;
+    }
+    retryNs = isOnOffer(holding) ? SETTLE_NS : retryNs;
+    if (connection != null) {
+      if (!wanted) {
+        connection.leave();
+      } else if (free && connection.isHeldBack() && nowNs - takenNs >= SETTLE_NS) {
+        connection.proceed();
+      }
+      tend(connection, holding, nowNs);
+    } else if (free && nowNs >= retryAtNs && isItsTurn(state, nowNs)) {
+      connection = dial.apply(holding);
+      yielded = false;
+    } else if (wanted && nowNs >= dialAheadAtNs && isOnOffer(holding)) {
+      connection = dial.apply(holding);
+      connection.holdBack();
+    }
+  }
+
+  /** The venue frees the login only once the close has come the slow way, so it keeps off. */
+  void giveWay(String why) {
+    if (connection != null) {
+      connection.end(Connection.Cause.BROKEN, why);
+      yielded = true;
+    }
+  }
+
+  private boolean isOnOffer(Holding holding) {
+    return holding.isAt(site.other())
+        && !dialling.inMaintenance.contains(site)
+        && (holding.stage() == Holding.Stage.LEAVING
+            || (holding.isOpen() && dialling.inMaintenance.contains(site.other())));
+  }
+
+  private boolean isItsTurn(GatewayState state, long nowNs) {
+    // At a cluster's start, the other site may be a moment behind.
+    Tenure other = state.tenure(site.other());
+    if (dialling.inMaintenance.contains(site.other())
+        || (!other.present() && other.generation() > 0)) {
+      return true;
+    } else if (yielded) {
+      return nowNs - takenNs >= LAST_RESORT_NS;
+    } else if (dialling.inMaintenance.contains(site)) {
+      return nowNs - servedNs >= LAST_RESORT_NS;
+    }
+    // A site that has just lost the login needs no head start.
+    return site == home || otherHeldLast || isHurrying() || nowNs - takenNs >= HEAD_START_NS;
+  }
+
+  /** Returns whether it makes its first few attempts at a login that the other site gave up. */
+  private boolean isHurrying() {
+    return retryNs < RETRY_NS;
+  }
+
+  private void tend(Connection present, Holding holding, long nowNs) {
+    if (present.claimed() && holding.connection() != present.id) {
+      present.end(Connection.Cause.RELEASED, "");
+    }
+    if (!present.ended()) {
+      present.poll(nowNs);
+    }
+    Connection.Ending ending = present.ending();
+    if (ending == null) {
+      dialling.unreachableUntilNs = present.loggedOn() ? 0 : dialling.unreachableUntilNs;
+      return;
+    }
+    connection = null;
+    if (present.isHeldBack()) {
+      // A venue need not take a second socket, so this says nothing of the way to it.
+      dialAheadAtNs = nowNs + LAST_RESORT_NS;
+    } else if (ending.cause() == Connection.Cause.LEFT) {
+      retryAtNs = nowNs + 2 * RETRY_NS;
+    } else if (ending.cause() != Connection.Cause.RELEASED
+        && ending.cause() != Connection.Cause.NEEDS_OPERATOR) {
+      onFailed(present.login, ending, nowNs);
+    }
+  }
+
+  private void onFailed(String login, Connection.Ending ending, long nowNs) {
+    boolean refused = ending.cause() == Connection.Cause.REFUSED;
+    if (isHurrying() && !(refused && refusals > 0)) {
+      // A refusal gets only one quick retry, so that comes later.
+      retryNs *= refused ? 4 : 1;
+      refusals += refused ? 1 : 0;
+      retryAtNs = nowNs + retryNs;
+      retryNs *= 2;
+      return;
+    }
+    retryNs = RETRY_NS;
+    refusals = Math.min(refusals + (refused ? 1 : 0), Byte.SIZE);
+    retryAtNs = nowNs + Math.min(RETRY_NS << (refused ? refusals : 0), LONGEST_RETRY_NS);
+    if (ending.cause() == Connection.Cause.UNREACHABLE) {
+      dialling.unreachableUntilNs = nowNs + FAILURE_REMEMBERED_NS;
+    }
+    if (!ending.problem().equals(problem)) {
+      problem = ending.problem();
+      dialling.environment.alarm("the login " + login + " is not connected: " + problem);
+    }
+  }
+}
