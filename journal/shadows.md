@@ -31,7 +31,3 @@ The log's reports are of the live strategy's orders. Given to other code, the fi
 An order's ID holds its position in the log, and so do epochs and halts. Simulated reports therefore take no position: they are applied between two records. Only ordinals within one event can then differ, which `OrderPairs` maps.
 
 An order moves to the matcher when only one side cancels or replaces it. The books do not keep all terms, so one that was open before the shadow started moves as a plain limit order.
-
-## What was left out
-
-Backtests over several files, fees, a queue model and a backtest's list of orders were planned with this, and not begun.

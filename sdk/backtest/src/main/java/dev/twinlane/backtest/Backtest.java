@@ -51,31 +51,25 @@ public final class Backtest {
   private int day;
   private int lapses;
 
-  private Backtest(
-      RecordedMarket market,
-      Replica replica,
-      long latencyNs,
-      double surpriseRatio,
-      List<SignalFile.Timed> signals,
-      LongFunction<TradingHours> calendar,
-      Blotter blotter) {
-    this.calendar = calendar;
-    this.signals = signals;
+  private Backtest(RecordedMarket market, Replica replica, Conditions conditions, Blotter blotter) {
     this.market = market;
     this.replica = replica;
-    this.latencyNs = latencyNs;
     this.blotter = blotter;
+    calendar = conditions.calendar();
+    signals = conditions.signals();
+    latencyNs = conditions.latencyNs();
     nowNs = market.openTimeNs();
     instruments.putAll(replica.deployment().instrumentsBySymbol());
     exchange =
-        new LocalExchange(market.symbolCount(), instruments::get, surpriseRatio, this::queue);
+        new LocalExchange(
+            market.symbolCount(), instruments::get, conditions.surpriseRatio(), this::queue);
+    if (conditions.queues()) {
+      exchange.keepQueues();
+    }
     lane = new LocalLane(replica, new Sender(), nowNs);
   }
 
-  /**
-   * Runs a newly started replica that subscribes to all the market's symbols. It writes the files
-   * into {@code directory}, and returns lines for a person.
-   */
+  /** Runs with no conditions but a latency. */
   public static List<String> run(
       RecordedMarket market, Replica replica, long latencyNs, Path directory) throws IOException {
     return run(market, replica, latencyNs, FeedOutage.none(), 0, directory);
@@ -89,36 +83,23 @@ public final class Backtest {
       double surpriseRatio,
       Path directory)
       throws IOException {
-    return run(
-        market,
-        replica,
-        latencyNs,
-        outage,
-        surpriseRatio,
-        List.of(),
-        timeNs -> TradingHours.NONE,
-        directory);
+    Conditions conditions =
+        new Conditions(
+            latencyNs, outage, surpriseRatio, false, List.of(), List.of(), t -> TradingHours.NONE);
+    return run(market, replica, conditions, directory);
   }
 
   /**
-   * Likewise with trading hours, and with signals, in order of time. Each comes behind the ticks of
-   * its own time.
+   * Runs a newly started replica that subscribes to all the market's symbols. It writes the files
+   * into {@code directory}, and returns lines for a person.
    */
   public static List<String> run(
-      RecordedMarket market,
-      Replica replica,
-      long latencyNs,
-      FeedOutage outage,
-      double surpriseRatio,
-      List<SignalFile.Timed> signals,
-      LongFunction<TradingHours> calendar,
-      Path directory)
+      RecordedMarket market, Replica replica, Conditions conditions, Path directory)
       throws IOException {
-    try (Blotter blotter = new Blotter(market, replica.deployment(), directory);
+    try (Blotter blotter = new Blotter(market, replica.deployment(), conditions.fees(), directory);
         TableWriter log = new TableWriter(directory.resolve("log.csv"), List.of("time", "text"))) {
       replica.log().follow(line -> log.row(Instant.EPOCH.plusNanos(line.timeNs()), line.text()));
-      new Backtest(market, replica, latencyNs, surpriseRatio, signals, calendar, blotter)
-          .play(outage);
+      new Backtest(market, replica, conditions, blotter).play(conditions.outage());
       replica
           .hiddenState()
           .ifPresent(
@@ -154,15 +135,15 @@ public final class Backtest {
       if (priced) {
         exchange.onTick(nowNs, firstWord, size);
       }
-      deliverReports();
+      deliverReports(Fee.Liquidity.MAKER);
     }
     close();
     advanceTo(nowNs + latencyNs + SETTLE_NS);
   }
 
   private void open() {
-    exchange.open();
-    blotter.onOpen();
+    exchange.open(nowNs);
+    blotter.onOpen(nowNs, replica);
     TradingHours hours = calendar.apply(nowNs);
     if (!hours.equals(TradingHours.NONE)) {
       lane.append(hours);
@@ -173,7 +154,8 @@ public final class Backtest {
   private void close() {
     lane.append(new Entry.Session(Sequences.first(day), nowNs, false));
     exchange.close(nowNs);
-    deliverReports();
+    deliverReports(Fee.Liquidity.AUCTION);
+    blotter.onClose(nowNs);
   }
 
   private void advanceTo(long timeNs) {
@@ -198,7 +180,7 @@ public final class Backtest {
       }
       if (nowNs == arrivalNs) {
         land(orders.remove());
-        deliverReports();
+        deliverReports(Fee.Liquidity.TAKER);
       } else if (nowNs != timerNs) {
         return;
       }
@@ -207,10 +189,13 @@ public final class Backtest {
 
   /** The news that an intent was not sent takes as long as an order would have. */
   private void land(Report sent) {
-    if (sent.type == Report.Type.CANCELLED_UNSENT) {
-      queue(sent);
-    } else {
+    if (sent.type != Report.Type.CANCELLED_UNSENT) {
       exchange.onOrder(nowNs, sent.order);
+    } else if (sent.order.linked) {
+      // The cancellation of a first leg has told the strategy of the later ones.
+      blotter.onOutcome(sent);
+    } else {
+      queue(sent);
     }
   }
 
@@ -226,10 +211,11 @@ public final class Backtest {
     copy.order.copyFrom(report.order);
   }
 
-  private void deliverReports() {
+  /** {@code liquidity} is that of any fill among them, unless its order is for an auction. */
+  private void deliverReports(Fee.Liquidity liquidity) {
     while (!reports.isEmpty()) {
       Report report = reports.remove();
-      blotter.onReport(report);
+      blotter.onReport(report, liquidity);
       lane.append(report);
     }
   }
@@ -240,16 +226,10 @@ public final class Backtest {
     @Override
     public void onIntent(Replica source, Order order) {
       stale = order.linked ? stale : Staleness.isStale(order, nowNs + latencyNs, 0);
-      // The cancellation of a first leg covers the later ones.
-      if (!stale || !order.linked) {
-        Report sent = orders.add();
-        sent.type = stale ? Report.Type.CANCELLED_UNSENT : Report.Type.ACCEPTED;
-        sent.timeNs = nowNs + latencyNs;
-        sent.order.copyFrom(order);
-      }
-      if (stale) {
-        blotter.onCancelledUnsent();
-      }
+      Report sent = orders.add();
+      sent.type = stale ? Report.Type.CANCELLED_UNSENT : Report.Type.ACCEPTED;
+      sent.timeNs = nowNs + latencyNs;
+      sent.order.copyFrom(order);
     }
   }
 

@@ -72,6 +72,10 @@ final class Equity {
     return rows[WIDTH * symbol + POSITION];
   }
 
+  void pay(double fee) {
+    value -= fee;
+  }
+
   long mark(int symbol) {
     return rows[WIDTH * symbol + MARK];
   }

@@ -49,7 +49,7 @@ final class ProfitPlot {
   }
 
   /** {@code money} is what a value of 1 is worth. */
-  Plot draw(String title, double money) {
+  Plot draw(String title, double money, boolean afterFees) {
     moveTo(COLUMNS);
     double low = money * DoubleStream.of(lows).min().orElseThrow();
     double high = money * DoubleStream.of(highs).max().orElseThrow();
@@ -68,7 +68,8 @@ final class ProfitPlot {
         Scale.linear((double) spanNs / (double) unit.getDuration().toNanos(), LEFT, LEFT + COLUMNS);
 
     Plot plot = new Plot(title, HEIGHT);
-    plot.legend("line blue", "realized and unrealized, before fees");
+    plot.legend(
+        "line blue", "realized and unrealized, " + (afterFees ? "after" : "before") + " fees");
     plot.xAxis(x, x.ticks(), ProfitPlot::spell, Plot.TOP, BOTTOM);
     plot.yAxis(y, levels, ProfitPlot::spell, x);
     plot.line("line thin gray", LEFT, y.px(0), LEFT + COLUMNS, y.px(0));

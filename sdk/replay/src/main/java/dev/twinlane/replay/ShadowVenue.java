@@ -69,7 +69,7 @@ final class ShadowVenue {
       if (!session.open()) {
         exchange.close(nowNs);
       } else if (!open) {
-        exchange.open();
+        exchange.open(session.timeNs());
       }
       open = session.open();
     }

@@ -73,9 +73,14 @@ public final class LocalExchange {
     matcher.forgetQuotes();
   }
 
-  /** Begins another day, with no quotes. */
-  public void open() {
-    matcher.open(Long.MIN_VALUE);
+  /** Has resting orders wait behind the size that was quoted at their price before them. */
+  public void keepQueues() {
+    matcher.keepQueues();
+  }
+
+  /** Begins another day, with no quotes. An order that was decided before then is rejected. */
+  public void open(long timeNs) {
+    matcher.open(timeNs);
   }
 
   /** Cancels all that rests. Later orders get what they can at once. */

@@ -44,6 +44,9 @@ final class Matcher {
   /** Null unless the matcher is {@linkplain #beStrict strict}. */
   private @Nullable Predicate<Order> listed;
 
+  /** Null unless orders {@linkplain #keepQueues wait their turn}. */
+  private @Nullable Queues queues;
+
   private final AuctionPrices auctions;
   private final VenueCorrections surprises;
   private final VenueCorrections.Amendments amendments = this::amend;
@@ -70,6 +73,11 @@ final class Matcher {
   void beStrict(Predicate<Order> listed) {
     this.listed = listed;
     takenSizes = new long[2 * symbols];
+  }
+
+  /** Has a trade at a resting order's price fill first what the market had there before it. */
+  void keepQueues() {
+    queues = new Queues(ledger);
   }
 
   /** Takes the symbols below a number from now on. A strict matcher's are fixed. */
@@ -104,6 +112,8 @@ final class Matcher {
       report(intent, Report.Type.REJECTED, objection, leaves);
       return;
     }
+    boolean keepsPlace =
+        root != null && order.price == root.price && order.quantity <= root.leavesQuantity;
     report(
         intent,
         Report.Type.ACCEPTED,
@@ -111,6 +121,9 @@ final class Matcher {
         order.kind == Order.Kind.CANCEL ? 0 : order.quantity);
     RestingOrder placed = account.resting.get(order.rootId);
     if (placed != null) {
+      if (queues != null && !keepsPlace) {
+        queues.join(placed);
+      }
       onPlaced(placed);
       if (placed.leavesQuantity > 1 && surprises.hits(intent.report)) {
         describe(placed.root, 0, 0);
@@ -150,13 +163,17 @@ final class Matcher {
       long size = Ticks.size(second);
       long timeNs = baseTimeNs + Ticks.timeOffsetNs(second);
       if (kind != TickKind.TRADE) {
-        int slot = Ledger.slot(symbol, kind == TickKind.BID ? Side.BUY : Side.SELL);
+        Side side = kind == TickKind.BID ? Side.BUY : Side.SELL;
+        int slot = Ledger.slot(symbol, side);
         if (listed != null) {
           quoted.set(symbol);
           takenSizes[slot] = price == tops.quotePrice(slot) ? Math.min(size, takenSizes[slot]) : 0;
           size -= takenSizes[slot];
         }
         tops.setQuote(slot, price, size);
+        if (queues != null) {
+          queues.onQuote(symbol, side, price, size);
+        }
       } else if (auctions.onTrade(symbol, price, timeNs)) {
         holdAuction(order -> order.auction == Order.Auction.OPEN && order.symbol == symbol);
       }
@@ -315,7 +332,9 @@ final class Matcher {
     while (order != null && left > 0 && order.accepts(price)) {
       RestingOrder next = order.worse;
       if (order.changedNs <= timeNs) {
-        left -= fill(order, auction ? price : order.price, left);
+        boolean queued = kind == TickKind.TRADE && !auction;
+        long share = queues != null && queued ? queues.onTrade(order, price, left) : left;
+        left -= share == 0 ? 0 : fill(order, auction ? price : order.price, share);
       }
       order = next;
     }

@@ -19,6 +19,9 @@ final class RestingOrder {
   /** When it last changed. Only a later tick can fill it. */
   long changedNs;
 
+  /** How much of the market waits before it at its price. Only {@link Queues} keep it. */
+  long ahead;
+
   @Nullable RestingOrder better;
   @Nullable RestingOrder worse;
 

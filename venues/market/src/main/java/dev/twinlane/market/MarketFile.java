@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens a market data file, tells its format from its first bytes, and reads it. */
 public final class MarketFile {
+  /** The duration that keeps all of a file and does not repeat it. */
+  static final long ONCE_NS = Market.NEVER_NS - 1;
+
   private static final int BUFFER_BYTES = 1 << 16;
   private static final int GZIP_FIRST_BYTE = 0x1f;
   private static final Map<String, String> OTHER_FORMATS =
@@ -55,7 +58,7 @@ public final class MarketFile {
   /** Likewise, with each symbol's pricing by its name. */
   public static RecordedMarket read(
       Path file, FileOptions options, Set<BookNews> news, Function<String, Pricing> pricings) {
-    return read(file, options, 1, Market.NEVER_NS - 1, news, pricings);
+    return read(file, options, 1, ONCE_NS, news, pricings);
   }
 
   /** Checks the whole file, and keeps what is due within {@code durationNs}. */
@@ -66,15 +69,25 @@ public final class MarketFile {
       long durationNs,
       Set<BookNews> news,
       Function<String, Pricing> pricings) {
+    Recording recording = new Recording(options, speed, durationNs, news, pricings);
+    record(file, options, recording);
     try {
-      Recording recording = new Recording(options, speed, durationNs, news, pricings);
+      return recording.toMarket();
+    } catch (MalformedException e) {
+      throw new BadInputException(file + ": " + e.getMessage());
+    }
+  }
+
+  /** Reads a file into an empty recording, and ends that. */
+  static void record(Path file, FileOptions options, Recording recording) {
+    try {
       Books books = new Books(recording);
       replay(file, options, books, recording.notes::add);
       if (books.isUsed()) {
         recording.requireUsualPrices();
         recording.dateBy(String.valueOf(file.getFileName()));
       }
-      return recording.toMarket();
+      recording.endFile();
     } catch (MalformedException e) {
       throw new BadInputException(file + ": " + e.getMessage());
     } catch (ZipException e) {
@@ -97,7 +110,7 @@ public final class MarketFile {
         return;
       }
       TextFile table = new TextFile(text(in), options);
-      Path orderBook = options.firstReading() ? null : orderBookBeside(file, name);
+      Path orderBook = options.firstReading() ? null : orderBookBeside(file);
       if (orderBook == null) {
         table.read(name, null, books, notes);
         return;
@@ -112,7 +125,8 @@ public final class MarketFile {
   }
 
   /** Either of LOBSTER's two files may be gzipped without the other. */
-  private static @Nullable Path orderBookBeside(Path file, String name) {
+  static @Nullable Path orderBookBeside(Path file) {
+    String name = String.valueOf(file.getFileName());
     String plain = name.replace("_message_", "_orderbook_").replaceFirst("\\.gz$", "");
     return Stream.of(plain, plain + ".gz")
         .map(file::resolveSibling)

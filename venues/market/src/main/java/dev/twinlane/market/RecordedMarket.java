@@ -53,15 +53,18 @@ public final class RecordedMarket implements Market {
 
   /**
    * Returns whether a night lies between two ticks, given in the file's time: a pause of over an
-   * hour in which the date changes, or one that is longer than a day's session.
+   * hour in which the date changes, or one that is longer than a day's session. Between two files,
+   * a change of the date is enough.
    */
   public boolean isNight(long fromNs, long toNs) {
-    return toNs - fromNs > QuoteReader.LAPSE_NS
+    return toNs > fromNs
         && fromNs >= Times.DAY_NS
+        && (toNs - fromNs > QuoteReader.LAPSE_NS || recording.fileStartsNs.contains(toNs))
         && (toNs - fromNs >= SURE_NIGHT_NS || !date(fromNs).equals(date(toNs)));
   }
 
-  private LocalDate date(long timeNs) {
+  /** Returns the date of a time, in the zone in which its days are counted. */
+  public LocalDate date(long timeNs) {
     return LocalDate.ofInstant(Instant.EPOCH.plusNanos(timeNs), recording.zone);
   }
 

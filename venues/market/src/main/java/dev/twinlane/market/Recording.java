@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.agrona.collections.LongArrayList;
+import org.agrona.collections.LongHashSet;
 
 /** Collects those ticks of a file that a run will play, with time counted from the first. */
 final class Recording implements TickSink {
@@ -30,6 +31,11 @@ final class Recording implements TickSink {
   final SizeScale sizes;
   final Set<String> notes = new LinkedHashSet<>();
   final LongArrayList lapsesNs = new LongArrayList();
+  final List<String> names = new ArrayList<>();
+
+  /** If several files were merged, each time at which one begins after all before it have ended. */
+  final LongHashSet fileStartsNs = new LongHashSet();
+
   long firstTimeNs;
 
   /** That in which the file's days are counted. */
@@ -41,7 +47,6 @@ final class Recording implements TickSink {
   private final Set<String> wanted;
   private final Set<BookNews> news;
   private final Function<String, Pricing> pricings;
-  private final List<String> names = new ArrayList<>();
   private final BitSet unwanted = new BitSet();
   private long[] tickCounts = new long[16];
   private boolean hasTicks;
@@ -123,7 +128,7 @@ final class Recording implements TickSink {
     }
   }
 
-  private void add(long timeNs, int symbol, long firstWord, double size) {
+  void add(long timeNs, int symbol, long firstWord, double size) {
     if (unwanted.get(symbol)) {
       return;
     }
@@ -156,9 +161,20 @@ final class Recording implements TickSink {
     firstTimeNs = ChronoUnit.NANOS.between(Instant.EPOCH, first);
   }
 
+  void endFile() {
+    MalformedException.check(hasTicks, "the file holds no quotes or trades");
+    spool.finish();
+  }
+
+  /** Takes over all that a file's recording knows beside its ticks and symbols. */
+  void adopt(Recording part, boolean first) {
+    notes.addAll(part.notes);
+    wholeBooks = part.wholeBooks && (first || wholeBooks);
+    zone = first ? part.zone : zone;
+  }
+
   /** Returns the market, with the symbols numbered from the busiest down. */
   RecordedMarket toMarket() {
-    MalformedException.check(hasTicks, "the file holds no quotes or trades");
     for (String symbol : wanted) {
       MalformedException.check(
           names.contains(symbol) && spool.count() > 0,
@@ -170,7 +186,6 @@ final class Recording implements TickSink {
     if (!wholeBooks && !news.isEmpty()) {
       notes.add("Only an ITCH file gives depth and trading status, so both stay unknown.");
     }
-    spool.finish();
     sizes.settle(notes::add);
     List<Integer> ranked =
         IntStream.range(0, names.size())

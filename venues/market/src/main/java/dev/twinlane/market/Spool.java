@@ -11,13 +11,14 @@ import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.function.LongUnaryOperator;
 import org.agrona.collections.LongArrayList;
+import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a recording's ticks in a temporary file, of which a few blocks are in memory. The file has
  * no name, so it goes with the process. It is first written, then only read.
  */
-final class Spool {
+final class Spool implements AutoCloseable {
   private static final int TICK_BYTES = 24;
   private static final int BLOCK_BITS = 12;
   private static final int BLOCK_TICKS = 1 << BLOCK_BITS;
@@ -58,6 +59,16 @@ final class Spool {
   void finish() {
     if (count > BLOCK_TICKS) {
       transfer(blockTimesNs.size() - 1, true);
+    }
+  }
+
+  /** Frees its file before the process ends. */
+  @Override
+  public void close() {
+    try {
+      IOUtils.close(file);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

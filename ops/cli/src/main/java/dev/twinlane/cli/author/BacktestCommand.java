@@ -4,6 +4,8 @@ import dev.twinlane.admin.fleet.Limit;
 import dev.twinlane.api.DataSet;
 import dev.twinlane.api.Strategy;
 import dev.twinlane.backtest.Backtest;
+import dev.twinlane.backtest.Conditions;
+import dev.twinlane.backtest.Fee;
 import dev.twinlane.backtest.FeedOutage;
 import dev.twinlane.cli.Ranges;
 import dev.twinlane.cli.fleet.Terms;
@@ -16,7 +18,7 @@ import dev.twinlane.engine.sandbox.StrategyCode;
 import dev.twinlane.gateway.TradingCalendar;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.market.FileOptions;
-import dev.twinlane.market.MarketFile;
+import dev.twinlane.market.MarketFiles;
 import dev.twinlane.market.RecordedMarket;
 import dev.twinlane.market.SignalFile;
 import dev.twinlane.wire.Deployment;
@@ -43,6 +45,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
@@ -54,11 +57,11 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** Runs a strategy over a market data file. */
+/** Runs a strategy over market data files. */
 @Command(
     name = "backtest",
     sortOptions = false,
-    description = "Runs a jar's strategy over a market data file, and writes its trades and P&L.")
+    description = "Runs a jar's strategy over market data, and writes its orders, trades and P&L.")
 public final class BacktestCommand implements Callable<Integer> {
   private static final int KEYS_SHOWN = 8;
   private static final String ALL_OTHERS = "*";
@@ -70,9 +73,12 @@ public final class BacktestCommand implements Callable<Integer> {
   @Option(
       names = "--data",
       required = true,
+      arity = "1..*",
       paramLabel = "FILE",
-      description = "Quotes or trades as CSV, ITCH 5.0 or LOBSTER, gzipped or not.")
-  Path dataFile = Path.of("");
+      description =
+          "Quotes or trades as CSV, ITCH 5.0 or LOBSTER, gzipped or not. Several files, or a"
+              + " folder's, are merged by time.")
+  List<Path> dataPaths = new ArrayList<>();
 
   @Option(names = "--class", paramLabel = "CLASS", description = "Its class, if there are several.")
   @Nullable String className;
@@ -138,6 +144,14 @@ public final class BacktestCommand implements Callable<Integer> {
       description =
           "From an event until its order reaches the exchange (default: ${DEFAULT-VALUE}).")
   long latencyUs = 3000;
+
+  @Option(names = "--fees", paramLabel = "FILE", description = "What fills cost, as TOML.")
+  @Nullable Path feeFile;
+
+  @Option(
+      names = "--queue",
+      description = "Has a resting order wait behind the size that was quoted at its price.")
+  boolean queue;
 
   @Option(
       names = "--lose-feed",
@@ -223,6 +237,8 @@ public final class BacktestCommand implements Callable<Integer> {
                 Limit.MAX_AGE_MS.key(), Deployment.Limits.DEFAULTS.maxAgeNs() / 1_000_000)
             * 1000);
     FeedOutage outage = outage();
+    List<Fee> fees = feeFile == null ? List.of() : FeeFile.read(feeFile);
+    List<Path> files = dataFiles();
     Strategy code = load(Uploads.readJar(jarFile));
     Map<String, DataSet> data = new TreeMap<>();
     for (Map.Entry<String, Path> file : attached.entrySet()) {
@@ -232,32 +248,39 @@ public final class BacktestCommand implements Callable<Integer> {
     long startNs = System.nanoTime();
     FileOptions options =
         new FileOptions(columns, timeFormat, timeZone, decimalMark, priceScale, sizeScale, symbols);
-    RecordedMarket market = MarketFile.read(dataFile, options, Set.of(), this::pricing);
+    RecordedMarket market = MarketFiles.read(files, options, Set.of(), this::pricing);
     Replica replica = start(code, market, limits, data);
     if (!replica.wantedNews().isEmpty()) {
       // Only a strategy that has its symbols can say what else it wants.
-      if (!Files.isRegularFile(dataFile)) {
-        throw new BadInputException(
-            dataFile + " must be a file, since depth and trading status take a second reading");
+      for (Path file : files) {
+        if (!Files.isRegularFile(file)) {
+          throw new BadInputException(
+              file + " must be a file, since depth and trading status take a second reading");
+        }
       }
-      market = MarketFile.read(dataFile, options, replica.wantedNews(), this::pricing);
+      market = MarketFiles.read(files, options, replica.wantedNews(), this::pricing);
       replica = start(load(Uploads.readJar(jarFile)), market, limits, data);
     }
     long readNs = System.nanoTime();
+    if (!files.equals(dataPaths) || files.size() > 1) {
+      out.println("Data    " + files.size() + (files.size() == 1 ? " file" : " files"));
+    }
     market.notes().forEach(out::println);
     printSymbols(market, replica.deployment().symbols());
-    Backtest.run(
-            market,
-            replica,
+    doubtSymbols(fees, market);
+    Conditions conditions =
+        new Conditions(
             latencyUs * 1000,
             outage,
             surpriseRatio,
+            queue,
+            fees,
             signals(market, replica),
-            calendar(market.zone()),
-            directory)
-        .forEach(out::println);
+            calendar(market.zone()));
+    Backtest.run(market, replica, conditions, directory).forEach(out::println);
     double runSeconds = (double) (System.nanoTime() - readNs) / 1e9;
-    out.println("Files   trades.csv, pnl.csv, pnl.svg and log.csv in " + directory);
+    out.println(
+        "Files   orders.csv, trades.csv, days.csv, pnl.csv, pnl.svg and log.csv in " + directory);
     if (ReplayCommand.printFault(replica, out)) {
       return 1;
     }
@@ -268,6 +291,29 @@ public final class BacktestCommand implements Callable<Integer> {
         runSeconds,
         (double) market.tickCount() / runSeconds);
     return 0;
+  }
+
+  private List<Path> dataFiles() throws IOException {
+    for (Path path : dataPaths) {
+      if (Files.isDirectory(path) && Files.exists(directory) && Files.isSameFile(path, directory)) {
+        throw new BadInputException(
+            "--out is the folder of --data, where the results would be read as market data");
+      }
+    }
+    return MarketFiles.list(dataPaths);
+  }
+
+  /** One schedule may serve many backtests, so a symbol that is not here need not be a typo. */
+  private void doubtSymbols(List<Fee> fees, RecordedMarket market) {
+    Set<String> absent = new TreeSet<>();
+    fees.forEach(fee -> absent.addAll(fee.symbols()));
+    market.symbols().forEach(absent::remove);
+    if (!absent.isEmpty()) {
+      out.println(
+          "WARNING the fees name symbols that have no ticks: "
+              + absent.stream().limit(SYMBOLS_SHOWN).collect(Collectors.joining(", "))
+              + (absent.size() > SYMBOLS_SHOWN ? ", ..." : ""));
+    }
   }
 
   private Replica start(
@@ -362,7 +408,8 @@ public final class BacktestCommand implements Callable<Integer> {
     for (String name :
         Stream.concat(names.stream(), sized.filter(name -> !name.equals(ALL_OTHERS))).toList()) {
       if (!numbers.containsKey(name)) {
-        throw new BadInputException(dataFile + " has no ticks of " + name);
+        throw new BadInputException(
+            (dataPaths.size() == 1 ? dataPaths.get(0) : "the data") + " has no ticks of " + name);
       }
     }
     return names.stream().distinct().mapToInt(numbers::get).toArray();
