@@ -3,7 +3,9 @@ package dev.twinlane.engine;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.state.Memory;
+import dev.twinlane.state.snapshot.StoredSnapshot;
 import dev.twinlane.wire.Deployment;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.agrona.BitUtil;
@@ -12,9 +14,9 @@ import org.agrona.BitUtil;
  * The deployment that a memory was laid out for, kept in that memory. A snapshot thus says which
  * code, parameters and data it goes with, however many changes the log has seen since.
  */
-final class DeploymentRecord {
+public final class DeploymentRecord {
   /** No deployment that the log takes reaches further into a memory. */
-  static final long END_AT_MOST = 2 << 20;
+  private static final long END_AT_MOST = 2 << 20;
 
   private static final long LARGE_STATE_BYTES = 1 << 20;
 
@@ -39,7 +41,8 @@ final class DeploymentRecord {
     }
   }
 
-  static Deployment read(Memory memory) {
+  /** Returns the deployment that a snapshot goes with, or throws {@link MalformedException}. */
+  public static Deployment read(Memory memory) {
     long length = memory.bytes() > CONTENT_AT ? memory.getLong(LENGTH_AT) : 0;
     MalformedException.check(
         length > 0 && length <= Math.min(Link.MAX_FRAME_BYTES, memory.bytes() - CONTENT_AT),
@@ -49,5 +52,15 @@ final class DeploymentRecord {
       padded.putLong(memory.getLong(CONTENT_AT + padded.position()));
     }
     return Deployment.fromBytes(Arrays.copyOf(padded.array(), (int) length));
+  }
+
+  /** Reads the deployment from the start of a snapshot's file, without verifying the file. */
+  public static Deployment read(StoredSnapshot snapshot) throws IOException {
+    Memory start = snapshot.readStart(END_AT_MOST);
+    try {
+      return read(start);
+    } finally {
+      start.free();
+    }
   }
 }

@@ -18,13 +18,11 @@ import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Versions;
 import dev.twinlane.state.Memory;
 import dev.twinlane.state.snapshot.Stateful;
-import dev.twinlane.state.snapshot.StoredSnapshot;
 import dev.twinlane.wire.BookNews;
 import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.ReportsLate;
-import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +34,11 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** One strategy's replicated state. */
+/**
+ * One copy of a running strategy: its code, and the memory that holds its state, books and outbox.
+ * A {@link Runner} feeds it events. Two replicas that have seen the same log have the same {@link
+ * #hash}.
+ */
 public final class Replica implements Stateful {
   private final Deployment deployment;
   private final Ledger ledger;
@@ -46,7 +48,7 @@ public final class Replica implements Stateful {
   private List<LoadedData> loadedData = List.of();
   private final Strategy code;
 
-  /** What the code's fields held once it was set up. */
+  /** Digests of what the code's fields held after {@code declare}, for {@link #hiddenState}. */
   private long[] setUp = {};
 
   private final StrategyLog log = new StrategyLog();
@@ -122,33 +124,7 @@ public final class Replica implements Stateful {
     return start(blank(deployment, position, code), data);
   }
 
-  /**
-   * Starts a replica on trial, under the latest budgets. Throws {@link BadInputException} if it
-   * would fault at once or has no use for a parameter.
-   */
-  public static void checkStarts(Deployment deployment, Strategy code, Map<String, DataSet> data) {
-    Replica blank = blank(deployment, 1, code);
-    blank.runner.countWork(true);
-    tryStart(blank, data).checkParameters();
-  }
-
-  /** Likewise for one with a saved state, which has run before and need only not fault. */
-  public static void checkRestores(
-      Deployment deployment, Strategy code, Map<String, DataSet> data) {
-    Replica unused = tryStart(blank(deployment, 1, code), data);
-  }
-
-  private static Replica tryStart(Replica blank, Map<String, DataSet> data) {
-    Replica replica = start(blank, data);
-    replica.memory().free();
-    if (!replica.fault().isEmpty()) {
-      throw new BadInputException(
-          blank.deployment.className() + " does not start: " + replica.fault());
-    }
-    return replica;
-  }
-
-  private static Replica start(Replica blank, Map<String, DataSet> data) {
+  static Replica start(Replica blank, Map<String, DataSet> data) {
     Replica replica = blank;
     Deployment deployment = blank.deployment;
     Optional<Throwable> bug = replica.declare(data);
@@ -228,27 +204,12 @@ public final class Replica implements Stateful {
     return ledger.books.wanted();
   }
 
-  private static Replica blank(Deployment deployment, long position, Strategy code) {
+  static Replica blank(Deployment deployment, long position, Strategy code) {
     Replica replica = new Replica(deployment, position, code, new Memory(memoryBytes(deployment)));
     replica.ledger.fields.set(ReplicaFields.Field.LAYOUT_VERSION, ReplicaFields.LAYOUT);
     DeploymentRecord.write(replica.ledger.memory, deployment);
     replica.ledger.carry(List.of(), deployment.carried());
     return replica;
-  }
-
-  /** Returns the deployment that a snapshot goes with, or throws {@link MalformedException}. */
-  public static Deployment deploymentIn(Memory memory) {
-    return DeploymentRecord.read(memory);
-  }
-
-  /** Likewise for a snapshot's file, of which it reads only the start, unchecked. */
-  public static Deployment deploymentIn(StoredSnapshot snapshot) throws IOException {
-    Memory start = snapshot.readStart(DeploymentRecord.END_AT_MOST);
-    try {
-      return deploymentIn(start);
-    } finally {
-      start.free();
-    }
   }
 
   /** Continues a strategy that has no data sets. */
@@ -276,7 +237,8 @@ public final class Replica implements Stateful {
     MalformedException.check(
         replica.ledger.fields.get(ReplicaFields.Field.LAYOUT_VERSION) == ReplicaFields.LAYOUT,
         "a snapshot has an unknown layout version");
-    // Once started, its declare is known to end, though perhaps by rules that left more work free.
+    // A strategy that has started has already finished declare once, perhaps under rules that
+    // charged for less work. So the JDK's work is not charged this time.
     boolean countsWork = replica.ledger.fields.follows(Rule.PRICED_WORK);
     replica.runner.countWork(countsWork && !SavedState.exists(replica));
     replica
@@ -288,7 +250,7 @@ public final class Replica implements Stateful {
     return replica;
   }
 
-  /** A snapshot of an earlier release lacks the ledger's tail, which is all zeros. */
+  /** Appends the ledger's tail, as zeros, to a snapshot of an earlier release that lacks it. */
   private static Memory grown(Memory memory, long bytes) {
     if (memory.bytes() >= bytes) {
       return memory;
@@ -301,7 +263,7 @@ public final class Replica implements Stateful {
   }
 
   /**
-   * Returns the change that the replica has stopped just short of, as it needs new materials. The
+   * Returns the change before which the replica has stopped, because it needs a jar or data. The
    * listener has heard {@code onCondition}. The replica sees no more entries until {@link #revise}.
    */
   public Optional<Entry.Change> stoppedBy() {
@@ -318,27 +280,12 @@ public final class Replica implements Stateful {
     return revise(materials, Memory::toLoad);
   }
 
-  /** Likewise, where {@code room} gives an unused memory of some size, if one is needed. */
+  /** Like {@link #revise(Artifacts)}, but takes any new memory from {@code room}. */
   public Replica revise(Artifacts materials, LongFunction<Memory> room) {
     Entry.Change change = stoppedBy().orElseThrow();
     Revision revision = new Revision(this, change.action(), change.deployment(), materials, room);
     stoppedBy = null;
     return revision.keep();
-  }
-
-  /**
-   * Makes a change with the symbols of {@code next}, on no code and no state. A real one then runs
-   * compiled, and with tens of thousands of symbols stops its replica for a fraction of the time.
-   */
-  public static void practiseChange(Deployment next) {
-    Deployment bare = next.with(draft -> draft.stateBytes = 0);
-    Replica replica = blank(bare, 1, Artifacts.NONE.code().get());
-    try {
-      // One that has never started is always changed on a copy.
-      Rehearsal unused = replica.rehearse(Entry.Change.Action.REVISE, bare, Artifacts.NONE);
-    } finally {
-      replica.ledger.memory.free();
-    }
   }
 
   /** Tries a change on the present state, which stays as it is. Slow, like {@link #revise}. */
@@ -406,8 +353,9 @@ public final class Replica implements Stateful {
   }
 
   /**
-   * Says, after a subject, what its code has changed that no snapshot holds. The check of a jar
-   * cannot see every such change. Slow; any thread may call it.
+   * Returns the end of a sentence, such as "changes what its field x holds", if the code has
+   * changed something that no snapshot holds. The check of a jar cannot see every such change.
+   * Slow; any thread may call it.
    */
   public Optional<String> hiddenState() {
     return SetUpObjects.changedSince(setUp, code)
@@ -494,7 +442,7 @@ public final class Replica implements Stateful {
   }
 
   /**
-   * Throws {@code failure} on unless the replica is damaged. Damaged words can break any of the
+   * Rethrows {@code failure} unless the replica is damaged. Damaged words can break any of the
    * engine's invariants, which must cost this replica and not its whole worker.
    */
   public void requireDamage(RuntimeException failure) {

@@ -125,7 +125,7 @@ final class StrategyContext extends Configured implements Context {
   @Override
   public Ticket marketOrder(Side side, int symbol, long quantity) {
     runner.noteTicket();
-    return desk.openAtMarket(side, symbol, quantity);
+    return desk.ticket().openAtMarket(side, symbol, quantity);
   }
 
   @Override
@@ -151,13 +151,13 @@ final class StrategyContext extends Configured implements Context {
   @Override
   public Ticket order(Side side, int symbol, long quantity, long price) {
     runner.noteTicket();
-    return desk.open(side, symbol, quantity, price);
+    return desk.ticket().open(side, symbol, quantity, price);
   }
 
   @Override
   public Ticket basket() {
     runner.noteTicket();
-    return desk.openBasket();
+    return desk.ticket().openBasket();
   }
 
   @Override

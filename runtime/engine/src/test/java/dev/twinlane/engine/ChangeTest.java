@@ -220,7 +220,7 @@ class ChangeTest implements Replayer.Listener {
             });
     replica = Replica.start(deployment, 1, new First());
     Deployment next = deployment.with(draft -> draft.subscribe(99));
-    Replica.practiseChange(next);
+    Trials.practiseChange(next);
     var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
 
     long before = threads.getCurrentThreadAllocatedBytes();
@@ -239,7 +239,7 @@ class ChangeTest implements Replayer.Listener {
 
     assertThat(replica.memory()).isSameAs(memory);
     assertThat(dump()).contains("ticks=26");
-    assertThat(Replica.deploymentIn(memory).parameters()).containsEntry("divisor", "4");
+    assertThat(DeploymentRecord.read(memory).parameters()).containsEntry("divisor", "4");
     assertThat(TestLog.resumeCopy(replica, new First()).hash()).isEqualTo(replica.hash());
   }
 

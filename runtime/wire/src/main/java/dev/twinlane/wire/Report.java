@@ -69,11 +69,6 @@ public final class Report {
       this(executionId, reason, "", "", "", "", "", "");
     }
 
-    public Details withSent(String message) {
-      return new Details(
-          executionId, reason, account, venueOrderId, refersTo, fields, message, received);
-    }
-
     private static int bytes(String text) {
       return text.getBytes(StandardCharsets.UTF_8).length;
     }

@@ -1,5 +1,6 @@
 package dev.twinlane.replay;
 
+import dev.twinlane.engine.DeploymentRecord;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.engine.artifact.ArtifactFinder;
 import dev.twinlane.engine.artifact.Artifacts;
@@ -133,7 +134,7 @@ final class OriginSearch {
       throws IOException {
     long position = snapshot.position();
     try {
-      Deployment unchecked = Replica.deploymentIn(snapshot);
+      Deployment unchecked = DeploymentRecord.read(snapshot);
       if (!isWanted(unchecked) || (lanes.size() > 1 && unchecked.lane() != lane)) {
         return Optional.empty();
       } else if (position + 1 < logStart || position > to) {
@@ -142,7 +143,7 @@ final class OriginSearch {
       }
       List<Disk> logs = lanes.get(lane).logs();
       Memory memory = snapshot.read();
-      Deployment deployment = Replica.deploymentIn(memory);
+      Deployment deployment = DeploymentRecord.read(memory);
       ArtifactFinder code = new ArtifactFinder(Map.of(), logs);
       Artifacts found = code.of(deployment);
       Replica replica =

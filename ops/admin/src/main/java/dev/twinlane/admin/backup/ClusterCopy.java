@@ -2,6 +2,7 @@ package dev.twinlane.admin.backup;
 
 import dev.twinlane.admin.audit.LogDirectories;
 import dev.twinlane.api.Strategy;
+import dev.twinlane.engine.DeploymentRecord;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.engine.artifact.Artifacts;
 import dev.twinlane.host.Failures;
@@ -121,7 +122,7 @@ public final class ClusterCopy {
     for (StoredSnapshot snapshot : snapshots) {
       try {
         Memory memory = snapshot.read();
-        Deployment deployment = Replica.deploymentIn(memory);
+        Deployment deployment = DeploymentRecord.read(memory);
         memory.free();
         return Optional.of(new Found(snapshot, deployment, snapshot));
       } catch (MalformedException e) {
@@ -183,7 +184,7 @@ public final class ClusterCopy {
   private static Replica open(StoredSnapshot snapshot) throws IOException {
     Memory memory = snapshot.read();
     Strategy none = Artifacts.NONE.code().get();
-    return Replica.resume(Replica.deploymentIn(memory), snapshot.position(), none, memory);
+    return Replica.resume(DeploymentRecord.read(memory), snapshot.position(), none, memory);
   }
 
   Deployment deployment(String name) {

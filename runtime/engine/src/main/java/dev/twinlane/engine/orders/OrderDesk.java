@@ -3,69 +3,32 @@ package dev.twinlane.engine.orders;
 import dev.twinlane.api.Denial;
 import dev.twinlane.api.Receipt;
 import dev.twinlane.api.Side;
-import dev.twinlane.api.Ticket;
 import dev.twinlane.engine.Ledger;
 import dev.twinlane.engine.ReplicaFields;
 import dev.twinlane.engine.Rule;
 import dev.twinlane.engine.Runner;
+import dev.twinlane.engine.orders.OrderTicket.Leg;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.ManualEntry;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Objects;
 
 /**
  * Turns a strategy's requests into intents, or denies them. It writes in the event's transaction.
  */
-public final class OrderDesk implements Ticket, Receipt {
-  /** One new order on the ticket. */
-  private static final class Leg {
-    Side side = Side.BUY;
-    int symbol;
-    long quantity;
-    long price;
-    boolean shortSale;
-
-    /** The shares of the earlier legs in its symbol: on its side, and on the other. */
-    long alongside;
-
-    long against;
-  }
-
+public final class OrderDesk implements Receipt {
   /** An event's budget of writes allows for a few hundred requests. Each further one adds this. */
   private static final int WRITES_OF_A_REQUEST = 48;
-
-  private static final int FORMER_MAX_LEGS = 8;
 
   private final Runner runner;
   private final Ledger ledger;
   final RiskLimits risk;
+  private final OrderTicket ticket;
   private final HedgeCheck hedgeCheck;
   private final long maxAgeNs;
   private final OpenOrders.Row target;
   private final OpenOrders.Row manualTarget;
   private final Order intent = new Order();
-  private final List<Leg> legs = new ArrayList<>();
-
-  /** By symbol, its latest leg. What earlier tickets have left here names no leg of that symbol. */
-  private final int[] latestLegs;
-
-  private boolean isBasket;
-  private int legCount;
-  private boolean mustSend;
-  private boolean immediate;
-  private boolean fillOrKill;
-  private boolean postOnly;
-  private Order.Auction auction = Order.Auction.NONE;
-  private int profile;
-
-  /** Whether the first leg is a market order. */
-  private boolean atMarket;
-
-  private long tag;
-  private long hedgedId;
   private Denial denial = Denial.NONE;
   private long orderId;
 
@@ -74,140 +37,49 @@ public final class OrderDesk implements Ticket, Receipt {
     this.ledger = ledger;
     this.risk = new RiskLimits(deployment, ledger, runner);
     this.hedgeCheck = ledger.hedgeCheck;
-    this.latestLegs = new int[ledger.subscription.symbolCount()];
+    this.ticket = new OrderTicket(this, ledger);
     this.maxAgeNs = deployment.limits().maxAgeNs();
     this.target = ledger.orders.view();
     this.manualTarget = ledger.manual.orders.view();
   }
 
-  public Ticket open(Side side, int symbol, long quantity, long price) {
-    clearTicket();
-    return addLeg(side, symbol, quantity, price);
+  public OrderTicket ticket() {
+    return ticket;
   }
 
-  public Ticket openBasket() {
-    clearTicket();
-    isBasket = true;
-    return this;
-  }
-
-  private void clearTicket() {
-    discardTicket();
-    mustSend = false;
-    immediate = false;
-    fillOrKill = false;
-    postOnly = false;
-    auction = Order.Auction.NONE;
-    profile = 0;
-    atMarket = false;
-    tag = 0;
-    hedgedId = Groups.UNNAMED;
-  }
-
-  public Ticket openAtMarket(Side side, int symbol, long quantity) {
-    open(side, symbol, quantity, 0);
-    atMarket = true;
-    legs.get(0).price = 0;
-    return this;
-  }
-
-  /** Voids the ticket, which is outside the replica's memory and so must not outlive its event. */
+  /** Voids the ticket. It is outside the replica's memory, so it must not outlive its event. */
   public void discardTicket() {
-    isBasket = false;
-    legCount = 0;
+    ticket.discard();
   }
 
-  @Override
-  public Ticket mustSend() {
-    mustSend = true;
-    return this;
-  }
-
-  @Override
-  public Ticket immediateOrCancel() {
-    immediate = true;
-    return this;
-  }
-
-  @Override
-  public Ticket fillOrKill() {
-    fillOrKill = true;
-    return immediateOrCancel();
-  }
-
-  @Override
-  public Ticket postOnly() {
-    postOnly = true;
-    return this;
-  }
-
-  @Override
-  public Ticket atOpen() {
-    auction = Order.Auction.OPEN;
-    return this;
-  }
-
-  @Override
-  public Ticket atClose() {
-    auction = Order.Auction.CLOSE;
-    return this;
-  }
-
-  @Override
-  public Ticket profile(int number) {
-    if (number < 1 || number > MAX_PROFILE) {
-      throw new IllegalArgumentException("a profile is from 1 to " + MAX_PROFILE);
-    }
-    profile = number;
-    return this;
-  }
-
-  @Override
-  public Ticket shortSale() {
-    requireTicket();
-    if (legCount == 0 || legs.get(legCount - 1).side != Side.SELL) {
-      throw new IllegalArgumentException("only a sale can be short");
-    }
-    legs.get(legCount - 1).shortSale = true;
-    return this;
-  }
-
-  @Override
-  public Ticket tag(long tag) {
-    this.tag = tag;
-    return this;
-  }
-
-  @Override
-  public Ticket hedges(long legId) {
-    hedgedId = Math.max(0, legId);
-    return this;
-  }
-
-  @Override
-  public Ticket linkedWith(Side side, int symbol, long quantity, long price) {
-    requireTicket();
-    if (legCount == MAX_LEGS
-        || (legCount == FORMER_MAX_LEGS && !ledger.fields.follows(Rule.WIDE_BASKETS))) {
-      throw new IllegalArgumentException("an order can have " + legCount + " legs at most");
-    }
-    return addLeg(side, symbol, quantity, price);
-  }
-
-  @Override
-  public Receipt send() {
-    requireTicket();
-    requireTermsToAgree();
-    if (legCount == 0) {
-      discardTicket();
+  /** Saves all the ticket's legs as intents, or denies them all. */
+  Receipt send() {
+    ticket.requireSendable();
+    if (ticket.legCount == 0) {
+      ticket.discard();
       return answer(Denial.QUANTITY, 0);
     }
     long firstId = nextId();
+    Denial verdict = risk.conclude(checkLegs(), ticket.legCount);
+    if (verdict == Denial.NONE) {
+      ledger.groups().makeRoom(ticket.legCount);
+      ledger.shareCheck.onSaved();
+      for (int i = 0; i < ticket.legCount; i++) {
+        saveLeg(i, firstId);
+      }
+    }
+    ticket.discard();
+    return answer(verdict, firstId);
+  }
+
+  private Denial checkLegs() {
     Denial verdict =
-        either(roomInEvent(Order.Kind.NEW, legCount), risk.roomForOrders(legCount, mustSend));
-    for (int i = 0; i < legCount; i++) {
-      Leg leg = legs.get(i);
-      boolean market = atMarket && i == 0;
+        either(
+            roomInEvent(Order.Kind.NEW, ticket.legCount),
+            risk.roomForOrders(ticket.legCount, ticket.mustSend));
+    for (int i = 0; i < ticket.legCount; i++) {
+      Leg leg = ticket.legs.get(i);
+      boolean market = ticket.atMarket && i == 0;
       verdict =
           either(
               verdict,
@@ -217,20 +89,19 @@ public final class OrderDesk implements Ticket, Receipt {
                   leg.quantity,
                   leg.price,
                   market,
-                  auction == Order.Auction.OPEN,
+                  ticket.auction == Order.Auction.OPEN,
                   leg.alongside));
       verdict =
           either(
               verdict,
-              mustSend
+              ticket.mustSend
                   ? asHedge(i)
                   : risk.reduction(leg.symbol, leg.side, leg.quantity + leg.alongside));
     }
     if (verdict == Denial.NONE && ledger.shares.isLimited()) {
       ledger.shareCheck.begin();
-      for (int i = 0; i < legCount; i++) {
-        Leg leg = legs.get(i);
-
+      for (int i = 0; i < ticket.legCount; i++) {
+        Leg leg = ticket.legs.get(i);
         verdict =
             either(
                 verdict,
@@ -239,35 +110,55 @@ public final class OrderDesk implements Ticket, Receipt {
       }
       verdict = byShareOfValue(verdict);
     }
-    verdict = risk.conclude(verdict, legCount);
-    Groups groups = ledger.groups();
-    if (verdict == Denial.NONE) {
-      groups.makeRoom(legCount);
-      ledger.shareCheck.onSaved();
+    return verdict;
+  }
+
+  private void saveLeg(int i, long firstId) {
+    Leg leg = ticket.legs.get(i);
+    describe(Order.Kind.NEW, firstId + i, leg.symbol, leg.side);
+    intent.linked = i > 0;
+    intent.fillOrKill = ticket.fillOrKill;
+    intent.shortSale = leg.shortSale;
+    intent.immediate =
+        ticket.immediate || (ticket.atMarket && i == 0 && ticket.auction == Order.Auction.NONE);
+    intent.postOnly = ticket.postOnly;
+    intent.auction = ticket.auction;
+    intent.profile = ticket.profile;
+    intent.selfTradeGroup = ledger.shares.selfTradeGroup();
+    intent.tag = ledger.fields.follows(Rule.TAGS_SENT) ? ticket.tag : 0;
+    save(leg.quantity, leg.price, ticket.mustSend);
+    boolean marked = ticket.mustSend && ledger.fields.follows(Rule.ONLY_HEDGES_PASS);
+    ledger.orders.add(intent, leg.symbol, ticket.tag, runner.timeNs(), marked);
+    if (ticket.legCount > 1) {
+      ledger.groups().addLeg(intent, firstId, leg.symbol, runner.timeNs());
+    } else {
+      ledger.groups().addSingle(intent, leg.symbol, ticket.hedgedId);
     }
-    for (int i = 0; i < legCount && verdict == Denial.NONE; i++) {
-      Leg leg = legs.get(i);
-      describe(Order.Kind.NEW, firstId + i, leg.symbol, leg.side);
-      intent.linked = i > 0;
-      intent.fillOrKill = fillOrKill;
-      intent.shortSale = leg.shortSale;
-      intent.immediate = immediate || (atMarket && i == 0 && auction == Order.Auction.NONE);
-      intent.postOnly = postOnly;
-      intent.auction = auction;
-      intent.profile = profile;
-      intent.selfTradeGroup = ledger.shares.selfTradeGroup();
-      intent.tag = ledger.fields.follows(Rule.TAGS_SENT) ? tag : 0;
-      save(leg.quantity, leg.price, mustSend);
-      boolean marked = mustSend && ledger.fields.follows(Rule.ONLY_HEDGES_PASS);
-      ledger.orders.add(intent, leg.symbol, tag, runner.timeNs(), marked);
-      if (legCount > 1) {
-        groups.addLeg(intent, firstId, leg.symbol, runner.timeNs());
-      } else {
-        groups.addSingle(intent, leg.symbol, hedgedId);
-      }
+  }
+
+  /** Checks a leg of a must-send order against reduce-only. */
+  private Denial asHedge(int index) {
+    if (!ledger.restraints.isReduceOnly() || !ledger.fields.follows(Rule.ONLY_HEDGES_PASS)) {
+      return Denial.NONE;
     }
-    discardTicket();
-    return answer(verdict, firstId);
+    Leg leg = ticket.legs.get(index);
+    double worth = 0;
+    for (int i = 0; i < index; i++) {
+      Leg earlier = ticket.legs.get(i);
+      worth +=
+          earlier.side == leg.side
+              ? hedgeCheck.worth(earlier.symbol, earlier.quantity, earlier.price)
+              : 0;
+    }
+    long firstRestrainedId = ledger.fields.get(ReplicaFields.Field.REDUCE_ONLY);
+    boolean passes =
+        (ticket.legCount == 1
+                && leg.quantity
+                    <= ledger.groupTable.lack(
+                        ticket.hedgedId, firstRestrainedId, leg.symbol, leg.side, ledger.positions))
+            || hedgeCheck.passes(
+                leg.symbol, leg.side, leg.quantity, leg.price, leg.alongside, worth);
+    return passes ? Denial.NONE : Denial.REDUCE_ONLY;
   }
 
   /** Saves an operator's order, if the limits allow it. A price of 0 stands for the market's. */
@@ -346,7 +237,8 @@ public final class OrderDesk implements Ticket, Receipt {
       verdict =
           byShareOfValue(ledger.shareCheck.leg(target.symbol(), target.side(), quantity, 0, 0));
     }
-    // An order that has just ended, or is about to, is no matter for the operator.
+    // Replacing an order that has just ended, or is being cancelled, is a normal race and no
+    // breach.
     if (verdict != Denial.UNKNOWN_ORDER && verdict != Denial.ALREADY_CANCELLING) {
       verdict = risk.conclude(verdict, 1);
     }
@@ -376,36 +268,6 @@ public final class OrderDesk implements Ticket, Receipt {
     return orderId;
   }
 
-  private Ticket addLeg(Side side, int symbol, long quantity, long price) {
-    if (legCount == legs.size()) {
-      legs.add(new Leg());
-    }
-    Leg leg = legs.get(legCount);
-    leg.side = Objects.requireNonNull(side);
-    leg.symbol = Objects.checkIndex(symbol, ledger.subscription.symbolCount());
-    leg.quantity = quantity;
-    leg.price = ledger.subscription.values.stored(symbol, price);
-    leg.shortSale = false;
-    countEarlierShares(leg);
-    legCount++;
-    return this;
-  }
-
-  private void requireTicket() {
-    if (legCount == 0 && !isBasket) {
-      throw new IllegalStateException("a ticket can be sent once, in the callback that made it");
-    }
-  }
-
-  private void requireTermsToAgree() {
-    boolean inAuction = auction != Order.Auction.NONE;
-    if (postOnly && (immediate || atMarket || inAuction)) {
-      throw new IllegalArgumentException("only a limit order for the day can be post-only");
-    } else if (immediate && inAuction) {
-      throw new IllegalArgumentException("an order for an auction cannot be immediate");
-    }
-  }
-
   /** Ends the check against the groups' limits, of a request whose legs got {@code verdict}. */
   private Denial byShareOfValue(Denial verdict) {
     Denial whole =
@@ -414,44 +276,6 @@ public final class OrderDesk implements Ticket, Receipt {
       runner.announceCondition();
     }
     return whole;
-  }
-
-  /** Checks a leg of a must-send order against reduce-only. */
-  private Denial asHedge(int index) {
-    if (!ledger.restraints.isReduceOnly() || !ledger.fields.follows(Rule.ONLY_HEDGES_PASS)) {
-      return Denial.NONE;
-    }
-    Leg leg = legs.get(index);
-    double worth = 0;
-    for (int i = 0; i < index; i++) {
-      Leg earlier = legs.get(i);
-      worth +=
-          earlier.side == leg.side
-              ? hedgeCheck.worth(earlier.symbol, earlier.quantity, earlier.price)
-              : 0;
-    }
-    long firstRestrainedId = ledger.fields.get(ReplicaFields.Field.REDUCE_ONLY);
-    boolean passes =
-        (legCount == 1
-                && leg.quantity
-                    <= ledger.groupTable.lack(
-                        hedgedId, firstRestrainedId, leg.symbol, leg.side, ledger.positions))
-            || hedgeCheck.passes(
-                leg.symbol, leg.side, leg.quantity, leg.price, leg.alongside, worth);
-    return passes ? Denial.NONE : Denial.REDUCE_ONLY;
-  }
-
-  /** Adds up what the legs before the newest have in its symbol. */
-  private void countEarlierShares(Leg leg) {
-    Leg before = legs.get(Math.min(latestLegs[leg.symbol], legCount));
-    leg.alongside = 0;
-    leg.against = 0;
-    if (latestLegs[leg.symbol] < legCount && before.symbol == leg.symbol) {
-      long onItsSide = before.alongside + before.quantity;
-      leg.alongside = before.side == leg.side ? onItsSide : before.against;
-      leg.against = before.side == leg.side ? before.against : onItsSide;
-    }
-    latestLegs[leg.symbol] = legCount;
   }
 
   /** Points {@link #target} at an order, if it can be amended now. */
@@ -535,8 +359,8 @@ public final class OrderDesk implements Ticket, Receipt {
   }
 
   /**
-   * Cancels as many of the orders below {@code id} as there is room for, and likewise the manual
-   * orders that are to go. Returns if any is open.
+   * Cancels the strategy's orders with IDs below {@code id}, and the manual orders that are due to
+   * be cancelled, as far as the outbox has room. Returns whether any of them is still open.
    */
   public boolean cancelBelow(long id) {
     int row = 0;
@@ -559,7 +383,10 @@ public final class OrderDesk implements Ticket, Receipt {
     return any;
   }
 
-  /** Likewise for the orders from before their symbols were restricted. */
+  /**
+   * Cancels the orders that are older than a restriction of their symbol. Returns whether any is
+   * open.
+   */
   public boolean cancelRestricted() {
     boolean any = false;
     for (int row = 0; ledger.shares.isLimited() && row < ledger.orders.size(); row++) {

@@ -60,8 +60,7 @@ public final class JarCheck {
   /** Loading names only the first few. A class that cannot even be read has none of these. */
   private List<String> everyProblem(String className) {
     try {
-      return DeterminismCheck.problems(
-          new Program(classes::get, className.replace('.', '/')), true);
+      return new Program(classes::get, className.replace('.', '/')).objections();
     } catch (RuntimeException | LinkageError damaged) {
       return List.of();
     }

@@ -3,7 +3,7 @@ package dev.twinlane.engine.sandbox;
 import dev.twinlane.api.DataSet;
 import dev.twinlane.api.Strategy;
 import dev.twinlane.engine.MachineErrors;
-import dev.twinlane.engine.Replica;
+import dev.twinlane.engine.Trials;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.wire.Deployment;
 import java.lang.reflect.InvocationTargetException;
@@ -93,7 +93,7 @@ public final class StrategyCode {
    * has no use for a parameter.
    */
   public void checkStarts(Deployment deployment, Map<String, DataSet> data) {
-    Replica.checkStarts(deployment, admit(deployment.className()), data);
+    Trials.checkStarts(deployment, admit(deployment.className()), data);
   }
 
   /** Checks a strategy that has no data sets. */

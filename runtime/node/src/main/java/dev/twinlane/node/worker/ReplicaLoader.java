@@ -1,6 +1,7 @@
 package dev.twinlane.node.worker;
 
 import dev.twinlane.api.Strategy;
+import dev.twinlane.engine.DeploymentRecord;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.engine.artifact.Artifacts;
 import dev.twinlane.engine.artifact.LoadedData;
@@ -288,7 +289,7 @@ final class ReplicaLoader implements Agent {
     }
     try {
       Deployment deployment =
-          restored.map(from -> Replica.deploymentIn(from.memory())).orElse(slot.deployment);
+          restored.map(from -> DeploymentRecord.read(from.memory())).orElse(slot.deployment);
       unsupplied.add(new Build(slot, deployment, restored));
       slot.copiesLoneState = restored.filter(from -> isLoneCopy(from, slot)).isPresent();
       if (slot.copiesLoneState) {

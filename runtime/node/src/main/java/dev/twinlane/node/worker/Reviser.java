@@ -2,6 +2,7 @@ package dev.twinlane.node.worker;
 
 import dev.twinlane.api.Strategy;
 import dev.twinlane.engine.Replica;
+import dev.twinlane.engine.Trials;
 import dev.twinlane.engine.artifact.Artifacts;
 import dev.twinlane.engine.sandbox.SetUpObjects;
 import dev.twinlane.engine.sandbox.StrategyCode;
@@ -112,7 +113,7 @@ final class Reviser {
   /** Only the standby rehearses, so the emitter would otherwise make the change uncompiled. */
   private static boolean practise(Deployment next) {
     try {
-      Replica.practiseChange(next);
+      Trials.practiseChange(next);
       return true;
     } catch (OutOfMemoryError noRoom) {
       return false;
@@ -131,9 +132,9 @@ final class Reviser {
         case ADMIT -> StrategyCode.checkAdmissible(code);
         case START -> {
           StrategyCode.checkAdmissible(code);
-          Replica.checkStarts(request.deployment(), code, materials.data());
+          Trials.checkStarts(request.deployment(), code, materials.data());
         }
-        case RESTORE -> Replica.checkRestores(request.deployment(), code, materials.data());
+        case RESTORE -> Trials.checkRestores(request.deployment(), code, materials.data());
         case LOAD, COPY -> {}
       }
       if (isNew) {
