@@ -5,6 +5,7 @@ import static dev.twinlane.wire.Handling.Replicas.ONE;
 
 import dev.twinlane.api.Side;
 import dev.twinlane.io.BadInputException;
+import dev.twinlane.io.Since;
 import dev.twinlane.io.Tag;
 import java.util.concurrent.TimeUnit;
 
@@ -32,7 +33,7 @@ public sealed interface ManualEntry extends Entry, Entry.Addressed {
       int strategy, String operator, String reason, long timeNs, long key, long digest) {}
 
   /** What a lane remembers of a request. */
-  record Key(int strategy, long key, long digest, long timeNs) {}
+  record Key(int strategy, long key, long digest, long timeNs, @Since(5) boolean flatten) {}
 
   Request request();
 

@@ -5,10 +5,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
- * The keys of a lane's latest manual orders, adjustments and flattens. A flatten does little harm
- * twice, so it is never refused for lack of room here. A cancel does none.
+ * The keys of a lane's latest manual orders and adjustments, and in room of their own those of its
+ * flattens. A flatten does little harm twice, so it is never refused for lack of room here. A
+ * cancel does none.
  */
 public final class ManualKeys {
   public static final int MOST = 16_384;
@@ -17,32 +19,33 @@ public final class ManualKeys {
 
   private record Name(int strategy, long key) {}
 
-  /** The oldest first. */
-  private final Map<Name, ManualEntry.Key> keys = new LinkedHashMap<>();
+  /** Each has its oldest first. */
+  private final Map<Name, ManualEntry.Key> trades = new LinkedHashMap<>();
+
+  private final Map<Name, ManualEntry.Key> flattens = new LinkedHashMap<>();
 
   public Optional<ManualEntry.Key> find(ManualEntry.Request request) {
-    return Optional.ofNullable(keys.get(new Name(request.strategy(), request.key())));
+    Name name = new Name(request.strategy(), request.key());
+    return Optional.ofNullable(trades.getOrDefault(name, flattens.get(name)));
   }
 
   /** Returns whether an entry would push out no key that was used within the hour. */
   public boolean hasRoom(ManualEntry entry, long timeNs) {
-    return !needsRoom(entry) || hasRoom(timeNs);
-  }
-
-  private boolean hasRoom(long timeNs) {
-    return keys.size() < MOST
-        || timeNs - keys.values().iterator().next().timeNs() > KEPT_AT_LEAST_NS;
+    return !needsRoom(entry)
+        || trades.size() < MOST
+        || timeNs - trades.values().iterator().next().timeNs() > KEPT_AT_LEAST_NS;
   }
 
   void apply(ManualEntry entry, long timeNs) {
-    if (needsRoom(entry) || (entry instanceof ManualEntry.Flatten && hasRoom(timeNs))) {
-      add(
-          new ManualEntry.Key(
-              entry.strategy(), entry.request().key(), entry.request().digest(), timeNs));
+    boolean flatten = entry instanceof ManualEntry.Flatten;
+    if (flatten || needsRoom(entry)) {
+      ManualEntry.Request request = entry.request();
+      add(new ManualEntry.Key(entry.strategy(), request.key(), request.digest(), timeNs, flatten));
     }
   }
 
   void add(ManualEntry.Key key) {
+    Map<Name, ManualEntry.Key> keys = key.flatten() ? flattens : trades;
     keys.put(new Name(key.strategy(), key.key()), key);
     if (keys.size() > MOST) {
       keys.remove(keys.keySet().iterator().next());
@@ -50,18 +53,23 @@ public final class ManualKeys {
   }
 
   List<ManualEntry.Key> save() {
-    return List.copyOf(keys.values());
+    return Stream.concat(trades.values().stream(), flattens.values().stream()).toList();
   }
 
   /** Returns those that a strategy takes to another lane. */
   List<ManualEntry.Key> latestOf(int strategy) {
+    return Stream.concat(latestOf(strategy, trades), latestOf(strategy, flattens)).toList();
+  }
+
+  private static Stream<ManualEntry.Key> latestOf(int strategy, Map<Name, ManualEntry.Key> keys) {
     List<ManualEntry.Key> own =
         keys.values().stream().filter(key -> key.strategy() == strategy).toList();
-    return own.subList(Math.max(0, own.size() - MOST_CARRIED), own.size());
+    return own.stream().skip(Math.max(0, own.size() - MOST_CARRIED));
   }
 
   void takeOver(int strategy, List<ManualEntry.Key> carried, long timeNs) {
-    carried.forEach(old -> add(new ManualEntry.Key(strategy, old.key(), old.digest(), timeNs)));
+    carried.forEach(
+        old -> add(new ManualEntry.Key(strategy, old.key(), old.digest(), timeNs, old.flatten())));
   }
 
   private static boolean needsRoom(ManualEntry entry) {
