@@ -260,6 +260,7 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [A handover early in a silence started its count again](silence-across-a-handover.md)
 - [Acting on an earlier round](acting-on-an-earlier-round.md)
 - [`site-gone` never reached a gateway that waited for the witness](site-gone-at-a-silent-gateway.md)
+- [A command was called refused, and took effect](a-refusal-after-a-change.md)
 - [A deployment in a split passed trading to the other site](deployment-turned-a-split.md)
 - [Orders passed a confirmed halt at a FIX venue](orders-passed-a-confirmed-halt.md)
 - [A message from the future, read later](a-message-from-the-future-read-later.md)

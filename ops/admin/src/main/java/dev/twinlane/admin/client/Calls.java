@@ -95,6 +95,7 @@ public final class Calls implements AutoCloseable {
     private final byte[] request;
     private final long deadlineNs;
     private final CompletableFuture<byte[]> answer = new CompletableFuture<>();
+    private volatile boolean sent;
 
     private Call(byte[] request, long deadlineNs) {
       this.request = request;
@@ -111,6 +112,11 @@ public final class Calls implements AutoCloseable {
     /** Returns whether {@link #await} would return at once. */
     boolean done() {
       return answer.isDone() || Host.nowNs() > deadlineNs + GRACE_NS;
+    }
+
+    /** Returns whether it has ended before any link could take it. */
+    boolean neverSent() {
+      return answer.isDone() && !sent;
     }
 
     /** Returns the answer, or says why there is none. */
@@ -146,6 +152,7 @@ public final class Calls implements AutoCloseable {
     void start(Call next) {
       call = next;
       if (open) {
+        next.sent = true;
         link.send(new UnsafeBuffer(next.request), 0, next.request.length);
       }
     }

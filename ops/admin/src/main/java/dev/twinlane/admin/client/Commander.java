@@ -4,6 +4,7 @@ import dev.twinlane.io.BadInputException;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.lane.state.Decision;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.ManualEntry;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -58,6 +59,11 @@ public record Commander(Operator operator, Duration timeout) {
       Entry.Handover order, Map<Integer, List<Entry>> byLane, LogSeen seen, boolean mayUndo)
       throws IOException {
     tryOut(byLane, seen);
+    Effects.excuse(() -> handOverInTurn(order, byLane, seen, mayUndo)).requireWhole();
+  }
+
+  private Progress<Integer> handOverInTurn(
+      Entry.Handover order, Map<Integer, List<Entry>> byLane, LogSeen seen, boolean mayUndo) {
     Progress<Integer> progress = new Progress<>("lanes", new TreeSet<>(byLane.keySet()));
     for (int next = 0; next < byLane.size() && !progress.hasStopped(); next++) {
       int lane = next;
@@ -72,7 +78,7 @@ public record Commander(Operator operator, Duration timeout) {
         }
       }
     }
-    progress.requireWhole();
+    return progress;
   }
 
   private void tryOut(Map<Integer, List<Entry>> byLane, LogSeen seen) throws IOException {
@@ -112,8 +118,23 @@ public record Commander(Operator operator, Duration timeout) {
     for (List<Entry> part : inCommands(entries, entry -> entry)) {
       long id = UUID.randomUUID().getLeastSignificantBits();
       List<byte[]> encoded = part.stream().map(Entry.CODEC::toBytes).toList();
-      operator.askLeader(lane, new AdminMessage.Command(encoded, id, seen, trial), timeout);
+      boolean changes = !trial && !part.stream().allMatch(Commander::mayComeToNothing);
+      try {
+        operator.askLeader(lane, new AdminMessage.Command(encoded, id, seen, trial), timeout);
+      } catch (BadInputException refused) {
+        changes = false;
+        throw refused;
+      } finally {
+        if (changes) {
+          Effects.note();
+        }
+      }
     }
+  }
+
+  /** A claim only reserves a name, and a replica can still deny a manual request. */
+  private static boolean mayComeToNothing(Entry entry) {
+    return entry instanceof Entry.Claim || entry instanceof ManualEntry;
   }
 
   /** Splits what is to be logged in one lane into parts that each fit one command. */

@@ -50,6 +50,9 @@ final class Halting {
   private final Halt halt;
   private boolean anyName;
 
+  /** Whether a node has latched it, or has been sent it and not answered. */
+  private boolean mayBeLatched;
+
   /** Whether the log cannot have held it before, so that any lifting of it came afterwards. */
   private boolean fresh;
 
@@ -69,11 +72,13 @@ final class Halting {
     long endNs = Math.max(startNs + timeout.toNanos(), System.nanoTime() + LEAST_WAIT.toNanos());
     do {
       collect(Duration.ZERO, () -> true);
-      if (logged() || unknownForSure() || liftedBefore()) {
+      if (logged() || liftedBefore() || (unknownForSure() && asked.isEmpty())) {
         break;
       }
       // Only a lane's leader knows every name. After a blackout, no node knows any.
-      anyName = !lanes().stream().allMatch(this::led);
+      boolean leaderMayAnswer =
+          !known() && awaitsALogNode() && System.nanoTime() - startNs < timeout.toNanos() / 2;
+      anyName = !leaderMayAnswer && !lanes().stream().allMatch(this::led);
       start(toAskAgain(), timeout);
     } while (waitUntil(endNs));
     // The log makes the halt bind the rest, so a silent node holds up nobody for long.
@@ -114,10 +119,16 @@ final class Halting {
           "NOT HALTED: this halt was given before, with the same key, and has been lifted."
               + " Give it with a new key, or with none");
     } else if (unknownForSure()) {
-      throw new BadInputException("no strategy is named " + halt.strategy());
+      String unknown = "no strategy is named " + halt.strategy();
+      if (mayBeLatched || !asked.isEmpty()) {
+        throw new IOException(
+            unknown + ", but a node may hold the halt, and would stop one that is being deployed");
+      }
+      throw new BadInputException(unknown);
     } else if (answers.isEmpty()) {
       throw new IOException("the halt is not confirmed: no node answers " + unreachable);
     }
+    Effects.note();
     List<Integer> lanes = lanes();
     answers.forEach(
         (endpoint, answer) -> {
@@ -140,7 +151,7 @@ final class Halting {
         unreachable,
         logged(),
         answers.values().stream().anyMatch(Latched::cancelAsked),
-        answers.values().stream().noneMatch(Latched::known),
+        !known(),
         lifted(),
         gatewayUnconfirmed,
         List.of(halt.label()));
@@ -184,11 +195,13 @@ final class Halting {
       if (answer instanceof Latched latched) {
         answers.put(endpoint, latched);
         fresh |= latched.leads() && latched.stage() == HaltStage.LATCHED;
+        mayBeLatched |= latched.stage() != HaltStage.IGNORED;
         problem = latched.problem();
       } else {
         problem = answer instanceof AdminMessage.Answer no ? no.refusal() : "it answered " + answer;
       }
     } catch (IOException e) {
+      mayBeLatched |= !call.neverSent();
       problem = String.valueOf(e.getMessage());
     }
     if (!problem.isEmpty()) {
@@ -209,10 +222,10 @@ final class Halting {
     List<String> again = new ArrayList<>();
     answers.forEach(
         (endpoint, answer) -> {
+          boolean logs = Names.isLogNode(Names.nodeOf(endpoint));
+          // A name that one node knows has been deployed since another ignored it.
           boolean wanted =
-              answer.stage() == HaltStage.IGNORED
-                  ? anyName
-                  : Names.isLogNode(Names.nodeOf(endpoint));
+              answer.stage() == HaltStage.IGNORED ? anyName || (logs && known()) : logs;
           if (wanted && lanes.contains(Names.laneOf(endpoint)) && !asked.containsKey(endpoint)) {
             again.add(endpoint);
           }
@@ -250,8 +263,15 @@ final class Halting {
   }
 
   private boolean unknownForSure() {
-    return answers.values().stream().noneMatch(Latched::known)
-        && lanes().stream().allMatch(this::led);
+    return !known() && lanes().stream().allMatch(this::led);
+  }
+
+  private boolean known() {
+    return answers.values().stream().anyMatch(Latched::known);
+  }
+
+  private boolean awaitsALogNode() {
+    return asked.keySet().stream().map(Names::nodeOf).anyMatch(Names::isLogNode);
   }
 
   private boolean led(int lane) {

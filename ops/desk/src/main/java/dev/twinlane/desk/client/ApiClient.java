@@ -12,6 +12,15 @@ import org.jspecify.annotations.Nullable;
 
 /** One way to the routes. */
 public interface ApiClient extends Closeable {
+  /** The request never left this process. */
+  final class NotSent extends IOException {
+    private static final long serialVersionUID = 1;
+
+    NotSent(String reason, @Nullable Throwable cause) {
+      super(reason, cause);
+    }
+  }
+
   String name();
 
   /**

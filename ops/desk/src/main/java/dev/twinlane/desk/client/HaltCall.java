@@ -61,12 +61,18 @@ public final class HaltCall {
     }
     Optional<Exception> refusal =
         failures.stream().filter(BadInputException.class::isInstance).reduce((first, last) -> last);
-    if (refusal.isPresent()) {
+    if (refusal.isPresent() && awaited == 0 && failures.stream().allMatch(HaltCall::didNothing)) {
       throw new BadInputException(Failures.reason(refusal.get()));
+    } else if (awaited > 0) {
+      failures.add(new IOException("a copy of the halt is unanswered, and may yet take effect"));
     }
     throw new IOException(
         "NOT HALTED, as far as is known: "
             + failures.stream().map(Failures::reason).distinct().collect(Collectors.joining("; ")));
+  }
+
+  private static boolean didNothing(Exception failure) {
+    return failure instanceof BadInputException || failure instanceof ApiClient.NotSent;
   }
 
   /** A node that any way reached has the halt. */

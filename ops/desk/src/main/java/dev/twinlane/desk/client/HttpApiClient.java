@@ -62,11 +62,16 @@ final class HttpApiClient implements ApiClient {
     http.setRequestProperty("Authorization", credentials.header());
     http.setRequestProperty(Headers.CLUSTER, Integer.toString(config.topology().clusterId()));
     unanswered.add(http);
+    boolean connected = false;
     try {
       if (body != null) {
         http.setDoOutput(true);
         http.setRequestProperty(
             "Content-Type", target.startsWith(Route.UPLOADS) ? Route.BYTES : Response.JSON);
+      }
+      http.connect();
+      connected = true;
+      if (body != null) {
         try (OutputStream out = http.getOutputStream()) {
           out.write(body);
         }
@@ -86,7 +91,8 @@ final class HttpApiClient implements ApiClient {
           Headers.gaps(http.getHeaderField(Headers.GAPS)),
           Objects.requireNonNullElse(http.getHeaderField(Headers.UNTIL), ""));
     } catch (IOException e) {
-      throw new IOException(name + " at " + config.desk(name).url() + ": " + Failures.reason(e), e);
+      String reason = name + " at " + config.desk(name).url() + ": " + Failures.reason(e);
+      throw connected ? new IOException(reason, e) : new NotSent(reason, e);
     } finally {
       unanswered.remove(http);
     }
@@ -111,7 +117,7 @@ final class HttpApiClient implements ApiClient {
     DeskConfig desk = config.desk(name);
     // Whatever has that port on this machine must not be shown the secret.
     if (!desk.usesTls() && !isThisMachine(desk.host())) {
-      throw new IOException(name + " listens only on the loopback address of " + desk.host());
+      throw new NotSent(name + " listens only on the loopback address of " + desk.host(), null);
     }
     URLConnection connection =
         URI.create(desk.url() + target).toURL().openConnection(Proxy.NO_PROXY);

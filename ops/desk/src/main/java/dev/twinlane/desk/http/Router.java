@@ -1,5 +1,6 @@
 package dev.twinlane.desk.http;
 
+import dev.twinlane.admin.client.Effects;
 import dev.twinlane.admin.client.Users;
 import dev.twinlane.host.Failures;
 import dev.twinlane.io.BadInputException;
@@ -78,7 +79,7 @@ public final class Router {
             if (route.kind() != Route.Kind.URGENT) {
               Deadline.require(request.text(Deadline.KEY));
             }
-            return route.handler().handle(request);
+            return Effects.watch(() -> route.handler().handle(request));
           },
           Response::text);
     } catch (Refusal refusal) {

@@ -1,0 +1,93 @@
+package dev.twinlane.admin.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.node.admin.AdminMessage.Answer;
+import dev.twinlane.node.admin.HaltMessage;
+import dev.twinlane.node.admin.HaltMessage.HaltStage;
+import dev.twinlane.node.admin.HaltMessage.Latched;
+import dev.twinlane.wire.Entry;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+
+/** A request is called refused only if nothing that it has sent can take effect. */
+class TrueRefusalsTest extends ScriptedNodes {
+  private static final Latched UNKNOWN = new Latched(HaltStage.IGNORED, false, true, false, "");
+
+  @Test
+  void anUnknownNameIsRefusedIfTheOtherNodesAreDown() throws Exception {
+    serve("south.log/0", request -> UNKNOWN);
+    serve("south.log/1", request -> UNKNOWN);
+
+    assertThatThrownBy(() -> halt(PATIENCE)).isInstanceOf(BadInputException.class);
+  }
+
+  @Test
+  void aNodeThatHasNotAnsweredMayStillTakeTheHalt() throws Exception {
+    serve("south.log/0", request -> UNKNOWN);
+    serve("south.log/1", request -> UNKNOWN);
+    serve("north.worker1/0", request -> null);
+
+    assertThatThrownBy(() -> halt(Duration.ofSeconds(2))).isInstanceOf(IOException.class);
+  }
+
+  @Test
+  void aHaltThatWasLatchedOnTrustIsNotRefused() throws Exception {
+    serve("south.log/0", request -> UNKNOWN);
+    serve(
+        "south.log/1",
+        request ->
+            ((HaltMessage.Latch) request).anyName()
+                ? new Latched(HaltStage.LOGGED, false, true, false, "")
+                : new Latched(HaltStage.IGNORED, false, false, false, ""));
+
+    assertThatThrownBy(() -> halt(PATIENCE))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("may hold the halt");
+  }
+
+  @Test
+  void aStrategyThatIsDeployedMeanwhileIsHalted() throws Exception {
+    AtomicBoolean deployed = new AtomicBoolean();
+    serve("south.log/1", request -> UNKNOWN);
+    serve(
+        "south.log/0",
+        request ->
+            deployed.getAndSet(true)
+                ? new Latched(HaltStage.LOGGED, true, true, false, "")
+                : UNKNOWN);
+    serve("north.worker1/0", request -> new Latched(HaltStage.LATCHED, true, false, false, ""));
+
+    assertThat(halt(PATIENCE).logged()).isTrue();
+  }
+
+  @Test
+  void aRefusalAfterAnyLoggedCommandIsAFailure() throws Exception {
+    serve("south.log/0", request -> Answer.DONE);
+    serve("south.log/1", request -> new Answer("it is out of date", false));
+
+    assertThatThrownBy(() -> Effects.watch(() -> logIn(List.of(1))))
+        .isInstanceOf(BadInputException.class);
+    assertThatThrownBy(() -> Effects.watch(() -> logIn(List.of(0, 1))))
+        .isInstanceOf(IOException.class)
+        .hasMessageContainingAll("only a part", "out of date");
+  }
+
+  private HaltOutcome halt(Duration timeout) throws IOException {
+    return operator.halt("late", false, "ann", "", timeout);
+  }
+
+  private List<Integer> logIn(List<Integer> lanes) throws IOException {
+    for (int lane : lanes) {
+      List<Entry> entries = List.of(new Entry.DrainWorker(1, true));
+      operator.command(Map.of(lane, entries), new LogSeen(List.of(1L, 1L)), PATIENCE);
+    }
+    return lanes;
+  }
+}
