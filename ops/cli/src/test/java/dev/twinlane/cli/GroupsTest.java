@@ -103,7 +103,7 @@ class GroupsTest extends DashboardRig {
     asRita("set-group losers --max-day-loss 900000000").succeeded();
     awaitText("#groups tr:has-text('losers')", "900,000,000");
     button("Resume group losers").click();
-    confirm("Resume", "losers: trades again");
+    confirm("Resume", "Group losers trades again");
     assertThat(page.locator("#groups")).not().containsText("has reached");
   }
 

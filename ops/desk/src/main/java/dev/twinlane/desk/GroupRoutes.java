@@ -167,12 +167,17 @@ public record GroupRoutes(Desk desk) {
   }
 
   private String selfTradeNote(GroupStanding standing) {
-    if (!desk.config().venuesGetSelfTradeMarks()) {
-      return "NO SELF-TRADE IS PREVENTED, since the venue has no self_trade_tag in cluster.toml.";
+    String usual =
+        standing.preventsSelfTrade()
+            ? "Self-trades are prevented unless a group allows them."
+            : "Self-trades are prevented only where a group denies them.";
+    List<String> unmarked = desk.config().venuesWithoutSelfTradeMarks();
+    if (unmarked.isEmpty()) {
+      return usual;
     }
-    return standing.preventsSelfTrade()
-        ? "Self-trades are prevented unless a group allows them."
-        : "Self-trades are prevented only where a group denies them.";
+    return (unmarked.size() < desk.config().venues().size() ? usual + " But " : "")
+        + "NO SELF-TRADE IS PREVENTED at %s, for lack of a self_trade_tag in cluster.toml."
+            .formatted(String.join(", ", unmarked));
   }
 
   private Reply shares(GroupStanding standing, String group) {

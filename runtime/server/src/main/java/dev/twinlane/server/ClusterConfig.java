@@ -171,9 +171,12 @@ public record ClusterConfig(
     return venues.stream().map(venue -> venue.session().calendar()).toList();
   }
 
-  /** Returns false if a venue has no field for the mark by which it would prevent self-trades. */
-  public boolean venuesGetSelfTradeMarks() {
-    return venues.stream().allMatch(venue -> venue.orders().selfTradeTag() != 0);
+  /** Names the venues that have no field for the mark by which they would prevent self-trades. */
+  public List<String> venuesWithoutSelfTradeMarks() {
+    return venues.stream()
+        .filter(venue -> venue.orders().selfTradeTag() == 0)
+        .map(FixSettings::name)
+        .toList();
   }
 
   /** Returns the venues that a process connects to, each at the address that it dials. */

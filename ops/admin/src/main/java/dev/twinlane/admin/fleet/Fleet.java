@@ -61,12 +61,18 @@ public record Fleet(Roster roster, LogSeen seen, String who) {
   /** Changes a part of one group, or makes it. */
   public Outcome setGroup(GroupSpec spec, List<String> unrestricted) throws IOException {
     GroupChange change = GroupChange.editing(roster, spec, unrestricted);
-    return Outcome.join(
-        List.of(new Outcome(change.misses(roster.names()), true), change.commit(seen, who)));
+    List<String> lines = new ArrayList<>(change.misses(roster.names()));
+    lines.addAll(change.lines());
+    return Outcome.join(List.of(new Outcome(lines, true), change.commit(seen, who)));
   }
 
   public Outcome resumeGroup(String name) throws IOException {
-    return GroupChange.resuming(roster, name).commit(seen, who);
+    GroupChange change = GroupChange.resuming(roster, name);
+    String news =
+        change.lines().isEmpty()
+            ? "Group %s is not stopped for its loss, so there is nothing to resume."
+            : "Group %s trades again, and may lose as much once more today.";
+    return Outcome.join(List.of(Outcome.of(news.formatted(name)), change.commit(seen, who)));
   }
 
   private GroupChange groupsAlone(Target target) throws IOException {
@@ -130,15 +136,7 @@ public record Fleet(Roster roster, LogSeen seen, String who) {
     rollout.rehearse(dataBytes);
     // The limits come first, so that no new strategy trades without them.
     Outcome limited = groups == null ? Outcome.join(List.of()) : groups.commit(seen, who);
-    Outcome rolled;
-    try {
-      rolled = rollout.commit("is as listed");
-    } catch (BadInputException refused) {
-      if (groups == null || groups.lines().isEmpty()) {
-        throw refused;
-      }
-      throw new IOException("the groups are changed, but " + refused.getMessage(), refused);
-    }
+    Outcome rolled = rollout.commit("is as listed");
     return Outcome.join(
         List.of(limited, rolled, new Steering(roster, seen, who).retireEach(leaving, false, true)));
   }

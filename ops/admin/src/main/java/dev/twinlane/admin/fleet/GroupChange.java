@@ -89,14 +89,16 @@ final class GroupChange {
   /** Only a stated "deny" is refused, so that a group that has one can still be restricted. */
   private void put(GroupSpec spec, RiskGroup base, List<String> unrestricted) {
     RiskGroup group = spec.over(base, unrestricted, roster.symbols);
+    List<String> unmarked = roster.operator.config().venuesWithoutSelfTradeMarks();
     if (!spec.selfTrade().isEmpty()
         && group.selfTrade() == RiskGroup.SelfTrade.DENY
-        && !roster.operator.config().venuesGetSelfTradeMarks()) {
+        && !unmarked.isEmpty()) {
       throw Difference.refusal(
           spec.where(),
           "group "
               + spec.name()
-              + " cannot deny self-trades, since the venue has no self_trade_tag in cluster.toml");
+              + " cannot deny self-trades, since cluster.toml has no self_trade_tag for "
+              + String.join(", ", unmarked));
     }
     next.put(spec.name(), group);
   }
@@ -188,8 +190,7 @@ final class GroupChange {
 
   /** Logs the change, and waits until it is in force. */
   Outcome commit(LogSeen seen, String who) throws IOException {
-    List<String> lines = lines();
-    if (!lines.isEmpty()) {
+    if (!lines().isEmpty()) {
       before.requireSeen(seen);
       roster.operator.command(LimitEntry.Policy.LANE, List.of(policy(who)), roster.timeout);
     }
@@ -207,11 +208,11 @@ final class GroupChange {
     if (!now.bindsAll()) {
       throw new IOException(obstacle.orElseThrow());
     }
-    lines.add(
+    String verdict =
         obstacle
             .map(text -> "INCOMPLETE: " + text)
-            .orElse("The groups are as asked, and their limits are in force."));
-    return new Outcome(lines, obstacle.isEmpty());
+            .orElse("The groups are as asked, and their limits are in force.");
+    return new Outcome(List.of(verdict), obstacle.isEmpty());
   }
 
   private GroupStanding lookAgain() throws IOException {
