@@ -47,8 +47,23 @@ A calendar in each deployment would go stale with the next holiday. The lane's l
 
 - A manual order straight after a rename was refused, since the desk's copy of the table was up to a second old. Requests that name a symbol now ask the venue first.
 - Restored strategies kept the old cluster's revisions, which were higher than the new table's. They would have ignored later changes as out of date. The desk now gives them its own.
-- A desk was killed between the two steps of a split, and nobody repeated the command. The next day's books had 10 shares for 40, with no alert. Each desk now finishes a change that has stood still for 5 s. If both desks are down from then until a calendar opens the day, the split is still missed.
+- A desk was killed between the two steps of a split, and nobody repeated the command. The next day's books had 10 shares for 40, with no alert. Each desk now finishes a change that has stood still for 5 s.
 - `split 1:40`, corrected to `40:1`, left 0 shares of 10, since the first had closed them as a fraction. A replica now remembers that fraction, its cost and its profit. Only naming the closed fractions in the answer would have left the operator to mend each by hand.
+
+- After a rename, `export ticks` wrote one symbol under two tickers, which a backtest took for two symbols. `subscribe` took a delisted symbol.
+
+## A split that no desk finishes
+
+With both desks down from the first step until a calendar opened the day, strategies traded on unsplit books, with the status READY.
+
+| Option | |
+|---|---|
+| The gateway opens no day until a desk has finished | One lost command would stop every strategy. |
+| Halt the holders first, and lift that last | It needs no new format, but the books would still have to be mended by hand, and any `lift --all` would end it. |
+| **The open carries the night's splits** | Chosen. The venue refuses a split once the day is open, so its open knows them all. A replica books those that its deployment lacks, before the day begins. |
+
+A change that brings the split afterwards finds the day open, and books nothing, as before. So it counts once in either order, with nothing more to store.
+If the books refuse it, as they do with an order waiting for the open, the strategy faults. A rename needs none of this, since orders go by number and the gateway has the ticker.
 
 ## Times
 

@@ -95,7 +95,8 @@ class FixInstrumentsTest {
         "strategy,symbol,quantity,price\nbook,META,16,20\nbook,ZN,2,-0.0078125\n");
     cluster.await(restoring() + " --dry-run", "META: the copy holds 15");
 
-    cluster.run("open-market").succeeded();
+    InstrumentsTest.splitAtTheVenueAlone(directory, 0, 4, true);
+    cluster.await("positions book", " 40 ");
     cluster.powerOff("north.log");
     cluster.powerOff("north.worker1");
     cluster.await("order book sell 5 META --market", "is filled");

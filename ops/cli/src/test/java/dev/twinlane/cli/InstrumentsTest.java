@@ -10,6 +10,7 @@ import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.Lineage;
 import dev.twinlane.wire.SymbolTable;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -43,9 +44,9 @@ class InstrumentsTest extends DashboardRig {
     tradesContracts();
     renamesAndSplits();
     refusesMistakes();
-    splitAtTheVenueAlone(7);
+    splitAtTheVenueAlone(directory, 3, 7, false);
     cluster.await("positions gone", " 700 ");
-    splitAtTheVenueAlone(2);
+    splitAtTheVenueAlone(directory, 3, 2, false);
     outlastsTheExchange();
     assertThat(cluster.run("positions gone").out()).containsPattern("META +200 ");
     assertThat(chromium.mishaps).isEmpty();
@@ -107,16 +108,20 @@ class InstrumentsTest extends DashboardRig {
         .containsPattern("gone +META +200 +3000.0000");
   }
 
-  /** Does as much as a command whose desk dies halfway. */
-  private void splitAtTheVenueAlone(int newShares) throws IOException {
+  /** Does as much as a command whose desk dies halfway, and perhaps then as a calendar does. */
+  static void splitAtTheVenueAlone(Path directory, int symbol, int newShares, boolean opens)
+      throws IOException {
     try (Operator operator = new Operator(directory, Names.OPERATOR)) {
       Duration timeout = Duration.ofSeconds(60);
       Venue venue = Venue.of(operator.config()).orElseThrow();
-      SymbolTable table = venue.symbolsAfter(0, operator::ask, timeout).changes();
-      Instrument meta = table.instruments().get(3);
-      Lineage split =
-          meta.lineage().at(table.revision() + 1).with(new Lineage.Split(1, newShares, 1));
-      venue.relist(3, meta.with(split), operator::ask, timeout);
+      SymbolTable.News news = venue.symbolsAfter(0, operator::ask, timeout);
+      Instrument before = news.changes().instruments().get(symbol);
+      Lineage.Split split = new Lineage.Split(news.closedDay(), newShares, 1);
+      Lineage next = before.lineage().at(news.changes().revision() + 1).with(split);
+      venue.relist(symbol, before.with(next), operator::ask, timeout);
+      if (opens) {
+        venue.openDay(operator::ask, timeout);
+      }
     }
   }
 
@@ -131,6 +136,10 @@ class InstrumentsTest extends DashboardRig {
     cluster.run("symbol split META 0:1").refused("from 1 to");
     cluster.run("symbol set NOPE --lot-size 5").refused("NOPE");
     cluster.run("adjust book ZN=+1 --price -1 --reason test").refused("above 0");
+    cluster.run("symbol delist ZN").succeeded();
+    cluster.run("subscribe mover --add ZN").refused("ZN is delisted");
+    cluster.run("set book --max-quantity 5000").succeeded();
+    cluster.run("symbol add ZN").succeeded();
   }
 
   private void outlastsTheExchange() throws IOException, InterruptedException {
@@ -153,6 +162,9 @@ class InstrumentsTest extends DashboardRig {
             .split(",", -1)[0];
     assertThat(Outcome.of("explain --log DIR/data/north.log " + id, directory).succeeded())
         .contains("buy 1 ZN at the market", "average of " + price(fills, "ZN,buy"));
+    assertThat(Outcome.of("export ticks --strategy book --cluster DIR", directory).succeeded())
+        .contains(",S3,")
+        .doesNotContain(",META,");
     Outcome.of("replay book --cluster DIR --out DIR/replay", directory).succeeded();
     assertThat(directory.resolve("replay/orders.csv"))
         .content()

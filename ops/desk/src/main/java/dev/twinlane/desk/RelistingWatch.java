@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Finishes a change of a symbol that the venue has taken and some strategies lack, as when a desk
- * died halfway. A strategy that starts a day without a split has wrong books.
+ * died halfway.
  */
 final class RelistingWatch implements AutoCloseable {
   private static final int LOOK_SECONDS = 5;
@@ -65,9 +65,10 @@ final class RelistingWatch implements AutoCloseable {
         relisting.finish();
       }
       trouble = "";
-    } catch (IOException | BadInputException failure) {
+    } catch (IOException | RuntimeException failure) {
+      // An executor would end the looks, and tell nobody.
       String cause = Failures.reason(failure);
-      if (!lacking.isEmpty() && !cause.equals(trouble)) {
+      if ((!lacking.isEmpty() || Failures.isBug(failure)) && !cause.equals(trouble)) {
         trouble = cause;
         desk.console().alarm(desk.name(), UNFINISHED + cause);
       }

@@ -11,6 +11,7 @@ import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.FeedSilence;
 import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.LimitEntry;
+import dev.twinlane.wire.Lineage;
 import dev.twinlane.wire.ManualEntry;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.RationEntry;
@@ -268,6 +269,7 @@ final class LaneEvents {
     runner
         .cursor()
         .causedBy(Order.Cause.COMMAND, revised ? runner.knownMarketNs() : session.timeNs());
+    session.splits().forEach(this::catchUpWith);
     if (fields.raise(Field.DAY, Sequences.day(session.feedSequence()))) {
       ledger.beginDay();
     }
@@ -277,6 +279,15 @@ final class LaneEvents {
     }
     carryOverOpen(session);
     tellNews();
+  }
+
+  /** The command that made a split may have been cut short before it changed this strategy. */
+  private void catchUpWith(int symbolId, Lineage.Split split) {
+    int symbol = ledger.subscription.symbol(symbolId);
+    if (symbol >= 0) {
+      OwedSplit.of(symbol, ledger.subscription.split(symbol), split, fields.get(Field.DAY))
+          .ifPresent(owed -> owed.catchUp(runner, ledger));
+    }
   }
 
   /**

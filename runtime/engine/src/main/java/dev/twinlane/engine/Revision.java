@@ -8,7 +8,6 @@ import dev.twinlane.io.BadInputException;
 import dev.twinlane.state.Memory;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
-import dev.twinlane.wire.Lineage;
 import dev.twinlane.wire.Order;
 import java.util.HashMap;
 import java.util.List;
@@ -156,36 +155,28 @@ final class Revision {
         });
   }
 
-  /**
-   * Books each split that the new deployment knows and the old one does not. One of the same night
-   * takes the place of another. Once a later day has opened, the books may hold new shares beside
-   * old ones, and are left to the operator.
-   */
+  /** Books each split that the new deployment knows and the replica still lacks. */
   private void bookSplits(Strategy code, Context context) {
     Ledger ledger = made.ledger();
     for (int symbol = 0;
         symbol < Math.min(old.subscription().symbolCount(), made.subscription().symbolCount());
         symbol++) {
-      Lineage.Split known = old.subscription().instrument(symbol).lineage().split();
-      Lineage.Split split = made.subscription().instrument(symbol).lineage().split();
-      if (!split.equals(known) && split.day() < ledger.fields.get(ReplicaFields.Field.DAY)) {
-        context.log("the split of " + context.symbolName(symbol) + " came too late to be booked");
-      } else if (!split.equals(known)) {
-        Lineage.Split undone = known.day() == split.day() ? known : Lineage.Split.NONE;
-        long newShares = split.newShares() * undone.oldShares();
-        long oldShares = split.oldShares() * undone.newShares();
-        step = "booking a split";
-        booking = true;
-        if (undone.equals(Lineage.Split.NONE)) {
-          ledger.splits.forget(symbol);
-        }
-        ledger.split(symbol, newShares, oldShares);
-        booking = false;
-        step = "onSplit";
-        if (started) {
-          code.onSplit(context, symbol, newShares, oldShares);
-        }
-      }
+      OwedSplit.of(
+              symbol,
+              old.subscription().split(symbol),
+              made.subscription().split(symbol),
+              ledger.fields.get(ReplicaFields.Field.DAY))
+          .ifPresent(
+              owed -> {
+                step = "booking a split";
+                booking = true;
+                owed.book(ledger);
+                booking = false;
+                step = "onSplit";
+                if (started) {
+                  owed.tell(code, context);
+                }
+              });
     }
   }
 

@@ -6,6 +6,7 @@ import dev.twinlane.engine.orders.PriceValues;
 import dev.twinlane.engine.sandbox.ParameterUse;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Instrument;
+import dev.twinlane.wire.Lineage;
 import dev.twinlane.wire.VenueSymbols;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -99,6 +100,11 @@ public final class SubscribedSymbols implements Configuration {
 
   public Instrument instrument(int symbol) {
     return instruments.get(symbol);
+  }
+
+  /** Returns the latest split that the deployment knows of. */
+  Lineage.Split split(int symbol) {
+    return instrument(symbol).lineage().split();
   }
 
   @Override

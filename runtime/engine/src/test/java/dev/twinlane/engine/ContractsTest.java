@@ -18,6 +18,7 @@ import dev.twinlane.wire.Pricing;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Sequences;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
@@ -159,6 +160,39 @@ class ContractsTest {
   }
 
   @Test
+  void theOpenBringsASplitThatNoChangeHasAndItCountsOnce() {
+    holdOvernight(100);
+    split(1, 1, 3, 1);
+
+    openAfterSplit(4);
+    assertThat(rig.replica.holdings().get(1))
+        .isEqualTo(new Holding(Rig.SYMBOL_IDS[1], 400, Prices.of(3000), 0));
+    openAfterSplit(4);
+    split(2, 1, 4, 1);
+    assertThat(rig.replica.holdings().get(1).quantity()).isEqualTo(400);
+    assertThat(buy(1, Prices.of(7.5))).isEqualTo(Denial.NONE);
+  }
+
+  @Test
+  void theOpenLeavesASplitThatAChangeHasBrought() {
+    holdOvernight(100);
+    split(1, 1, 4, 1);
+
+    openAfterSplit(4);
+    assertThat(rig.replica.holdings().get(1).quantity()).isEqualTo(400);
+  }
+
+  @Test
+  void aStrategyFaultsIfTheOpenCannotBookItsSplit() {
+    holdOvernight(100);
+    assertThat(buy(1, Prices.of(30))).isEqualTo(Denial.NONE);
+
+    openAfterSplit(4);
+    assertThat(rig.replica.fault()).contains("the split of FB is not booked", "then resume");
+    assertThat(rig.replica.holdings().get(1).quantity()).isEqualTo(100);
+  }
+
+  @Test
   void aRenamedSymbolKeepsItsOldNameAndNoneChangesItsScale() {
     describe(SHARE.renamed("META").with(new Lineage(1, List.of("FB"), Lineage.Split.NONE, false)));
     describe(SHARE);
@@ -169,6 +203,20 @@ class ContractsTest {
         before.with(
             draft -> draft.describeSymbols(any -> Optional.of(SPREAD.with(Lineage.NONE.at(2)))));
     assertThatThrownBy(() -> finer.checkFollows(before)).hasMessageContaining("for life");
+  }
+
+  private void holdOvernight(long shares) {
+    describe(SHARE);
+    session(1, true);
+    rig.priceSecond(Prices.of(30));
+    trade(Side.BUY, shares, Prices.of(30));
+    session(1, false);
+  }
+
+  private void openAfterSplit(long newShares) {
+    var splits = Map.of(Rig.SYMBOL_IDS[1], new Lineage.Split(1, newShares, 1));
+    rig.apply(
+        rig.log.entry(new Entry.Session(Sequences.first(2), rig.replica.timeNs(), true, splits)));
   }
 
   private void split(int revision, int day, long newShares, long oldShares) {

@@ -109,7 +109,10 @@ final class TickServer extends StreamService {
     boolean opens = Sequences.number(sequence) == 0;
     if (opens || sequence == close) {
       StreamMessage.CODEC.send(
-          link, new StreamMessage.Session(sequence, opens ? day.openNs() : day.closeNs(), opens));
+          link,
+          opens
+              ? new StreamMessage.Session(sequence, day.openNs(), true, day.splits())
+              : new StreamMessage.Session(sequence, day.closeNs(), false));
       return sequence + 1;
     }
     long number = sequence - shift(day);

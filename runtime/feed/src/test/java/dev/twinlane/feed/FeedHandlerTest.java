@@ -18,6 +18,7 @@ import dev.twinlane.feed.mold.RecentMessages;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.BookNews;
+import dev.twinlane.wire.Lineage;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.StreamMessage;
 import java.nio.ByteBuffer;
@@ -126,6 +127,16 @@ class FeedHandlerTest {
 
     assertThat(rig.status(NORTH).strayPackets()).isEqualTo(3);
     closeAndExpect("open", "close");
+  }
+
+  @Test
+  void theOpenBringsTheNightsSplitsFromTheVenue() {
+    Map<Integer, Lineage.Split> splits = Map.of(1, new Lineage.Split(1, 4, 1));
+    rig.close();
+    rig.open(splits);
+    rig.run(300);
+
+    assertThat(rig.lane(NORTH).splits).isEqualTo(splits);
   }
 
   @Test

@@ -10,6 +10,7 @@ import dev.twinlane.io.Environment;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
 import dev.twinlane.wire.BookNews;
+import dev.twinlane.wire.Lineage;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.StreamMessage;
 import dev.twinlane.wire.Ticks;
@@ -27,6 +28,7 @@ final class Lane implements Agent, LinkHandler {
 
   final TreeMap<Long, News> news = new TreeMap<>();
   final TreeMap<Long, Tick> ticks = new TreeMap<>();
+  final Map<Integer, Lineage.Split> splits = new TreeMap<>();
   final List<String> events = new ArrayList<>();
   final Dialer dialer;
   long timeNs;
@@ -106,6 +108,7 @@ final class Lane implements Agent, LinkHandler {
     } else if (message instanceof StreamMessage.Session session) {
       assertThat(session.sequence()).isEqualTo(next++);
       events.add(session.open() ? "open" : "close");
+      splits.putAll(session.splits());
     } else if (message instanceof StreamMessage.DayEnd end) {
       assertThat(end.next()).isEqualTo(next);
       next = Sequences.first(Sequences.day(next) + 1);

@@ -11,6 +11,7 @@ import dev.twinlane.io.Environment;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
+import dev.twinlane.wire.Lineage;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.StreamMessage;
@@ -95,7 +96,11 @@ final class Rig {
   }
 
   void open() {
-    days.add(new StreamMessage.Hours(days.size() + 1, timeNs(), StreamMessage.Hours.OPEN));
+    open(Map.of());
+  }
+
+  void open(Map<Integer, Lineage.Split> splits) {
+    days.add(new StreamMessage.Hours(days.size() + 1, timeNs(), StreamMessage.Hours.OPEN, splits));
   }
 
   void close() {

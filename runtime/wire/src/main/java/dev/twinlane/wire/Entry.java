@@ -17,6 +17,7 @@ import dev.twinlane.io.Site;
 import dev.twinlane.io.Tag;
 import dev.twinlane.io.Versions;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -89,10 +90,18 @@ public sealed interface Entry
   /**
    * The market opened or closed. An open begins the trading day that its sequence number names, and
    * stands behind every report of the day before.
+   *
+   * @param splits for an open, the last night's by symbol. So no replica begins a day without one
    */
   @Tag(17)
   @Handling(from = LEADER, replicas = ALL, laneState = true, audited = true)
-  record Session(long feedSequence, long timeNs, boolean open) implements Entry {}
+  record Session(
+      long feedSequence, long timeNs, boolean open, @Since(5) Map<Integer, Lineage.Split> splits)
+      implements Entry {
+    public Session(long feedSequence, long timeNs, boolean open) {
+      this(feedSequence, timeNs, open, Map.of());
+    }
+  }
 
   /**
    * From here on the lane is at this cluster version, and replicas follow its rules of replay.

@@ -5,6 +5,7 @@ import dev.twinlane.io.Since;
 import dev.twinlane.io.Site;
 import dev.twinlane.io.Tag;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The exchange's two resumable streams, {@link #FEED} and {@link #REPORTS}. Each numbers its items
@@ -92,9 +93,19 @@ public sealed interface StreamMessage {
     }
   }
 
-  /** One feed item: the market opened or closed. A {@link Gap} never covers one. */
+  /**
+   * One feed item: the market opened or closed. A {@link Gap} never covers one.
+   *
+   * @param splits see {@link Entry.Session}
+   */
   @Tag(20)
-  record Session(long sequence, long timeNs, boolean open) implements StreamMessage {}
+  record Session(
+      long sequence, long timeNs, boolean open, @Since(5) Map<Integer, Lineage.Split> splits)
+      implements StreamMessage {
+    public Session(long sequence, long timeNs, boolean open) {
+      this(sequence, timeNs, open, Map.of());
+    }
+  }
 
   /** A later day has begun, and this day has no item from {@code next} on. It may be repeated. */
   @Tag(22)
@@ -123,7 +134,12 @@ public sealed interface StreamMessage {
 
   /** When a trading day opened and closed. {@code closeNs} is {@link #OPEN} until it has. */
   @Tag(117)
-  record Hours(int day, long openNs, long closeNs) implements StreamMessage {
+  record Hours(int day, long openNs, long closeNs, @Since(5) Map<Integer, Lineage.Split> splits)
+      implements StreamMessage {
     public static final long OPEN = Long.MAX_VALUE;
+
+    public Hours(int day, long openNs, long closeNs) {
+      this(day, openNs, closeNs, Map.of());
+    }
   }
 }

@@ -41,6 +41,14 @@ public record SymbolTable(Map<Integer, Instrument> instruments) {
     return new SymbolTable(newer);
   }
 
+  /** Returns, by symbol, the splits of the night before a trading day. */
+  public Map<Integer, Lineage.Split> splitsBefore(int day) {
+    Map<Integer, Lineage.Split> splits = new TreeMap<>();
+    instruments.forEach((symbol, one) -> splits.put(symbol, one.lineage().split()));
+    splits.values().removeIf(split -> split.day() != day - 1 || split.equals(Lineage.Split.NONE));
+    return splits;
+  }
+
   public SymbolTable plus(SymbolTable changes) {
     Map<Integer, Instrument> all = new TreeMap<>(instruments);
     changes.instruments.forEach((symbol, one) -> all.merge(symbol, one, Instrument::unlessOlder));

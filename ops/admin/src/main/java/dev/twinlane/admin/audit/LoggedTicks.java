@@ -48,6 +48,9 @@ public final class LoggedTicks {
   /** By the strategy's number, which rises when it changes lanes. */
   private final Map<Integer, Stay> stays = new TreeMap<>();
 
+  /** By symbol. A backtest would take a second ticker for a second symbol. */
+  private final Int2ObjectHashMap<String> tickers = new Int2ObjectHashMap<>();
+
   private final List<String> gaps = new ArrayList<>();
   private long count;
   private long firstNs;
@@ -186,13 +189,23 @@ public final class LoggedTicks {
         csv.write(
             new @Nullable Object[] {
               Spelling.time(lastNs),
-              instrument.name(),
+              ticker(Ticks.symbol(first), instrument),
               Spelling.word(Ticks.kind(first)),
               price == 0 ? null : instrument.pricing().decimal(price),
               price == 0 ? 0 : Ticks.size(second)
             });
       }
     }
+  }
+
+  /** Returns the name that a symbol had in its first row, unless another has taken that here. */
+  private String ticker(int symbol, Instrument instrument) {
+    String ticker = tickers.get(symbol);
+    if (ticker == null) {
+      ticker = instrument.name() + (tickers.containsValue(instrument.name()) ? "#" + symbol : "");
+      tickers.put(symbol, ticker);
+    }
+    return ticker;
   }
 
   /** Says what the log has lost of them. */

@@ -18,7 +18,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.TreeMap;
@@ -128,7 +127,7 @@ public record Relisting(Roster roster, Venue venue, int closedDay, String who) {
     return behind;
   }
 
-  /** Returns the strategies that a change of a symbol has yet to reach, and still can. */
+  /** Returns the strategies that a change of a symbol has yet to reach. */
   public List<String> unfinished() throws IOException {
     return stepsLeft().stream().map(Step::name).toList();
   }
@@ -143,18 +142,8 @@ public record Relisting(Roster roster, Venue venue, int closedDay, String who) {
     }
   }
 
-  /** A split that a strategy has missed is left out, so that it goes on being reported. */
   private List<Step> stepsLeft() throws IOException {
-    Map<Integer, Instrument> changed = roster.symbols.table().instruments();
-    return steps(changed, roster.symbols).stream()
-        .filter(
-            step ->
-                Arrays.stream(step.next().symbols())
-                    .allMatch(
-                        own ->
-                            !changed.containsKey(own)
-                                || missedSplits(List.of(step), own, changed.get(own)).good()))
-        .toList();
+    return steps(roster.symbols.table().instruments(), roster.symbols);
   }
 
   private Outcome change(int symbol, Instrument wanted, Function<Instrument, String> done)
@@ -164,18 +153,13 @@ public record Relisting(Roster roster, Venue venue, int closedDay, String who) {
     Instrument next =
         isNew ? wanted.with(wanted.lineage().at(before.table().revision() + 1)) : wanted;
     SymbolNames after = isNew ? before.with(SymbolTable.EMPTY.plus(symbol, next)) : before;
-    List<Step> steps = steps(Map.of(symbol, next), after);
-    Rollout rollout = new Rollout(roster, who, steps);
+    Rollout rollout = new Rollout(roster, who, steps(Map.of(symbol, next), after));
     rollout.rehearse(0);
     if (isNew) {
       venue.relist(symbol, next, roster.operator::ask, roster.timeout);
     }
     try {
-      return Outcome.join(
-          List.of(
-              Outcome.of(done.apply(next)),
-              rollout.commit("knows that"),
-              missedSplits(steps, symbol, next)));
+      return Outcome.join(List.of(Outcome.of(done.apply(next)), rollout.commit("knows that")));
     } catch (BadInputException | IOException failure) {
       throw new IOException(
           done.apply(next)
@@ -183,22 +167,6 @@ public record Relisting(Roster roster, Venue venue, int closedDay, String who) {
               + failure.getMessage(),
           failure);
     }
-  }
-
-  private Outcome missedSplits(List<Step> steps, int symbol, Instrument next) {
-    Lineage.Split split = next.lineage().split();
-    List<String> lines = new ArrayList<>();
-    for (Step step : steps) {
-      Instrument known =
-          Objects.requireNonNull(step.before())
-              .deployment()
-              .instrumentsBySymbol()
-              .getOrDefault(symbol, Instrument.numbered(symbol));
-      if (split.day() != closedDay && !split.equals(known.lineage().split())) {
-        lines.add(step.name() + " has missed the split; mend that with set-positions --split.");
-      }
-    }
-    return new Outcome(lines, lines.isEmpty());
   }
 
   private List<Step> steps(Map<Integer, Instrument> changed, SymbolNames symbols)

@@ -126,6 +126,7 @@ final class Rollout {
   private Outcome rehearse(Step step, long dataBytes) throws IOException {
     StrategyClient client = roster.client(step);
     try {
+      step.requireListed(roster.symbols);
       client.preparation().prepare(step.next(), dataBytes);
       if (step.scrutiny() != DeployMessage.Prepare.Scrutiny.LOAD) {
         client.preparation().scrutinize(step.next(), step.scrutiny());

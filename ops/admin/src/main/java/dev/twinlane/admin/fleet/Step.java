@@ -2,6 +2,7 @@ package dev.twinlane.admin.fleet;
 
 import dev.twinlane.admin.client.SymbolNames;
 import dev.twinlane.engine.SavedState;
+import dev.twinlane.io.BadInputException;
 import dev.twinlane.node.admin.DeployMessage;
 import dev.twinlane.node.admin.DeployMessage.Prepare.Scrutiny;
 import dev.twinlane.wire.Deployment;
@@ -60,6 +61,22 @@ record Step(
   Entry.Change.Action triedAs() {
     boolean exact = before != null && before.formerCode().equals(Optional.of(next.code()));
     return action == Entry.Change.Action.ROLLBACK && !exact ? Entry.Change.Action.UPGRADE : action;
+  }
+
+  /** Refuses a new subscription that would bring no ticks. A restored strategy keeps its own. */
+  void requireListed(SymbolNames symbols) {
+    if (known || scrutiny() == Scrutiny.RESTORE) {
+      return;
+    }
+    int[] had = before == null ? new int[0] : before.deployment().subscribed();
+    for (int symbol : next.subscribed()) {
+      if (symbols.instrument(symbol).filter(one -> one.lineage().delisted()).isPresent()
+          && Arrays.stream(had).noneMatch(own -> own == symbol)) {
+        throw new BadInputException(
+            "%s is delisted, so %s would get no prices; symbol add lists it again"
+                .formatted(symbols.name(symbol), name()));
+      }
+    }
   }
 
   String name() {

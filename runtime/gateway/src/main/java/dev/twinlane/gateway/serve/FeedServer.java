@@ -77,7 +77,14 @@ public final class FeedServer extends StreamServer {
     boolean opens = Sequences.number(sequence) == 0;
     if (opens || sequence == day.closeSequence()) {
       StreamMessage.CODEC.send(
-          link, new StreamMessage.Session(sequence, opens ? day.openNs() : day.closeNs(), opens));
+          link,
+          opens
+              ? new StreamMessage.Session(
+                  sequence,
+                  day.openNs(),
+                  true,
+                  state.symbols().splitsBefore(Sequences.day(sequence)))
+              : new StreamMessage.Session(sequence, day.closeNs(), false));
       return sequence + 1;
     }
     Map.Entry<Long, DirectBuffer> run = runs.floorEntry(sequence);
@@ -107,7 +114,10 @@ public final class FeedServer extends StreamServer {
       StreamMessage.CODEC.send(
           link,
           new StreamMessage.Hours(
-              ask.day(), day.openNs(), open ? StreamMessage.Hours.OPEN : day.closeNs()));
+              ask.day(),
+              day.openNs(),
+              open ? StreamMessage.Hours.OPEN : day.closeNs(),
+              replica.state().symbols().splitsBefore(ask.day())));
     }
   }
 }

@@ -390,7 +390,7 @@ final class Sequencer {
         }
         hours.tell(news.timeNs());
         tellLateness(news.timeNs());
-        session = new Entry.Session(next++, news.timeNs(), news.open());
+        session = new Entry.Session(next++, news.timeNs(), news.open(), news.splits());
         appender.add(session);
         timeNs = Math.max(timeNs, news.timeNs());
         if (Sequences.day(next) > Sequences.day(reports.next)) {

@@ -1,0 +1,59 @@
+package dev.twinlane.engine;
+
+import dev.twinlane.api.Context;
+import dev.twinlane.api.Strategy;
+import dev.twinlane.wire.Lineage;
+import java.util.Optional;
+
+/**
+ * What a replica must do to have a symbol's split. It learns of one from a change in that night, or
+ * else from the next open.
+ *
+ * @param symbol its index
+ * @param corrects whether it takes the place of another split of the same night
+ */
+record OwedSplit(int symbol, long newShares, long oldShares, boolean corrects) {
+  /** Returns nothing once a later day has opened, since that open has brought the split. */
+  static Optional<OwedSplit> of(int symbol, Lineage.Split known, Lineage.Split split, long day) {
+    if (split.equals(known) || split.day() < Math.max(day, known.day())) {
+      return Optional.empty();
+    }
+    Lineage.Split undone = known.day() == split.day() ? known : Lineage.Split.NONE;
+    return Optional.of(
+        new OwedSplit(
+            symbol,
+            split.newShares() * undone.oldShares(),
+            split.oldShares() * undone.newShares(),
+            !undone.equals(Lineage.Split.NONE)));
+  }
+
+  void book(Ledger ledger) {
+    if (!corrects) {
+      ledger.splits.forget(symbol);
+    }
+    ledger.split(symbol, newShares, oldShares);
+  }
+
+  void tell(Strategy code, Context context) {
+    code.onSplit(context, symbol, newShares, oldShares);
+  }
+
+  /** Books and tells it with no change around it. If either fails, the strategy faults. */
+  void catchUp(Runner runner, Ledger ledger) {
+    if (runner.prepareOrFault("the open", (code, context) -> bookOrName(ledger))
+        && ledger.fields.get(ReplicaFields.Field.STARTED) != 0) {
+      runner.prepareOrFault("onSplit", this::tell);
+    }
+  }
+
+  private void bookOrName(Ledger ledger) {
+    try {
+      book(ledger);
+    } catch (IllegalStateException | IllegalArgumentException | ArithmeticException refused) {
+      throw new IllegalStateException(
+          "the split of %s is not booked; give set-positions --split, and then resume"
+              .formatted(ledger.subscription.symbolName(symbol)),
+          refused);
+    }
+  }
+}
