@@ -46,27 +46,11 @@ final class ArchiveKeeper {
   private final SegmentDropper dropper;
   private final ArchiveCheck check;
   private final Queue<Item> waiting = new PriorityQueue<>(OLDEST_FIRST);
+  private final ArchivedSpans spans = new ArchivedSpans();
   private ArchiveIndex index = new ArchiveIndex();
   private Disk.Space space = new Disk.Space(0, 0);
 
-  /** What was archived before {@link #unbrokenFrom}, with a gap after each. */
-  private final List<Span> earlier = new ArrayList<>();
-
-  private long lostThrough;
-
-  /** The end of the segment that is being deleted, or 0. It counts again if that fails. */
-  private long deletingThrough;
-
   private long waitingBytes;
-  private long unbrokenFrom = 1;
-  private long unbrokenThrough;
-
-  /**
-   * Whether the archive has been seen since the start. Until then it is taken to hold all of the
-   * older log, or a strategy that needs some of that would lose the rest, or be given up.
-   */
-  private boolean listed;
-
   private boolean busy;
   private boolean indexed;
 
@@ -93,8 +77,7 @@ final class ArchiveKeeper {
     dropper = new SegmentDropper(environment, store, policy.owner());
     check = new ArchiveCheck(List.of(archive, store.disk.readOnly()), store.limits.transferBytes);
     try {
-      ArchivedSegment.list(archive).forEach(this::expect);
-      listed = true;
+      spans.onListed(ArchivedSegment.list(archive));
     } catch (IOException away) {
       // The first job fails likewise, and says so.
     }
@@ -105,33 +88,7 @@ final class ArchiveKeeper {
   }
 
   /** Learns of a segment as it leaves the log. */
-  void expect(ArchivedSegment segment) {
-    expect(new Span(segment.first(), segment.last()));
-  }
-
-  private void expect(Span span) {
-    if (span.first() > unbrokenThrough + 1) {
-      earlier.add(new Span(unbrokenFrom, unbrokenThrough));
-      unbrokenFrom = span.first();
-    }
-    unbrokenThrough = Math.max(unbrokenThrough, span.last());
-  }
-
-  /** Puts what an archive holds that was away at the start before what has left the log since. */
-  private void onListed(ArchiveIndex found) {
-    listed = true;
-    List<Span> since = spans().filter(span -> span.first() <= span.last()).toList();
-    earlier.clear();
-    unbrokenFrom = 1;
-    unbrokenThrough = 0;
-    found.segments().forEach(this::expect);
-    since.forEach(this::expect);
-    lose(lostThrough);
-  }
-
-  private Stream<Span> spans() {
-    return Stream.concat(earlier.stream(), Stream.of(new Span(unbrokenFrom, unbrokenThrough)));
-  }
+  void expect(ArchivedSegment segment) { spans.add(segment); }
 
   /** Takes a segment that lies on the data disk under its archived name. */
   void take(Item item) {
@@ -141,16 +98,11 @@ final class ArchiveKeeper {
 
   /** Returns the last position that is known to have left the log, or 0. */
   long takenThrough() {
-    return unbrokenThrough;
+    return spans.last();
   }
 
   long oldestPosition() {
-    long first = store.first();
-    if (!listed) {
-      return Math.min(lostThrough + 1, first);
-    }
-    long from = Math.max(unbrokenFrom, deletingThrough + 1);
-    return unbrokenThrough + 1 >= first ? Math.min(from, first) : first;
+return spans.oldestPosition(store.first());
   }
 
   /** Returns whether a segment that left the log now would soon leave the data disk too. */
@@ -160,12 +112,7 @@ final class ArchiveKeeper {
 
   /** Returns what is archived after {@code unreadable} and before the last gap, oldest first. */
   List<Span> spansBeforeGap(long unreadable) {
-    long from = Math.max(Math.max(lostThrough, deletingThrough), unreadable) + 1;
-    long end = oldestPosition();
-    return spans()
-        .map(span -> new Span(Math.max(from, span.first()), span.last()))
-        .filter(span -> span.first() <= span.last() && span.first() < end)
-        .toList();
+return spans.beforeGap(unreadable, store.first());
   }
 
   long roomBytes() {
@@ -206,7 +153,7 @@ final class ArchiveKeeper {
   void readBack(long nowNs) {
     asks++;
     rereadAtNs = nowNs;
-    check.ask(unbrokenThrough, nowNs);
+    check.ask(spans.last(), nowNs);
   }
 
   boolean readingBack() {
@@ -301,15 +248,15 @@ final class ArchiveKeeper {
             index = fresh;
             indexed = true;
             listedAsks = asked;
-            if (!listed) {
-              onListed(fresh);
+            if (!spans.isListed()) {
+spans.onListed(fresh.segments());
             }
-            if (fresh.lostThrough() > lostThrough) {
+            if (fresh.lostThrough() > spans.lostThrough()) {
               environment.alarm(
                   "%s: archived log up to position %s has vanished"
                       .formatted(store.prefix, fresh.lostThrough()));
             }
-            lose(fresh.lostThrough());
+            spans.lose(fresh.lostThrough());
           } else {
             rereadAtNs = nowNs + RETRY_NS;
           }
@@ -334,24 +281,13 @@ final class ArchiveKeeper {
   /** Stops counting on some positions, so that what depends on them comes from the other site. */
   private void cutOut(ArchiveCheck.Hole hole) {
     Span lost = hole.span();
-    if (spans().noneMatch(span -> span.first() <= lost.last() && lost.first() <= span.last())) {
+    if (!spans.overlap(lost)) {
       return;
     }
     environment.alarm(
         "%s lacks positions %s to %s; the other site's copy may have them"
             .formatted(hole.segment().name(), lost.first(), lost.last()));
-    List<Span> left =
-        spans()
-            .flatMap(
-                span ->
-                    Stream.of(
-                        new Span(span.first(), Math.min(span.last(), lost.first() - 1)),
-                        new Span(Math.max(span.first(), lost.last() + 1), span.last())))
-            .filter(span -> span.first() <= span.last())
-            .toList();
-    unbrokenFrom = Math.max(unbrokenFrom, lost.last() + 1);
-    earlier.clear();
-    left.stream().filter(span -> span.last() < unbrokenFrom).forEach(earlier::add);
+spans.cutOut(lost);
   }
 
   private void move(Item item) {
@@ -412,19 +348,19 @@ final class ArchiveKeeper {
   }
 
   private void delete(ArchivedSegment segment, boolean early, boolean damaged) {
-    deletingThrough = segment.last();
+    spans.setDeletingThrough(segment.last());
     run(
         () -> {
           archive.delete(segment.name());
           return true;
         },
         deleted -> {
-          deletingThrough = 0;
+          spans.setDeletingThrough(0);
           if (deleted == null) {
             expireAtNs = environment.nowNs() + RETRY_NS;
             return;
           }
-          lose(segment.last());
+          spans.lose(segment.last());
           index.removeOldest();
           policy.owner().onExpired(segment.last());
           if (damaged) {
@@ -450,16 +386,10 @@ final class ArchiveKeeper {
       return;
     }
     waitingBytes -= item.bytes();
-    lose(item.segment().last());
+    spans.lose(item.segment().last());
     store.archive.delete(item.segment().name());
     showLoss(
         item.segment().name() + " was dropped: neither the archive nor the data disk had room");
-  }
-
-  private void lose(long through) {
-    lostThrough = Math.max(lostThrough, through);
-    earlier.removeIf(span -> span.last() <= through);
-    unbrokenFrom = Math.max(unbrokenFrom, through + 1);
   }
 
   private void showLoss(String text) {
