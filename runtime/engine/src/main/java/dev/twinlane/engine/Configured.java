@@ -3,7 +3,10 @@ package dev.twinlane.engine;
 import dev.twinlane.api.Configuration;
 import dev.twinlane.api.Parameters;
 
-/** What the objects handed to a strategy have in common. */
+/**
+ * The parameters and symbols, which a strategy can read from both its {@code Setup} and its {@code
+ * Context}.
+ */
 abstract class Configured implements Configuration {
   private final SubscribedSymbols subscription;
 

@@ -6,8 +6,8 @@ import dev.twinlane.log.store.LogStore;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fetches a better log than its own: while recovering, and from the witness before standing or when
- * the other site no longer has it.
+ * Fetches entries from a member whose log is ahead. That happens during recovery, and from the
+ * witness before an election or when the other site no longer has them. /
  */
 final class Puller {
   private static final int PATIENCE_TIMEOUTS = 10;

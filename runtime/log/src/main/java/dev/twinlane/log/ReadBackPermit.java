@@ -3,8 +3,9 @@ package dev.twinlane.log;
 import dev.twinlane.log.frame.Flags;
 
 /**
- * Whether the lane does well without a site that is starting, which may then take the time to read
- * its whole log back. A doubt must last a failure timeout, since first heartbeats are incomplete.
+ * Says whether a starting site may take the time to read its whole log back, which it may while the
+ * lane does well without it. A doubt must last a failure timeout, since first heartbeats are
+ * incomplete. /
  */
 final class ReadBackPermit {
   /** How long the other site may take to connect, if the witness hears it. */

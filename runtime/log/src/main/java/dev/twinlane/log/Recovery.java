@@ -8,16 +8,16 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * The restart rule. An old disk looks like a good one, so unless the sync counter proves its disk
- * current, a member hears both others and gets the best of their logs before it takes part.
+ * Decides when a member that has restarted may vote and serve again. An old disk looks like a good
+ * one. So unless the sync counter proves the disk current, the member must hear from both others
+ * and fetch the better of their logs.
  *
- * <p>The counter speaks only for one machine, so one peer must also confirm that the member has not
- * run elsewhere since: see {@link Generations}.
+ * <p>The counter knows only this machine, so one peer must also confirm that the member has not run
+ * elsewhere since: see {@link Generations}.
  *
- * <p>Either way, a site first reads its whole log back, for as long as it has {@link
- * ReadBackPermit}.
+ * <p>In both cases a site first reads its whole log back, as long as {@link ReadBackPermit} allows.
  *
- * <p>A {@link Session} is the probe, and any heartbeat on it is an answer.
+ * <p>Any heartbeat on a new {@link Session} counts as a peer's answer.
  */
 final class Recovery {
   /** How long a peer that is expected may stay silent. */
@@ -123,8 +123,9 @@ final class Recovery {
   }
 
   /**
-   * Any one answer from each peer will do, so the lowest counts: a busy peer's log cannot run away,
-   * and one that lost an unsynced tail is not waited for.
+   * Keeps the lowest log end that each peer has reported, since any one answer is enough. The
+   * target then does not grow with a busy peer's log, and shrinks if the peer has lost an unsynced
+   * tail.
    */
   void onAnswer(Peer peer) {
     Answer answer = answers[peer == member.peers[0] ? 0 : 1];
@@ -180,8 +181,9 @@ final class Recovery {
   }
 
   /**
-   * The counter lets the next life skip recovery. That life would forget the answers, and a
-   * generation that no peer has saved could be taken again on another machine.
+   * Returns whether the sync counter may be enabled, which lets the next start skip recovery. A
+   * peer must first have saved this generation, or another machine could take the same one. A
+   * member that was vouched for must also have caught up, since a restart forgets the answers.
    */
   private boolean mayCount() {
     return (member.generations.savedBy(member.peers[0])
@@ -189,7 +191,10 @@ final class Recovery {
         && !(vouchedBehind && (behind() || store.durable() < store.last()));
   }
 
-  /** To do without the one site that it could vote for takes the operator's word anew. */
+  /**
+   * Goes back to recovering if the only site that it could vote for has fallen silent. An operator
+   * must then vouch again.
+   */
   private void reopenIfStuck() {
     for (int i = 0; i < answers.length; i++) {
       Peer left = member.peers[1 - i];
@@ -259,7 +264,10 @@ final class Recovery {
     }
   }
 
-  /** An earlier life may have voted in the highest term heard. */
+  /**
+   * Ends the catch-up. It gives up its vote in this term, since it may have voted before the
+   * restart.
+   */
   private void settle() {
     member.puller.poll(false);
     takeGeneration();
@@ -273,9 +281,9 @@ final class Recovery {
   }
 
   /**
-   * Returns why an operator's word cannot be taken, or an empty string.
+   * Returns why an operator cannot vouch for the disk, or an empty string.
    *
-   * @param moved whether it includes that no other machine has a copy of the disk left
+   * @param moved whether the operator also says that no other machine has a copy of the disk / /
    */
   String vouchRefusal(boolean moved) {
     if (phase != Phase.CATCHING_UP && phase != Phase.CONFIRMING) {
@@ -304,7 +312,10 @@ final class Recovery {
         + " machine, and then vouch with --moved";
   }
 
-  /** Returns whether it waits for a silent peer or for room, and would take an operator's word. */
+  /**
+   * Returns whether it waits for a silent peer or for room, and an operator could end the wait by
+   * vouching.
+   */
   boolean couldBeVouchedFor() {
     return phase == Phase.CATCHING_UP
         && (awaitsSilent(0) || awaitsSilent(1) || awaitsRoom())

@@ -3,7 +3,7 @@ package dev.twinlane.node;
 import dev.twinlane.io.About;
 import dev.twinlane.io.Environment;
 
-/** What a node meets again when it replays the log must not pass for a new alarm. */
+/** Raises alarms so that one which a node meets again during replay is not taken for a new one. */
 public final class ReplayedAlarms {
   private ReplayedAlarms() {}
 

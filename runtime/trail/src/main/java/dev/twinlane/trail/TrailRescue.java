@@ -17,7 +17,7 @@ final class TrailRescue {
   /** What the volumes in this site's archive cover. */
   volatile Positions archivedHere = Positions.NONE;
 
-  /** Up to where it can tell which entries caused an intent. */
+  /** The position up to which the other site knows which entries caused intents. */
   volatile long knownThere;
 
   TrailRescue(VolumeWriter volumeWriter, CauseFinder onDataDisk, CauseFinder onBothDisks) {
@@ -26,7 +26,7 @@ final class TrailRescue {
     this.onBothDisks = onBothDisks;
   }
 
-  /** Throws if a segment would go before the other site, which is ahead, has told its causes. */
+  /** Throws if the other site knows causes in a segment that it has not sent here yet. */
   void requireTold(long last) throws IOException {
     if (onDataDisk.completeThrough() < last && last <= knownThere) {
       throw new IOException("the other site has yet to say which of its entries caused orders");
@@ -34,7 +34,8 @@ final class TrailRescue {
   }
 
   /**
-   * Throws unless this site has what a segment holds of the trail. The other's copy is no excuse.
+   * Saves a segment's part of the audit trail at this site, or throws. A copy at the other site
+   * does not count.
    */
   synchronized void save(long first, long last, VolumeWriter.Batches batches, boolean archived)
       throws IOException {

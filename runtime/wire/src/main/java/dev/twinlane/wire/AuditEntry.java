@@ -8,7 +8,7 @@ import dev.twinlane.io.Site;
 import dev.twinlane.io.Tag;
 import java.util.Map;
 
-/** What changes nothing, and is logged so that both sites' audit trails keep it. */
+/** Entries that change no state. They are logged so that both sites' audit trails keep them. */
 public sealed interface AuditEntry extends Entry {
   /**
    * An operator vouched for a node's disk. No lane may have had a leader then, so it comes later.

@@ -3,14 +3,14 @@ package dev.twinlane.wire;
 import dev.twinlane.io.BadInputException;
 
 /**
- * The limits that catch a strategy gone wrong, rather than one that is full.
+ * The limits that catch a faulty strategy: on an order's value and price, and on the order rate.
  *
  * @param maxNotional the most that one order may be worth, in whole units of currency
  * @param priceBandBps how far a buy may lie above the offer, or a sell below the bid, in hundredths
  *     of a percent
  * @param ordersPerSecond how many new orders and replaces it may save in a second of log time. A
  *     second's worth may come at once
- * @param runawayDenials how many breaches a second it may keep up before it latches off
+ * @param runawayDenials how many breaches a second it may keep up before it latches off /
  */
 public record Guards(
     long maxNotional, long priceBandBps, long ordersPerSecond, long runawayDenials) {

@@ -6,11 +6,11 @@ import static dev.twinlane.wire.Handling.Replicas.ALL;
 import dev.twinlane.io.Tag;
 
 /**
- * Log time is about to leave the venue's reports behind, or they have come further. So a replica at
- * any position knows up to when its books are complete. While no such entry stands, that is within
- * {@link #AFTER_NS} of log time.
+ * Says that the venue's reports lag behind log time, or how far they have caught up. So a replica
+ * at any position knows up to when its books are complete. While no such entry stands, that is
+ * within {@link #AFTER_NS} of log time.
  *
- * @param sinceNs the log holds every report made before this time; 0 if they are prompt again
+ * @param sinceNs the log holds every report made before this time; 0 if they are prompt again /
  */
 @Tag(120)
 @Handling(from = LEADER, replicas = ALL, laneState = false, audited = false)

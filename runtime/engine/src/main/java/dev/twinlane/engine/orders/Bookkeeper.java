@@ -132,7 +132,8 @@ public final class Bookkeeper {
   }
 
   /**
-   * Makes the book show what the venue did with an order that an emitter which had gone wrong sent.
+   * Books an order on the terms in the venue's report, when a faulty emitter sent something other
+   * than the outbox holds.
    */
   private void bookAsReported(Report report, OrderUpdate update, long tag) {
     Order sent = update.order;
@@ -151,14 +152,20 @@ public final class Bookkeeper {
     }
   }
 
-  /** A fill may have crossed a replace, and a venue that counts totals then leaves less resting. */
+  /**
+   * Returns what rests after an accepted request. If a fill crossed a replace, a venue that counts
+   * total quantities leaves less than was asked for.
+   */
   private long restsAfter(Report accepted, Order request) {
     return request.kind == Order.Kind.REPLACE && fields.follows(Rule.REPLACE_LEAVES_AS_REPORTED)
         ? accepted.leavesQuantity
         : request.quantity;
   }
 
-  /** The whole group leaves first, so that neither emitter nor strategy ever sees half of it. */
+  /**
+   * Removes a whole linked group from the outbox before it tells anyone, so that neither the
+   * emitter nor the strategy sees half a group.
+   */
   private void cancelledUnsent(Report report) {
     int row = ledger.intents.find(report.order.id);
     if (row < 0) {
@@ -175,8 +182,8 @@ public final class Bookkeeper {
     for (int i = 0; i < count; i++) {
       listener().onOutcome(replica, updates.get(i).order, report.type);
     }
-    // A cancellation is no news of the market, so what it causes is as old as the strategy's
-    // prices.
+    // A cancellation says nothing about the market, so an order that it causes counts as being as
+    // old as the strategy's prices.
     long causeNs =
         fields.follows(Rule.FEED_TIME)
             ? runner.knownMarketNs()
@@ -213,7 +220,9 @@ public final class Bookkeeper {
     }
   }
 
-  /** Books news that answers no intent. */
+  /**
+   * Books a report that answers no intent: a fill, a bust, a restatement or the venue's own cancel.
+   */
   private void unasked(Report report) {
     OrderUpdate update = updates.get(0);
     update.order.copyFrom(report.order);

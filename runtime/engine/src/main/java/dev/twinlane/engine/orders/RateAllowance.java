@@ -2,7 +2,10 @@ package dev.twinlane.engine.orders;
 
 import dev.twinlane.engine.ReplicaFields;
 
-/** So many a second of log time, of which a second's worth may come at once. */
+/**
+ * A token bucket on log time, which allows a number of events a second and a burst of one second's
+ * worth.
+ */
 final class RateAllowance {
   static final long SECOND_NS = 1_000_000_000;
 

@@ -144,8 +144,8 @@ final class RiskLimits {
   }
 
   /**
-   * Under reduce-only, and while the feed is silent, these shares and all that work on their side
-   * must fit in the position.
+   * Under reduce-only, and while the feed is silent, an order may only shrink the position. Open
+   * orders on its side count too.
    */
   Denial reduction(int symbol, Side side, long quantity) {
     Denial restraint =
@@ -173,7 +173,8 @@ final class RiskLimits {
       return quantity > closable ? 0 : byCost ? ledger.positions.averagePrice(symbol) : last;
     }
     long facing = ledger.prices.facing(symbol, side);
-    // A buy's own side lies below the offer, and a sale's above the bid: the stricter test.
+    // With no opposite quote, a limit order is judged by the quote on its own side, which is the
+    // stricter test.
     return facing != 0 || atMarket ? facing : ledger.prices.facing(symbol, side.opposite());
   }
 
@@ -193,15 +194,15 @@ final class RiskLimits {
   }
 
   /**
-   * Has the last word on a request for {@code count} new orders or replaces that the other checks
-   * gave {@code verdict}, and keeps count.
+   * Applies the rate limit to {@code count} new orders or replaces, for which the other checks gave
+   * {@code verdict}. It counts denials, and latches a runaway off.
    */
   Denial conclude(Denial verdict, int count) {
     long nowNs = runner.timeNs();
     long marketNs = runner.knownMarketNs();
     if (nowNs - marketNs > FEED_BEHIND_NS) {
-      // Log time stands still while ticks catch up with a report, which is not the strategy's
-      // haste. Only after that does its allowance fill again.
+      // While delayed ticks catch up, log time stands still and the rate allowance cannot refill.
+      // That is not the strategy's fault, so those denials do not count as breaches.
       ledger.fields.raise(ReplicaFields.Field.RATE_EXCUSED_NS, nowNs + RateAllowance.SECOND_NS);
     }
     if (verdict == Denial.NONE && orders.has(count, nowNs)) {
@@ -218,7 +219,8 @@ final class RiskLimits {
     }
     boolean excused = marketNs < fields.get(ReplicaFields.Field.RATE_EXCUSED_NS);
     if (isBreach(denial) && !(denial == Denial.RATE && excused)) {
-      // The feed's time stands in a silence, where even rare breaches would add up.
+      // The feed's time stands still during a silence, so by that clock even rare breaches would
+      // add up to a runaway.
       long breachNs = runner.isFeedSilent() ? nowNs : marketNs;
       breaches.spend(1, breachNs);
       fields.set(ReplicaFields.Field.RUNAWAY, breaches.has(0, breachNs) ? 0 : 1);
@@ -226,7 +228,10 @@ final class RiskLimits {
     return denial;
   }
 
-  /** A sound strategy meets the other denials too, when it is full or the exchange is slow. */
+  /**
+   * Returns whether a denial counts towards a runaway. The others also happen to a sound strategy,
+   * when it is at a limit or the exchange is slow.
+   */
   private static boolean isBreach(Denial denial) {
     return denial == Denial.QUANTITY
         || denial == Denial.PRICE

@@ -12,8 +12,8 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * What binds a strategy as a member of groups: its shares of their limits, and what it may only
- * close.
+ * A strategy's shares of its groups' limits, and the symbols in which it may only close positions.
+ * /
  */
 public final class Shares {
   // The head starts with the shares of gross and net value.

@@ -102,7 +102,8 @@ final class FieldWrites {
       MethodNode method, AbstractInsnNode instruction, Frame<SourceValue> before) {
     int opcode = instruction.getOpcode();
     if (opcode == Opcodes.PUTFIELD && method.name.equals("<init>")) {
-      // A constructor may run in any callback, so another object's field is as bad as a static one.
+      // A constructor may run in any callback, so a write to another object's field is refused like
+      // one to a static field.
       boolean own = top(before, 2).get(0).insns.equals(Set.of(Operands.ARGUMENTS.get(0)));
       FieldInsnNode field = (FieldInsnNode) instruction;
       FieldInsnNode shared =

@@ -358,7 +358,10 @@ final class LateWrites {
   }
 
   private static final class Catching extends Operands {
-    /** With no source, an argument that is sometimes set to a constant would pass for that. */
+    /**
+     * Gives a number argument a source. Without one, an argument that is set to a constant on one
+     * branch would be taken for that constant.
+     */
     @Override
     public SourceValue newParameterValue(boolean isInstanceMethod, int local, Type type) {
       SourceValue value = super.newParameterValue(isInstanceMethod, local, type);

@@ -88,7 +88,8 @@ final class LibraryFlow {
         changed.passTo(result);
       }
     }
-    // It cannot join the other writers, since code that is in a log has passed with it.
+    // This is not listed in JdkWriters, because that would refuse jars that stored logs already
+    // name.
     if (name.equals("java/lang/Character.toChars") && given.size() > 1) {
       code.change(site, given.get(1));
     }

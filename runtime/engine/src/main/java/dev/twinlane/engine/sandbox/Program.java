@@ -216,7 +216,10 @@ final class Program {
     }
   }
 
-  /** Such as {@code super.onTick}, which must not make {@code onTick} pay for a depth count. */
+  /**
+   * Returns whether a call can reach only one method. Otherwise {@code super.onTick} would look
+   * like recursion, and {@code onTick} would be charged for counting its depth.
+   */
   private boolean hasOneTarget(ClassNode caller, MethodInsnNode call) {
     ClassNode owner = reached.get(call.owner);
     return owner != null

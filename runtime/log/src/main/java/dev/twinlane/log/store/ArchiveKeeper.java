@@ -7,7 +7,6 @@ import dev.twinlane.io.Environment;
 import dev.twinlane.log.Trouble;
 import dev.twinlane.log.store.ArchiveIndex.Item;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -18,14 +17,16 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves a site's trimmed segments to the archive and expires them there, one job at a time. Nothing
- * that befalls the archive stops the node.
+ * Moves a site's trimmed segments to the archive and expires them there, one job at a time. No
+ * failure of the archive stops the node.
  *
  * <p>A segment expires at the end of the retention, or sooner if the archive would pass its limit
- * or run short of room. What the archive does not take waits on the data disk, and is dropped once
- * it holds more of that disk than is left for the log. Either way the owner first saves what it
- * keeps for good. None of this befalls a segment that the owner cannot replace, or that the other
- * site lacks: the data disk runs low instead.
+ * or run short of room. Segments that the archive cannot take wait on the data disk, and are
+ * dropped once they take more room than the log has left. Before a segment goes in either way, the
+ * owner saves its audit trail.
+ *
+ * <p>A segment never goes if the owner cannot replace it or the other site lacks it. The data disk
+ * runs low instead.
  */
 final class ArchiveKeeper {
   private static final long MEASURE_INTERVAL_NS = 250_000_000;
@@ -88,7 +89,9 @@ final class ArchiveKeeper {
   }
 
   /** Learns of a segment as it leaves the log. */
-  void expect(ArchivedSegment segment) { spans.add(segment); }
+  void expect(ArchivedSegment segment) {
+    spans.add(segment);
+  }
 
   /** Takes a segment that lies on the data disk under its archived name. */
   void take(Item item) {
@@ -102,7 +105,7 @@ final class ArchiveKeeper {
   }
 
   long oldestPosition() {
-return spans.oldestPosition(store.first());
+    return spans.oldestPosition(store.first());
   }
 
   /** Returns whether a segment that left the log now would soon leave the data disk too. */
@@ -112,7 +115,7 @@ return spans.oldestPosition(store.first());
 
   /** Returns what is archived after {@code unreadable} and before the last gap, oldest first. */
   List<Span> spansBeforeGap(long unreadable) {
-return spans.beforeGap(unreadable, store.first());
+    return spans.beforeGap(unreadable, store.first());
   }
 
   long roomBytes() {
@@ -149,7 +152,10 @@ return spans.beforeGap(unreadable, store.first());
     return Optional.empty();
   }
 
-  /** A recent pass may stand for a new one, but the directory is always listed again. */
+  /**
+   * Asks for the archive to be read back. A recent pass may count instead, but the directory is
+   * always listed again.
+   */
   void readBack(long nowNs) {
     asks++;
     rereadAtNs = nowNs;
@@ -208,7 +214,10 @@ return spans.beforeGap(unreadable, store.first());
     }
   }
 
-  /** A lane with nothing to add gives way later, or a busy one would push out all its history. */
+  /**
+   * A lane with nothing to archive uses a lower margin, or a busy lane would push out all its
+   * history.
+   */
   private boolean shortOfRoom() {
     return space.freeBytes()
         < (waiting.isEmpty() ? marginBytes() / 4 * 3 : marginBytes() + nextBytes());
@@ -249,7 +258,7 @@ return spans.beforeGap(unreadable, store.first());
             indexed = true;
             listedAsks = asked;
             if (!spans.isListed()) {
-spans.onListed(fresh.segments());
+              spans.onListed(fresh.segments());
             }
             if (fresh.lostThrough() > spans.lostThrough()) {
               environment.alarm(
@@ -287,7 +296,7 @@ spans.onListed(fresh.segments());
     environment.alarm(
         "%s lacks positions %s to %s; the other site's copy may have them"
             .formatted(hole.segment().name(), lost.first(), lost.last()));
-spans.cutOut(lost);
+    spans.cutOut(lost);
   }
 
   private void move(Item item) {
@@ -312,9 +321,13 @@ spans.cutOut(lost);
         });
   }
 
-  /** The segment counts until it is saved, which may fail. It is hidden before it is deleted. */
+  /**
+   * Saves a segment's trail and then deletes it. Readers can use the segment until the saving has
+   * succeeded.
+   */
   private void expire(Item item, boolean early) {
-    // Otherwise newer segments would be dropped, which replicas are more likely to need.
+    // If segments are piling up, this one goes even when its trail cannot be archived. Otherwise
+    // newer segments would be dropped, which replicas are more likely to need.
     boolean urgent = early && 2 * waitingBytes >= store.reserve.roomBytes();
     run(
         () -> save(item.segment(), urgent),

@@ -8,7 +8,9 @@ import java.util.NoSuchElementException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Iterates over views that are read one at a time. {@link #hasNext} ends the last one's life. */
+/**
+ * Iterates over views that are read one at a time. {@link #hasNext} invalidates the previous one.
+ */
 abstract class BatchIterator implements Iterator<Batch> {
   private @Nullable Batch ahead;
   private boolean ended;

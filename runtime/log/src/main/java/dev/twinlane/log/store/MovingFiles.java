@@ -3,7 +3,10 @@ package dev.twinlane.log.store;
 import dev.twinlane.io.Disk;
 import java.io.IOException;
 
-/** A running node moves and replaces files, so one may go between its listing and its reading. */
+/**
+ * Helps to read a running node's files. The node moves and replaces them, so one may go between its
+ * listing and its reading.
+ */
 public final class MovingFiles {
   private static final int TRIES = 10;
 

@@ -4,8 +4,8 @@ import dev.twinlane.io.Disk;
 import java.io.IOException;
 
 /**
- * Tells a lack of room from a disk that fails. Another program can take the last block at any
- * moment, which passes, so it must not stop the node. Any other error does.
+ * Tells a lack of room from a disk that fails. Another program can fill the disk for a moment, so a
+ * lack of room must not stop the node. Any other error does. /
  */
 public final class NoRoom {
   private NoRoom() {}

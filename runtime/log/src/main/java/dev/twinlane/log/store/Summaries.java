@@ -10,7 +10,10 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps the owner's summary of the trimmed log. A site must have one that covers all it lacks. */
+/**
+ * Keeps the owner's summary of the trimmed log. A site needs one that covers all the log that it no
+ * longer has.
+ */
 public final class Summaries {
   private static final Codec<Stored> CODEC = Codec.of(Stored.class);
   static final String SUFFIX = ".summary";

@@ -23,12 +23,14 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * Decides where the log that replicas may still need is kept. It stays on the data disk until it
- * has taken half of the room there, and then goes on to the archive, from which workers can replay
- * too. If even the archive cannot keep it, it stays until {@link LastStarts} lets it go, and ticks
- * pause once the disk is low. To forestall that, workers are asked for snapshots at once, and a
- * replica whose twin is absent is trusted by itself and has its snapshots {@linkplain SecondCopies
- * copied}.
+ * Decides where to keep the log that replicas may still need.
+ *
+ * <p>It stays on the data disk until it fills half of the room there, and then moves to the
+ * archive, from which workers can replay too. If the archive is full as well, it stays on the data
+ * disk until {@link LastStarts} allows its deletion, and ticks pause when that disk runs low.
+ *
+ * <p>To avoid the pause, workers are asked for snapshots at once. A replica whose twin is absent is
+ * then trusted alone, and its snapshots are {@linkplain SecondCopies copied}.
  */
 final class LogRetention {
   private static final long LOOK_EVERY_NS = 250_000_000L;
@@ -53,7 +55,7 @@ final class LogRetention {
   private final SecondCopies secondCopies;
   private final long overdueNs;
 
-  /** How far the lane had come at past looks, back to the first that is overdue. */
+  /** Samples of the lane's position over time, reaching back {@link #overdueNs}. */
   private final ArrayDeque<Mark> marks = new ArrayDeque<>();
 
   private long lookAtNs;
@@ -62,7 +64,7 @@ final class LogRetention {
   private long irreplaceableFrom = 1;
   private long crowdedBelow;
 
-  /** What a look leads to. */
+  /** The actions that {@link #poll} can take. */
   interface Output {
     /** Tells workers which hosts are absent and where the log starts, which no entry announces. */
     void refresh(StrategyRecord strategy);
@@ -140,7 +142,10 @@ final class LogRetention {
     return crowdedBelow;
   }
 
-  /** Retiring a strategy that is suspended, or that nobody runs, is the way to free its log. */
+  /**
+   * Returns whether a strategy needs no log, because it was retired while suspended or running
+   * nowhere.
+   */
   private boolean isGivenUp(StrategyRecord strategy) {
     return strategy.current().retired() && (!strategy.agreement.settled() || runsNowhere(strategy));
   }
@@ -172,7 +177,10 @@ final class LogRetention {
         && LastStarts.keepFrom(state, strategy, 0, peerLog.oldestPosition()) == LastStarts.NONE;
   }
 
-  /** Returns how far the lane had come so long ago that snapshots should have passed it, or 0. */
+  /**
+   * Returns the lane's position {@link #overdueNs} ago, which all snapshots should have passed by
+   * now, or 0.
+   */
   private long overduePosition(long nowNs) {
     Mark oldest = marks.peek();
     return oldest != null && nowNs - oldest.atNs >= overdueNs ? oldest.position : 0;
@@ -192,9 +200,10 @@ final class LogRetention {
   }
 
   /**
-   * Looks at a state that is up to date.
+   * Proposes to trust a lone replica, or to abandon a retired strategy, where that is due. The
+   * state must be up to date.
    *
-   * @param crowdedThere the other site's {@link #crowdedBelow}
+   * @param crowdedThere the other site's {@link #crowdedBelow} /
    */
   void poll(LaneState state, long crowdedThere, Output output, long nowNs) {
     if (nowNs < lookAtNs) {
@@ -229,7 +238,7 @@ final class LogRetention {
     return copies.poll(nowNs);
   }
 
-  /** Decides what may go, which a lane that is still catching up needs too. */
+  /** Works out how much of the log may be deleted. This also runs while the lane is catching up. */
   void measure(LaneState state, long nowNs) {
     room.poll(nowNs);
     secondCopies.poll(state, nowNs);
@@ -251,7 +260,8 @@ final class LogRetention {
       StrategyRecord strategy = strategies.get(i);
       irreplaceableFrom = Math.min(irreplaceableFrom, keptFor(state, strategy));
       if (!isGivenUp(strategy)) {
-        // With each snapshot a worker names the causes of the intents before it that still wait.
+        // With each snapshot, a worker logs the causes of earlier intents that have no outcome yet.
+        // So the audit trail knows all causes up to there.
         long newest =
             Math.max(strategy.held(Site.NORTH).newer(), strategy.held(Site.SOUTH).newer());
         long named = Math.max(strategy.deployedAt, newest);
@@ -307,7 +317,7 @@ final class LogRetention {
         inputs.venueHasOneCopy(nowNs));
   }
 
-  /** Returns the strategies whose last starts keep a data disk that is low from being trimmed. */
+  /** Returns the strategies whose old snapshots keep a nearly full data disk from being trimmed. */
   private List<Integer> filling(LaneState state) {
     // Where the audit trail has taken the room, giving a strategy up would not help.
     if (log.dataRoomBytes() > 0
@@ -322,7 +332,10 @@ final class LogRetention {
         .toList();
   }
 
-  /** Blames an absent twin before the replica that waits for it. */
+  /**
+   * Says who holds the log back, and why. An absent twin is named in preference to the replica that
+   * waits for it.
+   */
   private Retention.Holder holder(LaneState state, StrategyRecord strategy, Site site) {
     String name = strategy.deployment.name();
     long position = strategy.heldBackTo(site);

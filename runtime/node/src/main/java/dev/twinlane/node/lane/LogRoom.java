@@ -26,7 +26,8 @@ final class LogRoom {
       return;
     }
     long stored = log.status().storedBytes();
-    // A look in which segments left says nothing of the growth.
+    // If segments were removed since the last measurement, the difference says nothing about
+    // growth.
     if (storedBytes >= 0 && stored >= storedBytes) {
       double kept = Math.exp((measuredNs - nowNs) / RATE_SPAN_NS);
       grownBytes = kept * grownBytes + (double) (stored - storedBytes);

@@ -18,7 +18,7 @@ import org.agrona.collections.Int2ObjectHashMap;
 final class SecondCopies {
   private static final long RETRY_NS = 1_000_000_000L;
 
-  /** Both twins are asked for a snapshot when room is short, and one is always done first. */
+  /** How long to wait for the slower twin's snapshot before copying the quicker one's. */
   private static final long TWIN_PATIENCE_NS = 1_000_000_000L;
 
   private final Site here;
@@ -30,7 +30,10 @@ final class SecondCopies {
   /** By strategy, the trusted snapshot that was last asked for. */
   private final Int2ObjectHashMap<Attempt> attempts = new Int2ObjectHashMap<>();
 
-  /** By strategy, the start of a running twin, and since when that has had to be renewed. */
+  /**
+   * By strategy, the outdated snapshot of a running twin, and since when a newer one has been
+   * awaited.
+   */
   private final Int2ObjectHashMap<Attempt> awaited = new Int2ObjectHashMap<>();
 
   private final ArrayDeque<StrategyRecord> due = new ArrayDeque<>();
@@ -38,7 +41,7 @@ final class SecondCopies {
   /** How much of the data disk the log leaves to the copies. */
   private long keptBytes;
 
-  /** What the copies took when that was last settled. */
+  /** The size of the copies at the last {@link #review}. */
   private long reviewedBytes;
 
   private record Attempt(long position, long atNs) {}
@@ -53,8 +56,9 @@ final class SecondCopies {
   }
 
   /**
-   * Has all strategies looked at again, unless the last round is still under way. While the archive
-   * is short, it keeps room for the copies that may become due, or the log would take it first.
+   * Queues all strategies for another check, unless the last round is still under way. While the
+   * archive is short, it keeps room for the copies that may become due, or the log would take it
+   * first. /
    */
   void review(LaneState state, boolean archiveIsShort, long nowNs) {
     if (due.isEmpty()) {
@@ -86,7 +90,7 @@ final class SecondCopies {
     return strategy.memoryBytes() + 2L * Disk.BLOCK_BYTES;
   }
 
-  /** Returns whether one of the workers will not renew its start in time. */
+  /** Returns whether one of the twins is absent, or is late with a snapshot that is needed. */
   private boolean lacksSecond(LaneState state, StrategyRecord strategy, long nowNs) {
     long lesser = lesserStart(strategy);
     return state.gone == null

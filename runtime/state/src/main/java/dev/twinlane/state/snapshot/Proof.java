@@ -1,6 +1,6 @@
 package dev.twinlane.state.snapshot;
 
-/** What speaks for a snapshot, weakest first. */
+/** How well a snapshot has been confirmed, weakest first. */
 public enum Proof {
   /** Its replica has not been compared since. */
   NONE(0),

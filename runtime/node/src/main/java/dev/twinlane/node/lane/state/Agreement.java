@@ -31,7 +31,10 @@ public record Agreement(
 
   private static final int MAX_WAITING = 8;
 
-  /** Under earlier versions, any later agreement ended a suspension as not deterministic. */
+  /**
+   * Under earlier versions, a strategy that was suspended as not deterministic traded again as soon
+   * as its replicas agreed.
+   */
   private static final int DOUBT_LASTS_SINCE = 3;
 
   /** One replica's hash at one checkpoint. */
@@ -155,7 +158,10 @@ public record Agreement(
             agreed, agreedHash, rebuild, Suspension.NOT_DETERMINISTIC, differedAt, rest, alone);
   }
 
-  /** Only an operator's rebuild lets a strategy trade that has once seemed not deterministic. */
+  /**
+   * Returns the suspension that remains once the hashes agree. A strategy that has seemed not
+   * deterministic stays suspended until an operator rebuilds it.
+   */
   private Suspension suspensionOnceAgreed(boolean alone, int version) {
     Suspension doubted = alone ? Suspension.LEFT_ALONE : Suspension.AGREED_AGAIN;
     return switch (suspension) {

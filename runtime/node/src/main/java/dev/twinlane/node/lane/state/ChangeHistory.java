@@ -43,7 +43,10 @@ public record ChangeHistory(
   /** A change that runs the strategy's code, and so may fail, and the code that it replaces. */
   public record Pending(long position, Action action, Deployment.Code before) {}
 
-  /** An older summary shows a pending change only by its {@code formerFiles}. */
+  /**
+   * Converts a summary from before outcomes were logged, which shows a pending change only by its
+   * {@code formerFiles}.
+   */
   public ChangeHistory {
     if (pending.isEmpty() && !formerFiles.isEmpty()) {
       Action action = rolledBack ? Action.ROLLBACK : Action.REVISE;
