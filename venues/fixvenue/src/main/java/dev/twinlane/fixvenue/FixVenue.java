@@ -75,6 +75,7 @@ public final class FixVenue implements Closeable {
 
   private final Queue<VenueEvent> unsent;
   private final EndedOrders ended;
+  private final NetPositions positions;
 
   /** Each login's last known site. The engine may hand over messages after their socket closed. */
   private final Map<String, String> sites;
@@ -103,6 +104,7 @@ public final class FixVenue implements Closeable {
     ticksSent = restart.ticksSent;
     unsent = new ConcurrentLinkedQueue<>(restart.unsent);
     ended = restart.ended;
+    positions = restart.positions;
     sites = restart.connected;
     connected = new TreeSet<>(sites.keySet());
     orders = new OrderEntry(config, symbols, pricings, restart.lastOrderId, ended, this::record);
@@ -151,8 +153,13 @@ public final class FixVenue implements Closeable {
   }
 
   /** Returns the net of the fills, by the strategy that a ClOrdID names and by ticker. */
-  public Map<Integer, Map<String, Long>> positions() throws IOException {
-    return VenueRecord.positions(journal);
+  public Map<Integer, Map<String, Long>> positions() {
+    lock.lock();
+    try {
+      return positions.copy();
+    } finally {
+      lock.unlock();
+    }
   }
 
   /** Writes the tables of all that has happened, and returns how many requests they hold. */
@@ -274,6 +281,7 @@ public final class FixVenue implements Closeable {
             ticksSent);
     journal.append(event);
     ended.add(event);
+    positions.add(event);
     if (event.refusesAnUnknownOrder() && isOdd(event)) {
       sessions.of(login).send(replies.outOfTurn(event));
     } else if (event.hasReply()) {

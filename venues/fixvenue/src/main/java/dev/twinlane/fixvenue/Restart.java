@@ -30,6 +30,7 @@ final class Restart {
   final Map<Long, VenueEvent> resting = new TreeMap<>();
 
   final EndedOrders ended = new EndedOrders();
+  final NetPositions positions = new NetPositions();
   final ArrayDeque<VenueEvent> unsent = new ArrayDeque<>();
 
   /** The site of each login that was connected. */
@@ -85,6 +86,7 @@ final class Restart {
       lastConsumed.put(event.login(), event.request().messageNumber());
     }
     ended.add(event);
+    positions.add(event);
     VenueEvent.OrderState order = event.order();
     if (order != null) {
       lastOrderId = Math.max(lastOrderId, order.id());

@@ -12,9 +12,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 
 /**
  * Writes the venue's journal as the simulated exchange's tables. A strategy is read off the
@@ -34,22 +32,6 @@ final class VenueRecord implements Closeable {
     orders = open(directory, ExchangeControl.CSV_FILE, ExchangeCsv.HEADER);
     book = open(directory, ExchangeControl.BOOK_FILE, ExchangeCsv.BOOK_HEADER);
     logins = open(directory, FixVenue.LOGINS_FILE, "time_ns,event,login,site");
-  }
-
-  /** Returns the net of the fills by strategy and ticker. Foreign orders count as strategy -1. */
-  static Map<Integer, Map<String, Long>> positions(VenueJournal journal) throws IOException {
-    Map<Integer, Map<String, Long>> positions = new TreeMap<>();
-    journal.scan(
-        event -> {
-          OrderState order = event.order();
-          if (event.bought() != 0 && order != null) {
-            int strategy = parse(order.firstId()).map(OrderIds.Parts::strategy).orElse(-1);
-            positions
-                .computeIfAbsent(strategy, any -> new TreeMap<>())
-                .merge(order.symbol(), event.bought(), Long::sum);
-          }
-        });
-    return positions;
   }
 
   void add(VenueEvent event) {
@@ -115,7 +97,7 @@ final class VenueRecord implements Closeable {
         .orElse("");
   }
 
-  private static Optional<OrderIds.Parts> parse(String clientId) {
+  static Optional<OrderIds.Parts> parse(String clientId) {
     try {
       return Optional.of(OrderIds.parse(clientId));
     } catch (BadInputException foreign) {

@@ -57,6 +57,18 @@ class FixVenueTest {
   }
 
   @Test
+  void positionsAreToldWithoutReadingTheJournal() throws IOException {
+    start(0);
+    venue.open();
+    try (Client orders = new Client(port, "ORDERS", 1)) {
+      orders.send("D", "11=" + ID + " 55=AAA 54=1 60=NOW 38=10 40=2 44=99999");
+      orders.await(" 39=2 ");
+    }
+    Files.delete(directory.resolve("journal.jsonl"));
+    assertThat(venue.positions()).isEqualTo(Map.of(0, Map.of("AAA", 10L)));
+  }
+
+  @Test
   void changeMustNameTheLastAcceptedId() throws IOException {
     start(0);
     try (Client orders = new Client(port, "ORDERS", 1)) {

@@ -1,0 +1,28 @@
+package dev.twinlane.fixvenue;
+
+import dev.twinlane.wire.OrderIds;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The net of the fills by strategy and ticker. Foreign orders count as strategy -1. It is kept as
+ * they happen, since reading a long journal takes longer than anybody waits for a status.
+ */
+final class NetPositions {
+  private final Map<Integer, Map<String, Long>> held = new TreeMap<>();
+
+  void add(VenueEvent event) {
+    VenueEvent.OrderState order = event.order();
+    if (event.bought() != 0 && order != null) {
+      int strategy = VenueRecord.parse(order.firstId()).map(OrderIds.Parts::strategy).orElse(-1);
+      held.computeIfAbsent(strategy, any -> new TreeMap<>())
+          .merge(order.symbol(), event.bought(), Long::sum);
+    }
+  }
+
+  Map<Integer, Map<String, Long>> copy() {
+    Map<Integer, Map<String, Long>> copy = new TreeMap<>();
+    held.forEach((strategy, byTicker) -> copy.put(strategy, new TreeMap<>(byTicker)));
+    return copy;
+  }
+}
