@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.agrona.collections.IntHashSet;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongArrayQueue;
 
@@ -62,7 +63,14 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
   /** The highest of the venue's numbers that a ResendRequest of this connection has covered. */
   private long askedThrough;
 
-  private boolean withdrawing;
+  /** How many withdrawals the log has yet to commit. Nothing is written meanwhile. */
+  private int withdrawing;
+
+  private long withdrewNs;
+
+  /** How long the last withdrawals took, until the queue is next empty. */
+  private long withdrawalNs;
+
   private String farewell = "";
   private boolean leaving;
   private long closeAtNs = Long.MAX_VALUE;
@@ -112,7 +120,7 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
   @Override
   void onNumbered(Outgoing message) {
     if (message instanceof Outgoing.Withdrawal withdrawal) {
-      blank(withdrawal.strategy());
+      blank(withdrawal);
       return;
     } else if (message instanceof Outgoing.Recall recall) {
       recalledBelow.put(recall.strategy(), nextNumber);
@@ -146,7 +154,7 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
   boolean writeEarly(Outgoing.Request request, long epoch, Proposer.Outcome outcome) {
     boolean idle =
         stage == Stage.OPEN && !ended() && !leaving && resendsDue == 0 && numbered.isEmpty();
-    if (!idle || isAtItsRate() || isTooOld(request.intent())) {
+    if (!idle || isAtItsRate() || isTooOld(request.intent(), 0)) {
       return false;
     }
     long number = nextNumber++;
@@ -188,10 +196,11 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
       mark(0);
     }
     boolean wrote = false;
-    while (!withdrawing && !ended() && !numbered.isEmpty() && mayWrite(numbered.element())) {
+    while (withdrawing == 0 && !ended() && !numbered.isEmpty() && mayWrite(numbered.element())) {
       write(numbered.remove());
       wrote = true;
     }
+    withdrawalNs = numbered.isEmpty() ? 0 : withdrawalNs;
     if (wrote) {
       flush();
     }
@@ -218,24 +227,41 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
     if (!(next.message instanceof Outgoing.Request request)) {
       return toldBelow == 0 || next.number < exactBelow || !takesNumber(next.message);
     }
-    Order intent = request.intent();
     if (isAtItsRate()) {
       return false;
+    } else if (isUnwanted(request.intent(), next.number, 0)) {
+      withdrawUnwanted();
     }
-    withdrawing = isUnwanted(intent, next.number);
-    if (withdrawing) {
-      context.proposer().propose(new Input.Withdraw(id, intent.strategy, next.number));
+    return withdrawing == 0;
+  }
+
+  /**
+   * The whole queue waits for a withdrawal's commit, and grows older. So one commit takes all that
+   * is unwanted, or will be by then. Otherwise each withdrawal would bring on the next.
+   */
+  private void withdrawUnwanted() {
+    IntHashSet strategies = new IntHashSet();
+    withdrewNs = context.environment().nowNs();
+    for (Numbered next : numbered) {
+      if (next.message instanceof Outgoing.Request request
+          && isUnwanted(request.intent(), next.number, 2 * withdrawalNs)
+          && strategies.add(request.intent().strategy)) {
+        withdrawing++;
+        context.proposer().propose(new Input.Withdraw(id, request.intent().strategy, next.number));
+      }
     }
-    return !withdrawing;
   }
 
   /** Exactly the requests that are queued now were numbered before the withdrawal. */
-  private void blank(int strategy) {
-    withdrawing = false;
+  private void blank(Outgoing.Withdrawal withdrawal) {
+    withdrawing--;
+    withdrawalNs = context.environment().nowNs() - withdrewNs;
     for (int left = numbered.size(); left > 0; left--) {
       Numbered next = numbered.remove();
       boolean dead =
-          next.message instanceof Outgoing.Request request && request.intent().strategy == strategy;
+          next.number >= withdrawal.number()
+              && next.message instanceof Outgoing.Request request
+              && request.intent().strategy == withdrawal.strategy();
       numbered.add(
           dead
               ? new Numbered(
@@ -278,7 +304,7 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
     List<Written> requests = new ArrayList<>();
     for (long number : resend.requests()) {
       Written request = written.get(number);
-      if (request == null || isUnwanted(request.intent(), number)) {
+      if (request == null || isUnwanted(request.intent(), number, 0)) {
         end(Cause.BROKEN, "the venue asked too late for our message " + number + " again");
         return;
       }
@@ -315,14 +341,14 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
     return rate > 0 && requestTimesNs.size() >= rate;
   }
 
-  private boolean isUnwanted(Order intent, long number) {
-    return isTooOld(intent)
+  private boolean isUnwanted(Order intent, long number, long waitNs) {
+    return isTooOld(intent, waitNs)
         || (intent.kind != Order.Kind.CANCEL && number < recalledBelow.get(intent.strategy));
   }
 
-  private boolean isTooOld(Order intent) {
-    return !intent.linked
-        && Order.tooOldToSend(context.clock().timeNs() - intent.causeTimeNs, intent.maxAgeNs);
+  private boolean isTooOld(Order intent, long waitNs) {
+    long ageNs = context.clock().timeNs() + waitNs - intent.causeTimeNs;
+    return !intent.linked && Order.tooOldToSend(ageNs, intent.maxAgeNs);
   }
 
   private FixWriter encode(Outgoing message) {
