@@ -1,5 +1,6 @@
 package dev.twinlane.fakes;
 
+import java.util.Arrays;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -71,7 +72,7 @@ final class Pipe {
 
   /** Spoils a delivered frame, so that a handler that kept it is found out. */
   void spoil(int offset, int length) {
-    buffer.setMemory(offset, length, (byte) 0xa5);
+    Arrays.fill(buffer.byteArray(), offset, offset + length, (byte) 0xa5);
   }
 
   private int after(int frame) {

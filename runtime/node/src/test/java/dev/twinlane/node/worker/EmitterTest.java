@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.fakes.World;
 import dev.twinlane.io.Names;
+import dev.twinlane.wire.VenueMessage;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -82,6 +83,21 @@ class EmitterTest {
     start();
     assertThat(rig.sent).as("sent behind a later intent").isEmpty();
     assertThat(rig.cancelled).containsOnly(passedOver);
+  }
+
+  @Test
+  void whatAnotherVenueHasTakenOvertakesOnlyAnIntentWithALegThere() {
+    rig.log.addTick(rig.world.nowNs(), WorkerRig.FAR_SYMBOL, 3);
+    long single = fresh();
+    long pair = rig.tick(WorkerRig.FAR_PAIR_PRICE, 0);
+    long takenAtTheSecond = pair + 2;
+    long epoch = rig.grant();
+    rig.answer(
+        new VenueMessage.Inherited(0, epoch, new long[] {-1, takenAtTheSecond}, new long[0]));
+    rig.fenced(epoch);
+    rig.runMs(100);
+    assertThat(rig.sent).as("sent to the first venue").containsExactly(single);
+    assertThat(rig.cancelled).containsOnly(pair);
   }
 
   @Test

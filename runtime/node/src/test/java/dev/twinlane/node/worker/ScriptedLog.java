@@ -34,9 +34,13 @@ final class ScriptedLog {
 
   /** Adds a trade in symbol 0. */
   long addTick(long timeNs, long price) {
+    return addTick(timeNs, 0, price);
+  }
+
+  long addTick(long timeNs, int symbol, long price) {
     int run = Records.body(length);
     Ticks.putHeader(chunk, run, timeNs, 0, 1);
-    chunk.putLong(Ticks.at(run, 0), Ticks.firstWord(TickKind.TRADE, 0, price));
+    chunk.putLong(Ticks.at(run, 0), Ticks.firstWord(TickKind.TRADE, symbol, price));
     chunk.putLong(Ticks.at(run, 0) + Long.BYTES, Ticks.secondWord(1, 0, 0));
     return finish(Ticks.at(0, 1));
   }

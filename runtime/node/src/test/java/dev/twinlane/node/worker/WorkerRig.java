@@ -38,6 +38,7 @@ import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Submission;
 import dev.twinlane.wire.Topology;
 import dev.twinlane.wire.VenueMessage;
+import dev.twinlane.wire.VenueSymbols;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -57,6 +58,10 @@ final class WorkerRig {
   /** A tick at this price makes two linked orders, and any other tick one order. */
   static final long PAIR_PRICE = 2;
 
+  /** The same, with the later leg at a second venue. */
+  static final long FAR_PAIR_PRICE = 77;
+
+  static final int FAR_SYMBOL = VenueSymbols.first(1);
   private static final byte[] JAR = {1};
 
   final World world = new World(1);
@@ -114,7 +119,7 @@ final class WorkerRig {
           StrategyCode.hash(JAR),
           "",
           Map.of(),
-          new int[] {0},
+          new int[] {0, FAR_SYMBOL},
           0,
           Deployment.Limits.DEFAULTS);
   private final long deployedAt = log.add(new Entry.Deploy(deployment));
@@ -180,8 +185,11 @@ final class WorkerRig {
 
   /** Has the exchange answer a fence directly. */
   void lastTaken(long ofEpoch, long id) {
-    exchange.call(
-        agent -> VenueMessage.CODEC.send(orderLink, new VenueMessage.LastTaken(0, ofEpoch, id)));
+    answer(new VenueMessage.LastTaken(0, ofEpoch, id));
+  }
+
+  void answer(VenueMessage message) {
+    exchange.call(agent -> VenueMessage.CODEC.send(orderLink, message));
     runMs(5);
   }
 
@@ -412,9 +420,14 @@ final class WorkerRig {
 
     @Override
     public void onTick(Context context, Tick tick) {
+      if (tick.symbol() != 0) {
+        return;
+      }
       Ticket ticket = context.order(Side.BUY, 0, quantity.getAsLong(), tick.price());
       context.log("ordered");
-      (tick.price() == PAIR_PRICE ? ticket.linkedWith(Side.SELL, 0, 1, 3) : ticket).send();
+      boolean far = tick.price() == FAR_PAIR_PRICE;
+      boolean pair = far || tick.price() == PAIR_PRICE;
+      (pair ? ticket.linkedWith(Side.SELL, far ? 1 : 0, 1, 3) : ticket).send();
     }
   }
 }

@@ -8,7 +8,6 @@ import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
-import java.util.Arrays;
 import java.util.Locale;
 
 /** A message without its BeginString, BodyLength and CheckSum, such as {@code 35=0|112=x|}. */
@@ -18,11 +17,14 @@ public record FakeFixMessage(String text) {
 
   /** Returns a field, or empty. */
   public String get(int tag) {
-    return Arrays.stream(text.split("\\|", -1))
-        .filter(field -> field.startsWith(tag + "="))
-        .map(field -> field.substring(field.indexOf('=') + 1))
-        .findFirst()
-        .orElse("");
+    String name = "|" + tag + "=";
+    boolean first = text.regionMatches(0, name, 1, name.length() - 1);
+    int at = first ? -1 : text.indexOf(name);
+    if (!first && at < 0) {
+      return "";
+    }
+    int end = text.indexOf('|', at + name.length());
+    return text.substring(at + name.length(), end < 0 ? text.length() : end);
   }
 
   public long whole(int tag) {
@@ -75,6 +77,10 @@ public record FakeFixMessage(String text) {
   }
 
   private static String checksum(String head) {
-    return "%03d".formatted(head.replace('|', '\u0001').chars().sum() % 256);
+    int sum = 0;
+    for (int i = 0; i < head.length(); i++) {
+      sum += head.charAt(i) == '|' ? 1 : head.charAt(i);
+    }
+    return Integer.toString(1000 + sum % 256).substring(1);
   }
 }

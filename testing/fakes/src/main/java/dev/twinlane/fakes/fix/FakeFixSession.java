@@ -87,9 +87,8 @@ public final class FakeFixSession {
   public FakeFixMessage headed(String type, long number, String body) {
     String exact = FakeFixMessage.time(environment.wallClockNs());
     String now = wholeSeconds ? exact.substring(0, exact.indexOf('.')) : exact;
-    return new FakeFixMessage(
-        "35=%s|34=%d|49=%s|56=%s|52=%s|%s"
-            .formatted(type, number, FakeFixVenue.COMP_ID, login, now, body));
+    String route = "|49=" + FakeFixVenue.COMP_ID + "|56=" + login;
+    return new FakeFixMessage("35=" + type + "|34=" + number + route + "|52=" + now + "|" + body);
   }
 
   public void write(byte[] bytes) {
@@ -127,7 +126,11 @@ public final class FakeFixSession {
       close(line);
       return;
     }
-    if (message.number() < expected) {
+    if (message.type().equals("4") && !message.get(123).equals("Y")) {
+      expected = Math.max(expected, message.whole(36)); // A reset acts whatever its own number.
+      line.early.headMap(expected).clear();
+      return;
+    } else if (message.number() < expected) {
       if (!message.get(43).equals("Y")) {
         close(line);
       }
