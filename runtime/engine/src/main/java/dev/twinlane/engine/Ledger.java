@@ -183,7 +183,7 @@ public final class Ledger {
     }
   }
 
-  /** Their sizes follow from the room for orders. */
+  /** Returns the tables whose sizes depend on the limit on open orders. */
   private List<SortedRows> tables() {
     return List.of(
         intents.rows,
@@ -198,14 +198,15 @@ public final class Ledger {
   void adopt(int version, List<Deployment.Carried> carried) {
     boolean first = !fields.follows(Rule.DAYS_BOOKS);
     if (!fields.follows(Rule.PRICE_TIMES)) {
-      // No snapshot holds them so far, so a twin that resumed from one does not know them.
+      // Earlier rules did not store the prices' times, so a twin that resumed from a snapshot lacks
+      // them.
       prices.forgetTimes();
     }
     if (!fields.follows(Rule.GROUPS_KEEP_FACTS) && version >= Rule.GROUPS_KEEP_FACTS.since()) {
       groupTable.startFrom(formerGroups.list());
     }
     if (fields.raise(ReplicaFields.Field.RULES, version) && first) {
-      // No snapshot holds the quotes so far, so a twin that resumed from one does not know them.
+      // Earlier rules did not store quotes, so a twin that resumed from a snapshot lacks them.
       prices.forgetQuotes();
       long day = fields.get(ReplicaFields.Field.DAY);
       boolean allToday = day == 1 && carried.isEmpty();
@@ -231,7 +232,7 @@ public final class Ledger {
     }
   }
 
-  /** Any price may have moved in what was lost. */
+  /** Marks prices as old, since any of them may have moved during the gap. */
   void noteFeedGap(Entry.FeedGap gap) {
     for (int symbol = 0;
         symbol < subscription.symbolCount() && fields.follows(Rule.MISSED_TICKS_SPOIL_PRICES);

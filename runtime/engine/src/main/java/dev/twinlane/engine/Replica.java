@@ -276,21 +276,21 @@ public final class Replica implements Stateful {
    * memory, the caller frees this one's. Slow; any thread may call it, while no other uses this
    * replica or its replayer.
    */
-  public Replica revise(Artifacts materials) {
-    return revise(materials, Memory::toLoad);
+  public Replica revise(Artifacts artifacts) {
+    return revise(artifacts, Memory::toLoad);
   }
 
   /** Like {@link #revise(Artifacts)}, but takes any new memory from {@code room}. */
-  public Replica revise(Artifacts materials, LongFunction<Memory> room) {
+  public Replica revise(Artifacts artifacts, LongFunction<Memory> room) {
     Entry.Change change = stoppedBy().orElseThrow();
-    Revision revision = new Revision(this, change.action(), change.deployment(), materials, room);
+    Revision revision = new Revision(this, change.action(), change.deployment(), artifacts, room);
     stoppedBy = null;
     return revision.keep();
   }
 
   /** Tries a change on the present state, which stays as it is. Slow, like {@link #revise}. */
-  public Rehearsal rehearse(Entry.Change.Action action, Deployment next, Artifacts materials) {
-    return new Revision(this, action, next, materials, Memory::toLoad).discard();
+  public Rehearsal rehearse(Entry.Change.Action action, Deployment next, Artifacts artifacts) {
+    return new Revision(this, action, next, artifacts, Memory::toLoad).discard();
   }
 
   void apply(Entry.Change change) {

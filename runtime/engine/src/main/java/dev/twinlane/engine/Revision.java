@@ -27,7 +27,7 @@ final class Revision {
   private final Replica old;
   private final Entry.Change.Action action;
   private final Deployment next;
-  private final Artifacts materials;
+  private final Artifacts artifacts;
   private final LongFunction<Memory> room;
   private final FormerState former;
   private final boolean started;
@@ -50,14 +50,14 @@ final class Revision {
       Replica old,
       Entry.Change.Action action,
       Deployment next,
-      Artifacts materials,
+      Artifacts artifacts,
       LongFunction<Memory> room) {
     this.room = room;
     this.old = old;
     this.next = next;
     this.action = action;
     position = old.position() + 1;
-    this.materials = materials;
+    this.artifacts = artifacts;
     made = old;
     heldBefore = action.setsPositions() ? old.holdings() : List.of();
     started = old.ledger().fields.get(ReplicaFields.Field.STARTED) != 0;
@@ -90,8 +90,8 @@ final class Revision {
       return false;
     }
     Memory memory = old.memory();
-    made = new Replica(next, position, materials.code().get(), memory);
-    bug = made.declare(materials.data());
+    made = new Replica(next, position, artifacts.code().get(), memory);
+    bug = made.declare(artifacts.data());
     if (bug.isEmpty() && !former.isLaidOutAs(made.state())) {
       return false;
     }
@@ -109,12 +109,12 @@ final class Revision {
   }
 
   private void tryOnCopy() {
-    Strategy code = materials.code().get();
+    Strategy code = artifacts.code().get();
     Memory memory = room.apply(Replica.memoryBytes(next)).fillFrom(old.memory());
     SubscribedSymbols symbols = new SubscribedSymbols(next);
     new Ledger(next, symbols, memory).copyFrom(old.ledger());
     made = new Replica(next, position, code, symbols, memory);
-    bug = made.declare(materials.data()).or(this::copyState).or(() -> settleIn(next.stateBytes()));
+    bug = made.declare(artifacts.data()).or(this::copyState).or(() -> settleIn(next.stateBytes()));
   }
 
   private Optional<Throwable> copyState() {

@@ -30,7 +30,7 @@ public final class Warmup {
   private static final long RUN_NS = 100_000_000;
   private static final TickKind[] KINDS = TickKind.values();
 
-  private final Artifacts materials;
+  private final Artifacts artifacts;
   private final UnsafeBuffer record =
       new UnsafeBuffer(new byte[Records.body(0) + Ticks.at(0, RUN_TICKS) + Report.BYTES]);
   private final SplittableRandom random = new SplittableRandom(0);
@@ -44,8 +44,8 @@ public final class Warmup {
   private long position = 1;
   private long timeNs = RUN_NS;
 
-  private Warmup(Replica replica, Artifacts materials) {
-    this.materials = materials;
+  private Warmup(Replica replica, Artifacts artifacts) {
+    this.artifacts = artifacts;
     this.replica = replica;
     connect();
   }
@@ -67,11 +67,11 @@ public final class Warmup {
 
   /** Returns how many ticks the code got. They stop {@code limitNs} after it has started. */
   public static long run(
-      Deployment deployment, Artifacts materials, long limitNs, LongSupplier clockNs) {
-    Replica replica = Replica.start(deployment, 0, materials.code().get(), materials.data());
+      Deployment deployment, Artifacts artifacts, long limitNs, LongSupplier clockNs) {
+    Replica replica = Replica.start(deployment, 0, artifacts.code().get(), artifacts.data());
     try {
       long untilNs = clockNs.getAsLong() + limitNs;
-      return new Warmup(replica, materials)
+      return new Warmup(replica, artifacts)
           .trade(deployment.symbols(), () -> clockNs.getAsLong() < untilNs);
     } finally {
       replica.memory().free();
@@ -107,7 +107,7 @@ public final class Warmup {
     replay(large);
     applyTicks(symbols);
     earlierDeliveries += reader.deliveries();
-    replica = replica.revise(materials);
+    replica = replica.revise(artifacts);
     connect();
   }
 

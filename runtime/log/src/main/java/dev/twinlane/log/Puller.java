@@ -68,20 +68,20 @@ final class Puller {
   }
 
   /** An answer proves where it belongs, so one that comes after it was given up is still used. */
-  void onPulled(Peer peer, BatchFrame shipment) {
-    boolean awaited = peer == source && shipment.id() == id;
+  void onPulled(Peer peer, BatchFrame frame) {
+    boolean awaited = peer == source && frame.id() == id;
     long agreed = LogStore.MISMATCH;
-    if (wanted && member.leader == null && shipment.isAheadOf(store)) {
+    if (wanted && member.leader == null && frame.isAheadOf(store)) {
       member.follower.forget();
-      member.skipTo(shipment);
-      lacksRoom = !member.canStore(shipment);
-      agreed = lacksRoom ? LogStore.MISMATCH : store.adopt(shipment);
-      long proven = lacksRoom ? store.matchedBefore(shipment) : agreed;
-      store.commit(Math.min(proven, shipment.commit()));
-      store.raiseFloor(shipment.floor());
+      member.skipTo(frame);
+      lacksRoom = !member.canStore(frame);
+      agreed = lacksRoom ? LogStore.MISMATCH : store.adopt(frame);
+      long proven = lacksRoom ? store.matchedBefore(frame) : agreed;
+      store.commit(Math.min(proven, frame.commit()));
+      store.raiseFloor(frame.floor());
       if (member.site != null && peer.site != null) {
         // The leader's floor waits for this site, which must be able to let go of a long backlog.
-        store.raiseFloor(Math.min(proven, shipment.durable()));
+        store.raiseFloor(Math.min(proven, frame.durable()));
       }
     }
     if (!awaited) {
@@ -93,7 +93,7 @@ final class Puller {
     }
     giveUpAtNs = 0;
     if (peer.site == null) {
-      boolean skips = shipment.floor() > store.commit() && from <= store.commit() + 1;
+      boolean skips = frame.floor() > store.commit() && from <= store.commit() + 1;
       witnessLacksNext = skips && agreed < from && !lacksRoom;
     }
     if (agreed >= from) {

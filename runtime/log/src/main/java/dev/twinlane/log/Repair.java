@@ -148,21 +148,21 @@ public final class Repair {
     }
   }
 
-  void onMending(BatchFrame shipment) {
+  void onMending(BatchFrame frame) {
     LogStore.Damage damage = store.damage();
     if (damage == null
         || patching
         || !store.segments.contains(damage.segment())
-        || shipment.previousPosition() + 1 != firstWanted(damage)
-        || shipment.lastPosition() >= damage.end()
-        || shipment.batchBytes() == 0) {
+        || frame.previousPosition() + 1 != firstWanted(damage)
+        || frame.lastPosition() >= damage.end()
+        || frame.batchBytes() == 0) {
       return;
     }
-    ByteBuffer patch = ByteBuffer.allocate(shipment.batchBytes());
-    for (BatchView batch = shipment.first(); batch != null; batch = shipment.next()) {
+    ByteBuffer patch = ByteBuffer.allocate(frame.batchBytes());
+    for (BatchView batch = frame.first(); batch != null; batch = frame.next()) {
       batch.copyTo(patch);
     }
-    long last = shipment.lastPosition();
+    long last = frame.lastPosition();
     Segment segment = damage.segment();
     long endOffset = damage.start().offset() + patch.capacity();
     // If the start of the hole has been trimmed, the rest moves up to where the hole begins.

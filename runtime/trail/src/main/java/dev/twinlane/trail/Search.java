@@ -17,12 +17,12 @@ import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** One search of a shelf for the facts about an intent. */
+/** One search of the trail's files for the facts about an intent. */
 final class Search {
   /** Keeps an answer to a few megabytes, however often an order was replaced. */
   static final int MAX_REPORTS = 20_000;
 
-  private final TrailFiles shelf;
+  private final TrailFiles trailFiles;
   private final int strategy;
   private final long id;
   private final long position;
@@ -44,8 +44,8 @@ final class Search {
   private boolean overtaken;
   private boolean cut;
 
-  Search(TrailFiles shelf, int strategy, long id) {
-    this.shelf = shelf;
+  Search(TrailFiles trailFiles, int strategy, long id) {
+    this.trailFiles = trailFiles;
     this.strategy = strategy;
     this.id = id;
     this.position = OrderIds.position(id);
@@ -56,13 +56,15 @@ final class Search {
 
   Trail.Facts run() throws IOException {
     long next = 1;
-    for (TrailFileName fileName = shelf.find(next); fileName != null; fileName = shelf.find(next)) {
+    for (TrailFileName fileName = trailFiles.find(next);
+        fileName != null;
+        fileName = trailFiles.find(next)) {
       try {
         search(fileName, next);
         cover(Math.max(next, fileName.first()), fileName.last());
         next = fileName.last() + 1;
       } catch (Pages.Damage damage) {
-        shelf.discard();
+        trailFiles.discard();
       }
     }
     if (position > 0 && cause.isEmpty()) {
@@ -86,10 +88,10 @@ final class Search {
     if (fileName.entries() == 0
         && !mayName
         && (overtaken || !later)
-        && fileName.last() < shelf.end()) {
+        && fileName.last() < trailFiles.end()) {
       return;
     }
-    try (TrailFile volume = shelf.open()) {
+    try (TrailFile volume = trailFiles.open()) {
       endTimeNs = Math.max(endTimeNs, volume.endTimeNs());
       volume.entries(from, Trail.END, this::onEntry);
       if (mayName) {
@@ -148,17 +150,17 @@ final class Search {
 
   private void findCause() throws IOException {
     MutableDirectBuffer record = new ExpandableArrayBuffer();
-    shelf.readLog(
+    trailFiles.readLog(
         position,
         position,
         (batch, term) ->
             VolumeWriter.extract(batch, position, record) && cause.add(kept(0, record, 0)));
     for (TrailFileName.Shelved saved :
-        cause.isEmpty() ? shelf.causes() : List.<TrailFileName.Shelved>of()) {
+        cause.isEmpty() ? trailFiles.causes() : List.<TrailFileName.Shelved>of()) {
       if (cause.isEmpty()
           && saved.fileName().first() <= position
           && position <= saved.fileName().last()) {
-        try (TrailFile volume = shelf.open(saved)) {
+        try (TrailFile volume = trailFiles.open(saved)) {
           volume.entries(
               position, position, (timeNs, buffer, at) -> cause.add(kept(0, buffer, at)));
         } catch (Pages.Damage damage) {

@@ -26,7 +26,7 @@ public final class StoredTrail implements Trail {
 
   private static final int STEP_VOLUMES = 64;
 
-  private final TrailFiles shelf;
+  private final TrailFiles trailFiles;
   private final MutableDirectBuffer gathered = new ExpandableDirectByteBuffer();
   private int length;
   private long stopAt;
@@ -40,7 +40,7 @@ public final class StoredTrail implements Trail {
 
   /** Reads the witness's too, whose {@linkplain Batch#packed packed} batches it must unpack. */
   public StoredTrail(List<Disk> disks, int clusterId, int lane, UnaryOperator<Batch> unpack) {
-    shelf = new TrailFiles(disks, clusterId, lane, unpack);
+    trailFiles = new TrailFiles(disks, clusterId, lane, unpack);
   }
 
   /** Returns the cluster that a directory's volumes belong to, if it has a sound one. */
@@ -58,7 +58,7 @@ public final class StoredTrail implements Trail {
 
   @Override
   public Facts about(int strategy, long id) throws IOException {
-    return attempt(true, () -> new Search(shelf, strategy, id).run());
+    return attempt(true, () -> new Search(trailFiles, strategy, id).run());
   }
 
   @Override
@@ -77,14 +77,15 @@ public final class StoredTrail implements Trail {
   }
 
   private Step step(Query query) throws IOException {
-    return attempt(query.position() == 1 || query.position() > shelf.end(), () -> gather(query));
+    return attempt(
+        query.position() == 1 || query.position() > trailFiles.end(), () -> gather(query));
   }
 
   private <T> T attempt(boolean refresh, Background.Work<T> work) throws IOException {
     return MovingFiles.retry(
         again -> {
           if (refresh || again) {
-            shelf.refresh();
+            trailFiles.refresh();
           }
           return work.call();
         });
@@ -96,12 +97,12 @@ public final class StoredTrail implements Trail {
     tallied = 0;
     long next = query.position();
     for (int volumes = 0; length < STEP_BYTES && tallied == 0 && volumes < STEP_VOLUMES; ) {
-      TrailFileName fileName = shelf.find(next);
+      TrailFileName fileName = trailFiles.find(next);
       if (fileName == null || fileName.first() > next) {
         if (volumes > 0) {
           break;
         }
-        return new Step(false, fileName == null ? END : fileName.first(), shelf.end(), 0);
+        return new Step(false, fileName == null ? END : fileName.first(), trailFiles.end(), 0);
       }
       int lengthBefore = length;
       try {
@@ -109,12 +110,12 @@ public final class StoredTrail implements Trail {
         next = stopAt;
         volumes++;
       } catch (Pages.Damage damage) {
-        shelf.discard();
+        trailFiles.discard();
         length = lengthBefore;
         tallied = 0;
       }
     }
-    return new Step(true, next, shelf.end(), tallied);
+    return new Step(true, next, trailFiles.end(), tallied);
   }
 
   private void gather(TrailFileName fileName, long from, Query query) throws IOException {
@@ -122,7 +123,7 @@ public final class StoredTrail implements Trail {
     if (query.types() == 0 && fileName.entries() == 0) {
       return;
     }
-    try (TrailFile volume = shelf.open()) {
+    try (TrailFile volume = trailFiles.open()) {
       if (query.types() == 0) {
         volume.entries(from, END, this::take);
       } else if (volume.mayHold(query.fromNs(), query.toNs())) {

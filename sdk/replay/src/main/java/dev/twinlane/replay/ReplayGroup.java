@@ -106,8 +106,8 @@ public final class ReplayGroup implements Replayer.Listener {
     int strategy = deployment.strategy();
     if (owns.test(strategy) && !members.containsKey(strategy)) {
       dropReplayer(at);
-      Artifacts materials = code.apply(deployment);
-      Replica replica = Replica.start(deployment, at, materials.code().get(), materials.data());
+      Artifacts artifacts = code.apply(deployment);
+      Replica replica = Replica.start(deployment, at, artifacts.code().get(), artifacts.data());
       members.put(strategy, new Member(replica, new IntentLedger(), new TreeMap<>()));
     }
   }
@@ -124,9 +124,9 @@ public final class ReplayGroup implements Replayer.Listener {
   }
 
   /** Makes the change that a replica is stopped by, and frees a memory that is left over. */
-  static Replica revise(Replica old, Artifacts materials) {
+  static Replica revise(Replica old, Artifacts artifacts) {
     Memory memory = old.memory();
-    Replica next = old.revise(materials);
+    Replica next = old.revise(artifacts);
     if (!memory.equals(next.memory())) {
       memory.free();
     }

@@ -57,9 +57,9 @@ final class Shadow {
       return;
     }
     Deployment own = candidate.inPlaceOf(original.deployment());
-    Artifacts materials = artifacts(own, original.deployment());
+    Artifacts artifacts = artifacts(own, original.deployment());
     Replica replica =
-        Replica.start(own, original.position(), materials.code().get(), materials.data());
+        Replica.start(own, original.position(), artifacts.code().get(), artifacts.data());
     if (!replica.fault().isEmpty()) {
       throw new BadInputException(own.className() + " does not start: " + replica.fault());
     }
@@ -73,13 +73,13 @@ final class Shadow {
     Deployment own = candidate.inPlaceOf(former);
     own.checkFollows(former);
     Artifacts old = origin.code().apply(former);
-    Artifacts materials = artifacts(own, former);
+    Artifacts artifacts = artifacts(own, former);
     // A change would only say that the class cannot be used, and not why.
-    Strategy unused = materials.code().get();
+    Strategy unused = artifacts.code().get();
     Memory state = liveReplica().memory().duplicate();
     // The upgrade needs a position, and shares it with the last record.
     Replica copy = Replica.resume(former, position - 1, old.code().get(), old.data(), state);
-    Replica.Rehearsal trial = copy.rehearse(Entry.Change.Action.UPGRADE, own, materials);
+    Replica.Rehearsal trial = copy.rehearse(Entry.Change.Action.UPGRADE, own, artifacts);
     if (!trial.problem().isEmpty()) {
       throw new BadInputException("the upgrade of " + own.name() + " fails: " + trial.problem());
     }

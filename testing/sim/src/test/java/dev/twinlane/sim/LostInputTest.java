@@ -194,7 +194,7 @@ class LostInputTest {
         };
     return new WorkerHooks() {
       @Override
-      public void warm(Deployment deployment, Artifacts materials) {}
+      public void warm(Deployment deployment, Artifacts artifacts) {}
 
       @Override
       public Function<String, Strategy> load(byte[] jar) {

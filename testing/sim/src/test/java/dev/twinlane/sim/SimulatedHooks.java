@@ -14,7 +14,7 @@ interface SimulatedHooks extends WorkerHooks {
   }
 
   @Override
-  default void warm(Deployment deployment, Artifacts materials) {}
+  default void warm(Deployment deployment, Artifacts artifacts) {}
 
   @Override
   default void requireHeapBelow(int percent, boolean retried) {}

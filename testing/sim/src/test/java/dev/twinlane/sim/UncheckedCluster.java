@@ -23,7 +23,7 @@ final class UncheckedCluster {
     WorkerHooks hooks =
         new WorkerHooks() {
           @Override
-          public void warm(Deployment deployment, Artifacts materials) {}
+          public void warm(Deployment deployment, Artifacts artifacts) {}
 
           @Override
           public Function<String, Strategy> load(byte[] jar) {

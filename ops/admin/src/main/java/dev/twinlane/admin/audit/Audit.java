@@ -103,7 +103,7 @@ public final class Audit {
           true);
     }
     IntentFacts known = IntentFacts.gather(trails, order);
-    int own = known.register.series(clusterId);
+    int own = known.history.series(clusterId);
     if (own != OrderIds.UNKNOWN_SERIES && own != order.series()) {
       throw new UnknownOrderException(
           order.text(),

@@ -33,7 +33,7 @@ final class Explainer {
   private final OrderIds.Parts id;
   private final long position;
   private final IntentFacts known;
-  private final StrategyHistory register;
+  private final StrategyHistory history;
   private final SymbolLookup symbols;
   private final EntryView view;
   private final List<Logged> reports;
@@ -44,7 +44,7 @@ final class Explainer {
     this.known = known;
 
     position = OrderIds.position(id.id());
-    register = known.register;
+    history = known.history;
     version = known.settings.deployment();
     LoggedSymbols logged = new LoggedSymbols(configured);
     if (version != null) {
@@ -68,14 +68,14 @@ final class Explainer {
     // An outcome may lie in a gap. A later fill or cancellation still shows that it was accepted.
     Report outcome = own != null && own.type.isOutcome() ? own : null;
     Trail.Kept cause = known.cause;
-    ManualEntry.Request request = own == null ? null : register.requestOf(own.order);
+    ManualEntry.Request request = own == null ? null : history.requestOf(own.order);
     return new Explanation(
         id.text(),
         name(),
         id.lane(),
         position,
         OrderIds.ordinal(id.id()),
-        own == null ? null : known.almanac.dayAt(own.order.causeTimeNs),
+        own == null ? null : known.dayIndex.dayAt(own.order.causeTimeNs),
         own == null
             ? Explanation.UNKNOWN
             : Spelling.word(outcome == null ? Report.Type.ACCEPTED : outcome.type),
@@ -141,7 +141,7 @@ final class Explainer {
   }
 
   private String name() {
-    return register.name(id.strategy());
+    return history.name(id.strategy());
   }
 
   private String ending() {
@@ -170,7 +170,7 @@ final class Explainer {
   }
 
   private Explanation.Emitter emitter(long epoch) {
-    StrategyHistory.Grant grant = register.grant(epoch);
+    StrategyHistory.Grant grant = history.grant(epoch);
     return grant == null
         ? new Explanation.Emitter(epoch, null, null)
         : new Explanation.Emitter(epoch, grant.site().label(), Spelling.time(grant.timeNs()));
@@ -336,7 +336,7 @@ final class Explainer {
     HaltState halts = HaltState.NONE;
     Map<Long, DayIndex.Restraint> given = new HashMap<>();
     DayIndex.Restraint later = null;
-    for (DayIndex.Restraint one : known.almanac.restraintsThrough(last)) {
+    for (DayIndex.Restraint one : known.dayIndex.restraintsThrough(last)) {
       if (one.position() <= first) {
         // A strategy that is deployed later gets no lifting of its own.
         boolean endsAll =

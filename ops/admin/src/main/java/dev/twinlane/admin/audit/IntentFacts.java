@@ -24,9 +24,9 @@ final class IntentFacts {
   /** A report and its position. */
   record Logged(long position, Report report) {}
 
-  final StrategyHistory register = new StrategyHistory();
+  final StrategyHistory history = new StrategyHistory();
   SettingsInForce settings = new SettingsInForce();
-  final DayIndex almanac = new DayIndex();
+  final DayIndex dayIndex = new DayIndex();
   final Set<String> silentSites = new TreeSet<>();
   private final Set<Logged> reports =
       new TreeSet<>(
@@ -61,7 +61,7 @@ final class IntentFacts {
     List<Logged> counting = new ArrayList<>();
     for (Logged at : reports) {
       if (at.report.type != Report.Type.CANCELLED_UNSENT
-          || (!register.isVoid(at.position, at.report) && cancelled.add(at.report.order.id))) {
+          || (!history.isVoid(at.position, at.report) && cancelled.add(at.report.order.id))) {
         counting.add(at);
       }
     }
@@ -120,8 +120,8 @@ final class IntentFacts {
     for (Trail.Facts facts : answers.given().values()) {
       for (Kept kept : facts.entries()) {
         Entry entry = Entry.CODEC.fromBytes(kept.body());
-        register.add(kept.position(), kept.timeNs(), entry);
-        almanac.add(kept.position(), kept.timeNs(), entry);
+        history.add(kept.position(), kept.timeNs(), entry);
+        dayIndex.add(kept.position(), kept.timeNs(), entry);
       }
       for (Kept kept : facts.reports()) {
         Report report = new Report();

@@ -11,8 +11,8 @@ import java.util.Map;
 /** What a lane's rare entries say about its reports: the strategies, their grants, and the days. */
 final class LaneIndex {
   final int lane;
-  final DayIndex almanac = new DayIndex();
-  final Map<Integer, StrategyHistory> registers = new HashMap<>();
+  final DayIndex dayIndex = new DayIndex();
+  final Map<Integer, StrategyHistory> histories = new HashMap<>();
   final LoggedSymbols symbols;
   private final int clusterId;
 
@@ -23,21 +23,21 @@ final class LaneIndex {
   }
 
   void add(long position, long timeNs, Entry entry) {
-    almanac.add(position, timeNs, entry);
+    dayIndex.add(position, timeNs, entry);
     Deployment deployment = StrategyHistory.deploymentOf(entry);
     if (deployment != null) {
       symbols.add(position, deployment);
     }
     if (StrategyHistory.strategyOf(entry) >= 0) {
-      register(StrategyHistory.strategyOf(entry)).add(position, timeNs, entry);
+      history(StrategyHistory.strategyOf(entry)).add(position, timeNs, entry);
     }
   }
 
-  StrategyHistory register(int strategy) {
-    return registers.computeIfAbsent(strategy, unseen -> new StrategyHistory());
+  StrategyHistory history(int strategy) {
+    return histories.computeIfAbsent(strategy, unseen -> new StrategyHistory());
   }
 
   int series(int strategy) {
-    return register(strategy).series(clusterId);
+    return history(strategy).series(clusterId);
   }
 }

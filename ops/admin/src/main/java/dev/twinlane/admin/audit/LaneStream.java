@@ -183,19 +183,19 @@ final class LaneStream {
     }
     requireSameLog();
     int strategy = report.order.strategy;
-    StrategyHistory register = index.register(strategy);
-    if (register.versionAt(position) == null) {
+    StrategyHistory history = index.history(strategy);
+    if (history.versionAt(position) == null) {
       throw new BadInputException(
           "neither site keeps the deployment of strategy %d of lane %d"
               .formatted(strategy, index.lane));
     } else if (!wanted.isInTime(report)
-        || !(strategies.isEmpty() || strategies.contains(register.name(strategy)))) {
+        || !(strategies.isEmpty() || strategies.contains(history.name(strategy)))) {
       return;
     }
     if (report.type == Report.Type.CANCELLED_UNSENT) {
       recallCancellations(OrderIds.position(report.order.id));
     }
-    if (repeats.admits(position, report, register)
+    if (repeats.admits(position, report, history)
         && (position > place.position || leg >= place.rows)) {
       moveTo(position, leg + 1);
       rows.take(new Row(index, position, report));
@@ -214,7 +214,7 @@ final class LaneStream {
                 long position = Records.position(buffer, record);
                 Report report = Selection.report(buffer, record);
                 if (position < cancellationsFrom) {
-                  repeats.admits(position, report, index.register(report.order.strategy));
+                  repeats.admits(position, report, index.history(report.order.strategy));
                 }
               });
       if (!step.held() && next > step.end()) {

@@ -16,15 +16,15 @@ final class Repeats {
    * the outbox, so no more than an outbox's worth of later ones can come before its repeat. Twice
    * that is remembered.
    */
-  boolean admits(long position, Report report, StrategyHistory register) {
+  boolean admits(long position, Report report, StrategyHistory history) {
     if (report.type != Report.Type.CANCELLED_UNSENT) {
       return true;
-    } else if (register.isVoid(position, report)) {
+    } else if (history.isVoid(position, report)) {
       return false;
     }
     NavigableSet<Long> recent =
         seen.computeIfAbsent(report.order.strategy, first -> new TreeSet<>());
-    StrategyHistory.Version version = register.versionAt(Long.MAX_VALUE);
+    StrategyHistory.Version version = history.versionAt(Long.MAX_VALUE);
     boolean isNew = recent.add(report.order.id);
     if (version != null && recent.size() > 2L * version.outboxIntents()) {
       recent.pollFirst();

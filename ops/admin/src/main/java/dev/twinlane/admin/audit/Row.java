@@ -14,14 +14,14 @@ import org.jspecify.annotations.Nullable;
 /** One report as a row of its {@link Table}. Making its cells costs far more than finding it. */
 public final class Row {
   private final LaneIndex index;
-  private final StrategyHistory register;
+  private final StrategyHistory history;
   private final long position;
   private final Report report;
   private final SymbolLookup symbols;
 
   Row(LaneIndex index, long position, Report report) {
     this.index = index;
-    this.register = index.register(report.order.strategy);
+    this.history = index.history(report.order.strategy);
     this.position = position;
     this.report = report;
     symbols = index.symbols.at(position);
@@ -41,7 +41,7 @@ public final class Row {
   }
 
   public String strategy() {
-    return register.name(report.order.strategy);
+    return history.name(report.order.strategy);
   }
 
   public long intent() {
@@ -74,7 +74,7 @@ public final class Row {
           case FILLS -> fill(report.order);
           case UPDATES -> update(report.order);
         };
-    ManualEntry.Request request = register.requestOf(report.order);
+    ManualEntry.Request request = history.requestOf(report.order);
     @Nullable Object[] shared = {
       report.reason == Reason.NONE ? whyUnsent() : Spelling.word(report.reason),
       orNull(report.details.reason()),
@@ -92,8 +92,8 @@ public final class Row {
   }
 
   private @Nullable Object[] order(Order order) {
-    StrategyHistory.Grant grant = register.grant(report.epoch);
-    StrategyHistory.Version version = register.versionOf(order);
+    StrategyHistory.Grant grant = history.grant(report.epoch);
+    StrategyHistory.Version version = history.versionOf(order);
     return new @Nullable Object[] {
       id(order.id),
       strategy(),
@@ -116,7 +116,7 @@ public final class Row {
       grant == null ? null : Spelling.word(grant.site()),
       version == null ? null : version.number(),
       version == null ? null : version.jarHash(),
-      index.almanac.dayAt(order.causeTimeNs)
+      index.dayIndex.dayAt(order.causeTimeNs)
     };
   }
 
@@ -133,7 +133,7 @@ public final class Row {
       pricing().decimal(report.fillPrice),
       report.leavesQuantity,
       Spelling.time(report.timeNs),
-      index.almanac.dayAt(report.timeNs),
+      index.dayIndex.dayAt(report.timeNs),
       // The simulated exchange names a fill only by its report's number.
       execution.isEmpty() ? Long.toString(report.sequence) : execution,
       report.type == Report.Type.BUSTED ? "bust" : "fill",
@@ -153,7 +153,7 @@ public final class Row {
       report.fillPrice == 0 ? null : pricing().decimal(report.fillPrice),
       report.leavesQuantity,
       Spelling.time(report.timeNs),
-      index.almanac.dayAt(report.timeNs)
+      index.dayIndex.dayAt(report.timeNs)
     };
   }
 

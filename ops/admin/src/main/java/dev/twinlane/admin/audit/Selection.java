@@ -138,7 +138,7 @@ public final class Selection {
           LaneReader.REGISTERS,
           (timeNs, buffer, record) -> {
             if (Records.entry(buffer, record) instanceof AuditEntry.Denied denied) {
-              String name = lane.index.register(denied.strategy()).name(denied.strategy());
+              String name = lane.index.history(denied.strategy()).name(denied.strategy());
               Map<String, Long> news = counts.news(denied);
               if (timeNs >= times.fromNs()
                   && timeNs < endNs
@@ -212,8 +212,8 @@ public final class Selection {
         1,
         numbers(lane, filter.strategies()),
         Math.max(
-            filter.fromNs(), day == 0 ? Long.MIN_VALUE : lane.index.almanac.openAfterNs(day - 1)),
-        Math.min(filter.toNs(), day == 0 ? Long.MAX_VALUE : lane.index.almanac.openAfterNs(day)),
+            filter.fromNs(), day == 0 ? Long.MIN_VALUE : lane.index.dayIndex.openAfterNs(day - 1)),
+        Math.min(filter.toNs(), day == 0 ? Long.MAX_VALUE : lane.index.dayIndex.openAfterNs(day)),
         types.stream().mapToInt(Trail.Query::bit).sum(),
         filter.byOwnTime(),
         tally);
@@ -224,7 +224,7 @@ public final class Selection {
     return (timeNs, buffer, record) -> {
       long position = Records.position(buffer, record);
       Report report = report(buffer, record);
-      if (repeats.admits(position, report, lane.index.register(report.order.strategy))
+      if (repeats.admits(position, report, lane.index.history(report.order.strategy))
           && (partial || report.timeNs < untilNs)) {
         rows.take(new Row(lane.index, position, report));
       }
@@ -248,7 +248,7 @@ public final class Selection {
   }
 
   private static int[] numbers(LaneReader lane, List<String> names) {
-    return lane.index.registers.entrySet().stream()
+    return lane.index.histories.entrySet().stream()
         .filter(known -> names.contains(known.getValue().name(known.getKey())))
         .mapToInt(Map.Entry::getKey)
         .sorted()

@@ -17,9 +17,9 @@ import java.util.stream.IntStream;
 /**
  * Works out what linked groups have left unhedged. It is no part of replay.
  *
- * <p>It goes through the groups in order. Fills that named no group even the oldest out first, and
- * so does what a later group has in excess. What is of no use stays with its own group. Shares are
- * fractions until the end, so no rounding adds up.
+ * <p>It goes through the groups in order. Fills that named no group, and a later group's excess,
+ * are set against the oldest uneven group first. Shares that no group needs stay with their own.
+ * Shares are kept as fractions until the end, so that rounding does not add up.
  */
 public final class Unhedged {
   /** Fewer shares than this are an error of floating point. */
@@ -140,7 +140,10 @@ public final class Unhedged {
       return shares - left;
     }
 
-    /** Shares that trade all legs in their ratio open or close a sound position, and hedge none. */
+    /**
+     * Returns how many whole groups the unassigned shares make up. Those open or close a balanced
+     * position, and hedge nothing.
+     */
     double wholeGroupsInLoose() {
       DoubleSummaryStatistics fractions =
           group.legs().stream()

@@ -15,17 +15,18 @@ import org.agrona.collections.Long2LongHashMap;
  * even. It only adds fills up. What they leave unhedged is judged outside the replicated state, so
  * that a better judgement changes no replay.
  *
- * <p>A group is named by its first row. An open order whose fills go to a group has a row too: one
- * that names it, or one that names none and is saved while it is the latest under way in its
- * symbol.
+ * <p>A group is named by its first row. A hedge, which is an open order whose fills count for a
+ * group, has a row too. It either names its group, or is taken to hedge the latest group that is
+ * under way in its symbol. /
  */
 public final class GroupTable implements Groups {
   /** Past this many rows, or half the room, old groups are joined. */
   private static final int ROWS_KEPT_APART = 256;
 
   /**
-   * One basket passes that, and no hedge can name a group that was joined. So while there is room,
-   * a group is not old until so many times its rows follow it.
+   * A single basket can exceed {@link #ROWS_KEPT_APART}, and no hedge can name a group once it is
+   * joined. So while there is room, a group counts as old only when this many times its rows follow
+   * it.
    */
   private static final int GROUPS_KEPT_APART = 4;
 
@@ -269,8 +270,8 @@ public final class GroupTable implements Groups {
   }
 
   /**
-   * Hedges that name no group leave ended groups behind. Two in the same symbols and ratio can
-   * stand as one, so the table keeps room with nothing lost.
+   * Joins two ended groups with the same symbols and ratio, which frees rows and loses nothing.
+   * Such groups pile up when hedges name no group.
    */
   private void joinOldestAlike() {
     firstOfShape.clear();

@@ -29,17 +29,17 @@ final class DeterminismCheck {
   private static final Pattern MACHINE_ERROR =
       Pattern.compile("java/lang/(StackOverflow|OutOfMemory|VirtualMachine)Error");
 
-  private final ClassHierarchy family;
+  private final ClassHierarchy hierarchy;
   private final FieldWrites writes;
-  private final ToStringCheck spellings;
+  private final ToStringCheck toStrings;
   private final Set<MethodNode> calledByDeclare = new HashSet<>();
   private final Set<AbstractInsnNode> lateWrites = new HashSet<>();
   private final Set<String> problems = new LinkedHashSet<>();
 
   private DeterminismCheck(Program program) {
-    family = new ClassHierarchy(program);
-    writes = new FieldWrites(program, family);
-    spellings = new ToStringCheck(program, family);
+    hierarchy = new ClassHierarchy(program);
+    writes = new FieldWrites(program, hierarchy);
+    toStrings = new ToStringCheck(program, hierarchy);
     ArrayDeque<MethodNode> next = new ArrayDeque<>();
     program.classes().stream()
         .flatMap(type -> type.methods.stream())
@@ -50,7 +50,7 @@ final class DeterminismCheck {
       if (calledByDeclare.add(method)) {
         for (AbstractInsnNode instruction : method.instructions) {
           if (instruction instanceof MethodInsnNode) {
-            next.addAll(family.targets(Program.members(instruction).get(0)));
+            next.addAll(hierarchy.targets(Program.members(instruction).get(0)));
           }
         }
       }
@@ -72,7 +72,7 @@ final class DeterminismCheck {
     }
     // Following every object takes longer, and can only be done through the allowed JDK.
     if (admitting && check.problems.isEmpty() && !program.classes().isEmpty()) {
-      check.lateWrites.addAll(LateWrites.in(program, check.family));
+      check.lateWrites.addAll(LateWrites.in(program, check.hierarchy));
       if (!check.lateWrites.isEmpty()) {
         program
             .classes()
@@ -98,7 +98,7 @@ final class DeterminismCheck {
           .forEach(block -> found.add("catches an error of the machine; let the budgets act"));
       if (instruction.getOpcode() >= 0 && frames[i] != null) {
         checkInstruction(method, instruction, found);
-        spellings.objection(instruction, frames[i]).ifPresent(found::add);
+        toStrings.objection(instruction, frames[i]).ifPresent(found::add);
         report(place + line, found);
       }
     }
@@ -128,7 +128,7 @@ final class DeterminismCheck {
       MethodNode method, AbstractInsnNode instruction, List<String> found) {
     for (Program.Member member : Program.members(instruction)) {
       // A record's or an enum's hashCode is the JDK's, whichever class the call names.
-      (member.name().equals("hashCode") ? Optional.of(member) : family.foreign(member))
+      (member.name().equals("hashCode") ? Optional.of(member) : hierarchy.foreign(member))
           .filter(foreign -> !foreign.name().isEmpty())
           .flatMap(AllowedJdk::objection)
           .ifPresent(found::add);

@@ -36,13 +36,13 @@ final class FieldWrites {
   private static final Pattern JDK_COPIERS =
       Pattern.compile(".*\\.(clone|copyOf\\w*|toArray|iterator)|java/(lang/String|math/\\w+)\\..*");
 
-  private final ClassHierarchy family;
+  private final ClassHierarchy hierarchy;
   private final Map<MethodNode, Set<AbstractInsnNode>> returned = new HashMap<>();
   private final Map<MethodNode, Set<AbstractInsnNode>> changed = new HashMap<>();
   private final Map<AbstractInsnNode, List<FieldInsnNode>> writes = new HashMap<>();
 
-  FieldWrites(Program program, ClassHierarchy family) {
-    this.family = family;
+  FieldWrites(Program program, ClassHierarchy hierarchy) {
+    this.hierarchy = hierarchy;
     for (boolean grew = true; grew; ) {
       grew = false;
       for (ClassNode type : program.classes()) {
@@ -134,7 +134,7 @@ final class FieldWrites {
 
   private Stream<AbstractInsnNode> summed(
       Program.Member call, Map<MethodNode, Set<AbstractInsnNode>> summaries) {
-    return family.targets(call).stream()
+    return hierarchy.targets(call).stream()
         .flatMap(target -> summaries.getOrDefault(target, Set.of()).stream());
   }
 

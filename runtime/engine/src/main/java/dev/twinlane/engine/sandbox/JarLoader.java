@@ -9,14 +9,14 @@ import java.util.List;
  */
 final class JarLoader extends ClassLoader {
   final Program program;
-  private final ClassHierarchy family;
+  private final ClassHierarchy hierarchy;
   private final boolean forOneStrategy;
 
   JarLoader(Program program, boolean forOneStrategy) {
     super("strategy", ClassLoader.getPlatformClassLoader());
     this.program = program;
     this.forOneStrategy = forOneStrategy;
-    family = new ClassHierarchy(program);
+    hierarchy = new ClassHierarchy(program);
     // Both replicas must skip assert statements, whatever flags their JVMs have.
     setDefaultAssertionStatus(false);
   }
@@ -46,7 +46,7 @@ final class JarLoader extends ClassLoader {
     if (!program.has(internalName)) {
       throw new ClassNotFoundException(name);
     }
-    byte[] bytes = Metering.rewrite(program.parse(internalName), program, family);
+    byte[] bytes = Metering.rewrite(program.parse(internalName), program, hierarchy);
     return defineClass(name, bytes, 0, bytes.length);
   }
 }

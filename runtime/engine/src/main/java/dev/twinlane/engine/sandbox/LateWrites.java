@@ -67,15 +67,15 @@ final class LateWrites {
   private static final Set<String> CALLED_UNASKED = Set.of("toString", "equals", "compareTo");
 
   private final ObjectFlow flow = new ObjectFlow();
-  private final ClassHierarchy family;
+  private final ClassHierarchy hierarchy;
   private final int depth;
   private final LibraryFlow library = new LibraryFlow(flow, this);
   private final Map<MethodNode, Frame<SourceValue>[]> frames = new HashMap<>();
   private final List<Change> changes = new ArrayList<>();
 
-  private LateWrites(Program program, ClassHierarchy family, int depth) {
+  private LateWrites(Program program, ClassHierarchy hierarchy, int depth) {
     this.depth = depth;
-    this.family = family;
+    this.hierarchy = hierarchy;
     for (ClassNode type : program.classes()) {
       for (MethodNode method : type.methods) {
         frames.put(method, Program.analyze(type, method, new Catching()));
@@ -84,10 +84,10 @@ final class LateWrites {
   }
 
   /** Returns the instructions that make such changes. */
-  static Set<AbstractInsnNode> in(Program program, ClassHierarchy family) {
+  static Set<AbstractInsnNode> in(Program program, ClassHierarchy hierarchy) {
     // Less depth may take one object for another, and so miss more.
     for (int depth = DEPTH; ; depth--) {
-      LateWrites writes = new LateWrites(program, family, depth);
+      LateWrites writes = new LateWrites(program, hierarchy, depth);
       if (writes.search(program)) {
         return writes.changes.stream()
             .filter(change -> change.changed.holdsOnly(object -> object.site().path().inSetUp()))
@@ -100,7 +100,7 @@ final class LateWrites {
   private boolean search(Program program) {
     Path setUp = new Path(true, List.of());
     for (ClassNode type : program.classes()) {
-      family.declared(type.name, "<clinit>()V").forEach(method -> enter(method, setUp));
+      hierarchy.declared(type.name, "<clinit>()V").forEach(method -> enter(method, setUp));
     }
     String type = program.classes().iterator().next().name;
     Made strategy = new Made(new Site(new InsnNode(Opcodes.NEW), setUp), type);
@@ -114,14 +114,14 @@ final class LateWrites {
   }
 
   private void runOn(Made receiver, String signature, Path path) {
-    for (MethodNode method : family.resolve(receiver.type(), signature)) {
+    for (MethodNode method : hierarchy.resolve(receiver.type(), signature)) {
       enter(method, path);
       flow.variable(method, path, Operands.ARGUMENTS.get(0)).add(receiver);
     }
   }
 
   private void noteMade(Made object) {
-    for (MethodNode method : family.calledByLibrary(object.type())) {
+    for (MethodNode method : hierarchy.calledByLibrary(object.type())) {
       if (CALLED_UNASKED.contains(method.name)) {
         Site site = new Site(object.site().instruction(), new Path(false, List.of()));
         int count = Type.getArgumentCount(method.desc) + 1;
@@ -272,7 +272,7 @@ final class LateWrites {
       return;
     }
     String signature = called.name() + called.descriptor();
-    List<MethodNode> named = family.resolve(called.owner(), signature);
+    List<MethodNode> named = hierarchy.resolve(called.owner(), signature);
     boolean isPrivate = named.stream().anyMatch(m -> (m.access & Opcodes.ACC_PRIVATE) != 0);
     if (dispatch != Dispatch.VIRTUAL || isPrivate) {
       named.forEach(method -> run(site, method, given, result));
@@ -287,7 +287,7 @@ final class LateWrites {
         .get(0)
         .forEach(
             receiver -> {
-              List<MethodNode> methods = family.resolve(receiver.type(), signature);
+              List<MethodNode> methods = hierarchy.resolve(receiver.type(), signature);
               if (receiver.site().instruction() instanceof InvokeDynamicInsnNode lambda
                   && lambda.name.equals(called.name())
                   && Type.getArgumentCount(lambda.bsmArgs[0].toString()) == rest.size()) {
@@ -299,7 +299,7 @@ final class LateWrites {
             });
     Runnable byLibrary =
         () ->
-            family
+            hierarchy
                 .ofLibrary(called)
                 .ifPresent(member -> library.call(site, member, true, join(others, rest), result));
     // No variable holds the API's objects or strings, but each function is known.
@@ -351,7 +351,7 @@ final class LateWrites {
       int count = Type.getArgumentCount(lambda.bsmArgs[0].toString());
       runLambda(site, object, lambda, Collections.nCopies(count, arguments), result);
     }
-    for (MethodNode method : family.calledByLibrary(object.type())) {
+    for (MethodNode method : hierarchy.calledByLibrary(object.type())) {
       List<Variable> rest = Collections.nCopies(Type.getArgumentCount(method.desc), arguments);
       run(site, method, join(only(object), rest), result);
     }

@@ -67,7 +67,7 @@ final class Metering extends LocalVariablesSorter {
     return owner.equals(STRING) && descriptor.endsWith(")L" + STRING + ";");
   }
 
-  static byte[] rewrite(ClassNode type, Program program, ClassHierarchy family) {
+  static byte[] rewrite(ClassNode type, Program program, ClassHierarchy hierarchy) {
     ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_MAXS);
     ChargedReferences references = new ChargedReferences(type);
     Iterator<MethodNode> methods = type.methods.iterator();
@@ -88,7 +88,7 @@ final class Metering extends LocalVariablesSorter {
                 loops(method)
                     || !method.tryCatchBlocks.isEmpty()
                     || program.mayRecurse(type, method),
-                program.isLambdaBody(method) || family.overridesLibrary(type.name, method),
+                program.isLambdaBody(method) || hierarchy.overridesLibrary(type.name, method),
                 references,
                 super.visitMethod(access, name, descriptor, signature, exceptions));
           }

@@ -19,11 +19,11 @@ final class SharedStatics {
           "\\w|Ljava/(lang/(String|Boolean|Byte|Character|Short|Integer|Long|Float|Double)|math/\\w+);");
 
   private final Program program;
-  private final ClassHierarchy family;
+  private final ClassHierarchy hierarchy;
 
   private SharedStatics(Program program) {
     this.program = program;
-    family = new ClassHierarchy(program);
+    hierarchy = new ClassHierarchy(program);
   }
 
   static boolean mayChange(Program program) {
@@ -42,7 +42,7 @@ final class SharedStatics {
             .map(field -> field.name + field.desc)
             .collect(Collectors.toSet());
     return statics.stream().anyMatch(field -> !isConstant(field.desc.replace("[", "")))
-        || (!tables.isEmpty() && !new TableUses(program, family, tables).onlyRead());
+        || (!tables.isEmpty() && !new TableUses(program, hierarchy, tables).onlyRead());
   }
 
   private boolean isConstant(String descriptor) {
@@ -57,7 +57,7 @@ final class SharedStatics {
     }
     return program.reached(name).filter(type -> (type.access & Opcodes.ACC_ENUM) != 0).isPresent()
         && program.classes().stream()
-            .filter(type -> family.line(type.name).contains(name))
+            .filter(type -> hierarchy.line(type.name).contains(name))
             .flatMap(type -> type.fields.stream())
             .filter(field -> !isStatic(field))
             .allMatch(

@@ -27,7 +27,7 @@ final class TableUses {
   private record Argument(MethodNode method, int place) {}
 
   private final Program program;
-  private final ClassHierarchy family;
+  private final ClassHierarchy hierarchy;
   private final Set<String> tables;
   private final Map<Argument, AbstractInsnNode> arguments = new HashMap<>();
 
@@ -38,9 +38,9 @@ final class TableUses {
   private boolean beyondReading;
 
   /** {@code tables} has each field's name and descriptor, joined. */
-  TableUses(Program program, ClassHierarchy family, Set<String> tables) {
+  TableUses(Program program, ClassHierarchy hierarchy, Set<String> tables) {
     this.program = program;
-    this.family = family;
+    this.hierarchy = hierarchy;
     this.tables = tables;
   }
 
@@ -86,7 +86,7 @@ final class TableUses {
     if (opcode >= Opcodes.IALOAD && opcode <= Opcodes.SALOAD) {
       raise(use, most - 1);
     } else if (use instanceof MethodInsnNode call && runsOnlyTheJarsCode(call)) {
-      for (MethodNode target : family.targets(Program.members(call).get(0))) {
+      for (MethodNode target : hierarchy.targets(Program.members(call).get(0))) {
         for (int place = 0; place < given.size(); place++) {
           raise(argument(target, place), dimensionsOf(given.get(place)));
         }
@@ -104,8 +104,8 @@ final class TableUses {
     Program.Member member = Program.members(call).get(0);
     return call.getOpcode() != Opcodes.INVOKEINTERFACE
         && program.has(call.owner)
-        && family.foreign(member).isEmpty()
-        && !family.targets(member).isEmpty();
+        && hierarchy.foreign(member).isEmpty()
+        && !hierarchy.targets(member).isEmpty();
   }
 
   private final class Follower extends SourceInterpreter {

@@ -29,11 +29,11 @@ final class ToStringCheck {
           "java/(lang/String\\.valueOf|util/Objects\\.toString)\\(Ljava/lang/Object;.*");
 
   private final Program program;
-  private final ClassHierarchy family;
+  private final ClassHierarchy hierarchy;
 
-  ToStringCheck(Program program, ClassHierarchy family) {
+  ToStringCheck(Program program, ClassHierarchy hierarchy) {
     this.program = program;
-    this.family = family;
+    this.hierarchy = hierarchy;
   }
 
   /** {@code before} must come from an analysis by {@link Types}. */
@@ -65,7 +65,7 @@ final class ToStringCheck {
     if (PLAIN.matcher(type.getDescriptor()).matches() || !seen.add(type)) {
       return Optional.empty();
     }
-    for (String name : family.line(type.getInternalName())) {
+    for (String name : hierarchy.line(type.getInternalName())) {
       Optional<ClassNode> own = program.reached(name);
       if (own.isPresent() && own.get().superName.equals("java/lang/Record")) {
         return own.get().fields.stream()

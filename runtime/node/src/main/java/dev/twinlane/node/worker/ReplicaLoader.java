@@ -44,7 +44,7 @@ final class ReplicaLoader implements Agent {
   private final WorkerHooks hooks;
   private final Topology topology;
   private final Snapshots snapshots;
-  private final ArtifactCache library;
+  private final ArtifactCache cache;
   private final BiConsumer<ReplicaSlot, TrackedReplica> loaded;
   private final BiConsumer<ReplicaSlot, TrackedReplica> kept;
   private final Consumer<ReplicaSlot> starved;
@@ -60,7 +60,7 @@ final class ReplicaLoader implements Agent {
       WorkerLaneId self,
       WorkerHooks hooks,
       Snapshots snapshots,
-      ArtifactCache library,
+      ArtifactCache cache,
       Background background,
       BiConsumer<ReplicaSlot, TrackedReplica> loaded,
       BiConsumer<ReplicaSlot, TrackedReplica> kept,
@@ -71,7 +71,7 @@ final class ReplicaLoader implements Agent {
     this.hooks = hooks;
     this.topology = topology;
     this.snapshots = snapshots;
-    this.library = library;
+    this.cache = cache;
     this.loaded = loaded;
     this.kept = kept;
     this.background = background;
@@ -314,19 +314,19 @@ final class ReplicaLoader implements Agent {
    * Starts to make the replica if its jar and data are here, and returns whether it waits no more.
    */
   private boolean supply(Build build) {
-    Artifacts materials = library.find(build.deployment);
-    if (materials != null && !build.slot.awaitsLoneStateEntry()) {
+    Artifacts artifacts = cache.find(build.deployment);
+    if (artifacts != null && !build.slot.awaitsLoneStateEntry()) {
       boolean suspect = build.slot.distrusted || build.slot.standing.suspended();
       build.slot.building = true;
       background.submit(
-          () -> make(build, materials, suspect),
+          () -> make(build, artifacts, suspect),
           done -> {
             build.slot.building = false;
             done.run();
           });
       return true;
     }
-    if (materials == null && library.lacksMemoryFor(build.deployment)) {
+    if (artifacts == null && cache.lacksMemoryFor(build.deployment)) {
       starved.accept(build.slot);
     }
     if (build.restored.map(Snapshots.Restored::position).orElse(build.slot.deployedAt) + 1
@@ -342,13 +342,13 @@ final class ReplicaLoader implements Agent {
   /**
    * {@code suspect} says that the last replica went wrong, for which a data set may be to blame.
    */
-  private Runnable make(Build build, Artifacts materials, boolean suspect) {
+  private Runnable make(Build build, Artifacts artifacts, boolean suspect) {
     boolean hasCode = false;
     try {
       if (suspect) {
-        materials.data().values().forEach(set -> ((LoadedData) set).scan());
+        artifacts.data().values().forEach(set -> ((LoadedData) set).scan());
       }
-      Strategy code = materials.code().get();
+      Strategy code = artifacts.code().get();
       hasCode = true;
       HeapLimit.LOAD.require(hooks, code);
       Replica replica =
@@ -357,11 +357,11 @@ final class ReplicaLoader implements Agent {
               .map(
                   from ->
                       Replica.resume(
-                          build.deployment, from.position(), code, materials.data(), from.memory()))
+                          build.deployment, from.position(), code, artifacts.data(), from.memory()))
               .orElseGet(
                   () ->
                       Replica.start(
-                          build.deployment, build.slot.deployedAt, code, materials.data()));
+                          build.deployment, build.slot.deployedAt, code, artifacts.data()));
       // State that owes nothing to snapshots that were trusted alone may have been built to replace
       // them.
       Proof start = build.restored.map(Snapshots.Restored::proof).orElse(Proof.TWINS);

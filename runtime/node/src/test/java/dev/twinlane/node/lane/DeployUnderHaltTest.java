@@ -17,7 +17,7 @@ class DeployUnderHaltTest {
   private static final Entry.Session OPEN = new Entry.Session(0, 5, true);
 
   private final SoloLog log = new SoloLog();
-  private final HaltAppender halter = new HaltAppender(log.state, log.appender);
+  private final HaltAppender haltAppender = new HaltAppender(log.state, log.appender);
   private final Sequencer sequencer;
 
   DeployUnderHaltTest() {
@@ -33,7 +33,7 @@ class DeployUnderHaltTest {
 
   @Test
   void haltOfAllThatIsNotYetCommittedCoversADeployment() {
-    halter.propose(ALL);
+    haltAppender.propose(ALL);
     deploy(SoloLog.deploy(3));
     assertThat(log.entries(Halt.class))
         .containsExactly(ALL, new Halt(7, "s3", false, "ann", "bad feed"));
@@ -41,7 +41,7 @@ class DeployUnderHaltTest {
 
   @Test
   void newStrategyIsHaltedBeforeItHearsOfTheOpen() {
-    halter.propose(ALL);
+    haltAppender.propose(ALL);
     log.commit();
     deploy(SoloLog.deploy(3));
     assertThat(tags(log.batches.get(log.batches.size() - 1)))
@@ -56,18 +56,18 @@ class DeployUnderHaltTest {
 
   @Test
   void neitherALiftedHaltNorAnotherStrategysCoversADeployment() {
-    halter.propose(ALL);
+    haltAppender.propose(ALL);
     log.commit(new Entry.Lift(Halt.ALL, Long.MAX_VALUE, "ann"));
     deploy(SoloLog.deploy(3));
     Halt single = new Halt(8, "s3", false, "ann", "");
-    halter.propose(single);
+    haltAppender.propose(single);
     deploy(SoloLog.deploy(4));
     assertThat(log.entries(Halt.class)).containsExactly(ALL, single);
   }
 
   @Test
   void noBatchHoldsADeploymentWithoutItsHaltAndTheOpen() {
-    halter.propose(ALL);
+    haltAppender.propose(ALL);
     log.commit();
     int before = log.batches.size();
     int[] symbols = IntStream.range(0, 20_000).toArray();
@@ -88,7 +88,7 @@ class DeployUnderHaltTest {
   }
 
   private void deploy(Entry.Deploy... deploys) {
-    sequencer.commands.deploy(List.of(deploys), halter.haltOfAll());
+    sequencer.commands.deploy(List.of(deploys), haltAppender.haltOfAll());
     log.commit();
   }
 

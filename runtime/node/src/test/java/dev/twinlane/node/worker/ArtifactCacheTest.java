@@ -27,12 +27,12 @@ class ArtifactCacheTest {
   @Test
   void aJarThatNoReplicaRunsIsLetGoAndFetchedAgainWhenNeeded() {
     world.start("north.log/0", ArtifactCacheTest::logNode);
-    FakeEndpoint<ArtifactCache> worker = world.start("north.worker1/0", ArtifactCacheTest::library);
+    FakeEndpoint<ArtifactCache> worker = world.start("north.worker1/0", ArtifactCacheTest::cache);
     assertThat(holds(worker)).containsExactly(false, false);
     assertThat(holds(worker)).containsExactly(true, true);
 
     for (int second = 0; second < 180; second++) {
-      worker.call(library -> {}); // has it polled, as a worker's lease does
+      worker.call(cache -> {}); // has it polled, as a worker's lease does
       world.runFor(World.SECOND_NS);
     }
 
@@ -44,7 +44,7 @@ class ArtifactCacheTest {
   private List<Boolean> holds(FakeEndpoint<ArtifactCache> worker) {
     List<Boolean> held = new ArrayList<>();
     for (byte[] jar : List.of(RUNNING, REPLACED)) {
-      worker.call(library -> held.add(library.find(deployment(jar)) != null));
+      worker.call(cache -> held.add(cache.find(deployment(jar)) != null));
     }
     world.runFor(World.SECOND_NS);
     return held;
@@ -56,7 +56,7 @@ class ArtifactCacheTest {
         0, "s", 0, Site.NORTH, 1, hash, "S", Map.of(), new int[0], 0, Deployment.Limits.DEFAULTS);
   }
 
-  private static ArtifactCache library(Environment environment) {
+  private static ArtifactCache cache(Environment environment) {
     return new ArtifactCache(
         environment,
         new Topology(1, 1, List.of(Site.SOUTH), Settings.DEFAULTS),

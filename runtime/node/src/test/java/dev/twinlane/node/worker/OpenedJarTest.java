@@ -23,7 +23,7 @@ class OpenedJarTest implements WorkerHooks {
   }
 
   @Override
-  public void warm(Deployment deployment, Artifacts materials) {
+  public void warm(Deployment deployment, Artifacts artifacts) {
     warmed.add(deployment.className());
   }
 

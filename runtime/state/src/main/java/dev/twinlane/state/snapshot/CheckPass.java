@@ -19,19 +19,19 @@ final class CheckPass extends Pass {
 
   @Override
   public void run() throws IOException {
-    SlotPair shelf = context.store.shelf(account.strategy);
+    SlotPair slotPair = context.store.slotPair(account.strategy);
     if (reader == null) {
       if (doubted) {
-        shelf.doubt();
+        slotPair.doubt();
       }
-      SnapshotSlot slot = shelf.toCheck();
+      SnapshotSlot slot = slotPair.toCheck();
       reader = slot == null ? null : new SlotReader(slot);
     }
     if (reader != null) {
       scannedBytes = reader.step(null);
     }
     if (reader == null || reader.isFinished()) {
-      held = shelf.held();
+      held = slotPair.held();
     }
   }
 

@@ -131,26 +131,26 @@ final class Download {
 
     @Override
     public void run() throws IOException {
-      SlotPair shelf = context.store.shelf(header.strategy());
+      SlotPair slotPair = context.store.slotPair(header.strategy());
       try {
-        store(shelf);
+        store(slotPair);
       } catch (IOException e) {
         drop();
-        (writer == null ? shelf.toOverwrite() : writer.slot()).delete();
+        (writer == null ? slotPair.toOverwrite() : writer.slot()).delete();
         failure = String.valueOf(e.getMessage());
-        held = shelf.held();
+        held = slotPair.held();
       }
     }
 
-    private void store(SlotPair shelf) throws IOException {
+    private void store(SlotPair slotPair) throws IOException {
       if (offset == 0) {
         try {
           memory = loads ? Memory.toLoad(header.bytes()) : null;
-          writer = new SlotWriter(shelf.toOverwrite(), header.bytes());
+          writer = new SlotWriter(slotPair.toOverwrite(), header.bytes());
         } catch (OutOfMemoryError e) {
           failure = "there is no memory for it";
           lackedMemory = true;
-          held = shelf.held();
+          held = slotPair.held();
         }
       }
       writtenBytes = 0;
@@ -171,7 +171,7 @@ final class Download {
         } else {
           to.seal(header);
         }
-        held = shelf.held();
+        held = slotPair.held();
       }
     }
 

@@ -121,9 +121,9 @@ final class FetchServer implements LinkHandler {
     }
 
     private void offer(Ask ask) throws IOException {
-      SlotPair shelf = context.store.peek(ask.strategy());
+      SlotPair slotPair = context.store.peek(ask.strategy());
       SnapshotSlot slot =
-          shelf.newest(
+          slotPair.newest(
               ask.minPosition(),
               ask.maxPosition(),
               ask.least() == Proof.TWINS ? Proof.TWINS : Proof.ALONE);
@@ -135,8 +135,8 @@ final class FetchServer implements LinkHandler {
 
     private void read(Read read) throws IOException {
       Header header = read.header();
-      SlotPair shelf = context.store.peek(header.strategy());
-      SnapshotSlot slot = shelf.newest(header.position(), header.position(), Proof.ALONE);
+      SlotPair slotPair = context.store.peek(header.strategy());
+      SnapshotSlot slot = slotPair.newest(header.position(), header.position(), Proof.ALONE);
       if (slot == null
           || !header.equals(Objects.requireNonNull(slot.header()).with(header.proof()))) {
         reply(new Refusal(read.turn()));

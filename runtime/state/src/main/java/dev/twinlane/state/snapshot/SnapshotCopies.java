@@ -64,7 +64,7 @@ public final class SnapshotCopies implements Agent {
     positions.remove(strategy);
     context.submit(
         () -> {
-          context.store.shelf(strategy).deleteThrough(Long.MAX_VALUE);
+          context.store.slotPair(strategy).deleteThrough(Long.MAX_VALUE);
           return strategy;
         },
         unused -> busy = false);
@@ -80,10 +80,10 @@ public final class SnapshotCopies implements Agent {
   }
 
   private long deleteAllButNewest(int strategy) throws IOException {
-    SlotPair shelf = context.store.shelf(strategy);
-    SnapshotSlot slot = shelf.newest(0, Long.MAX_VALUE, Proof.ALONE);
+    SlotPair slotPair = context.store.slotPair(strategy);
+    SnapshotSlot slot = slotPair.newest(0, Long.MAX_VALUE, Proof.ALONE);
     long position = slot == null ? 0 : Objects.requireNonNull(slot.header()).position();
-    shelf.deleteThrough(Math.max(0, position - 1));
+    slotPair.deleteThrough(Math.max(0, position - 1));
     return position;
   }
 

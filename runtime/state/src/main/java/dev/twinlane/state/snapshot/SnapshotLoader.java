@@ -44,18 +44,18 @@ final class SnapshotLoader {
 
     @Override
     public void run() throws IOException {
-      SlotPair shelf = context.store.shelf(wanted.strategy());
+      SlotPair slotPair = context.store.slotPair(wanted.strategy());
       for (int i = 0; i < CHUNKS_PER_JOB && held == null; i++) {
-        if (step(shelf)) {
-          held = shelf.held();
+        if (step(slotPair)) {
+          held = slotPair.held();
         }
       }
     }
 
     /** Reads a chunk of the best slot left, and returns whether the search is over. */
-    private boolean step(SlotPair shelf) throws IOException {
+    private boolean step(SlotPair slotPair) throws IOException {
       if (reader == null || memory == null) {
-        SnapshotSlot slot = shelf.newest(wanted.minPosition(), Long.MAX_VALUE, wanted.here());
+        SnapshotSlot slot = slotPair.newest(wanted.minPosition(), Long.MAX_VALUE, wanted.here());
         if (slot == null) {
           return true;
         }

@@ -66,13 +66,13 @@ final class SnapshotPass extends Pass {
 
   @Override
   public void run() throws IOException {
-    SlotPair shelf = context.store.shelf(account.strategy);
+    SlotPair slotPair = context.store.slotPair(account.strategy);
     try {
-      work(shelf);
+      work(slotPair);
     } catch (IOException | OutOfMemoryError e) {
       // The replica can trade without this snapshot. If even the deletion fails, the worker stops.
       if (writes) {
-        (writer == null ? shelf.toRenew() : writer.slot()).delete();
+        (writer == null ? slotPair.toRenew() : writer.slot()).delete();
       }
       if (firstFailure) {
         context.store.alarm(
@@ -82,14 +82,14 @@ final class SnapshotPass extends Pass {
                 + " failed, and will be tried again: "
                 + e.getMessage());
       }
-      held = shelf.held();
+      held = slotPair.held();
       failed = true;
     }
   }
 
-  private void work(SlotPair shelf) throws IOException {
+  private void work(SlotPair slotPair) throws IOException {
     if (view == null || header == null) {
-      writer = writes ? new SlotWriter(shelf.toRenew(), memory.bytes()) : null;
+      writer = writes ? new SlotWriter(slotPair.toRenew(), memory.bytes()) : null;
       long mostBytes =
           overflows < MOST_OVERFLOWS ? memory.bytes() / 4 + SLACK_BYTES : Long.MAX_VALUE;
       view = new FrozenView(live, Memory.padded(memory.bytes()), mostBytes);
@@ -101,7 +101,7 @@ final class SnapshotPass extends Pass {
       if (writer != null && contentHash == header.hash()) {
         writer.seal(header);
       }
-      held = shelf.held();
+      held = slotPair.held();
     }
   }
 

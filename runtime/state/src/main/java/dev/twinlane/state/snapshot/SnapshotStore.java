@@ -19,7 +19,7 @@ final class SnapshotStore {
   private final Disk disk;
   private final int clusterId;
   private final Chunk chunk = new Chunk();
-  private final Map<Integer, SlotPair> shelves = new HashMap<>();
+  private final Map<Integer, SlotPair> slotPairs = new HashMap<>();
   private final Queue<Alarm> alarms = new ConcurrentLinkedQueue<>();
 
   SnapshotStore(Disk disk, int clusterId) {
@@ -39,22 +39,24 @@ final class SnapshotStore {
     return chunk;
   }
 
-  SlotPair shelf(int strategy) throws IOException {
-    SlotPair shelf = peek(strategy);
-    shelves.put(strategy, shelf);
-    return shelf;
+  SlotPair slotPair(int strategy) throws IOException {
+    SlotPair slotPair = peek(strategy);
+    slotPairs.put(strategy, slotPair);
+    return slotPair;
   }
 
-  /** Like {@link #shelf}, but a request for a strategy that has no files leaves nothing behind. */
+  /**
+   * Like {@link #slotPair}, but a request for a strategy that has no files leaves nothing behind.
+   */
   SlotPair peek(int strategy) throws IOException {
-    SlotPair shelf = shelves.get(strategy);
-    if (shelf == null) {
-      shelf = new SlotPair(this, strategy);
-      if (!shelf.isEmpty()) {
-        shelves.put(strategy, shelf);
+    SlotPair slotPair = slotPairs.get(strategy);
+    if (slotPair == null) {
+      slotPair = new SlotPair(this, strategy);
+      if (!slotPair.isEmpty()) {
+        slotPairs.put(strategy, slotPair);
       }
     }
-    return shelf;
+    return slotPair;
   }
 
   void alarm(int strategy, String message) {

@@ -53,7 +53,7 @@ public final class Snapshots implements Agent {
    * @param askTwin whether to try the twin if this disk has none
    */
   public record Wanted(int strategy, long minPosition, Proof here, Proof there, boolean askTwin) {
-    /** Takes any proof for trust. */
+    /** Makes one that counts a snapshot as trusted even if only one replica confirmed it. */
     public Wanted(int strategy, long minPosition, boolean trustedOnly, boolean askTwin) {
       this(strategy, minPosition, trustedOnly ? Proof.ALONE : Proof.NONE, Proof.ALONE, askTwin);
     }
@@ -96,7 +96,7 @@ public final class Snapshots implements Agent {
     }
   }
 
-  /** A read-back holds for so many times as long as it took. */
+  /** A read-back's result stays valid for this many times as long as it took. */
   private static final int READ_BACK_HOLDS_FOR = 10;
 
   private static final String PROBE_FILE = "probe";
@@ -232,7 +232,7 @@ public final class Snapshots implements Agent {
     SnapshotAccount account = account(strategy);
     context.submit(
         () -> {
-          context.store.shelf(strategy).deleteThrough(position);
+          context.store.slotPair(strategy).deleteThrough(position);
           return HeldSnapshots.UNKNOWN;
         },
         held -> account.held = held);
@@ -275,7 +275,8 @@ public final class Snapshots implements Agent {
             SmallFiles.write(disk, PROBE_FILE, new byte[0]);
             disk.delete(PROBE_FILE);
           } catch (IOException fullOrReadOnly) {
-            // A replica can be loaded all the same.
+            // A disk that refuses the write has still answered, and a replica can be loaded from
+            // it.
           }
           return true;
         },

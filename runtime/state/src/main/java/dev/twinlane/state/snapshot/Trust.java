@@ -13,7 +13,10 @@ final class Trust {
 
   private Trust() {}
 
-  /** Deletes the snapshots short of a proof that a newly tracked source does not descend from. */
+  /**
+   * Deletes the snapshots that have less proof than {@code kept}, unless a newly tracked source
+   * descends from them.
+   */
   static void adopt(SnapshotContext context, SnapshotAccount account, Stateful source, Proof kept) {
     account.trustJobs++;
     Memory memory = source.memory();
@@ -21,7 +24,8 @@ final class Trust {
   }
 
   /**
-   * Marks the snapshots that the source has been found right at or past. Returns when to try again.
+   * Marks as trusted the snapshots up to the position at which the source was confirmed. Returns
+   * when to try again.
    */
   static long mark(SnapshotContext context, SnapshotAccount account, long nowNs) {
     if (account.isActive() && account.gainsTrust()) {
@@ -52,9 +56,10 @@ final class Trust {
 
     @Override
     public void run() throws IOException {
-      SlotPair shelf = context.store.shelf(account.strategy);
-      hadRoom = shelf.trust(provenPosition, Proof.TWINS) && shelf.trust(position, Proof.ALONE);
-      marked = shelf.held();
+      SlotPair slotPair = context.store.slotPair(account.strategy);
+      hadRoom =
+          slotPair.trust(provenPosition, Proof.TWINS) && slotPair.trust(position, Proof.ALONE);
+      marked = slotPair.held();
     }
 
     @Override
@@ -84,9 +89,9 @@ final class Trust {
 
     @Override
     public void run() throws IOException {
-      SlotPair shelf = context.store.shelf(account.strategy);
-      shelf.deleteUnrelated(position, hash, kept);
-      held = shelf.held();
+      SlotPair slotPair = context.store.slotPair(account.strategy);
+      slotPair.deleteUnrelated(position, hash, kept);
+      held = slotPair.held();
     }
 
     @Override

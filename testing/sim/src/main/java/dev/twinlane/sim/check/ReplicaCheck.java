@@ -168,7 +168,7 @@ public final class ReplicaCheck {
       }
 
       @Override
-      public void warm(Deployment deployment, Artifacts materials) {}
+      public void warm(Deployment deployment, Artifacts artifacts) {}
 
       @Override
       public Function<String, Strategy> load(byte[] jar) {

@@ -68,7 +68,8 @@ public final class Commands {
   }
 
   /**
-   * Returns whether a command declares a site gone, and is no copy that its return has overtaken.
+   * Returns whether a command declares a site gone, and is not a late retry from before the site
+   * came back. /
    */
   public static boolean declaresGone(AdminMessage.Command command, LaneState state, Site site) {
     Entry gone = new Entry.SiteGone(site);
@@ -114,7 +115,8 @@ public final class Commands {
         Deployment deployment = deploy.deployment();
         Deployment earlier = deployed.putIfAbsent(deployment.strategy(), deployment);
         if (earlier != null) {
-          // It may have moved since, so a repeat may name another worker. Each draws a series.
+          // It may have moved since, so a repeat may name another worker. Each attempt also draws
+          // its own series of order IDs.
           require(
               deployment.isSameAs(
                   earlier.withWorker(deployment.worker()).withSeries(deployment.series())),
@@ -264,7 +266,10 @@ public final class Commands {
     long unused = Replica.memoryBytes(deployment); // refuses impossible limits and sizes
   }
 
-  /** A halt keeps both replicas from sending what the adopted one wrongly takes for unsent. */
+  /**
+   * The strategy must be halted, because the adopted outbox may hold intents that were in fact
+   * sent.
+   */
   private void check(ChangeEntry.Adopt order, LaneState state) {
     StrategyRecord strategy = state.find(order.strategy());
     if (strategy == null) {
@@ -301,7 +306,10 @@ public final class Commands {
     }
   }
 
-  /** With both of a pair handed over, each emitter would go home, which undoes the first. */
+  /**
+   * Refuses to hand over both twins. Their emitters would go back home, which would undo the first
+   * handover.
+   */
   private void checkTwins(Entry.Handover order, LaneState state) {
     Site other = order.site().other();
     for (int worker = 1; order.drained() && worker <= workers; worker++) {
