@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -82,6 +83,17 @@ class OperatingTest {
     // The witness may hold the last entries, and a vouch is refused until they are fetched.
     cluster.await("vouch south.log", "now trusts its disk");
     cluster.awaitStatus("(0 from north, 1 from south), 0 with");
+    assertThat(awaitInTrail("site-gone")).contains("north", "admin");
+    assertThat(awaitInTrail("vouched")).contains("south.log", "admin");
+  }
+
+  private String awaitInTrail(String type) throws InterruptedException {
+    String archive = directory.resolve("archive/south.log").toString();
+    List<String> dump = List.of("log", "dump", archive, "--trail", "--type", type);
+    for (int tries = 0; tries < 300 && !Outcome.of(dump).out().contains(type); tries++) {
+      Thread.sleep(100);
+    }
+    return Outcome.of(dump).out();
   }
 
   @Test

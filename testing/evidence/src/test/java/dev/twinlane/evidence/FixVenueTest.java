@@ -115,6 +115,10 @@ class FixVenueTest {
     s.starved("north.worker1", 200, 1000, 2000).trade("maker", 0, "north", 1000, 1800);
     assertThat(broken()).containsExactly("P7");
 
+    // The allowance already covers the small waits that any machine has.
+    s.starved("shaper", 90, 1000, 2000);
+    assertThat(broken()).containsExactly("P7");
+
     s.starved("exchange", 150, 1400, 2000);
     assertThat(broken()).isEmpty();
   }

@@ -13,6 +13,7 @@ import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 
 /**
  * P7: an order that can expire was no older than its limit when it was sent, nor accepted past it,
@@ -87,7 +88,10 @@ public final class FreshnessCheck extends Check {
   /** The venue notes an order when it reads it, and a wait for a core holds that up. */
   private static long starvedNs(HealthLog health, Arrival.OfOrder order, Replayed.Intent intent) {
     Span late = new Span(intent.causeTimeNs() + intent.maxAgeNs(), order.at().timeNs());
-    return health.starvedNs(HealthLog.SHAPER, late) + health.starvedNs(Names.EXCHANGE, late);
+    return Stream.of(HealthLog.SHAPER, Names.EXCHANGE)
+        .filter(process -> health.starves(process, late))
+        .mapToLong(process -> health.starvedNs(process, late))
+        .sum();
   }
 
   /** The exchange has one clock for cause and arrival, so this needs no allowance. */
