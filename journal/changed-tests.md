@@ -469,3 +469,16 @@ These were changed after they failed. Their reviewer made the four tightenings, 
 | A login's return | Nearly. The Logon is timed, and no excuse for it outlasts the 5 s. But a change is excused if its strategy has any order resting on the lost login, even another one. Any fault of the venue excuses all for 7 s. |
 | A paused venue; the pause's length; the venue's waits for a core | Yes. All three excuses are gone, and the tap times the write. F5 keeps 100 ms, and one write on each login after a stop of the gateway. |
 | A listing | Yes. It needs one true moment of each login, within the stated age. |
+
+## The last changes
+
+Reviewed by a model that wrote none of them.
+
+| Change | Old test wrong? | New one as strict? |
+|---|---|---|
+| P7 takes off what the shaper and the exchange waited for a core | Yes. P7 is about the sending, and the record has the arrival. | **The lab's was not:** it added up the small waits of any machine, on top of its 100 ms. Like the audit, it now excuses only a process that waited for half the time between two looks, also at a FIX venue. A starved run still shows less than P7. No order may be accepted late, with no excuse. |
+| The stream's reader waits 3 s, and stays until it has a row | Yes. The manual says 3 s. | Yes for T13: the same rows are due by the same time. It no longer hangs up before its first row, except after a silence. |
+| `WorkersMemoryTest` sets a nursery of 16 MB | Yes. It overrode the heap and left a nursery that depends on the machine, and could exceed that heap. | Yes. The heaps and assertions are the same, and the manual offers no way to set a node's heap. |
+| SLOW's case must pass, and left the known issues | No. | Stricter. No fix is named for it, so one seed was too little: `sim --slow 'process rising' --seeds 1..30` held in all 540 cases. |
+| `LookPaceTest` expects a look every 500 ms, not 750 | No, but the pace changed. | Stricter |
+| `OrdersTest` waits 500 ms more for a silent venue | No, but the status now says so 500 ms sooner. | Yes. Its orders come at the same moment of the silence. |

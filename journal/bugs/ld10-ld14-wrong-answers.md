@@ -1,6 +1,6 @@
-# LD10 to LD14, NY21, NK54: wrong answers that are open
+# LD10 to LD14, NY21, NK54: wrong answers that were left open
 
-Testers found or suspected these. [The known issues](../../README.md#known-issues) describe each.
+Testers found or suspected these. They were fixed later, and [have tests](the-tests-of-the-last-list.md).
 
 | ID | Found by the tester of | State |
 |---|---|---|

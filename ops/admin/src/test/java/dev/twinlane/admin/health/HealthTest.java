@@ -384,6 +384,17 @@ class HealthTest {
   }
 
   @Test
+  void aRetiredStrategyDoesNotCountAsEmitting() {
+    lanes.put("south.log/0", lane("leader", 9, "", strategy(true, true, "")));
+    assertThat(Health.of(ONE_LANE, withOpenOrders(0)).workers().get("north.worker1/0").emitting())
+        .isOne();
+
+    lanes.put("south.log/0", lane("leader", 9, "", strategy(0, true, true, "retired", "")));
+    assertThat(Health.of(ONE_LANE, withOpenOrders(0)).workers().get("north.worker1/0").emitting())
+        .isZero();
+  }
+
+  @Test
   void anAlertNamesAStrategyThatNeedsMoreThanACore() {
     lanes.put("south.log/0", lane("leader", 9, "", strategy(true, true, "")));
     var replica =
