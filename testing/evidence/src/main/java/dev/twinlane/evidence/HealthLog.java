@@ -132,11 +132,13 @@ public final class HealthLog {
    * whole usual one. Any machine has smaller waits.
    */
   public boolean starves(String process, Span span) {
+    long lastLookNs = nextLookNs(span.toNs() + NEAR_NS);
     return waitedNs
         .getOrDefault(process, Collections.emptyNavigableMap())
-        .subMap(span.fromNs() - NEAR_NS, true, nextLookNs(span.toNs() + NEAR_NS), true)
+        .tailMap(span.fromNs() - NEAR_NS, true)
         .entrySet()
         .stream()
+        .takeWhile(look -> look.getKey() <= lastLookNs)
         .anyMatch(
             look -> {
               Long earlierNs = looks.lowerKey(look.getKey());
