@@ -38,7 +38,7 @@ final class LaneEvents {
   private final OrderDesk desk;
   private final ManualDesk manual;
 
-  /** Whether {@link #doChores} may have something to do. It is harmless to think so wrongly. */
+  /** Whether {@link #doChores} may have something to do. A false alarm only costs a check. */
   private boolean hasChores = true;
 
   LaneEvents(Replica replica, Runner runner, Ledger ledger, OrderDesk desk) {
@@ -100,7 +100,10 @@ final class LaneEvents {
     return busy ? Long.MIN_VALUE : ledger.timers.quietUntilNs();
   }
 
-  /** The first grant goes to a replica that is level, and its fence shows that it can send. */
+  /**
+   * Returns whether a waiting strategy may start. It needs a fenced epoch, which shows that an
+   * up-to-date replica can send its orders.
+   */
   private boolean mayStart(long clockNs) {
     return fields.get(Field.FROZEN_AT) == 0
         && fields.get(Field.FENCED_EPOCH) != 0
@@ -163,7 +166,7 @@ final class LaneEvents {
       fields.set(Field.SUCCESSOR, left.successor());
     } else if (entry instanceof Entry.LateStart start) {
       runner.waitForPrices(start.pricesByNs());
-      // Only one that comes from another lane has prices, and it has missed ticks on the way.
+      // A strategy from another lane still has prices, but missed ticks on the way.
       IntStream.range(0, ledger.subscription.symbolCount()).forEach(ledger.prices::noteMissedTicks);
     } else if (entry instanceof Entry.Rules rules) {
       rules.requireKnown();
@@ -194,8 +197,8 @@ final class LaneEvents {
   }
 
   /**
-   * Unlike a tick, a signal is not made good by the next. So code that only waits for prices, or to
-   * hear of missed reports, gets it all the same.
+   * Delivers a signal. The next one cannot replace it, as it would a tick, so it also reaches code
+   * that is waiting for prices or missed reports.
    */
   private void tell(SignalEntry.Signal signal) {
     runner
@@ -212,7 +215,10 @@ final class LaneEvents {
     ledger.signals.add(signal.number(), !runner.isFaulted() && !replica.deployment().retired());
   }
 
-  /** It waits as after a late start, so if it goes on here it first hears what it has missed. */
+  /**
+   * Freezes a strategy that is leaving the lane, or thaws it. It waits as after a late start, so if
+   * it stays, it first hears what it missed.
+   */
   private void freeze(boolean frozen) {
     fields.set(Field.FROZEN_AT, frozen ? runner.cursor().position : 0);
     runner.waitForPrices(1);
@@ -235,14 +241,17 @@ final class LaneEvents {
     runner.announceCondition();
   }
 
-  /** Has the orders that are open now cancelled, from the next clock entry on. */
+  /** Marks the open orders for cancellation, which begins at the next clock entry. */
   void cancelOrders() {
     fields.raise(Field.CANCEL_BELOW_ID, fields.firstIdAt(runner.cursor().position));
     ledger.manual.cancelBelow(fields.firstIdAt(runner.cursor().position));
     hasChores = true;
   }
 
-  /** Nobody looks after a faulted strategy's orders, even those that this entry has caused. */
+  /**
+   * Cancels a faulted strategy's orders, those of this entry included, since no code manages them
+   * any more.
+   */
   void cancelIfFaulted() {
     if (runner.isFaulted() && fields.follows(Rule.FAULT_CANCELS_AND_KEEPS_REPORTS)) {
       fields.set(Field.CANCEL_BELOW_ID, fields.firstIdAt(runner.cursor().position + 1));
@@ -250,7 +259,10 @@ final class LaneEvents {
     }
   }
 
-  /** They wait for a clock entry, but no timer asks for them. */
+  /**
+   * Delivers news and saves the cancels that are due. This runs at a clock entry, but its cause is
+   * recorded as a command and not a timer.
+   */
   private void doChores(long clockNs) {
     if (fields.follows(Rule.CHORES_ARE_COMMANDS)) {
       runner.cursor().causedBy(Order.Cause.COMMAND, clockNs);
@@ -331,8 +343,9 @@ final class LaneEvents {
   }
 
   /**
-   * Returns whether some must wait, since their hedges would be denied: for a later entry, for the
-   * order rate, or for the end of a pause or a halt.
+   * Delivers missed reports, and returns whether some are left. They wait while a hedge for them
+   * would be denied: for lack of order IDs in this entry, by the order rate, or during a pause or a
+   * halt.
    */
   private boolean tellMissedReports() {
     MissedReports missed = ledger.missed;

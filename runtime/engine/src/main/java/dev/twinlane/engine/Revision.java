@@ -155,7 +155,11 @@ final class Revision {
         });
   }
 
-  /** Books each split that the new deployment knows and the replica still lacks. */
+  /**
+   * Books each split that is new in the next deployment. A split of the same night replaces the
+   * earlier one. If a later day has already opened, the books may mix new and old shares, so the
+   * operator must correct them.
+   */
   private void bookSplits(Strategy code, Context context) {
     Ledger ledger = made.ledger();
     for (int symbol = 0;
@@ -181,8 +185,9 @@ final class Revision {
   }
 
   /**
-   * A parameter that stays as it was is excused, so that new code may stop reading it. So are those
-   * of a rollback, with which its code has run.
+   * Names the changed parameters that the code does not read. Unchanged ones are not checked, so
+   * that new code may stop reading them. Nor are those of a rollback, since its code has run with
+   * them.
    */
   private String unusedParameters() {
     if (action == Entry.Change.Action.ROLLBACK) {
@@ -193,7 +198,10 @@ final class Revision {
     return made.unusedParameters(changed.keySet());
   }
 
-  /** A saved state is the runtime's own data set, which is detached once it has been used. */
+  /**
+   * Returns whether the code could see no difference between the deployments. Detaching a saved
+   * state, which is the runtime's own data set, does not count.
+   */
   private boolean isSameToTheCode() {
     Deployment before = old.deployment();
     if (!made.ledger().fields.follows(Rule.ONLY_VISIBLE_CHANGES_RECONFIGURE)) {
@@ -208,7 +216,8 @@ final class Revision {
   }
 
   /**
-   * A retirement may name the positions of a change that failed, since it needs no replica's word.
+   * A retirement sets no positions. It does not wait for a pending change's outcome, so it may
+   * carry the positions of a change that failed.
    */
   private boolean setsPositions() {
     boolean keepsBooks = next.retired() && old.ledger().fields.follows(Rule.RETIREMENT_KEEPS_BOOKS);
@@ -229,7 +238,10 @@ final class Revision {
     return outcome;
   }
 
-  /** The books refuse an operator's input, so their exception's class would only mislead. */
+  /**
+   * Describes a failure. One from the books is about the operator's input, so the exception's class
+   * is left out.
+   */
   private String describe(Throwable thrown) {
     return booking && thrown.getMessage() != null
         ? thrown.getMessage()
@@ -262,7 +274,8 @@ final class Revision {
       old.runner().standAt(position);
       old.runner().fault(step, bug.get());
       countFailure(old.ledger().fields);
-      // Log nodes go by the failed change, and send no more ticks of the symbols that it drops.
+      // Log nodes follow the change even though it failed, and send no more ticks of the symbols
+      // that it drops.
       old.ledger().forgetQuotesMissedUnder(new SubscribedSymbols(next));
       if (action == Entry.Change.Action.RESUME
           && old.ledger().fields.follows(Rule.FAILED_RESUME_ENDS_PAUSE)) {

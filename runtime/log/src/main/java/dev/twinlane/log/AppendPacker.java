@@ -9,8 +9,8 @@ import dev.twinlane.log.frame.Frames;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Packs a leader's batches for one peer on another thread, a frame at a time. They are packed when
- * something is late, which is when the lane's own thread can least afford it.
+ * Packs a leader's batches for one peer on another thread, a frame at a time. Packing is needed
+ * only when something is already late, so it must not take the lane's own thread.
  */
 final class AppendPacker implements Job {
   private final Member member;

@@ -6,7 +6,7 @@ import java.io.IOException;
 
 /**
  * Whether the data disk has been found old or damaged since the member last recovered. The evidence
- * is soon repaired or gone, so an empty file keeps the verdict across restarts. /
+ * is soon repaired or gone, so an empty file keeps the verdict across restarts.
  */
 final class DiskVerdict {
   private final LogStore store;

@@ -8,8 +8,9 @@ import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 
 /**
- * Carries the owners' bytes between the sites. While their link is slow, a copy also goes by way of
- * the witness. Messages are numbered, so none arrives twice or after a later one.
+ * Carries messages that are not logged, such as proposals and lease renewals, between a lane's two
+ * log nodes. While their link is slow, a copy also goes by way of the witness. Messages are
+ * numbered, so none arrives twice or after a later one.
  */
 final class Forwarder {
   private static final int LIFE = 1;

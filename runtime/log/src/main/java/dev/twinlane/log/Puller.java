@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches entries from a member whose log is ahead. That happens during recovery, and from the
- * witness before an election or when the other site no longer has them. /
+ * witness before an election or when the other site no longer has them.
  */
 final class Puller {
   private static final int PATIENCE_TIMEOUTS = 10;

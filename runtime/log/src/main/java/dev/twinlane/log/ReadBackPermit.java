@@ -5,7 +5,7 @@ import dev.twinlane.log.frame.Flags;
 /**
  * Says whether a starting site may take the time to read its whole log back, which it may while the
  * lane does well without it. A doubt must last a failure timeout, since first heartbeats are
- * incomplete. /
+ * incomplete.
  */
 final class ReadBackPermit {
   /** How long the other site may take to connect, if the witness hears it. */

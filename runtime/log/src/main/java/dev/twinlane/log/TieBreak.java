@@ -134,7 +134,7 @@ final class TieBreak {
     }
   }
 
-  /** Returns the furthest stage of any rift. */
+  /** Returns the furthest stage that any split has reached. */
   private SplitWatch.Stage watch(long nowNs) {
     SplitWatch.Stage furthest = SplitWatch.Stage.NONE;
     for (int i = 0; i < splitWatches.size(); i++) {
@@ -195,7 +195,10 @@ final class TieBreak {
     save();
   }
 
-  /** Lanes connect one by one, so a site may trade in one before it is able in all. */
+  /**
+   * Prefers a site that already leads a lane. Lanes connect one by one, so it may be trading before
+   * it is {@link #able} in all.
+   */
   private Site provisionalCandidate() {
     for (Site site : Site.values()) {
       if (leadsAny(site) && !able(site) && (site == provisional || !leadsAny(site.other()))) {
@@ -301,7 +304,10 @@ final class TieBreak {
     return false;
   }
 
-  /** One of the other site's log nodes may be down, which must not keep its others shunned. */
+  /**
+   * Returns whether the sites hear each other again. Lanes whose log node is down do not count, or
+   * one dead node would keep the site's others shut out.
+   */
   private boolean healed(Site other) {
     boolean anyJoined = false;
     for (int i = 0; i < lanes.size(); i++) {
@@ -357,7 +363,8 @@ final class TieBreak {
   }
 
   private boolean deliversTooLate(Site site) {
-    // Only a leader draws a backlog, and its lanes share the link that this fills.
+    // A leader that fetches a backlog of ticks fills the link that all its lanes share, so it only
+    // seems late.
     if (site == chosen && lanesWith(site, Flags.DRAWS_BACKLOG) > 0) {
       return false;
     }

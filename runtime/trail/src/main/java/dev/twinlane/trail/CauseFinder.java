@@ -18,7 +18,7 @@ import org.agrona.collections.LongHashSet;
  * Finds the positions that caused an intent. The intent's outcome shows that, or a worker's entry
  * that it has none yet, and either may stand anywhere later in the log. Volumes are searched by
  * their names. What no volume covers is read from the log, and the far part of that only once. It
- * blocks, and serves one thread at a time. /
+ * blocks, and serves one thread at a time.
  */
 final class CauseFinder {
   private final List<Disk> disks;

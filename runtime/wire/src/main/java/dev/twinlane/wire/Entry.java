@@ -109,7 +109,7 @@ public sealed interface Entry
    * the results that it gave then. A leader repeats it when its term begins, and behind each
    * deployment. Its form must not change, since a release that lacks the version has to read it.
    *
-   * @param timeNs log time, which a strategy that has just been deployed has yet to learn
+   * @param timeNs log time, which a newly deployed strategy does not know yet
    * @param release one that knows the version
    */
   @Tag(41)
@@ -186,7 +186,7 @@ public sealed interface Entry
   record Claim(String name, int strategy, int lane, boolean supersedes) implements Entry {
     public static final int LANE = 0;
 
-    /** Makes a wish, or a name's first claim. */
+    /** Makes a request for a claim, or a name's first claim. */
     public Claim(String name, int strategy, int lane) {
       this(name, strategy, lane, false);
     }
@@ -287,7 +287,7 @@ public sealed interface Entry
       return "by " + operator + (reason.isEmpty() ? "" : ": " + reason);
     }
 
-    /** Says that of each, or nothing if there is none. */
+    /** Describes each of several halts, or returns empty if there is none. */
     public static String describe(List<Halt> halts) {
       return String.join("; ", halts.stream().map(halt -> halt.describe()).toList());
     }
@@ -324,7 +324,7 @@ public sealed interface Entry
     }
   }
 
-  /** Stands behind the entries of an operator's command, so that no copy of it is logged again. */
+  /** Follows the entries of an operator's command, so that a retry of it is not logged again. */
   @Tag(48)
   @Handling(from = LEADER, replicas = NONE, laneState = true, audited = true)
   record Commanded(long id) implements Entry {}
@@ -386,8 +386,9 @@ public sealed interface Entry
   record Apart(int strategy, long appliedTimeNs) {}
 
   /**
-   * No lease of a holder that is running, or is confirmed from here on, has longer to run than the
-   * greatest of the usual length, its own limit, and that of holder 0, which stands for all.
+   * Bounds how long leases can last, so that a new leader knows how long to wait. A holder's
+   * current and future leases last no longer than the greatest of three values: the usual length,
+   * that holder's limit, and the limit of holder 0, which stands for all holders.
    */
   @Tag(43)
   @Handling(from = LEADER, replicas = NONE, laneState = true, audited = false)
@@ -427,8 +428,8 @@ public sealed interface Entry
 
   /**
    * A worker proposes this in place of {@code held} if intents from before its newer snapshot have
-   * no outcome yet. That snapshot lets the log go that holds their causes, which the audit trail
-   * must then keep. The leader logs {@code held} behind it.
+   * no outcome yet. That snapshot allows the log with their causes to be deleted, so the audit
+   * trail must keep them. The leader logs {@code held} behind it.
    *
    * @param causes their positions, less those that the worker has named with an earlier snapshot
    */

@@ -10,7 +10,7 @@ import dev.twinlane.io.BadInputException;
  *     of a percent
  * @param ordersPerSecond how many new orders and replaces it may save in a second of log time. A
  *     second's worth may come at once
- * @param runawayDenials how many breaches a second it may keep up before it latches off /
+ * @param runawayDenials how many breaches a second it may keep up before it latches off
  */
 public record Guards(
     long maxNotional, long priceBandBps, long ordersPerSecond, long runawayDenials) {

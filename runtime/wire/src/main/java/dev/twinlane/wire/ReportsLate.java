@@ -10,7 +10,7 @@ import dev.twinlane.io.Tag;
  * at any position knows up to when its books are complete. While no such entry stands, that is
  * within {@link #AFTER_NS} of log time.
  *
- * @param sinceNs the log holds every report made before this time; 0 if they are prompt again /
+ * @param sinceNs the log holds every report made before this time; 0 if they are prompt again
  */
 @Tag(120)
 @Handling(from = LEADER, replicas = ALL, laneState = false, audited = false)

@@ -14,12 +14,18 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Function;
 
-/** Has lanes' leaders log one command's entries: once, and over nothing that it has not seen. */
+/**
+ * Sends one command's entries to the lanes' leaders. They log it once, and refuse it if it would
+ * undo something that its operator had not seen.
+ */
 public record Commander(Operator operator, Duration timeout) {
   private static final int ENTRIES_A_COMMAND = 128;
   private static final int BYTES_A_COMMAND = 1 << 20;
 
-  /** Logs entries that hold whatever stands now, or that the leader checks in some other way. */
+  /**
+   * Logs entries for which the caller names no {@link LogSeen}: they apply whatever the present
+   * state is, or the leader checks them in another way.
+   */
   void log(int lane, List<Entry> entries) throws IOException {
     if (entries.stream().allMatch(entry -> Decision.of(entry, 0).isEmpty())) {
       send(lane, entries, 0, false);
@@ -39,7 +45,8 @@ public record Commander(Operator operator, Duration timeout) {
 
   /** Logs entries in some lanes, unless any of those holds something newer on their subjects. */
   void log(Map<Integer, List<Entry>> byLane, LogSeen seen) throws IOException {
-    // A witness at its quota lets nothing commit, and so no trial end, until a site is gone.
+    // Declaring a site gone skips the trial. A trial waits for a commit, and nothing commits while
+    // the witness is at its quota.
     boolean tried =
         byLane.size() > 1
             && byLane.values().stream()
@@ -52,8 +59,9 @@ public record Commander(Operator operator, Duration timeout) {
   }
 
   /**
-   * Logs a handover in all lanes. Of two that cross, lane 0's leader refuses one before any other
-   * lane has it. If a later lane refuses, and {@code mayUndo}, the earlier ones take it back.
+   * Logs a handover in all lanes. Lane 0 goes first, so of two conflicting handovers one is refused
+   * before any other lane has it. If a later lane refuses, and {@code mayUndo}, the earlier ones
+   * take it back.
    */
   void handOver(
       Entry.Handover order, Map<Integer, List<Entry>> byLane, LogSeen seen, boolean mayUndo)

@@ -35,7 +35,7 @@ final class Halting {
 
   private static final Duration GRACE = Duration.ofMillis(50);
 
-  /** It covers the takeover of a silent site's logins. */
+  /** Long enough for the gateway to take over a silent site's logins. */
   private static final Duration GATEWAY_WAIT = Duration.ofSeconds(1);
 
   private final Calls calls;
@@ -81,7 +81,7 @@ final class Halting {
       anyName = !leaderMayAnswer && !lanes().stream().allMatch(this::led);
       start(toAskAgain(), timeout);
     } while (waitUntil(endNs));
-    // The log makes the halt bind the rest, so a silent node holds up nobody for long.
+    // The logged halt also stops nodes that do not answer, so they are only waited for briefly.
     collect(
         Collections.min(List.of(LEAST_WAIT, GRACE.plusNanos(System.nanoTime() - startNs))),
         () -> false);
@@ -157,7 +157,10 @@ final class Halting {
         List.of(halt.label()));
   }
 
-  /** Returns whether the gateway will write no more. A worker that is not bound can refill it. */
+  /**
+   * Returns whether the gateway will send no more orders. That needs all workers to have stopped,
+   * or one could give it new orders.
+   */
   private boolean recall(Predicate<String> inReach) {
     boolean workersBound = logged() || unreachable.isEmpty();
     CancelScope cancels = halt.cancelOrders() && !lifted() ? CancelScope.ALL : CancelScope.NONE;
@@ -216,7 +219,10 @@ final class Halting {
     return timeLeft;
   }
 
-  /** Returns the log nodes that have more to tell, and whoever must now take the name on trust. */
+  /**
+   * Returns the log nodes that have not yet logged the halt, and the nodes that must now latch it
+   * although they do not know the name.
+   */
   private List<String> toAskAgain() {
     List<Integer> lanes = lanes();
     List<String> again = new ArrayList<>();

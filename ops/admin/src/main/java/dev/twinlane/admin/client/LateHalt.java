@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Judges a halt that was held up on its way. Its operator may have halted by another way, and
- * lifted that. Otherwise it is still wanted, so whenever in doubt it is carried out.
+ * Judges a halt that was held up on its way. It is dropped only if all that it names was meanwhile
+ * halted by another route and freed again. In doubt, it is carried out.
  */
 public final class LateHalt {
   private static final Duration PATIENCE = Duration.ofSeconds(1);

@@ -138,7 +138,7 @@ public final class Operator implements AutoCloseable {
               readings.put(endpoint, reading);
             }
           } catch (IOException silent) {
-            // A survey says why.
+            // An endpoint that fails is left out. The status says why it does not answer.
           }
         });
     return readings;

@@ -262,8 +262,8 @@ public final class StrategyClient {
     } else if (now.pending()) {
       throw new IOException("nothing was done, since " + pendingChange(name));
     }
-    // A replica that is behind may have yet to meet the fault, and so cannot say that there is
-    // none.
+    // A replica that is behind may not have reached the fault yet, so wait for one that is up to
+    // date.
     long askedNs = survey.lane(lane).map(StatusMessage.LaneStatus::timeNs).orElse(0L);
     BooksMessage.Books books =
         await(now, any -> now.paused() || needsReset(any) || any.age().hasReached(askedNs));

@@ -35,7 +35,10 @@ final class Rollout {
    */
   private static final int CHANGES_AT_ONCE = 8;
 
-  /** The kernel supplies a smaller memory in a few milliseconds. */
+  /**
+   * A smaller state needs no memory readied, since the kernel supplies that much in a few
+   * milliseconds.
+   */
   private static final long LARGE_STATE_BYTES = 32 << 20;
 
   /** The strategies whose rehearsal has shown that a large state is to be copied. */
@@ -88,7 +91,10 @@ final class Rollout {
     return tried;
   }
 
-  /** A leader checks each command as it comes, which is too late for those before it. */
+  /**
+   * Checks the room for all steps together. A leader checks each command alone, and could refuse
+   * one after others are logged.
+   */
   private void checkRoom() throws IOException {
     Map<Integer, LaneRoom> rooms = new HashMap<>();
     Set<String> running = steps.stream().anyMatch(Step::known) ? running() : Set.of();

@@ -1,6 +1,9 @@
 package dev.twinlane.admin.health;
 
-/** The words for a strategy whose replicas both descend from state that one had alone. */
+/**
+ * The status texts for a strategy whose replicas both descend from state that only one of them had
+ * confirmed.
+ */
 public final class LoneState {
   /** Stands in place of "agree", since equal hashes then prove less. */
   public static final String HASHES = "copied";

@@ -38,7 +38,7 @@ public record MaintenanceCover(Topology topology, String node, Survey survey) {
         : ClusterConfig.laneEndpointsOf(topology, node).stream().map(Names::laneOf).toList();
   }
 
-  /** Returns the endpoints whose copies the node's absence leans on. */
+  /** Returns the endpoints that hold the only copies while the node is away. */
   public List<String> keepers() {
     if (Names.workerOf(node) > 0) {
       Site other = Names.siteOf(node).orElseThrow().other();
@@ -77,7 +77,10 @@ public record MaintenanceCover(Topology topology, String node, Survey survey) {
     return withoutIt(true);
   }
 
-  /** Would they, if it died now? That asks less: a twin that is handed over takes over too. */
+  /**
+   * Could the others carry its work if it died now? That is easier to meet than {@link
+   * #withoutIt()}, since a twin that was handed over takes over too.
+   */
   public List<String> ifLost() {
     return withoutIt(false);
   }
@@ -157,8 +160,8 @@ public record MaintenanceCover(Topology topology, String node, Survey survey) {
   }
 
   /**
-   * Has it, in its present life, caught up with {@code earlier}? The log cannot tell: for one lease
-   * a node that has just been stopped still looks ready there.
+   * Has it, since its last start, caught up with {@code earlier}? The log cannot tell: for one
+   * lease a node that has just been stopped still looks ready there.
    */
   public List<String> notBack(Survey earlier) {
     List<String> obstacles = new ArrayList<>();
@@ -185,7 +188,7 @@ public record MaintenanceCover(Topology topology, String node, Survey survey) {
   }
 
   /**
-   * Does all trade with a standby again, so that another node could be stopped? Leaders and
+   * Does every strategy have a standby again, so that another node could be stopped? Leaders and
    * emitters need not be home: they stay away for as long as that is quicker.
    */
   public List<String> notWhole() {
@@ -329,7 +332,10 @@ public record MaintenanceCover(Topology topology, String node, Survey survey) {
     }
   }
 
-  /** Returns the members that the node's absence leans on, itself included. A worker's has none. */
+  /**
+   * Returns the members of a lane that must be checked before the node stops, itself included. A
+   * worker has none.
+   */
   private List<String> members(int lane) {
     return Names.workerOf(node) > 0
         ? List.of()

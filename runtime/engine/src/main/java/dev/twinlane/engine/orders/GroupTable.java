@@ -17,7 +17,7 @@ import org.agrona.collections.Long2LongHashMap;
  *
  * <p>A group is named by its first row. A hedge, which is an open order whose fills count for a
  * group, has a row too. It either names its group, or is taken to hedge the latest group that is
- * under way in its symbol. /
+ * under way in its symbol.
  */
 public final class GroupTable implements Groups {
   /** Past this many rows, or half the room, old groups are joined. */

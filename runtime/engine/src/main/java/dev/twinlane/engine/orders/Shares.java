@@ -13,7 +13,6 @@ import java.util.Set;
 
 /**
  * A strategy's shares of its groups' limits, and the symbols in which it may only close positions.
- * /
  */
 public final class Shares {
   // The head starts with the shares of gross and net value.

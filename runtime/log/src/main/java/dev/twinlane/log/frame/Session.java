@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A dialer has one link at a time, so whoever answers on it outlived all that the dialer heard
  * before. A listener may see an earlier life's link open late, so it takes a link only once the
  * dialer confirms its answer, and then closes every other. So nothing from an earlier life is ever
- * read after a later one has been answered. /
+ * read after a later one has been answered.
  */
 public final class Session implements LinkHandler {
   private static final long REDIAL_NS = 500_000_000L;

@@ -5,7 +5,7 @@ import java.io.IOException;
 
 /**
  * Tells a lack of room from a disk that fails. Another program can fill the disk for a moment, so a
- * lack of room must not stop the node. Any other error does. /
+ * lack of room must not stop the node. Any other error does.
  */
 public final class NoRoom {
   private NoRoom() {}

@@ -10,7 +10,7 @@ import dev.twinlane.node.lane.state.StrategyRecord;
  * <p>A strategy is rebuilt from a <em>start</em>, which is a snapshot or its deployment, and the
  * log after that. Each worker logs the starts that it holds, and a log node may hold a {@linkplain
  * SecondCopies copy} of one. Each site keeps the log after the second latest of those three. So any
- * one worker's disk and any one log node's can be lost together, and no site counts on the other. /
+ * one worker's disk and any one log node's can be lost together, and no site counts on the other.
  */
 final class LastStarts {
   /** The strategy needs none of the log. */

@@ -105,8 +105,9 @@ final class Leadership {
   }
 
   /**
-   * Both twins repeat it until it commits, and the first has the word. It is logged even if nothing
-   * is pending here, since the other site may have gone on from an older release's summary.
+   * Logs a change's outcome. Both twins propose it until it commits, and the first one counts. It
+   * is logged even if nothing is pending here, since the other site may have gone on from an older
+   * release's summary.
    */
   private void propose(ChangeEntry.Outcome outcome) {
     StrategyRecord strategy = state.find(outcome.strategy());
@@ -124,7 +125,9 @@ final class Leadership {
     }
   }
 
-  /** The worker repeats it until it commits, and it may be long, so a term logs it once. */
+  /**
+   * Logs the entry once in a term, since it may be long and the worker repeats it until it commits.
+   */
   private void propose(Entry.Unanswered waiting) {
     Entry.SnapshotsHeld held = waiting.held();
     if (appender.hasRoom()) {
@@ -137,8 +140,9 @@ final class Leadership {
   }
 
   /**
-   * Cancellations can wait, and are proposed again once leases are. A worker whose log node is full
-   * never learns that its snapshots are logged, and repeats them.
+   * Returns whether a proposal should be dropped to save the disk's last room. Cancellations are
+   * proposed again when leases resume. A worker whose log node is full repeats snapshots that are
+   * already logged.
    */
   private boolean wastesReserve(DirectBuffer buffer, int offset, int length) {
     if (Codec.tag(buffer, offset) == Report.TAG) {

@@ -80,8 +80,8 @@ public final class LogLane implements Agent {
   private final Predicate<Site> inMaintenance = this::isInMaintenance;
 
   /**
-   * The term in which an operator declared the other site gone, or -1. A witness at its quota lets
-   * nothing commit, so that takes effect before its entry is logged.
+   * The term in which an operator declared the other site gone, or -1. The declaration takes effect
+   * before it is logged, because nothing can commit while the witness is at its quota.
    */
   private long peerDeclaredGoneInTerm = -1;
 
@@ -349,7 +349,8 @@ public final class LogLane implements Agent {
   }
 
   /**
-   * Only a leader answers, since a node that has just restarted may lack steps that were confirmed.
+   * Returns what a change of lanes needs to know. Only a leader answers, since a node that has just
+   * restarted may not have applied all confirmed steps.
    */
   private AdminMessage passage(int number) {
     StrategyRecord strategy = state.find(number);

@@ -203,7 +203,7 @@ final class LogRetention {
    * Proposes to trust a lone replica, or to abandon a retired strategy, where that is due. The
    * state must be up to date.
    *
-   * @param crowdedThere the other site's {@link #crowdedBelow} /
+   * @param crowdedThere the other site's {@link #crowdedBelow}
    */
   void poll(LaneState state, long crowdedThere, Output output, long nowNs) {
     if (nowNs < lookAtNs) {

@@ -58,7 +58,7 @@ final class SecondCopies {
   /**
    * Queues all strategies for another check, unless the last round is still under way. While the
    * archive is short, it keeps room for the copies that may become due, or the log would take it
-   * first. /
+   * first.
    */
   void review(LaneState state, boolean archiveIsShort, long nowNs) {
     if (due.isEmpty()) {

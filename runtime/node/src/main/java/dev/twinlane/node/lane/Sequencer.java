@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  * the log, and takes an item only if it is the next one, so nothing is skipped or repeated.
  *
  * <p>The feed moves on to the next trading day once both streams have ended the last one, and the
- * reports follow once that day's open is logged. So the open parts the two days in the log. Within
- * a day, {@link EarlyReports} keeps reports from overtaking a backlog of ticks.
+ * reports follow once that day's open is logged. So the open separates the two days in the log.
+ * Within a day, {@link EarlyReports} keeps reports from overtaking a backlog of ticks.
  *
  * <p>Log time is the feed's. While that is silent, it goes on as {@link FeedWatch} says.
  */
@@ -38,7 +38,10 @@ final class Sequencer {
   private static final long CLOCK_INTERVAL_NS = 5_000_000L;
   private static final long CHECKPOINT_INTERVAL_NS = 500_000_000L;
 
-  /** A night of 17 hours that was missed is told in steps of a minute. */
+  /**
+   * Bounds the clock entries that fill one gap. A missed night of 17 hours gets one for each
+   * minute.
+   */
   private static final long MOST_CLOCKS_PER_SILENCE = 1000;
 
   final CommandAppender commands;
@@ -118,7 +121,10 @@ final class Sequencer {
     version = Math.max(version, next);
   }
 
-  /** Repeats what a replica needs that starts at this position, and ends the batch. */
+  /**
+   * Logs again what a replica that starts here must know, such as the rules and the open, and ends
+   * the batch.
+   */
   void addRulesAndOpen() {
     if (!silence.isOver()) {
       appender.addLeavingOpen(silence);
@@ -190,7 +196,7 @@ final class Sequencer {
     }
   }
 
-  /** Ends a silence if the feed has come as far as log time, unless it comes only by fits. */
+  /** Ends a silence once the feed has reached log time, unless the feed keeps stalling. */
   private void endSilenceAt(long feedNs) {
     if (!silence.isOver() && feedNs >= clockNs) {
       timeNs = logTimeNs();
@@ -219,8 +225,8 @@ final class Sequencer {
   }
 
   /**
-   * A backlog comes with no heartbeats, and much of it in one round. So time is told up to the next
-   * item, or the timers that were due before it would fire after it.
+   * Logs clock entries up to an item's time. A backlog has no heartbeats, and without these entries
+   * timers that were due before the item would fire after it.
    */
   private void tellTimeUpTo(long itemNs) {
     if (clockNs == 0 || appender.resting()) {
@@ -241,7 +247,10 @@ final class Sequencer {
     reports.source.stop();
   }
 
-  /** The reports need no feed: without them no new emitter could cancel. */
+  /**
+   * Starts the inputs. Reports start even while the feed is down, since a new emitter needs them
+   * before it can send cancels.
+   */
   private void start(long nowNs) {
     StreamMessage.Source feedIdentity = feed.source.identity(nowNs);
     StreamMessage.Source reportIdentity = reports.source.identity(nowNs);
@@ -268,9 +277,10 @@ final class Sequencer {
   }
 
   /**
-   * Each life of the exchange is logged before anything that it sends, on whichever stream it is
-   * first heard. So all reports up to the cursor are from earlier lives, and the next one must know
-   * them. An earlier life that is heard is only the end of a slow link.
+   * Logs each restart of the exchange (a new <em>life</em>) before anything that it sends, on
+   * whichever stream shows it first. All reports up to the cursor are then from earlier lives, and
+   * the lane halts if the new life has forgotten any. An earlier life that is still heard is only
+   * late data from a slow link.
    */
   private void onLife(Entry.Sources logged, Source source) {
     StreamMessage.Life heard = source.life();
@@ -290,7 +300,10 @@ final class Sequencer {
     halt("history is lost: the exchange has forgotten reports " + Sequences.range(from, to));
   }
 
-  /** A lane that has never had a strategy has no business in them, and they may be gone. */
+  /**
+   * Skips past days in a lane that has never had a strategy. It does not need them, and the
+   * exchange may no longer have them.
+   */
   private void skipEarlierDays() {
     int today = reports.source.day();
     if (today > 1 && state.strategies().isEmpty() && !deployed) {
@@ -417,7 +430,7 @@ final class Sequencer {
         return;
       }
       if (appender.roomForTicks() == 0) {
-        // They were allowed while there was room.
+        // These ticks were asked for while the disk still had room.
         refused = true;
         return;
       }
@@ -470,7 +483,8 @@ final class Sequencer {
     public void onHeartbeat(StreamMessage.Source identity, long heartbeatNs, long published) {
       super.onHeartbeat(identity, heartbeatNs, published);
       reportsNs = Math.max(reportsNs, heartbeatNs);
-      // A machine that is put back whole, with its memory or its clock, shows no new life.
+      // An exchange that was restored with its memory or its clock shows no new life, so its lost
+      // reports are found here.
       if (published < heardBelow) {
         haltForForgetting(published, heardBelow);
       }

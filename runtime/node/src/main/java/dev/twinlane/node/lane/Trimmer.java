@@ -8,7 +8,7 @@ import java.util.function.Supplier;
 
 /**
  * Gives the log a fresh summary of a lane now and then, which allows the log to be trimmed.
- * Encoding thousands of strategies takes longer than a lease lasts, so another thread does it. /
+ * Encoding thousands of strategies takes longer than a lease lasts, so another thread does it.
  */
 final class Trimmer {
   private static final long SHORTEST_GAP_NS = 1_000_000_000;

@@ -64,7 +64,8 @@ final class EmissionRight {
   }
 
   /**
-   * Turns to the replica that a change has made. It has the old one's outbox, so the grant holds.
+   * Goes on with the new replica after a change. It has the old one's outbox, so the grant stays
+   * valid.
    */
   void follow(Replica next) {
     if (emitter != null) {
@@ -102,7 +103,8 @@ final class EmissionRight {
   }
 
   /**
-   * What a gateway still holds of this worker's orders must come back, or it would pass the halt.
+   * Asks a gateway to return this worker's queued orders, which it would otherwise send after the
+   * halt.
    */
   private void tellHalt() {
     if (slot.halted() && !haltTold) {

@@ -59,14 +59,18 @@ final class Emitter {
   /** The highest ID that the venue took before the fence, or -1 until it has said so. */
   private long answeredId = -1;
 
-  /** Whether it has started on that word, and has yet to read its {@code FENCED}. */
+  /**
+   * Whether it has started on the venue's direct answer, and has not yet read its {@code FENCED} in
+   * the log.
+   */
   private boolean resumed;
 
   private VenueMessage.@Nullable Inherited inherited;
 
   /**
-   * When the gateway let it trade. A halt's recall spares a fence that is still on its way, so only
-   * a lease that was asked for since then shows that no halt is confirmed unknown to this worker.
+   * When the gateway let it trade. A halt at the gateway does not revoke a fence that is still on
+   * its way, so the emitter waits for a lease that was asked for after this time. That lease proves
+   * that the worker has missed no confirmed halt.
    */
   private long inheritedNs = Long.MIN_VALUE;
 
@@ -75,10 +79,12 @@ final class Emitter {
 
   private boolean lastCancelled;
 
-  /** The last intent decided that was no later leg. */
+  /** The last decided intent that was a single order or a group's first leg. */
   private long lastFirstId;
 
-  /** What it sent, the venue refused as too late, and it has yet to cancel. */
+  /**
+   * The intents that the venue refused as too late, and whose cancellation is still to be proposed.
+   */
   private final LongArrayQueue tooLate = new LongArrayQueue();
 
   Emitter(Means means, Replica replica, long epoch) {
@@ -91,7 +97,7 @@ final class Emitter {
     cancellation.type = Report.Type.CANCELLED_UNSENT;
   }
 
-  /** Turns to the replica that a change has made of this one. */
+  /** Goes on with the new replica after a change of the strategy. */
   void follow(Replica next) {
     replica = next;
   }
@@ -103,12 +109,12 @@ final class Emitter {
         && (inherited != null || !means.venue.isGateway());
   }
 
-  /** Returns its epoch while it is live on the venue's word alone, and otherwise 0. */
+  /** Returns its epoch while it is live on the venue's direct answer alone, and otherwise 0. */
   long earlyEpoch() {
     return resumed ? epoch : 0;
   }
 
-  /** Notes the venue's word for the next {@link #emit}, since the replica may be busy now. */
+  /** Keeps the venue's answer for the next {@link #emit}, since the replica may be busy now. */
   void onAnswer(VenueMessage.Answer answer) {
     if (answer.epoch() != epoch) {
       return;
@@ -180,12 +186,13 @@ final class Emitter {
   }
 
   /**
-   * Starts behind the last intent that the venue took, a commit before the log says so. Intents are
-   * taken in order, so no later one was, and the fence sees to it that none will be.
+   * Resumes after the last intent that the venue says it took, one commit before the log confirms
+   * that. The venue takes intents in order, so it took no later one, and the fence keeps the old
+   * emitter from sending any.
    *
-   * <p>It waits for the log after all if that intent is unknown here, which means lost history, or
-   * if the next is a later leg, whose fate the answer to the first decides. So does a replica that
-   * is behind, which has caught up once it reads {@code FENCED}.
+   * <p>It waits for the log in three cases: that intent is unknown here, which means that history
+   * was lost; the next intent is a later leg, whose fate depends on the answer to the first; or the
+   * replica is behind.
    */
   private void resume() {
     Outbox outbox = replica.outbox();
@@ -199,7 +206,10 @@ final class Emitter {
     }
   }
 
-  /** Every earlier answer is read by now, so what is left of the skipped intents was not taken. */
+  /**
+   * Cancels the skipped intents that are still in the outbox. All earlier answers have been read by
+   * now, so the venue never took them.
+   */
   private void cancelPassedOver() {
     resumed = false;
     Order order = submission.order;
@@ -232,10 +242,11 @@ final class Emitter {
   }
 
   /**
-   * An earlier emitter cancels intent 1, sends intent 2, and loses its grant before the
-   * cancellation is logged. That is then void, so intent 1 is still in the outbox here. Sending it
-   * now would put it behind intent 2, against P3. Behind a gateway that counts for each venue, and
-   * for each leg.
+   * Returns whether the venue has already taken a later intent. Suppose that an earlier emitter
+   * cancels intent 1, sends intent 2, and loses its grant before the cancellation is logged. That
+   * is then void, so intent 1 is still in the outbox here. Sending it now would put it behind
+   * intent 2, against P3. At a gateway this is checked for each leg, against the last intent that
+   * its venue took. /
    */
   private boolean overtaken(Order order) {
     if (inherited == null) {
@@ -249,7 +260,8 @@ final class Emitter {
   }
 
   /**
-   * The seal comes from a second read, so the venue refuses an order that has changed on its way.
+   * Seals the order with a checksum from a second read of the outbox, so that the venue refuses an
+   * order that was corrupted on its way.
    */
   private void send() {
     if (!replica.outbox().next(decidedId, reread)) {

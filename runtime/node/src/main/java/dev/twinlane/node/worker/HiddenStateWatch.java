@@ -15,7 +15,8 @@ import java.util.function.Consumer;
 
 /**
  * Halts a strategy whose code changes what it made during set-up. No snapshot holds that, so its
- * replicas would part at the next restart. Until then they agree, and an upgrade loses nothing.
+ * replicas would differ after the next restart. Until then they agree, and an upgrade loses
+ * nothing.
  */
 final class HiddenStateWatch {
   private static final long EVERY_NS = 250_000_000;

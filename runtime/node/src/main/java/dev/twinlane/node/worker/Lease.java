@@ -20,7 +20,8 @@ final class Lease {
   }
 
   void confirm(Confirmation confirmation) {
-    // Any other may answer an earlier life of this worker, and bear the time of another clock.
+    // A confirmation for another session may be from before a restart, when the clock had another
+    // origin.
     boolean own = confirmation.holder != 0 && confirmation.holder == venue.session();
     if (own && confirmation.askedNs > askedNs) {
       renewals.onAnswered(confirmation.askedNs, environment.nowNs());

@@ -6,8 +6,8 @@ import dev.twinlane.wire.RationEntry.Ration;
 
 /**
  * Chooses the {@link Ration} of one strategy that accepts one. The emitter's worker cuts it while
- * the replica is late, raises it ever faster while it is not, and ends it once it holds nothing
- * back. A proposal that is lost is made good by the next.
+ * the replica is late, raises it ever faster while it is not, and ends it once no tick is held back
+ * any more. A proposal that is lost is made good by the next.
  *
  * <p>Standbys get only the time that emitters leave, so they are the first to fall behind, and say
  * so in the log. That counts only if the emitter's worker is short of time too: one sick worker

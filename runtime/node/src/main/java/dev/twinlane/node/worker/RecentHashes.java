@@ -4,9 +4,9 @@ import org.agrona.collections.LongArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One replica's hashes at its latest checkpoints. An agreed checkpoint speaks for a replica only if
- * it had the agreed hash there itself: the log may have heard from an earlier one, or the twin
- * alone.
+ * One replica's hashes at its latest checkpoints. An agreed checkpoint confirms this replica only
+ * if it had that hash there itself. The logged hash may have come from a replica that this one
+ * replaced, or from the twin alone.
  */
 final class RecentHashes {
   /** Half a minute of checkpoints. A twin that lags by more delays trust until it catches up. */

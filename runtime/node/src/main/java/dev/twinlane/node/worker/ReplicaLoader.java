@@ -34,7 +34,8 @@ import java.util.stream.Stream;
  * from its hosts' snapshots. One that has left has its snapshots deleted. A rebuild that finds no
  * trusted start goes on from the state that is left, which the twins then compare.
  *
- * <p>State that only one replica vouches for comes after all that could show it wrong.
+ * <p>State that only one replica vouches for is used only when no source is left that could show it
+ * to be wrong.
  */
 final class ReplicaLoader implements Agent {
   private static final long RETRY_NS = 250_000_000L;
@@ -180,7 +181,7 @@ final class ReplicaLoader implements Agent {
     List<Source> sources =
         new ArrayList<>(host ? hostSources(slot, least, twinAnswers) : moveSources(slot, least));
     if (least == Proof.ALONE && !canStart(slot)) {
-      // A host asks its twin last, since it goes by whether that one refused.
+      // A host asks its twin last, because the next step depends on whether the twin refused.
       Snapshots.Wanted wanted = sources.get(sources.size() - 1).wanted;
       sources.addAll(host ? 0 : sources.size(), copySources(slot, wanted));
     }
@@ -247,7 +248,10 @@ final class ReplicaLoader implements Agent {
         });
   }
 
-  /** Asked once the search has failed. A twin or a site that only does not answer is waited for. */
+  /**
+   * Returns, after a failed search, whether no trusted start exists. A twin or a site that is only
+   * silent is waited for.
+   */
   private boolean noTrustedStartIsLeft(ReplicaSlot slot, Snapshots.Wanted searched) {
     return slot.role() == Control.Role.HOST
         && slot.standing.suspended()
@@ -362,8 +366,8 @@ final class ReplicaLoader implements Agent {
                   () ->
                       Replica.start(
                           build.deployment, build.slot.deployedAt, code, artifacts.data()));
-      // State that owes nothing to snapshots that were trusted alone may have been built to replace
-      // them.
+      // A replica that started from fully checked state is marked so, since it may have been built
+      // to replace snapshots that were trusted alone.
       Proof start = build.restored.map(Snapshots.Restored::proof).orElse(Proof.TWINS);
       Proof kept = start == Proof.TWINS ? Proof.TWINS : Proof.ALONE;
       return () -> loaded.accept(build.slot, new TrackedReplica(build.slot, replica, kept));

@@ -73,14 +73,15 @@ final class ReplicaSlot {
 
   private final ArrayDeque<Runnable> whenStill = new ArrayDeque<>(1);
 
-  /** The order to rebuild that {@link #replica} has obeyed. */
+  /** The position of the last order to rebuild that {@link #replica} has obeyed. */
   long rebuild;
 
   /** Where the replica was first seen to be contradicted by a report, or 0. */
   private long contradictedAt;
 
   /**
-   * The agreed checkpoint whose hash no rebuild comes to, or 0. It then waits to be vouched for.
+   * The agreed checkpoint whose hash no rebuild here reproduces, or 0. The replica may not emit
+   * until its twin confirms a later hash.
    */
   long strayedAt;
 
@@ -93,13 +94,13 @@ final class ReplicaSlot {
   /** Whether the replica is known to be wrong, and waits to be replaced. */
   boolean condemned;
 
-  /** Whether the load in hand starts from state that only the twin vouches for. */
+  /** Whether the current load starts from state that only the twin vouches for. */
   boolean copiesLoneState;
 
   /** Whether its present code has been found to keep state that no snapshot holds. */
   boolean hidesState;
 
-  /** The adoption of which the load in hand has found no snapshot, or 0. */
+  /** The position of an adoption for which the current load found no snapshot, or 0. */
   long adoptionWaived;
 
   /** Whether the next load must go back to a trusted snapshot. */
@@ -139,10 +140,12 @@ final class ReplicaSlot {
   /** Whether a proposal of {@link #held} waits for the replica. */
   private boolean proposingSnapshots;
 
-  /** Likewise for the outcome of a change. */
+  /** Whether a proposal of a change's outcome waits for the replica. */
   private boolean proposingOutcome;
 
-  /** The position that a snapshot has been asked from since {@link #held} last changed. */
+  /**
+   * The last request for a snapshot that was acted on since {@link #held} changed, as its position.
+   */
   private long snapshotFor;
 
   ReplicaSlot(Control.Assigned assigned, Control.Standing standing, Emitter.Means means) {
@@ -195,7 +198,10 @@ final class ReplicaSlot {
         || (former != null && former.replica().reads(data));
   }
 
-  /** A contradicted replica may be the one that went wrong, so it waits to be vouched for. */
+  /**
+   * Notes where a report contradicted the replica. It may be the faulty twin, so it does not emit
+   * until its hash is confirmed.
+   */
   void noteContradiction(Replica of) {
     contradictedAt =
         of.contradiction().isEmpty() ? 0 : contradictedAt == 0 ? of.position() : contradictedAt;
@@ -232,7 +238,7 @@ final class ReplicaSlot {
     state = State.STOPPED;
   }
 
-  /** Has the replica replayed from where it stands. */
+  /** Starts or resumes replay from the replica's position. */
   void start(Replay replay, ReplayTask.Owner owner) {
     if (task == null || !task.resume(replica())) {
       stop(replay);
@@ -241,12 +247,17 @@ final class ReplicaSlot {
     state = State.REPLAYING;
   }
 
-  /** Returns whether the replica has caught up once, so that renewals speak for it. */
+  /**
+   * Returns whether the replica has caught up at least once. Only then do lease renewals list it.
+   */
   boolean serving() {
     return task == null ? served : task.serving();
   }
 
-  /** Returns whether the replica is reading what was told when it happened. */
+  /**
+   * Returns whether the replica is replaying old events, whose notes and alarms were already given
+   * at the time.
+   */
   boolean isReliving() {
     return ranBefore && !serving();
   }
@@ -268,7 +279,10 @@ final class ReplicaSlot {
     return deployment.strategy();
   }
 
-  /** Nobody will vouch for a replica that winds up, but a cancel can do no harm. */
+  /**
+   * Returns whether the replica may emit. A retired one may do so unconfirmed, since it only sends
+   * cancels.
+   */
   boolean ready() {
     return serving()
         && (Math.max(contradictedAt, strayedAt) <= vouchedThrough || standing.windsUp())
@@ -276,7 +290,10 @@ final class ReplicaSlot {
         && role() != Control.Role.NONE;
   }
 
-  /** Returns whether a renewal has nothing to say of it but that it is ready and level. */
+  /**
+   * Returns whether the replica is ready, up to date and idle, so that a renewal needs no details
+   * on it.
+   */
   boolean rests() {
     return task != null
         && task.restsWithTheRest()
@@ -439,7 +456,10 @@ final class ReplicaSlot {
     right.emit();
   }
 
-  /** Returns whether the log has yet to say what the status must show of the load in hand. */
+  /**
+   * Returns whether the current load copies unconfirmed state from the twin, and the log does not
+   * record that yet.
+   */
   boolean awaitsLoneStateEntry() {
     return copiesLoneState && !standing.comparison().copied();
   }
@@ -491,8 +511,9 @@ final class ReplicaSlot {
   }
 
   /**
-   * A newer snapshot lets log go, so the intents from that log that have no outcome yet are named
-   * with it. Only a replica that has come as far knows them.
+   * Proposes the snapshots that it holds. A newer snapshot allows older log to be deleted, so the
+   * proposal also names the causes of intents that have no outcome yet. Only a replica that has
+   * reached the snapshot knows those.
    */
   private void proposeSnapshots() {
     proposingSnapshots = false;

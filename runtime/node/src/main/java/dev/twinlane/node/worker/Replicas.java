@@ -32,7 +32,9 @@ import java.util.function.Supplier;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** A worker's replicas in one lane: it has them loaded, replayed, saved and emitted for. */
+/**
+ * A worker's replicas in one lane: it coordinates their loading, replay, snapshots and emitters.
+ */
 final class Replicas implements Agent {
   /** In a larger lane the slots take turns, so that the cost stays the same. */
   private static final int MOST_REPEATS_AT_ONCE = 512;
@@ -142,7 +144,10 @@ final class Replicas implements Agent {
     return snapshots;
   }
 
-  /** The status goes by the log's word of what is held, so that too must be up to date. */
+  /**
+   * Counts snapshots that the log does not list yet as unread, since the status relies on the log's
+   * list.
+   */
   Snapshots.Counts snapshotCounts() {
     return snapshots
         .counts()
@@ -194,8 +199,9 @@ final class Replicas implements Agent {
   }
 
   /**
-   * A hash that the other site had alone condemns nobody: this replica may be the sound one, which
-   * the log finds out when it has caught up.
+   * Compares the replica's hash with the agreed one. A hash that only the other site reported does
+   * not condemn this replica, which may be the correct one. The log settles that once this replica
+   * has caught up.
    */
   private void compareWithAgreed(ReplicaSlot slot) {
     Control.Standing standing = slot.standing;
@@ -208,7 +214,8 @@ final class Replicas implements Agent {
     } else if (match == RecentHashes.Match.DIFFERENT_AGAIN
         && alone == null
         && standing.part().speaksForSite()) {
-      // Its books are still needed, and only its hashes can tell the log that the code is at fault.
+      // A rebuild gave the wrong hash again. The replica stays, since its books are still needed
+      // and its hashes show the log that the code is at fault.
       slot.strayedAt = standing.agreed();
       environment.alarm(
           About.numbered(slot.strategy()),
@@ -308,7 +315,8 @@ final class Replicas implements Agent {
 
   private void onReturned(ReplicaSlot slot, Replica replica) {
     if (slot.hidesState && !replica.equals(slot.replica())) {
-      // No replica could replay what the former instance did, so a restart must begin after it.
+      // The old code kept hidden state, so its part of the log cannot be replayed. A restart must
+      // begin at a later snapshot.
       snapshots.take(slot.strategy());
       slot.hidesState = false;
     }
@@ -317,7 +325,7 @@ final class Replicas implements Agent {
     if (!former.equals(replica.memory())) {
       loader.free(former, () -> {});
       environment.note(slot.deployment.name() + " goes on while its state is copied");
-      // The snapshot is so that a restart need not repeat the copy.
+      // A snapshot afterwards spares a restart from repeating the copy.
       reviser.fill(replica.memory(), () -> snapshots.take(slot.strategy()));
     }
     slot.proposeOutcome();
@@ -418,7 +426,9 @@ final class Replicas implements Agent {
     }
   }
 
-  /** Gives up what a rebuild could fall back on, once the new replica has come as far. */
+  /**
+   * Frees the former replica and older snapshots, once the rebuilt replica has caught up with them.
+   */
   private void letGoOfOlderState(ReplicaSlot slot, Replica replica) {
     if (slot.trackFrom != 0 && replica.position() >= slot.trackFrom) {
       slot.trackFrom = 0;
@@ -427,9 +437,7 @@ final class Replicas implements Agent {
     }
   }
 
-  /**
-   * A replica that has found its start needs memory more than a former one, or an unused data set.
-   */
+  /** Frees the former replica and unused data sets, so that a loading replica has memory. */
   private void makeRoomFor(ReplicaSlot slot) {
     if (slot.former != null) {
       environment.note(slot.deployment.name() + " gives up its former replica for lack of memory");

@@ -4,8 +4,9 @@ import dev.twinlane.node.link.Control;
 import dev.twinlane.wire.CancelScope;
 
 /**
- * Has the venue cancel what a strategy cannot look after. A suspended one has no emitter, and its
- * books may be wrong. One that is far behind would come to any entry that asked for it too late.
+ * Asks the venue directly to cancel the orders of a strategy that cannot manage them. A suspended
+ * one has no emitter, and its books may be wrong. One that is far behind would read a logged
+ * request to cancel too late. /
  */
 final class UnattendedOrders {
   /** No lease is this long, so by the second request the last emitter has stopped. */

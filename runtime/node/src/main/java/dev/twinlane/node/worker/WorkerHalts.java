@@ -12,7 +12,7 @@ import dev.twinlane.wire.Entry.Halt;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Holds a worker's emitters from when it hears of a halt until the log's standings take over. */
+/** Stops a worker's emitters as soon as it hears of a halt, until the log has that halt too. */
 final class WorkerHalts {
   private final Emitter.Means means;
   private final Replicas replicas;

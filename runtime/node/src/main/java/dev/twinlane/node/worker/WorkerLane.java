@@ -179,7 +179,7 @@ public final class WorkerLane implements Agent {
     return false;
   }
 
-  /** It is the one command that needs no log, and is most wanted when that is lost. */
+  /** A worker takes this one command directly, since snapshots matter most when the log is lost. */
   private static boolean asksForSnapshots(AdminMessage.Command command) {
     return command.entries().size() == 1
         && Entry.CODEC.fromBytes(command.entries().get(0)) instanceof Entry.TakeSnapshots;
@@ -199,7 +199,7 @@ public final class WorkerLane implements Agent {
       }
       replicas.add(added);
     } else if (standing.position() >= slot.standing.position()) {
-      // A log node that has restarted may be behind what it said in its earlier life.
+      // Older standings are ignored. A log node that has restarted may send them again.
       replicas.update(slot, standing);
     }
   }

@@ -69,7 +69,7 @@ public final class Commands {
 
   /**
    * Returns whether a command declares a site gone, and is not a late retry from before the site
-   * came back. /
+   * came back.
    */
   public static boolean declaresGone(AdminMessage.Command command, LaneState state, Site site) {
     Entry gone = new Entry.SiteGone(site);

@@ -11,7 +11,7 @@ import java.util.Optional;
  *
  * @param scope what the {@code topic} is settled for, or {@link #EVERY}
  * @param value what then holds: a worker's number, or else 1 for on and 0 for off
- * @param operator who asked, or empty if the entry does not say /
+ * @param operator who asked, or empty if the entry does not say
  */
 @Formerly(as = FormerSummaries.WordedDecision.class, before = 4)
 public record Decision(Topic topic, String scope, int value, String operator, long position) {

@@ -2,7 +2,7 @@ package dev.twinlane.node.lane.state;
 
 /**
  * Notices that a strategy's intents are all cancelled unsent, even if the cause keeps changing.
- * Times are log time. It only advises the status, so no summary keeps it. /
+ * Times are log time. It only advises the status, so no summary keeps it.
  */
 public final class Expiries {
   private static final long LASTING_NS = 1_000_000_000L;

@@ -34,7 +34,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A log node's own state for one lane: a pure function of the committed log. */
 public final class LaneState {
-  /** The former release cannot read a summary that has the count. */
+  /**
+   * Fills are counted only from this version on, since the former release cannot read a summary
+   * with the count.
+   */
   private static final int FILLS_COUNTED_SINCE = 3;
 
   private static final int MOST_SOURCES_CARRIED = 500;
@@ -108,8 +111,8 @@ public final class LaneState {
   private Entry.Rules rules = new Entry.Rules(0, 0, "");
 
   /**
-   * The jars that changes have named or replaced. They are kept for as long as the orders that they
-   * made.
+   * The jars that changes have named or replaced. They are kept as long as the record of their
+   * orders.
    */
   public final Set<String> changedJars = new TreeSet<>();
 
