@@ -283,7 +283,7 @@ final class Recovery {
   /**
    * Returns why an operator cannot vouch for the disk, or an empty string.
    *
-   * @param moved whether the operator also says that no other machine has a copy of the disk /
+   * @param moved whether the operator also says that no other machine has a copy of the disk
    */
   String vouchRefusal(boolean moved) {
     if (phase != Phase.CATCHING_UP && phase != Phase.CONFIRMING) {

@@ -246,7 +246,7 @@ final class Emitter {
    * cancels intent 1, sends intent 2, and loses its grant before the cancellation is logged. That
    * is then void, so intent 1 is still in the outbox here. Sending it now would put it behind
    * intent 2, against P3. At a gateway this is checked for each leg, against the last intent that
-   * its venue took. /
+   * its venue took.
    */
   private boolean overtaken(Order order) {
     if (inherited == null) {

@@ -6,7 +6,7 @@ import dev.twinlane.wire.CancelScope;
 /**
  * Asks the venue directly to cancel the orders of a strategy that cannot manage them. A suspended
  * one has no emitter, and its books may be wrong. One that is far behind would read a logged
- * request to cancel too late. /
+ * request to cancel too late.
  */
 final class UnattendedOrders {
   /** No lease is this long, so by the second request the last emitter has stopped. */
