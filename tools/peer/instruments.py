@@ -73,7 +73,7 @@ def _trade_a_day(cluster: Cluster, seed: int) -> None:
     time.sleep(2)
 
 
-def _venues_fills(store: Path) -> Rows:
+def venues_fills(store: Path) -> Rows:
     """Reads the reports that the venue's FIX engine has stored, with their prices as text."""
     texts = (text for f in store.glob("*.body") for text in f.read_text("latin-1").split("8=FIX."))
     messages = (dict(part.partition("=")[::2] for part in text.split("\x01")) for text in texts)
@@ -129,7 +129,7 @@ def _play(out: Path, port: int, seed: int) -> list[str]:
         listing = json.loads(cluster.run("positions", "--json"), parse_float=Decimal)
         cluster.processes["a"].terminate()
         cluster.processes.pop("a").wait()
-    taken, made = table(out / "a/exchange.csv"), _venues_fills(out / "a/store")
+    taken, made = table(out / "a/exchange.csv"), venues_fills(out / "a/store")
     below = sum(Decimal(fill["31"]) <= 0 for fill in made)
     print(f"{len(orders):,} intents gave {len(made):,} fills, {below:,} of them at 0 or less.")
     traded = {(fill["strategy"], fill["symbol"], fill["day"]) for fill in fills}
