@@ -15,3 +15,6 @@ A data set is new by its hash. A worker counts the sets in force or those that i
 **Rerun.** `NK25.sh` exits with 0.
 
 **Cost.** After a dry run, its instances take heap for two minutes. A heap that was found too full is believed for one. Changes and moves are judged together since [NW9](nw9-heap-of-changes-and-moves.md).
+
+**Trials on several lanes.** `WorkersMemoryTest` failed now and then on a busy machine, with the JVM's own "Java heap space" in place of the limit's message. A trial can measure a strategy only after loading it, and each lane
+runs its own. So, by reading, several could pass the limit together and fill the heap that running strategies need. A smaller nursery for the test had only made that rarer. Once the heap is half full, trials now run one at a time (`HeapRoomTest`).

@@ -1,6 +1,10 @@
 package dev.twinlane.node;
 
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * Keeps what strategies hold in their fields from taking the heap that all of them run in. Only a
@@ -19,6 +23,7 @@ final class HeapRoom {
   private final LongSupplier usedBytes;
   private final Runnable collect;
   private final LongSupplier clockNs;
+  private final ReadWriteLock trials = new ReentrantReadWriteLock();
 
   /** The limit that the last measure passed, or -1. */
   private int refusedPercent = -1;
@@ -37,6 +42,20 @@ final class HeapRoom {
   private static HeapRoom ofJvm(Runtime jvm) {
     return new HeapRoom(
         jvm.maxMemory(), () -> jvm.totalMemory() - jvm.freeMemory(), System::gc, System::nanoTime);
+  }
+
+  /**
+   * Runs a trial, which loads a strategy's code and only then can measure it. In a heap that is
+   * half full it runs alone, since one trial on each lane could together leave no room to trade.
+   */
+  <T> T runTrial(Supplier<T> trial) {
+    Lock turn = usedBytes.getAsLong() > maxBytes / 2 ? trials.writeLock() : trials.readLock();
+    turn.lock();
+    try {
+      return trial.get();
+    } finally {
+      turn.unlock();
+    }
   }
 
   /** See {@link WorkerHooks#requireHeapBelow}. */

@@ -13,6 +13,7 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** How a worker's host supplies code and watches replicas. */
 public interface WorkerHooks {
@@ -46,6 +47,11 @@ public interface WorkerHooks {
   default void requireHeapBelow(int percent, boolean retried) {
     Nursery.collectEarly();
     HeapRoom.OF_THIS_JVM.require(percent, retried);
+  }
+
+  /** Tries a strategy's code once the heap has room for a trial. Called on a background thread. */
+  default <T> T runTrial(Supplier<T> trial) {
+    return HeapRoom.OF_THIS_JVM.runTrial(trial);
   }
 
   /** Returns the processor time that the calling thread has used. */

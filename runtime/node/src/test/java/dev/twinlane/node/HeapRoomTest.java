@@ -21,6 +21,30 @@ class HeapRoomTest {
   }
 
   @Test
+  void inAHeapThatIsHalfFullATrialWaitsForTheOthers() throws InterruptedException {
+    usedMb = 50;
+    assertThat(besideATrial()).isEqualTo(Thread.State.TERMINATED);
+    usedMb = 51;
+    assertThat(besideATrial()).isEqualTo(Thread.State.WAITING);
+  }
+
+  /** Returns how far a second lane's trial gets while the first lane's runs. */
+  private Thread.State besideATrial() throws InterruptedException {
+    Thread second = new Thread(() -> room.runTrial(() -> "tried"));
+    Thread.State reached =
+        room.runTrial(
+            () -> {
+              second.start();
+              while (second.isAlive() && second.getState() != Thread.State.WAITING) {
+                Thread.onSpinWait();
+              }
+              return second.getState();
+            });
+    second.join();
+    return reached;
+  }
+
+  @Test
   void aMeasureThatPassedRefusesNothingLater() {
     liveMb = 64;
     room.require(80, false);

@@ -101,13 +101,19 @@ final class Reviser {
     } else if (request.rehearse().isPresent()) {
       errands.add(() -> rehearse(slot, request.rehearse().get(), next, materials, answer));
     } else if (slot != null && next.symbols().length >= MANY_SYMBOLS) {
-      bulk.submit(
-          () -> practise(next),
-          any ->
-              background.submit(() -> tryCode(request, materials, false, answer), Runnable::run));
+      bulk.submit(() -> practise(next), any -> tryLater(request, materials, false, answer));
     } else {
-      background.submit(() -> tryCode(request, materials, slot == null, answer), Runnable::run);
+      tryLater(request, materials, slot == null, answer);
     }
+  }
+
+  private void tryLater(
+      DeployMessage.Prepare request,
+      Artifacts materials,
+      boolean isNew,
+      Consumer<AdminMessage> answer) {
+    background.<Runnable>submit(
+        () -> hooks.runTrial(() -> tryCode(request, materials, isNew, answer)), Runnable::run);
   }
 
   /** Only the standby rehearses, so the emitter would otherwise make the change uncompiled. */
