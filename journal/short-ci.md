@@ -33,3 +33,14 @@ The audit is now the longest step, and mostly waits for its scenarios to play.
 `bench.MainTest` also failed once, at a load of 165, when Aeron's client saw no failover in time. That was not traced further.
 
 **Wrong guess.** Maven's quiet mode hides the warnings that `-Werror` turns into a failure. The build's output is now kept, and shown if it fails.
+
+## Back to 15 minutes
+
+The round added 1,500 tests, and `78fbec03` took 1,112 s: 126 for the build, 500 for the tests, 124 for the release and 360 for the audit and the demo.
+
+| Idea | Measured, on a busy machine | Verdict |
+|---|---|---|
+| The simulator's test classes share a JVM, and run on its threads | Eight classes took 681 s of CPU apart and 273 together, at loads of 200 and 74. Each JVM had compiled the whole simulator anew. All 82 take 2,500 s in three JVMs. | Chosen. The seeds share one JVM too. The fuzzers keep their own, since they cap a seed's time. |
+| Lint is a job of the queue, in a copy of the tree | The build without it takes 39 s. Lint costs 690 s of CPU wherever it runs, but on few cores, which left the others idle. | Chosen, though it compiles everything a second time. |
+| A class-data archive for the nodes of tests | Starting a cluster takes 23 s of CPU, of which 8 are the main threads' class loading. That is about 25 s of the whole run. | Not built. Workers would need an archive of their own. |
+| Simulated tests beside the audit | | Not tried. The audit judges delays. |

@@ -1,4 +1,4 @@
-"""Checks the format, builds with lint, and runs all tests. Exit code 0: all passed. 1: one failed."""
+"""Builds, and runs the format check, lint and all tests. Exit code 0: all passed. 1: one failed."""
 
 from __future__ import annotations
 
@@ -18,18 +18,18 @@ from .jobs import OUT, ROOT, Job, Result
 PYTHON = sys.executable
 SEEDS = 2000
 FIX_SEEDS = 100
-SEEDS_PER_JOB = 250
 MUTANTS_FROM_CORES = 16
 RELEASE_CORES = 6
 # These judge how soon a cold cluster trades, so they do not run beside the seeds.
 JUDGE_DELAYS = ("lab.LabTest", "bench.MainTest")
+LINT = Job("lint", [PYTHON, "-m", "tools.check.lint"], patient=True)
 
 
 def _parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(prog="python3 -m tools.check", description=__doc__)
     add = parser.add_argument
     add("--all", action="store_true", help="also the seeds, mutants, release, audit and demo")
-    add("--only", metavar="GLOB", nargs="+", default=["*"], help="just the jobs with such names")
+    add("--only", metavar="GLOB", nargs="+", default=["*"], help="just the test classes and jobs so named")
     add("--quick", action="store_true", help="leave out the format check and lint")
     add("--record", action="store_true", help="save the times that put the longest jobs first")
     return parser
@@ -43,11 +43,9 @@ def _python_tests() -> Iterator[Job]:
 
 
 def _seeds_and_mutants() -> Iterator[Job]:
-    sim = ["env", "JDK_JAVA_OPTIONS=-XX:ActiveProcessorCount=2", "./twinlane", "sim"]
-    for name, count, options in (("seeds", SEEDS, []), ("fix-seeds", FIX_SEEDS, ["--fix"])):
-        for first in range(1, count, SEEDS_PER_JOB):
-            seeds = f"{first}..{min(count, first + SEEDS_PER_JOB - 1)}"
-            yield Job(f"{name}.{seeds}", [*sim, "--seeds", seeds, *options], patient=True)
+    sim = ["env", f"JDK_JAVA_OPTIONS={java.shared_jvm_cores()}", "./twinlane", "sim"]
+    yield Job("seeds", [*sim, "--seeds", f"1..{SEEDS}"], patient=True)
+    yield Job("fix-seeds", [*sim, "--seeds", f"1..{FIX_SEEDS}", "--fix"], patient=True)
     # The queue runs each mutant's test on the real code, so the tool need not.
     hunt = ["--no-build", "--tests-pass", "--cores", "4"]
     many_cores = len(os.sched_getaffinity(0)) >= MUTANTS_FROM_CORES
@@ -80,11 +78,10 @@ def _step(name: str) -> Iterator[None]:
     print(f"== {name} took {time.monotonic() - start:.0f} s", flush=True)
 
 
-def _build(quick: bool) -> bool:
-    maven = jobs.run(Job("build", java.build("--fail-at-end", *["-Dquick"] * quick)))
+def _build() -> bool:
+    maven = jobs.run(Job("build", java.build("--fail-at-end", "-Dquick")))
     if not maven.passed:
-        printed = maven.output.read_text(encoding="utf-8", errors="replace").splitlines()
-        print(*(line for line in printed if not line.startswith("[INFO]")), sep="\n")
+        print(java.problems(maven.output.read_text(encoding="utf-8", errors="replace")))
         return False
     # The launcher takes these jars for its own builds, and so runs Maven no more.
     built = os.environ | {"TWINLANE_PREBUILT": "1"}
@@ -95,11 +92,15 @@ def _build(quick: bool) -> bool:
 
 
 def _check(options: argparse.Namespace) -> list[Result]:
+    def wanted(name: str) -> bool:
+        return any(fnmatch.fnmatchcase(name, glob) for glob in options.only)
+
     def chosen(every: Iterator[Job]) -> list[Job]:
-        return [j for j in every if any(fnmatch.fnmatchcase(j.name, g) for g in options.only)]
+        return [job for job in every if wanted(job.name)]
 
     with _step("Tests"):
-        tests = chosen(java.test_jobs()) + chosen(_python_tests())
+        tests = [*java.test_jobs(wanted), *chosen(_python_tests())]
+        tests += [] if options.quick else [LINT]
         later = [job for job in tests if options.all and job.name in JUDGE_DELAYS]
         queue = [job for job in tests if job not in later]
         results = jobs.run_all(queue + (chosen(_seeds_and_mutants()) if options.all else []))
@@ -117,7 +118,7 @@ def main() -> int:
     shutil.rmtree(OUT, ignore_errors=True)
     with _step("All"):
         with _step("The build"):
-            if not _build(options.quick):
+            if not _build():
                 return 1
         results = _check(options)
     if options.record:

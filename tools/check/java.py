@@ -1,11 +1,11 @@
-"""The Maven build, and a job for each of its test classes."""
+"""The Maven build, and the jobs that run its test classes."""
 
 from __future__ import annotations
 
 import os
 import re
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
 from .jobs import ROOT, Job, Result
@@ -20,12 +20,20 @@ PATIENT_MODULES = {
 }  # fmt: skip
 # The names that Maven's Surefire takes for tests.
 TEST_CLASS = re.compile(r"Test\w*|\w*(Test|Tests|TestCase)")
+PACKAGE = "dev.twinlane."
+SIMULATOR = ROOT / "testing/sim"
+SHARED_JVMS = 3
+SHARED_JVM_THREADS = 6
 
 
 def build(*options: str) -> list[str]:
-    """Returns the command that checks the format, and compiles with lint and packs every module."""
+    """Returns the command that packs every module, with lint unless an option leaves it out."""
     goals = ["verify", "dependency:build-classpath", f"-Dmdep.outputFile={CLASS_PATH_FILE}"]
     return ["mvn", "-B", "-ntp", "-T", "1C", "-DskipTests", *options, *goals]
+
+
+def problems(maven_output: str) -> str:
+    return "\n".join(line for line in maven_output.splitlines() if not line.startswith("[INFO]"))
 
 
 def jdk(program: str) -> str:
@@ -38,21 +46,48 @@ def libraries(module: Path) -> str:
     return (module / CLASS_PATH_FILE).read_text(encoding="utf-8")
 
 
-def test_jobs() -> Iterator[Job]:
+def test_jobs(wanted: Callable[[str], bool]) -> Iterator[Job]:
+    """Gives each wanted class a job, but for the simulator's, which share a few."""
     for sources in sorted(ROOT.glob("*/*/src/test/java")):
         module = sources.parents[2]
+        classes = [name for name in _test_classes(sources) if wanted(name)]
+        # A fuzzed seed has a cap on its time, so it waits for no other class's threads.
+        shared = [name for name in classes if module == SIMULATOR and "Fuzz" not in name]
+        for index in range(min(SHARED_JVMS, len(shared))):
+            yield _shared_job(f"sim.part{index + 1}", shared[index::SHARED_JVMS])
         patient = module.relative_to(ROOT).as_posix() in PATIENT_MODULES
-        own = [module / "target/test-classes", module / "target/classes"]
-        java = [jdk("java"), "-ea", f"@{ROOT}/.mvn/test.options", f"-Dtwinlane.root={ROOT}"]
-        java += ["-XX:ActiveProcessorCount=2", "-XX:+UseSerialGC"] if patient else []
-        java += ["-cp", os.pathsep.join([*map(str, own), libraries(module)])]
-        java += ["org.junit.platform.console.ConsoleLauncher", "execute", "--disable-banner"]
-        java += ["--disable-ansi-colors", "--details=summary"]
-        for source in sorted(sources.rglob("*.java")):
-            if TEST_CLASS.fullmatch(source.stem):
-                name = ".".join(source.relative_to(sources).with_suffix("").parts)
-                command = [*java, "--select-class", name]
-                yield Job(name.removeprefix("dev.twinlane."), command, module, patient)
+        options = ["-XX:ActiveProcessorCount=2", "-XX:+UseSerialGC"] if patient else []
+        for name in classes:
+            if name not in shared:
+                yield Job(name, _launcher(module, options, [name]), module, patient)
+
+
+def shared_jvm_cores() -> str:
+    """Returns the option that sizes a JVM whose threads simulate many clusters."""
+    return f"-XX:ActiveProcessorCount={min(SHARED_JVM_THREADS, len(os.sched_getaffinity(0)))}"
+
+
+def _shared_job(name: str, classes: list[str]) -> Job:
+    """Compiling the simulator takes a JVM longer than running most of its test classes."""
+    options = [shared_jvm_cores(), "-XX:+UseParallelGC"]
+    options += ["-Djunit.jupiter.execution.parallel.enabled=true"]
+    options += ["-Djunit.jupiter.execution.parallel.mode.default=concurrent"]
+    return Job(name, _launcher(SIMULATOR, options, classes), SIMULATOR, patient=True)
+
+
+def _test_classes(sources: Path) -> Iterator[str]:
+    for source in sorted(sources.rglob("*.java")):
+        if TEST_CLASS.fullmatch(source.stem):
+            yield ".".join(source.relative_to(sources).with_suffix("").parts).removeprefix(PACKAGE)
+
+
+def _launcher(module: Path, options: list[str], classes: list[str]) -> list[str]:
+    own = [module / "target/test-classes", module / "target/classes"]
+    java = [jdk("java"), "-ea", f"@{ROOT}/.mvn/test.options", f"-Dtwinlane.root={ROOT}", *options]
+    java += ["-cp", os.pathsep.join([*map(str, own), libraries(module)])]
+    java += ["org.junit.platform.console.ConsoleLauncher", "execute", "--disable-banner"]
+    java += ["--disable-ansi-colors", "--details=summary"]
+    return java + [f"--select-class={PACKAGE}{name}" for name in classes]
 
 
 def count_tests(results: Iterable[Result]) -> Counter[str]:
