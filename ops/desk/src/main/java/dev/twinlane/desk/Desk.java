@@ -27,7 +27,6 @@ import java.util.Map;
  */
 public final class Desk implements AutoCloseable {
   private final String name;
-  private final Path directory;
   private final Path data;
   private final Console console;
   private final Operator operator;
@@ -43,7 +42,6 @@ public final class Desk implements AutoCloseable {
 
   public Desk(Path clusterDirectory, String name, Console console) {
     this.name = name;
-    this.directory = clusterDirectory;
     this.console = console;
     operator = new Operator(clusterDirectory, name);
     data = Names.isDesk(name) ? config().desk(name).data() : clusterDirectory;
@@ -71,11 +69,6 @@ public final class Desk implements AutoCloseable {
 
   public String name() {
     return name;
-  }
-
-  /** Returns the directory that holds {@code cluster.json}. */
-  public Path directory() {
-    return directory;
   }
 
   /** Returns a directory for what this desk records. */

@@ -156,11 +156,6 @@ public record ClusterConfig(
         version, topology, nodes, endpoints, exchange, serials, desks, venues, feeds);
   }
 
-  public ClusterConfig withDesks(Map<String, DeskConfig> newDesks) {
-    return new ClusterConfig(
-        version, topology, nodes, endpoints, exchange, revoked, newDesks, venues, feeds);
-  }
-
   /** Returns the operator's way to the gateway, if there is one. */
   public Optional<GatewayVenue> gateway() {
     return venues.isEmpty() ? Optional.empty() : Optional.of(new GatewayVenue(topology, venues));

@@ -20,10 +20,6 @@ final class Ladders {
 
   private int count;
 
-  int count() {
-    return count;
-  }
-
   Ladder get(int ladder) {
     return all[ladder];
   }

@@ -147,11 +147,6 @@ public sealed interface StatusMessage extends AdminMessage {
       long peakLoadNs,
       long fills,
       boolean groupStopped) {
-    /** Returns who halted it and why, or nothing. */
-    public String halt() {
-      return Entry.Halt.describe(halts);
-    }
-
     /** Returns this status with what another log node hears of the same emitter and its twin. */
     public StrategyStatus asHeardBy(StrategyStatus other) {
       if (other.epoch != epoch || !other.emitter.equals(emitter)) {
