@@ -1,19 +1,15 @@
 package dev.twinlane.cli;
 
-import dev.twinlane.admin.client.Credentials;
 import dev.twinlane.desk.Timeouts;
 import dev.twinlane.desk.client.ApiClients;
 import dev.twinlane.desk.http.Reply;
 import dev.twinlane.desk.http.Response;
-import dev.twinlane.io.BadInputException;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
-import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** A command that goes through the HTTP API. */
@@ -21,11 +17,7 @@ public abstract class DeskCommand extends ClusterCommand {
   /** The desk ends an action by its timeout, and then still has to say so. */
   private static final int GRACE_SECONDS = 5;
 
-  @Option(
-      names = "--credentials",
-      paramLabel = "FILE",
-      description = "Holds NAME:SECRET (default: $TWINLANE_CREDENTIALS, or else DIR/credentials).")
-  @Nullable Path credentialsFile;
+  @Mixin CredentialsOption credentials = new CredentialsOption();
 
   @Option(names = "--json", description = "Prints JSON.")
   protected boolean json;
@@ -41,7 +33,8 @@ public abstract class DeskCommand extends ClusterCommand {
   public Integer call() throws IOException {
     Ranges.check("--timeout", timeoutSeconds, 1, Timeouts.MAX_SECONDS);
     PrintStream alarms = System.err;
-    try (ApiClients api = new ApiClients(cluster.directory, credentials(), alarms)) {
+    try (ApiClients api =
+        new ApiClients(cluster.directory, credentials.find(cluster.directory), alarms)) {
       return run(api);
     }
   }
@@ -84,17 +77,5 @@ public abstract class DeskCommand extends ClusterCommand {
 
   private Reply.Format format() {
     return json ? Reply.Format.PRETTY : Reply.Format.TEXT;
-  }
-
-  private @Nullable Credentials credentials() {
-    String given = System.getenv("TWINLANE_CREDENTIALS");
-    Path usual = cluster.directory.resolve(Credentials.FILE);
-    if (credentialsFile != null) {
-      return Credentials.read(credentialsFile);
-    } else if (given != null) {
-      return Credentials.parse(given)
-          .orElseThrow(() -> new BadInputException("TWINLANE_CREDENTIALS must be NAME:SECRET"));
-    }
-    return Files.exists(usual) ? Credentials.read(usual) : null;
   }
 }

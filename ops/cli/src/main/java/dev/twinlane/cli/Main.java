@@ -4,6 +4,7 @@ import dev.twinlane.admin.setup.CommandProvider;
 import dev.twinlane.cli.author.BacktestCommand;
 import dev.twinlane.cli.author.ReplayCommand;
 import dev.twinlane.cli.author.ShadowCommand;
+import dev.twinlane.cli.author.ShadowsCommand;
 import dev.twinlane.cli.author.StrategyCommands;
 import dev.twinlane.cli.doctor.DoctorCommand;
 import dev.twinlane.cli.fleet.ApplyCommand;
@@ -136,6 +137,7 @@ public final class Main {
                 new ReviseCommands.Attach(out),
                 new ReviseCommands.Positions(out),
                 new ShadowCommand(out),
+                new ShadowsCommand(out),
                 new ReviseCommands.Upgrade(out),
                 new ReviseCommands.Rollback(out),
                 new SteerCommands.Retire(out))

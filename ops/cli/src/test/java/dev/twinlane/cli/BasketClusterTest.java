@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -88,6 +89,7 @@ class BasketClusterTest extends DashboardRig {
 
     expiresWhole();
     showsTheShortLeg();
+    showsAShadow();
   }
 
   private void expiresWhole() throws InterruptedException {
@@ -116,6 +118,25 @@ class BasketClusterTest extends DashboardRig {
     signIn(page, "south.desk", Credentials.read(directory.resolve(Credentials.FILE)));
     button("Exposure").click();
     awaitText("#unhedged", leg[2]);
+    assertThat(chromium.mishaps).isEmpty();
+  }
+
+  /** The new jar's basket has another quantity in one leg. North's desk is still down. */
+  private void showsAShadow() throws Exception {
+    String jar = cluster.jar("wider", "Wide", WIDE.replace("s, 1, 100", "s, s == 7 ? 2 : 1, 100"));
+    CompletableFuture<Outcome> shadow =
+        CompletableFuture.supplyAsync(() -> cluster.run("shadow late --out DIR/shadow" + jar));
+    awaitText("#shadows", "running");
+    cluster.run("signal late go=1").succeeded();
+    awaitText("#shadows", "only live new buy 1 S7");
+    assertThat(cluster.run("shadows").succeeded())
+        .containsPattern("late +wider.jar +running +\\S+ +999 +1 +1 ");
+
+    cluster.run("retire late").succeeded();
+    awaitText("#shadows", "ended, since late is retired");
+    assertThat(shadow.get().exitCode()).isEqualTo(1);
+    assertThat(shadow.get().out())
+        .contains("999 the same, 1 only live, 1 only new", "does not hear of this shadow: north");
     assertThat(chromium.mishaps).isEmpty();
   }
 

@@ -32,6 +32,7 @@ final class Api {
 
     routes.addAll(new GroupRoutes(desk).routes());
     routes.addAll(new SignalRoutes(desk).routes());
+    routes.addAll(new ShadowRoutes(System::nanoTime).routes());
     routes.addAll(new ManualRoutes(desk).routes());
     routes.addAll(new Reconciliation(desk, inventoryCache).routes());
     routes.addAll(new MonitorRoutes(desk).routes());

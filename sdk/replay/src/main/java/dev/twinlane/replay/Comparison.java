@@ -25,6 +25,16 @@ import org.jspecify.annotations.Nullable;
 public final class Comparison implements Closeable {
   private static final int DIFFERENCES_SHOWN = 20;
 
+  /** How the two stand at the live strategy's time. Profits are in 1/10,000 of the currency. */
+  public record Score(
+      long timeNs,
+      long same,
+      long onlyLive,
+      long onlyNew,
+      double livePnl,
+      double newPnl,
+      String firstDifference) {}
+
   private final IntFunction<String> symbols;
   private final Path directory;
   private final Consumer<String> out;
@@ -35,6 +45,7 @@ public final class Comparison implements Closeable {
   private long onlyLive;
   private long onlyNew;
   private long firstPosition;
+  private String firstDifference = "";
   private @Nullable Replica last;
 
   /** Writes its files into {@code directory}, and gives {@code out} lines for a person. */
@@ -88,11 +99,33 @@ public final class Comparison implements Closeable {
       Spelling.of(order.cause)
     };
     differences.row(cells);
+    if (firstDifference.isEmpty()) {
+      firstDifference = line(cells).replaceAll(" +", " ");
+    }
     if (showsDifferences && onlyLive + onlyNew <= DIFFERENCES_SHOWN) {
-      out.accept("%-30s %9s  only %-4s  %-7s %-4s %s %s %s %s".formatted(cells).stripTrailing());
+      out.accept(line(cells));
     } else if (showsDifferences && onlyLive + onlyNew == DIFFERENCES_SHOWN + 1) {
       out.accept("Further differences are only in " + directory.resolve("diff.csv"));
     }
+  }
+
+  private static String line(Object[] cells) {
+    return "%-30s %9s  only %-4s  %-7s %-4s %s %s %s %s".formatted(cells).stripTrailing();
+  }
+
+  Score score(Replica live, Replica candidate) {
+    return new Score(
+        live.timeNs(),
+        same,
+        onlyLive,
+        onlyNew,
+        profit(Valuation.of(live)),
+        profit(Valuation.of(candidate)),
+        firstDifference);
+  }
+
+  private static double profit(Valuation value) {
+    return value.realizedPnl() + value.unrealizedPnl();
   }
 
   String tally() {
@@ -125,7 +158,7 @@ public final class Comparison implements Closeable {
     return String.format(
         Locale.ROOT,
         "P&L %,.2f; long %,.2f, short %,.2f; open orders %,d; denied %s%s",
-        (value.realizedPnl() + value.unrealizedPnl()) / Prices.UNIT,
+        profit(value) / Prices.UNIT,
         value.longValue() / Prices.UNIT,
         value.shortValue() / Prices.UNIT,
         value.openOrders(),

@@ -41,7 +41,10 @@ public final class LiveShadow {
     for (int number = 0; ; ) {
       Origin origin = new OriginSearch(lanes, name, number, Long.MAX_VALUE).latest();
       LiveShadow follower = new LiveShadow(origin, candidate, comparison);
-      follower.readOn(() -> false);
+      // A reading stops at the end of one node's files, and that node may be down or behind.
+      for (int disk = 0; disk < origin.logs().size(); disk++) {
+        follower.readOn(() -> false);
+      }
       Replica replica = follower.shadow.liveReplica();
       number = replica.successor();
       if (number != 0 && lanes.size() > 1) {
@@ -94,6 +97,10 @@ public final class LiveShadow {
   public String progress() {
     Instant time = Comparison.time(shadow.liveReplica().timeNs());
     return time.truncatedTo(ChronoUnit.SECONDS) + "  " + comparison.tally();
+  }
+
+  public Comparison.Score score() {
+    return comparison.score(shadow.liveReplica(), shadow.replica().orElseThrow());
   }
 
   public void finish() throws IOException {

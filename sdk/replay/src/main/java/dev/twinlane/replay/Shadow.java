@@ -143,6 +143,7 @@ final class Shadow {
     liveUnsent.clear();
     compareIntents(now);
     for (Report answer = venue.nextReport(); answer != null; answer = venue.nextReport()) {
+      answer.epoch = now.replica.epoch();
       now.replayer.applyBetweenRecords(answer);
       compareIntents(now);
     }

@@ -15,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 
@@ -68,7 +69,12 @@ final class ShadowOrders {
     }
     onlyLive.forEach(order -> comparison.onDifference(true, order, original));
     Set<Long> pairedLive = new HashSet<>();
+    List<Order> group = new ArrayList<>();
     for (Order order : own) {
+      if (!order.linked) {
+        simulate(group);
+      }
+      group.add(order);
       Order like = likes.get(order);
       if (like == null) {
         comparison.onDifference(false, order, shadow);
@@ -79,14 +85,31 @@ final class ShadowOrders {
         pairedLive.add(like.id);
       } else {
         part(order.rootId, shadow);
-        venue.send(order);
       }
     }
+    simulate(group);
     for (Order order : live) {
       if (!pairedLive.contains(order.id)) {
         part(pairs.shadowId(order.rootId), shadow);
       }
     }
+  }
+
+  /**
+   * Sends the legs that have no partner to the shadow's venue, and empties the group. If any other
+   * has one, the real outcome of that decides whether they go.
+   */
+  private void simulate(List<Order> group) {
+    Optional<Order> real =
+        group.stream().filter(leg -> pairs.liveId(leg.id) != OrderPairs.NONE).findFirst();
+    for (Order leg : group) {
+      if (real.isEmpty()) {
+        venue.send(leg, venue.isStale(group.get(0)));
+      } else if (pairs.liveId(leg.id) == OrderPairs.NONE) {
+        venue.sendWith(leg, real.orElseThrow().id);
+      }
+    }
+    group.clear();
   }
 
   private boolean join(Order live, Order own) {
@@ -131,7 +154,7 @@ final class ShadowOrders {
     pairs.part(rootId);
     for (Order request : unanswered) {
       pairs.part(request.id);
-      venue.send(request);
+      venue.send(request, false);
     }
   }
 
@@ -152,6 +175,7 @@ final class ShadowOrders {
 
   /** Forgets what a translated report has ended, once the shadow has booked it. */
   void onBooked(Order reported, Replica shadow) {
+    venue.onTaken(reported.id);
     if (reported.id != reported.rootId) {
       pairs.part(reported.id);
     }

@@ -8,9 +8,12 @@ import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Records;
 import dev.twinlane.wire.ReplicaEntries;
 import dev.twinlane.wire.Report;
+import dev.twinlane.wire.Staleness;
 import dev.twinlane.wire.Ticks;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.IntFunction;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -21,10 +24,12 @@ final class ShadowVenue {
   private static final long LATENCY_NS = 3_000_000;
   private static final int SESSION_TAG = Entry.CODEC.tagOf(Entry.Session.class);
 
-  private record Sent(long arrivalNs, Order order) {}
+  /** {@code awaits} is the ID of a real intent whose fate it shares, or {@link OrderPairs#NONE}. */
+  private record Sent(long arrivalNs, Order order, boolean stale, long awaits) {}
 
   private final Queue<Sent> onTheWay = new ArrayDeque<>();
   private final Queue<Report> reports = new ArrayDeque<>();
+  private final Set<Long> awaited = new HashSet<>();
   private final IntFunction<@Nullable Instrument> instruments;
   private final LocalExchange exchange;
   private long nowNs;
@@ -37,13 +42,40 @@ final class ShadowVenue {
     exchange = new LocalExchange(Ticks.MAX_SYMBOLS, instruments, 0, this::keep);
   }
 
-  void send(Order order) {
-    nowNs = Math.max(nowNs, order.causeTimeNs);
-    onTheWay.add(new Sent(nowNs + LATENCY_NS, order));
+  /** Returns whether an intent that is made now would be too old to send. */
+  boolean isStale(Order order) {
+    return Staleness.isStale(order, Math.max(nowNs, order.causeTimeNs) + LATENCY_NS, 0);
   }
 
+  /** Takes an intent, which it will answer as cancelled unsent if it is {@code stale}. */
+  void send(Order order, boolean stale) {
+    onTaken(order.id);
+    add(order, stale, OrderPairs.NONE);
+  }
+
+  /** Takes a leg that waits, as all behind it do, until the real venue has taken another. */
+  void sendWith(Order leg, long realId) {
+    awaited.add(realId);
+    add(leg, false, realId);
+  }
+
+  private void add(Order order, boolean stale, long awaits) {
+    nowNs = Math.max(nowNs, order.causeTimeNs);
+    onTheWay.add(new Sent(nowNs + LATENCY_NS, order, stale, awaits));
+  }
+
+  void onTaken(long id) {
+    awaited.remove(id);
+  }
+
+  /** Drops an intent that was cancelled unsent, and cancels the legs that waited for it. */
   void withdraw(long id) {
-    onTheWay.removeIf(sent -> sent.order.id == id);
+    if (awaited.remove(id)) {
+      onTheWay.stream()
+          .filter(sent -> sent.awaits == id)
+          .forEach(sent -> cancelUnsent(sent.order, nowNs));
+    }
+    onTheWay.removeIf(sent -> sent.order.id == id || sent.awaits == id);
   }
 
   /** Takes over what rests of an order that the real venue has accepted. */
@@ -87,11 +119,25 @@ final class ShadowVenue {
   }
 
   private void advanceTo(long timeNs) {
-    while (!onTheWay.isEmpty() && onTheWay.element().arrivalNs <= timeNs) {
+    while (!onTheWay.isEmpty()
+        && onTheWay.element().arrivalNs <= timeNs
+        && !awaited.contains(onTheWay.element().awaits)) {
       Sent sent = onTheWay.remove();
-      exchange.onOrder(sent.arrivalNs, sent.order);
+      if (sent.stale) {
+        cancelUnsent(sent.order, sent.arrivalNs);
+      } else {
+        exchange.onOrder(Math.max(nowNs, sent.arrivalNs), sent.order);
+      }
     }
     nowNs = Math.max(nowNs, timeNs);
+  }
+
+  private void cancelUnsent(Order order, long timeNs) {
+    Report report = new Report();
+    report.type = Report.Type.CANCELLED_UNSENT;
+    report.timeNs = timeNs;
+    report.order.copyFrom(order);
+    reports.add(report);
   }
 
   private void keep(Report report) {

@@ -7,6 +7,7 @@ import dev.twinlane.api.Side;
 import dev.twinlane.api.Strategy;
 import dev.twinlane.api.Tick;
 import dev.twinlane.api.TickKind;
+import dev.twinlane.api.Ticket;
 import dev.twinlane.engine.LocalLane;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.engine.artifact.Artifacts;
@@ -47,6 +48,13 @@ class ShadowTest {
           context.order(Side.BUY, 0, 7, 900).send();
         }
         context.order(Side.BUY, 0, 100, 990).send();
+      } else if (trade.size() == 3) {
+        long odd = context.parameters().whole("odd", -1);
+        Ticket basket = context.basket();
+        for (int leg = 0; leg < 3; leg++) {
+          basket.add(Side.BUY, 0, leg == odd ? 7 : 100, 990 - leg);
+        }
+        basket.send();
       } else if (trade.size() == 2 && moveTo > 0) {
         context.replace(context.openOrder(0).orderId(), 50, moveTo);
       }
@@ -58,6 +66,7 @@ class ShadowTest {
   private ReplayGroup live;
   private Shadow shadow;
   private Comparison comparison;
+  private Deployment.Limits limits = Deployment.Limits.DEFAULTS;
   private long position = 1;
   private long nowNs = MS;
 
@@ -120,11 +129,51 @@ class ShadowTest {
     assertThat(finish()).startsWith("1 the same");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"0", "1", "2"})
+  void aLegThatOnlyTheShadowHasEndsWithItsBasket(String odd) throws IOException {
+    start(Map.of(), Map.of("odd", odd), true);
+    trade(1000, 3);
+    trade(1000, 9);
+    report(Report.Type.CANCELLED_UNSENT, oldestIntent(), 0, 0);
+    trade(900, 500);
+
+    assertThat(shadow.replica().orElseThrow().openOrderCount()).isZero();
+    assertThat(shadow.replica().orElseThrow().holdings()).allMatch(held -> held.quantity() == 0);
+    assertThat(finish()).isEqualTo("2 the same, 1 only live, 1 only new");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0", "1", "2"})
+  void aLegThatOnlyTheShadowHasGoesWithItsBasket(String odd) throws IOException {
+    start(Map.of(), Map.of("odd", odd), true);
+    trade(1000, 3);
+    for (int leg = 0; leg < 3; leg++) {
+      accept();
+    }
+    trade(900, 500);
+
+    assertThat(position()).isEqualTo(7);
+    assertThat(finish()).isEqualTo("2 the same, 1 only live, 1 only new");
+  }
+
+  @Test
+  void aSimulatedOrderThatWouldBeTooOldIsCancelledUnsent() throws IOException {
+    limits = new Deployment.Limits(MS, 1000, 1000, 1024, 1024);
+    start(Map.of(), Map.of("extra", "1"), true);
+    trade(1000, 1);
+    accept();
+    trade(900, 500);
+
+    assertThat(shadow.replica().orElseThrow().openOrderCount()).isEqualTo(1);
+    assertThat(shadow.replica().orElseThrow().holdings()).allMatch(held -> held.quantity() == 0);
+    assertThat(finish()).isEqualTo("1 the same, 0 only live, 1 only new");
+  }
+
   private void start(Map<String, String> parameters, Map<String, String> changed, boolean atOnce)
       throws IOException {
     Deployment deployment =
-        LocalLane.deployment(
-            Bidder.class.getName(), parameters, new int[] {0}, 1024, Deployment.Limits.DEFAULTS);
+        LocalLane.deployment(Bidder.class.getName(), parameters, new int[] {0}, 1024, limits);
     Origin origin =
         new Origin(
             List.of(),

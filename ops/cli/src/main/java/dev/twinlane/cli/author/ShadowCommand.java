@@ -1,5 +1,7 @@
 package dev.twinlane.cli.author;
 
+import dev.twinlane.admin.client.Credentials;
+import dev.twinlane.cli.CredentialsOption;
 import dev.twinlane.cli.Ranges;
 import dev.twinlane.host.ReadOnlyDisk;
 import dev.twinlane.replay.Candidate;
@@ -29,6 +31,7 @@ import picocli.CommandLine.Parameters;
     })
 public final class ShadowCommand implements Callable<Integer> {
   private static final long POLL_MS = 100;
+  private static final long TURN_NS = TimeUnit.SECONDS.toNanos(1);
   private static final long PROGRESS_NS = TimeUnit.SECONDS.toNanos(10);
   private static final long FINISH_SECONDS = 60;
 
@@ -52,6 +55,7 @@ public final class ShadowCommand implements Callable<Integer> {
       description = "Where the results go (default: ${DEFAULT-VALUE}).")
   Path directory = Path.of("runs", "shadow");
 
+  @Mixin CredentialsOption user = new CredentialsOption();
   @Mixin CandidateOptions candidate = new CandidateOptions();
 
   private final PrintStream out;
@@ -66,33 +70,45 @@ public final class ShadowCommand implements Callable<Integer> {
     Ranges.check("--seconds", seconds, 1, Integer.MAX_VALUE);
     Candidate loaded = candidate.load(jarFile);
     List<StrategyReplay.Lane> lanes = files.lanes(null, ReadOnlyDisk::uncached);
+    Credentials credentials = files.cluster == null ? null : user.find(files.cluster);
     CountDownLatch finished = new CountDownLatch(1);
     try (Comparison comparison = new Comparison(files.symbols(), directory, out::println, true)) {
       LiveShadow shadow = LiveShadow.start(lanes, name, loaded, comparison);
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(finished)));
-      follow(shadow);
-      shadow.ending().ifPresent(why -> out.println("The shadow ends, since " + why + "."));
-      shadow.finish();
+      try (ShadowReports reports = new ShadowReports(shadow, name, jarFile, directory)) {
+        reports.start(files.cluster, credentials, out);
+        follow(shadow, reports);
+        shadow.ending().ifPresent(why -> out.println("The shadow ends, since " + why + "."));
+        shadow.finish();
+        reports.onEnded("ended" + shadow.ending().map(why -> ", since " + why).orElse(""));
+      }
       return ReplayCommand.printFault(comparison.candidate(), out) || comparison.differs() ? 1 : 0;
     } finally {
       finished.countDown();
     }
   }
 
-  private void follow(LiveShadow shadow) throws IOException, InterruptedException {
+  private void follow(LiveShadow shadow, ShadowReports reports)
+      throws IOException, InterruptedException {
     long startNs = System.nanoTime();
     BooleanSupplier stopped =
         () -> interrupted || System.nanoTime() - startNs >= TimeUnit.SECONDS.toNanos(seconds);
     long toldNs = startNs;
-    boolean grew = false;
+    long grewNs = startNs;
     while (!stopped.getAsBoolean() && shadow.ending().isEmpty()) {
-      grew |= shadow.readOn(stopped);
-      if (System.nanoTime() - toldNs >= PROGRESS_NS) {
-        out.println(shadow.progress() + (grew ? "" : "; the log on this machine stands still"));
-        toldNs = System.nanoTime();
-        grew = false;
+      // One that is behind still says how far it has come.
+      long turnNs = System.nanoTime();
+      boolean grew =
+          shadow.readOn(() -> stopped.getAsBoolean() || System.nanoTime() - turnNs >= TURN_NS);
+      long nowNs = System.nanoTime();
+      grewNs = grew ? nowNs : grewNs;
+      boolean still = nowNs - grewNs >= PROGRESS_NS;
+      reports.update(still ? "waiting, since its machine's log stands still" : "running");
+      if (nowNs - toldNs >= PROGRESS_NS) {
+        out.println(shadow.progress() + (still ? "; the log on this machine stands still" : ""));
+        toldNs = nowNs;
       }
-      Thread.sleep(POLL_MS);
+      Thread.sleep(nowNs - turnNs >= TURN_NS ? 0 : POLL_MS);
     }
   }
 

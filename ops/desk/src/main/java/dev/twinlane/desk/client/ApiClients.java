@@ -85,6 +85,14 @@ public final class ApiClients implements Closeable {
     return new FallbackClient(this, bestOfAll());
   }
 
+  /** Returns the best desk, for what only a running desk knows. */
+  public ApiClient bestDesk() throws IOException {
+    if (desks.isEmpty()) {
+      throw new BadInputException("only a desk knows this, so pass --credentials FILE");
+    }
+    return new ApiClients(desks, Optional.empty(), lanes).bestOfAll();
+  }
+
   /** Returns the other ways, which stay this object's to close. */
   Optional<ApiClients> without(ApiClient way) {
     List<ApiClient> others = desks.stream().filter(desk -> !desk.equals(way)).toList();

@@ -19,6 +19,7 @@ import { duration, plain } from "./format.js";
 import { groups } from "./groups.js";
 import { Timeline, alertList } from "./lists.js";
 import { logins } from "./logins.js";
+import { Shadows } from "./shadows.js";
 import { Signals } from "./signals.js";
 import { actionButton, badge, otherDesks } from "./parts.js";
 import { lanes, sites } from "./sites.js";
@@ -145,6 +146,7 @@ function panels(board, stale, confirm) {
     groups(board, confirm),
     logins(board),
     h(Signals, { path: "/api/signals" }),
+    h(Shadows, { path: "/api/shadows" }),
     h(
       "div",
       { class: "columns" },
