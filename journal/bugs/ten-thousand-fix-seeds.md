@@ -14,14 +14,11 @@ The 21 of `d697689a` were run again on that commit with the fixes laid over it, 
 It now compares the IDs (`VenuesTest`). Neither model could show this: `gateway.pml` has legs and no early writes, and `counting.pml` the reverse.
 
 **The night.** Only pulses moved the feed's time, in uneven steps. In one seed home's figure went from 17.6 to 22.8 ms and its twin's from 13.9 to 18.6, so their difference kept crossing the judge's margin, and home never rested.
-This is still open (`NightTimeTest`). A time that followed the member's clock by 20 ms, as at `517bd189`, mended all ten seeds tried. But a strategy with an age limit of 22 ms then could not trade at night (seed 4039006), which is worse. Pulsing as fast as by day was not tried, since the night's log would be 2.5 times as large.
+A time that followed the member's clock by 20 ms, as at `517bd189`, mended all ten seeds tried. But a strategy with an age limit of 22 ms then could not trade at night (seed 4039006), which is worse. Pulsing as fast as by day was not tried, since the night's log would be 2.5 times as large.
+The feed's time lay 10 ms behind the log's for the sake of ticks, and at night there are none. So it now runs at the clock's pace anywhere within those 10 ms, which is even and never older than before (`NightTimeTest`).
 
 **The operator.** It settled the request whose Reject was lost, but not the unsent ones in doubt beside it. And it let a leader with a stalled disk declare the sound site gone, so two lanes gave up different sites.
 
 Seed 931036, an earlier failure, shows at `6d2e9d1e` and holds at its child `36b09b08`, which tells a silent gateway that the other site is gone.
 
-## Still open: a slow return after everything restarts
-
-`python3 -m tools.audit run --fix --itch --operated 990125..990125` failed `resume` twice more, with 16 and 14 strategies, on a machine that others were loading. No other check failed.
-In the second run the last fault ended at 12.3 s, the gateway listened at 18.5 s, and a login opened at 20.5 s. The strategies then made about 2,300 intents a second in place of 800, on cold JVMs.
-Most expired for 3 s, and epochs were given back again and again. All traded from 25 s on. What limits the gateway in those seconds was not found.
+The slow return after everything restarts had [another cause](withdrawals-in-single-file.md).

@@ -75,7 +75,7 @@ public final class Gateway implements Agent {
     oldFills = new OldFills(environment, replica.proposer());
     writer = new EarlyWriter(site, replica, holders);
     workers = new WorkerLinks(replica, writer, clock, venues);
-    feed = new FeedServer(replica, topology);
+    feed = new FeedServer(replica, topology, clock);
     reports = new ReportServer(replica, topology);
     operators = new OperatorLinks(replica, holders, clock, venues);
 

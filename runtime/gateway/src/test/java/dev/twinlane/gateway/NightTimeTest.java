@@ -7,11 +7,9 @@ import dev.twinlane.wire.StreamMessage;
 import java.util.LongSummaryStatistics;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NightTimeTest {
   @Test
-  @ExpectedToFail("NIGHT: uneven steps of the feed's time can keep an emitter from going home")
   void theFeedsTimeKeepsAnEvenPaceWhileTheMarketIsClosed() {
     Rig rig = new Rig(1, "A");
     rig.awaitLogins();
@@ -32,5 +30,6 @@ class NightTimeTest {
 
     assertThat(offsetsNs.getCount()).isGreaterThan(100);
     assertThat(offsetsNs.getMax() - offsetsNs.getMin()).isLessThan(Rig.MS);
+    assertThat(offsetsNs.getMin()).as("what timers' orders age by").isGreaterThan(-15 * Rig.MS);
   }
 }

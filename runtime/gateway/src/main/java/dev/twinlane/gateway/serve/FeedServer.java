@@ -1,5 +1,6 @@
 package dev.twinlane.gateway.serve;
 
+import dev.twinlane.gateway.GatewayClock;
 import dev.twinlane.gateway.log.GatewayReplica;
 import dev.twinlane.gateway.state.Feed;
 import dev.twinlane.gateway.state.GatewayState;
@@ -31,10 +32,15 @@ public final class FeedServer extends StreamServer {
   /** By their numbers, the latest gaps that concern only one of several venues. */
   private final TreeMap<Long, Integer> venueOfGap = new TreeMap<>();
 
+  private final GatewayClock clock;
   private long bytes;
 
-  public FeedServer(GatewayReplica replica, Topology topology) {
+  /** How far the time that it last told lay behind the clock. */
+  private long lagNs;
+
+  public FeedServer(GatewayReplica replica, Topology topology, GatewayClock clock) {
     super(replica, topology.settings());
+    this.clock = clock;
     onlyDays = topology.hasFeed();
   }
 
@@ -60,9 +66,21 @@ public final class FeedServer extends StreamServer {
     return replica.state().feed().next();
   }
 
+  /**
+   * At night only pulses move the log's time, in steps that would make now one site's workers and
+   * now the other's look late. No tick is on its way then, so the lag that ticks need is free to
+   * even the steps out.
+   */
   @Override
   long timeNs(GatewayState state) {
-    return onlyDays ? state.timeNs() : state.feed().timeNs(state.timeNs());
+    long logNs = state.timeNs();
+    if (state.feed().isOpen()) {
+      return onlyDays ? logNs : state.feed().timeNs(logNs);
+    }
+    long clockNs = clock.timeNs();
+    long evenNs = Math.max(logNs - Feed.TICK_LAG_NS, Math.min(logNs, clockNs - lagNs));
+    lagNs = clockNs - evenNs;
+    return evenNs;
   }
 
   @Override

@@ -14,7 +14,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 public final class Feed {
   /** Ticks bear the venue's times, which lie a little behind the log's when they get there. */
-  private static final long TICK_LAG_NS = 10_000_000L;
+  public static final long TICK_LAG_NS = 10_000_000L;
 
   /** A quiet connection shows within this that it lives. */
   private static final long GRACE_NS = 750_000_000L;
