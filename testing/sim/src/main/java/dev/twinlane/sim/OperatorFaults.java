@@ -88,20 +88,25 @@ final class OperatorFaults {
    * waits for an operator. One upset alone earns no such help.
    */
   void rebuildIfSpoiledDuringRebuild() {
-    for (AdminMessage status : stage.operator.statuses().values()) {
-      if (status instanceof StatusMessage.LaneStatus lane) {
-        for (StatusMessage.StrategyStatus strategy : lane.strategies()) {
-          int number = strategy.strategy();
-          if (strategy.suspended().contains("not deterministic")
-              && upsets[number] > 1
-              && stage.calm()) {
-            upsets[number]--;
-            stage.events.log(Names.OPERATOR, "second rebuild needed", strategy.name());
-            rebuild(stage.plan.deployments().get(number));
-          }
-        }
+    for (Deployment deployment : stage.plan.deployments()) {
+      int number = deployment.strategy();
+      if (looksNotDeterministic(stage, number) && upsets[number] > 1 && stage.calm()) {
+        upsets[number]--;
+        stage.events.log(Names.OPERATOR, "second rebuild needed", deployment.name());
+        rebuild(deployment);
       }
     }
+  }
+
+  static boolean looksNotDeterministic(Stage stage, int strategy) {
+    for (AdminMessage status : stage.operator.statuses().values()) {
+      if (status instanceof StatusMessage.LaneStatus lane
+          && lane.strategies().stream()
+              .anyMatch(s -> s.strategy() == strategy && s.suspended().contains("not deterministic"))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean spoil(FakeNode node, long durationNs) {

@@ -96,6 +96,8 @@ final class Trader {
             stage.events.count(
                 entry.getClass().getSimpleName() + " " + answer.result().verdict().fate());
             then.accept(answer.result());
+          } else if (OperatorFaults.looksNotDeterministic(stage, entry.strategy())) {
+            done.run(); // It waits for a rebuild, which comes only once nobody else is at work.
           } else {
             stage.world.after(RETRY_NS, () -> follow(entry, site.other(), then));
           }
