@@ -9,23 +9,30 @@ import dev.twinlane.fakes.fix.FakeFixSession;
 import dev.twinlane.fakes.fix.FakeFixVenue;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
+import dev.twinlane.wire.Deployment;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Faults that aim at a FIX login and its takeover. */
 final class FixFaults {
+  /** By then a takeover that got no echo has been given up, and another has ended. */
+  private static final long RETRIED_NS = 4000 * MILLISECOND_NS;
+
   private final Stage stage;
   private final Dice dice;
   private final FakeFixVenue venue;
   private final FixVenueNode node;
+  private final List<FixVenueNode> venues;
   private final long usualDelayNs;
   private final List<String> orderLogins;
   private final List<String> logins;
 
-  FixFaults(Stage stage, FixPlan plan, FixVenueNode node) {
+  FixFaults(Stage stage, FixPlan plan, FixVenueNode node, List<FixVenueNode> venues) {
     this.stage = stage;
     this.node = node;
+    this.venues = venues;
     venue = node.venue;
     usualDelayNs = venue.market.longestDelayNs;
     orderLogins = plan.logins();
@@ -39,17 +46,51 @@ final class FixFaults {
         new Fault("orders that overtake a gap fill", this::overtakeGapFill),
         new Fault("broken takeovers", this::breakTakeovers),
         new Fault("stalled venue", this::stall),
+        new Fault("takeover amid expiries", this::takeOverAmidExpiries),
         new Fault("lost numbers", this::loseNumbers),
+        new Fault("a forgotten request", this::forgetRequest),
         new Fault("garbled messages", this::garble));
   }
 
   private boolean stall(FakeNode target, long durationNs) {
-    long stalledNs = dice.anyScale(50 * MILLISECOND_NS, 5000 * MILLISECOND_NS);
+    return stall(dice.anyScale(50 * MILLISECOND_NS, 5000 * MILLISECOND_NS));
+  }
+
+  private boolean stall(long stalledNs) {
     for (Site site : Site.values()) {
       stage.world.network().hiccup(Names.logNode(site), node.settings.host(), stalledNs);
       stage.world.network().hiccup(node.settings.host(), Names.logNode(site), stalledNs);
     }
     return stage.mendAfter(stalledNs, "the venue's stall", () -> {});
+  }
+
+  /**
+   * The gateway gives up a waiting intent a little before its limit. If that cancellation is void,
+   * the next emitter finds the intent fresh, though later ones may have gone to another venue.
+   */
+  private boolean takeOverAmidExpiries(FakeNode target, long durationNs) {
+    Deployment strategy = dice.pick(stage.plan.deployments());
+    long maxAgeNs = strategy.limits().maxAgeNs();
+    long muteNs = 4 * stage.plan.timeoutNs();
+    FakeNetwork network = stage.world.network();
+    for (Site site : Site.values()) {
+      network.reset(Names.logNode(site), node.settings.host());
+    }
+    String worker = Names.worker(strategy.home(), strategy.worker());
+    stage.world.after(
+        dice.random().nextLong(maxAgeNs * 3 / 4, maxAgeNs),
+        () -> network.hiccup(worker, Names.logNode(strategy.home()), muteNs));
+    if (dice.oneIn(2)) {
+      venues.forEach(one -> holdAnswers(one.venue, maxAgeNs + muteNs));
+    }
+    // The resets must come through first.
+    stage.world.after(stage.plan.timeoutNs() / 4, () -> stall(maxAgeNs + muteNs));
+    return stage.mendAfter(maxAgeNs + muteNs, "the mute emitter", () -> {});
+  }
+
+  private void holdAnswers(FakeFixVenue at, long durationNs) {
+    at.market.holds++;
+    stage.mendAfter(durationNs, "held answers", () -> at.market.holds--);
   }
 
   /** What a holder wrote before it froze arrives while its successor logs on. */
@@ -70,8 +111,12 @@ final class FixFaults {
     Runnable release = () -> network.healOneWay(holder.name(), node.settings.host());
     long frozenNs = 2 * replacedNs();
     answerLate(frozenNs);
+    if (dice.oneIn(2)) {
+      // The takeover fails, and the next one must go by the numbers alone.
+      holdAnswers(venue, frozenNs + RETRIED_NS);
+    }
     network.cutOneWay(holder.name(), node.settings.host());
-    stage.world.after(50 * MILLISECOND_NS, () -> holder.pauseFor(frozenNs));
+    stage.world.after(dice.between(50, 200) * MILLISECOND_NS, () -> holder.pauseFor(frozenNs));
     stage.mendAfter(frozenNs, "the hold on its orders", release);
     return lose(
         orderLogins,
@@ -120,6 +165,28 @@ final class FixFaults {
    */
   private boolean loseNumbers(FakeNode target, long durationNs) {
     return node.loseNumbers(dice.pick(orderLogins));
+  }
+
+  /**
+   * The venue answers a request and then expects its number again, as after a crash between the
+   * two. For a while that answer is garbled each time.
+   */
+  private boolean forgetRequest(FakeNode target, long durationNs) {
+    String login = dice.pick(orderLogins);
+    boolean hangsUp = dice.oneIn(2);
+    AtomicLong answer = new AtomicLong();
+    return lose(
+        List.of(login),
+        message -> {
+          if (answer.get() == 0 && node.forgetRequestOf(login, message)) {
+            answer.set(message.number());
+            if (hangsUp) {
+              venue.session(login).disconnect();
+            }
+          }
+          return message.number() == answer.get();
+        },
+        durationNs + 2 * replacedNs());
   }
 
   /** A reader skips a garbled message, and finds a gap at the next. */

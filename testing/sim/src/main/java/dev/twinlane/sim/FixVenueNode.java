@@ -34,6 +34,9 @@ final class FixVenueNode {
   /** The logins whose numbers are lost, with the one that each should expect. */
   private final Map<String, Long> lost = new HashMap<>();
 
+  /** By login, the number of the last request that it has forgotten. */
+  private final Map<String, Long> forgotten = new HashMap<>();
+
   private int checked;
 
   FixVenueNode(
@@ -74,7 +77,8 @@ final class FixVenueNode {
     if (session.heard("D").isEmpty() || lost.containsKey(login) || !venue.oneLineOnly) {
       return false;
     }
-    lost.put(login, session.expected);
+    boolean wentBack = forgotten.remove(login, session.expected);
+    lost.put(login, session.expected + (wentBack ? 1 : 0));
     session.expected = 1;
     for (Site site : Site.values()) {
       world.network().reset(Names.logNode(site), settings.host());
@@ -82,9 +86,26 @@ final class FixVenueNode {
     return true;
   }
 
+  /** Has a login expect its last message again, if that is the new order which this accepts. */
+  boolean forgetRequestOf(String login, FakeFixMessage answer) {
+    FakeFixSession session = venue.session(login);
+    if (!answer.get(150).equals("0") || !answer.get(43).isEmpty() || lost.containsKey(login)) {
+      return false;
+    }
+    FakeFixMessage last = session.heard.get(session.heard.size() - 1);
+    boolean forgets = last.get(11).equals(answer.get(11)) && last.number() == session.expected - 1;
+    if (forgets) {
+      forgotten.put(login, --session.expected);
+    }
+    return forgets;
+  }
+
   /** Puts a login's numbers right, and returns whether they were lost. */
   boolean findNumbers(String login) {
     Long expected = lost.remove(login);
+    if (expected == null && forgotten.remove(login, venue.session(login).expected)) {
+      expected = venue.session(login).expected + 1;
+    }
     if (expected != null) {
       venue.session(login).expected = expected;
     }

@@ -72,7 +72,7 @@ final class Stage {
               cluster.adminEndpoints(),
               env -> new GatewayLine(env, plan, fix, events, checks.facts()));
       venueFaults =
-          fix.stream().flatMap(one -> new FixFaults(this, drawn, one).all().stream()).toList();
+          fix.stream().flatMap(one -> new FixFaults(this, drawn, one, fix).all().stream()).toList();
     }
     checks.whenStopped(this::onStop);
   }

@@ -29,6 +29,9 @@ public final class FakeFixMarket {
   /** Without this it only records what it consumes, and a script answers. */
   public boolean answering = true;
 
+  /** While it is above 0, requests are consumed and their answers wait. */
+  public int holds;
+
   public long longestDelayNs = 1;
   public double rejectRatio;
   public double sessionRejectRatio;
@@ -105,7 +108,7 @@ public final class FakeFixMarket {
   }
 
   void poll(long nowNs) {
-    while (!due.isEmpty() && due.element().atNs <= nowNs) {
+    while (holds == 0 && !due.isEmpty() && due.element().atNs <= nowNs) {
       Due next = due.remove();
       answer(next.session, next.request);
     }
