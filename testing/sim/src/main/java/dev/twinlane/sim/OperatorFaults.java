@@ -102,7 +102,8 @@ final class OperatorFaults {
     for (AdminMessage status : stage.operator.statuses().values()) {
       if (status instanceof StatusMessage.LaneStatus lane
           && lane.strategies().stream()
-              .anyMatch(s -> s.strategy() == strategy && s.suspended().contains("not deterministic"))) {
+              .anyMatch(
+                  s -> s.strategy() == strategy && s.suspended().contains("not deterministic"))) {
         return true;
       }
     }
