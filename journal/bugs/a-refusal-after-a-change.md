@@ -11,14 +11,15 @@ A refusal was passed up as it came, by code that did not know what else the requ
 | `HaltCall` | It sends three copies. One refusal decided the answer while another copy was unanswered. |
 | `Halting` | The leaders' word decided while a worker was unanswered, or after nodes had latched the name on trust. |
 | `Commander` | A command of over 128 entries goes in parts, and a later part could be refused. |
-| `drain`, `pause --cancel-orders`, `retire`, `acknowledge`, `cluster finalize` | Each takes several steps, and a later one could be refused. |
+| `drain`, `move --lane`, `pause --cancel-orders`, `retire`, `acknowledge`, `cluster finalize` | Each takes several steps, and a later one could be refused. |
+| `signal` | It exited with 2 for a signal that was logged and missed, even one that had faulted its strategy. That is now 1. |
 
 ## The fix
 
 A halt is refused only if every copy was refused or never left the process. If any node knows the name, the leader is asked again, so a strategy that is deployed meanwhile is halted.
 
 For all else, `Effects` notes each command that is logged or unanswered, and the router turns a later refusal into a 503. A catch at each step was the old way, and each new step could forget it.
-A claim of a name, a manual request that a replica denies and a handover that is taken back leave nothing, so they do not count.
+A claim of a name, a manual request that a replica denies, and a handover or a change of lanes that is taken back leave nothing, so they do not count.
 
 A misspelt name now exits with 1 while a node is silent, after the timeout. A node that refuses the connection still allows a 2. Only a position in each halt, before which the strategy must exist, could do better, and the kill switch would have to ask for that first.
 

@@ -1,6 +1,7 @@
 package dev.twinlane.cli;
 
 import dev.twinlane.desk.SignalRoutes;
+import dev.twinlane.desk.client.ApiClient;
 import dev.twinlane.desk.client.ApiClients;
 import dev.twinlane.desk.http.Route;
 import dev.twinlane.io.BadInputException;
@@ -66,6 +67,8 @@ final class SignalCommands {
               timeoutSeconds);
       try {
         return print(api.best().ask(target(Route.SIGNAL), batch, patience()));
+      } catch (ApiClient.InVain missed) {
+        throw missed;
       } catch (IOException unsure) {
         throw new IOException(
             "%s; to have it count once, repeat it with --source %s --sequence %s"

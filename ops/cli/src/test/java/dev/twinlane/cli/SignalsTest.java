@@ -53,7 +53,9 @@ class SignalsTest extends DashboardRig {
     outlastsADeskAndALeader();
 
     // The desk has no time to see the fault between these two.
-    assertThat(research("signal adder n=many").err()).contains("adder missed signal 202");
+    Outcome faulting = research("signal adder n=many");
+    assertThat(faulting.err()).contains("adder missed signal 202").doesNotContain("--source");
+    assertThat(faulting.exitCode()).as("after a signal that is logged").isEqualTo(1);
     assertThat(research("signal adder n=7 --source m --sequence 6").err())
         .contains("adder missed signal 203");
     cluster.await("show adder", "n of signal 202 must be a whole number");

@@ -4,6 +4,7 @@ import dev.twinlane.io.BadInputException;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.lane.state.Decision;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.ManualEntry;
 import java.io.IOException;
 import java.time.Duration;
@@ -140,9 +141,11 @@ public record Commander(Operator operator, Duration timeout) {
     }
   }
 
-  /** A claim only reserves a name, and a replica can still deny a manual request. */
+  /** A claim only reserves a name, a manual request can be denied, and a leave be called off. */
   private static boolean mayComeToNothing(Entry entry) {
-    return entry instanceof Entry.Claim || entry instanceof ManualEntry;
+    return entry instanceof Entry.Claim
+        || entry instanceof ManualEntry
+        || entry instanceof LaneChange.Leave;
   }
 
   /** Splits what is to be logged in one lane into parts that each fit one command. */

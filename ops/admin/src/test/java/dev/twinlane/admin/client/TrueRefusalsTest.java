@@ -9,6 +9,7 @@ import dev.twinlane.node.admin.HaltMessage;
 import dev.twinlane.node.admin.HaltMessage.HaltStage;
 import dev.twinlane.node.admin.HaltMessage.Latched;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.LaneChange;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -77,6 +78,24 @@ class TrueRefusalsTest extends ScriptedNodes {
     assertThatThrownBy(() -> Effects.watch(() -> logIn(List.of(0, 1))))
         .isInstanceOf(IOException.class)
         .hasMessageContainingAll("only a part", "out of date");
+  }
+
+  @Test
+  void aChangeOfLanesIsRefusedOnlyWhileItCanBeCalledOff() throws Exception {
+    serve("south.log/0", request -> Answer.DONE);
+
+    assertThatThrownBy(() -> refuseAfter(new LaneChange.Leave(0, 1, "ann")))
+        .isInstanceOf(BadInputException.class);
+    assertThatThrownBy(() -> refuseAfter(new LaneChange.Left(0, 1, 2, "ann")))
+        .isInstanceOf(IOException.class);
+  }
+
+  private void refuseAfter(Entry entry) throws IOException {
+    Effects.watch(
+        () -> {
+          new Commander(operator, PATIENCE).send(0, List.of(entry), 0, false);
+          throw new BadInputException("the other lane has no room");
+        });
   }
 
   private HaltOutcome halt(Duration timeout) throws IOException {

@@ -12,6 +12,15 @@ import org.jspecify.annotations.Nullable;
 
 /** One way to the routes. */
 public interface ApiClient extends Closeable {
+  /** The request is in the log, and was not carried out. A repeat would end alike. */
+  final class InVain extends IOException {
+    private static final long serialVersionUID = 1;
+
+    InVain(String reason) {
+      super(reason);
+    }
+  }
+
   /** The request never left this process. */
   final class NotSent extends IOException {
     private static final long serialVersionUID = 1;
@@ -46,6 +55,8 @@ public interface ApiClient extends Closeable {
     String reason = read(response, Response.Problem.class).error();
     if (response.status() == 401) {
       throw new BadInputException(name() + " refused the credentials: " + reason);
+    } else if (response.status() == 409 || response.status() == 410) {
+      throw new InVain(reason);
     } else if (response.status() < 500 && response.status() != 421) {
       throw new BadInputException(reason);
     }
