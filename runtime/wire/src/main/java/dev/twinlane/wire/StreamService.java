@@ -21,14 +21,11 @@ public abstract class StreamService implements LinkHandler, Agent {
   private final Map<Link, Subscriber> subscribers = new LinkedHashMap<>();
   private long heartbeatAtNs;
 
-  private static final class Subscriber {
-    final Selection selection;
+  private static final class Subscriber extends StreamDemand {
     boolean greeted;
-    long next;
-    long until;
 
     Subscriber(Link link) {
-      selection = new Selection(link);
+      super(link);
     }
   }
 
@@ -71,16 +68,10 @@ public abstract class StreamService implements LinkHandler, Agent {
   public final void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
     Subscriber subscriber = Objects.requireNonNull(subscribers.get(link));
     StreamMessage message = StreamMessage.CODEC.decode(buffer, offset, length);
-    if (message instanceof StreamMessage.Subscribe subscribe) {
-      MalformedException.check(subscribe.from() >= 0, "a subscription starts below 0");
-      subscriber.next = subscribe.from();
-      subscriber.until = subscribe.until();
-    } else if (message instanceof StreamMessage.Select choice) {
-      subscriber.selection.take(choice);
-      subscriber.until = 0;
-    } else if (message instanceof StreamMessage.Credit credit) {
-      subscriber.until = Math.max(subscriber.until, credit.until());
-    } else if (!(message instanceof StreamMessage.Ping)) {
+    if (subscriber.take(message)) {
+      return;
+    }
+    if (!(message instanceof StreamMessage.Ping)) {
       onOther(link, message);
     } else if (isCurrent()) {
       link.send(buffer, offset, length);

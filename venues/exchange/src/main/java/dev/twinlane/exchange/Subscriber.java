@@ -2,12 +2,12 @@ package dev.twinlane.exchange;
 
 import dev.twinlane.io.Link;
 import dev.twinlane.wire.OthersReports;
-import dev.twinlane.wire.Selection;
+import dev.twinlane.wire.StreamDemand;
 import dev.twinlane.wire.StreamMessage;
 import org.jspecify.annotations.Nullable;
 
 /** One link to a stream, and the range of items that it still wants. */
-final class Subscriber {
+final class Subscriber extends StreamDemand {
   /** Items wait while a link has this much queued, so a stalled reader costs no more memory. */
   private static final long BACKLOG_LIMIT_BYTES = 512 << 10;
 
@@ -23,10 +23,7 @@ final class Subscriber {
   private static final int FILTERED_ONE_IN = 64;
 
   final Link link;
-  final Selection selection;
   final OthersReports passedOver = new OthersReports();
-  long next;
-  long until;
 
   /** The day whose ticks it is being sent in this poll, if any, and where those end. */
   @Nullable Day turnDay;
@@ -39,8 +36,8 @@ final class Subscriber {
   private int longRuns;
 
   Subscriber(Link link) {
+    super(link);
     this.link = link;
-    selection = new Selection(link);
   }
 
   /** Returns whether it may be sent one of the first {@code published} items. */

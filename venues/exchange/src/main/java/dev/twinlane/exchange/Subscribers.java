@@ -71,20 +71,11 @@ final class Subscribers implements LinkHandler {
   public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
     Subscriber subscriber = find(link);
     StreamMessage message = StreamMessage.CODEC.decode(buffer, offset, length);
-    if (message instanceof StreamMessage.Subscribe subscribe) {
-      MalformedException.check(subscribe.from() >= 0, "a subscription starts below 0");
-      subscriber.next = subscribe.from();
-      subscriber.until = subscribe.until();
-    } else if (message instanceof StreamMessage.Select choice) {
-      subscriber.selection.take(choice);
-      subscriber.until = 0;
-    } else if (message instanceof StreamMessage.Credit credit) {
-      subscriber.until = Math.max(subscriber.until, credit.until());
-    } else if (message instanceof StreamMessage.AskHours ask) {
+    if (message instanceof StreamMessage.AskHours ask) {
       tellHours(link, ask.day());
     } else if (message instanceof StreamMessage.Ping) {
       link.send(buffer, offset, length);
-    } else {
+    } else if (!subscriber.take(message)) {
       throw new MalformedException("a subscriber may only subscribe, give credit and ping");
     }
   }

@@ -29,7 +29,7 @@ public final class StrategyRecord {
   public ChangeHistory changes;
   public GrantState right = GrantState.NONE;
 
-  /** That of the last grant which this process has read. No summary keeps it. */
+  /** The reason for the last grant that this process has read. Summaries do not store it. */
   public MoveReason whyGranted = MoveReason.NONE;
 
   public HaltState hold = HaltState.NONE;
@@ -46,7 +46,7 @@ public final class StrategyRecord {
   private long memoryBytes;
   private int deploymentBytes;
 
-  /** The last word of its hosts, and of the workers that it is moving to. */
+  /** The snapshots last logged by its hosts, and by the workers that it is moving to. */
   private final List<Entry.SnapshotsHeld> held = new ArrayList<>();
 
   /** The order to trust one replica by itself, while it is in force. */
@@ -194,7 +194,10 @@ public final class StrategyRecord {
     return hold.stands() ? "halted" : changes.paused() ? "paused" : "";
   }
 
-  /** Returns its name for operators, which it has to give up to a successor. */
+  /**
+   * Returns the name under which it is listed. Once it has moved to another lane, its successor has
+   * the name and this is an alias.
+   */
   public String listedName() {
     return crossing.hasLeft() ? LaneChange.alias(deployment) : deployment.name();
   }
@@ -212,7 +215,7 @@ public final class StrategyRecord {
     return crossing.isFrozen() && !current().retired();
   }
 
-  /** Says, after a subject, what keeps it {@linkplain #isBetweenLanes between lanes}. */
+  /** Returns the end of a sentence that says how to finish its change of lanes. */
   public String describeCrossing() {
     return "is on its way to lane %2$d; finish that with twinlane move %1$s --lane %2$d"
         .formatted(deployment.name(), crossing.lane());
@@ -317,7 +320,7 @@ public final class StrategyRecord {
     return agreement.suspension() == Suspension.ADOPTING && adoption.orElseThrow().site == site;
   }
 
-  /** Has both replicas rebuilt from the adopted one, if that now holds the snapshot for it. */
+  /** Orders both replicas to be rebuilt from the adopted one, once that has a trusted snapshot. */
   void endAdoptionIfHeld(Site site, long position) {
     if (isAdopting(site) && held(site).trusted() >= adoptedAt()) {
 
@@ -389,7 +392,7 @@ public final class StrategyRecord {
   }
 
   private static long covered(Entry.SnapshotsHeld snapshots, long start) {
-    // Only trusted state may cost log: a rebuild goes back to it.
+    // Log may be deleted only behind a trusted snapshot, because a rebuild goes back to that.
     return Math.max(start, Math.min(snapshots.older(), snapshots.trusted()));
   }
 }
