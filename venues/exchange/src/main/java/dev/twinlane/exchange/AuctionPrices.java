@@ -25,15 +25,9 @@ final class AuctionPrices {
     tops.forgetTrades();
   }
 
-  /** Returns whether it is the symbol's first. */
-  boolean onTrade(int symbol, long price, long timeNs) {
-    boolean first = tops.lastTrade(symbol) == 0;
-    tops.setLastTrade(symbol, price);
-    if (first) {
-      openings[symbol] = price;
-      openedNs[symbol] = timeNs;
-    }
-    return first;
+  void onFirstTrade(int symbol, long price, long timeNs) {
+    openings[symbol] = price;
+    openedNs[symbol] = timeNs;
   }
 
   /** Returns the price of an order's auction as it stands, or 0. */

@@ -48,6 +48,7 @@ final class Feed {
   private final Matcher matcher;
   private final TickRun run;
   private final @Nullable TickMaker maker;
+  private final @Nullable TickScreen screen;
   private final Subscribers subscribers;
 
   private @Nullable Day today;
@@ -78,6 +79,7 @@ final class Feed {
     long busiest = RecentTicks.busiestSecond(history.market);
     maker =
         TickMaker.isNeeded(config, busiest) ? new TickMaker(environment, config, busiest) : null;
+    screen = maker == null ? null : matcher.screen(environment.computingBackground("screen"));
     run = new TickRun(new RecentTicks(maker == null ? busiest : LIVE_TICKS), maker, relistings);
     keptNs = config.feedKeptNs();
     frameNs = config.feedFrameNs();
@@ -251,10 +253,18 @@ final class Feed {
   /** Shows the matcher what is published, and returns how soon there is more for it. */
   private long match() {
     Day day = today;
-    if (day == null || matched >= published) {
+    if (day == null || matched >= published || (screen != null && screen.isBusy())) {
       return Long.MAX_VALUE;
     }
     matched = oldestWithin(MATCHED_PAST_NS, day, matched);
+    if (screen != null && maker != null && !run.hasRelistings()) {
+      long end = limitFor(day, matched, TickScreen.MOST_TICKS);
+      matched =
+          end - matched < TickScreen.LEAST_TICKS ? matched : screen.start(maker, matched, end);
+      if (screen.isBusy()) {
+        return Long.MAX_VALUE;
+      }
+    }
     long until = limitFor(day, matched, TICKS_PER_POLL);
     while (matched < until) {
       run.encode(day, matched, until);

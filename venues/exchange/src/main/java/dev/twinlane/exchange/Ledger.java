@@ -32,6 +32,7 @@ final class Ledger {
   /** It has each head's rank, so that most ticks are dismissed by one comparison. */
   final Tops tops = new Tops();
 
+  private final NewOrders newOrders = new NewOrders();
   private final ArrayDeque<RestingOrder> unused = new ArrayDeque<>();
   private long restingOrders;
 
@@ -46,6 +47,7 @@ final class Ledger {
     best = Arrays.copyOf(best, 2 * symbols);
     levels = Arrays.copyOf(levels, 2 * symbols);
     tops.makeRoom(symbols);
+    newOrders.makeRoom(2 * symbols);
   }
 
   /** Returns the index of one side of one symbol in a table of twice as many slots as symbols. */
@@ -61,9 +63,11 @@ final class Ledger {
     return best[slot(symbol, side)];
   }
 
-  /** Returns whether any order on one side of a symbol would trade at {@code price}. */
-  boolean reaches(int symbol, Side side, long price) {
-    return tops.bestRank(slot(symbol, side)) >= side.sign() * price;
+  /** Returns whether any order on one side of a symbol would trade with a tick. */
+  boolean reaches(int symbol, Side side, long price, long timeNs) {
+    int slot = slot(symbol, side);
+    return tops.reaches(symbol, side, price)
+        && !newOrders.areAllAfter(slot, best[slot], side.sign() * price, timeNs);
   }
 
   /**

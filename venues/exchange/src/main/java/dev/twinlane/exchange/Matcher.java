@@ -4,6 +4,7 @@ import dev.twinlane.api.Reason;
 import dev.twinlane.api.Side;
 import dev.twinlane.api.TickKind;
 import dev.twinlane.exchange.journal.Event;
+import dev.twinlane.io.Background;
 import dev.twinlane.market.Dice;
 import dev.twinlane.wire.CancelScope;
 import dev.twinlane.wire.Order;
@@ -150,7 +151,7 @@ final class Matcher {
   /** Follows one encoded run of {@link Ticks}. */
   void onTicks(DirectBuffer run, int length) {
     long baseTimeNs = Ticks.baseTimeNs(run, 0);
-    surprises.onTime(baseTimeNs, amendments);
+    onTime(baseTimeNs);
     for (int i = 0, count = Ticks.count(length); i < count; i++) {
       if (i % FETCHED_TICKS == 0) {
         tops.fetch(run, i, Math.min(count, i + FETCHED_TICKS));
@@ -174,16 +175,36 @@ final class Matcher {
         if (queues != null) {
           queues.onQuote(symbol, side, price, size);
         }
-      } else if (auctions.onTrade(symbol, price, timeNs)) {
-        holdAuction(order -> order.auction == Order.Auction.OPEN && order.symbol == symbol);
       }
-      if (kind != TickKind.BID && ledger.reaches(symbol, Side.BUY, price)) {
-        sweep(symbol, Side.BUY, kind, price, size, timeNs);
-      }
-      if (kind != TickKind.ASK && ledger.reaches(symbol, Side.SELL, price)) {
-        sweep(symbol, Side.SELL, kind, price, size, timeNs);
-      }
+      onFollowed(first, size, timeNs, kind == TickKind.TRADE && tops.trade(symbol, price));
     }
+  }
+
+  /** Makes the corrections that are due. */
+  void onTime(long timeNs) {
+    surprises.onTime(timeNs, amendments);
+  }
+
+  /** Trades with a tick whose price has been noted. It {@code opens} if it is a first trade. */
+  void onFollowed(long first, long size, long timeNs, boolean opens) {
+    TickKind kind = Ticks.kind(first);
+    int symbol = Ticks.symbol(first);
+    long price = Ticks.price(first);
+    if (opens) {
+      auctions.onFirstTrade(symbol, price, timeNs);
+      holdAuction(order -> order.auction == Order.Auction.OPEN && order.symbol == symbol);
+    }
+    if (kind != TickKind.BID && ledger.reaches(symbol, Side.BUY, price, timeNs)) {
+      sweep(symbol, Side.BUY, kind, price, size, timeNs);
+    }
+    if (kind != TickKind.ASK && ledger.reaches(symbol, Side.SELL, price, timeNs)) {
+      sweep(symbol, Side.SELL, kind, price, size, timeNs);
+    }
+  }
+
+  /** Returns what follows ticks for this matcher on another thread. It must not be strict. */
+  TickScreen screen(Background thread) {
+    return new TickScreen(thread, this, tops);
   }
 
   /**
@@ -193,7 +214,7 @@ final class Matcher {
   void close() {
     closed = true;
     holdAuction(order -> true);
-    surprises.onTime(Long.MAX_VALUE, amendments);
+    onTime(Long.MAX_VALUE);
     cancelAll(order -> true);
   }
 

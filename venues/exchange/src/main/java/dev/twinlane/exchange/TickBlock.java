@@ -40,6 +40,9 @@ final class TickBlock {
   /** While this holds, the block belongs to another thread. */
   boolean beingMade;
 
+  /** While this holds, another thread reads it too. */
+  boolean beingScreened;
+
   /** Returns where the next packed run after a tick's own starts. */
   static long runAfter(long sequence) {
     return sequence - sequence % RUN_TICKS + RUN_TICKS;

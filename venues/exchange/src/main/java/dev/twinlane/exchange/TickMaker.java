@@ -91,7 +91,7 @@ final class TickMaker {
   }
 
   private boolean start(Day day, long number) {
-    if (idle.isEmpty() || oldestFirst.element().beingMade) {
+    if (idle.isEmpty() || oldestFirst.element().beingMade || oldestFirst.element().beingScreened) {
       return false;
     }
     TickBlock block = oldestFirst.remove();

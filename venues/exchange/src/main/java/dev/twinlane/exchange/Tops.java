@@ -1,5 +1,6 @@
 package dev.twinlane.exchange;
 
+import dev.twinlane.api.Side;
 import dev.twinlane.wire.Ticks;
 import java.util.Arrays;
 import org.agrona.DirectBuffer;
@@ -61,13 +62,12 @@ final class Tops {
     clear(QUOTE_SIZE);
   }
 
-  /**
-   * Returns the {@link RestingOrder#rank} of the best order, or the lowest number if none rests.
-   */
-  long bestRank(int slot) {
-    return words[slot * SLOT_WORDS + BEST_RANK];
+  /** Returns whether the best order on one side of a symbol would trade at {@code price}. */
+  boolean reaches(int symbol, Side side, long price) {
+    return words[Ledger.slot(symbol, side) * SLOT_WORDS + BEST_RANK] >= side.sign() * price;
   }
 
+  /** Takes the {@link RestingOrder#rank} of the best order, or the lowest number if none rests. */
   void setBestRank(int slot, long rank) {
     words[slot * SLOT_WORDS + BEST_RANK] = rank;
   }
@@ -76,8 +76,11 @@ final class Tops {
     return words[symbol * SYMBOL_WORDS + LAST_TRADE];
   }
 
-  void setLastTrade(int symbol, long price) {
+  /** Notes a trade, and returns whether it is the symbol's first of the day. */
+  boolean trade(int symbol, long price) {
+    boolean first = lastTrade(symbol) == 0;
     words[symbol * SYMBOL_WORDS + LAST_TRADE] = price;
+    return first;
   }
 
   void forgetTrades() {

@@ -17,6 +17,42 @@ class LedgerTest {
 
   @ParameterizedTest
   @EnumSource(Side.class)
+  void lateTicksReachJustTheOrdersThatAreOlder(Side side) {
+    Ledger ledger = new Ledger(1);
+    SplittableRandom random = new SplittableRandom(1);
+    Report report = new Report();
+    report.order.side = side;
+    report.leavesQuantity = 1;
+    int reached = 0;
+
+    for (long timeNs = 1; timeNs < 3000; timeNs++) {
+      report.type = Report.Type.ACCEPTED;
+      report.timeNs = 10 * timeNs + 200;
+      report.order.id = report.order.rootId = timeNs;
+      report.order.price = random.nextLong(1, 12);
+      report.leavesQuantity = 1;
+      ledger.apply(report);
+      for (long tickNs = 10 * timeNs; tickNs < 10 * timeNs + 10; tickNs++) {
+        long price = random.nextLong(1, 12);
+        RestingOrder old = ledger.best(0, side);
+        while (old != null && !(old.accepts(price) && old.changedNs <= tickNs)) {
+          old = old.worse;
+        }
+        assertThat(ledger.reaches(0, side, price, tickNs)).isEqualTo(old != null);
+        if (old != null) {
+          reached++;
+          report.type = Report.Type.CANCELLED;
+          report.order.rootId = old.root.id;
+          report.leavesQuantity = 0;
+          ledger.apply(report);
+        }
+      }
+    }
+    assertThat(reached).isGreaterThan(2000);
+  }
+
+  @ParameterizedTest
+  @EnumSource(Side.class)
   void ordersRestByPriceAndThenByTime(Side side) {
     Ledger ledger = new Ledger(1);
     List<Quote> expected = new ArrayList<>();

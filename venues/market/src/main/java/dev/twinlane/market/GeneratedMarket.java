@@ -20,6 +20,8 @@ final class GeneratedMarket implements Market {
   static final int PATTERN_TICKS = 5;
   private static final int TRADE_PLACE = 4;
 
+  private static final int FETCHED_TICKS = 32 * PATTERN_TICKS;
+
   private static final long LOT = 10;
   private static final int MAX_LOTS = 50;
 
@@ -57,7 +59,12 @@ final class GeneratedMarket implements Market {
   private long drawnStep;
   private long roll;
   private int symbol;
+  private long tickSize;
   private long bid;
+
+  /** Keeps the compiler from dropping the reads of {@link #fetch}. */
+  @SuppressWarnings("unused")
+  private int fetched;
 
   GeneratedMarket(MarketConfig config, long seed) {
     this.config = config;
@@ -147,7 +154,7 @@ final class GeneratedMarket implements Market {
     if (tick - isAsk != drawnTick || step != drawnStep) {
       draw(tick - isAsk, step);
     }
-    return word(place, symbol, bid, tickSizes[symbol], roll);
+    return word(place, symbol, bid, tickSize, roll);
   }
 
   /** Returns a tick as it would be if it were of a symbol that the configuration lacks. */
@@ -185,7 +192,21 @@ final class GeneratedMarket implements Market {
     return LOT * (1 + Dice.below(Dice.roll(sizeKey, tick), MAX_LOTS));
   }
 
+  /** Reads what the next draws will need. In a loop this short the cache misses overlap. */
+  private void fetch(long firstTick) {
+    int sum = 0;
+    for (long tick = firstTick; tick < firstTick + FETCHED_TICKS; tick += PATTERN_TICKS) {
+      for (int place = 0; place < PATTERN_TICKS; place += 2) {
+        sum += zipf.rank(Dice.roll(symbolKey, tick + place));
+      }
+    }
+    fetched = sum;
+  }
+
   private void draw(long tick, long step) {
+    if (tick == drawnTick + 1 && tick % FETCHED_TICKS == 0) {
+      fetch(tick);
+    }
     drawnTick = tick;
     drawnStep = step;
     roll = Dice.roll(symbolKey, tick);
@@ -195,12 +216,12 @@ final class GeneratedMarket implements Market {
       int other = Dice.below(Dice.roll(roll, 0), tickSizes.length);
       symbol = other < symbolCount ? symbol : other;
     }
+    tickSize = config.listings().isEmpty() ? Prices.CENT : tickSizes[symbol];
     Instrument own = scaled.isEmpty() ? null : scaled.get(symbol);
     bid =
         own != null
             ? bidOf(symbol, own, step)
-            : Math.max(1, walk.price(symbol, firstStep + step) / tickSizes[symbol])
-                * tickSizes[symbol];
+            : Math.max(1, walk.price(symbol, firstStep + step) / tickSize) * tickSize;
   }
 
   private int symbolOf(int rank, long timeNs) {
