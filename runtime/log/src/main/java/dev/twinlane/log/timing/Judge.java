@@ -81,6 +81,15 @@ public final class Judge {
     Place(int index) {
       this.index = index;
     }
+
+    /**
+     * Time that nobody saw lengthens no spell, and earlier losses fade in it. Else two bad moments
+     * would be one long spell to a caller that weighs seldom, as a large lane does.
+     */
+    void skip(long unseenNs) {
+      spellSinceNs += spellSinceNs == 0 ? 0 : unseenNs;
+      earlierLoss *= Math.max(0, 1 - unseenNs / LOSS_FADES_NS);
+    }
   }
 
   /** A move is taken to cost half of {@code timeoutNs}, and the margin is a thirteenth of it. */
@@ -132,6 +141,9 @@ public final class Judge {
   public void weigh(long homeNs, long awayNs, boolean swollen, long nowNs) {
     // After a pause of the caller, nobody knows what the figures were meanwhile.
     long stepNs = Math.min(nowNs - weighedNs, timeoutNs / 4);
+    long unseenNs = Math.max(0, nowNs - weighedNs - timeoutNs / 2);
+    home.skip(unseenNs);
+    away.skip(unseenNs);
     weighedNs = nowNs;
     Place holder = holder();
     Place rival = rival();

@@ -3,6 +3,7 @@ package dev.twinlane.log.timing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.io.MoveReason;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -33,6 +34,34 @@ class JudgeTest {
       stallLeaderThrice();
     }
     assertThat(moved).isFalse();
+  }
+
+  /** A lane of 8,000 strategies weighs each about six times a second. */
+  @Test
+  void momentsThatASeldomWeighingHappensToCatchMoveFewJobs() {
+    double slowShare = 0.01;
+    SplittableRandom random = new SplittableRandom(1);
+    int moves = 0;
+    for (int job = 0; job < 8000; job++) {
+      judge = new Judge(40 * MS, 100 * MS);
+      moved = false;
+      for (int look = 0; look < 120; look++) {
+        long ownMs = random.nextDouble() < slowShare ? 25 : USUAL_MS;
+        weighAfter(160, ownMs, random.nextDouble() < slowShare ? 25 : USUAL_MS);
+      }
+      moves += moved ? 1 : 0;
+    }
+    assertThat(moves).isLessThan(40);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"25, 6", "150, 2"})
+  void slownessThatEachSeldomWeighingSeesMovesTheJob(long ownMs, int looks) {
+    judge = new Judge(40 * MS, 100 * MS);
+    for (int look = 0; look <= looks; look++) {
+      weighAfter(160, ownMs, USUAL_MS);
+    }
+    assertThat(moved).isTrue();
   }
 
   @Test
@@ -149,10 +178,14 @@ class JudgeTest {
 
   private void run(long ownMs, long otherMs, long durationMs) {
     for (int ms = 0; ms < durationMs; ms++) {
-      nowNs += MS;
-      judge.onHeld(atHome, false, nowNs);
-      judge.weigh((atHome ? ownMs : otherMs) * MS, (atHome ? otherMs : ownMs) * MS, swollen, nowNs);
-      moved |= judge.verdict(Long.MAX_VALUE) != MoveReason.NONE;
+      weighAfter(1, ownMs, otherMs);
     }
+  }
+
+  private void weighAfter(long gapMs, long ownMs, long otherMs) {
+    nowNs += gapMs * MS;
+    judge.onHeld(atHome, false, nowNs);
+    judge.weigh((atHome ? ownMs : otherMs) * MS, (atHome ? otherMs : ownMs) * MS, swollen, nowNs);
+    moved |= judge.verdict(Long.MAX_VALUE) != MoveReason.NONE;
   }
 }

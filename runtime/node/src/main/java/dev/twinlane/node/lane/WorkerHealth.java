@@ -98,6 +98,14 @@ final class WorkerHealth {
     /** A worker whose renewals have waited for this many ready lags is cut off from the log. */
     private static final int CUT_OFF_LAGS = 10;
 
+    /**
+     * A worker's collections grow with its strategies, and so does the cost of moving them all. Up
+     * to 1,600 in a lane, the usual lease outlasts this.
+     */
+    private static final long SILENCE_A_STRATEGY_NS = 25_000;
+
+    private static final long LONGEST_COLLECTION_NS = 100_000_000;
+
     private final Settings settings;
     private final Site site;
 
@@ -192,7 +200,9 @@ final class WorkerHealth {
 
     /** Returns for how long it must be expected to fall silent, and come back. */
     long hiccupNs(long nowNs) {
-      return silences.expectedNs(site.ordinal(), nowNs);
+      long collectingNs =
+          Math.min(latest.readyCount() * SILENCE_A_STRATEGY_NS, LONGEST_COLLECTION_NS);
+      return Math.max(collectingNs, silences.expectedNs(site.ordinal(), nowNs));
     }
 
     /** Returns for how long it has been renewing without a break. */

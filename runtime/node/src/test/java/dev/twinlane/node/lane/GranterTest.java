@@ -43,6 +43,7 @@ class GranterTest {
   private Leases leases;
   private Granter granter;
   private boolean comparing = true;
+  private int othersReady;
 
   GranterTest() {
     newLeader();
@@ -94,6 +95,17 @@ class GranterTest {
     runMs(LEASE_MS - 1);
     assertThat(grants()).containsExactly(TO_NORTH);
     runMs(1);
+    assertThat(grants()).containsExactly(TO_NORTH, TO_SOUTH);
+  }
+
+  @Test
+  void silentHolderOfThousandsIsGivenTheTimeOfACollection() {
+    othersReady = 16_000;
+    runMs(10);
+    lagsMs.remove(Site.NORTH);
+    runMs(99);
+    assertThat(grants()).containsExactly(TO_NORTH);
+    runMs(10);
     assertThat(grants()).containsExactly(TO_NORTH, TO_SOUTH);
   }
 
@@ -578,6 +590,9 @@ class GranterTest {
             Renewal renewal = Renewals.of(site, 1, holders.get(site), lagMs * MS);
             if (newcomersLagsMs.containsKey(site)) {
               renewal.addReady(1, newcomersLagsMs.get(site) * MS);
+            }
+            for (int other = 1; other <= othersReady; other++) {
+              renewal.addReady(other, renewal.delayNs);
             }
             renewal.roundTripNs = roundTripsMs.getOrDefault(site, 0L) * MS;
             renewal.waitingNs = renewal.roundTripNs;
