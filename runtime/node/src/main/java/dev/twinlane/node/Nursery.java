@@ -3,6 +3,7 @@ package dev.twinlane.node;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.util.List;
+import org.agrona.UnsafeApi;
 
 /**
  * Keeps a worker's collections short while it loads strategies. Its nursery is large, so that
@@ -21,7 +22,7 @@ public final class Nursery {
 
   /** The compiler would leave out garbage that is stored nowhere. */
   @SuppressWarnings("UnusedVariable")
-  private static volatile byte[] filler = {};
+  private static volatile Object filler = "";
 
   private Nursery() {}
 
@@ -33,7 +34,8 @@ public final class Nursery {
       for (;
           roomBytes >= 0 && newBytes(eden) > MOST_BYTES_WHILE_LOADING;
           roomBytes -= FILLER_BYTES) {
-        filler = new byte[FILLER_BYTES];
+        // To zero a whole nursery would also empty the processor's caches.
+        filler = UnsafeApi.allocateUninitializedArray(byte.class, FILLER_BYTES);
       }
     }
   }

@@ -211,6 +211,9 @@ public record Deployment(
 
   /** Returns the symbols whose ticks it gets. */
   public int[] subscribed() {
+    if (!retired && dropped.length == 0) {
+      return symbols.clone();
+    }
     Set<Integer> gone = Arrays.stream(dropped).boxed().collect(Collectors.toSet());
     return Arrays.stream(symbols).filter(symbol -> !retired && !gone.contains(symbol)).toArray();
   }

@@ -85,6 +85,7 @@ record Opening(Workload workload, Operator operator, Console console) {
     long startNs = System.nanoTime();
     long tellAtNs = startNs + 10 * SECOND_NS;
     while (true) {
+      long askedNs = System.nanoTime();
       String reason = missing.apply(operator.survey(PATIENCE));
       if (!console.failure().isEmpty()) {
         throw new IOException(console.failure());
@@ -96,7 +97,9 @@ record Opening(Workload workload, Operator operator, Console console) {
         tellAtNs += 10 * SECOND_NS;
         console.print("Still waiting: " + reason);
       }
-      TimeUnit.NANOSECONDS.sleep(SECOND_NS / 5);
+      // A survey of thousands of strategies takes time from the nodes that it waits for.
+      long tookNs = Math.min(System.nanoTime() - askedNs, SECOND_NS / 2);
+      TimeUnit.NANOSECONDS.sleep(Math.max(SECOND_NS / 5, 3 * tookNs));
     }
   }
 }

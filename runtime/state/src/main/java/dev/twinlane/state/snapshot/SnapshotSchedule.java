@@ -54,6 +54,11 @@ final class SnapshotSchedule {
     return count;
   }
 
+  /** Returns whether a pass is under way, or has just ended. */
+  boolean hasPass() {
+    return pass != null;
+  }
+
   long poll(long nowNs) {
     if (pass == null || pass.isOver()) {
       pass = null;

@@ -99,6 +99,11 @@ public final class Snapshots implements Agent {
   /** A read-back's result stays valid for this many times as long as it took. */
   private static final int READ_BACK_HOLDS_FOR = 10;
 
+  /** Each step of any strategy asks for a walk over all, so a large lane rests between two. */
+  private static final int ACCOUNTS_A_REST = 256;
+
+  private static final long REST_NS = 2_500_000;
+
   private static final String PROBE_FILE = "probe";
   private static final long UNDER_WAY = Long.MAX_VALUE;
 
@@ -110,6 +115,7 @@ public final class Snapshots implements Agent {
   private final Fetcher fetcher;
   private final FetchServer server;
   private final SnapshotSchedule schedule;
+  private long restUntilNs;
   private long readBackAskedNs;
   private long readBackHoldsNs = Long.MIN_VALUE;
 
@@ -320,22 +326,32 @@ public final class Snapshots implements Agent {
     if (nowNs >= context.wakeNs) {
       long startNs = context.nowNs();
       long wakeNs = Math.min(fetcher.poll(nowNs), server.poll(nowNs));
-      for (SnapshotAccount account : accounts.values()) {
-        wakeNs = Math.min(wakeNs, Trust.mark(context, account, nowNs));
+      boolean walks = nowNs >= restUntilNs;
+      wakeNs = Math.min(wakeNs, walks ? markTrust(nowNs) : restUntilNs);
+      if (walks || schedule.hasPass()) {
+        wakeNs = Math.min(wakeNs, schedule.poll(nowNs));
       }
-      wakeNs = Math.min(wakeNs, schedule.poll(nowNs));
       context.worked(startNs);
       context.wakeNs = wakeNs;
-      tellOwner();
-      if (readBackHoldsNs == UNDER_WAY && unread() == 0) {
-        readBackHoldsNs = nowNs + READ_BACK_HOLDS_FOR * (nowNs - readBackAskedNs);
+      endRestores();
+      if (walks) {
+        restUntilNs = nowNs + accounts.size() / ACCOUNTS_A_REST * REST_NS;
+        tellOwner(nowNs);
       }
     }
     return context.wakeNs;
   }
 
-  /** Comes last in a poll, so the owner may call anything from its callbacks. */
-  private void tellOwner() {
+  private long markTrust(long nowNs) {
+    long wakeNs = Long.MAX_VALUE;
+    for (SnapshotAccount account : accounts.values()) {
+      wakeNs = Math.min(wakeNs, Trust.mark(context, account, nowNs));
+    }
+    return wakeNs;
+  }
+
+  /** This and {@link #tellOwner} come last in a poll, so callbacks may call anything. */
+  private void endRestores() {
     context.store.raiseAlarms(context.environment);
     for (Restore restore; (restore = endedRestores.poll()) != null; ) {
       ArrayDeque<Restore> waiting = restore.account.restores;
@@ -346,6 +362,9 @@ public final class Snapshots implements Agent {
       context.wakeNs = 0;
       restore.done.accept(Optional.ofNullable(restore.result));
     }
+  }
+
+  private void tellOwner(long nowNs) {
     for (SnapshotAccount account : new ArrayList<>(accounts.values())) {
       if (account.takeNewsOfHeld()) {
         HeldSnapshots held = account.held;
@@ -354,6 +373,9 @@ public final class Snapshots implements Agent {
       if (account.takeNewsOfDamage()) {
         listener.onDamaged(account.strategy);
       }
+    }
+    if (readBackHoldsNs == UNDER_WAY && unread() == 0) {
+      readBackHoldsNs = nowNs + READ_BACK_HOLDS_FOR * (nowNs - readBackAskedNs);
     }
   }
 

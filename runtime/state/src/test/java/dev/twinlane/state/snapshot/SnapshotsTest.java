@@ -34,6 +34,18 @@ final class SnapshotsTest {
   }
 
   @Test
+  void laneOfThousandsRestsBetweenWalksAndStillTellsOfTrust() {
+    FakeEndpoint<Owner> north = twins.startWith(NORTH);
+    north.call(owner -> IntStream.range(0, 4096).forEach(owner.snapshots::refused));
+    twins.snapshotAt(north, 20_000);
+    north.call(owner -> owner.snapshots.trust(Owner.STRATEGY, owner.position, Proof.TWINS));
+    world.runFor(30 * World.MILLISECOND_NS);
+    assertThat(north.agent().trusted).isZero();
+    world.runFor(70 * World.MILLISECOND_NS);
+    assertThat(north.agent().trusted).isEqualTo(20_000);
+  }
+
+  @Test
   void showsTheInstantOfItsPositionWhileWritesGoOn() {
     FakeEndpoint<Owner> north = twins.startWith(NORTH);
     north.agent().entriesPerPoll = 5000;

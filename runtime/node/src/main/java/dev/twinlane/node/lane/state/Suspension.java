@@ -22,6 +22,6 @@ public enum Suspension {
   }
 
   String describe(long differedAt) {
-    return words.replace("%d", Long.toString(differedAt));
+    return this != DIFFERED ? words : words.replace("%d", Long.toString(differedAt));
   }
 }
