@@ -478,7 +478,9 @@ Reviewed by a model that wrote none of them.
 |---|---|---|
 | P7 takes off what the shaper and the exchange waited for a core | Yes. P7 is about the sending, and the record has the arrival. | **The lab's was not:** it added up the small waits of any machine, on top of its 100 ms. Like the audit, it now excuses only a process that waited for half the time between two looks, also at a FIX venue. A starved run still shows less than P7. No order may be accepted late, with no excuse. |
 | The stream's reader waits 3 s, and stays until it has a row | Yes. The manual says 3 s. | Yes for T13: the same rows are due by the same time. It no longer hangs up before its first row, except after a silence. |
-| `WorkersMemoryTest` sets a nursery of 16 MB | Yes. It overrode the heap and left a nursery that depends on the machine, and could exceed that heap. | Yes. The heaps and assertions are the same, and the manual offers no way to set a node's heap. |
+| `WorkersMemoryTest` sets a nursery of 16 MB | In part. It overrode the heap, and left a nursery that could exceed it. | The heaps and assertions are the same. **But it made a real fault rarer,** which this review missed: [trials on several lanes](bugs/nk25-heap-and-room.md) could fill the heap together. That has its own test now. |
 | SLOW's case must pass, and left the known issues | No. | Stricter. No fix is named for it, so one seed was too little: `sim --slow 'process rising' --seeds 1..30` held in all 540 cases. |
 | `LookPaceTest` expects a look every 500 ms, not 750 | No, but the pace changed. | Stricter |
 | `OrdersTest` waits 500 ms more for a silent venue | No, but the status now says so 500 ms sooner. | Yes. Its orders come at the same moment of the silence. |
+| `FixInstrumentsTest` opens the day at the venue, with a split that no desk has finished | No | Stricter. `FixClusterTest` still gives `open-market`. |
+| `GroupsTest` and `ChangeTest` follow a new wording and new names | Yes | Yes |
