@@ -484,3 +484,6 @@ Reviewed by a model that wrote none of them.
 | `OrdersTest` waits 500 ms more for a silent venue | No, but the status now says so 500 ms sooner. | Yes. Its orders come at the same moment of the silence. |
 | `FixInstrumentsTest` opens the day at the venue, with a split that no desk has finished | No | Stricter. `FixClusterTest` still gives `open-market`. |
 | `GroupsTest` and `ChangeTest` follow a new wording and new names | Yes | Yes |
+| `NightTimeTest` must pass | No | Stricter. It also bounds how old the time may be. |
+| The simulated trader stops waiting for an answer while its strategy is suspended as not deterministic | Yes. It held up the rebuild that it waited for. | A little looser: the answer to that one request is not read. Its orders are judged like all others. |
+| `SignalsTest` expects exit code 1 for a signal that was logged and missed | Yes. Code 2 promises that nothing has changed. | Stricter |
