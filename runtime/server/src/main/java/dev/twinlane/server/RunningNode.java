@@ -18,10 +18,12 @@ import dev.twinlane.io.Environment;
 import dev.twinlane.io.Event;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
+import dev.twinlane.log.ReplicatedLog;
 import dev.twinlane.node.LaneHooks;
 import dev.twinlane.node.Nodes;
 import dev.twinlane.node.WorkerHooks;
 import dev.twinlane.node.WorkerLaneId;
+import dev.twinlane.node.lane.LogLane;
 import dev.twinlane.node.lane.feed.RecentFeed;
 import dev.twinlane.node.worker.WorkerLoad;
 import dev.twinlane.state.MemoryBudget;
@@ -104,6 +106,9 @@ final class RunningNode implements Closeable {
                 real.event(Event.Kind.START, About.ALL, "listening at " + listen);
                 return decorators.agent(endpoint, agent);
               }));
+    }
+    if (Names.isLogNode(node)) {
+      ClassPreloader.start(LogLane.class, ReplicatedLog.class, Topology.class, Host.class);
     }
   }
 

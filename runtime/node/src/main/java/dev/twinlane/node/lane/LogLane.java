@@ -239,9 +239,8 @@ public final class LogLane implements Agent {
           new Leadership(log, state, site, traffic, inputs, topology.settings(), events, nowNs);
       limits.onLeading(leadership.limitAppender(), log.term());
     }
-    return leadership == null
-        ? Long.MAX_VALUE
-        : Math.min(leadership.poll(nowNs), limits.poll(nowNs));
+    long deadlineNs = leadership == null ? Long.MAX_VALUE : leadership.poll(nowNs);
+    return Math.min(deadlineNs, limits.poll(nowNs));
   }
 
   private void propose(Entry entry) {

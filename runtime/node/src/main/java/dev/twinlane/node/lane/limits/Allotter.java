@@ -6,7 +6,6 @@ import dev.twinlane.node.lane.state.GroupStake;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.wire.LimitEntry;
 import dev.twinlane.wire.RiskGroup;
-import dev.twinlane.wire.Topology;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -51,10 +50,10 @@ public final class Allotter {
   private boolean ended;
   private long lookAtNs;
 
-  public Allotter(
+  Allotter(
       Environment environment,
       Supplier<Background> background,
-      Topology topology,
+      List<LaneLinks> links,
       LaneState state,
       LimitAppender limitAppender,
       long term) {
@@ -62,8 +61,8 @@ public final class Allotter {
     this.background = background;
     this.state = state;
     this.limitAppender = limitAppender;
-    for (int lane = 0; lane < topology.lanes(); lane++) {
-      lanes.add(new LaneLine(environment, topology, lane, term));
+    for (LaneLinks toLane : links) {
+      lanes.add(new LaneLine(toLane, term));
     }
   }
 
@@ -76,10 +75,11 @@ public final class Allotter {
       lanes.forEach(lane -> lane.poll(nowNs));
       limitAppender.adopt(stop);
     }
+    // Until a lane has answered there is nothing to divide, and a new leader has more urgent work.
     if (!dividing
         && (hasNews()
             || (!owingSinceNs.isEmpty() && nowNs - dividedAtNs >= SILENT_AFTER_NS)
-            || membership.policy.number() != policy.number())) {
+            || (dividedAtNs != 0 && membership.policy.number() != policy.number()))) {
       divide(policy, nowNs);
     }
     return lookAtNs;

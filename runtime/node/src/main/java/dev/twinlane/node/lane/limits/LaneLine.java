@@ -1,14 +1,10 @@
 package dev.twinlane.node.lane.limits;
 
 import dev.twinlane.io.Dialer;
-import dev.twinlane.io.Environment;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
-import dev.twinlane.io.Site;
 import dev.twinlane.node.lane.state.GroupStake;
 import dev.twinlane.wire.LimitEntry;
-import dev.twinlane.wire.Topology;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -26,7 +22,7 @@ final class LaneLine implements LinkHandler {
   /** So that a round holds the lane's ticks up for well under a millisecond. */
   private static final int MOST_SHARES_A_ROUND = 256;
 
-  private final List<Dialer> members = new ArrayList<>();
+  private final LaneLinks links;
 
   private final Map<Integer, GroupStake> stakes = new HashMap<>();
 
@@ -46,14 +42,11 @@ final class LaneLine implements LinkHandler {
   /** Whether anything was heard that the last division did not know. */
   boolean hasNews;
 
-  LaneLine(Environment environment, Topology topology, int lane, long term) {
-    for (Site site : Site.values()) {
-      members.add(
-          new Dialer(
-              environment, topology.logNodes().endpoint(site, lane), LimitMessage.SERVICE, this));
-    }
+  LaneLine(LaneLinks links, long term) {
+    this.links = links;
     // The first round only shuts earlier allotters out.
     sent = new LimitMessage.Allot(new LimitEntry.Round(term, 1), Optional.empty(), 0, List.of());
+    links.line = this;
   }
 
   /** Returns whether the lane has shown a policy in this term, and a stake for each strategy. */
@@ -77,7 +70,7 @@ final class LaneLine implements LinkHandler {
   }
 
   void close() {
-    members.forEach(Dialer::redial);
+    links.line = null;
   }
 
   /**
@@ -106,8 +99,7 @@ final class LaneLine implements LinkHandler {
 
   void poll(long nowNs) {
     boolean repeats = !committed && nowNs >= repeatAtNs;
-    for (Dialer member : members) {
-      member.poll(nowNs);
+    for (Dialer member : links.members) {
       Link link = member.link();
       if (link != null && link.backlogBytes() < MAX_BACKLOG_BYTES) {
         if (repeats) {

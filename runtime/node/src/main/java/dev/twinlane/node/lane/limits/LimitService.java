@@ -9,6 +9,8 @@ import dev.twinlane.node.lane.state.GroupStakes;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.wire.LimitEntry;
 import dev.twinlane.wire.Topology;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LimitService implements LinkHandler {
   private final Environment environment;
-  private final Topology topology;
+  private final List<LaneLinks> links = new ArrayList<>();
   private final int lane;
   private final Supplier<LaneState> state;
   private @Nullable Background background;
@@ -29,9 +31,11 @@ public final class LimitService implements LinkHandler {
   public LimitService(
       Environment environment, Topology topology, int lane, Supplier<LaneState> state) {
     this.environment = environment;
-    this.topology = topology;
     this.lane = lane;
     this.state = state;
+    for (int each = 0; lane == LimitEntry.Policy.LANE && each < topology.lanes(); each++) {
+      links.add(new LaneLinks(environment, topology, each));
+    }
     environment
         .network()
         .listen(
@@ -41,7 +45,7 @@ public final class LimitService implements LinkHandler {
   public void onLeading(LimitAppender ofTerm, long term) {
     limitAppender = ofTerm;
     if (lane == LimitEntry.Policy.LANE) {
-      allotter = new Allotter(environment, this::background, topology, state.get(), ofTerm, term);
+      allotter = new Allotter(environment, this::background, links, state.get(), ofTerm, term);
     }
   }
 
@@ -53,7 +57,11 @@ public final class LimitService implements LinkHandler {
     limitAppender = null;
   }
 
+  /** Call it on a follower too. The lane's own work comes often enough for the links. */
   public long poll(long nowNs) {
+    for (int i = 0; i < links.size() && state.get().stakes.policy.number() > 0; i++) {
+      links.get(i).poll(nowNs);
+    }
     return allotter == null ? Long.MAX_VALUE : allotter.poll(nowNs);
   }
 
