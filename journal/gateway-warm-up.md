@@ -22,4 +22,4 @@ The class loader's log of a handover now has a handful of the gateway's classes,
 
 One run at the test venue, with a timeout of 40 ms and beside other work, went to its end: `cluster finalize` succeeded, nothing expired, and the hashes agreed. Its 48,152 requests waited 5.3 ms at the median and 26.6 at p99.
 **It still fails the limit of 100 ms:** 12 requests of one handover waited up to 428 ms. South dialled 4 ms after North's Logout. The venue's engine accepted that socket, then saw an end of stream, probably North's, and closed the new one.
-South dialled again 400 ms later. A prompt second try after a planned handover should cure that, and is not built.
+South dialled again 400 ms later. A prompt second try after a planned handover should cure that, and was [built later](moving-a-login.md).
