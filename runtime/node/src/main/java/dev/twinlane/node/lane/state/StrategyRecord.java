@@ -19,7 +19,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** What a lane's committed log says of one strategy. */
 public final class StrategyRecord {
@@ -49,9 +48,6 @@ public final class StrategyRecord {
 
   /** The snapshots last logged by its hosts, and by the workers that it is moving to. */
   private final List<Entry.SnapshotsHeld> held = new ArrayList<>();
-
-  /** By site. Until its first snapshots, each pass over the lane would make these anew. */
-  private final Entry.@Nullable SnapshotsHeld[] noneHeld = new Entry.SnapshotsHeld[2];
 
   /** The order to trust one replica by itself, while it is in force. */
   private Optional<Alone> alone = Optional.empty();
@@ -295,12 +291,7 @@ public final class StrategyRecord {
         return held.get(i);
       }
     }
-    Entry.SnapshotsHeld none = noneHeld[site.ordinal()];
-    if (none == null || none.worker() != worker) {
-      none = new Entry.SnapshotsHeld(site, worker, number(), 0, 0, 0);
-      noneHeld[site.ordinal()] = none;
-    }
-    return none;
+    return new Entry.SnapshotsHeld(site, worker, number(), 0, 0, 0);
   }
 
   void hold(Entry.SnapshotsHeld snapshots) {
