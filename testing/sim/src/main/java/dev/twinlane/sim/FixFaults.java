@@ -53,10 +53,7 @@ final class FixFaults {
   }
 
   private boolean stall(FakeNode target, long durationNs) {
-    return stall(dice.anyScale(50 * MILLISECOND_NS, 5000 * MILLISECOND_NS));
-  }
-
-  private boolean stall(long stalledNs) {
+    long stalledNs = dice.anyScale(50 * MILLISECOND_NS, 5000 * MILLISECOND_NS);
     for (Site site : Site.values()) {
       stage.world.network().hiccup(Names.logNode(site), node.settings.host(), stalledNs);
       stage.world.network().hiccup(node.settings.host(), Names.logNode(site), stalledNs);
@@ -73,8 +70,10 @@ final class FixFaults {
     long maxAgeNs = strategy.limits().maxAgeNs();
     long muteNs = 4 * stage.plan.timeoutNs();
     FakeNetwork network = stage.world.network();
-    for (Site site : Site.values()) {
-      network.reset(Names.logNode(site), node.settings.host());
+    List<FakeFixSession> sessions = orderLogins.stream().map(venue::session).toList();
+    for (FakeFixSession session : sessions) {
+      session.refusal = "not now";
+      session.disconnect();
     }
     String worker = Names.worker(strategy.home(), strategy.worker());
     stage.world.after(
@@ -83,9 +82,8 @@ final class FixFaults {
     if (dice.oneIn(2)) {
       venues.forEach(one -> holdAnswers(one.venue, maxAgeNs + muteNs));
     }
-    // The resets must come through first.
-    stage.world.after(stage.plan.timeoutNs() / 4, () -> stall(maxAgeNs + muteNs));
-    return stage.mendAfter(maxAgeNs + muteNs, "the mute emitter", () -> {});
+    return stage.mendAfter(
+        maxAgeNs + muteNs, "refused Logons", () -> sessions.forEach(one -> one.refusal = ""));
   }
 
   private void holdAnswers(FakeFixVenue at, long durationNs) {
