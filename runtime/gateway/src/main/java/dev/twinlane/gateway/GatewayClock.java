@@ -9,7 +9,8 @@ import dev.twinlane.io.Environment;
  *
  * <p>A time that is ahead would stay in the log for good. So this takes the wall clock's reading
  * only once another clock agrees, and goes on from the log's time until then. It runs at the wall
- * clock's rate, and ignores its jumps.
+ * clock's rate, and ignores its jumps. But a jump forward may mean that this machine was suspended,
+ * so for a moment the clock is {@linkplain #doubtNs in doubt}.
  */
 public final class GatewayClock {
   private static final long SAMPLE_GAP_NS = 10_000_000L;
@@ -31,6 +32,9 @@ public final class GatewayClock {
   /** A lead over the wall clock shrinks by one part in this, or each pull would count for ever. */
   private static final long DECAY = 10_000;
 
+  /** Within this of waking, it has heard the time from the venue or the other site. */
+  private static final long DOUBT_NS = 100_000_000L;
+
   private final Environment environment;
 
   // Each is added to the monotonic clock. The steady one leaves out jumps and pulls.
@@ -41,6 +45,10 @@ public final class GatewayClock {
   private Source source = Source.NONE;
   private long sampledNs;
   private long lastNs;
+
+  // What the offset would be if the last jump forward was true, and until when it may be.
+  private long suspectedOffsetNs;
+  private long doubtEndsNs = Long.MIN_VALUE;
 
   /** What it was set by. */
   private enum Source {
@@ -66,6 +74,20 @@ public final class GatewayClock {
     }
     lastNs = lastNs == 0 ? 0 : Math.max(lastNs, nowNs + offsetNs);
     return lastNs;
+  }
+
+  /** Returns by how much it may be slow, because the monotonic clock may just have stood still. */
+  public long doubtNs() {
+    long nowNs = environment.nowNs();
+    if (environment.wallClockNs() - nowNs - wallOffsetNs > JUMP_NS) {
+      sample(nowNs);
+    }
+    return nowNs < doubtEndsNs ? Math.max(0, suspectedOffsetNs - offsetNs) : 0;
+  }
+
+  /** Returns whether others may go by it. */
+  public boolean isSure() {
+    return isSet() && doubtNs() <= 2 * JUMP_NS;
   }
 
   /** Returns whether it shows the present, and not just a time that has passed. */
@@ -121,8 +143,13 @@ public final class GatewayClock {
     if (venueNs <= lastNs) {
       return venueNs;
     }
-    return Math.min(
-        venueNs, Math.max(timeNs(), environment.nowNs() + plausibleOffsetNs() + MOST_AHEAD_NS));
+    long nowNs = environment.nowNs();
+    long believedNs =
+        Math.min(venueNs, Math.max(timeNs(), nowNs + plausibleOffsetNs() + MOST_AHEAD_NS));
+    if (nowNs < doubtEndsNs) {
+      onReached(believedNs); // The log may take longer than the doubt lasts.
+    }
+    return believedNs;
   }
 
   /** A jump forward may be true, as after a machine was suspended, if the venue bears it out. */
@@ -143,6 +170,14 @@ public final class GatewayClock {
     } else {
       environment.note(
           "the wall clock jumped by " + movedNs / 1_000_000 + " ms, which the gateway ignores");
+      if (movedNs > 0) {
+        suspectedOffsetNs = (nowNs < doubtEndsNs ? suspectedOffsetNs : offsetNs) + movedNs;
+        doubtEndsNs = nowNs + DOUBT_NS;
+      }
+    }
+    if (Math.abs(measuredNs - offsetNs) <= AGREEMENT_NS) {
+      // Others have borne out any jump forward, so it is no pull.
+      steadyOffsetNs = Math.max(steadyOffsetNs, Math.min(offsetNs, measuredNs));
     }
     wallOffsetNs = measuredNs;
     sampledNs = nowNs;

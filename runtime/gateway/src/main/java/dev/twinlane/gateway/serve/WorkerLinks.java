@@ -66,8 +66,8 @@ public final class WorkerLinks implements LinkHandler {
     }
     VenueMessage message = VenueMessage.CODEC.decode(buffer, offset, length);
     if (message instanceof VenueMessage.Ping ping) {
-      // A clock that is not set would make old books and old intents look young.
-      if (replica.current() && !replica.proposer().busy() && clock.isSet()) {
+      // A clock that is slow would make old books and old intents look young.
+      if (replica.current() && !replica.proposer().busy() && clock.isSure()) {
         long dayEndedNs = replica.state().feed().dayEndedNs();
         VenueMessage.CODEC.send(
             link, new VenueMessage.Echo(ping.sentNs(), clock.timeNs(), dayEndedNs));

@@ -154,7 +154,7 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
   boolean writeEarly(Outgoing.Request request, long epoch, Proposer.Outcome outcome) {
     boolean idle =
         stage == Stage.OPEN && !ended() && !leaving && resendsDue == 0 && numbered.isEmpty();
-    if (!idle || isAtItsRate() || isTooOld(request.intent(), 0)) {
+    if (!idle || isAtItsRate() || mayBeTooOld(request.intent())) {
       return false;
     }
     long number = nextNumber++;
@@ -232,7 +232,7 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
     } else if (isUnwanted(request.intent(), next.number, 0)) {
       withdrawUnwanted();
     }
-    return withdrawing == 0;
+    return withdrawing == 0 && !mayBeTooOld(request.intent());
   }
 
   /**
@@ -304,7 +304,7 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
     List<Written> requests = new ArrayList<>();
     for (long number : resend.requests()) {
       Written request = written.get(number);
-      if (request == null || isUnwanted(request.intent(), number, 0)) {
+      if (request == null || isUnwanted(request.intent(), number, context.clock().doubtNs())) {
         end(Cause.BROKEN, "the venue asked too late for our message " + number + " again");
         return;
       }
@@ -344,6 +344,10 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
   private boolean isUnwanted(Order intent, long number, long waitNs) {
     return isTooOld(intent, waitNs)
         || (intent.kind != Order.Kind.CANCEL && number < recalledBelow.get(intent.strategy));
+  }
+
+  private boolean mayBeTooOld(Order intent) {
+    return isTooOld(intent, context.clock().doubtNs());
   }
 
   private boolean isTooOld(Order intent, long waitNs) {

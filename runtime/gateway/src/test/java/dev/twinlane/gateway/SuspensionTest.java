@@ -1,0 +1,49 @@
+package dev.twinlane.gateway;
+
+import static dev.twinlane.gateway.Rig.MS;
+import static dev.twinlane.gateway.Rig.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.io.Site;
+import dev.twinlane.wire.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** South holds the login, and its monotonic clock stands still while its machine is suspended. */
+class SuspensionTest {
+  private final Rig rig = Rig.scripted("A");
+
+  @ParameterizedTest
+  @EnumSource(Site.class)
+  void anOrderThatWaitedForASuspendedHolderIsNotWrittenLate(Site emitter) {
+    rig.grant(0, emitter);
+    rig.world.runFor(SECOND);
+    rig.node(Site.SOUTH).suspendFor(300 * MS);
+    rig.lane.save(0, Order.Kind.NEW, 0, 100, rig.timeNs(), 100 * MS);
+    rig.world.runFor(SECOND);
+    assertThat(rig.session("A").heard("D")).isEmpty();
+  }
+
+  @Test
+  void aWallClockThatJumpsCostsNoOrder() {
+    rig.world.runFor(SECOND);
+    rig.node(Site.SOUTH).jumpWallClock(86_400_000);
+    rig.lane.save(0, Order.Kind.NEW, 0, 100, rig.timeNs(), 200 * MS);
+    rig.world.runFor(SECOND);
+    assertThat(rig.session("A").heard("D")).hasSize(1);
+  }
+
+  @Test
+  void suspensionsDoNotUseUpHowFarTheVenueIsBelieved() {
+    rig.market().quoteRatio = 1;
+    rig.node(Site.NORTH).crash();
+    for (int i = 0; i < 4; i++) {
+      rig.world.runFor(2 * SECOND);
+      rig.node(Site.SOUTH).suspendFor(600 * MS);
+    }
+    rig.node(Site.SOUTH).jumpWallClock(-86_400_000);
+    rig.world.runFor(3 * SECOND);
+    assertThat(rig.timeNs() - rig.status(Site.SOUTH).timeNs()).isLessThan(50 * MS);
+  }
+}
