@@ -30,3 +30,15 @@ With the usual faults and three simple ones, 50 seeds missed a counter that goes
 
 Of the gateway's 23 mutants at the time, seeds caught 14, and three more failed a seed by a stop of all progress. Six were missed in 50 to 150 seeds: `FIRST_CUT`, `HEARTBEAT_BEFORE_CUT`, `GATEWAY_NO_EPOCH_CHECK`, `REPORT_OUT_OF_TURN`, `HALT_NOT_TOLD` and `GATEWAY_LEADS_IN_MAINTENANCE`.
 A fault and a check were then added for the first and the third, and not tried against them.
+
+## Every rule of the model
+
+Twelve broken rules of the model had no mutant in the code, and now do. Of the 30 that stand for the model's rules, 23 failed one of the first 32 seeds as the faults were. Five more needed a new fault, or in one case a mutant that did not simply crash, and then failed by seed 84:
+a venue that forgets a request which it has answered, and answers that are held through two takeovers.
+
+`TAKEN_IS_ANSWERED` and `OVERTAKEN_FIRST_ONLY` matter only if an intent that was given up is fresh again for the next emitter. That can be, because the gateway gives up a waiting intent a little early. A fault now aims at that moment.
+Its first form cut off the whole venue and caught nothing in 296 fitting seeds, probably because strategies then have no prices there. With only the order logins refused, seed 5206 caught both. The search skipped seeds without two venues, a strategy with legs at both, and a long age limit.
+
+## What a seed costs
+
+The first 180 seeds cost 2.7 CPU-seconds each on Java 17, much of it for the compiler. Once warm, Java 25 with huge pages and a fixed heap takes 0.8 to 1.0. The profile is flat: no method has over 5%, and most is the product's own polling. Nothing was taken out of the checks.

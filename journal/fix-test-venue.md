@@ -37,3 +37,7 @@ The request is for the top of the book, but venues differ in whether they heed t
 Besides the demo, a cluster made from the archive traded at a second venue of about 100 lines of Python, written from the standard. It had TLS with its own certificate, passwords, snapshots alone, pending states,
 fills with no acceptance, session Rejects, party groups and 1,200-byte texts. A wrong password showed as `LoginDown` with the venue's words, an order that it swallowed raised `OrderUnanswered` and was ended by `settle`,
 and after a site was killed the positions agreed and no ID had come twice. No password was in any node's data or output.
+
+## A long journal
+
+After three minutes at 1,200 orders a second, five labs of six ended with no record. A status with positions read the whole journal, and the lab gives a status 3 s before it takes the venue for dead. The venue now keeps its positions as fills happen.

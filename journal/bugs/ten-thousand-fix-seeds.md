@@ -22,3 +22,14 @@ The feed's time lay 10 ms behind the log's for the sake of ticks, and at night t
 Seed 931036, an earlier failure, shows at `6d2e9d1e` and holds at its child `36b09b08`, which tells a silent gateway that the other site is gone.
 
 The slow return after everything restarts had [another cause](withdrawals-in-single-file.md).
+
+## The next nine thousand
+
+With the new faults, seven of about 9,000 seeds failed.
+
+| Seeds | Cause |
+|---|---|
+| 3 | [A suspended gateway's clock](a-suspended-gateway-wrote-late.md) |
+| 2 | The simulated operator. A manual order and a second rebuild waited for each other, and a vouch was dropped whenever a status was on its way. |
+| 1 | The fake venue threw when a connection ended before it had opened. |
+| 1 | **Open.** A site was lost with orders that it had not logged, while the twin had diverged unnoticed. The twin declared an outbox without them, so they counted as unsent, and the login stopped at the first fill. To wait for the venue's count in every takeover would cost the quick takeover. `EarlyWritesTest` has it. |

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Strategy 0 emits at South, which holds the login A. North holds B, and leads the log. */
 class EarlyWritesTest {
@@ -53,6 +54,22 @@ class EarlyWritesTest {
     String next = rig.place(Order.Kind.NEW, "", 100);
     assertThat(rig.lane.story).containsExactly("ACCEPTED NEW, leaves 100");
     assertThat(consumed()).containsExactly(id, next);
+  }
+
+  @Test
+  @ExpectedToFail("ST2: the gateway trusts the outbox of a replica that has diverged unnoticed")
+  void anUnloggedOrderThatADivergedTwinLacksIsBookedOnceThatIsRebuilt() {
+    String id = writeUnlogged();
+    var outbox = rig.lane.strategy(0).outbox;
+    Order lacked = outbox.pollLastEntry().getValue();
+    rig.grant(0, Site.NORTH);
+    awaitTakeover();
+    outbox.put(lacked.id, lacked);
+    rig.grant(0, Site.NORTH);
+    rig.world.runFor(SECOND);
+    accept(id);
+    assertThat(consumed()).containsExactly(id);
+    assertThat(rig.lane.story).containsExactly("ACCEPTED NEW, leaves 100");
   }
 
   @Test

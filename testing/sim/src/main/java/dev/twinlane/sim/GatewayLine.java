@@ -37,6 +37,7 @@ final class GatewayLine implements VenueLine {
   private final LogFacts facts;
   private final long stepNs;
   private final List<Member> members;
+  private final Set<String> vouchesDue = new HashSet<>();
   private final Map<String, GatewayControl.Status> statuses = new TreeMap<>();
   private final ArrayDeque<Request> requests = new ArrayDeque<>();
   private GatewayControl.@Nullable Status latest;
@@ -84,17 +85,15 @@ final class GatewayLine implements VenueLine {
 
   @Override
   public void vouch(String endpoint) {
-    for (Member member : members) {
-      if (member.endpoint.equals(endpoint) && member.looks.idle()) {
-        member.looks.ask(new GatewayControl.Vouch(false), answer -> {});
-      }
-    }
+    vouchesDue.add(endpoint);
   }
 
   @Override
   public void refresh() {
     for (Member member : members) {
-      if (member.looks.idle()) {
+      if (member.looks.idle() && vouchesDue.remove(member.endpoint)) {
+        member.looks.ask(new GatewayControl.Vouch(false), answer -> {});
+      } else if (member.looks.idle()) {
         member.looks.ask(
             new GatewayControl.GetStatus(),
             answer -> onStatus(member, (GatewayControl.Status) answer));
@@ -123,6 +122,7 @@ final class GatewayLine implements VenueLine {
     for (Member member : members) {
       if (Names.nodeOf(member.endpoint).equals(node)) {
         statuses.remove(member.endpoint);
+        vouchesDue.remove(member.endpoint);
         member.looks.hangUp();
         member.commands.hangUp();
       }

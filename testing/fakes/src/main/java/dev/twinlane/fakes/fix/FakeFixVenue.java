@@ -75,6 +75,9 @@ public final class FakeFixVenue implements Agent, ByteStream.Handler {
 
   @Override
   public void onClose(ByteStream stream, String reason) {
-    Objects.requireNonNull(lines.remove(stream)).closed = true;
+    FakeFixSession.Line line = lines.remove(stream);
+    if (line != null) { // A long cut can end it before it has opened.
+      line.closed = true;
+    }
   }
 }
