@@ -51,7 +51,8 @@ class GroupsTest extends DashboardRig {
     assertThat(asRita("apply DIR/groups.toml").out())
         .contains("+ group firm", "no strategy matches taker yet");
     assertThat(asRita("apply DIR/groups.toml --yes --prune").succeeded())
-        .contains("limits are in force");
+        .contains("limits are in force")
+        .containsOnlyOnce("+ group firm");
     assertThat(cluster.run("groups firm").succeeded()).containsPattern("maker-10 +S0 short");
     Files.writeString(directory.resolve("all.toml"), cluster.run("fleet").succeeded());
     assertThat(cluster.run("apply DIR/all.toml --prune").succeeded())
@@ -102,9 +103,15 @@ class GroupsTest extends DashboardRig {
     awaitText("#trading", "1 reduce-only");
     asRita("set-group losers --max-day-loss 900000000").succeeded();
     awaitText("#groups tr:has-text('losers')", "900,000,000");
+    button("Change group losers").click();
+    fill("maxGross", "7000000", "restricted", "S3, S4");
+    confirm("Change", "their limits are in force");
+    awaitText("#groups", "Group losers restricts S3, S4.");
+    awaitText("#groups", "7,000,000");
     button("Resume group losers").click();
     confirm("Resume", "Group losers trades again");
     assertThat(page.locator("#groups")).not().containsText("has reached");
+    assertThat(asRita("resume-group losers").succeeded()).contains("is not stopped");
   }
 
   private Outcome asRita(String line) {

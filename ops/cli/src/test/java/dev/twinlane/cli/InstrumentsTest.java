@@ -49,6 +49,7 @@ class InstrumentsTest extends DashboardRig {
     splitAtTheVenueAlone(directory, 3, 2, false);
     outlastsTheExchange();
     assertThat(cluster.run("positions gone").out()).containsPattern("META +200 ");
+    opensBeforeADeskCanFinishASplit();
     assertThat(chromium.mishaps).isEmpty();
   }
 
@@ -106,6 +107,18 @@ class InstrumentsTest extends DashboardRig {
         .containsPattern("mover +META +20 ")
         .containsPattern("mover +SPREAD +2 +-500.0000")
         .containsPattern("gone +META +200 +3000.0000");
+  }
+
+  private void opensBeforeADeskCanFinishASplit() throws IOException, InterruptedException {
+    cluster.run("close-market").succeeded();
+    cluster.await("symbol split META 1:1", "after trading day 2");
+    splitAtTheVenueAlone(directory, 3, 5, true);
+    cluster.await("inspect book log", "split 5 for 1");
+    cluster.await("symbol set META", "META is listed");
+    assertThat(cluster.run("positions").out())
+        .containsPattern("book +META +15 ")
+        .containsPattern("mover +META +100 ")
+        .containsPattern("gone +META +1000 ");
   }
 
   /** Does as much as a command whose desk dies halfway, and perhaps then as a calendar does. */

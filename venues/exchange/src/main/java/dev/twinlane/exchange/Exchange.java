@@ -110,7 +110,7 @@ public final class Exchange implements Agent {
     matcher = new Matcher(config, listings.symbolsEnd(), ledger, recorder);
     matcher.recover();
     gate = new Gate(journal, reading, ledger, recorder, matcher);
-    feed = new Feed(environment, config, history, listings.ticks, matcher, source, life);
+    feed = new Feed(environment, config, history, listings, matcher, source, life);
     bell = new MarketBell(config, history, journal, recorder, ledger, matcher, feed);
     reports = new Reports(journal, reading, config.reportDelayNs(), history, this::heartbeat);
     control = new ControlLinks(new Desk(), journal, exporting);

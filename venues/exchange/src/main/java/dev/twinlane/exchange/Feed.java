@@ -46,6 +46,7 @@ final class Feed {
   private final long keptNs;
   private final long frameNs;
   private final Matcher matcher;
+  private final ListingFile listings;
   private final TickRun run;
   private final @Nullable TickMaker maker;
   private final @Nullable TickScreen screen;
@@ -69,24 +70,26 @@ final class Feed {
       Environment environment,
       ExchangeConfig config,
       History history,
-      Relistings relistings,
+      ListingFile listings,
       Matcher matcher,
       StreamMessage.Source source,
       StreamMessage.Life life) {
     this.history = history;
     this.matcher = matcher;
+    this.listings = listings;
 
     long busiest = RecentTicks.busiestSecond(history.market);
     maker =
         TickMaker.isNeeded(config, busiest) ? new TickMaker(environment, config, busiest) : null;
     screen = maker == null ? null : matcher.screen(environment.computingBackground("screen"));
-    run = new TickRun(new RecentTicks(maker == null ? busiest : LIVE_TICKS), maker, relistings);
+    run = new TickRun(new RecentTicks(maker == null ? busiest : LIVE_TICKS), maker, listings.ticks);
     keptNs = config.feedKeptNs();
     frameNs = config.feedFrameNs();
     subscribers =
         new Subscribers(
             history,
-            () -> new StreamMessage.Heartbeat(source, life, publishedNs, published, false));
+            () -> new StreamMessage.Heartbeat(source, life, publishedNs, published, false),
+            listings::table);
   }
 
   /** Runs the market's first ticks past a throwaway matcher to have the code compiled. */
@@ -204,7 +207,10 @@ final class Feed {
     }
     Day day = history.dayOf(subscriber.next);
     if (subscriber.next == day.openSequence()) {
-      sendSession(subscriber, day.openNs, true);
+      StreamMessage.CODEC.send(
+          subscriber.link,
+          new StreamMessage.Session(
+              subscriber.next++, day.openNs, true, listings.table().splitsBefore(day.number)));
     }
 
     long oldest = oldestWithin(keptNs, day, subscriber.next);
@@ -235,7 +241,8 @@ final class Feed {
     }
 
     if (subscriber.next == day.closeSequence() && subscriber.wants(released)) {
-      sendSession(subscriber, day.closeNs(), false);
+      StreamMessage.CODEC.send(
+          subscriber.link, new StreamMessage.Session(subscriber.next++, day.closeNs(), false));
     }
     if (subscriber.next > day.closeSequence() && subscriber.wants(released)) {
       subscriber.endDay(day.closeSequence() + 1);
@@ -243,11 +250,6 @@ final class Feed {
     subscriber.link.flush();
     subscriber.turnDay = null;
     return false;
-  }
-
-  private static void sendSession(Subscriber subscriber, long timeNs, boolean open) {
-    StreamMessage.CODEC.send(
-        subscriber.link, new StreamMessage.Session(subscriber.next++, timeNs, open));
   }
 
   /** Shows the matcher what is published, and returns how soon there is more for it. */

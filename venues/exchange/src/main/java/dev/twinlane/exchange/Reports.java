@@ -7,6 +7,7 @@ import dev.twinlane.exchange.journal.JournalReader;
 import dev.twinlane.io.Background;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.StreamMessage;
+import dev.twinlane.wire.SymbolTable;
 import java.util.ArrayDeque;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
@@ -44,7 +45,7 @@ final class Reports {
     this.journal = journal;
     this.history = history;
     this.delayNs = delayNs;
-    subscribers = new Subscribers(history, heartbeat);
+    subscribers = new Subscribers(history, heartbeat, () -> SymbolTable.EMPTY);
     readBack = new ReadBack(background);
     releasedEntries = journal.oldestInMemory();
     published = history.reports;

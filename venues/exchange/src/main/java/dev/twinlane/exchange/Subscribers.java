@@ -5,6 +5,7 @@ import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.StreamMessage;
+import dev.twinlane.wire.SymbolTable;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -18,8 +19,11 @@ final class Subscribers implements LinkHandler {
   private final Set<String> nodes = new HashSet<>();
   private final History history;
   private final Supplier<StreamMessage.Heartbeat> heartbeat;
+  private final Supplier<SymbolTable> symbols;
 
-  Subscribers(History history, Supplier<StreamMessage.Heartbeat> heartbeat) {
+  Subscribers(
+      History history, Supplier<StreamMessage.Heartbeat> heartbeat, Supplier<SymbolTable> symbols) {
+    this.symbols = symbols;
     this.history = history;
     this.heartbeat = heartbeat;
   }
@@ -93,7 +97,11 @@ final class Subscribers implements LinkHandler {
       long closeNs = published > day.closeSequence() ? day.closeNs() : StreamMessage.Hours.OPEN;
       StreamMessage.CODEC.send(
           link,
-          new StreamMessage.Hours(number, day.openNs, day.number == number ? closeNs : day.openNs));
+          new StreamMessage.Hours(
+              number,
+              day.openNs,
+              day.number == number ? closeNs : day.openNs,
+              symbols.get().splitsBefore(number)));
     }
   }
 

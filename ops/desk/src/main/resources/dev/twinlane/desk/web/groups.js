@@ -1,7 +1,7 @@
 // The limits over groups of strategies, and how much of each is used.
 import { h } from "./preact.js";
 import { Live, count, table, text } from "./listing.js";
-import { flattenGroup } from "./manual.js";
+import { field, flattenGroup } from "./manual.js";
 import { actionButton, badge, line, note, panel } from "./parts.js";
 
 const COLUMNS = [
@@ -31,6 +31,30 @@ const resume = (group, seen) => ({
   outcome: (answer) => line("good", answer.message),
 });
 
+const WHOLE = { inputmode: "numeric", pattern: "\\d{1,13}" };
+const LIMITS = { maxGross: "Gross value", maxNet: "Net value", maxDayLoss: "Day's loss" };
+const tickers = (form, name) => form.get(name).split(/[\s,]+/).filter(Boolean);
+
+/** `seen` is that of the answer which showed the group, so no later change is undone. */
+const change = (name, seen) => ({
+  title: `Change group ${name}`,
+  verb: "Change",
+  effect: "What you leave empty stays. Orders that rest in a restricted symbol are cancelled.",
+  fields: () => [
+    Object.entries(LIMITS).map(([key, label]) => field(`${label} at most`, key, WHOLE)),
+    field("Symbols to restrict", "restricted"),
+    field("Symbols to allow again", "unrestricted"),
+  ],
+  path: "/api/set-group",
+  body: (form) => {
+    const given = Object.keys(LIMITS).filter((key) => form.get(key));
+    const limits = Object.fromEntries(given.map((key) => [key, Number(form.get(key))]));
+    const group = { name, ...limits, restricted: tickers(form, "restricted") };
+    return { group, unrestricted: tickers(form, "unrestricted"), seen };
+  },
+  outcome: ({ message }) => line(message.includes("INCOMPLETE") ? "bad" : "good", message),
+});
+
 function show({ limits, groups, stopped, notes, seen, gaps }, confirm) {
   // What needs a look comes first, since a long table is cut short.
   const rows = limits
@@ -49,7 +73,10 @@ function show({ limits, groups, stopped, notes, seen, gaps }, confirm) {
     h(
       "div",
       { class: "controls" },
-      groups.map(({ name }) => actionButton(confirm, flattenGroup(name), `Flatten ${name}…`)),
+      groups.map(({ name }) => [
+        actionButton(confirm, change(name, seen), `Change ${name}…`),
+        actionButton(confirm, flattenGroup(name), `Flatten ${name}…`),
+      ]),
     ),
     h("div", { class: "rows", tabIndex: 0 }, notes.map((words) => note(words))),
   ];

@@ -54,6 +54,7 @@ function setPending(action) {
 const RISK_PATHS = [
   "/api/halt",
   "/api/pause",
+  "/api/set-group",
   "/api/resume-group",
   "/api/cancel",
   "/api/flatten",
