@@ -33,7 +33,7 @@ public final class Limits {
   /** With this much in a link's queue, no batches are added to it. */
   final int queuedBytes;
 
-  /** To pack this much takes less than to wake another thread for it. */
+  /** To pack this much takes less than another thread may wait for a core. */
   final int packedInLineBytes;
 
   public Limits(long timeoutNs, int segmentBytes, int memoryBytes, int lanesPerDisk) {
@@ -45,7 +45,7 @@ public final class Limits {
     this.chunkBytes = Math.max(1 << 10, Math.min(memoryBytes / 8, 256 << 10));
     this.transferBytes = blocks(Math.max(16 << 10, Math.min(memoryBytes / 8, 1 << 20)));
     this.windowBytes = Math.max(64 << 10, Math.min(memoryBytes / 8, 8 << 20));
-    this.packedInLineBytes = chunkBytes / 32;
+    this.packedInLineBytes = chunkBytes / 4;
     this.queuedBytes = Math.max(64 << 10, chunkBytes);
   }
 

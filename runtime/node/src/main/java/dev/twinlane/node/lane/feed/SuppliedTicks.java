@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * since the witness has only one for all lanes.
  */
 final class SuppliedTicks implements SuppliedInput, Job {
-  /** To unpack this much takes less than to wake another thread for it. */
-  private static final int IN_LINE_BYTES = 1 << 10;
+  /** To unpack this much takes less than another thread may wait for a core. */
+  private static final int IN_LINE_BYTES = 8 << 10;
 
   /** By lane. */
   final AtomicReferenceArray<Symbols> symbols = new AtomicReferenceArray<>(Long.SIZE);
