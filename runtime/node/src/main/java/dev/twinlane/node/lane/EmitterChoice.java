@@ -112,16 +112,15 @@ final class EmitterChoice {
    * Returns the site to grant a right under which nobody can send now, or null to leave it.
    *
    * @param toward the site for whose sake it was recalled
-   * @param commitWaitNs how late the log itself is, which no choice of site would mend
    */
   @Nullable Site successor(
-      StrategyRecord strategy, @Nullable Site toward, long commitWaitNs, long nowNs) {
+      StrategyRecord strategy, @Nullable Site toward, Leases leases, long nowNs) {
     GrantState right = strategy.right;
     int number = strategy.number();
     if (right.holder() != 0
         && !right.recalled()
         && right.holder() == vitals(strategy, right.site()).holder()) {
-      return twinOutdoesSilence(strategy, commitWaitNs, nowNs) ? right.site().other() : null;
+      return twinOutdoesSilence(strategy, leases, nowNs) ? right.site().other() : null;
     }
     Site site = toward != null ? toward : usual(strategy, nowNs);
     WorkerHealth.Vitals first = vitals(strategy, site);
@@ -176,17 +175,20 @@ final class EmitterChoice {
    * it would send sooner than that, and is not known to fall silent for as long itself. A holder
    * that stays silent is probably dead, and then any twin will do. That takes longer if the twin's
    * orders would expire while the holder's still would not, or if both are so far behind that the
-   * right could not come back cheaply.
+   * right could not come back cheaply. A holder whose log node is lost to the witness too is taken
+   * for dead at once: that is no hiccup, and a twin catches up only slowly until it is granted.
    *
    * <p>When a stall hits everyone, both leases end, and the twin's next renewal may come just
    * before the holder's. So the twin must have renewed twice, which gives the holder its turn.
    */
-  private boolean twinOutdoesSilence(StrategyRecord strategy, long commitWaitNs, long nowNs) {
+  private boolean twinOutdoesSilence(StrategyRecord strategy, Leases leases, long nowNs) {
     int number = strategy.number();
     WorkerHealth.Vitals holder = vitals(strategy, strategy.right.site());
     WorkerHealth.Vitals twin = vitals(strategy, strategy.right.site().other());
     long silentNs = nowNs - holder.heardNs();
-    long hiccupNs = Math.max(twin.hiccupNs(nowNs), judge(strategy, nowNs).noiseNs());
+    // With the other site's log node down, a twin that speaks and is no guest is of this site.
+    boolean siteLost = leases.peerIsDown() && twin.speaking(nowNs) && !twin.guest();
+    long hiccupNs = siteLost ? 0 : Math.max(twin.hiccupNs(nowNs), judge(strategy, nowNs).noiseNs());
     long bothBehindNs = Math.min(twin.lagNs(number) / 2, holder.lagNs(number));
     if (!twin.able(number, nowNs)
         || silentNs < Math.max(hiccupNs, Math.min(bothBehindNs, LONGEST_WAIT_NS))) {
@@ -194,12 +196,14 @@ final class EmitterChoice {
     }
     boolean steady = twin.speaking(nowNs) && twin.steadyNs() >= settings.renewalNs();
     long inTimeNs = twin.tooLateFor(strategy) ? strategy.current().limits().maxAgeNs() : 0;
-    if (silentNs >= Math.max(2 * settings.readyLagNs(), Math.min(inTimeNs, WAIT_NS))) {
+    long deadNs = siteLost ? 0 : 2 * settings.readyLagNs();
+    if (silentNs >= Math.max(deadNs, Math.min(inTimeNs, WAIT_NS))) {
       return steady || twin.heardTwiceSince(holder.heardNs() + settings.leaseNs());
     }
+    // No choice of site would mend the log's own lateness.
     return steady
         && !twin.guest()
-        && twin.costNs(number) - commitWaitNs < holder.costNs(number) + silentNs;
+        && twin.costNs(number) - leases.commitWaitNs(nowNs) < holder.costNs(number) + silentNs;
   }
 
   /**

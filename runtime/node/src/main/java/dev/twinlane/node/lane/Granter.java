@@ -170,9 +170,7 @@ final class Granter {
     Site toward = recall == null ? null : recall.toward;
     // A deaf leader's grant can still be committed, and its successor would have to undo it.
     Site site =
-        suspended || leases.deaf()
-            ? null
-            : choice.successor(strategy, toward, leases.commitWaitNs(nowNs), nowNs);
+        suspended || leases.deaf() ? null : choice.successor(strategy, toward, leases, nowNs);
     if (site != null) {
       MoveReason why = events.onGrant(strategy, site, nowNs);
       MoveReason stored = state.version() >= Entry.Grant.REASONS_SINCE ? why : MoveReason.NONE;

@@ -140,6 +140,11 @@ final class Leases {
     return log.deaf();
   }
 
+  /** Returns whether the witness has lost the other site's log node too. */
+  boolean peerIsDown() {
+    return log.peerState() == ReplicatedLog.PeerState.DOWN;
+  }
+
   /** Returns how long a confirmation now waits for the log. */
   long commitWaitNs(long nowNs) {
     return Math.max(lastCommitNs, oldestAwaited == 0 ? 0 : nowNs - awaitedSinceNs);

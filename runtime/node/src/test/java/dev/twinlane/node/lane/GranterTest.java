@@ -219,6 +219,21 @@ class GranterTest {
     assertThat(grants()).containsExactly(TO_NORTH);
   }
 
+  @ParameterizedTest
+  @CsvSource({"150, 0", "0, 400"})
+  void holderWhoseSiteIsDownGetsOnlyItsLease(long twinStalledMs, long twinLagMs) {
+    lagsMs.remove(Site.SOUTH);
+    runMs(twinStalledMs);
+    lagsMs.put(Site.SOUTH, twinLagMs);
+    runMs(300);
+    lagsMs.remove(Site.NORTH);
+    log.peerState = SoloLog.PeerState.DOWN;
+    runMs(LEASE_MS - 1);
+    assertThat(grants()).containsExactly(TO_NORTH);
+    runMs(1);
+    assertThat(grants()).containsExactly(TO_NORTH, TO_SOUTH);
+  }
+
   @Test
   void oneShortStallMovesNothingButManyDo() {
     stall();

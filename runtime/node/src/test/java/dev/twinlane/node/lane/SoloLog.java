@@ -37,6 +37,7 @@ final class SoloLog implements ReplicatedLog {
   final Appender appender = new Appender(this, SETTINGS);
   int batchesRead;
   boolean syncing;
+  PeerState peerState = PeerState.SERVING;
   private int committed;
 
   /** One batch. */
@@ -179,6 +180,11 @@ final class SoloLog implements ReplicatedLog {
   @Override
   public boolean leading() {
     return true;
+  }
+
+  @Override
+  public PeerState peerState() {
+    return peerState;
   }
 
   @Override
