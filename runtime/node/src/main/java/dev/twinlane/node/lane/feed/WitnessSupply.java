@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class WitnessSupply implements Agent, LinkHandler, Job {
   private static final int FRAME_BYTES = 64 << 10;
 
-  /** To pack this much takes less than another thread may wait for a core. */
-  private static final int IN_LINE_BYTES = 32 << 10;
+  /** To pack this much takes less than to wake another thread for it. */
+  private static final int IN_LINE_BYTES = 4 << 10;
 
   /** A link to a witness that has rebooted says nothing of it, so it is asked this often. */
   private static final long PING_NS = 100_000_000;
