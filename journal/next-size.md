@@ -148,9 +148,33 @@ Only the packing was timed by itself.
 **On one machine.** I profiled `headroom.toml` with a quarter of its strategies, each with four times the symbols. The exchange's ten socket threads shared cores with the standbys, and 2.6 of them were waiting for one on average.
 There is now one for each log node, which the lab gives a core, and 0.04 waited. Each figure is one run. The whole scenario was not run again.
 
+## Matching on a second thread
+
+`ExchangeBenchmark` plays the exchange's side of the aim alone. Its profile showed two costs in following ticks.
+
+| Cost | Change |
+|---|---|
+| A matcher that is behind walked, for each tick, past all the orders that were newer than it. That was a fifth to a third of the thread on crowded cores, and grew with the lag. | `NewOrders` remembers what a walk found. Alone, at 4 million, it took the walks from 16% of the thread to 8%, in one noisy run each. |
+| Each tick missed the cache for its symbol's prices | `TickScreen` follows long batches on another thread, and hands back the few ticks that reach an order. |
+
+The makers also fetch their symbols ahead. That and the screen were not timed alone. At 10 million ticks and 100,000 orders a second, on 12 cores, in turn and with new seeds:
+
+| | The thread's load in spans of 4 s, % | CPU seconds withheld |
+|---|---|---|
+| `c41ff935` | 90 to 96, 92 to 98, 93 to 98 | 11.4, 7.3, 0.9 |
+| With all three changes | 67 to 71, 69 to 73, 66 to 73 | 4.6, 2.8, 10.5 |
+
+Both sent the whole feed. On cores that other work filled, neither did.
+
+**The stall of run 20** fits one stop of the exchange for about 0.52 s. That would put 0.1% of the orders above 464 ms, expire the 2,000 or so that its first ticks caused, and make the few hundred that were on their way too late.
+This is worked out from the run's figures, since its evidence is gone, and names no cause. In 24 s of the benchmark at 6 million the heap grew by 5 MB a second and had no full collection, and a stop of 200 ms was not much amplified.
+A pause by the host and a stall of the journal's disk remain.
+
+The next run on separate machines should raise the rate from 6 to 10 million with every JVM's pauses logged. It has not been made.
+
 ## Left
 
-- Matching is still on the exchange's thread, which is the limit. The product's own limit is not known.
+- The product's own limit is not known.
 - The gain from doubling the log nodes was not measured again.
 - The stall of run 20, and its breach of P7, are not explained.
 - Workers get about 130 bytes for each tick of the feed, so four log nodes each send nearly 400 MB/s at the aim. That is near these machines' limit.
