@@ -76,6 +76,7 @@ so it may name classes and figures that have since changed. [The manual](../READ
 - [Several venues, and answers that are late](several-venues.md)
 - [The gateway's warm-up](gateway-warm-up.md)
 - [Cancelling an unlogged order with no emitter](unlogged-orders-at-a-halt.md)
+- [Moving a login, a first leadership, and silent links](moving-a-login.md)
 
 ## Speed
 
@@ -138,6 +139,7 @@ so it may name classes and figures that have since changed. [The manual](../READ
 ## Authors, and the simulated exchange
 
 - [The starter project, the harness and the backtest](strategy-tools.md)
+- [Backtests over several files, with fees and queues](honest-backtests.md)
 - [Market data is checked once, into a temporary file](market-data-files.md)
 - [Holding the examples to an order rate](example-pacing.md)
 - [A feed that keeps no history](exchange-feed.md)
@@ -173,7 +175,7 @@ so it may name classes and figures that have since changed. [The manual](../READ
 - [Checking signals, manual control, the feed and several venues](checking-inputs-and-venues.md)
 - [Following the manual as a newcomer](following-the-manual.md)
 - [Names, and the review's five worst](names.md)
-- [Each promise's verdict at `bc54f36f`](checking-every-promise.md)
+- [Each promise's verdict](checking-every-promise.md)
 
 ## Bugs
 

@@ -263,5 +263,8 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [A command was called refused, and took effect](a-refusal-after-a-change.md)
 - [A deployment in a split passed trading to the other site](deployment-turned-a-split.md)
 - [Orders passed a confirmed halt at a FIX venue](orders-passed-a-confirmed-halt.md)
+- [Withdrawals in single file](withdrawals-in-single-file.md)
+- [A suspended gateway wrote late](a-suspended-gateway-wrote-late.md)
+- [The bugs that were known at `d0432f56`, and their tests](the-tests-of-the-last-list.md)
 - [A message from the future, read later](a-message-from-the-future-read-later.md)
 - [What ten thousand FIX seeds found](ten-thousand-fix-seeds.md)
