@@ -50,3 +50,29 @@ Reading was harder than doing. The first page used "lane", "lease", "grant" and 
 - Three statements had gone stale: that links never renew their TLS keys, that the room for open orders cannot change, and that any bust stops a login.
 
 The rewritten pages went from 35,100 words to 31,600, although most sentences got longer.
+
+## A later walk
+
+Another model that had not seen the code started from the archive of `350eaa08`. It ran the shell blocks of the tutorial and the venue's page, changing only paths and ports. It then wrote a breakout strategy, with immediate entries and
+must-send exits on a timer. Its cluster was that of the installing page, with the default timeout, two workers a site, a loopback address for each host and the FIX test venue. Nodes were started without systemd, so the units were not tried.
+It ran `venue certify`, killed North, explained an order, read the stream and brought North back.
+
+| One run each, on a machine shared with other work | Java 17 | Java 25 |
+|---|---|---|
+| The tutorial, the strategy's tests, and all 13 steps of `certify` | Passed | Passed |
+| The backtest's hash, with fees and queues | -3534464204708412327 | The same |
+| Positions at the close, in the books and at the venue | 100 and 100 in both | 100 and -100 in both |
+| Fills in the stream and in the export, row for row | 280 | 265 |
+| Live hashes that a replay matched | All 226 | All 212 |
+| Intents that expired in `demo` | 0 of 3,008 | 0 of 3,011 |
+| In `demo --fix`, none of them beside a healthy way | 33 of 3,009 | 80 of 3,004 |
+
+Every promise held in the demos. On Java 17, the changelog's steps also took a trading cluster up from `d0432f56`, with its old jars. Its positions were unchanged, and replays across the upgrade matched all 314 hashes.
+
+| Trip | Outcome |
+|---|---|
+| Both tests failed at first, since five ticks were 0.0005 in the harness and are 0.05 on a cluster. | The harness's page says so. Another default would change the results of users' tests. |
+| No page lists the methods of a `Ring` or a `Table`, or said that the archive has Javadoc. | The strategies' page points to it. |
+| The tutorial showed 810 orders for a backtest that makes 807. | Corrected |
+| The installing page said that the doctor times links while no node runs. It only warns then. | Corrected |
+| `demo --fix` prints `p99 never sent` just above `PASS`. | The venue's page says why intents expire there. |
