@@ -487,3 +487,24 @@ Reviewed by a model that wrote none of them.
 | `NightTimeTest` must pass | No | Stricter. It also bounds how old the time may be. |
 | The simulated trader stops waiting for an answer while its strategy is suspended as not deterministic | Yes. It held up the rebuild that it waited for. | A little looser: the answer to that one request is not read. Its orders are judged like all others. |
 | `SignalsTest` expects exit code 1 for a signal that was logged and missed | Yes. Code 2 promises that nothing has changed. | Stricter |
+
+## The gateway's rarer faults, and large lanes
+
+From the diffs, by a model that wrote none of them.
+
+| Change | Old test wrong? | New one as strict? |
+|---|---|---|
+| Two new FIX faults: the venue forgets a request, and an emitter is lost amid expiries | No. They were missing. | Stricter. The second first stalled the whole venue, and now refuses only the order logins. The stall remains a fault of its own. Each `--fix` seed now draws other faults, so an earlier result for a seed says nothing about this build. |
+| A frozen holder's orders overtake a GapFill with the answers held, and the freeze begins after 50 to 200 ms | No | Stricter. Half the draws hold no answers, as before. |
+| A login may stop after its venue has forgotten a request | Yes. That venue has lost a number, for which the guarantees name an operator. | Yes. The excuse is good once, for that login, and only while the venue still expects that number. It does not read the stop's reason. An order that is consumed twice still fails the seed. |
+| The trader stops waiting for a suspended strategy | Yes, as above | Read again. After a single upset nobody rebuilds that strategy, so the seed still fails for want of progress. |
+| A vouch for the gateway waits until the line is free | Yes. It was dropped if a status was on its way. | Yes. No vouch is added, and one that waits is dropped when its node stops. |
+| The fake venue ignores the close of a connection that never opened | Yes. It threw. | Yes. Such a connection has carried no message. |
+| The fake venue obeys a SequenceReset that is no GapFill | Yes. Real ones do. | Stricter |
+| The mutant `ADMIT_BEFORE_OPEN` still needs a holder | Yes. With none it only crashed. | Stricter: the smaller break must now be caught by a promise. |
+| `JudgeTest` lets fewer than 40 of 8,000 jobs move | It is new. | **It is no check of S17.** The bound comes from no promise, and the test counts first moves in 19 s, where S17 bounds one emitter's moves in a minute. It guards the fix, and its companion demands that lasting slowness still moves a job. Nothing checks S17 in a lane of thousands. |
+| `SuspensionTest` says that a jump of the wall clock costs no order | It is new. | **Weaker than S16.** Its order has a limit of 200 ms, which outlasts the gateway's 100 ms of doubt. |
+| `SnapshotsTest` lets a lane of 4,096 tell of trust up to 100 ms later; `GranterTest` gives a holder of thousands 100 ms of silence, and one whose site is down none | They are new. | Yes. No lease is shortened, and 100 ms fits in S17's 250. |
+
+One old check is weaker than its promise. `sim --fix` takes an order's age from its SendingTime, which is the gateway's own clock, so it cannot see a slow clock break F5.
+The audit times each write from outside, but suspends no machine. Only `SuspensionTest` covers that case.
