@@ -508,3 +508,9 @@ From the diffs, by a model that wrote none of them.
 
 One old check is weaker than its promise. `sim --fix` takes an order's age from its SendingTime, which is the gateway's own clock, so it cannot see a slow clock break F5.
 The audit times each write from outside, but suspends no machine. Only `SuspensionTest` covers that case.
+
+## A deployment while the venue is down
+
+`--fix --itch --operated 998002..998002` failed the check of I1. A probe was deployed at 12.1 s and heard its first tick at 21.3 s, where the check allowed 3 s. The venue had been rebooted at 10.2 s, and its logins were back at 21.1 s.
+A new strategy [starts once it can send orders](../docs/fleet.md), as C7 requires, and no desk showed this one as trading before that. So the check was wrong.
+Its 3 s now leave out a time of over a second in which, during a fault, the venue got no order of any strategy. A planted late start is still caught with no fault, or with a venue that gets orders. The same record passes.

@@ -6,6 +6,7 @@ import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
+from itertools import pairwise
 
 from . import changes, days
 from .availability import RECOVERY_S
@@ -20,6 +21,8 @@ MODULUS, FACTOR = 999_983, 31
 CENTS_PER_BAND = 1_000_000
 SIGNAL_BAND = 5
 TICK_BANDS = range(10, 90)
+# A venue that any strategy can reach gets orders far more often.
+OUTAGE_S = 1.0
 
 
 @dataclass(frozen=True)
@@ -151,4 +154,19 @@ def _may_begin(record: Record, tally: Tally, missed: float) -> bool:
     number = tally.intent["symbol"].removeprefix("S")
     own = (c for c in own if c.words[0] != "subscribe" or c.option("--add") == number)
     own = (command for command in own if command.start < tally.time + RECOVERY_S)
-    return any(c.code or missed < c.end + delays[c.words[0]] for c in own if c.words[0] in delays)
+    for command in (c for c in own if c.words[0] in delays):
+        # A new strategy starts only once it can send orders.
+        held = _outages(record, command.end, missed) if command.words[0] == "deploy" else 0
+        if command.code or missed < command.end + delays[command.words[0]] + held:
+            return True
+    return False
+
+
+def _outages(record: Record, start: float, end: float) -> float:
+    """For how much of a span a fault kept all strategies' orders from the venue."""
+    arrivals = [0, *(seconds(order["time_ns"]) for order in record.orders()), record.duration]
+    return sum(
+        max(0, min(end, until) - max(start, since))
+        for since, until in pairwise(arrivals)
+        if until - since > OUTAGE_S and any(f.start < until and since < f.over for f in record.faults)
+    )

@@ -60,6 +60,14 @@ class TickTest(unittest.TestCase):
             record.commands = [Command("op", ["apply", "Probe-0"], 0, end, 0, "")]
             self.assertEqual(late, self.breaks(record))
 
+    def test_a_deployment_starts_late_only_while_a_fault_silences_the_venue(self) -> None:
+        record = self.hears([tick for tick in self.market if tick.time_us > 2_000_000])
+        record.commands = [Command("op", ["deploy", "--name", "Probe-0"], -3, -2, 0, "")]
+        outage = [Fault("kill", "exchange", 0, 1.5)]
+        for faults, first, late in ((outage, 2, False), (outage, 0.5, True), ([], 2, True)):
+            orders = [{"event": "order", "time_ns": str(int(t * SECOND))} for t in (first, first + 1)]
+            self.assertEqual(late, self.breaks(replace(record, faults=faults, exchange=orders)))
+
     def test_a_told_gap_needs_the_loss_of_both_feed_handlers(self) -> None:
         record = replace(self.hears(self.market[:50], self.market[90:]), itch=True)
         for site, unexcused in zip(SITES, (True, False)):
