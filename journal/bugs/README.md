@@ -266,5 +266,6 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [Withdrawals in single file](withdrawals-in-single-file.md)
 - [A suspended gateway wrote late](a-suspended-gateway-wrote-late.md)
 - [The bugs that were known at `d0432f56`, and their tests](the-tests-of-the-last-list.md)
+- [Handovers that came straight back](handovers-that-came-back.md)
 - [A message from the future, read later](a-message-from-the-future-read-later.md)
 - [What ten thousand FIX seeds found](ten-thousand-fix-seeds.md)

@@ -20,6 +20,9 @@ final class Handover {
   /** For so long after a start, workers that cannot trade yet are taken to be starting too. */
   private static final long STARTING_NS = 30_000_000_000L;
 
+  /** A vote waits for the batch before it, and then syncs a file and a folder. One is to spare. */
+  private static final int SYNCS_TO_STAND = 4;
+
   private final Member member;
   private final Limits limits;
   private final Peer other;
@@ -44,6 +47,11 @@ final class Handover {
     return reason;
   }
 
+  /** Returns how long the other site may take to save its vote. */
+  long standingNs() {
+    return SYNCS_TO_STAND * other.diskNs;
+  }
+
   void poll() {
     long nowNs = member.nowNs;
     Leader leader = member.leader;
@@ -55,6 +63,10 @@ final class Handover {
     long ownNs =
         member.willing() && !member.recovering() ? member.timings.leadNs() : Judge.NEVER_NS;
     long otherNs = otherDeliveryNs(lagNs);
+    boolean slowDisk = limits.slowerDisk(other.diskNs, member.timings.diskNs());
+    if (leader != null && slowDisk) {
+      otherNs += standingNs();
+    }
     boolean home = member.site == member.preferred;
     if (leader != null || (other.has(Flags.LEADER) && other.term == member.ballot.term())) {
       judge.onHeld(home == (leader != null), false, nowNs);
@@ -66,7 +78,7 @@ final class Handover {
         || starting()
         || otherNs > ShortStalls.LONGEST_NS
         || lagNs > limits.timeoutNs
-        || limits.slowerDisk(other.diskNs, member.timings.diskNs())) {
+        || slowDisk) {
       otherUnwellNs = nowNs;
     }
     reason = leader == null || otherNs >= Judge.NEVER_NS ? MoveReason.NONE : verdict();

@@ -122,6 +122,19 @@ class SlowPartsTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"15, 300, NORTH, 2", "25, 800, NORTH, 2", "100, 30, SOUTH, 1", "600, 300, SOUTH, 1"})
+  void lateLaneMovesToASlowDiskOnceAndOnlyIfThatCostsLess(
+      int syncMs, int lateMs, Site leader, int terms) {
+    cluster.node(NORTH).slowSyncs(syncMs * MILLISECOND_NS);
+    cluster.runMs(2_000);
+    setInputDelayMs(SOUTH, lateMs);
+    cluster.runMs(5_000);
+
+    assertThat(terms()).isEqualTo(terms);
+    assertThat(cluster.leads(leader, 0)).isTrue();
+  }
+
   @Test
   void laneThatIsLateWhereverItIsLedStopsMoving() {
     for (int i = 0; i < 1_000; i++) {

@@ -55,7 +55,9 @@ class DelayedOrStoppedTest {
     }
     script.stage.cluster.addDelay(Script.NORTH_LOG, Names.WITNESS, 15 * MILLISECOND_NS);
     script.runMs(1000);
-    script.stage.operator.command(0, new Entry.Handover(Site.NORTH, 0, true), () -> {});
+    // The sudden delay may have moved the lane, and the emitters after it.
+    Site emitting = script.tap.sent.get(script.tap.sent.size() - 1).site();
+    script.stage.operator.command(0, new Entry.Handover(emitting, 0, true), () -> {});
     List<Health.StrategyHealth> seen = new ArrayList<>();
     for (int look = 0; look < 40; look++) {
       seen.addAll(script.health().strategies());

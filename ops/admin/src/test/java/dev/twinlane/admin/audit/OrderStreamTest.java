@@ -77,6 +77,12 @@ class OrderStreamTest extends AuditFixture {
         down.add(Site.NORTH);
       }
     }
+    // Which site learns of a commit first is up to their disks.
+    while (lane.log(Site.SOUTH).commitPosition() == lane.log(Site.NORTH).commitPosition()
+        && ids.size() < 400) {
+      ids.addAll(trade(1));
+      live.fetch(nowNs);
+    }
     assertThat(live.from(OrderIds.position(OrderIds.parse(ids.get(200)).id()))).isNull();
     List<String> all = ids.stream().flatMap(id -> Stream.of(id, id)).toList();
     // The nodes stand still during a read, and South has yet to hear of the last fill's commit.

@@ -52,6 +52,9 @@ public final class Judge {
   /** Until when the holder's lateness is put down to the job, which made its rival late too. */
   private long keptUntilNs;
 
+  /** The holder's last figure while it was kept and up, which starts no spell, or else 0. */
+  private long keptFigureNs;
+
   private static final class Place {
     final int index;
     long figureNs;
@@ -113,6 +116,7 @@ public final class Judge {
       Place left = holder();
       if (!ordered) {
         trouble(left, nowNs);
+        left.troubleNs = Math.max(left.troubleNs, keptFigureNs);
       }
       if (atHome) {
         failedReturns = forced && !ordered && nowNs - movedNs < LASTING_NS ? failedReturns + 1 : 0;
@@ -153,6 +157,9 @@ public final class Judge {
     lateAtNs = excessNs(holderNs, rivalNs) > 0 ? nowNs : lateAtNs;
     if (wellNs > (swollen ? 2 * REST_NS : 2 * ShortStalls.LONGEST_NS)) {
       keptUntilNs = 0;
+    }
+    if (holderNs < NEVER_NS) {
+      keptFigureNs = nowNs < keptUntilNs ? holderNs : 0;
     }
     long expectedNs = Math.max(rivalNs, rival.recentNs);
     if (nowNs < keptUntilNs) {
