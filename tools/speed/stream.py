@@ -1,10 +1,11 @@
 """Times the stream of fills beside a lab run, and then an export of its orders.
 
-python3 PATH/stream.py READERS [FILLS_PER_SECOND]
+python3 PATH/stream.py READERS [FILLS_PER_SECOND | groups]
 
 Run it from the root of the checkout to be timed. With a rate it starts a cluster that sends about that many orders that
-fill, and one more reader that never reads. Without one it plays brief.py's open with the readers on. A fill's wait runs from its
-time at the exchange to its row's arrival from `export fills --follow`, so it includes the commit.
+fill, and one more reader that never reads. Without one it plays brief.py's open with the readers on, and `groups` puts its
+strategies under ample limits too. A fill's wait runs from its time at the exchange to its row's arrival from
+`export fills --follow`, so it includes the commit.
 """
 
 import os
@@ -14,6 +15,7 @@ import subprocess
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
 from pathlib import Path
 
@@ -33,6 +35,20 @@ rates = [{{ from = "0s", ticks_per_second = 300000, orders_per_second = {rate} }
 kind = "momentum"
 count = 200
 symbols = 6
+"""
+GROUPS = """
+[[groups]]
+name = "firm"
+strategies = ["*"]
+max_gross = 100_000_000_000
+max_net = 100_000_000_000
+max_day_loss = 10_000_000_000
+max_position = { S0 = 1_000_000_000, S1 = 1_000_000_000 }
+
+[[groups]]
+name = "makers"
+strategies = ["market-maker*"]
+max_gross = 50_000_000_000
 """
 TIME = re.compile(rb",(\d{4}-[-\dT:]+\.\d{6})\d{3}Z,")
 
@@ -60,17 +76,20 @@ class Reader(threading.Thread):
         return f"reader: {len(waits) // seconds} fills/s, ms " + " ".join(parts)
 
 
-def beside_the_open(count: int) -> None:
-    run = threading.Thread(target=brief.main, args=("scenarios/open.toml", "8", "15"))
-    run.start()
-    time.sleep(10)
-    readers = [Reader(brief.OUT) for _ in range(count)]
-    for reader in readers:
-        reader.start()
-    run.join()
+def beside_the_open(count: int, groups: str) -> int:
+    scenario = brief.OUT.with_name("open.toml")
+    scenario.parent.mkdir(exist_ok=True)
+    scenario.write_text(Path("scenarios/open.toml").read_text() + groups)
+    with ThreadPoolExecutor() as pool:
+        run = pool.submit(brief.main, {}, str(scenario), "6", "12")
+        time.sleep(10)
+        readers = [Reader(brief.OUT) for _ in range(count)]
+        for reader in readers:
+            reader.start()
     for reader in readers:
         reader.process.kill()
-        print(reader.describe(14))
+        print(reader.describe(11))
+    return run.result()
 
 
 def at_a_rate(count: int, rate: int) -> None:
@@ -100,8 +119,8 @@ def at_a_rate(count: int, rate: int) -> None:
 
 
 if __name__ == "__main__":
-    if len(sys.argv) == 2:
-        beside_the_open(int(sys.argv[1]))
+    if len(sys.argv) == 2 or sys.argv[2:] == ["groups"]:
+        sys.exit(beside_the_open(int(sys.argv[1]), GROUPS if sys.argv[2:] else ""))
     elif len(sys.argv) == 3:
         at_a_rate(int(sys.argv[1]), int(sys.argv[2]))
     else:

@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 SETTLED_MS = 1000
+BEAT_MS = 25
 
 
 class Order(NamedTuple):
@@ -47,6 +48,14 @@ def episodes(orders: list[Order], count: int, apart_ms: float) -> list[Order]:
     return sorted(found)
 
 
+def beat(orders: list[Order]) -> str:
+    """Finds the part of each second that has most of the slowest orders, as a burst would, and times the others."""
+    slowest = sorted(orders, key=lambda each: -each.wait_ms)[: len(orders) // 100 + 1]
+    count, start = max((sum((order.cause_ms - ms) % 1000 < BEAT_MS for order in slowest), ms) for ms in range(1000))
+    others = [order.wait_ms for order in orders if (order.cause_ms - start) % 1000 >= BEAT_MS]
+    return f"{count} of the {len(slowest)} slowest are in the same {BEAT_MS} ms of each second; the rest of it: {spread(others or [0])}"
+
+
 def main(run: Path) -> None:
     faults = rows(run, "faults")
     zero_ns = int(faults[0]["time_ns"]) if faults else 0
@@ -61,6 +70,7 @@ def main(run: Path) -> None:
     ]
     if not faults:
         print("slowest:", *episodes(orders, 6, 100), sep=" | ")
+        print(beat(orders))
         return
     fences = defaultdict(list)
     longest: dict[tuple[str, str], tuple[float, float]] = {}
@@ -77,6 +87,7 @@ def main(run: Path) -> None:
         if later := [order for order in orders if order.lane == lane and order.cause_ms > SETTLED_MS]:
             stages = zip(*(order.stages_ms for order in later), strict=True)
             print(f"L{lane} down {spread([order.wait_ms for order in later])}:", *(spread(list(stage)) for stage in stages))
+    print(beat([order for order in orders if order.cause_ms > SETTLED_MS]))
 
 
 if __name__ == "__main__":
