@@ -17,6 +17,11 @@
     </dependency>
     <dependency>
       <groupId>dev.twinlane</groupId>
+      <artifactId>twinlane-output</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.twinlane</groupId>
       <artifactId>twinlane-exchange</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

@@ -49,8 +49,8 @@ class ModulesTest {
           gateway, api io wire log adapter
           node, api io wire state engine log trail adapter gateway feed
           server, api io wire state engine log trail adapter gateway feed node host
-          admin, api io wire state engine log trail adapter gateway feed node host server
-          desk, api io wire state engine log trail adapter gateway feed node host server admin
+          admin, api io wire state engine log trail adapter gateway feed node host server output
+          desk, api io wire state engine log trail adapter gateway feed node host server admin output
           replay, api io wire state engine log output exchange
           backtest, api io wire state engine output market exchange
           """)

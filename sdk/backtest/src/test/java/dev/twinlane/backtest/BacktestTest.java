@@ -86,6 +86,29 @@ class BacktestTest {
   }
 
   @Test
+  void ordersOfSeveralBlocksAreAllWrittenInTheirOrder() throws IOException {
+    int orders = 20_000;
+    StringBuilder data = new StringBuilder("time,symbol,price\n");
+    for (long row = 0; row < orders; row++) {
+      data.append(1_706_711_400_000L + 100 * row).append(",X,10\n");
+    }
+    Strategy eager =
+        new Strategy() {
+          @Override
+          public void onTick(Context context, Tick tick) {
+            context.order(Side.BUY, 0, 1, Prices.of(10)).immediateOrCancel().send();
+          }
+        };
+    run(eager, data.toString(), MS);
+
+    assertThat(Files.readAllLines(directory.resolve("orders.csv")).stream().skip(1))
+        .map(row -> Long.parseLong(row.substring(0, row.indexOf(','))))
+        .isSorted()
+        .doesNotHaveDuplicates()
+        .hasSize(orders);
+  }
+
+  @Test
   void ordersThatWouldArriveTooLateAreCancelledUnsentWithTheirLegs() throws IOException {
     List<Long> unsent = new ArrayList<>();
     Strategy pair =

@@ -4,6 +4,7 @@ import dev.twinlane.admin.client.SymbolLookup;
 import dev.twinlane.api.Reason;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.MalformedException;
+import dev.twinlane.output.Spelling;
 import dev.twinlane.wire.BookNews;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Order;
@@ -96,10 +97,10 @@ public final class EntryView {
     long second = buffer.getLong(Ticks.at(run, index) + Long.BYTES);
     MalformedException.check(Ticks.hasKnownKind(first), "a tick has an unknown kind");
     values.put("time", time(Ticks.baseTimeNs(buffer, run) + Ticks.timeOffsetNs(second)));
-    values.put("kind", Spelling.word(BookNews.is(first) ? BookNews.of(first) : Ticks.kind(first)));
+    values.put("kind", Spelling.of(BookNews.is(first) ? BookNews.of(first) : Ticks.kind(first)));
     values.put("symbol", symbols.apply(Ticks.symbol(first)));
     if (BookNews.is(first) && BookNews.of(first) == BookNews.STATUS) {
-      values.put("status", Spelling.word(BookNews.status(first)));
+      values.put("status", Spelling.of(BookNews.status(first)));
     } else {
       values.put("size", Ticks.size(second));
       values.put("price", symbols.pricing(Ticks.symbol(first)).decimal(Ticks.price(first)));
@@ -111,7 +112,7 @@ public final class EntryView {
     Report report = new Report();
     report.readWithDetails(buffer, body, length);
     values.put("time", time(report.timeNs));
-    values.put("event", Spelling.word(report.type));
+    values.put("event", Spelling.of(report.type));
     values.put("strategy", report.order.strategy);
     values.put("epoch", report.epoch);
     if (report.type != Report.Type.FENCED) {
@@ -130,7 +131,7 @@ public final class EntryView {
     putIfAny.accept("executionId", report.details.executionId());
     putIfAny.accept("refersTo", report.details.refersTo());
     putIfAny.accept("account", report.details.account());
-    putIfAny.accept("reasonCode", report.reason == Reason.NONE ? "" : Spelling.word(report.reason));
+    putIfAny.accept("reasonCode", report.reason == Reason.NONE ? "" : Spelling.of(report.reason));
     putIfAny.accept("reason", report.details.reason());
     List<Map<String, Object>> legs = new ArrayList<>();
     for (int leg = 0; leg < report.legs(length); leg++) {
@@ -143,11 +144,11 @@ public final class EntryView {
 
   private void putOrder(Map<String, Object> values, SymbolLookup symbols, Order order) {
     values.put("orderId", id(order.strategy, order.id));
-    values.put("kind", Spelling.word(order.kind));
+    values.put("kind", Spelling.of(order.kind));
     if (order.rootId != order.id) {
       values.put("rootOrderId", id(order.strategy, order.rootId));
     }
-    values.put("side", Spelling.word(order.side));
+    values.put("side", Spelling.of(order.side));
     values.put("quantity", order.quantity);
     values.put("symbol", symbols.apply(order.symbol));
     values.put("price", symbols.pricing(order.symbol).decimal(order.price));
@@ -201,7 +202,7 @@ public final class EntryView {
     } else if (value instanceof int[] numbers) {
       return Arrays.stream(numbers).boxed().toList();
     }
-    return value instanceof Enum<?> constant ? Spelling.word(constant) : value;
+    return value instanceof Enum<?> constant ? Spelling.of(constant) : value;
   }
 
   private static String sequence(long sequence) {

@@ -4,6 +4,7 @@ import dev.twinlane.admin.audit.IntentFacts.Logged;
 import dev.twinlane.admin.client.SymbolLookup;
 import dev.twinlane.api.Reason;
 import dev.twinlane.node.lane.state.HaltState;
+import dev.twinlane.output.Spelling;
 import dev.twinlane.trail.DayIndex;
 import dev.twinlane.trail.SettingOrigins;
 import dev.twinlane.trail.StrategyHistory;
@@ -78,12 +79,12 @@ final class Explainer {
         own == null ? null : known.dayIndex.dayAt(own.order.causeTimeNs),
         own == null
             ? Explanation.UNKNOWN
-            : Spelling.word(outcome == null ? Report.Type.ACCEPTED : outcome.type),
+            : Spelling.of(outcome == null ? Report.Type.ACCEPTED : outcome.type),
         outcome == null ? null : Spelling.time(outcome.timeNs),
         outcome == null ? null : outcome.timeNs - outcome.order.causeTimeNs,
         own == null ? null : terms(own.order),
         new Explanation.Cause(
-            own == null ? null : Spelling.word(own.order.cause),
+            own == null ? null : Spelling.of(own.order.cause),
             own == null ? null : Spelling.time(own.order.causeTimeNs),
             cause == null ? null : view.of(position, cause.body()),
             request == null ? null : request.operator(),
@@ -151,8 +152,8 @@ final class Explainer {
 
   private Explanation.Terms terms(Order order) {
     return new Explanation.Terms(
-        Spelling.word(order.kind),
-        Spelling.word(order.side),
+        Spelling.of(order.kind),
+        Spelling.of(order.side),
         order.quantity,
         symbols.apply(order.symbol),
         symbols.venue(order.symbol),
@@ -162,7 +163,7 @@ final class Explainer {
         order.fillOrKill,
         order.shortSale,
         order.postOnly,
-        Spelling.word(order.auction),
+        Spelling.of(order.auction),
         order.profile,
         order.selfTradeGroup,
         order.tag,
@@ -220,7 +221,7 @@ final class Explainer {
         leaves = report.leavesQuantity;
         state = leaves > 0 ? "open" : end(report.type);
       } else if (report.order.id == root) {
-        state = Spelling.word(report.type);
+        state = Spelling.of(report.type);
       }
     }
     return new Explanation.Life(
@@ -248,9 +249,9 @@ final class Explainer {
     return new Explanation.Event(
         logged.position(),
         Spelling.time(report.timeNs),
-        report.type == Report.Type.CANCELLED ? end(report.type) : Spelling.word(report.type),
+        report.type == Report.Type.CANCELLED ? end(report.type) : Spelling.of(report.type),
         text(report.order.id),
-        Spelling.word(report.order.kind),
+        Spelling.of(report.order.kind),
         fill ? report.fillQuantity : restated ? report.leavesQuantity : report.order.quantity,
         price(
             report.order,
@@ -259,7 +260,7 @@ final class Explainer {
         report.epoch,
         emitter(report.epoch).site(),
         report.details.executionId(),
-        words.isEmpty() && report.reason != Reason.NONE ? Spelling.word(report.reason) : words,
+        words.isEmpty() && report.reason != Reason.NONE ? Spelling.of(report.reason) : words,
         report.details.account(),
         report.details.sent(),
         report.details.received());

@@ -1,6 +1,7 @@
 package dev.twinlane.admin.audit;
 
 import dev.twinlane.io.BadInputException;
+import dev.twinlane.output.Spelling;
 import dev.twinlane.wire.Report;
 import java.time.DateTimeException;
 import java.time.Duration;
@@ -108,10 +109,10 @@ public record Filter(
       throw new BadInputException("updates and fills have no outcome");
     }
     List<Report.Type> chosen =
-        OUTCOMES.stream().filter(type -> outcome.equals(Spelling.word(type))).toList();
+        OUTCOMES.stream().filter(type -> outcome.equals(Spelling.of(type))).toList();
     if (chosen.isEmpty()) {
       throw new BadInputException(
-          "outcome: give one of " + OUTCOMES.stream().map(Spelling::word).toList());
+          "outcome: give one of " + OUTCOMES.stream().map(Spelling::of).toList());
     }
     return chosen;
   }

@@ -5,6 +5,8 @@ import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Disk;
 import dev.twinlane.log.Batch;
 import dev.twinlane.log.store.History;
+import dev.twinlane.output.CsvWriter;
+import dev.twinlane.output.Spelling;
 import dev.twinlane.trail.StrategyHistory;
 import dev.twinlane.trail.Trail;
 import dev.twinlane.wire.BookNews;
@@ -190,7 +192,7 @@ public final class LoggedTicks {
             new @Nullable Object[] {
               Spelling.time(lastNs),
               ticker(Ticks.symbol(first), instrument),
-              Spelling.word(Ticks.kind(first)),
+              Spelling.of(Ticks.kind(first)),
               price == 0 ? null : instrument.pricing().decimal(price),
               price == 0 ? 0 : Ticks.size(second)
             });

@@ -2,6 +2,7 @@ package dev.twinlane.admin.audit;
 
 import dev.twinlane.admin.client.SymbolLookup;
 import dev.twinlane.api.Reason;
+import dev.twinlane.output.Spelling;
 import dev.twinlane.trail.StrategyHistory;
 import dev.twinlane.wire.ManualEntry;
 import dev.twinlane.wire.Order;
@@ -58,7 +59,7 @@ public final class Row {
 
   /** Returns why it was cancelled unsent, or null if it was not. */
   public @Nullable String whyUnsent() {
-    return report.type == Report.Type.CANCELLED_UNSENT ? Spelling.word(report.unsent()) : null;
+    return report.type == Report.Type.CANCELLED_UNSENT ? Spelling.of(report.unsent()) : null;
   }
 
   /** Returns the shares of a fill, or less those of a bust, so that a plain sum is right. */
@@ -76,7 +77,7 @@ public final class Row {
         };
     ManualEntry.Request request = history.requestOf(report.order);
     @Nullable Object[] shared = {
-      report.reason == Reason.NONE ? whyUnsent() : Spelling.word(report.reason),
+      report.reason == Reason.NONE ? whyUnsent() : Spelling.of(report.reason),
       orNull(report.details.reason()),
       orNull(report.details.account()),
       report.order.tag,
@@ -100,20 +101,20 @@ public final class Row {
       lane(),
       OrderIds.position(order.id),
       OrderIds.ordinal(order.id),
-      Spelling.word(order.kind),
+      Spelling.of(order.kind),
       id(order.rootId),
       symbols.apply(order.symbol),
-      Spelling.word(order.side),
+      Spelling.of(order.side),
       order.quantity,
       // Where 0 is a price, it cannot stand for the market's.
       order.price == 0 && pricing().signed() ? null : pricing().decimal(order.price),
       order.immediate,
-      Spelling.word(order.cause),
+      Spelling.of(order.cause),
       Spelling.time(order.causeTimeNs),
-      Spelling.word(report.type),
+      Spelling.of(report.type),
       Spelling.time(report.timeNs),
       report.epoch,
-      grant == null ? null : Spelling.word(grant.site()),
+      grant == null ? null : Spelling.of(grant.site()),
       version == null ? null : version.number(),
       version == null ? null : version.jarHash(),
       index.dayIndex.dayAt(order.causeTimeNs)
@@ -128,7 +129,7 @@ public final class Row {
       lane(),
       position,
       symbols.apply(order.symbol),
-      Spelling.word(order.side),
+      Spelling.of(order.side),
       filled(),
       pricing().decimal(report.fillPrice),
       report.leavesQuantity,
@@ -148,8 +149,8 @@ public final class Row {
       lane(),
       position,
       symbols.apply(order.symbol),
-      Spelling.word(order.side),
-      Spelling.word(report.type),
+      Spelling.of(order.side),
+      Spelling.of(report.type),
       report.fillPrice == 0 ? null : pricing().decimal(report.fillPrice),
       report.leavesQuantity,
       Spelling.time(report.timeNs),

@@ -1,6 +1,8 @@
 package dev.twinlane.admin.audit;
 
 import dev.twinlane.io.BadInputException;
+import dev.twinlane.output.CsvWriter;
+import dev.twinlane.output.Spelling;
 import dev.twinlane.trail.Trail;
 import dev.twinlane.wire.AuditEntry;
 import dev.twinlane.wire.Records;

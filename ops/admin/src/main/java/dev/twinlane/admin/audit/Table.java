@@ -1,6 +1,7 @@
 package dev.twinlane.admin.audit;
 
 import dev.twinlane.io.BadInputException;
+import dev.twinlane.output.Spelling;
 import dev.twinlane.wire.Report;
 import java.util.List;
 import java.util.stream.Stream;
@@ -33,7 +34,7 @@ public enum Table {
   }
 
   public String label() {
-    return Spelling.word(this);
+    return Spelling.of(this);
   }
 
   static Table named(String label) {

@@ -4,6 +4,7 @@ import static dev.twinlane.wire.Report.Type.CANCELLED_UNSENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.node.admin.Reported;
+import dev.twinlane.output.Spelling;
 import dev.twinlane.trail.Trail;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;

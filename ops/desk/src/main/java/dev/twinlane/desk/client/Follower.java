@@ -2,11 +2,11 @@ package dev.twinlane.desk.client;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
-import dev.twinlane.admin.audit.CsvWriter;
 import dev.twinlane.admin.audit.Table;
 import dev.twinlane.desk.StreamRoutes;
 import dev.twinlane.host.Failures;
 import dev.twinlane.io.BadInputException;
+import dev.twinlane.output.CsvWriter;
 import dev.twinlane.server.Json;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
