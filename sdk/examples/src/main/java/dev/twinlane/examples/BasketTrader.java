@@ -64,6 +64,11 @@ public final class BasketTrader implements Strategy {
   }
 
   @Override
+  public void onSplit(Context context, int symbol, long newShares, long oldShares) {
+    missing.set(symbol, missing.get(symbol) * newShares / oldShares);
+  }
+
+  @Override
   public void onTimer(Context context, int timer) {
     context.setTimer(0, context.timeNs() + LOOK_EVERY_NS);
     if (context.openOrderCount() == 0

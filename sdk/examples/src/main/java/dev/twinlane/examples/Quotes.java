@@ -34,6 +34,12 @@ final class Quotes {
     return before == 0 ? 0 : price - before;
   }
 
+  void forget(int symbol) {
+    for (TickKind kind : TickKind.values()) {
+      prices.set(symbol, kind, 0);
+    }
+  }
+
   boolean isPriced(int symbol) {
     return touch(symbol, Side.BUY) > 0;
   }

@@ -66,6 +66,15 @@ public final class SkewMaker implements Strategy {
     }
   }
 
+  /** After a gap or a split, a new bid and yesterday's ask would give a false middle. */
+  @Override
+  public void onClose(Context context) {
+    for (int symbol = 0; symbol < context.symbolCount(); symbol++) {
+      books.set(symbol, Field.BID_SIZE, 0);
+      books.set(symbol, Field.ASK_SIZE, 0);
+    }
+  }
+
   private void requote(Context context, int symbol) {
     long bid = books.get(symbol, Field.BID);
     long ask = books.get(symbol, Field.ASK);

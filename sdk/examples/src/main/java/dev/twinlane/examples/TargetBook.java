@@ -63,6 +63,14 @@ public final class TargetBook implements Strategy {
     }
   }
 
+  /** A target from this night may be in old shares or in new, so it waits for the next. */
+  @Override
+  public void onSplit(Context context, int symbol, long newShares, long oldShares) {
+    quotes.forget(symbol);
+    setBy.set(symbol, 0);
+    context.log(context.symbolName(symbol) + " is split, and is left alone until its next target");
+  }
+
   @Override
   public void onOpen(Context context) {
     context.setTimer(SLICE_TIMER, context.timeNs() + SLICE_INTERVAL_NS);
