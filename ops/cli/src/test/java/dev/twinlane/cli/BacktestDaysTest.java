@@ -73,6 +73,18 @@ class BacktestDaysTest {
   }
 
   @Test
+  void aDayThatEndsAfterMidnightKeepsItsDate() throws IOException {
+    write(
+        "late.csv",
+        TRADES + "2024-01-31T20:00Z,X,100,1\n2024-01-31T23:50Z,X,100,1\n2024-02-01T00:40Z,X,100,1");
+
+    backtest("DIR/late.csv DIR/data/thu-trades.csv").succeeded();
+    assertThat(rows("days.csv"))
+        .map(row -> row.split(",", 2)[0])
+        .containsExactly("date", "2024-01-31", "2024-02-01");
+  }
+
+  @Test
   void withAQueueATradeFillsFirstWhatWasQuotedBefore() throws IOException {
     // Of the 50 at the ask, the strategy took 10 itself.
     assertThat(backtest("DIR/data --queue").succeeded()).contains("Fills   3; quantity 50");

@@ -54,7 +54,8 @@ final class DayTable {
         BigDecimal profit = day.profit.subtract(before.profit);
         BigDecimal fees = day.fees.subtract(before.fees);
         table.row(
-            market.date(day.closeNs),
+            // Sydney opens before midnight in UTC, and New York's evening ends after it.
+            market.date(day.openNs + (day.closeNs - day.openNs) / 2),
             Instant.EPOCH.plusNanos(day.openNs),
             Instant.EPOCH.plusNanos(day.closeNs),
             day.fills - before.fills,

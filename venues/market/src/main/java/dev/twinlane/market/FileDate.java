@@ -32,6 +32,15 @@ final class FileDate {
     return Optional.empty();
   }
 
+  /** Returns a name with all that is spelled like a date left out. */
+  static String without(String name) {
+    String rest = name;
+    for (Pattern spelling : SPELLINGS) {
+      rest = spelling.matcher(rest).replaceAll("");
+    }
+    return rest;
+  }
+
   private static int part(Matcher found, String group) {
     return Integer.parseInt(found.group(group));
   }

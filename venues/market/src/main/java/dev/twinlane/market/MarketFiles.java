@@ -65,11 +65,13 @@ public final class MarketFiles {
       return MarketFile.read(files.get(0), options, news, pricings);
     }
     Recording whole = new Recording(options, 1, MarketFile.ONCE_NS, news, pricings);
+    FileSymbols symbols = new FileSymbols();
     try (Merger merger = new Merger(whole)) {
       for (Path file : files) {
         Recording part = new Recording(options, 1, MarketFile.ONCE_NS, news, pricings);
         MarketFile.record(file, options, part);
         merger.take(file, part);
+        symbols.check(file, part);
       }
       merger.merge();
       return whole.toMarket();

@@ -104,13 +104,17 @@ final class QuoteReader implements TextFile.Table {
     // No cell holds a line break at its start, so the first row will look its symbol up.
     top = layout.has(Column.SYMBOL) ? new Top("\n", -1) : new Top("", sink.number(fileSymbol));
     if (!layout.has(Column.SYMBOL)) {
-      notes.accept("No column holds the symbol, so every row is of " + fileSymbol + ".");
+      notes.accept(noteOfNoSymbol(fileSymbol));
     }
     noteIfUnsized(Column.BID, Column.BID_SIZE);
     noteIfUnsized(Column.ASK, Column.ASK_SIZE);
     if (!trades.isSized()) {
       noteIfUnsized(Column.PRICE, Column.SIZE);
     }
+  }
+
+  static String noteOfNoSymbol(String fileSymbol) {
+    return "No column holds the symbol, so every row is of " + fileSymbol + ".";
   }
 
   /** Returns whether a symbol more often turns from one side alone to the other than has both. */

@@ -1,6 +1,7 @@
 package dev.twinlane.market;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.twinlane.wire.Pricing;
 import java.io.IOException;
@@ -13,6 +14,8 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MarketFilesTest {
   private static final String HEADER = "time,symbol,bid,bid_size,ask,ask_size\n";
@@ -81,6 +84,35 @@ class MarketFilesTest {
     Files.createFile(directory.resolve(".DS_Store"));
 
     assertThat(MarketFiles.list(List.of(directory))).containsExactly(messages);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2024-01-31.csv, 2024-02-01.csv",
+    "BTCUSDT-trades-2024-01-31.csv, BTCUSDT-trades-2024-02-01.csv",
+    "BTCUSDT-trades-2024-01.csv, BTCUSDT-trades-2024-02.csv",
+    "AAPL20240131.csv, AAPL20240201.csv",
+    "quotes.csv, trades.csv",
+    "aapl_1.csv, AAPL_2.csv"
+  })
+  void namesThatWouldMakeTwoSymbolsOfOneAreRefused(String first, String second) {
+    assertThatThrownBy(() -> readUnnamed(first, second))
+        .hasMessageContainingAll(first, second, "with its symbol and an underscore");
+  }
+
+  @Test
+  void otherNamesGiveTheirSymbols() throws IOException {
+    assertThat(readUnnamed("X_2024-01-31.csv", "X_2024-02-01.csv").symbols()).containsExactly("X");
+    assertThat(readUnnamed("7203.csv", "6758.csv").symbols()).containsExactly("7203", "6758");
+    Path march = quotes("ES-20240315", "ES-20240315", "10:00");
+    assertThat(read(march, quotes("ES-20240621", "ES-20240621", "10:00")).symbols()).hasSize(2);
+  }
+
+  /** Reads two days' files that have no column of symbols. */
+  private RecordedMarket readUnnamed(String first, String second) throws IOException {
+    return read(
+        Files.writeString(directory.resolve(first), "time,price\n2024-01-31T14:30Z,9"),
+        Files.writeString(directory.resolve(second), "time,price\n2024-02-01T14:30Z,9"));
   }
 
   private Path quotes(String name, String symbol, String... times) throws IOException {
