@@ -24,3 +24,12 @@ A claim of a name, a manual request that a replica denies, and a handover or a c
 A misspelt name now exits with 1 while a node is silent, after the timeout. A node that refuses the connection still allows a 2. Only a position in each halt, before which the strategy must exist, could do better, and the kill switch would have to ask for that first.
 
 `TrueRefusalsTest` and `HaltCallTest` hold the cases.
+
+## A halt that came too early was called lifted
+
+After that fix, 14 halts raced their deployments on real nodes. One exited with 1 and said that an operator had lifted it. Nobody had, and the strategy traded.
+
+A lane had changed its leader just then, so the nodes latched the name on trust, and the log took the halt before the deployment. That stops nothing. The command's last copy then found the ID in the log and the strategy free, which a node calls lifted.
+Reading showed a worse end: if only a worker said so, and the leader's answer was older, the halt was confirmed.
+
+`Halting` now asks whether the strategy has ever been freed. If not, it gives the halt again under the next ID, on which all copies agree. Having the log keep halts of unknown names would need a new rule of replay, and a misspelt name would lie in wait for good.

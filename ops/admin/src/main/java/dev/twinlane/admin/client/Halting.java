@@ -66,6 +66,18 @@ final class Halting {
   }
 
   HaltOutcome run(Predicate<String> inReach, Duration timeout) throws IOException {
+    spread(inReach, timeout);
+    if (!cameBeforeItsStrategy(timeout)) {
+      return outcome(inReach);
+    }
+    // The log takes an ID once. All copies of this halt arrive at the same second one.
+    Halting again = new Halting(calls, config, halt.as(halt.id() + 1, halt.reason()), true);
+    again.mayBeLatched = true;
+    again.spread(inReach, timeout);
+    return again.outcome(inReach);
+  }
+
+  private void spread(Predicate<String> inReach, Duration timeout) {
     long startNs = System.nanoTime();
     start(endpoints(inReach), timeout);
     collect(LEAST_WAIT, () -> lanes().stream().allMatch(this::led));
@@ -88,7 +100,43 @@ final class Halting {
     asked.keySet().stream()
         .filter(endpoint -> !answers.containsKey(endpoint))
         .forEach(endpoint -> unreachable.putIfAbsent(Names.nodeOf(endpoint), "no answer in time"));
-    return outcome(inReach);
+  }
+
+  /**
+   * A halt that was latched on trust and logged before its strategy's deployment stops nothing, and
+   * nodes call it lifted. So this asks whether the strategy has ever been freed.
+   */
+  private boolean cameBeforeItsStrategy(Duration timeout) {
+    Predicate<Latched> saysLifted = one -> one.stage() == HaltStage.LIFTED;
+    for (Map.Entry<String, Latched> answer : answers.entrySet()) {
+      String endpoint = answer.getKey();
+      int lane = Names.laneOf(endpoint);
+      boolean knowsBest =
+          led(lane) ? answer.getValue().leads() : saysLifted.test(answer.getValue());
+      if (!halt.strategy().equals(Halt.ALL)
+          && knowsBest
+          && any(lane, saysLifted)
+          && Names.isLogNode(Names.nodeOf(endpoint))
+          && knowsNoLifting(endpoint, timeout)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** In doubt, a new halt is carried out. */
+  private boolean knowsNoLifting(String log, Duration timeout) {
+    byte[] question = AdminMessage.CODEC.toBytes(new HaltMessage.GetFreed(halt.strategy()));
+    try {
+      AdminMessage answer =
+          calls.start(log, AdminMessage.SERVICE, question, timeout).await(AdminMessage.CODEC);
+      if (answer instanceof HaltMessage.Freed freed && freed.position() != HaltMessage.Freed.NONE) {
+        return freed.position() == 0;
+      }
+      return fresh;
+    } catch (IOException silent) {
+      return fresh;
+    }
   }
 
   /** Lists the workers first, since they are the ones that send. */

@@ -14,12 +14,17 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A request is called refused only if nothing that it has sent can take effect. */
 class TrueRefusalsTest extends ScriptedNodes {
   private static final Latched UNKNOWN = new Latched(HaltStage.IGNORED, false, true, false, "");
+  private static final Entry.Halt FIRST = new Entry.Halt(5, "late", false, "ann", "");
 
   @Test
   void anUnknownNameIsRefusedIfTheOtherNodesAreDown() throws Exception {
@@ -66,6 +71,53 @@ class TrueRefusalsTest extends ScriptedNodes {
     serve("north.worker1/0", request -> new Latched(HaltStage.LATCHED, true, false, false, ""));
 
     assertThat(halt(PATIENCE).logged()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true"})
+  void aHaltThatWasLoggedBeforeTheDeploymentIsGivenAnew(boolean leaderKnew, boolean newId)
+      throws Exception {
+    Set<Long> later = callTheFirstHaltLifted(leaderKnew, 0);
+
+    for (int copy = 0; copy < 2; copy++) {
+      assertThat(operator.halt(FIRST, newId, PATIENCE).liftedSince()).isFalse();
+    }
+    assertThat(later).hasSize(1);
+  }
+
+  @Test
+  void aHaltThatAnOperatorHasLiftedStaysLifted() throws Exception {
+    Set<Long> later = callTheFirstHaltLifted(true, 70);
+
+    assertThat(operator.halt(FIRST, true, PATIENCE).liftedSince()).isTrue();
+    assertThatThrownBy(() -> operator.halt(FIRST, false, PATIENCE))
+        .isInstanceOf(BadInputException.class);
+    assertThat(later).isEmpty();
+  }
+
+  /** Returns the IDs of all other halts that the leader gets. */
+  private Set<Long> callTheFirstHaltLifted(boolean leaderKnew, long freedAt) throws Exception {
+    Set<Long> later = ConcurrentHashMap.newKeySet();
+    serve("south.log/1", request -> UNKNOWN);
+    serve(
+        "south.log/0",
+        request -> {
+          if (!(request instanceof HaltMessage.Latch latch)) {
+            return new HaltMessage.Freed(freedAt);
+          } else if (latch.halt().equals(FIRST)) {
+            HaltStage stage = leaderKnew ? HaltStage.LIFTED : HaltStage.LOGGED;
+            return new Latched(stage, leaderKnew, true, false, "");
+          }
+          later.add(latch.halt().id());
+          return new Latched(HaltStage.LOGGED, true, true, false, "");
+        });
+    serve(
+        "north.worker1/0",
+        request -> {
+          boolean first = ((HaltMessage.Latch) request).halt().equals(FIRST);
+          return new Latched(first ? HaltStage.LIFTED : HaltStage.LATCHED, true, false, false, "");
+        });
+    return later;
   }
 
   @Test
