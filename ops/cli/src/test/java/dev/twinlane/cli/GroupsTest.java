@@ -104,10 +104,11 @@ class GroupsTest extends DashboardRig {
     asRita("set-group losers --max-day-loss 900000000").succeeded();
     awaitText("#groups tr:has-text('losers')", "900,000,000");
     button("Change group losers").click();
-    fill("maxGross", "7000000", "restricted", "S3, S4");
+    fill("maxGross", "7,000,000", "maxNet", "6000000", "restricted", "S3, S4");
     confirm("Change", "their limits are in force");
     awaitText("#groups", "Group losers restricts S3, S4.");
     awaitText("#groups", "7,000,000");
+    awaitText("#groups", "6,000,000");
     button("Resume group losers").click();
     confirm("Resume", "Group losers trades again");
     assertThat(page.locator("#groups")).not().containsText("has reached");

@@ -31,7 +31,9 @@ const resume = (group, seen) => ({
   outcome: (answer) => line("good", answer.message),
 });
 
-const WHOLE = { inputmode: "numeric", pattern: "\\d{1,13}" };
+// The table shows limits with commas, so they may be typed that way.
+const WHOLE = { inputmode: "numeric", pattern: "\\d{1,15}|\\d{1,3}(,\\d{3}){1,4}" };
+const whole = (form, name) => Number(form.get(name).replaceAll(",", ""));
 const LIMITS = { maxGross: "Gross value", maxNet: "Net value", maxDayLoss: "Day's loss" };
 const tickers = (form, name) => form.get(name).split(/[\s,]+/).filter(Boolean);
 
@@ -48,7 +50,7 @@ const change = (name, seen) => ({
   path: "/api/set-group",
   body: (form) => {
     const given = Object.keys(LIMITS).filter((key) => form.get(key));
-    const limits = Object.fromEntries(given.map((key) => [key, Number(form.get(key))]));
+    const limits = Object.fromEntries(given.map((key) => [key, whole(form, key)]));
     const group = { name, ...limits, restricted: tickers(form, "restricted") };
     return { group, unrestricted: tickers(form, "unrestricted"), seen };
   },
