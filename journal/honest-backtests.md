@@ -24,3 +24,12 @@ Fees stay out of the replica's books, since a cluster has none there and a strat
 
 The model lives in the one matcher, as a number on each resting order. Depth was not used: only ITCH files have it, and a result should not depend on whether the strategy asked for it.
 Where the top of the book cannot tell, the model takes the worse case: cancels are behind the order, and an empty side moves nobody up.
+
+## A later trial
+
+Fees and queues on two tiny days came out as worked out apart, and 100 other spellings of a fee file and a file of trades gave no silent misreading. Reading the code found two faults:
+
+- A file with no column of symbols takes its name for one. So files named by date made a symbol of each day, and `quotes.csv` and `trades.csv` made two that never met. Such names are now refused. Dropping the date would be a guess, since it may be a contract's expiry.
+- `days.csv` dated a day by its close, which for New York's evening is the next day in UTC. It now takes the middle.
+
+One flaw is left, on the cautious side: while the strategy has itself used a quote up, the queue model counts that side as unknown.

@@ -65,6 +65,11 @@ With both desks down from the first step until a calendar opened the day, strate
 A change that brings the split afterwards finds the day open, and books nothing, as before. So it counts once in either order, with nothing more to store.
 If the books refuse it, as they do with an order waiting for the open, the strategy faults. A rename needs none of this, since orders go by number and the gateway has the ticker.
 
+## The examples ignored splits
+
+On real nodes, `TargetBook` held 101 shares over a split of 4 for 1, and sold 303 of its 404 at the next open. No example had an `onSplit`. It now drops that symbol's target: multiplying it would be wrong for one that research had already sent in new shares.
+`BasketTrader` converts what it has yet to make up. `SkewMaker` forgets its quotes at each close, since in a backtest it paired a new ask with yesterday's bid and sold through the market. `SplitTest` holds all three.
+
 ## Times
 
 No run could tell the two commits apart, and none was quiet enough to show a few percent. A backtest played 12 million ticks of shares with no orders, before and after in turn, in millions a second:

@@ -48,3 +48,26 @@ A market maker over `BusyDay`'s 9.6 million ticks made 9.6 million replaces. Eac
 In the profile, checking lines' sums is 31% of the samples, and the search for an open order 22%, with its checks. So even with both gone it would be far from a fifth.
 
 Neither change was kept. The guess is on a live order's path too, where each removal shifts the rows and makes guesses miss, and that cost was not measured.
+
+## With the list of orders
+
+Writing `orders.csv` about doubled the busy backtest: 9.6 million rows, 1.35 GB. Three runs took 58, 78 and 63 s, the first two under a profiler, at a load of 30 to 90.
+The rows were 40% of the samples, mostly in the CSV library's locked writer and in `Instant.toString`.
+
+| Change | Result | Kept |
+|---|---|---|
+| Rows go through the export's writer, on a second thread | 31.9, 34.3 and 30.2 s against 63.0, 54.7 and 51.0 s, in turn, for `SkewMaker` over `BusyDay`'s 4.8 million rows. The load was 31 to 68, and the host withheld 103 s of the whole machine's CPU time. All files had the same bytes. | Yes |
+| With that, `TieredRows` gets the checked guess, and a report reads its intent once | 31 s against 63 s, in one earlier pair. In a profile the search fell from 14% to 4%. | No: both are on a live order's path, where they were not timed. |
+| The export's writer fills bytes directly | No gain shown for an export. A million rows took 3.5, 4.6 and 7.1 s against 3.8, 3.0 and 5.6 s, in turn on a busy machine. | Yes, as a part of the first row, from which it was not timed apart |
+| A restore reads snapshots side by side, and saves a small state once | Not measured | No |
+
+The first version gave every time nine decimals, and left midnight of an undated file empty. Times are now spelled as before.
+
+All three aims are missed, for these measured causes:
+
+- **The backtest.** Even with the second row, a third of the main thread's samples read the books' words, and most of that checks lines' sums. The rest is spread thinly.
+- **The export.** One thread spends half its samples writing cells and a quarter making them.
+- **The restore.** 416 strategies took 41 and 43 s at a load of 23 to 48. In the second run, 18 s went to detaching the saved states, which is a change of each strategy, eight at a time for a lane of a worker.
+  Each snapshot is also read four times, which is three quarters of the command's CPU time.
+
+`CopiedStates` and `Uploads.tryStarts` both load data sets, and were left apart. The first frees each strategy's at once, since a whole cluster's may not fit one process.
