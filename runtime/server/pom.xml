@@ -30,6 +30,7 @@
       <!-- A node's class path is this jar alone, whose manifest names what it needs beside it. -->
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
+        <version>3.5.0</version>
         <configuration>
           <archive>
             <manifest>
