@@ -11,6 +11,7 @@ import sys
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
+from dataclasses import replace
 
 from . import java, jobs
 from .jobs import OUT, ROOT, Job, Result
@@ -21,7 +22,7 @@ FIX_SEEDS = 100
 MUTANTS_FROM_CORES = 16
 RELEASE_CORES = 6
 # These judge how soon a cold cluster trades, so they do not run beside the seeds.
-JUDGE_DELAYS = ("lab.LabTest", "bench.MainTest")
+JUDGE_DELAYS = ("LabTest", "bench.MainTest")
 LINT = Job("lint", [PYTHON, "-m", "tools.check.lint"], patient=True)
 
 
@@ -101,15 +102,17 @@ def _check(options: argparse.Namespace) -> list[Result]:
     with _step("Tests"):
         tests = [*java.test_jobs(wanted), *chosen(_python_tests())]
         tests += [] if options.quick else [LINT]
-        later = [job for job in tests if options.all and job.name in JUDGE_DELAYS]
+        later = [job for job in tests if options.all and job.name.endswith(JUDGE_DELAYS)]
         queue = [job for job in tests if job not in later]
-        results = jobs.run_all(queue + (chosen(_seeds_and_mutants()) if options.all else []))
+        if options.all:
+            queue += chosen(_seeds_and_mutants())
+            queue += [replace(job, cores=RELEASE_CORES) for job in chosen(_release())]
+        results = jobs.run_all(queue)
     if options.all:
-        with _step("The release"):
-            results += jobs.run_all(later + chosen(_release()), RELEASE_CORES)
         with _step("Faults on real processes"):
-            for job in chosen(_timed()):
-                results += jobs.run_all([job], len(os.sched_getaffinity(0)))
+            results += jobs.run_all(replace(job, cores=RELEASE_CORES) for job in later)
+            cores = len(os.sched_getaffinity(0))
+            results += jobs.run_all(replace(job, cores=cores) for job in chosen(_timed()))
     return results
 
 

@@ -7,7 +7,8 @@ import os
 import subprocess
 import time
 from collections.abc import Iterable, Sequence
-from concurrent.futures import ThreadPoolExecutor, as_completed
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -30,6 +31,7 @@ class Job:
     directory: Path = ROOT
     # It waits for no real clock, so it may run on whatever the other jobs leave idle.
     patient: bool = False
+    cores: int = CORES_PER_CLUSTER
 
 
 @dataclass(frozen=True)
@@ -69,24 +71,33 @@ def run(job: Job) -> Result:
     return Result(job, process.returncode == 0, time.monotonic() - start, cpu_seconds, output)
 
 
-def run_all(jobs: Iterable[Job], cores_each: int = CORES_PER_CLUSTER) -> list[Result]:
-    """Gives each job that is not patient cores of its own. The patient ones give way to those."""
+def run_all(jobs: Iterable[Job]) -> list[Result]:
+    """Gives each job that is not patient cores of its own, the narrow ones first.
+
+    The patient ones run beside them all, and give way.
+    """
     cores = len(os.sched_getaffinity(0))
     known = _known_seconds()
-    pinned = shares.pool(cores_each)
+    queue = sorted(jobs, key=lambda job: -known.get(job.name, UNKNOWN_S))
     # With few cores a patient job would get none for minutes, so it takes its turn instead.
-    floating = ThreadPoolExecutor(cores * 5 // 8) if cores >= 2 * cores_each else pinned
+    floaters = [job for job in queue if job.patient and cores >= 2 * job.cores]
+    others = [job for job in queue if job not in floaters]
     results = []
-    try:
-        longest_first = sorted(jobs, key=lambda job: -known.get(job.name, UNKNOWN_S))
-        running = [(floating if j.patient else pinned).submit(run, j) for j in longest_first]
-        for done in as_completed(running):
-            results.append(done.result())
-            print(results[-1].report(), flush=True)
-    finally:
-        pinned.shutdown(cancel_futures=True)
-        floating.shutdown(cancel_futures=True)
-    return results
+    with ExitStack() as pools:
+        floating = ThreadPoolExecutor(max(1, cores * 5 // 8))
+        pools.callback(floating.shutdown, cancel_futures=True)
+        floated = floating.map(_run_and_report, floaters)
+        for width in sorted({job.cores for job in others}):
+            pinned = shares.pool(width)
+            pools.callback(pinned.shutdown, cancel_futures=True)
+            results += pinned.map(_run_and_report, [job for job in others if job.cores == width])
+        return [*results, *floated]
+
+
+def _run_and_report(job: Job) -> Result:
+    result = run(job)
+    print(result.report() + "\n", end="", flush=True)
+    return result
 
 
 def record(results: Iterable[Result]) -> None:

@@ -4,6 +4,7 @@ import os
 import sys
 import tempfile
 import unittest
+from dataclasses import replace
 from pathlib import Path
 from unittest import mock
 
@@ -24,7 +25,7 @@ class JobsTest(unittest.TestCase):
         self.printed = self.enterContext(contextlib.redirect_stdout(io.StringIO()))
 
     def in_turn(self, *queue: Job) -> list[Result]:
-        return jobs.run_all(queue, len(os.sched_getaffinity(0)))
+        return jobs.run_all(replace(job, cores=len(os.sched_getaffinity(0))) for job in queue)
 
     def test_a_failure_shows_its_output_and_stops_no_other_job(self) -> None:
         results = self.in_turn(python("long", "exit('the cause')"), python("short", "print('noise')"))
@@ -42,6 +43,12 @@ class JobsTest(unittest.TestCase):
         note = "print({!r}, file=open({!r}, 'a'))"
         self.in_turn(*(python(n, note.format(n, str(order))) for n in ("short", "new", "long")))
         self.assertEqual(order.read_text(encoding="utf-8").split(), ["long", "new", "short"])
+
+    def test_jobs_of_every_width_and_patient_ones_are_all_reported(self) -> None:
+        wide = replace(python("wide", "exit(1)"), cores=6)
+        results = jobs.run_all([wide, python("narrow", ""), python("patient", "exit(1)", True)])
+        passed = [(r.job.name, r.passed) for r in results]
+        self.assertCountEqual(passed, [("wide", False), ("narrow", True), ("patient", False)])
 
     def test_the_launchers_counts_are_summed(self) -> None:
         says = "print('[    3 tests successful      ]\\n[    1 containers failed ]')"

@@ -1,0 +1,41 @@
+package dev.twinlane.lab;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+
+class FixLabTest extends LabFixture {
+  @Test
+  void everyPromiseHoldsAtAFixVenueThroughTheLossOfNorth() throws IOException {
+    Path out = directory.resolve("out");
+    String text =
+        SMALL.replace("\"4s\"", "\"8s\"")
+            + """
+            [exchange]
+            protocol = "fix"
+            surprise_ratio = 0.2
+            [[faults]]
+            at = "1s"
+            do = "kill"
+            target = "north"
+            for = "5s"
+            """;
+
+    int exitCode =
+        Lab.run(Files.writeString(directory.resolve("fix.toml"), text), out, false, console);
+
+    assertThat(exitCode).as(output.toString(StandardCharsets.UTF_8)).isZero();
+    assertThat(Files.readAllLines(out.resolve("exchange.csv")))
+        .anyMatch(row -> row.matches("\\d+,order,market-maker-\\d,0,south,.*,tick,\\d+,accepted"));
+    assertThat(out.resolve("logins.csv"))
+        .content()
+        .contains("logon,ORDERS1,south", "logon,ORDERS2,south")
+        .as("the logins beside an ITCH feed")
+        .doesNotContain("DATA");
+    assertThat(Files.readAllLines(out.resolve("stages.csv"))).hasSizeGreaterThan(1);
+  }
+}
