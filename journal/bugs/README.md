@@ -228,6 +228,7 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [SR9: one desk's full disk failed commands at random](sr9-full-desk.md)
 - [SR10: with a far witness, a site's loss let intents expire](sr10-far-witness.md)
 - [ST1: a flipped bit sent wrong orders, and ended the strategy](st1-flipped-bit.md)
+- [ST2: a diverged twin declared too little](a-diverged-twin-declared-too-little.md)
 - [ST2, OP4: replacing both log machines lost the audit trail](st2-op4-trail-on-one-site.md)
 - [ST3, SR3: full archives lost the record of orders](st3-sr3-full-archives.md)
 - [ST4: state on one disk after TrustAlone](st4-state-on-one-disk.md)

@@ -32,4 +32,4 @@ With the new faults, seven of about 9,000 seeds failed.
 | 3 | [A suspended gateway's clock](a-suspended-gateway-wrote-late.md) |
 | 2 | The simulated operator. A manual order and a second rebuild waited for each other, and a vouch was dropped whenever a status was on its way. |
 | 1 | The fake venue threw when a connection ended before it had opened. |
-| 1 | **Open.** A site was lost with orders that it had not logged, while the twin had diverged unnoticed. The twin declared an outbox without them, so they counted as unsent, and the login stopped at the first fill. To wait for the venue's count in every takeover would cost the quick takeover. `EarlyWritesTest` has it. |
+| 1 | [A diverged twin's outbox](a-diverged-twin-declared-too-little.md) |

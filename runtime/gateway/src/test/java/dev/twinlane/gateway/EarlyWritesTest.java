@@ -4,6 +4,7 @@ import static dev.twinlane.gateway.Rig.MS;
 import static dev.twinlane.gateway.Rig.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.api.Side;
 import dev.twinlane.gateway.GatewayControl.LoginStage;
 import dev.twinlane.gateway.state.EarlyWrites;
 import dev.twinlane.gateway.state.GatewayState;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Strategy 0 emits at South, which holds the login A. North holds B, and leads the log. */
@@ -57,7 +59,6 @@ class EarlyWritesTest {
   }
 
   @Test
-  @ExpectedToFail("ST2: the gateway trusts the outbox of a replica that has diverged unnoticed")
   void anUnloggedOrderThatADivergedTwinLacksIsBookedOnceThatIsRebuilt() {
     String id = writeUnlogged();
     var outbox = rig.lane.strategy(0).outbox;
@@ -70,6 +71,60 @@ class EarlyWritesTest {
     accept(id);
     assertThat(consumed()).containsExactly(id);
     assertThat(rig.lane.story).containsExactly("ACCEPTED NEW, leaves 100");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anUnloggedOrderThatNoEmitterDeclaresIsBookedAsReportedAndCancelled(boolean fencedFirst) {
+    String id = writeUnlogged();
+    Order lacked = rig.lane.diverge(0);
+    if (fencedFirst) {
+      rig.grant(0, Site.NORTH);
+    }
+    awaitTakeover();
+    rig.send("A", "8", "11=" + id + "|37=V1|55=BBB|54=2|150=0|14=0|151=100|");
+    rig.send("A", "8", "11=" + id + "|17=E1|150=F|32=10|31=100|14=10|151=90|");
+    if (!fencedFirst) {
+      rig.grant(0, Site.NORTH);
+    }
+    rig.await(() -> !rig.session("A").heard("F").isEmpty());
+    rig.world.runFor(100 * MS);
+
+    assertThat(rig.session("A").heard("F")).extracting(one -> one.get(41)).containsExactly(id);
+    assertThat(rig.lane.story).containsExactly("ACCEPTED NEW, leaves 100", "FILL 10, leaves 90");
+    assertThat(rig.lane.reports.get(0).order.id).isEqualTo(lacked.id);
+    assertThat(rig.lane.reports.get(1).order.symbol).isEqualTo(1);
+    assertThat(rig.lane.filled).containsEntry(id, -10L);
+    assertThat(rig.login("A").stage()).isEqualTo(LoginStage.OPEN);
+  }
+
+  @Test
+  void anUnloggedOrderIsBookedOnTheVenuesSideWhateverATwinDeclares() {
+    String id = writeUnlogged();
+    Order twins = rig.lane.diverge(0);
+    twins.side = Side.BUY;
+    rig.lane.strategy(0).outbox.put(twins.id, twins);
+    rig.grant(0, Site.NORTH);
+    awaitTakeover();
+    rig.send("A", "8", "11=" + id + "|55=AAA|54=2|17=E1|150=F|32=10|31=100|14=10|151=90|");
+    rig.await(() -> rig.lane.strategy(0).isFenced());
+    assertThat(rig.lane.filled).containsEntry(id, -10L);
+    assertThat(consumed()).containsOnlyOnce(id);
+  }
+
+  @Test
+  void aRebuiltTwinWaitsForWhatALivingHolderHasNotLogged() {
+    rig.world.network().hiccup("south.log", "north.log", 250 * MS);
+    rig.world.network().hiccup("south.log", Names.WITNESS, 250 * MS);
+    String id = rig.place(Order.Kind.NEW, "", 100);
+    Order lacked = rig.lane.diverge(0);
+    rig.grant(0, Site.NORTH);
+    rig.await(() -> rig.lane.strategy(0).isFenced());
+    rig.lane.strategy(0).outbox.put(lacked.id, lacked);
+    rig.grant(0, Site.NORTH);
+    rig.world.runFor(SECOND);
+    assertThat(rig.lane.strategy(0).isFenced()).isTrue();
+    assertThat(consumed()).containsExactly(id);
   }
 
   @Test
@@ -97,7 +152,8 @@ class EarlyWritesTest {
     cutSouthFromTheLog();
     String id = rig.place(kind, root, 70);
     String news = root.isEmpty() ? "150=0" : "150=5|41=" + root;
-    rig.send("A", "8", "11=" + id + "|37=V1|55=AAA|54=1|14=0|151=70|" + news + "|");
+    int side = rig.lane.strategy(0).outbox.lastEntry().getValue().side == Side.BUY ? 1 : 2;
+    rig.send("A", "8", "11=" + id + "|37=V1|55=AAA|54=" + side + "|14=0|151=70|" + news + "|");
     rig.command(
         byHalt
             ? new GatewayControl.Recall("maker-0", CancelScope.ALL)
@@ -174,6 +230,26 @@ class EarlyWritesTest {
     rig.world.runFor(100 * MS);
     assertThat(rig.lane.outcomes).containsEntry(id, Report.Type.REJECTED);
     assertThat(consumed()).containsExactly(id, other);
+  }
+
+  @Test
+  @ExpectedToFail("SETTLE: a settled intent counts as taken, so earlier ones are passed over")
+  void settlingAnIntentInDoubtCancelsNoEarlierOne() {
+    rig.grant(2, Site.SOUTH);
+    String first = rig.place(Order.Kind.NEW, "", 100);
+    String queued = rig.save(Order.Kind.REPLACE, first, 50);
+    rig.world.runFor(100 * MS);
+    cutSouthFromTheLog();
+    saveFor(2);
+    String inDoubt = saveFor(0);
+    rig.world.runFor(3 * MS);
+    rig.grant(0, Site.NORTH);
+    awaitTakeover();
+    accept(first);
+    rig.world.runFor(3 * SECOND);
+    rig.command(new GatewayControl.Settle(inDoubt, false));
+    rig.world.runFor(SECOND);
+    assertThat(consumed()).contains(queued);
   }
 
   @Test

@@ -43,6 +43,7 @@ final class FakeLane {
 
   private final Map<Integer, Strategy> strategies = new TreeMap<>();
   private final Map<Long, byte[]> seen = new HashMap<>();
+  private final TreeSet<Long> diverged = new TreeSet<>();
   private long position;
 
   static final class Strategy {
@@ -104,6 +105,13 @@ final class FakeLane {
     return order;
   }
 
+  /** Takes the last intent out of an outbox. Its outcome may then have any terms. */
+  Order diverge(int number) {
+    Order lacked = strategy(number).outbox.pollLastEntry().getValue();
+    diverged.add(lacked.id);
+    return lacked;
+  }
+
   /** It is void under any but the present epoch. */
   void cancelUnsent(Grant grant, long id) {
     Strategy strategy = strategy(grant.strategy);
@@ -145,7 +153,9 @@ final class FakeLane {
   }
 
   private void book(Strategy strategy, Report report) {
-    if (report.type.isOutcome()) {
+    if (report.type.isOutcome() && diverged.remove(report.order.id)) {
+      settle(strategy, report.order, report.type);
+    } else if (report.type.isOutcome()) {
       Order held = strategy.outbox.get(report.order.id);
       assertThat(held).as("the intent %s in the outbox", text(report.order)).isNotNull();
       assertThat(held.sameTerms(report.order)).isTrue();

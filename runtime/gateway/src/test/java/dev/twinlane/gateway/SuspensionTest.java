@@ -9,6 +9,7 @@ import dev.twinlane.wire.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** South holds the login, and its monotonic clock stands still while its machine is suspended. */
 class SuspensionTest {
@@ -27,9 +28,19 @@ class SuspensionTest {
 
   @Test
   void aWallClockThatJumpsCostsNoOrder() {
+    requireSentAfterAJump(200 * MS);
+  }
+
+  @Test
+  @ExpectedToFail("JUMP: the gateway doubts its clock for 100 ms after a jump forward")
+  void aWallClockThatJumpsCostsNoOrderWithATightLimit() {
+    requireSentAfterAJump(50 * MS);
+  }
+
+  private void requireSentAfterAJump(long maxAgeNs) {
     rig.world.runFor(SECOND);
     rig.node(Site.SOUTH).jumpWallClock(86_400_000);
-    rig.lane.save(0, Order.Kind.NEW, 0, 100, rig.timeNs(), 200 * MS);
+    rig.lane.save(0, Order.Kind.NEW, 0, 100, rig.timeNs(), maxAgeNs);
     rig.world.runFor(SECOND);
     assertThat(rig.session("A").heard("D")).hasSize(1);
   }

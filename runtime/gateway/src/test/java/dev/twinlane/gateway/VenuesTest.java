@@ -11,6 +11,7 @@ import dev.twinlane.fakes.FakeNode;
 import dev.twinlane.fakes.fix.FakeFixMarket;
 import dev.twinlane.fakes.fix.FakeFixVenue;
 import dev.twinlane.gateway.state.GatewayState;
+import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.CancelScope;
 import dev.twinlane.wire.Instrument;
@@ -22,6 +23,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One strategy at a near and a far venue, which have the same CompIDs and ticker. */
 class VenuesTest {
@@ -192,6 +194,22 @@ class VenuesTest {
     assertThat(rig.market().consumed)
         .map(one -> one.get(11))
         .containsExactly(FakeLane.text(single));
+  }
+
+  @Test
+  @ExpectedToFail("ST2: a declared intent is in doubt only at its own venue")
+  void anIdThatADivergedTwinGivesToAnotherVenueIsSentOnce() {
+    Site lost = rig.login("A").holder().equals("north") ? Site.NORTH : Site.SOUTH;
+    rig.grant(0, lost);
+    rig.world.runFor(200 * MS);
+    rig.market().answering = false;
+    rig.world.network().cut(Names.logNode(lost), Names.logNode(lost.other()));
+    rig.world.network().cut(Names.logNode(lost), Names.WITNESS);
+    send(NEAR, NEVER_EXPIRES).symbol = FAR;
+    rig.world.runFor(3 * Rig.SECOND);
+    rig.grant(0, lost.other());
+    rig.world.runFor(3 * Rig.SECOND);
+    assertThat(rig.market().consumed.size() + far.consumed.size()).isOne();
   }
 
   @Test

@@ -153,7 +153,17 @@ final class Account {
   /** All that its emitter sent before this is logged too. */
   void onWrittenEarly(Order intent) {
     see(intent);
-    inherited.doubtful.headMap(intent.id, true).clear();
+    if (!inherited.doubtful.isEmpty()) {
+      inherited
+          .doubtful
+          .headMap(intent.id, true)
+          .values()
+          .removeIf(one -> !isUndeclared(OrderBytes.read(one)));
+    }
+  }
+
+  boolean isUndeclared(Order intent) {
+    return inherited.undeclared.stream().anyMatch(ids -> ids.has(this, intent));
   }
 
   /** Notes its emitter's next intent, and returns the ID of that one's first leg. */
@@ -163,6 +173,7 @@ final class Account {
     firsts.headSet(firstId).clear();
     firsts.add(firstId);
     trackOf(intent).seenId = intent.id;
+    inherited.onLogged(series, intent.id);
     return firstId;
   }
 

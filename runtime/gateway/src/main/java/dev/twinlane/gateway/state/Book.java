@@ -97,13 +97,24 @@ final class Book {
 
   /** Returns the order that some news concerns, under any of the names that it gives. */
   @Nullable LiveOrder find(Execution news) {
-    LiveOrder order = byId.getOrDefault(news.clientOrderId(), byId.get(news.originalId()));
+    LiveOrder order = findById(news);
+    return order != null
+        ? order
+        : sentId(news).map(id -> find(news, account(id.strategy()))).orElse(null);
+  }
+
+  private @Nullable LiveOrder findById(Execution news) {
+    return byId.getOrDefault(news.clientOrderId(), byId.get(news.originalId()));
+  }
+
+  /** Like {@link #find(Execution)}, for news whose ID the log need not have. */
+  @Nullable LiveOrder find(Execution news, Account account) {
+    LiveOrder order = findById(news);
     String venueId = news.details().venueOrderId();
     if (order != null || venueId.isEmpty()) {
       return order;
     }
-    return sentId(news).stream()
-        .flatMap(id -> account(id.strategy()).orders.values().stream())
+    return account.orders.values().stream()
         .filter(live -> live.venueId.equals(venueId) && live.root.symbol == news.symbol())
         .findFirst()
         .orElse(null);
@@ -210,8 +221,7 @@ final class Book {
     byId.put(request.id(), order);
     if (!request.isOwn()) {
       StrategyTrack track = trackOf(order);
-      track.unanswered.add(request.intentId());
-      track.login = order.login;
+      track.unanswered.put(request.intentId(), order.login);
       if (!request.id().equals(order.ids.get(0)) && request.kind() == Order.Kind.REPLACE) {
         track.replacedNs = Math.max(track.replacedNs, request.sentNs());
       }

@@ -111,7 +111,7 @@ public final class EarlyWrites {
     for (Login login : state.logins()) {
       if (login.licence != null
           && !account.inherited.doubtful.isEmpty()
-          && account.inherited.tradedAt(login.licence.site())) {
+          && (account.inherited.tradedAt(login.licence.site()) || awaitsUndeclared(account))) {
         effects.onNumbered(login.licence.connection(), new Outgoing.RollCall(state.position()));
       }
     }
@@ -119,8 +119,28 @@ public final class EarlyWrites {
 
   /** Returns whether an account's {@code FENCED} must wait. */
   boolean holds(Account account) {
-    return state.logins().stream()
-        .anyMatch(login -> login.licence != null && mayWriteFor(account, login.licence));
+    return awaitsUndeclared(account)
+        || state.logins().stream()
+            .anyMatch(login -> login.licence != null && mayWriteFor(account, login.licence));
+  }
+
+  private boolean awaitsUndeclared(Account account) {
+    for (UndeclaredIds ids : account.inherited.undeclared) {
+      if (mayYetLog(ids.span)
+          && account.inherited.doubtful.values().stream()
+              .anyMatch(intent -> ids.has(account, OrderBytes.read(intent)))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether a living holder has yet to say that it has logged all of a span. */
+  boolean mayYetLog(UndeclaredIds.Span span) {
+    EarlyWriteLicence licence = state.login(span.login()).licence;
+    return licence != null
+        && licence.connection() == span.connection()
+        && licence.seenPosition() < span.fencePosition();
   }
 
   private static boolean mayWriteFor(Account account, EarlyWriteLicence licence) {

@@ -153,7 +153,7 @@ public final class GatewayState {
     router = new Router(this, book, saved.ownCancels, effects);
     answers = new Answers(this, book, router, effects);
     earlyWrites = new EarlyWrites(this, book, router, effects);
-    counts = new LostWriteCounts(this, book, router, answers, saved.counts);
+    counts = new LostWriteCounts(this, book, router, answers, effects, saved.counts);
     strays = new Strays(this, book, router);
   }
 

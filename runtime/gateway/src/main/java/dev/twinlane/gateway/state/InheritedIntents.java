@@ -4,6 +4,7 @@ import dev.twinlane.io.Site;
 import dev.twinlane.wire.CancelScope;
 import dev.twinlane.wire.Order;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -11,7 +12,8 @@ import java.util.TreeMap;
 
 /**
  * What a strategy's last emitter may have had written early, unknown to the log. Only an intent in
- * the outbox can have been, so each new emitter declares its outbox before its fence.
+ * the outbox can have been, so each new emitter declares its outbox before its fence. {@link
+ * UndeclaredIds} covers an outbox that differs from the last emitter's.
  */
 final class InheritedIntents {
   /** By ID, the declarations whose fence is yet to come. */
@@ -26,6 +28,9 @@ final class InheritedIntents {
   /** What {@link Strays} has tried to cancel of that. */
   final Set<Chased> chased = new LinkedHashSet<>();
 
+  /** These outlast {@code FENCED}. */
+  final List<UndeclaredIds> undeclared = new ArrayList<>();
+
   /** The last epoch that traded. */
   Reign reign;
 
@@ -38,7 +43,8 @@ final class InheritedIntents {
    */
   record Reign(long epoch, Site site, long stopPosition, long endPosition, long endNs) {}
 
-  record Parked(String login, Execution news) {}
+  /** {@code reveals} says that it is the first news of an unlogged intent. */
+  record Parked(String login, Execution news, boolean reveals) {}
 
   record Chased(String id, long connection) {}
 
@@ -47,10 +53,12 @@ final class InheritedIntents {
       List<byte[]> doubtful,
       List<Parked> parked,
       List<Chased> chased,
+      List<UndeclaredIds.Saved> undeclared,
       Reign reign,
       CancelScope cancelled) {
     static final Saved EMPTY =
         new Saved(
+            List.of(),
             List.of(),
             List.of(),
             List.of(),
@@ -64,6 +72,7 @@ final class InheritedIntents {
     saved.doubtful.forEach(intent -> doubtful.put(OrderBytes.read(intent).id, intent));
     parked.addAll(saved.parked);
     chased.addAll(saved.chased);
+    saved.undeclared.forEach(ids -> undeclared.add(new UndeclaredIds(ids)));
     reign = saved.reign;
     cancelled = saved.cancelled;
   }
@@ -74,6 +83,7 @@ final class InheritedIntents {
         List.copyOf(doubtful.values()),
         List.copyOf(parked),
         List.copyOf(chased),
+        undeclared.stream().map(UndeclaredIds::saved).toList(),
         reign,
         cancelled);
   }
@@ -101,19 +111,37 @@ final class InheritedIntents {
         (old, next) -> next.epoch() > old.epoch() ? next : old);
   }
 
-  /** Only the first fence since a reign counts, since nothing was written under a later epoch. */
-  void onFence(Account account, long position, long timeNs) {
-    if (reign.endPosition == 0) {
+  /**
+   * Returns whether it is the first fence since a reign. Nothing was written under a later epoch,
+   * so another fence adds only what the first should have declared.
+   */
+  boolean onFence(Account account, long position, long timeNs) {
+    boolean first = reign.endPosition == 0;
+    if (first) {
       onStopped(position);
       reign = new Reign(reign.epoch, reign.site, reign.stopPosition, position, timeNs);
-      for (Input.Declare one : declared.values()) {
-        Order intent = OrderBytes.read(one.order());
-        if (one.epoch() >= account.epoch && intent.id > account.trackOf(intent).seenId) {
-          doubtful.put(intent.id, one.order());
-        }
+    }
+    for (Input.Declare one : declared.values()) {
+      Order intent = OrderBytes.read(one.order());
+      if (one.epoch() >= account.epoch
+          && ((first && intent.id > account.trackOf(intent).seenId)
+              || account.isUndeclared(intent))) {
+        doubtful.put(intent.id, one.order());
       }
     }
     declared.values().removeIf(one -> one.epoch() <= account.epoch);
+    return first;
+  }
+
+  void onLogged(int series, long id) {
+    for (int i = 0; i < undeclared.size(); i++) {
+      undeclared.get(i).remove(series, id);
+    }
+  }
+
+  boolean isUndeclared(long connection, int series, long id) {
+    return undeclared.stream()
+        .anyMatch(ids -> ids.span.connection() == connection && ids.has(series, id));
   }
 
   void onCancel(CancelScope scope) {

@@ -14,6 +14,7 @@ final class LostWriteCount {
   private static final long UNKNOWN = Long.MAX_VALUE;
 
   final String login;
+  final long connection;
 
   /** The IDs of the logged requests whose numbers are not exact. */
   final TreeSet<String> logged;
@@ -34,6 +35,7 @@ final class LostWriteCount {
    */
   record Saved(
       String login,
+      long connection,
       long from,
       long end,
       long consumed,
@@ -41,12 +43,19 @@ final class LostWriteCount {
       List<Suspect> suspects,
       List<String> named) {}
 
-  LostWriteCount(String login, long from, long end, List<String> logged, List<Suspect> suspects) {
-    this(new Saved(login, from, end, UNKNOWN, logged, suspects, List.of()));
+  LostWriteCount(
+      String login,
+      long connection,
+      long from,
+      long end,
+      List<String> logged,
+      List<Suspect> suspects) {
+    this(new Saved(login, connection, from, end, UNKNOWN, logged, suspects, List.of()));
   }
 
   LostWriteCount(Saved saved) {
     login = saved.login;
+    connection = saved.connection;
     from = saved.from;
     end = saved.end;
     consumed = saved.consumed;
@@ -58,6 +67,7 @@ final class LostWriteCount {
   Saved saved() {
     return new Saved(
         login,
+        connection,
         from,
         end,
         consumed,
@@ -88,9 +98,14 @@ final class LostWriteCount {
     end = 0;
   }
 
-  void onNamed(String id) {
-    named.add(id);
+  boolean isRenumbered() {
+    return end == 0;
+  }
+
+  /** Returns whether that is news. */
+  boolean onNamed(String id) {
     logged.remove(id);
+    return named.add(id);
   }
 
   boolean balances() {

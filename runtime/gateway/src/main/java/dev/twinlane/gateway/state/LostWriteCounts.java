@@ -1,9 +1,11 @@
 package dev.twinlane.gateway.state;
 
+import dev.twinlane.io.Site;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Makes good the early writes that a lost tenure has left out of the log. It keeps a {@link
  * LostWriteCount} for each such connection, and books each intent that the venue names with the
- * terms that the next emitter has declared.
+ * terms that the next emitter has declared, or else with those of {@link StandIns}.
  */
 final class LostWriteCounts {
   /** A venue may repeat the ID of a question, whatever it has consumed. */
@@ -25,6 +27,7 @@ final class LostWriteCounts {
   private final Book book;
   private final Router router;
   private final Answers answers;
+  private final Effects effects;
   private final List<LostWriteCount> counts = new ArrayList<>();
 
   /** An intent that only a count, or an operator, can show to be taken or not. */
@@ -43,11 +46,13 @@ final class LostWriteCounts {
       Book book,
       Router router,
       Answers answers,
+      Effects effects,
       List<LostWriteCount.Saved> saved) {
     this.state = state;
     this.book = book;
     this.router = router;
     this.answers = answers;
+    this.effects = effects;
     saved.forEach(one -> counts.add(new LostWriteCount(one)));
   }
 
@@ -79,7 +84,60 @@ final class LostWriteCounts {
     login.loseLicence();
     counts.add(
         new LostWriteCount(
-            login.name(), licence.exactBelow(), login.nextOutgoing(), logged, suspects));
+            login.name(),
+            licence.connection(),
+            licence.exactBelow(),
+            login.nextOutgoing(),
+            logged,
+            suspects));
+  }
+
+  /** Notes what a new emitter has declared, and what it has not. */
+  void onFence(Account account) {
+    InheritedIntents inherited = account.inherited;
+    inherited.undeclared.removeIf(ids -> !isOpen(ids.span, account.site));
+    if (!inherited.onFence(account, state.position(), state.timeNs())) {
+      return;
+    }
+    for (Login login : state.logins()) {
+      EarlyWriteLicence licence = login.licence;
+      if (licence != null && licence.site() != account.site && inherited.mayHaveUsed(licence)) {
+        addUndeclared(account, login, licence.connection());
+      }
+    }
+    for (LostWriteCount count : counts) {
+      if (count.suspects.containsKey(account.strategy)) {
+        addUndeclared(account, state.login(count.login), count.connection);
+      }
+    }
+  }
+
+  /** A site logs its early writes before any fence that it passes on. */
+  private boolean isOpen(UndeclaredIds.Span span, Site fencedFrom) {
+    return counts.stream().anyMatch(count -> count.connection == span.connection())
+        || (state.earlyWrites().mayYetLog(span)
+            && Objects.requireNonNull(state.login(span.login()).licence).site() != fencedFrom);
+  }
+
+  /** An emitter sends nothing that is decided after the next grant, whose position is its epoch. */
+  private void addUndeclared(Account account, Login login, long connection) {
+    UndeclaredIds.Span span =
+        new UndeclaredIds.Span(
+            login.name(),
+            login.venue(),
+            connection,
+            state.position(),
+            account.series,
+            account.track(login.venue()).seenId,
+            OrderIds.of(account.epoch, 0));
+    List<Long> declared = List.copyOf(account.inherited.doubtful.keySet());
+    account.inherited.undeclared.add(new UndeclaredIds(new UndeclaredIds.Saved(span, declared)));
+  }
+
+  private boolean isUndeclared(LostWriteCount count, OrderIds.Parts id) {
+    Account account = book.knownAccount(id.strategy());
+    return account != null
+        && account.inherited.isUndeclared(count.connection, id.series(), id.id());
   }
 
   /** Ends a takeover. */
@@ -109,23 +167,31 @@ final class LostWriteCounts {
     String id = news.clientOrderId();
     OrderIds.Parts parts = Book.parse(id).orElse(null);
     boolean unlogged = false;
+    boolean reveals = false;
     for (LostWriteCount count : of(login)) {
       news = count.isInexact(news.refusedNumber()) ? news.withoutNumber() : news;
       boolean suspected = parts != null && count.suspects(parts);
-      if (!REPLIES.contains(news.kind()) && (suspected || count.logged.contains(id))) {
-        count.onNamed(id);
+      boolean undeclared = parts != null && isUndeclared(count, parts);
+      boolean unfenced =
+          parts != null
+              && suspected
+              && book.account(parts.strategy()).inherited.reign.endPosition() == 0;
+      if (!REPLIES.contains(news.kind())
+          && (suspected || undeclared || count.logged.contains(id))) {
+        reveals |= count.onNamed(id) && (undeclared || unfenced);
         unlogged |= suspected;
       }
     }
     LiveOrder order = book.find(news);
     OrderIds.Parts subject = parts != null ? parts : Book.parse(news.originalId()).orElse(null);
     int strategy = order != null ? order.root.strategy : subject != null ? subject.strategy() : -1;
+    InheritedIntents.Parked parked = new InheritedIntents.Parked(login.name(), news, reveals);
     if (unlogged || book.parking.contains(strategy)) {
       book.parking.add(strategy);
-      book.account(strategy).inherited.parked.add(new InheritedIntents.Parked(login.name(), news));
+      book.account(strategy).inherited.parked.add(parked);
       bookParked(book.account(strategy));
     } else {
-      answers.apply(login, news);
+      book(parked);
     }
     endBalanced();
   }
@@ -136,30 +202,58 @@ final class LostWriteCounts {
       return;
     }
     for (InheritedIntents.Parked next; (next = account.inherited.parked.poll()) != null; ) {
-      Login login = state.login(next.login());
-      Book.parse(next.news().clientOrderId())
-          .filter(id -> id.series() == account.series)
-          .ifPresent(id -> adopt(account, id.id(), login));
-      answers.apply(login, next.news());
+      book(next);
     }
     account.inherited.chased.clear();
     book.parking.remove(account.strategy);
   }
 
-  /** Its number is unknown, so it gets one that no cut, resend or reject can name. */
-  private void adopt(Account account, long id, Login login) {
-    InheritedIntents inherited = account.inherited;
-    byte[] intent = inherited.doubtful.remove(id);
-    if (intent != null) {
-      long number = Math.min(0, login.unanswered.isEmpty() ? 0 : login.unanswered.firstKey()) - 1;
-      String text = account.clientOrderId(OrderBytes.read(intent));
-      LiveOrder order =
-          router.addWritten(
-              login,
-              new LiveOrder.Request(
-                  number, text, intent, inherited.reign.epoch(), inherited.reign.endNs()));
-      order.doomed |= inherited.cancelled.covers(order.root);
+  private void book(InheritedIntents.Parked parked) {
+    Login login = state.login(parked.login());
+    OrderIds.Parts id = Book.parse(parked.news().clientOrderId()).orElse(null);
+    Account account = id == null ? null : book.knownAccount(id.strategy());
+    if (id != null && account != null && id.series() == account.series) {
+      if (account.inherited.doubtful.containsKey(id.id())
+          || (parked.reveals() && book.find(id.text()) == null)) {
+        adoptNamed(account, id, login, parked.news());
+      }
     }
+    answers.apply(login, parked.news());
+  }
+
+  private void adoptNamed(Account account, OrderIds.Parts id, Login login, Execution news) {
+    byte[] declared = account.inherited.doubtful.get(id.id());
+    LiveOrder changed = book.find(news, account);
+    Order standIn = StandIns.of(id, news, changed, login.venue());
+    if (declared != null && !StandIns.belies(news, changed, OrderBytes.read(declared))) {
+      adopt(account, OrderBytes.read(declared), login);
+    } else if (standIn == null) {
+      login.stop("the venue gives no symbol and side for " + id.text() + ", which is unknown here");
+    } else {
+      effects.onAlarm(
+          "a lost site sent %s, which the other replica of %s has not made. It is booked as the venue reports it, and cancelled"
+              .formatted(id.text(), account.name));
+      adopt(account, standIn, login).doomed = true;
+    }
+  }
+
+  /** Its number is unknown, so it gets one that no cut, resend or reject can name. */
+  private LiveOrder adopt(Account account, Order intent, Login login) {
+    InheritedIntents inherited = account.inherited;
+    inherited.doubtful.remove(intent.id);
+    inherited.onLogged(account.series, intent.id);
+    long number = Math.min(0, login.unanswered.isEmpty() ? 0 : login.unanswered.firstKey()) - 1;
+    LiveOrder order =
+        router.addWritten(
+            login,
+            new LiveOrder.Request(
+                number,
+                account.clientOrderId(intent),
+                OrderBytes.of(intent),
+                inherited.reign.epoch(),
+                inherited.reign.endPosition() == 0 ? state.timeNs() : inherited.reign.endNs()));
+    order.doomed |= inherited.cancelled.covers(order.root);
+    return order;
   }
 
   private void endBalanced() {
@@ -195,7 +289,11 @@ final class LostWriteCounts {
 
   void onTrading(Account account) {
     counts.forEach(count -> count.suspects.remove(account.strategy));
-    counts.removeIf(count -> count.suspects.isEmpty() && unanswered(count).findAny().isEmpty());
+    counts.removeIf(
+        count ->
+            count.isRenumbered()
+                && count.suspects.isEmpty()
+                && unanswered(count).findAny().isEmpty());
   }
 
   Stream<Doubt> doubts() {
@@ -217,9 +315,11 @@ final class LostWriteCounts {
   private @Nullable LostWriteCount countOf(Account account, Order intent) {
     for (LostWriteCount count : counts) {
       LostWriteCount.Suspect suspect = count.suspects.get(account.strategy);
-      if (suspect != null
-          && intent.id > suspect.seenId()
-          && intent.causeTimeNs <= suspect.ceilingNs()
+      boolean suspected =
+          suspect != null
+              && intent.id > suspect.seenId()
+              && intent.causeTimeNs <= suspect.ceilingNs();
+      if ((suspected || account.inherited.isUndeclared(count.connection, account.series, intent.id))
           && state.login(count.login).venue() == account.trackOf(intent).venue) {
         return count;
       }
@@ -230,7 +330,7 @@ final class LostWriteCounts {
   /** Reports an outcome on an operator's word, and sends nothing again. Returns a refusal. */
   String settle(String id, boolean accepted) {
     for (Doubt doubt : doubts().filter(one -> one.id().equals(id)).toList()) {
-      adopt(doubt.account, doubt.intent.id, state.login(doubt.count.login));
+      adopt(doubt.account, doubt.intent, state.login(doubt.count.login));
       doubt.count.logged.add(id);
     }
     return answers.settle(id, accepted);

@@ -71,7 +71,7 @@ final class Router {
       account.site = site;
       account.right = Account.Right.FENCING;
       account.clearQueues();
-      account.inherited.onFence(account, state.position(), state.timeNs());
+      state.counts().onFence(account);
       state.earlyWrites().callRoll(account);
       state.counts().bookParked(account);
       advance(account);
@@ -305,9 +305,11 @@ final class Router {
     Login login =
         order != null
             ? order.login
-            : bound ? track.login : state.loginForNewOrders(track.venue, preference(track), urgent);
+            : bound
+                ? track.login()
+                : state.loginForNewOrders(track.venue, preference(track), urgent);
     // Two logins share no order of arrival.
-    if (login == null || !login.holding().isOpen() || (bound && login != track.login)) {
+    if (login == null || !login.holding().isOpen() || (bound && login != track.login())) {
       return null;
     }
     if (order == null && bound && isLeaving(track, login, urgent)) {
@@ -367,7 +369,7 @@ final class Router {
   /** A refusal counts as taken. An earlier request that then died would be sent behind it. */
   private void reportRefusals(StrategyTrack track) {
     while (!track.refusals.isEmpty()
-        && track.unanswered.lower(track.refusals.element().id()) == null) {
+        && track.unanswered.lowerKey(track.refusals.element().id()) == null) {
       StrategyTrack.Refusal refusal = track.refusals.remove();
       Order intent = OrderBytes.read(refusal.intent());
       LiveOrder order = track.account.orders.get(intent.rootId);

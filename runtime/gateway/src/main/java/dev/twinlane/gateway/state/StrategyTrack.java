@@ -3,7 +3,7 @@ package dev.twinlane.gateway.state;
 import dev.twinlane.api.Reason;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,10 +16,11 @@ final class StrategyTrack {
   /** What the gateway itself rejects, once all intents before it are answered. */
   final ArrayDeque<Refusal> refusals = new ArrayDeque<>();
 
-  /** The IDs of its intents that have a number and no answer. They are all on {@link #login}. */
-  final TreeSet<Long> unanswered = new TreeSet<>();
-
-  @Nullable Login login;
+  /**
+   * By ID, the logins of its intents that have a number and no answer. Only an undeclared intent
+   * can be on another login than the rest.
+   */
+  final TreeMap<Long, Login> unanswered = new TreeMap<>();
 
   /** How many of its orders are not finished. */
   int liveOrders;
@@ -69,16 +70,21 @@ final class StrategyTrack {
         venue, answeredId, seenId, turn, replacedNs, queue.saved(), List.copyOf(refusals));
   }
 
+  /** Returns the login of its last unanswered intent, if it has one. */
+  @Nullable Login login() {
+    return unanswered.isEmpty() ? null : unanswered.get(unanswered.lastKey());
+  }
+
   /** Returns the IDs that have left the queue, and whose outcomes are still to come. */
   LongStream awaited() {
     return LongStream.concat(
-        unanswered.stream().mapToLong(id -> id), refusals.stream().mapToLong(Refusal::id));
+        unanswered.keySet().stream().mapToLong(id -> id), refusals.stream().mapToLong(Refusal::id));
   }
 
   /** Returns whether it has an intent that is without an outcome. */
   boolean holds(long id) {
     return queue.holds(id)
-        || unanswered.contains(id)
+        || unanswered.containsKey(id)
         || refusals.stream().anyMatch(refusal -> refusal.id == id);
   }
 }
