@@ -60,3 +60,38 @@ What is left, as far as I traced it:
 - The first grant came about as late, though the earliest lease should have ended 30 to 40 ms after the death. I did not find out why.
 - On a loaded machine leases had grown, and a new leader waits out the logged limit. In two such runs the grant came 137 to 145 ms after the holder was last heard.
 - In neither run at the peak did a closed socket shorten the detection. A lease has to run out in any case.
+
+## Two changes that showed no gain
+
+A series of release 0.4.0's code waited 104, 124 and 163 ms, where `d0432f56` had waited 63 to 80 in other series. That looked like a regression, and two changes were made for it.
+
+- **Wait for no hiccup of a holder whose site is down** (`88df69f0`). A twin that lagged, or had lately stalled, could wait for its grant for up to 200 ms, although the witness had lost the holder's log node too.
+- **Pack a peak's ordinary batches on the lane's own thread** (`272db453`). Nearly every batch went to another thread three times on its way to the witness. `1fe73dc7` put one of the three back, since smaller frames took more bytes on a thin link.
+
+Other things were tried and left out: short scheduler slices for the log's members, waking no more threads for standbys than there are free cores, other sizes of nursery, and prepared segments at the witness. **Their figures were not kept,** so they count neither for nor against those designs.
+
+`site-loss.toml`, cut to 6 s of calm and 12 s of peak, on 32 threads of an AMD EPYC of family 25. Each pair of rows ran in turn on one machine. Every run passed, and nothing expired.
+
+| ms | The longest wait | p50 with North down | p99 with North down | p99 before | CPU seconds withheld |
+|---|---|---|---|---|---|
+| Before the changes, `cee920e6` | 76, 73, 110 | 14.6, 14.9, 14.3 | 21.7, 21.5, 21.9 | 14.4, 5.2, 5.6 | 18.5, 1.9, 7.8 |
+| After, `76e9875a` | 75, 82, 92 | 14.5, 14.7, 14.8 | 22.6, 21.4, 23.2 | 6.2, 5.3, 11.3 | 1.7, 5.2, 21.5 |
+| The last release, `d0432f56` | 66, 116, 81 | 13.6, 14.6, 14.1 | 20.3, 23.2, 20.7 | 15.4, 11.8, 9.0 | 2.6, 2.5, 5.3 |
+| After | 80, 82, 123 | 14.3, 14.3, 14.3 | 22.3, 23.1, 22.9 | 7.4, 5.4, 4.7 | 1.2, 1.2, 9.2 |
+| After, alone on a crowded host | 86 | 15.9 | 24.0 | 8.1 | 39.8 |
+
+Neither a gain nor the regression shows in the longest wait: each of the three builds had a run of 110 ms or more. Three runs cannot show a difference of 10 ms. `tools/speed/timeline.py` took the runs apart:
+
+- **The lane that loses its emitters mostly sets the wait.** Its workers' first fences came 35 to 60 ms after the fault, and one worker's fences were spread over up to 45 ms. In the run of 123 ms, two workers fenced all at once after 99 and 103 ms. That would fit leases that had grown, but it was not traced.
+- **The other lane misses 50 ms by itself.** Its longest wait was 61 to 87 ms after the changes.
+- **With a site down, the tail is the witness's copy.** On a round trip of 10 ms it takes 11.8 to 12.1 at the median and 17.4 to 19.6 at p99, leaving out the crowded run. `d0432f56` took 10.8 to 11.2 and 16.1 to 17.8, though its sync took 0.3 ms longer. It sent the witness whole batches, which the witness now builds from one copy of the ticks. The witness's unpacking and its sync were not timed apart.
+- **Bursts are not that tail's cause.** The worst 25 ms of each second held 20 to 37% of the slowest orders, and p99 without them was still over 22 ms.
+
+The open was to be compared in the same way, cut to 6 and 10 s, but the host was crowded. These runs say nothing about the changes. They do show that intents expire when the host withholds about a quarter of the machine.
+
+| | `cee920e6` | `76e9875a` | The same, with groups and a reader |
+|---|---|---|---|
+| CPU seconds withheld | 1,225; 478; 57 | 922; 0.4; 88 | 854 |
+| Intents expired, which failed the run | 24,928; 0; 0 | 11,230; 0; 0 | 18,238 |
+| p50 of the runs that passed, ms | 47, 5.8 | 3.1, 7.6 | |
+| Their p99 | 189, 13.8 | 4.3, 20.7 | |
