@@ -14,3 +14,5 @@ The simulator's venue could not see it, because it judges an order's age by its 
 Each suspension also used up some of the second by which the venue may pull the clock ahead. A jump that others have borne out no longer counts. `SuspensionTest` has all three cases.
 
 A suspension is still missed if the wall clock stands still too, or if neither the venue nor the other site is heard within those 100 ms.
+
+The hold has a price, which stays open as JUMP. After a harmless step forward of 500 ms, orders with age limits of 20, 50 and 100 ms expired, and one with 150 ms went out.

@@ -33,3 +33,19 @@ With the new faults, seven of about 9,000 seeds failed.
 | 2 | The simulated operator. A manual order and a second rebuild waited for each other, and a vouch was dropped whenever a status was on its way. |
 | 1 | The fake venue threw when a connection ended before it had opened. |
 | 1 | [A diverged twin's outbox](a-diverged-twin-declared-too-little.md) |
+
+## Seeds 4501 to 12282
+
+| Build | Seeds | Failed |
+|---|---|---|
+| `76e9875a`, without `--fix` | 4501 to 7500 | None |
+| `76e9875a` | 4501 to 7145 | 5955 |
+| The first mend of [the diverged outbox](a-diverged-twin-declared-too-little.md) | 7146 to 9372 | 8059, 8578 and 9358, through that mend. They hold with the second. |
+| The second, `5bd3b41a` | 9400 to 12282 | None |
+
+**5955 is open, as SETTLE.** A lost Reject kept a count from balancing, so the operator settled an intent that was in doubt. The gateway counts a settled intent as taken.
+The next emitter then cancelled an earlier must-send intent, since it would have arrived out of order. The cause is read from the trace, and `EarlyWritesTest` shows the same outcome.
+To count it as not taken would break P3 if the venue had rejected it, and `settle --rejected` does not say which of the two happened.
+
+**7046, at `980f31db`, is a false alarm of the check, which stands unchanged.** A TWAP held 1,700 and 2,500 shares when its group's limits fell to 579 and 1,893. It wanted only to buy, so it was rightly denied for 30 s.
+Just before, its worker had caught up and made 15 intents from old entries, which expired. The check saw those, and no later order that arrived.
