@@ -76,3 +76,9 @@ Every promise held in the demos. On Java 17, the changelog's steps also took a t
 | The tutorial showed 810 orders for a backtest that makes 807. | Corrected |
 | The installing page said that the doctor times links while no node runs. It only warns then. | Corrected |
 | `demo --fix` prints `p99 never sent` just above `PASS`. | The venue's page says why intents expire there. |
+| Every Maven build opened with a warning of a malformed project. | A plugin got its version. |
+| `explain` left out the limit on a position's value. | It now shows it. |
+| After the loss of North, the status listed the retired `certify` strategy as `away`. | Not mended |
+
+The walk from the strategy to the venue was repeated at `facf8add`, once on each Java. Positions, streams and hashes agreed again, but **`certify` failed on Java 17**, with `it has no replica at hand` from both workers.
+It reads its strategy's gauges straight after the deployment, and gave up at the first read that got no answer. It now asks again until its timeout. `CertifyCommandTest` plays that answer; the race was not provoked again on real processes.
