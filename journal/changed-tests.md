@@ -503,8 +503,13 @@ From the diffs, by a model that wrote none of them.
 | The fake venue obeys a SequenceReset that is no GapFill | Yes. Real ones do. | Stricter |
 | The mutant `ADMIT_BEFORE_OPEN` still needs a holder | Yes. With none it only crashed. | Stricter: the smaller break must now be caught by a promise. |
 | `JudgeTest` lets fewer than 40 of 8,000 jobs move | It is new. | **It is no check of S17.** The bound comes from no promise, and the test counts first moves in 19 s, where S17 bounds one emitter's moves in a minute. It guards the fix, and its companion demands that lasting slowness still moves a job. Nothing checks S17 in a lane of thousands. |
-| `SuspensionTest` says that a jump of the wall clock costs no order | It is new. | **Weaker than S16.** Its order has a limit of 200 ms, which outlasts the gateway's 100 ms of doubt. |
+| `SuspensionTest` says that a jump of the wall clock costs no order | It is new. | **Weaker than S16.** Its order has a limit of 200 ms, which outlasts the gateway's 100 ms of doubt. In the same rig, a jump of 500 ms cost the orders with limits of 20, 50 and 100 ms, which all went out with no jump. That is now the known issue JUMP. |
 | `SnapshotsTest` lets a lane of 4,096 tell of trust up to 100 ms later; `GranterTest` gives a holder of thousands 100 ms of silence, and one whose site is down none | They are new. | Yes. No lease is shortened, and 100 ms fits in S17's 250. |
+| `OrderStreamTest` trades on until South is one commit behind | Yes. That premise had held by chance. | Yes. The premise is still asserted, and so is every row. |
+| `DelayedOrStoppedTest` hands over from the site that emits | Yes. In seed 3 the emitters had already left North. | Yes. It must still see a strategy with no emitter. |
+| `FakeLane` takes any terms for an intent that a test has taken out of the outbox | Yes. A diverged replica cannot know them. | Yes. That is one outcome of one named ID. |
+| `EarlyWritesTest` reports an order's own side, not always a purchase | Yes. The gateway now compares the sides. | Yes |
+| `LabTest` is four classes; `ModulesTest` lets `admin` and `desk` use `output`; `GroupsTest` types a limit with commas | No | Yes. The cases are the same, and the dependencies still point one way. |
 
 One old check is weaker than its promise. `sim --fix` takes an order's age from its SendingTime, which is the gateway's own clock, so it cannot see a slow clock break F5.
 The audit times each write from outside, but suspends no machine. Only `SuspensionTest` covers that case.
@@ -514,3 +519,5 @@ The audit times each write from outside, but suspends no machine. Only `Suspensi
 `--fix --itch --operated 998002..998002` failed the check of I1. A probe was deployed at 12.1 s and heard its first tick at 21.3 s, where the check allowed 3 s. The venue had been rebooted at 10.2 s, and its logins were back at 21.1 s.
 A new strategy [starts once it can send orders](../docs/fleet.md), as C7 requires, and no desk showed this one as trading before that. So the check was wrong.
 Its 3 s now leave out a time of over a second in which, during a fault, the venue got no order of any strategy. A planted late start is still caught with no fault, or with a venue that gets orders. The same record passes.
+
+A second model read the change, and found it as strict as I1 and C7. The whole silence is left out, also its part after the fault, so only the checks of availability bound that.
