@@ -24,7 +24,7 @@ public final class SettingOrigins {
   public static Map<String, Object> settingsOf(Deployment deployment) {
     Map<String, Object> all = new TreeMap<>();
     all.put(CODE, List.of(deployment.jarHash(), deployment.className()));
-    all.put(LIMITS, deployment.limits());
+    all.put(LIMITS, List.of(deployment.limits(), deployment.maxPositionValue()));
     deployment.parameters().forEach((name, value) -> all.put(PARAMETER + name, value));
     deployment.data().forEach((name, hash) -> all.put(DATA + name, hash));
     return all;

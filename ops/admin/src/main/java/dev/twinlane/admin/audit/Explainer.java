@@ -93,15 +93,17 @@ final class Explainer {
         version == null ? null : code(version),
         settings(SettingOrigins.PARAMETER, Deployment::parameters),
         settings(SettingOrigins.DATA, Deployment::data),
-        settings(
-                "",
-                deployment ->
-                    Map.of(SettingOrigins.LIMITS, EntryView.components(deployment.limits())))
-            .stream()
+        settings("", deployment -> Map.of(SettingOrigins.LIMITS, limits(deployment))).stream()
             .findAny()
             .orElse(null),
         reports.isEmpty() ? null : life(),
         notes(own));
+  }
+
+  private static String limits(Deployment deployment) {
+    long value = deployment.maxPositionValue();
+    return EntryView.components(deployment.limits())
+        + (value == 0 ? "" : " maxPositionValue=" + value);
   }
 
   /** The log holds no intent until its outcome, so without one this is all that can be told. */

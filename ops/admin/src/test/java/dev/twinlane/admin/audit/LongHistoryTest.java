@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import dev.twinlane.trail.StoredTrail;
 import dev.twinlane.trail.Trail;
 import dev.twinlane.trail.TrailMessage;
+import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Order;
 import java.io.IOException;
@@ -34,6 +35,20 @@ class LongHistoryTest extends AuditFixture {
     assertThat(story.parameters())
         .extracting(Explanation.Setting::name, setting -> setting.set().change())
         .containsExactly(tuple("lot", 51L), tuple("width", 0L));
+  }
+
+  @Test
+  void limitOnAPositionsValueIsShownWithTheChangeThatSetIt() throws IOException {
+    revise(1, "a1", "2");
+    Deployment limited = deployment("a1", "2").with(draft -> draft.maxPositionValue = 7000);
+    lane.add(new Entry.Change(Entry.Change.Action.REVISE, limited, 2, "risk"));
+    Order order = order(lane.ticks(9), 0);
+    log(ACCEPTED, order, 100);
+    lane.settle();
+
+    Explanation.Setting limits = explain(order, data, archive).limits();
+    assertThat(limits.value()).contains("maxPosition=").endsWith(" maxPositionValue=7000");
+    assertThat(limits.set().change()).isEqualTo(2);
   }
 
   private void revise(int number, String jar, String lot) {
