@@ -18,6 +18,7 @@ import dev.twinlane.server.ClusterFiles;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -201,7 +202,23 @@ public final class CertifyCommand extends RolloutCommand {
   }
 
   private JsonNode read(ApiClient desk, String target) throws IOException {
-    return desk.read(desk.ask(target, null, patience()), JsonNode.class);
+    return read(desk, target, patience(), timeout());
+  }
+
+  /** Asks again until the timeout, since a replica that was just deployed may not answer yet. */
+  static JsonNode read(ApiClient desk, String target, Duration patience, Duration timeout)
+      throws IOException {
+    long endNs = System.nanoTime() + timeout.toNanos();
+    while (true) {
+      try {
+        return desk.read(desk.ask(target, null, patience), JsonNode.class);
+      } catch (IOException unanswered) {
+        if (System.nanoTime() > endNs) {
+          throw unanswered;
+        }
+        LockSupport.parkNanos(POLL_NS);
+      }
+    }
   }
 
   private boolean await(Condition condition) throws IOException {
