@@ -63,7 +63,7 @@ What is left, as far as I traced it:
 
 ## Two changes that showed no gain
 
-A series of release 0.4.0's code waited 104, 124 and 163 ms, where `d0432f56` had waited 63 to 80 in other series. That looked like a regression, and two changes were made for it.
+A series of a development build waited 104, 124 and 163 ms, where `d0432f56` had waited 63 to 80 in other series. That looked like a regression, and two changes were made for it.
 
 - **Wait for no hiccup of a holder whose site is down** (`88df69f0`). A twin that lagged, or had lately stalled, could wait for its grant for up to 200 ms, although the witness had lost the holder's log node too.
 - **Pack a peak's ordinary batches on the lane's own thread** (`272db453`). Nearly every batch went to another thread three times on its way to the witness. `1fe73dc7` put one of the three back, since smaller frames took more bytes on a thin link.
@@ -87,7 +87,7 @@ Neither a gain nor the regression shows in the longest wait: each of the three b
 - **With a site down, the tail is the witness's copy.** On a round trip of 10 ms it takes 11.8 to 12.1 at the median and 17.4 to 19.6 at p99, leaving out the crowded run. `d0432f56` took 10.8 to 11.2 and 16.1 to 17.8, though its sync took 0.3 ms longer. It sent the witness whole batches, which the witness now builds from one copy of the ticks. The witness's unpacking and its sync were not timed apart.
 - **Bursts are not that tail's cause.** The worst 25 ms of each second held 20 to 37% of the slowest orders, and p99 without them was still over 22 ms.
 
-The open was to be compared in the same way, cut to 6 and 10 s, but the host was crowded. These runs say nothing about the changes. They do show that intents expire when the host withholds about a quarter of the machine.
+The open was to be compared in the same way, cut to 6 and 10 s, but the host was crowded. These runs say nothing about the changes. They do show that intents expire when the host withholds 850 CPU seconds or more in a run.
 
 | | `cee920e6` | `76e9875a` | The same, with groups and a reader |
 |---|---|---|---|
