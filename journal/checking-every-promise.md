@@ -1,59 +1,66 @@
-# Each promise's verdict at `bc54f36f`
+# Each promise's verdict at `de957c56`
 
-A model that wrote no product code chose the scenarios and ran them, on real processes and new seeds, as four streams of 8 cores for 15 minutes. Each ran once, and no check, limit or seed was changed afterwards.
-Later commits, among them a split of the lane's and the worker's largest classes, were not checked in this way.
+A model that wrote no product code chose the scenarios and ran them on real processes, in a fresh clone. They ran for 23 minutes, as three streams of 12, 10 and 10 cores. The host withheld 550 s of CPU time.
+The drawn scenarios had new seeds. Each ran once, and no check, limit or seed was changed afterwards.
 
-**In the runs that were judged, no order, tick or confirmed signal was lost, repeated or reordered, and no position was wrong. The check does not pass:** C2, H7, P9, R4 and S7 were broken.
+**No order, tick or confirmed signal was lost, repeated or reordered, and no position was wrong. The check does not pass.** Four of six heavy storms broke P9, one of them also failed the lab's check of P7, and a drill missed R4's 100 ms.
 
 | Options of `python3 -m tools.audit run`, or another tool | Runs | Failed |
 |---|---|---|
-| `--probed --seeds 997001..997002 --operated 997011..997013` | 5 | 0 |
-| `--surges 997021..997021 --grouped 997025..997025`, `--systematic --only guest-north-then-halted` | 3 | 0 |
-| `--fix --itch --operated 997055..997056 --grouped 997058..997058` | 3 | 1 |
-| `--heavy-storms 997041..997041` | 1 | 1 |
-| `--heavy-storms 997042..997046`, the last with `--surprises` | 5 | [See below](#the-million-orders) |
-| `tools.peer.instruments 997071`, `tools.peer.storm 997061`, `tools.peer` | 3 | 0 |
-| `tools.drill.changes upgrade --fix` and `grow`, with a timeout of 200 ms and waits of up to 400 ms, where the defaults are 40 and 100 | 2 | 1 |
+| `--heavy-storms 999041..999046` | 6 | 4 |
+| `--probed --seeds 999001..999002 --operated 999011..999013` | 5 | 0 |
+| `--surges 999021..999021 --grouped 999025..999025` | 2 | 0 |
+| `--fix --itch --operated 999055..999057 --grouped 999058..999058` | 4 | 0 |
+| `--surprises --storms 999091..999091` | 1 | 0 |
+| `--systematic --only` with `guest-south-then-halted`, `all-members-reboot`, `wipe-north`, `cut-north-and-south`, `halted-north-as-minority-then-wipe`, `maintained-south.log`, `site-gone-south`, `halt-and-cancel-all`, `kill-witness` and `clock-jump-north` | 10 | 0 |
+| `tools.peer`, `tools.peer.storm 999061`, `tools.peer.instruments 999071`, `tools.peer.firm 999081` | 4 | 0 |
+| `tools.drill.changes upgrade`, `upgrade --fix` and `grow`, with the default limits. The longest waits were 61, 84 and 126 ms. | 3 | 1 |
 
-The first twelve runs had 445,304 intents, 102 faults, 320 takeovers of a strategy and 69 of a login, 42,565 confirmed signals, 373 manual orders and 703,193 streamed events. In each, some process waited 100 ms for a core.
-
-## What failed
-
-| Promise | Run | Breach | Cause, as far as the record shows |
-|---|---|---|---|
-| C2, H7 | 997055 | `halt Rogue-late` exited with 2 and "no strategy is named Rogue-late", yet the halt is in the log. | The strategy was deployed during the 6.5 s that the command took. |
-| R4 | `upgrade --fix` | 19 of 50,844 requests expired as `south.log` went through maintenance, and one waited 935 ms. | The test venue dropped the moved login's first two logons, and each retry came 0.4 s later. `maintenance begin` had succeeded before the login was back. |
-| P9 | 997041 | Seven times, a strategy had no alert 2 s into an outage. | In the first, both logins' site was cut from the venue. The status said so 2.0 s after the cut, and the alert 0.2 s later. |
-| P9, S7 | 997055 | 18 breaches of the rule that trading resumes, and too few cores to judge 10,584 of 12,197 intents. | The run was starved, and an order waited 19 s after the last fault. Why that lasts so long is not known. [990125](checking-inputs-and-venues.md) failed alike. |
+Apart from the heavy storms, the audit's 22 runs had 341,379 intents, 86 faults, 498 takeovers of a strategy and 23 of a login, 298 confirmed commands, 66,904 confirmed signals and 494 manual orders.
+In 15 of them, and in every heavy storm, some process waited 100 ms for a core.
 
 ## The million orders
 
-In five of the six heavy storms, the lab ended before the test venue had written its tables, so neither checker could run.
-So a million FIX orders under 300 faults are **not shown**. The judged runs had 220,803 requests at a FIX venue, under 73 faults.
+In the heavy storms, the FIX venue took **1,063,261 requests under 317 faults**, with 339 takeovers of a login. By its own record, both checkers found none lost, repeated or reordered, and no position wrong.
+Of the 1,295,017 intents, 178,058 were cancelled unsent. Faults follow each other within 2.5 s there, so most of those had no healthy way.
+
+## What failed
+
+None of these is fixed, and none has a test of its own.
+
+| Promise | Run | Breach | Cause, as far as the record shows |
+|---|---|---|---|
+| P9 | 999044 | The lab found 2,660 breaches after the last fault, a kill of the venue. Intents of all strategies kept expiring until the close, 5 s after the logins were back. | The strategies made about 3,800 intents a second, where 1,357 were planned. The gateway wrote in bursts, the venue read each within 70 ms, and emitters gave up their rights about once a second. No process waited for a core for over a seventh of that time. The root is not known. The earlier check's 997055 also stayed slow after its last fault. |
+| P9 | 999043 | The lab found 15 expired intents of one market maker, while South was healthy and held both logins. | Its orders rested on both logins, and it stayed 0.44 s behind. A strategy waits for its answers before each change of login, which probably kept it from catching up. |
+| P9 | 999042 | The lab found 45 breaches, from 1.5 s after North was paused. | South's worker had just restarted. It was granted its strategies in turn, and the last two 2.1 s after the pause. |
+| P9 | 999041, 999043 | The audit found 44 and 14 expired intents of three hedgers, after one site's link to the venue was delayed. | In the two that were traced, a cancel had followed its order onto the slow login. The gateway gave that login up, and the strategy waited for the takeover. [The guarantees](../docs/guarantees.md#at-a-fix-venue) name that wait, but for a delay the audit allows only the delay. |
+| P7 | 999041 | The lab found 104 orders that arrived up to 659 ms old, with a limit of 500 ms. | The tap shows each written by 438 ms, in a burst that the venue read 0.23 s later. The lab goes by the arrival. By the tap, which the audit uses, no order of the run was written late. |
+| R4 | `grow` | 15 of 20,045 requests waited over 100 ms as the witness's maintenance ended. None expired. | Not known |
+
+The two checkers agree on none of these. The audit gives a part 7 s to recover from a fault, which is seldom over in a storm, so it demanded P9 of only 19,892 of the storms' intents.
 
 ## Verdicts
 
 | Verdict | Promises |
 |---|---|
-| Broken | P9, S7, H7, C2, R4 |
-| Held | B1, B3 to B6, B11, P1 to P8, F1 to F7, F11, F13, O2 to O4, O6 to O8, N3, I1 to I3, I5, I6, G1, G3, G5, S1, S2, S6, S18, H1, H2, H4, H5, C1, C4, C6 to C8, C14, M1, M2, T2, T6 to T8, T10, T13 |
-| Held in the part that ran | N1 (prices and profits, but no limit), N2 and C13 (a site was killed during each command, but both got through), H10 (no order after a confirmed halt), R5 (the hashes after a change of lanes), R9 (the drill's steps, but not its last replay) |
-| No breach, but nobody confirmed that these seeds drew the case | I4, S3, S4, S5, S16, D2, D9, H3, H6, C11, T3 |
-| Not checked here, and left to the tests and the simulator | B2, B7 to B10, B12, F8 to F10, F12, F14, F15, O1, O5, O9 to O15, N4, I7, G2, G4, S8 to S15, S17, D1, D3 to D8, D10, H8, H9, C3, C5, C9, C10, C12, T1, T4, T5, T9, T11, T12, A1 to A6, R1 to R3, R6 to R8, R10 |
+| Broken | P9 at a FIX venue; R4 (its delay, in `grow` only) |
+| Broken by [a known issue](../README.md#known-issues) that this check's review found | S16. The runs' own jumps of the clock, at the simulated exchange, changed no order. |
+| Held by the time of each write, and failed once by the time of arrival | P7, F5 |
+| Held | B1, B3 to B6, B11, P1 to P6, P8, P9 at the simulated exchange, F1 to F4, F6, F7, F11, F13, O2 to O4, O6 to O8, N3, I1 to I3, I5, I6, G1, G3, G5, S1 to S7, S18, D2, D9, H1 to H6, C1, C2, C4, C6 to C8, C11, C14, M1, M2, T2, T6 to T8, T10, T13, R9 |
+| Held in the part that ran | N1 (prices and profits, but no limit), N2 and C13 (one split, and changes of lanes in two runs), O14 and F12 (one storm), H7 (true answers), H10 (no order after a confirmed halt), R5 (the upgrade drills' replays) |
+| No breach, but nobody confirmed that these seeds drew the case | I4, T3, F14, D6 |
+| Not checked here, and left to the tests and the simulator | B2, B7 to B10, B12, F8 to F10, F15, O1, O5, O9 to O13, O15, N4, I7, G2, G4, S8 to S15, S17, D1, D3 to D5, D7, D8, D10, H8, H9, C3, C5, C9, C10, C12, T1, T4, T5, T9, T11, T12, A1 to A6, R1 to R3, R6 to R8, R10 |
 
-## Found by hand before that commit
+No scenario aimed at the README's other known issues.
 
-| Find | State |
+## The rehearsal
+
+These ran an hour earlier at `350eaa08`, on 10 cores of a busy machine.
+
+| Run | Result |
 |---|---|
-| A desk died between the two steps of a split. The next day's positions were a quarter of the truth, with the status READY. | Fixed, and tried again |
-| `split 1:40`, corrected to `40:1`, left 0 shares in place of 400. | Fixed, and tried again |
-| A truncated file of shared classes crashed `halt`. | Fixed, and tried again |
-| A `flatten` whose desk died logged its pause twice (`--fix --itch --operated 996055..996055`). | Fixed, and not tried again |
-| A timer's orders are sent and filled all night, while the status says that the strategy waits for the open. | Kept, since orders for the open need it |
-| After a rename, `export ticks` writes one symbol under two tickers. `explain` shows a manual order's stored price under its cause. `subscribe` takes a delisted symbol without a word. | Reported, and not tried again |
+| `--heavy-storms 998011..998011`, `--probed --operated 998021..998021`, `tools.peer`, `tools.peer.instruments 998031` | All passed. |
+| `--fix --itch --operated 998001..998002` | The second failed I1, through [a wrong check](changed-tests.md#a-deployment-while-the-venue-is-down). |
+| The drills `upgrade --fix` and `grow` | Both failed. 24 requests and 1 waited over 100 ms, for at most 115 and 104, all around a worker's maintenance. None expired. |
 
-## Two checks that a starved machine had misled
-
-- **P7** took an order's arrival for the time of its sending. Six orders came 0.25 s behind their fence while the shaper waited for a core, and the exchange refused them as too late.
-  Both checkers now take off the measured waits of the shaper and the exchange, as the lab did at a FIX venue. That is looser on a starved machine. The sender's waits excuse nothing, and the simulator judges the instant of sending.
-- **The stream's reader** hung up after 1 s of silence, where the manual says 3 s. At desks that waited 25 of 40 s for a core, it got its first row after 31 s and ended 5 s behind. It now waits 3 s.
+[The earlier check](checking-an-earlier-build.md), at `bc54f36f`, broke C2, H7, P9, R4 and S7. Its wrong answer to a halt, its late alerts and its expiries in an upgrade did not come back.
