@@ -175,6 +175,7 @@ so it may name classes and figures that have since changed. [The manual](../READ
 - [Checking signals, manual control, the feed and several venues](checking-inputs-and-venues.md)
 - [Following the manual as a newcomer](following-the-manual.md)
 - [Names, and the review's five worst](names.md)
+- [The check of an earlier build](checking-an-earlier-build.md)
 - [Each promise's verdict](checking-every-promise.md)
 
 ## Bugs
