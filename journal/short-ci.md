@@ -36,11 +36,16 @@ The audit is now the longest step, and mostly waits for its scenarios to play.
 
 ## Back to 15 minutes
 
-The round added 1,500 tests, and `78fbec03` took 1,112 s: 126 for the build, 500 for the tests, 124 for the release and 360 for the audit and the demo.
+With the tests of the new features, `78fbec03` took 1,112 s: 126 for the build, 500 for the tests, 124 for the release and 360 for the audit and the demo.
 
 | Idea | Measured, on a busy machine | Verdict |
 |---|---|---|
-| The simulator's test classes share a JVM, and run on its threads | Eight classes took 681 s of CPU apart and 273 together, at loads of 200 and 74. Each JVM had compiled the whole simulator anew. All 82 take 2,500 s in three JVMs. | Chosen. The seeds share one JVM too. The fuzzers keep their own, since they cap a seed's time. |
+| The simulator's test classes share a JVM, and run on its threads | Eight classes took 681 s of CPU apart and 273 together, at loads of 200 and 74. Each JVM had compiled the whole simulator anew. Together they all take 2,500 s in three JVMs. | Chosen. The seeds share one JVM too. The fuzzers keep their own, since they cap a seed's time. |
 | Lint is a job of the queue, in a copy of the tree | The build without it takes 39 s. Lint costs 690 s of CPU wherever it runs, but on few cores, which left the others idle. | Chosen, though it compiles everything a second time. |
 | A class-data archive for the nodes of tests | Starting a cluster takes 23 s of CPU, of which 8 are the main threads' class loading. That is about 25 s of the whole run. | Not built. Workers would need an archive of their own. |
 | Simulated tests beside the audit | | Not tried. The audit judges delays. |
+
+With the first two, `76e9875a` took 999 s, and four of its jobs [failed](bugs/handovers-that-came-back.md). The tests on real processes ended 150 s before the simulated ones, and the release then used a third of the cores.
+So the release's checks now follow those tests at once, beside the seeds. `LabTest` became four classes, which take 39 s in place of 106. Lint without the optimizing compiler costs 390 s of CPU.
+
+`de957c56` then passed in a fresh clone in 898 s. Lint ended 31 s after all else, so it now has cores of its own. A run takes 20,000 s of CPU, which is 625 s on 32 cores, so new tests have little room.

@@ -23,7 +23,8 @@ MUTANTS_FROM_CORES = 16
 RELEASE_CORES = 6
 # These judge how soon a cold cluster trades, so they do not run beside the seeds.
 JUDGE_DELAYS = ("LabTest", "bench.MainTest")
-LINT = Job("lint", [PYTHON, "-m", "tools.check.lint"], patient=True)
+# Its modules wait for each other, so as a patient job it would end last.
+LINT = Job("lint", [PYTHON, "-m", "tools.check.lint"])
 
 
 def _parser() -> argparse.ArgumentParser:
