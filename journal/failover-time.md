@@ -95,3 +95,11 @@ The open was to be compared in the same way, cut to 6 and 10 s, but the host was
 | Intents expired, which failed the run | 24,928; 0; 0 | 11,230; 0; 0 | 18,238 |
 | p50 of the runs that passed, ms | 47, 5.8 | 3.1, 7.6 | |
 | Their p99 | 189, 13.8 | 4.3, 20.7 | |
+
+A later series at `de957c56` was to show what groups and one reader cost the open. Its host was as crowded, so it shows only that seven of eight runs failed there. The lab's shaper was 7 to 19 ms late at p99.
+
+| In turn | Plain | With groups and one reader |
+|---|---|---|
+| CPU seconds withheld | 594; 847; 589; 515 | 823; 873; 867; 541 |
+| Intents expired, of about 37,900 | 1,229; 14,230; 428; 4 | 16,271; 139; 4,021; 0 |
+| p50, ms | 24, 377, 46, 34 | 455, 48, 103, 22 |

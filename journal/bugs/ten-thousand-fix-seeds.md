@@ -49,3 +49,14 @@ To count it as not taken would break P3 if the venue had rejected it, and `settl
 
 **7046, at `980f31db`, is a false alarm of the check, which stands unchanged.** A TWAP held 1,700 and 2,500 shares when its group's limits fell to 579 and 1,893. It wanted only to buy, so it was rightly denied for 30 s.
 Just before, its worker had caught up and made 15 intents from old entries, which expired. The check saw those, and no later order that arrived.
+
+## Twenty thousand seeds at `de957c56`
+
+Seeds 1 to 20000 took 780 s on 32 cores and Java 25. **19,996 held and four failed.** Each of the last three was replayed on Java 17, and its cause is read from the trace. None is mended, and only the first has a test.
+
+| Seed | Failure | Cause |
+|---|---|---|
+| 5955 | A must-send intent was cancelled. | SETTLE, above |
+| 14716 | A cancel's symbol or side was not its intent's. | A spoiled emitter had sent the order, and the cancel came from its twin's state after the rebuild. The gateway wrote the terms of the order that it had sent. So the twins probably made different orders under one ID, as in ST1. |
+| 17048 | The simulated operator stopped. | The rig parsed an overdue ID of 10 characters as an intent's. It was probably one of the gateway's own cancels. |
+| 18024 | A change of the groups was refused as overtaken. | The rig's change number 5 had been logged 5 ms before. Whether its repeat was refused, or another change, was not traced. |
