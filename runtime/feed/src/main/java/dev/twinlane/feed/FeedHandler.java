@@ -28,6 +28,7 @@ public final class FeedHandler implements Agent {
   private final TwinService twinService;
   private final Repairs repairs;
   private final VenueDays days;
+  private final FeedClock clock;
   private final TickServer server;
 
   public FeedHandler(Environment environment, Topology topology, Site site, FeedSettings settings) {
@@ -39,11 +40,12 @@ public final class FeedHandler implements Agent {
       Environment environment, Topology topology, Site site, FeedSettings settings, int kept) {
     this.environment = environment;
     mostBehindNs = topology.settings().failureTimeoutNs() / 2;
-    Tape tape = new Tape(2 * kept);
+    Tape tape = new Tape(2 * kept, settings.symbols().size());
     days = new VenueDays(environment, topology.venueEndpoint(site));
     numberer = new TickNumberer(environment, settings, tape, days);
     receiver = new MoldReceiver(kept, numberer);
-    lines = new Lines(environment, settings.at(site), receiver, numberer);
+    clock = new FeedClock(days);
+    lines = new Lines(environment, settings.at(site), receiver, numberer, clock);
     twin =
         new Twin(
             environment,
@@ -53,7 +55,7 @@ public final class FeedHandler implements Agent {
             numberer);
     twinService = new TwinService(settings.fingerprint(), receiver, numberer);
     repairs = new Repairs(environment, lines, receiver, numberer, twin);
-    server = new TickServer(topology.settings(), tape, days);
+    server = new TickServer(topology.settings(), settings.symbols().size(), tape, days, clock);
     environment.network().listen(StreamMessage.FEED, Names::isLogNode, server);
     environment.network().listen(TwinMessage.SERVICE, Names::isLogNode, twinService);
     environment
@@ -72,13 +74,15 @@ public final class FeedHandler implements Agent {
   @Override
   public long poll(long nowNs) {
     long dueNs = Math.min(lines.poll(nowNs), repairs.poll(nowNs));
-    boolean alive = lines.areAlive(nowNs) && !numberer.hidesLoss() && numberer.timeErrorNs() == 0;
-    server.update(
-        alive && !isBehind(nowNs) && !twin.hasJustGivenBooks(nowNs),
-        alive && receiver.missing() == 0,
-        numberer.timeNs());
+    boolean alive = lines.areAlive(nowNs) && numberer.isInStep();
+    boolean complete = alive && receiver.missing() == 0;
+    if (complete && receiver.hasEnded()) {
+      clock.onUpToDate();
+    }
+    clock.update(complete, numberer.timeNs());
+    server.setHealthy(alive && !isBehind(nowNs) && !twin.hasJustGivenBooks(nowNs));
     long stranded = server.strandedAt();
-    if (stranded != 0) {
+    if (stranded != 0 && complete) {
       environment.note("a lane is past this handler's numbers, so they leap");
       numberer.leapPast(stranded, 0);
     }

@@ -34,7 +34,7 @@ public final class FeedWarmup {
     FeedSettings settings =
         new FeedSettings(
             real.timeZone(), SYMBOLS, SYMBOLS.subList(0, 1), real.north(), real.south());
-    Tape tape = new Tape(KEPT);
+    Tape tape = new Tape(KEPT, settings.symbols().size());
     MoldReceiver receiver =
         new MoldReceiver(
             KEPT, new TickNumberer(environment, settings, tape, new VenueDays(environment, "")));

@@ -32,6 +32,7 @@ final class Lines implements Agent {
   private final FeedSettings.Access access;
   private final MoldReceiver receiver;
   private final TickNumberer numberer;
+  private final FeedClock clock;
   private final List<Line> lines;
   private final Line answers;
   private final ByteBuffer request = ByteBuffer.allocate(MoldPacket.HEADER_BYTES);
@@ -45,7 +46,9 @@ final class Lines implements Agent {
       Environment environment,
       FeedSettings.Access access,
       MoldReceiver receiver,
-      TickNumberer numberer) {
+      TickNumberer numberer,
+      FeedClock clock) {
+    this.clock = clock;
     this.environment = environment;
     this.access = access;
     this.receiver = receiver;
@@ -115,11 +118,12 @@ final class Lines implements Agent {
   private boolean begin(String session) {
     boolean whole =
         receiver.session().isEmpty() || (receiver.hasEnded() && receiver.missing() == 0);
-    if (formerSessions.contains(session) || (!whole && areAlive(environment.nowNs()))) {
+    // A session's end is announced for a while after the next has begun.
+    boolean over = !receiver.session().isEmpty() && receiver.offeredEnd();
+    if (over || formerSessions.contains(session) || (!whole && areAlive(environment.nowNs()))) {
       return false;
     }
     if (receiver.hasEnded()) {
-      // Its end is announced for a while yet.
       formerSessions.add(receiver.session());
     }
     environment.note("the feed's session is now " + FeedControl.printable(session));
@@ -166,6 +170,7 @@ final class Lines implements Agent {
     @Override
     public void onDatagram(DirectBuffer buffer, int offset, int length) {
       long wanted = receiver.next();
+      long formerNs = numberer.timeNs();
       MoldReceiver.Verdict verdict = receiver.take(buffer, offset, length);
       if (verdict == MoldReceiver.Verdict.OF_ANOTHER_SESSION
           && live
@@ -181,9 +186,25 @@ final class Lines implements Agent {
         lastNumber = receiver.offeredNumber();
         heardNs = environment.nowNs();
         Lines.this.heardNs = heardNs;
-        if (receiver.next() != wanted && receiver.missing() == 0) {
-          numberer.onLiveMessage();
+        // A slower line's copy says nothing of the present.
+        if (receiver.missing() == 0 && (receiver.next() != wanted || lastNumber == wanted)) {
+          onLatestPacket(receiver.next() != wanted, numberer.timeNs() != formerNs);
         }
+      }
+    }
+
+    private void onLatestPacket(boolean hadMessages, boolean movedTime) {
+      if (hadMessages) {
+        numberer.onLiveMessage();
+      }
+      if (movedTime) {
+        clock.onLiveMessage(numberer.timeNs());
+      }
+      if (receiver.hasEnded()) {
+        numberer.onEndOfSession();
+      }
+      if (numberer.isInStep()) {
+        clock.onUpToDate();
       }
     }
   }

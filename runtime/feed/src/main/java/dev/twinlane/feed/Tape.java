@@ -3,6 +3,8 @@ package dev.twinlane.feed;
 import dev.twinlane.wire.Ticks;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -34,8 +36,20 @@ final class Tape {
   private long next;
   private long lastNs;
 
-  Tape(int capacity) {
+  private final int symbols;
+
+  /** The quotes that the ticks before {@link #oldQuotesPlace} left. */
+  private Quotes oldQuotes;
+
+  private long oldQuotesPlace;
+
+  /** The places before which all quotes became void. */
+  private final NavigableSet<Long> voidPlaces = new TreeSet<>();
+
+  Tape(int capacity, int symbols) {
     this.capacity = capacity;
+    this.symbols = symbols;
+    oldQuotes = new Quotes(symbols);
     words = new long[WORDS * capacity];
   }
 
@@ -61,6 +75,10 @@ final class Tape {
 
   void add(long timeNs, long firstWord, long size) {
     int at = at(added++);
+    if (added - oldQuotesPlace > capacity) {
+      oldQuotes.take(words[at + 1], words[at + 2]);
+      oldQuotesPlace++;
+    }
     words[at] = timeNs;
     words[at + 1] = firstWord;
     words[at + 2] = size;
@@ -82,6 +100,30 @@ final class Tape {
   void restartAt(long number, long timeNs) {
     stretches.clear();
     leapTo(number, timeNs);
+  }
+
+  /** Takes the present quotes from books whose ticks it never had. */
+  void assume(Quotes quotes) {
+    oldQuotes = quotes;
+    oldQuotesPlace = added;
+    voidPlaces.clear();
+  }
+
+  /** Notes that no quote holds until the next ticks, which restate them all. */
+  void voidQuotes() {
+    voidPlaces.headSet(oldQuotesPlace).clear();
+    voidPlaces.add(added);
+  }
+
+  /** Returns the quotes that held just before a time. They are empty if it cannot tell. */
+  Quotes quotesBefore(long timeNs) {
+    Quotes quotes = oldQuotes.copy();
+    long place = oldQuotesPlace;
+    for (; place < added && words[at(place)] < timeNs; place++) {
+      quotes.take(words[at(place) + 1], words[at(place) + 2]);
+    }
+    boolean known = !voidPlaces.contains(place) && find(0, timeNs).lostUntilNs < timeNs;
+    return known ? quotes : new Quotes(symbols);
   }
 
   /** Finds the first tick, kept or to come, that is neither below a number nor before a time. */

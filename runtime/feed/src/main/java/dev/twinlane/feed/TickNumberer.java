@@ -108,9 +108,9 @@ final class TickNumberer implements MoldReceiver.Listener, TickSink {
     return malformed;
   }
 
-  /** Returns whether messages were lost, and the tape does not yet show it. */
-  boolean hidesLoss() {
-    return due == Leap.LOSS;
+  /** Returns whether the tape shows every loss, and the feed's times are credible. */
+  boolean isInStep() {
+    return due != Leap.LOSS && timeErrorNs() == 0;
   }
 
   /** Notes that the last message came straight from a line, so that its time should be now. */
@@ -137,12 +137,24 @@ final class TickNumberer implements MoldReceiver.Listener, TickSink {
     midnightNs = state.midnightNs;
     due = state.due;
     disbelieved = state.disbelieved;
+    Quotes quotes = new Quotes(numbers.size());
+    if (due == Leap.NONE) {
+      books.forEachQuote(
+          (symbol, kind, price, size) ->
+              quotes.take(Ticks.firstWord(kind, symbol, price), Math.min(size, Ticks.MAX_SIZE)));
+    }
+    tape.assume(quotes);
   }
 
   void onNewSession(boolean afterLoss) {
     replaceBooks(new byte[numbers.size()]);
     booksFrom = 1;
-    due = afterLoss || hidesLoss() ? Leap.LOSS : Leap.NEW_SESSION;
+    due = afterLoss || due == Leap.LOSS ? Leap.LOSS : Leap.NEW_SESSION;
+    tape.voidQuotes();
+  }
+
+  void onEndOfSession() {
+    tape.voidQuotes();
   }
 
   /**
@@ -152,6 +164,7 @@ final class TickNumberer implements MoldReceiver.Listener, TickSink {
     replaceBooks(books.save(numbers.size(), false));
     booksFrom = nextMessage;
     due = Leap.LOSS;
+    tape.voidQuotes();
   }
 
   /** Keeps the books, but goes on above a numbering that has got so far by a time. */
@@ -249,6 +262,10 @@ final class TickNumberer implements MoldReceiver.Listener, TickSink {
       setDisbelieved(true);
       return timeNs;
     }
+    if (repeatsAnotherSession(dayNs + sinceMidnightNs)) {
+      due = Leap.LOSS;
+      return timeNs;
+    }
     midnightNs = dayNs;
     timeNs = Math.max(timeNs, midnightNs + sinceMidnightNs);
     setDisbelieved(false);
@@ -258,6 +275,16 @@ final class TickNumberer implements MoldReceiver.Listener, TickSink {
       leap(timeNs / NS_PER_NUMBER, lostUntilNs);
     }
     return timeNs;
+  }
+
+  /**
+   * A session may cover the same hours as the one before it, or be one that was left. What is no
+   * newer than the last tick then only builds the books.
+   */
+  private boolean repeatsAnotherSession(long messageNs) {
+    return due != Leap.NONE
+        && booksFrom == 1
+        && (messageNs < timeNs || (messageNs == timeNs && due == Leap.LOSS));
   }
 
   private void setDisbelieved(boolean now) {

@@ -5,6 +5,7 @@ import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.StreamMessage;
 import dev.twinlane.wire.StreamService;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves the tape to a site's lanes, cut into the venue's days. A day's open and close have fixed
@@ -16,9 +17,6 @@ final class TickServer extends StreamService {
    */
   private static final long AT_OPEN = 1L << 46;
 
-  /** A quiet feed is taken to have sent all that is this much older than the venue's clock. */
-  private static final long QUIET_LAG_NS = 50_000_000;
-
   /** How long after the close a feed that is not in step may yet bring the day's last ticks. */
   private static final long CLOSE_WAIT_NS = 3_000_000_000L;
 
@@ -27,29 +25,35 @@ final class TickServer extends StreamService {
 
   private final Tape tape;
   private final VenueDays days;
+  private final FeedClock clock;
+
+  /** So many numbers follow a day's open, for the quotes that the night has left. */
+  private final int openingTicks;
+
   private boolean healthy;
+  private @Nullable Opening opening;
 
-  /** No tick before this time is still to come. */
-  private long throughNs;
-
-  /** What {@link #throughNs} was when a lane was first seen ahead of the tape, or 0. */
+  /** The venue's time when a lane was first seen ahead of the tape, or 0. */
   private long aheadSinceNs;
 
-  TickServer(Settings settings, Tape tape, VenueDays days) {
+  private record Opening(int day, Tape quotes) {}
+
+  TickServer(Settings settings, int symbols, Tape tape, VenueDays days, FeedClock clock) {
     super(settings);
     this.tape = tape;
     this.days = days;
+    this.clock = clock;
+    openingTicks = Quotes.PER_SYMBOL * symbols;
   }
 
-  /** {@code complete} says that the feed lives, and that nothing is known to be missing. */
-  void update(boolean nowHealthy, boolean complete, long messageNs) {
+  void setHealthy(boolean nowHealthy) {
     healthy = nowHealthy;
-    throughNs = Math.max(throughNs, Math.max(messageNs, complete ? quietNs() : 0));
   }
 
   /**
    * Returns the number at which a lane waits in vain, or 0. That happens if it followed a leap that
-   * every handler has since forgotten.
+   * every handler has since forgotten. Until the feed has come past the time at which the lane was
+   * seen ahead, this handler may just be late, and a leap would repeat ticks.
    */
   long strandedAt() {
     StreamMessage.Hours today = days.today();
@@ -61,8 +65,8 @@ final class TickServer extends StreamService {
       aheadSinceNs = 0;
       return 0;
     }
-    aheadSinceNs = aheadSinceNs == 0 ? throughNs : aheadSinceNs;
-    return throughNs - aheadSinceNs < STRANDED_AFTER_NS ? 0 : wanted - shift(today);
+    aheadSinceNs = aheadSinceNs == 0 ? Math.max(days.timeNs(), clock.provenNs()) : aheadSinceNs;
+    return clock.provenNs() - aheadSinceNs < STRANDED_AFTER_NS ? 0 : wanted - shift(today);
   }
 
   /** No feed is expected while the market is closed. */
@@ -76,7 +80,7 @@ final class TickServer extends StreamService {
     return new StreamMessage.Heartbeat(
         days.source(),
         StreamMessage.Life.UNKNOWN,
-        days.isOpen() ? throughNs : quietNs(),
+        days.isOpen() ? clock.presumedNs() : clock.punctualNs(),
         published(),
         false);
   }
@@ -90,7 +94,7 @@ final class TickServer extends StreamService {
       return endOf(today.day());
     }
     return tape.lastNs() < today.openNs()
-        ? Sequences.first(today.day()) + 1
+        ? Sequences.first(today.day()) + 1 + (restatesQuotes(today) ? openingTicks : 0)
         : tape.next() + shift(today);
   }
 
@@ -115,11 +119,14 @@ final class TickServer extends StreamService {
               : new StreamMessage.Session(sequence, day.closeNs(), false));
       return sequence + 1;
     }
+    if (Sequences.number(sequence) <= openingTicks && restatesQuotes(day)) {
+      return sendOpeningQuotes(link, sequence, day);
+    }
     long number = sequence - shift(day);
     Tape.Onward onward = tape.find(number, day.openNs());
     if (onward.number() > number) {
       // A lane that has had ticks which this tape never had may lack those that followed them.
-      boolean unknown = Sequences.number(sequence) > 1 && !tape.hasBeenAt(number);
+      boolean unknown = Sequences.number(sequence) > 1 + openingTicks && !tape.hasBeenAt(number);
       return pass(
           link,
           sequence,
@@ -130,15 +137,25 @@ final class TickServer extends StreamService {
     if (sent > 0) {
       sendTicks(link, tape.run, sent);
     }
-    boolean whole = throughNs >= day.closeNs();
+    boolean whole = clock.provenNs() >= day.closeNs();
     if (sent == 0 && (whole || days.timeNs() - CLOSE_WAIT_NS >= day.closeNs())) {
       return pass(link, sequence, close, !whole);
     }
     return sequence + sent;
   }
 
-  private long quietNs() {
-    return Math.max(0, days.timeNs() - QUIET_LAG_NS);
+  /** Before the first day, no lane has a quote to replace. */
+  private boolean restatesQuotes(StreamMessage.Hours day) {
+    return day.day() > 1 && clock.provenNs() >= day.openNs();
+  }
+
+  private long sendOpeningQuotes(Link link, long sequence, StreamMessage.Hours day) {
+    if (opening == null || opening.day != day.day()) {
+      opening = new Opening(day.day(), tape.quotesBefore(day.openNs()).restated(day.openNs()));
+    }
+    int sent = opening.quotes.encode(Sequences.number(sequence), sequence, Long.MAX_VALUE);
+    sendTicks(link, opening.quotes.run, sent);
+    return sequence + sent;
   }
 
   /** Nobody knows how many ticks a loss holds, so it is told as a gap of one. */

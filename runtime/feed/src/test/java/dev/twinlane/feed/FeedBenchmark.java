@@ -59,7 +59,7 @@ public final class FeedBenchmark {
 
   private static void time(
       Environment environment, FeedSettings settings, List<DirectBuffer> packets) {
-    Tape tape = new Tape(2 * FeedHandler.KEPT_MESSAGES);
+    Tape tape = new Tape(2 * FeedHandler.KEPT_MESSAGES, settings.symbols().size());
     MoldReceiver receiver =
         new MoldReceiver(
             FeedHandler.KEPT_MESSAGES,

@@ -37,6 +37,11 @@ public final class Books {
     }
   }
 
+  /** Takes one side of a symbol. */
+  public interface QuoteVisitor {
+    void visit(int symbol, TickKind kind, long price, long size);
+  }
+
   private final TickSink sink;
   private final Map<String, Book> books = new HashMap<>();
 
@@ -101,6 +106,14 @@ public final class Books {
         sink.onNews(timeNs, book.symbol(), BookNews.LEVELS_VOID, 0, 0);
       }
       top(book.number()).repeatQuotes(timeNs);
+      bypassTop(book.number());
+    }
+  }
+
+  /** Gives the quotes that are shown, with no tick. */
+  public void forEachQuote(QuoteVisitor visitor) {
+    for (Book book : listed) {
+      top(book.number()).forEachQuote(visitor);
       bypassTop(book.number());
     }
   }

@@ -92,6 +92,11 @@ public final class TopOfBook {
     sink.onTick(timeNs, symbol, ask.kind, ask.shownPrice, ask.shownSize);
   }
 
+  void forEachQuote(Books.QuoteVisitor visitor) {
+    visitor.visit(symbol, bid.kind, bid.shownPrice, (long) bid.shownSize);
+    visitor.visit(symbol, ask.kind, ask.shownPrice, (long) ask.shownSize);
+  }
+
   private static int bit(Halt cause) {
     return 1 << cause.ordinal();
   }

@@ -145,6 +145,11 @@ public final class MoldReceiver {
     return MoldPacket.session(packet);
   }
 
+  /** Returns whether the packet that was just taken ends its session. */
+  public boolean offeredEnd() {
+    return MoldPacket.endsSession(packet);
+  }
+
   /** Returns the number of the packet that was just taken. */
   public long offeredNumber() {
     return MoldPacket.number(packet);

@@ -1,0 +1,51 @@
+package dev.twinlane.feed;
+
+/** How far the feed has come, by what its lines have brought. */
+final class FeedClock {
+  /** A packet may be this much later than the one before it was. */
+  private static final long JITTER_NS = 50_000_000;
+
+  /** A quiet feed sends a heartbeat each second. */
+  private static final long HEARTBEAT_DUE_NS = 1_100_000_000;
+
+  private final VenueDays days;
+  private long lateNs;
+  private long provenNs;
+  private long presumedNs;
+
+  FeedClock(VenueDays days) {
+    this.days = days;
+  }
+
+  /** No tick before this time is still to come. */
+  long provenNs() {
+    return provenNs;
+  }
+
+  /** Like {@link #provenNs}, but it takes the feed for quiet until a heartbeat is overdue. */
+  long presumedNs() {
+    return presumedNs;
+  }
+
+  /** Returns the time that a punctual feed has reached. */
+  long punctualNs() {
+    return Math.max(0, days.timeNs() - JITTER_NS);
+  }
+
+  /** Notes the time of a message that came straight from a line. */
+  void onLiveMessage(long messageNs) {
+    lateNs = Math.max(0, days.timeNs() - messageNs);
+  }
+
+  /** Notes that a line has just shown that no message is missing. */
+  void onUpToDate() {
+    provenNs = Math.max(provenNs, punctualNs() - lateNs);
+  }
+
+  /** {@code complete} says that the feed lives, and that nothing is known to be missing. */
+  void update(boolean complete, long messageNs) {
+    provenNs = Math.max(provenNs, messageNs);
+    long quietNs = complete ? Math.min(punctualNs(), provenNs + HEARTBEAT_DUE_NS) : 0;
+    presumedNs = Math.max(presumedNs, Math.max(provenNs, quietNs));
+  }
+}

@@ -1,0 +1,206 @@
+package dev.twinlane.feed;
+
+import static dev.twinlane.io.Site.NORTH;
+import static dev.twinlane.io.Site.SOUTH;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.api.TickKind;
+import dev.twinlane.fakes.FakeNode;
+import dev.twinlane.feed.mold.MoldPacket;
+import dev.twinlane.feed.mold.RecentMessages;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What lanes hear as sessions, days and handlers begin and end. A trade's size is its serial. */
+class SessionsTest {
+  private static final long ORDER = 1L << 40;
+
+  private final Rig rig = new Rig(1);
+  private int serial;
+
+  @BeforeEach
+  void open() {
+    rig.open();
+    rig.run(200);
+    rig.perStep = 0;
+  }
+
+  @Test
+  void aReplayThatIsFasterThanTheFailureTimeoutRepeatsNothing() {
+    trade(5000, 4);
+    List<FakeNode> nodes = Stream.of("north.log", "south.log").map(rig.world::node).toList();
+    rig.lines = List.of();
+    nodes.forEach(FakeNode::crash);
+    nodes.forEach(FakeNode::restart);
+    rig.run(2000);
+    rig.lines = Rig.ACCESS.lines();
+    trade(30, 50);
+
+    expectEachTradeOnce("open");
+  }
+
+  @Test
+  void aSessionWhoseEndIsStillAnnouncedIsNotBegunAgain() {
+    trade(20, 10);
+    rig.world.network().cutOneWay(Names.EXCHANGE, "south.log");
+    rig.run(3000);
+    long end = rig.messages.next();
+    turnSession();
+    trade(100, 10);
+    rig.lines = List.of();
+    rig.world.network().healAll();
+    rig.sendHeader("MONDAY    ", end, MoldPacket.END_OF_SESSION);
+    rig.run(10);
+    rig.lines = Rig.ACCESS.lines();
+
+    assertThat(rig.status(SOUTH).session()).isEqualTo("TUESDAY");
+    trade(200, 10);
+    expectEachTradeOnce(NORTH, "open");
+  }
+
+  @Test
+  void aSessionThatRepeatsAnotherUnderANewNameGivesNoOldTick() {
+    trade(100, 10);
+    rig.session = "BACKUP    ";
+    rig.run(3000);
+    trade(20, 10);
+
+    expectEachTradeOnce("open", "gap");
+  }
+
+  @Test
+  void theCloseWaitsForTicksThatWereLostJustBeforeIt() {
+    trade(10, 10);
+    rig.lines = List.of();
+    trade(60, 10);
+    rig.close();
+    rig.lines = Rig.ACCESS.lines();
+    rig.run(300);
+
+    expectEachTradeOnce("open", "close");
+  }
+
+  @Test
+  void theCloseWaitsForALateFeed() {
+    rig.timeErrorNs = -600 * Rig.MS;
+    rig.run(1000);
+    trade(10, 10);
+    rig.close();
+    trade(10, 10);
+    rig.run(1000);
+
+    expectEachTradeOnce("open", "close");
+  }
+
+  @Test
+  void timeStandsOnceAHeartbeatIsOverdue() {
+    trade(10, 10);
+    rig.lines = List.of();
+    long diedNs = rig.timeNs();
+    rig.run(3000);
+
+    assertThat(rig.lane(NORTH).latestNs - diedNs).isLessThan(1100 * Rig.MS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5000})
+  void theOpenRestatesTheQuotesThatTheNightHasLeft(int nightsTrades) {
+    quoteAndClose();
+    turnSession();
+    rig.flow.writer.tradingAction("AAA", 'H').add(1, 'B', 9, "AAA", 490_000);
+    rig.flow.writer.add(2, 'S', 7, "BBB", 510_000);
+    trade(nightsTrades, 1);
+    rig.run(100);
+    rig.open();
+    rig.run(200);
+
+    expectSizes(0, 7);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void noQuoteOfAnEndedSessionStandsAtTheOpen(boolean nextHasBegun) {
+    quoteAndClose();
+    rig.sendHeader(rig.session, rig.messages.next(), MoldPacket.END_OF_SESSION);
+    if (nextHasBegun) {
+      turnSession();
+    }
+    rig.run(100);
+    rig.open();
+    rig.run(200);
+
+    expectSizes(0, 0);
+  }
+
+  @Test
+  void aHandlerThatTookItsTwinsBooksAtNightOpensWithTheSameQuotes() {
+    quoteAndClose();
+    turnSession();
+    rig.flow.writer.add(1, 'B', 9, "AAA", 490_000).add(2, 'S', 7, "BBB", 510_000);
+    rig.repeats = false;
+    rig.world.node("north.log").crash();
+    trade(5000, 1);
+    rig.world.node("north.log").restart();
+    rig.run(2000);
+    rig.open();
+    rig.run(200);
+
+    expectSizes(9, 7);
+  }
+
+  private void quoteAndClose() {
+    rig.flow.writer.tradingAction("AAA", 'T').add(ORDER, 'B', 5, "AAA", 2_000_000);
+    rig.run(10);
+    rig.close();
+  }
+
+  private void turnSession() {
+    rig.sendHeader(rig.session, rig.messages.next(), MoldPacket.END_OF_SESSION);
+    rig.run(10);
+    rig.session = "TUESDAY   ";
+    rig.messages = new RecentMessages(1 << 15);
+  }
+
+  private void trade(int count, long everyMs) {
+    for (int i = 0; i < count; i++) {
+      serial++;
+      rig.flow.writer.add(ORDER + serial, 'B', serial, "BBB", 100).execute(ORDER + serial, serial);
+      rig.run(everyMs);
+    }
+  }
+
+  private void expectEachTradeOnce(String... events) {
+    for (Site site : Site.values()) {
+      expectEachTradeOnce(site, events);
+    }
+  }
+
+  private void expectEachTradeOnce(Site site, String... events) {
+    assertThat(rig.lane(site).ticks.values())
+        .filteredOn(tick -> tick.kind() == TickKind.TRADE && tick.price() == 100)
+        .extracting(Lane.Tick::size)
+        .isEqualTo(LongStream.rangeClosed(1, serial).boxed().toList());
+    assertThat(rig.lane(site).events).containsExactly(events);
+  }
+
+  private void expectSizes(long bidOfAaa, long askOfBbb) {
+    for (Site site : Site.values()) {
+      Map<String, Long> sizes = new TreeMap<>();
+      rig.lane(site).ticks.values().stream()
+          .filter(tick -> tick.kind() != TickKind.TRADE)
+          .forEach(tick -> sizes.put(tick.symbol() + " " + tick.kind(), tick.size()));
+      assertThat(sizes)
+          .isEqualTo(Map.of("0 BID", bidOfAaa, "0 ASK", 0L, "1 BID", 0L, "1 ASK", askOfBbb));
+      assertThat(rig.lane(site).events).containsExactly("open", "close", "open");
+    }
+  }
+}
