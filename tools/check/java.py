@@ -51,7 +51,7 @@ def test_jobs(wanted: Callable[[str], bool]) -> Iterator[Job]:
     for sources in sorted(ROOT.glob("*/*/src/test/java")):
         module = sources.parents[2]
         classes = [name for name in _test_classes(sources) if wanted(name)]
-        # A fuzzed seed has a cap on its time, so it waits for no other class's threads.
+        # A fuzzed seed may exhaust the heap or never end, which must fail no other class.
         shared = [name for name in classes if module == SIMULATOR and "Fuzz" not in name]
         for index in range(min(SHARED_JVMS, len(shared))):
             yield _shared_job(f"sim.part{index + 1}", shared[index::SHARED_JVMS])

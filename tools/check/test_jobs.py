@@ -1,6 +1,7 @@
 import contextlib
 import io
 import os
+import re
 import sys
 import tempfile
 import unittest
@@ -37,6 +38,12 @@ class JobsTest(unittest.TestCase):
         self.assertFalse(jobs.run(python("killed", "import os; os.kill(os.getpid(), 9)")).passed)
         with mock.patch.object(jobs, "LIMIT_S", 1):
             self.assertFalse(jobs.run(python("hung", "import time; time.sleep(60)")).passed)
+
+    def test_no_patient_test_has_a_limit_on_wall_time(self) -> None:
+        sources = [s for m in java.PATIENT_MODULES for s in (jobs.ROOT / m / "src/test").rglob("*.java")]
+        limit = re.compile(r"@Timeout|assertTimeout")
+        self.assertTrue(sources)
+        self.assertEqual([s.name for s in sources if limit.search(s.read_text(encoding="utf-8"))], [])
 
     def test_the_longest_starts_first_and_an_unknown_one_early(self) -> None:
         order = self.out / "order"

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import os
 import re
+import signal
 import subprocess
 import tempfile
 from collections.abc import Sequence
@@ -104,7 +105,7 @@ def _probe(arguments: list[str], mutated: Path | None, threads: int, limit_s: in
     if arguments[0] == "test":
         options.append("-XX:TieredStopAtLevel=1")
     command = [java.jdk("java"), *options, "-cp", _class_path(mutated), "Probe", *arguments]
-    return _run(command, limit_s).splitlines()[-1].removeprefix("result:").strip()
+    return _run(command, limit_s * threads).splitlines()[-1].removeprefix("result:").strip()
 
 
 def _compile(files: Sequence[Path], into: Path) -> None:
@@ -118,15 +119,12 @@ def _class_path(mutated: Path | None) -> str:
 
 
 def _run(command: list[str], limit_s: int | None) -> str:
+    """Limits CPU time, since in CI a run may wait minutes for a core."""
     program = Path(command[0]).name
-    try:
-        done = subprocess.run(
-            command, cwd=ROOT, capture_output=True, text=True, timeout=limit_s, check=False
-        )
-    except subprocess.TimeoutExpired as error:
-        raise RunError(f"{program} did not end within {limit_s} s") from error
-    except OSError as error:
-        raise RunError(f"cannot run {program}: {error.strerror}") from error
+    limited = ["prlimit", "--core=0", f"--cpu={limit_s or 'unlimited'}:", *command]
+    done = subprocess.run(limited, cwd=ROOT, capture_output=True, text=True, check=False)
+    if done.returncode == -signal.SIGXCPU:
+        raise RunError(f"{program} did not end within {limit_s} s of CPU time")
     if done.returncode != 0:
         raise RunError(f"{program} failed: {(done.stderr + done.stdout).strip()[:2000]}")
     return done.stdout

@@ -5,14 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.twinlane.api.Strategy;
 import dev.twinlane.engine.sandbox.StrategyCode;
+import dev.twinlane.fakes.HangGuard;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -27,7 +28,6 @@ class BudgetsTest extends CompiledStrategies {
       """;
 
   @ParameterizedTest
-  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   @CsvSource(
       delimiter = '|',
       textBlock =
@@ -60,9 +60,13 @@ class BudgetsTest extends CompiledStrategies {
           '' | java.math.BigInteger.TEN.pow(500_000_000); | too many steps
           """)
   void aRunawayIsStoppedInsideALibraryToo(String members, String bug, String budget)
-      throws IOException {
-    Replica replica = afterOneTick(code(members, bug).admit("Mine"), Entry.Rules.LATEST);
-    assertThat(replica.fault()).isEqualTo("onTick at position 3 took " + budget);
+      throws Throwable {
+    HangGuard.run(
+        Duration.ofSeconds(120),
+        () -> {
+          Replica replica = afterOneTick(code(members, bug).admit("Mine"), Entry.Rules.LATEST);
+          assertThat(replica.fault()).isEqualTo("onTick at position 3 took " + budget);
+        });
   }
 
   @ParameterizedTest

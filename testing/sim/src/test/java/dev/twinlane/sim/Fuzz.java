@@ -1,9 +1,9 @@
 package dev.twinlane.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import com.sun.management.ThreadMXBean;
+import dev.twinlane.fakes.HangGuard;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -19,7 +19,7 @@ import org.junit.jupiter.api.function.ThrowingConsumer;
 
 /** Spoils bytes by a seed, and runs each seed under a cap on time and on allocation. */
 final class Fuzz {
-  /** Far above what any seed needs: it tells a hang from a slow machine. */
+  /** Far above the CPU time that any seed needs. */
   private static final Duration TIME_CAP = Duration.ofSeconds(60);
 
   private static final long ALLOCATION_CAP_BYTES = 512 << 20;
@@ -65,9 +65,9 @@ final class Fuzz {
         .mapToObj(seed -> DynamicTest.dynamicTest("seed " + seed, () -> run(seed, trial)));
   }
 
-  private static void run(long seed, ThrowingConsumer<Fuzz> trial) {
+  private static void run(long seed, ThrowingConsumer<Fuzz> trial) throws Throwable {
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-    assertTimeoutPreemptively(
+    HangGuard.run(
         TIME_CAP,
         () -> {
           try {

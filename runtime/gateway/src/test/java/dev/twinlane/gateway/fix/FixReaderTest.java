@@ -3,6 +3,7 @@ package dev.twinlane.gateway.fix;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.twinlane.fakes.HangGuard;
 import dev.twinlane.fakes.fix.FakeFixMessage;
 import dev.twinlane.io.MalformedException;
 import java.nio.charset.StandardCharsets;
@@ -10,7 +11,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
-import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -74,8 +74,8 @@ class FixReaderTest {
         "8=FIX.4.2|9=5|",
         "HTTP/1.1 400 Bad"
       })
-  void whatCannotBeFramedIsRefusedAtOnce(String head) {
-    Assertions.assertTimeoutPreemptively(
+  void whatCannotBeFramedIsRefusedAtOnce(String head) throws Throwable {
+    HangGuard.run(
         Duration.ofSeconds(20),
         () ->
             assertThatThrownBy(() -> read(SOUND + head + "35=0|10=000|"))
