@@ -78,8 +78,7 @@ final class Fuzz {
           assertThat(threads.getCurrentThreadAllocatedBytes())
               .as("bytes that seed %d allocated", seed)
               .isLessThan(ALLOCATION_CAP_BYTES);
-        },
-        "seed " + seed);
+        });
   }
 
   /** Returns a copy with one change. Places near the start, where headers lie, are favoured. */
