@@ -76,6 +76,10 @@ public final class ReplicaFields {
     FROZEN_AT(44),
     /** The number under which it goes on in another lane, or 0. */
     SUCCESSOR(45),
+    /** How many reports its predecessor in another lane has passed on. */
+    LATE_REPORTS(38),
+    /** How many ticks it has not heard while missed reports waited. */
+    UNHEARD_TICKS(39),
     /** The log time at which the latest flatten gives up, or 0 if it was resumed since. */
     FLATTEN_UNTIL_NS(48),
     /** While reports are late, the time before which it has them all. Otherwise 0. */

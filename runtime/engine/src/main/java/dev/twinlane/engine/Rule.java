@@ -79,6 +79,12 @@ public enum Rule {
   TICKS_RATIONED(3),
   /** An order can have far more than eight legs. */
   WIDE_BASKETS(3),
+  /** A split also converts limits in shares, missed reports and later busts, and rounds once. */
+  SPLITS_CONVERT_ALL(4),
+  /** A trade that is reported after a strategy has left its lane is booked by its successor. */
+  REPORTS_FOLLOW_A_MOVE(4),
+  /** Missed reports have a report as their cause, and ticks that they hold back count as a gap. */
+  CATCHING_UP_IS_TOLD(4),
   ;
 
   private final int since;

@@ -334,11 +334,24 @@ public sealed interface Entry
    *
    * @param strategy a name, or {@link Halt#ALL}, which covers those deployed later too
    * @param cancelOrders whether the orders that are open are cancelled
+   * @param id of an order for all, the same in every lane, so that an exemption can name it. Else 0
    */
   @Tag(44)
   @Handling(from = OPERATOR, replicas = ALL, laneState = true, audited = true)
-  record ReduceOnly(String strategy, boolean on, boolean cancelOrders, String operator)
+  record ReduceOnly(
+      String strategy, boolean on, boolean cancelOrders, String operator, @Since(6) long id)
       implements Entry {
+    /** The cluster version from which an order for all has an ID. */
+    public static final int ID_SINCE = 4;
+
+    public ReduceOnly(String strategy, boolean on, boolean cancelOrders, String operator) {
+      this(strategy, on, cancelOrders, operator, 0);
+    }
+
+    public ReduceOnly withId(long other) {
+      return new ReduceOnly(strategy, on, cancelOrders, operator, other);
+    }
+
     public boolean covers(String name) {
       return names(strategy, name);
     }

@@ -4,6 +4,7 @@ import static dev.twinlane.wire.Handling.Origin.OPERATOR;
 import static dev.twinlane.wire.Handling.Replicas.NONE;
 import static dev.twinlane.wire.Handling.Replicas.ONE;
 
+import dev.twinlane.io.Since;
 import dev.twinlane.io.Tag;
 import java.util.List;
 import java.util.Optional;
@@ -16,6 +17,9 @@ import java.util.Optional;
 public sealed interface LaneChange extends Entry {
   /** The cluster version that brought these entries. */
   int SINCE = 3;
+
+  /** The cluster version from which halts and reports follow a strategy to its new lane. */
+  int FOLLOWED_SINCE = 4;
 
   String operator();
 
@@ -58,6 +62,7 @@ public sealed interface LaneChange extends Entry {
    * @param signals the last batch of each source, the oldest first
    * @param haltsLifted the IDs of the halts of all that stand, but were lifted for this strategy
    * @param reduceAllUndone likewise for reduce-only
+   * @param reduceAllId the ID of that order
    */
   record Baggage(
       List<Entry.Halt> halts,
@@ -67,5 +72,10 @@ public sealed interface LaneChange extends Entry {
       List<SignalEntry.Published> signals,
       List<Long> haltsLifted,
       boolean reduceAllUndone,
-      List<ManualEntry.Key> manualKeys) {}
+      List<ManualEntry.Key> manualKeys,
+      @Since(6) long reduceAllId) {
+    public boolean isExemptFrom(Entry.ReduceOnly ofAll) {
+      return reduceAllUndone && reduceAllId == ofAll.id();
+    }
+  }
 }

@@ -17,6 +17,7 @@ import dev.twinlane.node.admin.SignalMessage;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.LaneChange;
+import dev.twinlane.wire.Order;
 import dev.twinlane.wire.SignalBatch;
 import java.io.IOException;
 import java.util.List;
@@ -159,7 +160,7 @@ class LaneChangeScriptsTest {
     var latch = new HaltMessage.Latch(new Entry.Halt(9, Entry.Halt.ALL, false, "ann", ""), false);
     mover.askLane(0, latch, HaltMessage.Latched.class);
     mover.askLane(1, latch, HaltMessage.Latched.class);
-    script.command(new Entry.ReduceOnly(Entry.Halt.ALL, true, false, "ann"));
+    script.command(new Entry.ReduceOnly(Entry.Halt.ALL, true, false, "ann").withId(7));
     script.submit(
         new Entry.Lift(NAME, script.stage.checks.facts().position(0), "ann"), Operator.Files.NONE);
     script.submit(new Entry.ReduceOnly(NAME, false, false, "ann"), Operator.Files.NONE);
@@ -168,6 +169,51 @@ class LaneChangeScriptsTest {
     assertThat(replica(script, 4).ledger().restraints.isReduceOnly()).isFalse();
     openNextDay(script);
     awaitOrdersOf(script, 4);
+  }
+
+  @Test
+  void laneThatAStrategyHasVacatedNoLongerAnswersForItsHalt() throws IOException {
+    Script script = afterTheClose(11, false);
+    ScriptedMover mover = new ScriptedMover(script, () -> {});
+    moveUntilDone(script, mover, 0, 4);
+
+    var latch = new HaltMessage.Latch(new Entry.Halt(9, NAME, false, "ann", ""), false);
+
+    assertThat(mover.askLane(0, latch, HaltMessage.Latched.class).known()).isFalse();
+    assertThat(mover.askLane(1, latch, HaltMessage.Latched.class).known()).isTrue();
+  }
+
+  @Test
+  void haltThatOnlyTheOldLaneHasLoggedBindsTheSuccessorFromItsStart() throws IOException {
+    Script script = afterTheClose(12, false);
+    ScriptedMover mover = new ScriptedMover(script, () -> {});
+    cutOffAfter(script, "entry Arrive");
+    var latch = new HaltMessage.Latch(new Entry.Halt(9, NAME, false, "ann", ""), false);
+    script.stage.checks.facts().halts().given(1, latch.halt());
+    mover.askLane(0, latch, HaltMessage.Latched.class);
+
+    openNextDay(script);
+    script.runMs(3000);
+    moveUntilDone(script, mover, 0, 4);
+    script.runMs(1000);
+
+    assertThat(script.tap.sent)
+        .noneMatch(seen -> seen.order().strategy == 4 && seen.order().kind != Order.Kind.CANCEL);
+    assertThat(replica(script, 4).ledger().restraints.isHalted()).isTrue();
+  }
+
+  @Test
+  void exemptionThatWasReadBeforeANewReduceOnlyOfAllDoesNotOutlastIt() throws IOException {
+    Script script = afterTheClose(13, false);
+    script.command(new Entry.ReduceOnly(Entry.Halt.ALL, true, false, "ann").withId(7));
+    script.submit(new Entry.ReduceOnly(NAME, false, false, "ann"), Operator.Files.NONE);
+    ScriptedMover mover = new ScriptedMover(script, () -> {});
+    mover.beforeArrival =
+        () -> script.command(new Entry.ReduceOnly(Entry.Halt.ALL, true, false, "ann"));
+
+    moveUntilDone(script, mover, 0, 4);
+
+    assertThat(replica(script, 4).ledger().restraints.isReduceOnly()).isTrue();
   }
 
   private static SignalMessage.Signalled signal(ScriptedMover mover, int lane, int strategy)

@@ -114,6 +114,24 @@ class LateReportsTest {
         .containsExactly("no replica in reach has caught up with one");
   }
 
+  @Seeds
+  void noCancellationIsLoggedUnderATimeThatTheLaneHasCalledComplete(long seed) {
+    Setting setting = Setting.northTrades(seed);
+    setting.maxAgeNs = 100 * MILLISECOND_NS;
+    Script script = new Script(setting);
+    script.network.delay(Script.NORTH_WORKER, Script.NORTH_LOG, 150 * MILLISECOND_NS, 0);
+    script.network.delay(Script.SOUTH_WORKER, Script.SOUTH_LOG, 150 * MILLISECOND_NS, 0);
+    List<Long> times = script.stage.checks.facts().cancellationTimesNs;
+
+    for (int poll = 0; poll < 100; poll++) {
+      long completeNs = script.lane(Script.SOUTH_LOG).reported().beforeNs();
+      int seen = times.size();
+      script.runMs(50);
+      assertThat(times.subList(seen, times.size())).allMatch(timeNs -> timeNs >= completeNs);
+    }
+    assertThat(times).isNotEmpty();
+  }
+
   private static long ageNs(Script script, Survey survey) {
     var page =
         (BooksMessage.Inventories)

@@ -12,6 +12,7 @@ import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.DeployMessage;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.LaneChange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
@@ -29,6 +30,9 @@ final class ScriptedMover implements LaneMove.Cluster {
 
   private final Script script;
   private final Interruption interruption;
+
+  /** Runs once the baggage has been read. */
+  Runnable beforeArrival = () -> {};
 
   ScriptedMover(Script script, Interruption interruption) {
     this.script = script;
@@ -58,6 +62,10 @@ final class ScriptedMover implements LaneMove.Cluster {
 
   @Override
   public void command(int lane, Entry entry, boolean trial) throws IOException {
+    if (entry instanceof LaneChange.Arrive && !trial) {
+      beforeArrival.run();
+    }
+
     long id = script.world.random().nextLong();
     insist(
         site -> log(site, lane),

@@ -18,10 +18,20 @@ import java.util.function.Function;
 /**
  * Sends one command's entries to the lanes' leaders. They log it once, and refuse it if it would
  * undo something that its operator had not seen.
+ *
+ * @param idInAllLanes the ID of a command that lanes must know to be the same one
  */
-public record Commander(Operator operator, Duration timeout) {
+public record Commander(Operator operator, Duration timeout, long idInAllLanes) {
   private static final int ENTRIES_A_COMMAND = 128;
   private static final int BYTES_A_COMMAND = 1 << 20;
+
+  public Commander(Operator operator, Duration timeout) {
+    this(operator, timeout, drawId());
+  }
+
+  private static long drawId() {
+    return UUID.randomUUID().getLeastSignificantBits();
+  }
 
   /**
    * Logs entries for which the caller names no {@link LogSeen}: they apply whatever the present
@@ -125,7 +135,10 @@ public record Commander(Operator operator, Duration timeout) {
 
   void send(int lane, List<Entry> entries, long seen, boolean trial) throws IOException {
     for (List<Entry> part : inCommands(entries, entry -> entry)) {
-      long id = UUID.randomUUID().getLeastSignificantBits();
+      long id =
+          entries.size() == 1 && entries.get(0) instanceof Entry.ReduceOnly
+              ? idInAllLanes
+              : drawId();
       List<byte[]> encoded = part.stream().map(Entry.CODEC::toBytes).toList();
       boolean changes = !trial && !part.stream().allMatch(Commander::mayComeToNothing);
       try {

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +47,14 @@ final class Halting {
 
   /** By node, why it has not confirmed the halt. */
   private final Map<String, String> unreachable = new TreeMap<>();
+
+  /** The nodes that were asked after a lane that the strategy is leaving had logged the halt. */
+  private final Set<String> askedSinceLeaving = new HashSet<>();
+
+  /**
+   * The lanes whose leaders have answered that. One that it reaches later gets the halt with it.
+   */
+  private final Set<Integer> heardSinceLeaving = new HashSet<>();
 
   private final Halt halt;
   private boolean anyName;
@@ -157,7 +166,9 @@ final class Halting {
   }
 
   private HaltOutcome outcome(Predicate<String> inReach) throws IOException {
-    boolean mayConcernAnyLane = halt.strategy().equals(Halt.ALL) || unknownForSure();
+    boolean mayConcernAnyLane =
+        halt.strategy().equals(Halt.ALL)
+            || lanes().stream().allMatch(lane -> led(lane) && !hosts(lane));
     if (mayConcernAnyLane
         && answers.values().stream().anyMatch(one -> one.lanes() > config.topology().lanes())) {
       throw new IOException(
@@ -221,6 +232,10 @@ final class Halting {
 
   private void start(List<String> endpoints, Duration timeout) {
     byte[] request = AdminMessage.CODEC.toBytes(new HaltMessage.Latch(halt, anyName));
+    if (IntStream.range(0, config.topology().lanes()).anyMatch(lane -> holds(lane, true))) {
+      askedSinceLeaving.addAll(endpoints);
+    }
+
     endpoints.forEach(to -> asked.put(to, calls.start(to, AdminMessage.SERVICE, request, timeout)));
   }
 
@@ -245,6 +260,9 @@ final class Halting {
       AdminMessage answer = call.await(AdminMessage.CODEC);
       if (answer instanceof Latched latched) {
         answers.put(endpoint, latched);
+        if (latched.leads() && askedSinceLeaving.contains(endpoint)) {
+          heardSinceLeaving.add(Names.laneOf(endpoint));
+        }
         fresh |= latched.leads() && latched.stage() == HaltStage.LATCHED;
         mayBeLatched |= latched.stage() != HaltStage.IGNORED;
         problem = latched.problem();
@@ -287,15 +305,34 @@ final class Halting {
     return again;
   }
 
-  /** Returns the lanes that the halt may concern: those that know the name, or else all. */
+  /**
+   * Returns the lanes that the halt may concern. A node that is behind may know the name of a
+   * strategy that has left its lane, so that rules no other lane out.
+   */
   private List<Integer> lanes() {
     List<Integer> all = IntStream.range(0, config.topology().lanes()).boxed().toList();
-    List<Integer> knowing = all.stream().filter(lane -> any(lane, Latched::known)).toList();
-    return knowing.isEmpty() || halt.strategy().equals(Halt.ALL) ? all : knowing;
+    List<Integer> hosting = all.stream().filter(this::hosts).toList();
+    return hosting.isEmpty() || halt.strategy().equals(Halt.ALL) ? all : hosting;
+  }
+
+  private boolean hosts(int lane) {
+    return any(lane, one -> one.leads() && one.known() && !one.leaving()) || holds(lane, false);
   }
 
   private boolean logged() {
-    return lanes().stream().allMatch(lane -> any(lane, one -> one.known() && reachedTheLog(one)));
+    return lanes().stream()
+        .allMatch(lane -> hosts(lane) ? holds(lane, false) : heardSinceLeaving.contains(lane));
+  }
+
+  /** Returns whether a lane's log holds the halt. A worker cannot tell who has left its lane. */
+  private boolean holds(int lane, boolean leaving) {
+    return answers.entrySet().stream()
+        .filter(answer -> Names.laneOf(answer.getKey()) == lane)
+        .filter(
+            answer ->
+                halt.strategy().equals(Halt.ALL) || Names.isLogNode(Names.nodeOf(answer.getKey())))
+        .map(Map.Entry::getValue)
+        .anyMatch(one -> one.known() && one.leaving() == leaving && reachedTheLog(one));
   }
 
   /** A node that is cut off may have read an earlier halt of this ID, and not its lifting. */

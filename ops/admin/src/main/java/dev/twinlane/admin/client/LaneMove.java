@@ -173,12 +173,14 @@ public final class LaneMove {
     String name = old.description().deployment().name();
     // One may have been given just before the new lane knew the name.
     for (Entry.Halt halt : old.baggage().halts()) {
-      var latch = new HaltMessage.Latch(halt.repeatedFor(name), true);
-      while (cluster.askLane(to, latch, HaltMessage.Latched.class).stage()
-          == HaltMessage.HaltStage.LATCHED) {
-        cluster.await("the halt of " + name + " to be logged in lane " + to);
+      // The log takes an ID once, even if it came before the strategy.
+      if (repeat(halt.repeatedFor(name)) == HaltMessage.HaltStage.LIFTED
+          && cluster.askLane(to, new HaltMessage.GetFreed(name), HaltMessage.Freed.class).position()
+              == 0) {
+        repeat(halt.as(halt.id() + 1, halt.reason()).repeatedFor(name));
       }
     }
+
     Passage now = passage(to, old.crossing().successor());
     while (!now.saved() || now.description().pending() || hasLuggage(now)) {
       if (now.saved() && !now.description().pending()) {
@@ -192,6 +194,17 @@ public final class LaneMove {
       }
       cluster.await("both replicas of " + name + " to run in lane " + to);
       now = passage(to, old.crossing().successor());
+    }
+  }
+
+  private HaltMessage.HaltStage repeat(Entry.Halt halt) throws IOException {
+    while (true) {
+      HaltMessage.HaltStage stage =
+          cluster.askLane(to, new HaltMessage.Latch(halt, true), HaltMessage.Latched.class).stage();
+      if (stage != HaltMessage.HaltStage.LATCHED) {
+        return stage;
+      }
+      cluster.await("the halt of " + halt.strategy() + " to be logged in lane " + to);
     }
   }
 

@@ -73,6 +73,26 @@ class TrueRefusalsTest extends ScriptedNodes {
     assertThat(halt(PATIENCE).logged()).isTrue();
   }
 
+  @Test
+  void theLogOfALaneThatAStrategyIsLeavingDoesNotVouchForItsHalt() throws Exception {
+    serve("south.log/0", request -> new Latched(HaltStage.LOGGED, true, true, false, "", 2, true));
+    serve("north.worker1/0", request -> new Latched(HaltStage.LOGGED, true, false, false, ""));
+    AtomicBoolean latched = new AtomicBoolean();
+    serve(
+        "north.worker1/1",
+        request -> {
+          latched.set(((HaltMessage.Latch) request).anyName());
+          return new Latched(
+              latched.get() ? HaltStage.LATCHED : HaltStage.IGNORED, false, false, false, "");
+        });
+
+    assertThat(halt(Duration.ofSeconds(10)).complete()).isFalse();
+    assertThat(latched).isTrue();
+
+    serve("south.log/1", request -> UNKNOWN);
+    assertThat(halt(PATIENCE).logged()).isTrue();
+  }
+
   @ParameterizedTest
   @CsvSource({"true, true", "true, false", "false, true"})
   void aHaltThatWasLoggedBeforeTheDeploymentIsGivenAnew(boolean leaderKnew, boolean newId)

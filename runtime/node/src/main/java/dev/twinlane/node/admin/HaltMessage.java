@@ -1,5 +1,6 @@
 package dev.twinlane.node.admin;
 
+import dev.twinlane.io.Since;
 import dev.twinlane.io.Tag;
 import dev.twinlane.wire.Entry;
 
@@ -21,18 +22,25 @@ public sealed interface HaltMessage extends AdminMessage {
    * @param cancelAsked whether it has asked the exchange to cancel resting orders
    * @param problem why the halt holds in memory only, or empty
    * @param lanes how many lanes the cluster has by a log node's files, or 0
+   * @param leaving whether the strategy is on its way to another lane, which may have it already
    */
   @Tag(35)
   record Latched(
-      HaltStage stage, boolean known, boolean leads, boolean cancelAsked, String problem, int lanes)
+      HaltStage stage,
+      boolean known,
+      boolean leads,
+      boolean cancelAsked,
+      String problem,
+      int lanes,
+      @Since(6) boolean leaving)
       implements HaltMessage {
     public Latched(
         HaltStage stage, boolean known, boolean leads, boolean cancelAsked, String problem) {
-      this(stage, known, leads, cancelAsked, problem, 0);
+      this(stage, known, leads, cancelAsked, problem, 0, false);
     }
 
     public Latched withLanes(int count) {
-      return new Latched(stage, known, leads, cancelAsked, problem, count);
+      return new Latched(stage, known, leads, cancelAsked, problem, count, leaving);
     }
   }
 

@@ -54,7 +54,7 @@ final class CommandAppender {
     repeatFor(
         deploy.deployment().name(),
         haltOfAll.filter(halt -> !lifted || !baggage.haltsLifted().contains(halt.id())),
-        reduceAll.filter(any -> !baggage.reduceAllUndone()));
+        reduceAll.filter(order -> !baggage.isExemptFrom(order)));
     sequencer.addRulesAndOpen();
     wanted.publish();
   }

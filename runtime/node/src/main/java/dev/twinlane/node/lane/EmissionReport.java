@@ -59,7 +59,7 @@ record EmissionReport(LaneState state, WorkerHealth health, long nowNs) {
     String suspension = state.suspension(strategy);
     if (!suspension.isEmpty()) {
       return suspension;
-    } else if (strategy.isBetweenLanes()) {
+    } else if (strategy.isBetweenLanes() || state.barsEmitter(strategy)) {
       return "it " + strategy.describeCrossing();
     }
     Site site = right.holder() == 0 ? strategy.deployment.home() : right.site();

@@ -17,6 +17,7 @@ import dev.twinlane.node.link.Control;
 import dev.twinlane.node.link.HaltCourier;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Entry.Halt;
+import dev.twinlane.wire.LaneChange;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -71,22 +72,38 @@ final class HaltRelay implements LinkHandler {
   void onRequest(HaltMessage.Latch request, boolean leads, Consumer<Latched> answer) {
     Halt halt = request.halt();
     PendingHalts.check(halt);
-    boolean known = halt.strategy().equals(Halt.ALL) || named(halt).findAny().isPresent();
-    if (!known && !request.anyName()) {
+    if (!knows(halt) && !request.anyName()) {
       answer.accept(new Latched(HaltStage.IGNORED, false, leads, false, ""));
     } else if (isLogged(halt)) {
-      answer.accept(new Latched(stage(halt), known, leads, false, ""));
+      answer.accept(latched(halt, leads, ""));
     } else {
       latch(halt);
-      latches.save(
-          problem -> answer.accept(new Latched(stage(halt), known, leads, false, problem)));
+      latches.save(problem -> answer.accept(latched(halt, leads, problem)));
     }
+  }
+
+  private Latched latched(Halt halt, boolean leads, String problem) {
+    boolean leaving =
+        state.get().version() >= LaneChange.FOLLOWED_SINCE && knows(halt) && hasLeft(halt);
+    return new Latched(stage(halt), knows(halt), leads, false, problem, 0, leaving);
+  }
+
+  private boolean knows(Halt halt) {
+    return halt.strategy().equals(Halt.ALL) || named(halt.strategy()).findAny().isPresent();
+  }
+
+  /** Returns whether the one strategy that a halt names has gone on to another lane. */
+  private boolean hasLeft(Halt halt) {
+    return state.get().strategies().stream()
+        .filter(strategy -> strategy.deployment.name().equals(halt.strategy()))
+        .map(strategy -> strategy.crossing.hasLeft())
+        .reduce(Boolean::logicalAnd)
+        .orElse(false);
   }
 
   HaltMessage.Freed freed(String name) {
     return new HaltMessage.Freed(
-        state.get().strategies().stream()
-            .filter(strategy -> name.equals(Halt.ALL) || name.equals(strategy.deployment.name()))
+        named(name)
             .filter(strategy -> !strategy.hold.stands())
             .mapToLong(strategy -> strategy.hold.position())
             .min()
@@ -157,7 +174,7 @@ final class HaltRelay implements LinkHandler {
       }
     } else if (!latches.isLogged(halt)) {
       proposer.accept(halt);
-    } else if (stands(halt)) {
+    } else if (stands(halt) && !hasLeft(halt)) {
       HaltCourier.send(link, new HaltCourier.Parcel(lane, halt, true));
     }
   }
@@ -190,11 +207,12 @@ final class HaltRelay implements LinkHandler {
   /** Returns whether the log has all that a halt names halted, by it or by a later one. */
   private boolean stands(Halt halt) {
     return (!halt.strategy().equals(Halt.ALL) || state.get().halts.all().stands())
-        && named(halt).allMatch(strategy -> strategy.hold.stands());
+        && named(halt.strategy()).allMatch(strategy -> strategy.hold.stands());
   }
 
-  private Stream<StrategyRecord> named(Halt halt) {
+  private Stream<StrategyRecord> named(String scope) {
     return state.get().strategies().stream()
-        .filter(strategy -> halt.covers(strategy.deployment.name()));
+        .filter(
+            strategy -> Entry.names(scope, strategy.deployment.name()) && !strategy.hasVacated());
   }
 }

@@ -100,7 +100,11 @@ final class Leadership {
     } else if (Codec.tag(buffer, offset) == UNANSWERED_TAG) {
       propose((Entry.Unanswered) Entry.CODEC.decode(buffer, offset, length));
     } else if (appender.hasRoom() && !wastesReserve(buffer, offset, length)) {
-      appender.add(buffer, offset, length);
+      if (Codec.tag(buffer, offset) == Report.TAG) {
+        sequencer.addCancellation(buffer, offset, length);
+      } else {
+        appender.add(buffer, offset, length);
+      }
     }
   }
 

@@ -287,7 +287,7 @@ public final class LogLane implements Agent {
               log,
               fitness.aside,
               inputs,
-              reportWatch.reported(),
+              reportWatch.reported(state),
               fitness.caughtUp(),
               state,
               traffic,

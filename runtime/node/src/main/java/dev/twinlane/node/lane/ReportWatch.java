@@ -1,6 +1,7 @@
 package dev.twinlane.node.lane;
 
 import dev.twinlane.node.admin.Reported;
+import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.venue.Source;
 import dev.twinlane.wire.StreamMessage;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +29,12 @@ final class ReportWatch {
     return beforeNs;
   }
 
-  Reported reported() {
-    return new Reported(beforeNs, position);
+  /** Cancellations come from workers, and {@link Sequencer#addCancellation} dates them. */
+  Reported reported(LaneState state) {
+    boolean mayCancel = state.timeNs != 0 && !state.strategies().isEmpty();
+    long nextCancellationNs = mayCancel ? Math.max(state.timeNs, state.reportedNs) + 1 : beforeNs;
+    return new Reported(
+        Math.min(beforeNs, nextCancellationNs), Math.max(position, state.cancelledAt));
   }
 
   private boolean reach(StreamMessage.Heartbeat heartbeat) {

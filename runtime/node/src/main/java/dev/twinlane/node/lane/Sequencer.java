@@ -78,6 +78,9 @@ final class Sequencer {
   /** The latest time that the report stream has shown. */
   private long reportsNs;
 
+  /** The latest time of a report in the log. */
+  private long loggedReportNs;
+
   private long checkpointAtNs;
 
   Sequencer(
@@ -104,6 +107,7 @@ final class Sequencer {
     timeNs = silence.isOver() ? state.timeNs : silence.sinceNs();
     watch.onClock(timeNs);
     clockNs = state.timeNs;
+    loggedReportNs = state.reportedNs;
     state.strategies().forEach(inputs.wanted::update);
     inputs.wanted.publish();
     if (!state.strategies().isEmpty()) {
@@ -141,6 +145,16 @@ final class Sequencer {
 
   long logTimeNs() {
     return Math.max(timeNs, clockNs);
+  }
+
+  /** Logs a worker's cancellation, dated after every time that the log may be complete up to. */
+  void addCancellation(DirectBuffer buffer, int offset, int length) {
+    report.read(buffer, offset, length);
+    long completeNs = Math.max(Math.max(logTimeNs(), state.timeNs), loggedReportNs);
+    report.timeNs = Math.max(report.timeNs, completeNs + 1);
+    appender.buffer().putBytes(appender.body(), buffer, offset, length);
+    report.write(appender.buffer(), appender.body());
+    appender.finish(length, 1);
   }
 
   boolean isOpen() {
@@ -540,6 +554,7 @@ final class Sequencer {
         if (report.sequence == next) {
           if (state.find(report.order.strategy) != null) {
             tellLateness(report.timeNs);
+            loggedReportNs = Math.max(loggedReportNs, report.timeNs);
             appender.add(buffer, offset, length);
           }
           next++;

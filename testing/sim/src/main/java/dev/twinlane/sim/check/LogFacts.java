@@ -17,6 +17,7 @@ import dev.twinlane.wire.Records;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.Ticks;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads each committed batch once: checks that its inputs are whole, and keeps what others ask. */
 public final class LogFacts {
+  /** The time that each cancellation bears, in the order of their commits. */
+  public final List<Long> cancellationTimesNs = new ArrayList<>();
+
   final boolean hasGateway;
   private final Events events;
   private final long[] positions;
@@ -232,6 +236,7 @@ public final class LogFacts {
       events.log(endpoint, "cancellation void after a grant", "at", position);
     } else {
       cancellations.add(List.of((long) report.order.strategy, report.order.id));
+      cancellationTimesNs.add(report.timeNs);
     }
   }
 

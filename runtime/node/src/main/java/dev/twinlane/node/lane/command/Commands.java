@@ -143,8 +143,14 @@ public final class Commands {
         checkOperator(order.operator());
         require(
             order.strategy().equals(Entry.Halt.ALL)
-                || deployed.values().stream().anyMatch(one -> order.covers(one.name())),
+                || state.strategies().stream()
+                    .anyMatch(
+                        one -> order.covers(one.deployment.name()) && !one.crossing.hasLeft()),
             "no such strategy in lane " + lane);
+        if (order.strategy().equals(Entry.Halt.ALL)) {
+          long id = order.id() == 0 ? command.id() : order.id();
+          entry = order.withId(state.version() >= Entry.ReduceOnly.ID_SINCE ? id : 0);
+        }
       } else if (entry instanceof LimitEntry.Policy policy) {
         require(command.entries().size() == 1, "a change of groups is a command by itself");
         check(policy, state);

@@ -130,6 +130,12 @@ public final class LaneState {
 
   private long feedBackAtNs;
 
+  /** The latest time of a venue's report. No summary keeps it, since log time soon passes it. */
+  public long reportedNs;
+
+  /** Where the last cancellation that this process has read stands. */
+  public long cancelledAt;
+
   public final Cursors cursors = new Cursors();
   public final LeaseLimits leaseLimits = new LeaseLimits();
   public long ticks;
@@ -279,6 +285,7 @@ public final class LaneState {
   /** Returns whether no worker may emit for a strategy. */
   public boolean barsEmitter(StrategyRecord strategy) {
     return !stopReason.isEmpty()
+        || (version() >= LaneChange.FOLLOWED_SINCE && strategy.isSettlingIn())
         || (!strategy.agreement.suspended().isEmpty() && !strategy.windsUp());
   }
 
@@ -342,6 +349,9 @@ public final class LaneState {
     boolean fromExchange = report.type != Report.Type.CANCELLED_UNSENT;
     if (fromExchange) {
       cursors.set(Input.REPORTS, report.sequence + 1);
+      reportedNs = Math.max(reportedNs, report.timeNs);
+    } else {
+      cancelledAt = position;
     }
     StrategyRecord strategy = find(report.order.strategy);
     if (strategy == null) {
@@ -491,7 +501,8 @@ public final class LaneState {
                 .map(Entry.Halt::id)
                 .toList(),
             reduceAll.isPresent() && !strategy.reduceOnly,
-            manualKeys.latestOf(strategy.number()));
+            manualKeys.latestOf(strategy.number()),
+            reduceAll.map(Entry.ReduceOnly::id).orElse(0L));
     boolean saved =
         Stream.of(SITES).allMatch(site -> site == gone || strategy.held(site).trusted() > 0);
     return new LaneChangeMessage.Passage(

@@ -1,6 +1,7 @@
 package dev.twinlane.node.lane.state;
 
 import dev.twinlane.engine.Replica;
+import dev.twinlane.engine.SavedState;
 import dev.twinlane.io.MoveReason;
 import dev.twinlane.io.Since;
 import dev.twinlane.io.Site;
@@ -204,10 +205,20 @@ public final class StrategyRecord {
 
   /** Returns false once it has gone to another lane, and left nothing for an operator to see to. */
   public boolean isListed() {
-    return !crossing.hasLeft()
-        || !current().retired()
-        || crossing.reportedSince()
-        || mishaps.unacknowledged() > 0;
+    return !hasVacated() || crossing.reportedSince() || mishaps.unacknowledged() > 0;
+  }
+
+  /** Returns whether it has finished a move to another lane, so that its name is another's. */
+  public boolean hasVacated() {
+    return crossing.hasLeft() && current().retired();
+  }
+
+  /**
+   * Returns whether it has come from another lane, and may still lack a halt that was given there.
+   * Its luggage is detached once it has them all.
+   */
+  public boolean isSettlingIn() {
+    return crossing.arrived() && current().data().containsKey(SavedState.DATA_SET);
   }
 
   /** Returns whether a change of lanes is begun and not finished. */
@@ -218,7 +229,7 @@ public final class StrategyRecord {
   /** Returns the end of a sentence that says how to finish its change of lanes. */
   public String describeCrossing() {
     return "is on its way to lane %2$d; finish that with twinlane move %1$s --lane %2$d"
-        .formatted(deployment.name(), crossing.lane());
+        .formatted(deployment.name(), crossing.isFrozen() ? crossing.lane() : deployment.lane());
   }
 
   public int number() {
