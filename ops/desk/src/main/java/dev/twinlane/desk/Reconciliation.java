@@ -12,6 +12,7 @@ import dev.twinlane.wire.LaneChange;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,6 +22,9 @@ import java.util.stream.Collectors;
 
 /** Compares the books with a broker's file. It changes nothing. */
 record Reconciliation(Desk desk, InventoryCache inventoryCache) {
+  /** How many more positions than the books a file may have. Each takes memory. */
+  private static final long MAX_UNBOOKED = 100_000;
+
   private record Place(String strategy, String symbol) {}
 
   private record Sides(long books, BigDecimal broker) {
@@ -52,22 +56,8 @@ record Reconciliation(Desk desk, InventoryCache inventoryCache) {
         && desk.config().venues().stream().noneMatch(one -> one.name().equals(venue))) {
       throw new BadInputException("this cluster has no venue named " + venue);
     }
-    List<BrokerFile.Position> stated =
-        BrokerFile.read(
-            request.values().getOrDefault("file", "the file"),
-            request.body(),
-            text -> symbols.ticker(text, venue).isPresent());
-    boolean byStrategy = stated.stream().anyMatch(row -> !row.strategy().isEmpty());
     Predicate<String> chosen = chosen(request.text("strategy"));
-    Map<Place, Sides> all =
-        new TreeMap<>(Comparator.comparing(Place::strategy).thenComparing(Place::symbol));
-    for (BrokerFile.Position row : stated) {
-      if (!byStrategy || chosen.test(row.strategy())) {
-        Place place =
-            new Place(row.strategy(), symbols.ticker(row.symbol(), venue).orElse(row.symbol()));
-        all.merge(place, new Sides(0, row.quantity().add(BigDecimal.ZERO)), Sides::plus);
-      }
-    }
+    Map<Place, Long> books = new HashMap<>();
     Stock stock = inventoryCache.of("", true);
     long openOrders = 0;
     for (Book book : stock.books().values()) {
@@ -79,11 +69,33 @@ record Reconciliation(Desk desk, InventoryCache inventoryCache) {
           if (!venue.isEmpty() && !venue.equals(symbols.venue(held.holding().symbolId()))) {
             continue;
           }
-          Place place = new Place(byStrategy ? name : "", symbols.name(held.holding().symbolId()));
-          all.merge(place, new Sides(held.holding().quantity(), BigDecimal.ZERO), Sides::plus);
+          Place place = new Place(name, symbols.name(held.holding().symbolId()));
+          books.merge(place, held.holding().quantity(), Long::sum);
         }
       }
     }
+    List<BrokerFile.Position> stated =
+        BrokerFile.read(
+            request.values().getOrDefault("file", "the file"),
+            request.body(),
+            text -> symbols.ticker(text, venue),
+            books.size() + MAX_UNBOOKED);
+    boolean byStrategy = stated.stream().anyMatch(row -> !row.strategy().isEmpty());
+    Map<Place, Sides> all =
+        new TreeMap<>(Comparator.comparing(Place::strategy).thenComparing(Place::symbol));
+    for (BrokerFile.Position row : stated) {
+      if (!byStrategy || chosen.test(row.strategy())) {
+        all.put(
+            new Place(row.strategy(), row.symbol()),
+            new Sides(0, row.quantity().add(BigDecimal.ZERO)));
+      }
+    }
+    books.forEach(
+        (place, held) ->
+            all.merge(
+                byStrategy ? place : new Place("", place.symbol),
+                new Sides(held, BigDecimal.ZERO),
+                Sides::plus));
     all.values().removeIf(sides -> sides.books == 0 && sides.broker.signum() == 0);
     return report(all, stock.gaps(), openOrders);
   }

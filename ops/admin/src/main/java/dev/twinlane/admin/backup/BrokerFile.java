@@ -3,88 +3,151 @@ package dev.twinlane.admin.backup;
 import dev.twinlane.io.BadInputException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.function.Predicate;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 
-/** A broker's statement of positions, which may be by strategy. */
+/** A statement of positions, as both {@code reconcile} and {@code restore} read it. */
 public final class BrokerFile {
   public static final int MAX_BYTES = 16 << 20;
 
+  private static final int MAX_NAME_CHARS = 256;
   private static final String STRATEGY = "strategy";
   private static final String SYMBOL = "symbol";
   private static final String QUANTITY = "quantity";
-  private static final String SIDE = "side";
+  private static final String PRICE = "price";
+  private static final Set<String> READ = Set.of(STRATEGY, SYMBOL, QUANTITY, PRICE);
   private static final Map<String, List<String>> SYNONYMS =
       Map.of(
           SYMBOL, List.of("ticker", "ticker_symbol", "instrument"),
           QUANTITY,
               List.of(
-                  "qty", "position", "shares", "net", "net_quantity", "net_qty", "net_position"),
-          SIDE, List.of("long_short", "l_s", "direction"));
-  private static final Pattern SUM = Pattern.compile("(?i)(grand |sub-? ?)?totals?\\b.*");
-
-  /** One row. The strategy is empty if the file names none. */
-  public record Position(String strategy, String symbol, BigDecimal quantity) {}
-
-  private BrokerFile() {}
+                  "qty", "position", "shares", "net", "net_quantity", "net_qty", "net_position"));
+  private static final Pattern SUM =
+      Pattern.compile("(?i)(grand |sub-? ?)?totals?\\b.*|.* (sub-?)?totals?:?");
+  private static final Pattern SUMMARY = Pattern.compile("(?i)(summary|sum|(sub-? ?)?totals?):?");
 
   /**
-   * Returns all rows but those of totals. Throws {@link BadInputException}, with the line and the
-   * cause.
+   * All rows of one symbol and strategy.
    *
-   * @param listed says which names are symbols, since one may be called TOTAL
+   * @param strategy empty if the file names none
+   * @param price that of the last row, if prices were asked for
+   * @param line that of the last row
+   * @param rows how many were added up
    */
-  public static List<Position> read(String name, byte[] content, Predicate<String> listed) {
-    List<Position> positions = new ArrayList<>();
-    VenueFile.read(
-        name,
-        content,
-        List.of(SYMBOL, QUANTITY),
-        SYNONYMS,
-        row -> {
-          String symbol = row.text(SYMBOL);
-          boolean sum =
-              symbol.isEmpty()
-                  ? row.text(QUANTITY).isEmpty()
-                      || row.cells().stream().anyMatch(SUM.asMatchPredicate())
-                  : SUM.matcher(symbol).matches() && !listed.test(symbol);
-          if (!sum) {
-            positions.add(position(row));
-          }
-        });
-    return positions;
+  public record Position(
+      String strategy, String symbol, BigDecimal quantity, BigDecimal price, long line, int rows) {
+    private Position plus(Position next) {
+      return new Position(
+          strategy, symbol, quantity.add(next.quantity), next.price, next.line, rows + 1);
+    }
   }
 
-  private static Position position(VenueFile.Row row) {
+  private record Place(String strategy, String symbol) {}
+
+  private final Function<String, Optional<String>> tickers;
+  private final List<String> columns;
+  private final long most;
+  private final StatedSides sides = new StatedSides(READ);
+  private final Map<Place, Position> lots = new LinkedHashMap<>();
+
+  /** From the rows that call themselves a summary, which a file may have beside its lots. */
+  private final Map<Place, Position> summaries = new LinkedHashMap<>();
+
+  private BrokerFile(Function<String, Optional<String>> tickers, List<String> columns, long most) {
+    this.tickers = tickers;
+    this.columns = columns;
+    this.most = most;
+  }
+
+  /**
+   * Returns up to {@code most} positions. Throws {@link BadInputException}, with the line and the
+   * cause.
+   *
+   * @param tickers gives the symbol that a text names, if any does. One may be called TOTAL
+   */
+  public static List<Position> read(
+      String name, byte[] content, Function<String, Optional<String>> tickers, long most) {
+    return new BrokerFile(tickers, List.of(SYMBOL, QUANTITY), most).positions(name, content);
+  }
+
+  /** Likewise for a file that must give each position's strategy and price. */
+  static List<Position> readPriced(
+      String name, byte[] content, Function<String, Optional<String>> tickers) {
+    return new BrokerFile(tickers, List.of(STRATEGY, SYMBOL, QUANTITY, PRICE), Long.MAX_VALUE)
+        .positions(name, content);
+  }
+
+  private List<Position> positions(String name, byte[] content) {
+    VenueFile.read(name, content, columns, SYNONYMS, sides::onCaption, this::add);
+    sides.finish(name);
+    summaries.forEach(
+        (place, summary) -> {
+          Position parts = lots.put(place, summary);
+          if (parts != null && parts.quantity.compareTo(summary.quantity) != 0) {
+            throw new BadInputException(
+                "%s:%d: it sums %s up as %s, but its other rows make %s"
+                    .formatted(
+                        name,
+                        summary.line,
+                        place.symbol,
+                        summary.quantity.toPlainString(),
+                        parts.quantity.toPlainString()));
+          }
+        });
+    return new ArrayList<>(lots.values());
+  }
+
+  private void add(VenueFile.Row row) {
+    String symbol = row.text(SYMBOL);
+    Optional<String> ticker = tickers.apply(symbol);
+    if (symbol.isEmpty() && row.text(QUANTITY).isEmpty()) {
+      sides.onCaption(String.join(" ", row.cells()));
+    } else if (symbol.isEmpty()
+        ? row.cells().stream().noneMatch(SUM.asMatchPredicate())
+        : (ticker.isPresent() || !SUM.matcher(symbol).matches())) {
+      Position one = position(row, ticker.orElse(symbol));
+      (isSummary(row) ? summaries : lots)
+          .merge(new Place(one.strategy, one.symbol), one, Position::plus);
+      if (lots.size() > most || summaries.size() > most) {
+        throw new BadInputException("it has over " + most + " positions, far more than the books");
+      }
+    }
+  }
+
+  private static boolean isSummary(VenueFile.Row row) {
+    for (int i = 0; i < Math.min(row.columns().size(), row.cells().size()); i++) {
+      if (!READ.contains(row.columns().get(i)) && SUMMARY.matcher(row.cells().get(i)).matches()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private Position position(VenueFile.Row row, String symbol) {
     for (String column : List.of(SYMBOL, STRATEGY)) {
       if (row.has(column) && row.text(column).isEmpty()) {
         throw new BadInputException("it has no " + column);
+      } else if (row.text(column).length() > MAX_NAME_CHARS) {
+        throw new BadInputException(
+            "its " + column + " has over " + MAX_NAME_CHARS + " characters");
       }
     }
-    BigDecimal quantity =
-        row.number(QUANTITY)
-            .orElseThrow(
-                () ->
-                    new BadInputException(
-                        "the quantity '"
-                            + row.text(QUANTITY)
-                            + "' must be a number, negative if short"));
-    return new Position(row.text(STRATEGY), row.text(SYMBOL), signed(quantity, row.text(SIDE)));
+    BigDecimal quantity = sides.signed(row, number(row, QUANTITY, ", negative if short"));
+    BigDecimal price =
+        columns.contains(PRICE) ? number(row, PRICE, " such as 187.25") : BigDecimal.ZERO;
+    return new Position(row.text(STRATEGY), symbol, quantity, price, row.line, 1);
   }
 
-  private static BigDecimal signed(BigDecimal quantity, String side) {
-    String word = side.toLowerCase(Locale.ROOT);
-    if (List.of("short", "s", "sell").contains(word)) {
-      return quantity.abs().negate();
-    } else if (word.isEmpty()
-        || quantity.signum() == 0
-        || (quantity.signum() > 0 && List.of("long", "l", "buy", "b").contains(word))) {
-      return quantity;
-    }
-    throw new BadInputException(
-        "the side '" + side + "' must be long or short, and fit the quantity");
+  private static BigDecimal number(VenueFile.Row row, String column, String hint) {
+    return row.number(column)
+        .orElseThrow(
+            () ->
+                new BadInputException(
+                    "the %s '%s' must be a number%s".formatted(column, row.text(column), hint)));
   }
 }

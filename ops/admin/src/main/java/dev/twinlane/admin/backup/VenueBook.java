@@ -29,27 +29,33 @@ public final class VenueBook {
    */
   public VenueBook(Path file, Set<String> strategies, SymbolNames symbols) {
     this.symbols = symbols;
-    VenueFile.read(
-        file,
-        List.of("strategy", "symbol", "quantity", "price"),
-        row -> {
-          String name = row.text("strategy");
-          if (!strategies.contains(name)) {
-            throw new BadInputException("the copy has no snapshot of a strategy named " + name);
-          }
-          Deployment.Carried held = position(row);
-          Map<Integer, Row> rows = byStrategy.computeIfAbsent(name, any -> new TreeMap<>());
-          if (rows.put(held.symbol(), new Row(row.where, held)) != null) {
-            throw new BadInputException(name + " has that symbol twice");
-          }
-        });
+    for (BrokerFile.Position stated :
+        BrokerFile.readPriced(file.toString(), VenueFile.content(file), symbols::ticker)) {
+      String name = stated.strategy();
+      String where = file + ":" + stated.line();
+      try {
+        if (!strategies.contains(name)) {
+          throw new BadInputException("the copy has no snapshot of a strategy named " + name);
+        }
+        Deployment.Carried held = position(stated);
+        Map<Integer, Row> rows = byStrategy.computeIfAbsent(name, any -> new TreeMap<>());
+        if (rows.put(held.symbol(), new Row(where, held)) != null) {
+          throw new BadInputException(name + " has that symbol twice");
+        }
+      } catch (BadInputException e) {
+        throw new BadInputException(where + ": " + e.getMessage());
+      }
+    }
   }
 
   /** A new cluster could neither cancel an old order nor book its fills, so none may be open. */
   public static void requireNoOpenOrders(Path file) {
     VenueFile.read(
-        file,
+        file.toString(),
+        VenueFile.content(file),
         List.of("strategy", "order_id"),
+        Map.of(),
+        caption -> {},
         row -> {
           throw new BadInputException(
               "order %s of %s is still open; cancel all at the venue, and then get both files anew"
@@ -85,23 +91,19 @@ public final class VenueBook {
     return lines;
   }
 
-  private Deployment.Carried position(VenueFile.Row row) {
-    int symbol = symbols.number("symbol", row.text("symbol"));
-    BigDecimal quantity =
-        row.number("quantity")
-            .filter(number -> number.scale() <= 0)
-            .orElseThrow(
-                () ->
-                    new BadInputException(
-                        "the quantity must be a whole number, negative if short"));
+  private Deployment.Carried position(BrokerFile.Position stated) {
+    int symbol = symbols.number("symbol", stated.symbol());
     Pricing pricing = symbols.pricing(symbol);
-    BigDecimal price =
-        row.number("price")
-            .filter(
-                number ->
-                    (pricing.signed() || number.signum() >= 0)
-                        && number.abs().compareTo(PRICE_BOUND) < 0)
-            .orElseThrow(() -> new BadInputException("the price must be a number such as 187.25"));
+    BigDecimal quantity = stated.quantity();
+    BigDecimal price = stated.price();
+    if (stated.rows() > 1) {
+      throw new BadInputException(stated.strategy() + " has that symbol twice");
+    } else if (quantity.scale() > 0) {
+      throw new BadInputException("the quantity must be a whole number, negative if short");
+    } else if ((!pricing.signed() && price.signum() < 0)
+        || price.abs().compareTo(PRICE_BOUND) >= 0) {
+      throw new BadInputException("the price must be a number such as 187.25");
+    }
     return new Deployment.Carried(
         symbol, quantity.longValueExact(), pricing.storeNearest(price.doubleValue()));
   }

@@ -2,12 +2,17 @@ package dev.twinlane.admin.backup;
 
 import dev.twinlane.host.Failures;
 import dev.twinlane.io.BadInputException;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.Reader;
+import java.io.StringReader;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
@@ -20,13 +25,16 @@ import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 import org.apache.commons.io.ByteOrderMark;
-import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.input.BOMInputStream;
+import org.apache.commons.io.input.ProxyReader;
 
-/** A table from the venue, as its back office or a spreadsheet saves it. */
+/**
+ * A table from the venue, as its back office or a spreadsheet saves it. It holds one row at a time.
+ */
 final class VenueFile {
   private static final long MAX_BYTES = 64 << 20;
   private static final int MAX_TITLE_LINES = 20;
+  private static final int MAX_ROW_CHARS = 64 << 10;
   private static final int MAX_DIGITS = 18;
   private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
 
@@ -36,7 +44,12 @@ final class VenueFile {
   private static final Pattern WITH_COMMA =
       Pattern.compile("[+-]?(\\d{1,18}|[1-9]\\d{0,2}(\\.\\d{3}){1,5})(,\\d{1,18})?");
 
-  private static final Pattern REMARK = Pattern.compile("# .*|\\p{L}+:? \\p{L}*\\p{Ll}[^,;|\\t]*");
+  private static final Pattern REMARK =
+      Pattern.compile("# .*|\\p{L}++:? [\\p{L}&&\\P{Ll}]*+\\p{Ll}[^,;|\\t]*+");
+  private static final Pattern NEGATIVE = Pattern.compile("^\\((.*)\\)$|^(.+)-$");
+  private static final Pattern THOUSANDS_GAP =
+      Pattern.compile("(?<=\\d)[\\h'\u2019](?=\\d{3}(\\D|$))");
+  private static final Pattern PUNCTUATION = Pattern.compile("[^\\p{L}\\p{N}]+");
 
   private VenueFile() {}
 
@@ -47,18 +60,29 @@ final class VenueFile {
           && plain(cells.get(0)).equals(written.get(0))
           && cells.stream().map(VenueFile::plain).toList().equals(written);
     }
+
+    /** A cell may have several lines, but two stray quotes make one of the rows between them. */
+    void requireOneRow(List<String> cells) {
+      for (String cell : cells) {
+        if ((cell.contains("\n") || cell.contains("\r"))
+            && cell.chars().filter(one -> one == delimiter).count()
+                >= Math.max(1, Math.min(cells.size(), names.size()) - 1)) {
+          throw new BadInputException(
+              "a quoted cell that ends here seems to hold other rows; take out its quotes or its line breaks");
+        }
+      }
+    }
   }
 
   /** One row below the header. */
   static final class Row {
-    /** Its file and line. */
-    final String where;
+    final long line;
 
     private final Header header;
     private final List<String> cells;
 
-    private Row(String where, Header header, List<String> cells) {
-      this.where = where;
+    private Row(long line, Header header, List<String> cells) {
+      this.line = line;
       this.header = header;
       this.cells = cells;
     }
@@ -76,16 +100,18 @@ final class VenueFile {
       return cells;
     }
 
+    /** Returns the name of each column, in lower case and with underscores between its words. */
+    List<String> columns() {
+      return header.names;
+    }
+
     /**
      * Returns a cell's number, or nothing if it has none. Where commas part the cells, a point is
      * the decimal mark. Elsewhere either can be, so a number that reads both ways is refused.
      */
     Optional<BigDecimal> number(String column) {
-      String text =
-          text(column)
-              .replaceAll("^\\((.*)\\)$|^(.+)-$", "-$1$2")
-              .replace('\u2212', '-')
-              .replaceAll("(?<=\\d)[\\h'\u2019](?=\\d{3}(\\D|$))", "");
+      String signed = NEGATIVE.matcher(text(column)).replaceAll("-$1$2").replace('\u2212', '-');
+      String text = THOUSANDS_GAP.matcher(signed).replaceAll("");
       List<BigDecimal> readings =
           Stream.of(
                   WITH_POINT.matcher(text).matches() ? text.replace(",", "") : "",
@@ -108,108 +134,142 @@ final class VenueFile {
     }
   }
 
-  /**
-   * Hands each row that is not empty to {@code take}. Throws {@link BadInputException}, with the
-   * line and the cause.
-   */
-  static void read(Path file, List<String> columns, Consumer<Row> take) {
+  /** Breaks off a row that would fill the memory. */
+  private static final class ShortRows extends ProxyReader {
+    /** Those read since the last row. The parser reads a few thousand ahead. */
+    long chars;
+
+    ShortRows(Reader text) {
+      super(text);
+    }
+
+    @Override
+    protected void afterRead(int count) {
+      chars += count;
+      if (chars > 2 * MAX_ROW_CHARS) {
+        throw new BadInputException(
+            "the next row has over "
+                + MAX_ROW_CHARS
+                + " characters, or a quote that is not closed");
+      }
+    }
+  }
+
+  /** Returns a file's bytes, or throws {@link BadInputException}. */
+  static byte[] content(Path file) {
     try {
       if (Files.size(file) > MAX_BYTES) {
         throw new BadInputException(file + ": it may have at most " + (MAX_BYTES >> 20) + " MiB");
       }
-      read(file.toString(), Files.readAllBytes(file), columns, Map.of(), take);
+      return Files.readAllBytes(file);
     } catch (IOException e) {
       throw new BadInputException(file + ": " + Failures.reason(e));
     }
   }
 
-  /** Likewise. A column that no heading names goes by its {@code synonyms}. */
+  /**
+   * Hands each row that is not empty to {@code take}, and each title or remark to {@code captions}.
+   * A column that no heading names goes by its {@code synonyms}. Throws {@link BadInputException},
+   * with the line and the cause.
+   */
   static void read(
       String file,
       byte[] content,
       List<String> columns,
       Map<String, List<String>> synonyms,
+      Consumer<String> captions,
       Consumer<Row> take) {
-    String where = file;
-    try {
-      List<String> lines = text(content).lines().toList();
-      Header header = header(lines, columns, synonyms);
-      String body = String.join("\n", lines.subList(header.line + 1, lines.size()));
-      try (CSVParser parser = parse(body, header.delimiter)) {
-        for (CSVRecord record : parser) {
-          where = file + ":" + (header.line + 1 + parser.getCurrentLineNumber());
-          List<String> cells = record.toList();
-          if (cells.stream().allMatch(String::isEmpty)
-              || header.isRepeatedBy(cells)
-              || isRemark(cells)) {
-            continue;
-          } else if (cells.size()
-                  <= columns.stream().mapToInt(header.names::indexOf).max().orElse(0)
-              || !cells.stream().skip(header.names.size()).allMatch(String::isEmpty)) {
-            throw new BadInputException("it has another number of cells than the header");
-          }
-          take.accept(new Row(where, header, cells));
+    long line = 0;
+    try (ShortRows text = new ShortRows(text(content))) {
+      BufferedReader lines = new BufferedReader(text);
+      Header header = header(lines, columns, synonyms, captions);
+      int last = columns.stream().mapToInt(header.names::indexOf).max().orElse(0);
+      CSVParser parser = parse(lines, header.delimiter);
+      for (CSVRecord record : parser) {
+        text.chars = 0;
+        line = header.line + 1 + parser.getCurrentLineNumber();
+        List<String> cells = Arrays.asList(record.values());
+        cells.replaceAll(VenueFile::stripped);
+        if (Collections.frequency(cells, "") == cells.size() || header.isRepeatedBy(cells)) {
+          continue;
+        }
+        header.requireOneRow(cells);
+        if (isRemark(cells)) {
+          captions.accept(cells.get(0));
+        } else if (cells.size() <= last
+            || !cells.stream().skip(header.names.size()).allMatch(String::isEmpty)) {
+          throw new BadInputException("it has another number of cells than the header");
+        } else {
+          take.accept(new Row(line, header, cells));
         }
       }
-    } catch (BadInputException | UncheckedIOException e) {
-      throw new BadInputException(where + ": " + e.getMessage());
-
-    } catch (IOException e) {
-      throw new BadInputException(where + ": " + Failures.reason(e));
+    } catch (BadInputException | UncheckedIOException | IOException e) {
+      throw new BadInputException(file + (line == 0 ? "" : ":" + line) + ": " + e.getMessage());
     }
   }
 
-  private static String text(byte[] content) throws IOException {
+  private static Reader text(byte[] content) throws IOException {
     BOMInputStream in =
         BOMInputStream.builder()
             .setByteArray(content)
             .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
             .get();
-    return IOUtils.toString(in, in.hasBOM() ? in.getBOMCharsetName() : "UTF-8");
+    return new InputStreamReader(in, in.hasBOM() ? in.getBOMCharsetName() : "UTF-8");
+  }
+
+  private static String stripped(String cell) {
+    return cell.replace('\u00a0', ' ').replace('\u202f', ' ').strip();
   }
 
   private static Header header(
-      List<String> lines, List<String> columns, Map<String, List<String>> synonyms)
+      BufferedReader lines,
+      List<String> columns,
+      Map<String, List<String>> synonyms,
+      Consumer<String> titles)
       throws IOException {
-    for (int line = 0; line < Math.min(lines.size(), MAX_TITLE_LINES); line++) {
+    String text;
+    for (int line = 0; line < MAX_TITLE_LINES && (text = lines.readLine()) != null; line++) {
       for (char delimiter : DELIMITERS) {
-        List<String> written = names(lines.get(line), delimiter);
+        List<String> written = names(text, delimiter);
         List<String> names = new ArrayList<>(written);
         synonyms.forEach(
-            (column, others) ->
-                names.replaceAll(
-                    name -> others.contains(name) && !written.contains(column) ? column : name));
+            (column, others) -> {
+              if (!written.contains(column)) {
+                names.replaceAll(name -> others.contains(name) ? column : name);
+              }
+            });
         if (columns.stream().allMatch(column -> Collections.frequency(names, column) == 1)) {
           return new Header(line, delimiter, written, names);
         }
       }
+      titles.accept(text);
     }
     throw new BadInputException("its header must name, once each, " + String.join(",", columns));
   }
 
   private static List<String> names(String line, char delimiter) throws IOException {
-    try (CSVParser parser = parse(line, delimiter)) {
+    try (CSVParser parser = parse(new StringReader(line), delimiter)) {
       return parser.stream().flatMap(CSVRecord::stream).map(VenueFile::plain).toList();
     } catch (UncheckedIOException otherDelimiter) {
       return List.of();
     }
   }
 
-  private static CSVParser parse(String text, char delimiter) throws IOException {
+  private static CSVParser parse(Reader text, char delimiter) throws IOException {
     return CSVParser.parse(
         text,
         CSVFormat.DEFAULT
             .builder()
             .setDelimiter(delimiter)
             .setIgnoreSurroundingSpaces(true)
-            .setTrim(true)
+            .setIgnoreEmptyLines(false)
             .get());
   }
 
   private static String plain(String heading) {
-    return heading
-        .toLowerCase(Locale.ROOT)
-        .replaceAll("[^\\p{L}\\p{N}]+", " ")
+    return PUNCTUATION
+        .matcher(heading.toLowerCase(Locale.ROOT))
+        .replaceAll(" ")
         .strip()
         .replace(' ', '_');
   }

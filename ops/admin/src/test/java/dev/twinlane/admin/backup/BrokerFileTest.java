@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -34,7 +37,70 @@ class BrokerFileTest {
     assertThatThrownBy(() -> read("symbol,qty,shares\nA,5,6")).hasMessageContaining("once each");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"Position", "Long/Short Indicator", "Position Side", "Buy/Sell", "B/S"})
+  void aColumnOfSidesGoesByManyNames(String heading) {
+    assertThat(held("Symbol," + heading + ",Quantity\nA,Short,300\nB,Long,5"))
+        .containsExactly("A -300", "B 5");
+  }
+
+  @Test
+  void whatElseSeemsToCallAPositionShortIsRefused() {
+    assertThatThrownBy(() -> read("symbol,qty,Type\nB,1,Cash\nA,5,Short"))
+        .hasMessageContainingAll("f:3", "'type'");
+    assertThatThrownBy(() -> read("symbol,qty,Code\nA,5,S\nB,1,L"))
+        .hasMessageContainingAll("f:2", "'code'");
+    assertThatThrownBy(() -> read("symbol,qty,Short?\nA,5,Y")).hasMessageContaining("'short'");
+    assertThatThrownBy(() -> read("Short positions\nsymbol,qty\nA,5"))
+        .hasMessageContaining("a title");
+    assertThatThrownBy(() -> read("symbol,qty\nB,1\nShort positions\nA,5"))
+        .hasMessageContaining("f:4");
+    assertThat(held("symbol,qty,Class\nS,5,S\nB,1,F")).containsExactly("S 5", "B 1");
+    assertThat(held("Short positions\nsymbol,qty\nA,-5\nLong positions\nB,1"))
+        .containsExactly("A -5", "B 1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "symbol,qty\nA,100\nA\u00a0,200\u00a0\nA Total,300\nGrand Total,300",
+        "level,symbol,qty\nSummary,A,300\nLot,A,100\nLot,A,200",
+        "account,symbol,qty\nX,A,100\nY,A,200\nTotal,A,300\nX Total,,100",
+        "symbol,qty,note\nA,300,\"by phone,\nin two parts\""
+      })
+  void sharesCountOnce(String text) {
+    assertThat(held(text)).containsExactly("A 300");
+  }
+
+  @Test
+  void rowsThatDoNotAddUpOrLieInsideACellAreRefused() {
+    assertThatThrownBy(() -> read("level,symbol,qty\nSummary,A,300\nLot,A,100"))
+        .hasMessageContaining("other rows make 100");
+    assertThatThrownBy(() -> read("symbol|qty|note\nA|1|\"\nB|2|x\nC|3|\""))
+        .hasMessageContaining("hold other rows");
+  }
+
+  @Test
+  void whatWouldFillTheMemoryIsRefused() {
+    assertThatThrownBy(() -> read("symbol,qty\nA,1" + ",".repeat(1 << 20)))
+        .hasMessageContaining("characters");
+    String many =
+        IntStream.range(0, 1001).mapToObj(i -> "A" + i + ",1\n").collect(Collectors.joining());
+    assertThatThrownBy(() -> read("symbol,qty\n" + many))
+        .hasMessageContaining("over 1000 positions");
+  }
+
+  private static List<String> held(String text) {
+    return read(text).stream()
+        .map(row -> row.symbol() + " " + row.quantity().toPlainString())
+        .toList();
+  }
+
   private static List<BrokerFile.Position> read(String text) {
-    return BrokerFile.read("f", text.getBytes(StandardCharsets.UTF_8), "TOTAL"::equals);
+    return BrokerFile.read(
+        "f",
+        text.getBytes(StandardCharsets.UTF_8),
+        name -> Optional.of(name).filter("TOTAL"::equals),
+        1000);
   }
 }

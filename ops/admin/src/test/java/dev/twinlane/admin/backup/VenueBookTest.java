@@ -52,6 +52,8 @@ class VenueBookTest {
     for (String text :
         List.of(
             "strategy,symbol,quantity,price\na,1,1300-,1.25E+01\na,2,7,1\n",
+            "strategy,symbol,side,quantity,price\na,1,short,1300,12.5\na,2,long,7,1\n",
+            "strategy,Ticker,B/S,Qty,price\na,1,S,1300,12.5\na,2,B,7,1\na Total,,,1307,\n",
             "Strategy,SYMBOL,Quantity,Price\na,1,-1300.0,12.5\n,,,\n\na,2,7,1\n",
             "\ufeffstrategy;symbol;quantity;price\r\na;1;-1.300,00;12,5\r\n;;;\r\na;2;+7;1\r\n",
             "Positions\n\nprice\tquantity\tsymbol\tstrategy\n12.50\t(1300)\t1\ta\n1\t7\t2\ta",

@@ -1,0 +1,159 @@
+package dev.twinlane.admin.backup;
+
+import dev.twinlane.io.BadInputException;
+import java.math.BigDecimal;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+
+/**
+ * Tells the shorts of one file from its longs. A sign or a column of sides decides. If anything
+ * else seems to call a position short, the file is refused, since a guess could turn that round.
+ */
+final class StatedSides {
+  private static final Set<String> SHORT =
+      Set.of(
+          "short",
+          "s",
+          "sh",
+          "sht",
+          "shrt",
+          "ss",
+          "sell",
+          "sold",
+          "sld",
+          "sell short",
+          "short sell",
+          "short sale",
+          "sold short");
+  private static final Set<String> LONG =
+      Set.of("long", "l", "lg", "lng", "b", "buy", "bought", "bot");
+  private static final Pattern SIDE_HEADING =
+      Pattern.compile(
+          "(position_?|pos_)?(side|direction|long_?(or_)?short|short_?long|l_?s|buy_?(or_)?sell|b_?s)(_?(indicator|ind|flag|code))?");
+  private static final Pattern SHORT_HEADING =
+      Pattern.compile(
+          "(is_?|qty_|quantity_|shares_)?short(_?(qty|quantity|shares|position|flag|indicator|sale))?");
+  private static final Pattern NOTHING = Pattern.compile("[-0.,]*|n|no|false|n/a");
+  private static final Pattern SHORT_CAPTION =
+      Pattern.compile(
+          "(?i)\\bshorts?(\\W*+$|\\)| (position|holding|stock|sale|equit|securit|book|side))");
+  private static final Pattern LONG_CAPTION = Pattern.compile("(?i)\\b(longs?|negative|minus)\\b");
+
+  private enum Column {
+    READ,
+    SIDE,
+    /** Beside a quantity, it holds either the side or another number. */
+    POSITION,
+    SHORTS,
+    OTHER
+  }
+
+  private final Set<String> read;
+  private List<Column> columns = List.of();
+
+  /** By column, the first row that it seems to call short against the quantity. */
+  private final Map<Integer, String> doubts = new TreeMap<>();
+
+  /** The columns that have other words too, so that an S there means something else. */
+  private final Set<Integer> mixed = new HashSet<>();
+
+  private boolean underShortCaption;
+
+  /** {@code read} names the columns that have another meaning. */
+  StatedSides(Set<String> read) {
+    this.read = read;
+  }
+
+  /** Takes a title, or a line between rows. */
+  void onCaption(String caption) {
+    underShortCaption =
+        !LONG_CAPTION.matcher(caption).find()
+            && (underShortCaption || SHORT_CAPTION.matcher(caption).find());
+  }
+
+  /** Returns a row's quantity, negative if it is short. */
+  BigDecimal signed(VenueFile.Row row, BigDecimal quantity) {
+    if (columns.isEmpty()) {
+      columns = row.columns().stream().map(this::kind).toList();
+    }
+    int side = quantity.signum() == 0 ? 1 : side(row, Math.min(0, quantity.signum()));
+    if (side == 0 && underShortCaption) {
+      throw new BadInputException(
+          "a title above it speaks of shorts, but its quantity has no sign; write shorts as negative, or add a column side");
+    }
+    for (int i = 0; i < Math.min(columns.size(), row.cells().size()); i++) {
+      String word = word(row, i);
+      boolean other = columns.get(i) == Column.OTHER || columns.get(i) == Column.POSITION;
+      if (side == 0
+          && (other
+              ? word.equals("short") || word.startsWith("short position")
+              : columns.get(i) == Column.SHORTS && !NOTHING.matcher(word).matches())) {
+        throw new BadInputException(doubt(row, i));
+      } else if (other && side == 0 && SHORT.contains(word)) {
+        doubts.computeIfAbsent(i, column -> row.line + ": " + doubt(row, column));
+      } else if (quantity.signum() != 0 && !word.isEmpty() && sign(word) == 0) {
+        mixed.add(i);
+      }
+    }
+    return side < 0 ? quantity.abs().negate() : quantity;
+  }
+
+  /**
+   * Throws {@link BadInputException} if a column of another name has turned out to hold only sides.
+   */
+  void finish(String file) {
+    doubts.forEach(
+        (column, doubt) -> {
+          if (!mixed.contains(column)) {
+            throw new BadInputException(file + ":" + doubt);
+          }
+        });
+  }
+
+  /** Returns -1 for a short, 1 for a long, or 0 if neither the sign nor a column says. */
+  private int side(VenueFile.Row row, int bySign) {
+    int side = bySign;
+    for (int i = 0; i < Math.min(columns.size(), row.cells().size()); i++) {
+      String word = word(row, i);
+      if (columns.get(i) == Column.SIDE
+          ? !word.isEmpty()
+          : (columns.get(i) == Column.POSITION && sign(word) != 0)) {
+        if (sign(word) == 0 || sign(word) == -side) {
+          throw new BadInputException(
+              "the side '" + row.cells().get(i) + "' must be long or short, and fit the quantity");
+        }
+        side = sign(word);
+      }
+    }
+    return side;
+  }
+
+  private Column kind(String heading) {
+    if (read.contains(heading)) {
+      return Column.READ;
+    } else if (SIDE_HEADING.matcher(heading).matches()) {
+      return Column.SIDE;
+    } else if (SHORT_HEADING.matcher(heading).matches()) {
+      return Column.SHORTS;
+    }
+    return heading.equals("position") ? Column.POSITION : Column.OTHER;
+  }
+
+  private static String doubt(VenueFile.Row row, int column) {
+    return "'%s' in the column '%s' may mean a short; write shorts as negative or in a column side, or take that column out"
+        .formatted(row.cells().get(column), row.columns().get(column));
+  }
+
+  private static String word(VenueFile.Row row, int column) {
+    return row.cells().get(column).toLowerCase(Locale.ROOT);
+  }
+
+  private static int sign(String word) {
+    return SHORT.contains(word) ? -1 : LONG.contains(word) ? 1 : 0;
+  }
+}
