@@ -58,6 +58,7 @@ public record SignalRoutes(Desk desk) {
           403,
           user + " may send signals only to " + String.join(", ", request.user().strategies()));
     }
+    new SignalBatch(0, user, given.source, given.sequence, given.signals).check();
     Duration timeout = Timeouts.of(given.timeoutSeconds, USUAL_TIMEOUT_SECONDS);
     long startNs = System.nanoTime();
     Health.StrategyHealth strategy = desk.whereabouts(given.strategy);

@@ -7,6 +7,7 @@ import dev.twinlane.desk.http.Route;
 import dev.twinlane.host.Console;
 import dev.twinlane.server.ClusterFiles;
 import dev.twinlane.server.DeskConfig;
+import dev.twinlane.server.NodeJvm;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -65,6 +66,25 @@ final class TestDesk implements AutoCloseable {
   void restart() throws IOException {
     server.close();
     server = new DeskServer(directory, NAME, console);
+  }
+
+  /** Serves from a process of its own, with a desk's real cap on memory. The caller ends it. */
+  Process moveToProcess() throws IOException, InterruptedException {
+    server.close();
+    Path log = directory.resolve("output.txt");
+    Process process =
+        NodeJvm.process(
+                ClusterFiles.read(directory).topology(),
+                NAME,
+                DeskServer.class,
+                List.of(directory.toString(), NAME))
+            .redirectErrorStream(true)
+            .redirectOutput(log.toFile())
+            .start();
+    while (process.isAlive() && !Files.readString(log).contains("listening at")) {
+      Thread.sleep(100);
+    }
+    return process;
   }
 
   void addWorkers() throws IOException {

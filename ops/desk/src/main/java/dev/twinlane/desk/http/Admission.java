@@ -46,6 +46,8 @@ public final class Admission {
   HttpCookie signIn(Request request, Users.User user) {
     if (!request.getHeaders().contains("Authorization")) {
       throw new Refusal(401, "signing in takes a name and a secret");
+    } else if (user.role() == Users.Role.PUBLISHER) {
+      throw new Refusal(403, user.name() + " is a publisher, and can only send signals");
     }
     return cookie(request, sessions.open(user), Sessions.LIFE.toSeconds());
   }

@@ -1,8 +1,11 @@
 package dev.twinlane.desk.http;
 
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.server.Json;
+import java.io.IOException;
 import java.util.Map;
 import java.util.Set;
 
@@ -25,15 +28,19 @@ public final class BlankKeys {
   }
 
   /** Throws {@link BadInputException} at the first, however deep it lies. */
-  static void refuse(JsonNode part) {
-    for (Map.Entry<String, JsonNode> field : part.properties()) {
-      if (isBlank(field) && !MAY_BE_NULL.contains(field.getKey())) {
-        throw new BadInputException(
-            "%s is %s; give it a value, or leave the key out"
-                .formatted(field.getKey(), field.getValue().isNull() ? "null" : "empty"));
+  static void refuse(byte[] body) throws IOException {
+    try (JsonParser parser = JsonTokens.of(body)) {
+      for (JsonToken last = null, token; (token = parser.nextToken()) != null; last = token) {
+        String key = parser.currentName();
+        boolean isNull = last == JsonToken.FIELD_NAME && token == JsonToken.VALUE_NULL;
+        boolean isEmpty = last == JsonToken.START_ARRAY && token == JsonToken.END_ARRAY;
+        if (isNull ? !MAY_BE_NULL.contains(key) : (isEmpty && "seen".equals(key))) {
+          throw new BadInputException(
+              "%s is %s; give it a value, or leave the key out"
+                  .formatted(key, isNull ? "null" : "empty"));
+        }
       }
     }
-    part.forEach(BlankKeys::refuse);
   }
 
   private static boolean isBlank(Map.Entry<String, JsonNode> field) {

@@ -10,18 +10,14 @@ import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.ByteBuffer;
 import java.nio.channels.NetworkChannel;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.ArrayBlockingQueue;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.SynchronousQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import org.eclipse.jetty.http.HttpCookie;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
@@ -38,8 +34,8 @@ import org.eclipse.jetty.util.Promise;
 
 /**
  * Takes each HTTP request of an admitted user to the {@link Router}. Reads, exports, streams,
- * actions, signals and halts each have their own threads, so no number of the others can keep a
- * halt waiting.
+ * actions, signals and halts each have their own {@link Budget}, so no number of the others can
+ * keep a halt waiting.
  */
 public final class Dispatcher extends Handler.Abstract {
   static final int MAX_WAITING = 1024;
@@ -74,15 +70,10 @@ public final class Dispatcher extends Handler.Abstract {
   /** The connections whose clients have yet to read a large answer. */
   private final ConnectionLimit undelivered = new ConnectionLimit(MAX_UNDELIVERED);
 
-  private final ExecutorService reads = threads(64, MAX_WAITING);
-  private final ExecutorService exports = threads(8, 0);
-  private final ExecutorService streams = threads(32, 0);
-  private final ExecutorService actions = threads(64, MAX_WAITING);
-  private final ExecutorService signals = threads(64, MAX_WAITING);
-  private final ExecutorService halts = Executors.newCachedThreadPool();
+  private final Map<Route.Kind, Budget> budgets = Budget.ofEachKind();
 
-  /** A body is copied several times on its way to the nodes. */
-  private final BodyRoom bodies = new BodyRoom(Runtime.getRuntime().maxMemory() / 16);
+  /** The budgets bound its threads. */
+  private final ExecutorService threads = Executors.newCachedThreadPool();
 
   private final Admission admission;
   private final SignInPage signInPage;
@@ -115,19 +106,7 @@ public final class Dispatcher extends Handler.Abstract {
 
   @Override
   protected void doStop() {
-    List.of(reads, exports, streams, actions, signals, halts).forEach(ExecutorService::shutdownNow);
-  }
-
-  private static ExecutorService threads(int most, int queued) {
-    ThreadPoolExecutor pool =
-        new ThreadPoolExecutor(
-            most,
-            most,
-            1,
-            TimeUnit.MINUTES,
-            queued == 0 ? new SynchronousQueue<>() : new ArrayBlockingQueue<>(queued));
-    pool.allowCoreThreadTimeOut(true);
-    return pool;
+    threads.shutdownNow();
   }
 
   private interface Step {
@@ -140,7 +119,9 @@ public final class Dispatcher extends Handler.Abstract {
     private final org.eclipse.jetty.server.Response response;
     private final Connection connection;
     private final Callback done;
-    private final AtomicLong roomTaken = new AtomicLong();
+
+    /** Each gives back some room that the request holds. */
+    private final Queue<Runnable> held = new ConcurrentLinkedQueue<>();
 
     Exchange(Request request, org.eclipse.jetty.server.Response response, Callback served) {
       this.request = request;
@@ -149,7 +130,7 @@ public final class Dispatcher extends Handler.Abstract {
       done =
           Callback.from(
               () -> {
-                bodies.giveBack(roomTaken.getAndSet(0));
+                giveBack();
                 undelivered.remove(connection);
                 waiting.add(connection);
               },
@@ -176,12 +157,8 @@ public final class Dispatcher extends Handler.Abstract {
         turnAway(path);
       } else if (post && (path.equals(Admission.SIGN_IN) || path.equals(Admission.SIGN_OUT))) {
         Admission.checkOrigin(request, Response.JSON);
-        HttpCookie cookie =
-            path.equals(Admission.SIGN_IN)
-                ? admission.signIn(request, user)
-                : admission.signOut(request);
-        org.eclipse.jetty.server.Response.addCookie(response, cookie);
-        send(Response.json(Map.of("user", user.name())));
+        // It writes to the disk, which must hold up none of the threads that admit halts.
+        work(user, enter(user, Route.Kind.ACTION, 0), () -> signInOrOut(user, path));
       } else {
         Route route = router.find(user, request.getMethod(), path);
         if (post) {
@@ -190,6 +167,15 @@ public final class Dispatcher extends Handler.Abstract {
         }
         readBody(user, route);
       }
+    }
+
+    private void signInOrOut(Users.User user, String path) throws IOException {
+      HttpCookie cookie =
+          path.equals(Admission.SIGN_IN)
+              ? admission.signIn(request, user)
+              : admission.signOut(request);
+      org.eclipse.jetty.server.Response.addCookie(response, cookie);
+      send(Response.json(Map.of("user", user.name())));
     }
 
     /** A browser that was challenged would show a prompt of its own, and never sign out again. */
@@ -209,68 +195,67 @@ public final class Dispatcher extends Handler.Abstract {
     }
 
     private void readBody(Users.User user, Route route) {
-      long bytes = request.getLength() < 0 ? route.maxBodyBytes() : request.getLength();
+      boolean chunked = request.getHeaders().contains(HttpHeader.TRANSFER_ENCODING);
+      long bytes = chunked ? route.maxBodyBytes() : Math.max(0, request.getLength());
       if (bytes > route.maxBodyBytes()) {
         throw tooLarge(route);
-      } else if (bytes <= Route.MAX_JSON_BYTES) {
-        readAndAnswer(user, route);
-        return;
       }
-      // It may wait for longer than a connection may idle. A read that stalls still times out.
-      request.addIdleTimeoutListener(timeout -> false);
+      Budget budget = enter(user, route.kind(), Math.min(bytes, Route.MAX_JSON_BYTES));
+      if (bytes <= Route.MAX_JSON_BYTES) {
+        readAndAnswer(user, route, budget);
+      } else {
+        await(budget.bodies(), user, bytes, () -> readAndAnswer(user, route, budget));
+      }
+    }
 
-      bodies.take(
-          bytes,
-          () -> {
-            roomTaken.set(bytes);
-            attempt(() -> on(actions, () -> readAndAnswer(user, route)));
-          });
+    private Budget enter(Users.User user, Route.Kind kind, long bytes) {
+      Budget budget = Objects.requireNonNull(budgets.get(kind));
+      takeOrRefuse(budget.pending(), user, Budget.REQUEST_BYTES + bytes);
+      // It may wait or work for longer than a connection may idle. A read that stalls still times
+      // out.
+      request.addIdleTimeoutListener(timeout -> false);
+      return budget;
     }
 
     private static Refusal tooLarge(Route route) {
       return new Refusal(413, "a request may have at most " + route.maxBodyBytes() + " bytes");
     }
 
-    private void readAndAnswer(Users.User user, Route route) {
-      ExecutorService threads =
-          switch (route.kind()) {
-            case READ -> reads;
-            case EXPORT -> exports;
-            case STREAM -> streams;
-            case ACTION, UPLOAD -> actions;
-            case SIGNAL -> signals;
-            case URGENT -> halts;
-          };
+    private void readAndAnswer(Users.User user, Route route, Budget budget) {
       Content.Source.asByteArrayAsync(
-          request,
+          new PacedBody(request),
           route.maxBodyBytes(),
           Promise.Invocable.from(
               InvocationType.BLOCKING,
               (byte[] body, Throwable failure) ->
                   attempt(
                       () -> {
-                        if (failure != null) {
+                        if (failure instanceof Refusal slow) {
+                          throw slow;
+                        } else if (failure != null) {
                           throw failure instanceof IllegalStateException
                               ? tooLarge(route)
                               : new Refusal(400, "the request broke off");
                         }
                         waiting.remove(connection);
-                        // The route has its own timeout, which may be longer than a connection may
-                        // idle.
-                        request.addIdleTimeoutListener(timeout -> false);
-
-                        on(
-                            threads,
-                            () ->
-                                deliver(
-                                    route,
-                                    router.answer(
-                                        user,
-                                        request.getMethod(),
-                                        target(),
-                                        body,
-                                        request.getHeaders().get("Last-Event-ID"))));
+                        answer(user, route, budget, body);
                       })));
+    }
+
+    private void answer(Users.User user, Route route, Budget budget, byte[] body) {
+      String lastEventId = request.getHeaders().get("Last-Event-ID");
+      Step step =
+          () ->
+              deliver(
+                  user,
+                  route,
+                  router.answer(user, request.getMethod(), target(), body, lastEventId));
+      long tokens = route.isWeighed() ? JsonTokens.count(body, route) : 0;
+      if (tokens <= Budget.FEW_TOKENS) {
+        work(user, budget, step);
+      } else {
+        await(budget.tokens(), user, tokens, () -> work(user, budget, step));
+      }
     }
 
     private URI target() {
@@ -281,15 +266,47 @@ public final class Dispatcher extends Handler.Abstract {
       }
     }
 
-    private void on(ExecutorService threads, Step step) {
-      try {
-        threads.execute(() -> attempt(step));
-      } catch (RejectedExecutionException full) {
-        throw new Refusal(503, "the desk is busy with other requests of this kind; try again");
+    private void work(Users.User user, Budget budget, Step step) {
+      if (budget.queues()) {
+        await(budget.threads(), user, 1, step);
+      } else {
+        takeOrRefuse(budget.threads(), user, 1);
+        start(step);
       }
     }
 
-    private void deliver(Route route, Response answer) throws IOException {
+    private void await(Room room, Users.User user, long units, Step step) {
+      room.take(
+          user.name(),
+          units,
+          () -> {
+            held.add(() -> room.giveBack(user.name(), units));
+            start(step);
+          });
+    }
+
+    private void takeOrRefuse(Room room, Users.User user, long units) {
+      if (!room.tryTake(user.name(), units)) {
+        throw new Refusal(503, "the desk is busy with other requests of this kind; try again");
+      }
+      held.add(() -> room.giveBack(user.name(), units));
+    }
+
+    private void giveBack() {
+      for (Runnable one; (one = held.poll()) != null; ) {
+        one.run();
+      }
+    }
+
+    private void start(Step step) {
+      try {
+        threads.execute(() -> attempt(step));
+      } catch (RejectedExecutionException stopping) {
+        connection.getEndPoint().close(stopping);
+      }
+    }
+
+    private void deliver(Users.User user, Route route, Response answer) throws IOException {
       if (answer.length() != Response.UNKNOWN) {
         send(answer);
         return;
@@ -298,7 +315,7 @@ public final class Dispatcher extends Handler.Abstract {
       if (route.kind() != Route.Kind.EXPORT && route.kind() != Route.Kind.STREAM) {
         undelivered.add(connection);
       }
-      stream(answer);
+      stream(user, answer);
     }
 
     /**
@@ -306,7 +323,7 @@ public final class Dispatcher extends Handler.Abstract {
      * in chunks even to a client that closes the connection. HTTP/1.0 has none, so until the body
      * is whole, whatever ends the connection resets it.
      */
-    private void stream(Response answer) throws IOException {
+    private void stream(Users.User user, Response answer) throws IOException {
       describe(answer);
       if (request.getConnectionMetaData().getHttpVersion() == HttpVersion.HTTP_1_0) {
         resetOnClose(true);
@@ -314,7 +331,7 @@ public final class Dispatcher extends Handler.Abstract {
         response.getHeaders().put(HttpHeader.TRANSFER_ENCODING, HttpHeaderValue.CHUNKED);
       }
       try {
-        answer.body().writeTo(whileAdmitted(Content.Sink.asOutputStream(response)));
+        answer.body().writeTo(whileAdmitted(user, Content.Sink.asOutputStream(response)));
       } catch (IOException e) {
         if (response.isCommitted()) {
           throw e;
@@ -327,8 +344,8 @@ public final class Dispatcher extends Handler.Abstract {
       done.succeeded();
     }
 
-    /** An answer that never ends must not outlast its user's revocation. */
-    private OutputStream whileAdmitted(OutputStream sink) {
+    /** An answer that never ends must not outlast its user's revocation, or a change of role. */
+    private OutputStream whileAdmitted(Users.User user, OutputStream sink) {
       return new FilterOutputStream(sink) {
         private long checkedNs = System.nanoTime();
 
@@ -336,7 +353,7 @@ public final class Dispatcher extends Handler.Abstract {
         public void write(byte[] bytes, int offset, int length) throws IOException {
           if (System.nanoTime() - checkedNs > READMIT_NS) {
             checkedNs = System.nanoTime();
-            if (admission.user(request).isEmpty()) {
+            if (!admission.user(request).equals(Optional.of(user))) {
               throw new IOException("the user is no longer admitted");
             }
           }
@@ -354,7 +371,7 @@ public final class Dispatcher extends Handler.Abstract {
     }
 
     void send(Response answer) {
-      bodies.giveBack(roomTaken.getAndSet(0));
+      giveBack();
       describe(answer);
       if (answer.length() > SMALL_BYTES) {
         undelivered.add(connection);

@@ -1,6 +1,5 @@
 package dev.twinlane.desk.http;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.twinlane.server.Json;
 import java.io.IOException;
 import java.util.HashMap;
@@ -45,7 +44,7 @@ public record Route(
 
   private static final List<String> ACTION_KEYS = List.of(Reply.FORMAT, OPERATOR, Deadline.KEY);
 
-  /** How the desk treats a request. Each kind has threads of its own. */
+  /** How the desk treats a request. Each kind has a {@link Budget}. */
   public enum Kind {
     READ,
     /** A read that may take hours. */
@@ -109,7 +108,7 @@ public record Route(
         request -> {
           T given = Json.parse(request.body(), body);
           if (!onlyRestrains.test(given)) {
-            BlankKeys.refuse(Json.parse(request.body(), JsonNode.class));
+            BlankKeys.refuse(request.body());
             Optional.ofNullable(request.values().get(Deadline.KEY))
                 .ifPresent(Deadline::requireForm);
           }
@@ -147,6 +146,13 @@ public record Route(
 
   public Route withBodyOfUpTo(int bytes) {
     return new Route(method, path, keys, kind, bytes, handler);
+  }
+
+  /**
+   * Returns whether its body is JSON that must find room before it is parsed. A halt needs none.
+   */
+  boolean isWeighed() {
+    return kind == Kind.ACTION || kind == Kind.SIGNAL || path.equals(UPLOADS + "plan");
   }
 
   /** Returns the values of the path's {@code {names}}, if {@code given} is this route's. */
