@@ -137,17 +137,21 @@ public final class BrokerFile {
             "its " + column + " has over " + MAX_NAME_CHARS + " characters");
       }
     }
-    BigDecimal quantity = sides.signed(row, number(row, QUANTITY, ", negative if short"));
-    BigDecimal price =
-        columns.contains(PRICE) ? number(row, PRICE, " such as 187.25") : BigDecimal.ZERO;
+    boolean priced = columns.contains(PRICE);
+    BigDecimal quantity =
+        sides.signed(
+            row,
+            number(
+                row, QUANTITY, (priced ? "a whole number" : "a number") + ", negative if short"));
+    BigDecimal price = priced ? number(row, PRICE, "a number such as 187.25") : BigDecimal.ZERO;
     return new Position(row.text(STRATEGY), symbol, quantity, price, row.line, 1);
   }
 
-  private static BigDecimal number(VenueFile.Row row, String column, String hint) {
+  private static BigDecimal number(VenueFile.Row row, String column, String kind) {
     return row.number(column)
         .orElseThrow(
             () ->
                 new BadInputException(
-                    "the %s '%s' must be a number%s".formatted(column, row.text(column), hint)));
+                    "the %s must be %s, not '%s'".formatted(column, kind, row.text(column))));
   }
 }
