@@ -104,7 +104,14 @@ final class SymbolCommands {
           api,
           "/api/symbol/add",
           new SymbolRoutes.Terms(
-              symbol, tickSize, lotSize, multiplier, decimals, negativePrices, timeoutSeconds));
+              symbol,
+              tickSize,
+              lotSize,
+              multiplier,
+              decimals,
+              negativePrices,
+              timeoutSeconds,
+              null));
     }
   }
 
@@ -120,7 +127,7 @@ final class SymbolCommands {
           api,
           "/api/symbol/set",
           new SymbolRoutes.Terms(
-              symbol, tickSize, lotSize, multiplier, null, null, timeoutSeconds));
+              symbol, tickSize, lotSize, multiplier, null, null, timeoutSeconds, null));
     }
   }
 
@@ -136,7 +143,7 @@ final class SymbolCommands {
     @Override
     protected int run(ApiClients api) throws IOException {
       return act(
-          api, "/api/symbol/rename", new SymbolRoutes.Rename(symbol, ticker, timeoutSeconds));
+          api, "/api/symbol/rename", new SymbolRoutes.Rename(symbol, ticker, timeoutSeconds, null));
     }
   }
 
@@ -173,7 +180,8 @@ final class SymbolCommands {
               symbol,
               Long.parseLong(parts.group(1)),
               Long.parseLong(parts.group(2)),
-              timeoutSeconds));
+              timeoutSeconds,
+              null));
     }
   }
 
@@ -187,7 +195,7 @@ final class SymbolCommands {
 
     @Override
     protected int run(ApiClients api) throws IOException {
-      return act(api, "/api/symbol/delist", new SymbolRoutes.Delist(symbol, timeoutSeconds));
+      return act(api, "/api/symbol/delist", new SymbolRoutes.Delist(symbol, timeoutSeconds, null));
     }
   }
 }

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Limits over groups of strategies: how much of each is used, and the actions on one group. */
@@ -59,6 +60,9 @@ public record GroupRoutes(Desk desk) {
     if (body.group == null) {
       throw new BadInputException("this action needs a group");
     }
+    Stream.concat(body.group.restricted().stream(), body.unrestricted.stream())
+        .flatMap(list -> Stream.of(list.split(",", -1)))
+        .forEach(symbol -> Tickers.checked(desk, symbol));
     return FleetRoutes.reply(
         fleet(body.seen, body.timeoutSeconds, user).setGroup(body.group, body.unrestricted));
   }

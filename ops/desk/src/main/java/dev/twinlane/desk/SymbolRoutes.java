@@ -28,6 +28,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The instruments, and the actions that list and change them. */
 public record SymbolRoutes(Desk desk) {
+  /** An action on one symbol. */
+  interface Wish {
+    String symbol();
+
+    /** Returns the table's {@code revision} when the user looked. No later change is replaced. */
+    @Nullable Long seenRevision();
+
+    int timeoutSeconds();
+  }
+
   /** A term that is left out stays as it is, or is that of a share. */
   public record Terms(
       String symbol,
@@ -36,18 +46,28 @@ public record SymbolRoutes(Desk desk) {
       @Nullable Double multiplier,
       @Nullable Integer decimals,
       @Nullable Boolean negativePrices,
-      int timeoutSeconds) {
+      int timeoutSeconds,
+      @Nullable Long seenRevision)
+      implements Wish {
     InstrumentTerms given() {
       return new InstrumentTerms(tickSize, lotSize, multiplier, decimals, negativePrices);
     }
   }
 
-  public record Rename(String symbol, String to, int timeoutSeconds) {}
+  public record Rename(String symbol, String to, int timeoutSeconds, @Nullable Long seenRevision)
+      implements Wish {}
 
   /** Each {@code oldShares} become {@code newShares}. */
-  public record Split(String symbol, long newShares, long oldShares, int timeoutSeconds) {}
+  public record Split(
+      String symbol,
+      long newShares,
+      long oldShares,
+      int timeoutSeconds,
+      @Nullable Long seenRevision)
+      implements Wish {}
 
-  public record Delist(String symbol, int timeoutSeconds) {}
+  public record Delist(String symbol, int timeoutSeconds, @Nullable Long seenRevision)
+      implements Wish {}
 
   /** A symbol of a backup, by its number there. */
   public record Restore(int number, String instrument, int timeoutSeconds) {
@@ -76,29 +96,24 @@ public record SymbolRoutes(Desk desk) {
         Route.action(
             "/api/symbol/add",
             Terms.class,
-            (body, user) ->
-                act(user, body.timeoutSeconds, it -> it.add(body.symbol, body.given()))),
+            (body, user) -> act(user, body, it -> it.add(body.symbol, body.given()))),
         Route.action(
             "/api/symbol/set",
             Terms.class,
-            (body, user) ->
-                act(user, body.timeoutSeconds, it -> it.set(body.symbol, body.given()))),
+            (body, user) -> act(user, body, it -> it.set(body.symbol, body.given()))),
         Route.action(
             "/api/symbol/rename",
             Rename.class,
-            (body, user) -> act(user, body.timeoutSeconds, it -> it.rename(body.symbol, body.to))),
+            (body, user) -> act(user, body, it -> it.rename(body.symbol, body.to))),
         Route.action(
             "/api/symbol/split",
             Split.class,
             (body, user) ->
-                act(
-                    user,
-                    body.timeoutSeconds,
-                    it -> it.split(body.symbol, body.newShares, body.oldShares))),
+                act(user, body, it -> it.split(body.symbol, body.newShares, body.oldShares))),
         Route.action(
             "/api/symbol/delist",
             Delist.class,
-            (body, user) -> act(user, body.timeoutSeconds, it -> it.delist(body.symbol))),
+            (body, user) -> act(user, body, it -> it.delist(body.symbol))),
         Route.action(
             "/api/symbol/restore",
             Restore.class,
@@ -115,6 +130,30 @@ public record SymbolRoutes(Desk desk) {
             .orElseThrow(
                 () -> new BadInputException("this desk does not know the cluster's market"));
     return new Relisting(roster, venue, closedDay, user);
+  }
+
+  private Reply act(String user, Wish wish, Work work) throws IOException {
+    return act(
+        user,
+        wish.timeoutSeconds(),
+        relisting -> {
+          requireAsSeen(Tickers.checked(desk, wish.symbol()).strip(), wish.seenRevision());
+          return work.run(relisting);
+        });
+  }
+
+  private void requireAsSeen(String name, @Nullable Long seen) {
+    SymbolNames symbols = desk.symbols();
+    if (seen != null
+        && (name.startsWith("#") || symbols.ticker(name).isPresent())
+        && symbols
+            .table()
+            .after(seen)
+            .instruments()
+            .containsKey(symbols.number("symbol", symbols.ticker(name).orElse(name)))) {
+      throw new BadInputException(
+          name + " was changed meanwhile; look at it again, and then decide");
+    }
   }
 
   private Reply act(String user, int timeoutSeconds, Work work) throws IOException {
@@ -164,7 +203,8 @@ public record SymbolRoutes(Desk desk) {
                             symbols.instrument(number).stream()
                                 .map(one -> row(one, symbols.venue(number)))
                                 .toList()));
-    return listing.reply("symbols", Map.of("total", symbols.all().count()));
+    return listing.reply(
+        "symbols", Map.of("total", symbols.all().count(), "revision", symbols.table().revision()));
   }
 
   private static @Nullable Object[] row(Instrument one, String venue) {

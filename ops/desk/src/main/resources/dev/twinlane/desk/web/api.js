@@ -45,16 +45,30 @@ export function signIn(name, secret) {
   return act("/api/sign-in", {}, { Authorization: `Basic ${btoa(String.fromCharCode(...bytes))}` });
 }
 
+export const read = (path) => request(path, {}, READ_PATIENCE_MS);
+
 /** The latest answer of one route, which is asked again and again until it is stopped. */
 export class Feed {
+  static #running = new Map();
+
   value = null;
   failure = null;
   #askedAt = 0;
   #waitingSince = null;
-  #stopped = false;
+  #asked = 0;
+  #answered = 0;
 
   constructor(path, onChange, { everyMs = POLL_MS, patienceMs = READ_PATIENCE_MS } = {}) {
+    Feed.#running.set(this, { path, onChange });
     this.#poll(path, onChange, everyMs, patienceMs);
+  }
+
+  /** Asks a route's feeds again now, so that the next action has seen the last. */
+  static refresh(route) {
+    const feeds = [...Feed.#running].filter(([, { path }]) => path.startsWith(route));
+    return Promise.allSettled(
+      feeds.map(([feed, { path, onChange }]) => feed.#ask(path, READ_PATIENCE_MS).then(onChange)),
+    );
   }
 
   /** How long ago the answer was asked for. The wall clock goes on while a laptop sleeps. */
@@ -69,16 +83,21 @@ export class Feed {
   }
 
   stop() {
-    this.#stopped = true;
+    Feed.#running.delete(this);
+  }
+
+  async #ask(path, patienceMs) {
+    const [turn, askedAt] = [++this.#asked, Date.now()];
+    const value = await request(path, {}, patienceMs);
+    if (turn > this.#answered) [this.value, this.#askedAt, this.#answered] = [value, askedAt, turn];
   }
 
   async #poll(path, onChange, everyMs, patienceMs) {
-    while (!this.#stopped) {
+    while (Feed.#running.has(this)) {
       const pause = new Promise((resolve) => setTimeout(resolve, everyMs));
       this.#waitingSince = Date.now();
       try {
-        this.value = await request(path, {}, patienceMs);
-        this.#askedAt = this.#waitingSince;
+        await this.#ask(path, patienceMs);
         this.failure = null;
       } catch (failure) {
         this.failure = failure;

@@ -28,6 +28,12 @@ export class Cancelled extends Component {
   /** `only` is a strategy's name, or empty for all. */
   state = { only: "", page: 0 };
 
+  /** A filter that has nothing left to show must not hide the rows of the next incident. */
+  static getDerivedStateFromProps({ board }, { only }) {
+    const shows = ({ name, unacknowledged }) => unacknowledged > 0 && (!only || name === only);
+    return board.strategies.some(shows) ? null : { only: "", page: 0 };
+  }
+
   #controls(concerned, only, page, pages) {
     const onChange = (event) => this.setState({ only: event.target.value, page: 0 });
     const turn = (words, step, disabled) =>
@@ -51,7 +57,7 @@ export class Cancelled extends Component {
   render({ board, confirm }) {
     const concerned = board.strategies.filter((strategy) => strategy.unacknowledged > 0);
     if (concerned.length === 0) return null;
-    const only = concerned.some(({ name }) => name === this.state.only) ? this.state.only : "";
+    const { only } = this.state;
     const chosen = concerned.filter(({ name }) => only === "" || name === only);
     const all = {
       count: sum(chosen),

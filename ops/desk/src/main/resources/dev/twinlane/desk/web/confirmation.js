@@ -1,8 +1,8 @@
 // The dialog that stands before each action.
 import { Component, h } from "./preact.js";
-import { Refusal, act, startBy } from "./api.js";
+import { Feed, Refusal, act, startBy } from "./api.js";
 import { plain } from "./format.js";
-import { line, otherDesks } from "./parts.js";
+import { line, note, otherDesks } from "./parts.js";
 
 /** After this long without an answer, the dialog points to the other desk while it waits on. */
 const SLOW_MS = 1000;
@@ -21,23 +21,63 @@ function failureText(failure, board) {
   return line("bad", `${board.desk} did not answer, so this may or may not have been done.`);
 }
 
-export class Confirmation extends Component {
-  state = { busy: false, slow: false, outcome: null, failure: null, body: undefined };
+const newKey = () => crypto.getRandomValues(new BigUint64Array(2)).join("-");
 
-  /** It makes a halt count once, however often this dialog sends it. */
-  #key = crypto.getRandomValues(new BigUint64Array(2)).join("-");
+/** A reload, also one that leads through the sign-in, opens what the address names. */
+const remember = (hash) => history.replaceState(null, "", `${location.origin}/${hash}`);
+
+/**
+ * An action that has a `link` counts once under its key, and its `earlier` try gives the `key`, the
+ * `form` and perhaps the `state` to go on from.
+ */
+export class Confirmation extends Component {
+  state = {
+    busy: false,
+    slow: false,
+    outcome: null,
+    failure: null,
+    body: undefined,
+    ...this.props.action.earlier?.state,
+  };
+
+  /** It makes an action count once, however often it is sent, and to whichever desk. */
+  #key = this.props.action.earlier?.key ?? newKey();
+
+  /** Whether a try under that key may have been carried out. */
+  #unsure = this.props.action.earlier !== undefined;
+
+  #form = new URLSearchParams();
+  #closed = false;
 
   componentDidMount() {
     this.base.showModal();
     // A stray Enter must not confirm.
     this.base.querySelector(".dismiss").focus();
+    const filledIn = this.props.action.earlier?.form;
+    for (const input of filledIn ? this.base.querySelectorAll("[name]") : []) {
+      if (input.type === "checkbox") input.checked = filledIn.has(input.name);
+      else input.value = filledIn.get(input.name) ?? "";
+    }
+    if (this.state.outcome !== null) return;
     this.#readForm();
+    if (this.#unsure) remember(this.#link());
+  }
+
+  componentWillUnmount() {
+    this.#closed = true;
+    remember("");
+  }
+
+  #link() {
+    return this.props.action.link?.(this.#key, this.#form) ?? "";
   }
 
   /** The way by the other desk takes along what has been filled in. */
   #readForm() {
     const { action, board } = this.props;
-    const body = action.body(new FormData(this.base.querySelector("form")), board, this.#key);
+    const form = new FormData(this.base.querySelector("form"));
+    const body = action.body(form, board, this.#key);
+    this.#form = new URLSearchParams(form);
     this.setState({ body });
     return body;
   }
@@ -51,17 +91,29 @@ export class Confirmation extends Component {
     if (objection) return this.setState({ failure: objection });
     this.setState({ busy: true, slow: false, failure: null });
     const timer = setTimeout(() => this.setState({ slow: true }), SLOW_MS);
+    remember(this.#link());
+    const state = { busy: false };
     try {
+      const sent = action.renew ? await action.renew(body) : body;
       const query = action.local ? "" : startBy(feed, action.startMs ?? START_MS);
-      const outcome = action.outcome(await act(action.path + query, body), body, board);
-      this.setState({ busy: false, outcome });
+      const answer = await act(action.path + query, sent);
+      if (action.changes) await Feed.refresh(action.changes);
+      state.outcome = action.outcome(answer, body, board);
+      this.#unsure = false;
     } catch (failure) {
-      // A refusal is final, so the next try is a new wish.
-      if (failure instanceof Refusal && failure.status < 500) this.#key += "+";
-      this.setState({ busy: false, failure });
+      state.failure = failure;
+      this.#unsure ||= !(failure instanceof Refusal && failure.status < 500);
+      // Only if every try was refused is the next one a new wish.
+      if (!this.#unsure) this.#key = newKey();
     }
     clearTimeout(timer);
-    this.base?.querySelector(".dismiss").focus();
+    if (!this.#closed) {
+      if (!this.#unsure) remember("");
+      this.setState(state);
+      this.base.querySelector(".dismiss").focus();
+    } else if (action.link) {
+      this.props.onLate({ ...action, earlier: { key: this.#key, form: this.#form, state } });
+    }
   }
 
   /** Returns the way by the other desk, whenever this one may not get the action done. */
@@ -74,7 +126,7 @@ export class Confirmation extends Component {
       "p",
       { class: "detour", role: "alert" },
       why,
-      action.elsewhere?.(board, body) ?? otherDesks(board),
+      action.elsewhere?.(board, body) ?? otherDesks(board, { hash: this.#link() }),
     );
   }
 
@@ -96,6 +148,13 @@ export class Confirmation extends Component {
           busy && "Waiting for the cluster…",
           outcome,
           failure && failureText(failure, board),
+          asking &&
+            !busy &&
+            this.#unsure &&
+            action.link &&
+            note(
+              `An earlier try may have been done. Sent again from here, it counts once, under the key ${this.#key}.`,
+            ),
         ),
         h(
           "div",

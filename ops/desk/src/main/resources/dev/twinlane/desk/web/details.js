@@ -126,7 +126,7 @@ export function strategyDetails(strategy, board, problem, confirm, onClose) {
   const cancelling = confirm && {
     title: "Action",
     key: "orderId",
-    format: (id) => actionButton(confirm, cancel(id), "Cancel…", { key: id }),
+    format: (id, row) => actionButton(confirm, cancel(id, row), "Cancel…", { key: id }),
   };
   const openOrders = [cancelling, ...OPEN_ORDERS].filter(Boolean);
   const from = emitter

@@ -1,7 +1,8 @@
 // The limits over groups of strategies, and how much of each is used.
 import { h } from "./preact.js";
+import { read } from "./api.js";
 import { Live, count, table, text } from "./listing.js";
-import { field, flattenGroup } from "./manual.js";
+import { field, flattenGroup, number, WHOLE } from "./manual.js";
 import { actionButton, badge, line, note, panel } from "./parts.js";
 
 const COLUMNS = [
@@ -31,14 +32,11 @@ const resume = (group, seen) => ({
   outcome: (answer) => line("good", answer.message),
 });
 
-// The table shows limits with commas, so they may be typed that way.
-const WHOLE = { inputmode: "numeric", pattern: "\\d{1,15}|\\d{1,3}(,\\d{3}){1,4}" };
-const whole = (form, name) => Number(form.get(name).replaceAll(",", ""));
 const LIMITS = { maxGross: "Gross value", maxNet: "Net value", maxDayLoss: "Day's loss" };
 const tickers = (form, name) => form.get(name).split(/[\s,]+/).filter(Boolean);
 
-/** `seen` is that of the answer which showed the group, so no later change is undone. */
-const change = (name, seen) => ({
+/** `seen` is that of the answer which showed the group as `shown`, so no later change is undone. */
+const change = (name, shown, seen) => ({
   title: `Change group ${name}`,
   verb: "Change",
   effect: "What you leave empty stays. Orders that rest in a restricted symbol are cancelled.",
@@ -50,10 +48,17 @@ const change = (name, seen) => ({
   path: "/api/set-group",
   body: (form) => {
     const given = Object.keys(LIMITS).filter((key) => form.get(key));
-    const limits = Object.fromEntries(given.map((key) => [key, whole(form, key)]));
+    const limits = Object.fromEntries(given.map((key) => [key, number(form, key)]));
     const group = { name, ...limits, restricted: tickers(form, "restricted") };
     return { group, unrestricted: tickers(form, "unrestricted"), seen };
   },
+  // The cluster counts a change of any group against `seen`.
+  renew: async (body) => {
+    const now = await read("/api/groups");
+    const same = now.groups.some((group) => JSON.stringify(group) === JSON.stringify(shown));
+    return same ? { ...body, seen: now.seen } : body;
+  },
+  changes: "/api/groups",
   outcome: ({ message }) => line(message.includes("INCOMPLETE") ? "bad" : "good", message),
 });
 
@@ -75,8 +80,8 @@ function show({ limits, groups, stopped, notes, seen, gaps }, confirm) {
     h(
       "div",
       { class: "controls" },
-      groups.map(({ name }) => [
-        actionButton(confirm, change(name, seen), `Change ${name}…`),
+      groups.map(({ name }, i) => [
+        actionButton(confirm, change(name, groups[i], seen), `Change ${name}…`),
         actionButton(confirm, flattenGroup(name), `Flatten ${name}…`),
       ]),
     ),

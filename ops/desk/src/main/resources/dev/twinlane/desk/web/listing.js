@@ -27,7 +27,7 @@ export const money = column(profit, true);
 export function table(columns, rows, gaps, none) {
   const align = ({ numeric }) => (numeric ? "number" : "");
   const cell = (row, one) =>
-    h("td", { class: align(one) }, row[one.key] == null ? NONE : one.format(row[one.key]));
+    h("td", { class: align(one) }, row[one.key] == null ? NONE : one.format(row[one.key], row));
   const head = columns.map((one) => h("th", { scope: "col", class: align(one) }, one.title));
   const body = rows.slice(0, MAX_ROWS).map((row) =>
     h(

@@ -19,6 +19,7 @@ import { duration, plain } from "./format.js";
 import { groups } from "./groups.js";
 import { Timeline, alertList } from "./lists.js";
 import { logins } from "./logins.js";
+import { linkedRepeat } from "./manual.js";
 import { Shadows } from "./shadows.js";
 import { Signals } from "./signals.js";
 import { actionButton, badge, otherDesks } from "./parts.js";
@@ -40,14 +41,21 @@ const FILLS = "fills";
 const SYMBOLS = "symbols";
 
 /** The action that awaits confirmation. A link from the other desk may bring one. */
-let pending = linkedHalt(location.hash);
+let pending = linkedHalt(location.hash) ?? linkedRepeat(location.hash);
 history.replaceState(null, "", location.origin);
 
 /** The view that is open over the page: a strategy's number, EXPOSURE, FILLS, SYMBOLS or null. */
 let opened = null;
 
+/** The actions whose answers came after their dialogs were closed. */
+const late = [];
+
+/** Counts the dialogs, so that none takes over the state of the one before. */
+let dialogs = 0;
+
 function setPending(action) {
-  pending = action;
+  pending = action ?? late.shift() ?? null;
+  dialogs++;
   draw();
 }
 
@@ -185,11 +193,13 @@ function drawPage() {
       board &&
         pending &&
         h(Confirmation, {
+          key: dialogs,
           action: pending,
           board,
           feed: feeds.board,
           silent: feeds.board.silent,
           onClose: () => setPending(null),
+          onLate: (action) => (pending ? late.push(action) : setPending(action)),
         }),
     ],
     document.getElementById("page"),

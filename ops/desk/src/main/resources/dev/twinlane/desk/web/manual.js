@@ -1,11 +1,36 @@
 // Trading by hand, and checking and correcting the books.
 import { h } from "./preact.js";
+import { capital, preciseClock, whole } from "./format.js";
 import { shares, table, text } from "./listing.js";
-import { line } from "./parts.js";
+import { line, note } from "./parts.js";
+
+/** A browser's own words for a pattern that is missed do not say what is wanted. */
+function explain({ target }) {
+  target.setCustomValidity(target.validity.patternMismatch ? target.title : "");
+}
 
 export const field = (label, name, more) =>
-  h("label", null, label, h("input", { type: "text", name, autocomplete: "off", ...more }));
-const PRICE = { pattern: "-?\\d+(\\.\\d{1,9})?", title: "Such as 187.25" };
+  h(
+    "label",
+    null,
+    label,
+    h("input", { type: "text", name, autocomplete: "off", onInput: explain, ...more }),
+  );
+
+// Tables show numbers with commas, and files have underscores, so both may be typed.
+const DIGITS = "(\\d{1,15}|[1-9]\\d{0,2}([,_ ]\\d{3}){1,4})";
+const FRACTION = `(${DIGITS}(\\.\\d{0,9})?|\\.\\d{1,9})`;
+const format = (pattern, title) => ({ pattern: ` *${pattern} *`, title });
+export const WHOLE = format(DIGITS, "A whole number, such as 1000 or 1,000");
+export const DECIMAL = format(FRACTION, "A number with a point, such as 0.01");
+// A price of 1,250 could be meant with a decimal comma.
+const PRICE = format("-?(\\d+(\\.\\d{0,9})?|\\.\\d{1,9})", "A price with no comma, such as 187.25");
+const CHANGE = format(`[+\\-]${DIGITS}`, "A change with its sign, such as +100 or -100");
+
+/** Returns a field's number, or undefined if it is empty. */
+export const number = (form, name) =>
+  form.get(name) ? Number(form.get(name).replaceAll(/[,_ ]/g, "")) : undefined;
+
 const symbol = () => field("Symbol", "symbol", { required: true });
 const reason = () => field("Reason (optional)", "reason");
 
@@ -23,19 +48,40 @@ function outcome({ message, done }) {
       ];
 }
 
-const flattening = (title, which) => ({
+/** An order can go on after its answer. */
+const standing = (answer) => [
+  outcome(answer),
+  ["saved", "resting"].includes(answer.state) &&
+    note(`That was at ${preciseClock(Date.now())}. The strategy's view shows what follows.`),
+];
+
+/** Makes the end of an address at which either desk opens an action again, filled in. */
+const link = (repeat, of) => (key, form) => `#${new URLSearchParams({ repeat, of, key, form })}`;
+
+/** Returns the action that such an address names, or null. */
+export function linkedRepeat(hash) {
+  const { repeat, of, key, form } = Object.fromEntries(new URLSearchParams(hash.slice(1)));
+  const actions = { flatten, flattenGroup, order, cancel, adjust };
+  if (!Object.hasOwn(actions, repeat) || !of || !key) return null;
+  return { ...actions[repeat](of), earlier: { key, form: new URLSearchParams(form) } };
+}
+
+const flattening = (title, which, link) => ({
   title,
   verb: "Flatten",
   effect:
     "This pauses, cancels all orders, and closes every position within 5% of its present price. It tries for 30 s, and says what is left.",
   fields: reason,
   path: "/api/flatten",
-  body: (form) => ({ ...which, reason: form.get("reason") }),
+  link,
+  body: (form, board, key) => ({ ...which, reason: form.get("reason"), key }),
   outcome,
 });
 
-export const flatten = (strategy) => flattening(`Flatten ${strategy}`, { strategy });
-export const flattenGroup = (group) => flattening(`Flatten group ${group}`, { group });
+export const flatten = (strategy) =>
+  flattening(`Flatten ${strategy}`, { strategy }, link("flatten", strategy));
+export const flattenGroup = (group) =>
+  flattening(`Flatten group ${group}`, { group }, link("flattenGroup", group));
 
 export const order = (strategy) => ({
   title: `Send an order for ${strategy}`,
@@ -52,7 +98,7 @@ export const order = (strategy) => ({
         ["", "buy", "sell", "short"].map((side) => h("option", null, side)),
       ),
     ),
-    field("Shares", "quantity", { required: true, inputmode: "numeric", pattern: "\\d{1,13}" }),
+    field("Shares", "quantity", { required: true, ...WHOLE }),
     symbol(),
     field("Limit", "limit", PRICE),
     h("label", null, h("input", { type: "checkbox", name: "market" }), " At any price"),
@@ -60,12 +106,13 @@ export const order = (strategy) => ({
     reason(),
   ],
   path: "/api/order",
+  link: link("order", strategy),
   body: (form, board, key) => ({
     strategy,
     side: form.get("side"),
-    quantity: Number(form.get("quantity")),
+    quantity: number(form, "quantity"),
     symbol: form.get("symbol"),
-    limit: form.get("limit") ? Number(form.get("limit")) : undefined,
+    limit: number(form, "limit"),
     market: form.has("market"),
     immediate: form.has("immediate"),
     reason: form.get("reason"),
@@ -73,17 +120,22 @@ export const order = (strategy) => ({
   }),
   objection: ({ limit, market }) =>
     market === (limit !== undefined) && "Give a limit, or tick At any price, but not both.",
-  outcome,
+  outcome: standing,
 });
 
-export const cancel = (orderId) => ({
+/** `row` is the order as the table showed it, since another may have moved under the pointer. */
+export const cancel = (orderId, row) => ({
   title: `Cancel order ${orderId}`,
   verb: "Cancel it",
   effect: "A strategy that is running may send another in its place.",
-  fields: reason,
+  fields: () => [
+    row && line("info", `${capital(row.side)} ${whole(row.leaves)} ${row.symbol} at ${row.price}.`),
+    reason(),
+  ],
   path: "/api/cancel",
+  link: link("cancel", orderId),
   body: (form, board, key) => ({ orderId, reason: form.get("reason"), key }),
-  outcome,
+  outcome: standing,
 });
 
 export const adjust = (strategy) => ({
@@ -94,18 +146,19 @@ export const adjust = (strategy) => ({
     symbol(),
     field("Shares to add or take away", "shares", {
       required: true,
-      pattern: "[+\\-]\\d{1,13}",
+      ...CHANGE,
       placeholder: "+100 or -100",
     }),
     field("Price (optional)", "price", PRICE),
     field("Reason", "reason", { required: true }),
   ],
   path: "/api/adjust",
+  link: link("adjust", strategy),
   body: (form, board, key) => ({
     strategy,
     symbol: form.get("symbol"),
-    shares: Number(form.get("shares")),
-    price: form.get("price") ? Number(form.get("price")) : undefined,
+    shares: number(form, "shares"),
+    price: number(form, "price"),
     reason: form.get("reason"),
     key,
   }),

@@ -1,13 +1,9 @@
 // The instruments, and the actions that list and change them.
-import { h } from "./preact.js";
+import { Component, h } from "./preact.js";
 import { whole } from "./format.js";
 import { Live, count, price, table, text } from "./listing.js";
-import { field } from "./manual.js";
+import { DECIMAL, field, number, WHOLE } from "./manual.js";
 import { actionButton, line, note } from "./parts.js";
-
-const DECIMAL = { inputmode: "decimal", pattern: "\\d+(\\.\\d{1,9})?" };
-const WHOLE = { inputmode: "numeric", pattern: "\\d{1,9}" };
-const number = (form, name) => (form.get(name) ? Number(form.get(name)) : undefined);
 
 const action = (verb, path, effect, fields, body) => ({
   title: `${verb} a symbol`,
@@ -16,6 +12,7 @@ const action = (verb, path, effect, fields, body) => ({
   fields: () => [field("Symbol", "symbol", { required: true }), fields()],
   path: `/api/symbol/${path}`,
   body: (form) => ({ symbol: form.get("symbol"), ...body(form) }),
+  changes: "/api/symbols",
   outcome: ({ message, done }) =>
     done ? line("good", message.split("\n")[0]) : line("bad", message),
 });
@@ -85,14 +82,42 @@ const COLUMNS = [
   text("Note", "note"),
 ];
 
-export const symbolButtons = (confirm) =>
-  ACTIONS.map((one) => actionButton(confirm, one, `${one.verb}…`));
+/** That of the table which the page shows. */
+let shownRevision = 0;
 
-export const symbolTable = () =>
-  h(Live, {
-    path: "/api/symbols?limit=200",
-    show: ({ symbols, total }) => [
-      table(COLUMNS, symbols, [], "None."),
-      total > symbols.length && note(`twinlane symbols lists all ${whole(total)}.`),
-    ],
-  });
+/** The cluster refuses to replace a change that came after the dialog was opened. */
+function asSeen(one) {
+  const seenRevision = shownRevision;
+  return { ...one, body: (form) => ({ ...one.body(form), seenRevision }) };
+}
+
+export function symbolButtons(confirm) {
+  const open = confirm && Object.assign((one) => confirm(asSeen(one)), { paths: confirm.paths });
+  return ACTIONS.map((one) => actionButton(open, one, `${one.verb}…`));
+}
+
+function show({ symbols, total, revision }, wanted) {
+  shownRevision = revision;
+  return [
+    table(COLUMNS, symbols, [], "None."),
+    !wanted &&
+      total > symbols.length &&
+      note(`These are ${whole(symbols.length)} of ${whole(total)}. Find any other by its ticker.`),
+  ];
+}
+
+class SymbolTable extends Component {
+  state = { wanted: "" };
+
+  render(props, { wanted }) {
+    const path = `/api/symbols?${new URLSearchParams({ limit: 200, symbol: wanted })}`;
+    const onChange = ({ target }) => this.setState({ wanted: target.value.trim() });
+    const words = "Find tickers";
+    return [
+      h("input", { type: "search", "aria-label": words, placeholder: words, onChange }),
+      h(Live, { key: path, path, show: (answer) => show(answer, wanted) }),
+    ];
+  }
+}
+
+export const symbolTable = () => h(SymbolTable);

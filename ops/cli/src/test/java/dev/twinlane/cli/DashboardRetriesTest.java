@@ -1,0 +1,153 @@
+package dev.twinlane.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.microsoft.playwright.Page;
+import com.microsoft.playwright.Route;
+import dev.twinlane.admin.client.Credentials;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Answers are lost or late, and others act while a dialog is open. */
+@Timeout(600)
+class DashboardRetriesTest extends DashboardRig {
+  private Credentials admin;
+
+  @Override
+  void deploy() throws IOException {
+    String jar =
+        cluster.jar("idle", "Idle", "public class Idle implements dev.twinlane.api.Strategy {}");
+    cluster.run("deploy --class Idle --home north --name book --symbols S3" + jar).succeeded();
+  }
+
+  @Test
+  void eachWishCountsOnceAndReplacesNothingUnseen() throws Exception {
+    cluster.await("order book buy 1 S3 --market", "is filled");
+    admin = Credentials.read(directory.resolve(Credentials.FILE));
+    page = chromium.window();
+    signIn(page, "north.desk", admin);
+    openBook();
+
+    aFlattenIsPressedAgain();
+    anAdjustmentIsEditedAndPutBack();
+    anOrderGoesOnAtTheOtherDeskAndThroughASignIn();
+    aLateAnswerIsShownAndACancelNamesItsTerms();
+    aSymbolIsChangedMeanwhile();
+    anotherGroupIsChangedMeanwhile();
+
+    assertThat(chromium.mishaps).isEmpty();
+  }
+
+  private void aFlattenIsPressedAgain() {
+    button("Flatten book").click();
+    loseTheAnswer("Flatten", "flatten");
+    cluster.run("resume book").succeeded();
+    cluster.run("adjust book S3=+300 --reason bought").succeeded();
+
+    confirm("Flatten", "It holds 300 S3");
+  }
+
+  private void anAdjustmentIsEditedAndPutBack() {
+    button("Adjust a position of book").click();
+    fill("symbol", "S3", "shares", "1000", "reason", "phone");
+    assertThat(page.locator("[name=shares]").evaluate("input => input.validationMessage"))
+        .asString()
+        .contains("with its sign");
+    fill("shares", "+1,000");
+    loseTheAnswer("Adjust", "adjust");
+    fill("shares", "+2000");
+    button("Adjust").click();
+    awaitText("dialog [role=status]", "another request");
+    fill("shares", "+1000");
+
+    confirm("Adjust", "from 300 to 1300. The key was known");
+  }
+
+  private void anOrderGoesOnAtTheOtherDeskAndThroughASignIn() {
+    button("Send an order for book").click();
+    page.locator("select[name=side]").selectOption("buy");
+    fill("quantity", "70", "symbol", "S3", "limit", ".25");
+    loseTheAnswer("Send", "order");
+
+    page.locator("#confirmation .detour a").click();
+    page.getByLabel("Name").fill(admin.name());
+    page.getByLabel("Secret").fill(admin.secret());
+    press("Enter");
+    awaitText("dialog [role=status]", "An earlier try");
+    page.reload();
+
+    confirm("Send", "buy 70 S3 at 0.25. The key was known");
+    assertThat(cluster.run("orders book").succeeded()).containsOnlyOnce("resting");
+  }
+
+  private void aLateAnswerIsShownAndACancelNamesItsTerms() {
+    List<Route> held = new ArrayList<>();
+    page.route("**/api/cancel*", held::add);
+    openBook();
+    button(Pattern.compile("^Cancel order")).click();
+    awaitText("#confirmation", "Buy 70 S3 at 0.25");
+    button("Cancel it").click();
+    page.waitForCondition(() -> !held.isEmpty());
+    press("Escape");
+    page.waitForCondition(() -> page.locator("#confirmation").count() == 0);
+    held.get(0).resume();
+
+    awaitText("dialog [role=status]", "is cancelled");
+    button("Close").click();
+    button("Close view").click();
+  }
+
+  private void aSymbolIsChangedMeanwhile() {
+    button("Symbols").click();
+    awaitText("#symbols", "S5");
+    button("Change a symbol").click();
+    fill("symbol", "S5", "multiplier", "100");
+    cluster.run("symbol set S5 --multiplier 1000").succeeded();
+    awaitText("#symbols", "1,000");
+    confirm("Change", "changed meanwhile", "Go back");
+
+    for (String multiplier : List.of("50", "60")) {
+      button("Change a symbol").click();
+      fill("symbol", "S5", "multiplier", multiplier);
+      confirm("Change", "the multiplier " + multiplier);
+    }
+    button("Close view").click();
+  }
+
+  private void anotherGroupIsChangedMeanwhile() {
+    cluster.run("set-group firm --strategies * --max-gross 900000000").succeeded();
+    button("Change group firm").click();
+    fill("maxGross", "3_000_000");
+    cluster.run("set-group other --strategies * --max-net 900000000").succeeded();
+    confirm("Change", "in force");
+
+    button("Change group firm").click();
+    fill("maxGross", "4,000,000");
+    confirm("Change", "in force");
+
+    button("Change group firm").click();
+    fill("maxGross", "5,000,000");
+    cluster.run("set-group firm --max-gross 2000000").succeeded();
+    confirm("Change", "Refused", "Go back");
+  }
+
+  private void openBook() {
+    row("book").getByText("book").first().click();
+  }
+
+  private void loseTheAnswer(String verb, String action) {
+    page.route(
+        url -> url.contains("/api/" + action + "?"),
+        route -> {
+          assertThat(route.fetch().status()).isEqualTo(200);
+          route.abort();
+        },
+        new Page.RouteOptions().setTimes(1));
+    button(verb).click();
+    awaitText("dialog [role=status]", "did not answer");
+  }
+}
