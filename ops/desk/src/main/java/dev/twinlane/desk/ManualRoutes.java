@@ -7,6 +7,7 @@ import dev.twinlane.admin.fleet.Roster;
 import dev.twinlane.admin.health.Health;
 import dev.twinlane.api.Side;
 import dev.twinlane.desk.http.Reply;
+import dev.twinlane.desk.http.Request;
 import dev.twinlane.desk.http.Route;
 import dev.twinlane.io.BadInputException;
 import java.io.IOException;
@@ -76,7 +77,11 @@ public record ManualRoutes(Desk desk) {
             (body, user) ->
                 reply(
                     control(user, body.reason, body.key, body.timeoutSeconds)
-                        .adjust(body.strategy, body.symbol, body.shares, body.price))));
+                        .adjust(
+                            body.strategy,
+                            Tickers.checked(desk, body.symbol),
+                            body.shares,
+                            body.price))));
   }
 
   private Reply order(Order body, String user) throws IOException {
@@ -90,7 +95,7 @@ public record ManualRoutes(Desk desk) {
         new ManualControl.Terms(
             side.equals("buy") ? Side.BUY : Side.SELL,
             body.quantity,
-            body.symbol,
+            Tickers.checked(desk, body.symbol),
             body.limit,
             body.immediate,
             side.equals("short"));
@@ -108,7 +113,7 @@ public record ManualRoutes(Desk desk) {
         new Flattening(
             roster(body.timeoutSeconds),
             desk::whereabouts,
-            new ManualControl.Asker(user, body.reason, key));
+            new ManualControl.Asker(Request.userOf(user), user, body.reason, key));
     List<Health.StrategyHealth> chosen =
         body.group.isBlank() ? flattening.select(body.strategy) : flattening.members(body.group);
     Outcome outcome =
@@ -127,7 +132,7 @@ public record ManualRoutes(Desk desk) {
     return new ManualControl(
         new FleetRoutes(desk).freshRoster(timeoutSeconds),
         desk::whereabouts,
-        new ManualControl.Asker(user, reason, key));
+        new ManualControl.Asker(Request.userOf(user), user, reason, key));
   }
 
   private Roster roster(int timeoutSeconds) {

@@ -59,6 +59,17 @@ class ManualTest {
   }
 
   @Test
+  void anOrdersSharesFollowABustAfterItsEnd() {
+    Order sent = order(Side.BUY, 100, PRICE);
+    rig.report(Report.Type.ACCEPTED, sent);
+    rig.fill(sent, 100, 0);
+    rig.apply(rig.log.report(Report.Type.BUSTED, sent, rig.replica.epoch(), 100, 0));
+
+    assertThat(held()).isZero();
+    assertThat(result().shares()).isZero();
+  }
+
+  @Test
   void aRepeatDoesNothingAndALateRequestIsRefused() {
     var order = new ManualEntry.ManualOrder(request(), 20, Side.BUY, 5, PRICE, false, false);
     give(order);

@@ -14,6 +14,12 @@ public sealed interface ManualEntry extends Entry, Entry.Addressed {
   /** The cluster version that brought these entries. */
   int SINCE = 3;
 
+  /**
+   * From this cluster version a key is the proven user's, whoever they act for, and a lane
+   * remembers the keys of cancels too.
+   */
+  int USERS_KEYS_SINCE = 4;
+
   /** How old a request may be when it is logged, and a manual order when it reaches the venue. */
   long MAX_AGE_NS = 10_000_000_000L;
 
@@ -28,12 +34,31 @@ public sealed interface ManualEntry extends Entry, Entry.Addressed {
    * @param key is the same in its repeats
    * @param digest tells a repeat from other terms under the same key
    * @param timeNs the log time at which it was given
+   * @param formerKey the key that it would have had before {@link #USERS_KEYS_SINCE}, or 0 if the
+   *     same
    */
   record Request(
-      int strategy, String operator, String reason, long timeNs, long key, long digest) {}
+      int strategy,
+      String operator,
+      String reason,
+      long timeNs,
+      long key,
+      long digest,
+      @Since(6) long formerKey) {
+    public Request(
+        int strategy, String operator, String reason, long timeNs, long key, long digest) {
+      this(strategy, operator, reason, timeNs, key, digest, 0);
+    }
+  }
 
   /** What a lane remembers of a request. */
-  record Key(int strategy, long key, long digest, long timeNs, @Since(5) boolean flatten) {}
+  record Key(
+      int strategy,
+      long key,
+      long digest,
+      long timeNs,
+      @Since(5) boolean flatten,
+      @Since(6) boolean cancel) {}
 
   Request request();
 

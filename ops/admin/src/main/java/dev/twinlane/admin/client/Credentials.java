@@ -31,7 +31,12 @@ public record Credentials(String name, String secret) {
       return parse(new String(in.readNBytes(MAX_FILE_BYTES), StandardCharsets.UTF_8))
           .orElseThrow(() -> new BadInputException(file + ": it must hold NAME:SECRET"));
     } catch (IOException e) {
-      throw new BadInputException("cannot read the credentials: " + Failures.reason(e));
+      // What was given for a file may be the secret itself, so only a real file is named.
+      throw new BadInputException(
+          "cannot read the credentials: "
+              + (Files.exists(file)
+                  ? Failures.reason(e)
+                  : "no such file is in reach. It must hold NAME:SECRET, or put that in TWINLANE_CREDENTIALS"));
     }
   }
 

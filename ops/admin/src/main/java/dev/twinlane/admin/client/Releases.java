@@ -51,16 +51,20 @@ public record Releases(List<Integer> logVersions, Map<String, Versions> nodes, S
     silent.remove(Names.EXCHANGE);
     List<Integer> logs = new ArrayList<>();
     for (int lane = 0; lane < operator.config().topology().lanes(); lane++) {
-      List<String> leader = List.of(operator.provenLeader(lane, timeout));
-      AdminMessage ask = new AdminMessage.GetVersion();
-      logs.add(
-          operator.insist(leader, ask, AdminMessage.Version.class, timeout, timeout).version());
+      logs.add(versionOf(operator, lane, timeout));
     }
     Optional<GatewayVenue> gateway = operator.config().gateway();
     if (gateway.isPresent()) {
       logs.add(gateway.get().status(operator::ask, timeout).version());
     }
     return new Releases(logs, nodes, silent);
+  }
+
+  /** Asks a lane's leader for its cluster version. */
+  public static int versionOf(Operator operator, int lane, Duration timeout) throws IOException {
+    List<String> leader = List.of(operator.provenLeader(lane, timeout));
+    AdminMessage ask = new AdminMessage.GetVersion();
+    return operator.insist(leader, ask, AdminMessage.Version.class, timeout, timeout).version();
   }
 
   /** Returns the version that every log has reached. */

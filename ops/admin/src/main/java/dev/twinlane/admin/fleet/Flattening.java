@@ -4,10 +4,12 @@ import dev.twinlane.admin.client.Parallel;
 import dev.twinlane.admin.client.StrategyClient;
 import dev.twinlane.admin.health.Health.StrategyHealth;
 import dev.twinlane.engine.orders.ManualResult;
+import dev.twinlane.engine.orders.Verdict;
 import dev.twinlane.engine.orders.Verdict.Fate;
 import dev.twinlane.host.Failures;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.node.admin.BooksMessage;
+import dev.twinlane.node.admin.DeployMessage;
 import dev.twinlane.node.lane.state.GroupStake;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.ManualEntry;
@@ -36,10 +38,12 @@ public final class Flattening {
 
   private final Roster roster;
   private final ManualControl control;
+  private final String key;
   private final Map<Integer, String> failures = new ConcurrentHashMap<>();
 
   public Flattening(Roster roster, ManualControl.Locator locator, ManualControl.Asker asker) {
     this.roster = roster;
+    key = asker.key();
     control = new ManualControl(roster, locator, asker);
   }
 
@@ -100,7 +104,7 @@ public final class Flattening {
           return lane;
         });
     long endNs = System.nanoTime() + roster.timeout.plus(GRACE).toNanos();
-    return Outcome.join(Parallel.map(chosen, one -> await(one, endNs)));
+    return Outcome.join(Parallel.map(chosen, one -> await(one, slippageBps, endNs)));
   }
 
   /** Returns whether their lane answered. */
@@ -117,7 +121,7 @@ public final class Flattening {
       }
       failures.put(some.get(0).number(), Failures.reason(refused));
     } catch (IOException unsure) {
-      some.forEach(one -> failures.put(one.number(), Failures.reason(unsure)));
+      some.forEach(one -> failures.put(one.number(), withKey(Failures.reason(unsure))));
       return false;
     }
     return true;
@@ -128,29 +132,68 @@ public final class Flattening {
         new ManualEntry.Flatten(request, (int) roster.timeout.toSeconds(), slippageBps);
   }
 
-  private Outcome await(StrategyHealth one, long endNs) {
+  private Outcome await(StrategyHealth one, int slippageBps, long endNs) {
     String failure = failures.get(one.number());
     try {
       if (failure == null) {
         ManualResult result =
             control.await(
-                one, Flattening::isUnfinished, Duration.ofNanos(endNs - System.nanoTime()));
-        Outcome outcome = ManualText.ofFlatten(one.name(), result, roster.symbols);
+                one,
+                terms(slippageBps),
+                Flattening::isUnfinished,
+                Duration.ofNanos(endNs - System.nanoTime()));
         return control.isRepeat(one, result)
-            ? Outcome.join(List.of(outcome, Outcome.of("  " + ManualControl.KEY_KNOWN)))
-            : outcome;
+            ? ofRepeat(one, result)
+            : ManualText.ofFlatten(one.name(), result, roster.symbols);
       }
+    } catch (BadInputException refused) {
+      failure = Failures.reason(refused);
     } catch (IOException silent) {
       failure =
-          "its flatten is logged, but no replica says how it went: " + Failures.reason(silent);
+          withKey(
+              "its flatten is logged, but no replica says how it went: " + Failures.reason(silent));
     }
     return new Outcome(List.of(one.name() + " is NOT KNOWN TO BE FLAT: " + failure), false);
+  }
+
+  private String withKey(String doubt) {
+    return doubt + "; to have it count once, repeat it with the key " + key;
+  }
+
+  /** Anything may have happened since the first, and a replica may have forgotten that. */
+  private Outcome ofRepeat(StrategyHealth one, ManualResult first) throws IOException {
+    StrategyClient client = roster.client(one);
+    long asked = roster.led(one.lane()).position();
+    DeployMessage.Description now = client.describeLatest();
+    BooksMessage.Books books = client.await(now, reached -> reached.position() >= asked);
+    Map<Integer, Verdict> causes =
+        first.left().stream()
+            .collect(Collectors.toMap(ManualResult.Left::symbolId, ManualResult.Left::why));
+    List<ManualResult.Left> left =
+        books.holdings().stream()
+            .filter(held -> held.quantity() != 0)
+            .map(
+                held ->
+                    new ManualResult.Left(
+                        held.symbolId(),
+                        held.quantity(),
+                        causes.getOrDefault(held.symbolId(), Verdict.of(Fate.CLOSING))))
+            .toList();
+    boolean resumed = !now.paused() && !now.deployment().retired();
+    Verdict verdict = resumed ? Verdict.of(Fate.RESUMED) : first.verdict();
+    var present =
+        new ManualResult(first.id(), first.digest(), verdict, 0, books.openOrders(), left);
+    return Outcome.join(
+        List.of(
+            ManualText.ofFlatten(one.name(), present, roster.symbols),
+            Outcome.of("  " + ManualControl.KEY_KNOWN)));
   }
 
   private static boolean isUnfinished(ManualResult result) {
     Fate fate = result.verdict().fate();
     return fate == Fate.CLOSING
         || (fate == Fate.SUPERSEDED && !result.left().isEmpty())
-        || (fate != Fate.RESUMED && result.openOrders() > 0);
+        || (!Set.of(Fate.RESUMED, Fate.FLAT, Fate.FORGOTTEN).contains(fate)
+            && result.openOrders() > 0);
   }
 }

@@ -1,5 +1,6 @@
 package dev.twinlane.admin.fleet;
 
+import dev.twinlane.admin.client.Releases;
 import dev.twinlane.admin.client.ReplicaClient;
 import dev.twinlane.admin.health.Health.StrategyHealth;
 import dev.twinlane.api.Side;
@@ -18,6 +19,8 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -35,8 +38,13 @@ public final class ManualControl {
     StrategyHealth find(String name) throws IOException;
   }
 
-  /** Who asks, and why. Repeats of a request have its {@code key}. */
-  public record Asker(String who, String reason, String key) {}
+  /**
+   * Who asks, and why. Repeats of a request have its {@code user} and {@code key}.
+   *
+   * @param user the name that credentials have proven
+   * @param who the name to record
+   */
+  public record Asker(String user, String who, String reason, String key) {}
 
   /** The terms of an order. With no limit it is a market order. */
   public record Terms(
@@ -59,6 +67,7 @@ public final class ManualControl {
   private final Roster roster;
   private final Locator locator;
   private final Asker asker;
+  private final Map<Integer, Long> keysByLane = new ConcurrentHashMap<>();
   private final long startNs = System.nanoTime();
 
   public ManualControl(Roster roster, Locator locator, Asker asker) {
@@ -85,11 +94,22 @@ public final class ManualControl {
             fate -> fate == Fate.SAVED || (atOnce && fate == Fate.RESTING));
     String id = orderId(one, result.id());
     Fate fate = result.verdict().fate();
+    // The venue may have busted a fill since, or cut the order down.
+    boolean cut = fate == Fate.FILLED && result.shares() < terms.quantity;
     String text =
-        "Order %s of %s %s. %d of %d have filled."
+        "Order %s of %s %s. %d of %d have filled. Its terms: %s %d %s at %s."
             .formatted(
-                id, name, ManualText.ofIntent(result.verdict()), result.shares(), terms.quantity);
-    return answer(one, result, text, fate == Fate.FILLED || (fate == Fate.RESTING && !atOnce), id);
+                id,
+                name,
+                cut ? "has ended" : ManualText.ofIntent(result.verdict()),
+                result.shares(),
+                terms.quantity,
+                terms.shortSale ? "short" : terms.side.name().toLowerCase(Locale.ROOT),
+                terms.quantity,
+                roster.symbols.name(symbol),
+                terms.limit == null ? "any price" : terms.limit.toPlainString());
+    boolean done = !cut && (fate == Fate.FILLED || (fate == Fate.RESTING && !atOnce));
+    return answer(one, result, text, done, id);
   }
 
   public Answer cancel(String orderId) throws IOException {
@@ -137,20 +157,13 @@ public final class ManualControl {
     ManualResult result;
     try {
       roster.operator.command(one.lane(), List.of(entry), roster.timeout);
-      result =
-          await(
-              one,
-              now ->
-                  now.digest() == entry.request().digest() && unfinished.test(now.verdict().fate()),
-              roster.timeout);
+      result = await(one, terms, now -> unfinished.test(now.verdict().fate()), roster.timeout);
     } catch (IOException unsure) {
       throw new IOException(
           "it may have been done, so repeat it only with the same key: " + Failures.reason(unsure),
           unsure);
     }
-    if (result.digest() != entry.request().digest()) {
-      throw new BadInputException("the key " + asker.key + " was used for another request");
-    } else if (result.verdict().fate() == Fate.FORGOTTEN) {
+    if (result.verdict().fate() == Fate.FORGOTTEN) {
       // A refusal would tell the caller that nothing was ever done, and invite a second order.
       throw new IOException(ManualText.obstacle(result.verdict()));
     } else if (ManualText.isRefusal(result.verdict())) {
@@ -167,32 +180,41 @@ public final class ManualControl {
   /** Makes an entry that bears the present log time. */
   ManualEntry entry(StrategyHealth one, Function<ManualEntry.Request, ManualEntry> terms)
       throws IOException {
-    ManualEntry bare = terms.apply(new ManualEntry.Request(0, "", "", 0, 0, 0));
     return terms.apply(
         new ManualEntry.Request(
             one.number(),
             asker.who,
             asker.reason.strip(),
             roster.led(one.lane()).timeNs() + System.nanoTime() - startNs,
-            key(),
-            digest(Entry.CODEC.toBytes(bare))));
+            key(one),
+            digest(terms),
+            key(one) == keyOf(asker.who) ? 0 : keyOf(asker.who)));
   }
 
   void check(Function<ManualEntry.Request, ManualEntry> terms) {
     terms.apply(new ManualEntry.Request(0, asker.who, asker.reason.strip(), 0, 0, 0)).check();
   }
 
-  /** Returns the first result that is finished, or the last when the time is up. */
-  ManualResult await(StrategyHealth one, Predicate<ManualResult> unfinished, Duration patience)
+  /**
+   * Returns the first result that is finished, or the last when the time is up. Throws {@link
+   * BadInputException} if the key has that of other terms.
+   */
+  ManualResult await(
+      StrategyHealth one,
+      Function<ManualEntry.Request, ManualEntry> terms,
+      Predicate<ManualResult> unfinished,
+      Duration patience)
       throws IOException {
     long endNs = System.nanoTime() + patience.toNanos();
     while (true) {
       Duration left = Duration.ofNanos(Math.max(LAST_LOOK.toNanos(), endNs - System.nanoTime()));
       ManualResult result =
           new ReplicaClient(roster.operator, () -> locator.find(one.name()), left)
-              .ask(new BooksMessage.GetManual(one.number(), key()), BooksMessage.Manual.class)
+              .ask(new BooksMessage.GetManual(one.number(), key(one)), BooksMessage.Manual.class)
               .result();
-      if (!unfinished.test(result) || System.nanoTime() - endNs >= 0) {
+      if (result.digest() != digest(terms)) {
+        throw new BadInputException("the key " + asker.key + " was used for another request");
+      } else if (!unfinished.test(result) || System.nanoTime() - endNs >= 0) {
         return result;
       }
       LockSupport.parkNanos(LOOK_AGAIN_NS);
@@ -208,7 +230,8 @@ public final class ManualControl {
   }
 
   boolean isRepeat(StrategyHealth one, ManualResult result) throws IOException {
-    return OrderIds.position(result.id()) <= roster.led(one.lane()).position();
+    return result.verdict().fate() == Fate.FORGOTTEN
+        || OrderIds.position(result.id()) <= roster.led(one.lane()).position();
   }
 
   private String orderId(StrategyHealth one, long id) throws IOException {
@@ -219,8 +242,30 @@ public final class ManualControl {
     return OrderIds.text(series, one.lane(), one.number(), id);
   }
 
-  private long key() {
-    return digest((asker.who + "\n" + asker.key).getBytes(StandardCharsets.UTF_8));
+  /**
+   * Desks of the former release go by the recorded name, so all must for as long as those may run.
+   */
+  private long key(StrategyHealth one) throws IOException {
+    Long key = keysByLane.get(one.lane());
+    if (key == null) {
+      boolean byUser =
+          asker.who.equals(asker.user) || version(one.lane()) >= ManualEntry.USERS_KEYS_SINCE;
+      key = keyOf(byUser ? asker.user : asker.who);
+      keysByLane.put(one.lane(), key);
+    }
+    return key;
+  }
+
+  private int version(int lane) throws IOException {
+    return Releases.versionOf(roster.operator, lane, roster.timeout);
+  }
+
+  private long keyOf(String owner) {
+    return digest((owner + "\n" + asker.key).getBytes(StandardCharsets.UTF_8));
+  }
+
+  private static long digest(Function<ManualEntry.Request, ManualEntry> terms) {
+    return digest(Entry.CODEC.toBytes(terms.apply(new ManualEntry.Request(0, "", "", 0, 0, 0))));
   }
 
   private static long digest(byte[] bytes) {

@@ -53,6 +53,9 @@ final class ManualText {
     }
     List<String> lines = new ArrayList<>();
     lines.add(name + " is NOT FLAT: " + obstacle(result.verdict()) + ".");
+    if (fate == Fate.RESUMED && result.left().isEmpty() && result.openOrders() == 0) {
+      lines.add("  It holds nothing now, but is free to trade.");
+    }
     for (ManualResult.Left left : result.left()) {
       boolean untried = left.why().fate() == Fate.CLOSING;
       lines.add(

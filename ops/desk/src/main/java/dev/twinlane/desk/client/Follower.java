@@ -2,6 +2,7 @@ package dev.twinlane.desk.client;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
+import dev.twinlane.admin.audit.Cursor;
 import dev.twinlane.admin.audit.Table;
 import dev.twinlane.desk.StreamRoutes;
 import dev.twinlane.host.Failures;
@@ -46,7 +47,10 @@ public final class Follower {
     table.columns().forEach(column -> columns.put(column, columns.size()));
   }
 
-  /** Goes on until it is interrupted, the output fails, or the request is refused for good. */
+  /**
+   * Goes on until it is interrupted, the output fails, the request is refused for good, or no desk
+   * can say where now is.
+   */
   public void follow(ApiClients ways, String target) throws IOException {
     csv.write(Stream.concat(table.columns().stream(), Stream.of("cursor")).toArray());
     while (!Thread.currentThread().isInterrupted()) {
@@ -57,7 +61,13 @@ public final class Follower {
       } catch (UncheckedIOException output) {
         throw new IOException(Failures.reason(output), output);
       } catch (IOException broken) {
-        if (!Failures.reason(broken).equals(trouble)) {
+        if (cursor.equals(Cursor.NOW)) {
+          // A later attempt would mean a later now, and leave out the rows between.
+          throw new IOException(
+              "the stream could not start from now, so nothing was read: "
+                  + Failures.reason(broken),
+              broken);
+        } else if (!Failures.reason(broken).equals(trouble)) {
           trouble = Failures.reason(broken);
           notes.accept("the stream broke off, and will be resumed: " + trouble);
         }

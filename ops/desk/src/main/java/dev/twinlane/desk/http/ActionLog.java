@@ -155,7 +155,11 @@ public final class ActionLog {
     }
     try {
       T result = deed.run();
-      end(started, asked.ended("done", detail.apply(result)));
+      end(
+          started,
+          asked.ended(
+              result instanceof Response answer && !answer.good() ? "failed" : "done",
+              detail.apply(result)));
       return result;
     } catch (IOException | RuntimeException e) {
       boolean refused = e instanceof BadInputException || e instanceof Refusal;

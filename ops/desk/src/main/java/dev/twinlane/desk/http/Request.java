@@ -39,6 +39,11 @@ public record Request(Users.User user, Map<String, String> values, byte[] body) 
     return text.equals("true");
   }
 
+  /** Returns the user whom an {@link #author} ends in. No user's name has a space. */
+  public static String userOf(String author) {
+    return author.substring(author.lastIndexOf(' ') + 1);
+  }
+
   /** Returns the name to record. It always ends in the one that the credentials prove. */
   public String author() {
     String claimed = text(Route.OPERATOR);

@@ -20,6 +20,17 @@ class ActionLogTest {
   @TempDir Path directory;
 
   @Test
+  void badNewsIsRecordedAsFailed(@TempDir Path own) throws IOException {
+    ActionLog actions = new ActionLog(own, "north.desk", alarm -> {});
+    Response notFlat = Response.of(200, Response.JSON, new byte[0], false);
+
+    actions.record(
+        new ActionLog.Wish("ann", "flatten", "{}", false), () -> notFlat, Response::text);
+
+    assertThat(actions.last(1).get(0).outcome()).isEqualTo("failed");
+  }
+
+  @Test
   void anActionIsOnDiskBeforeItStarts() throws IOException {
     ActionLog log = log(directory);
 

@@ -5,6 +5,7 @@ import dev.twinlane.api.OrderEvent;
 import dev.twinlane.engine.Callback;
 import dev.twinlane.engine.Ledger;
 import dev.twinlane.engine.Region;
+import dev.twinlane.engine.Rule;
 import dev.twinlane.engine.orders.Verdict.Fate;
 import dev.twinlane.wire.Order;
 import java.util.List;
@@ -107,9 +108,12 @@ public final class ManualBooks {
       onTrade(update.symbol, order.side.sign() * filled);
       flatten.setEmptyHanded(update.symbol, false);
     }
+    if (requests.isOpen(order.id)
+        || (filled != 0 && ledger.fields.follows(Rule.ENDED_MANUAL_ORDERS_FOLLOWED))) {
+      requests.addShares(order.id, filled);
+    }
     if (requests.isOpen(order.id)) {
       requests.judge(order.id, verdict);
-      requests.addShares(order.id, filled);
     } else if (order.kind == Order.Kind.NEW && order.id >= flatten.id()) {
       flatten.onAnswer(update.symbol, verdict);
     }

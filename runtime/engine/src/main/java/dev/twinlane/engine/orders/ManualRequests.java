@@ -64,9 +64,12 @@ final class ManualRequests {
     }
   }
 
+  /** Likewise. */
   void addShares(long id, long shares) {
     int row = rows.find(id);
-    rows.set(row, SHARES, rows.get(row, SHARES) + shares);
+    if (row >= 0) {
+      rows.set(row, SHARES, rows.get(row, SHARES) + shares);
+    }
   }
 
   ManualResult result(long id, Verdict verdict, int openOrders, List<ManualResult.Left> left) {

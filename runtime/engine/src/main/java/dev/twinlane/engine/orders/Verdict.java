@@ -49,7 +49,7 @@ public record Verdict(Fate fate, Denial denial, Reason reason) {
     FORGOTTEN
   }
 
-  static Verdict of(Fate fate) {
+  public static Verdict of(Fate fate) {
     return new Verdict(fate, Denial.NONE, Reason.NONE);
   }
 

@@ -411,7 +411,7 @@ public final class LaneState {
     } else if (entry instanceof SignalEntry.Published batch) {
       signals.apply(batch);
     } else if (entry instanceof ManualEntry manual) {
-      manualKeys.apply(manual, timeNs);
+      manualKeys.apply(manual, timeNs, version());
     } else if (entry instanceof Entry.Commanded command) {
       decisions.remember(command);
     } else if (entry instanceof Entry.LeaseLimit limit) {

@@ -9,8 +9,8 @@ import java.util.stream.Stream;
 
 /**
  * The keys of a lane's latest manual orders and adjustments, and in room of their own those of its
- * flattens. A flatten does little harm twice, so it is never refused for lack of room here. A
- * cancel does none.
+ * flattens and its cancels. Those do little harm twice, so they are never refused for lack of room
+ * here.
  */
 public final class ManualKeys {
   public static final int MOST = 16_384;
@@ -24,9 +24,19 @@ public final class ManualKeys {
 
   private final Map<Name, ManualEntry.Key> flattens = new LinkedHashMap<>();
 
+  private final Map<Name, ManualEntry.Key> cancels = new LinkedHashMap<>();
+
   public Optional<ManualEntry.Key> find(ManualEntry.Request request) {
-    Name name = new Name(request.strategy(), request.key());
-    return Optional.ofNullable(trades.getOrDefault(name, flattens.get(name)));
+    Optional<ManualEntry.Key> known = find(new Name(request.strategy(), request.key()));
+    return known.isPresent() || request.formerKey() == 0
+        ? known
+        : find(new Name(request.strategy(), request.formerKey()));
+  }
+
+  private Optional<ManualEntry.Key> find(Name name) {
+    return Stream.of(trades, flattens, cancels)
+        .flatMap(keys -> Stream.ofNullable(keys.get(name)))
+        .findFirst();
   }
 
   /** Returns whether an entry would push out no key that was used within the hour. */
@@ -36,16 +46,20 @@ public final class ManualKeys {
         || timeNs - trades.values().iterator().next().timeNs() > KEPT_AT_LEAST_NS;
   }
 
-  void apply(ManualEntry entry, long timeNs) {
+  void apply(ManualEntry entry, long timeNs, int version) {
     boolean flatten = entry instanceof ManualEntry.Flatten;
-    if (flatten || needsRoom(entry)) {
+    boolean cancel =
+        entry instanceof ManualEntry.ManualCancel && version >= ManualEntry.USERS_KEYS_SINCE;
+    if (flatten || cancel || needsRoom(entry)) {
       ManualEntry.Request request = entry.request();
-      add(new ManualEntry.Key(entry.strategy(), request.key(), request.digest(), timeNs, flatten));
+      add(
+          new ManualEntry.Key(
+              entry.strategy(), request.key(), request.digest(), timeNs, flatten, cancel));
     }
   }
 
   void add(ManualEntry.Key key) {
-    Map<Name, ManualEntry.Key> keys = key.flatten() ? flattens : trades;
+    Map<Name, ManualEntry.Key> keys = key.flatten() ? flattens : key.cancel() ? cancels : trades;
     keys.put(new Name(key.strategy(), key.key()), key);
     if (keys.size() > MOST) {
       keys.remove(keys.keySet().iterator().next());
@@ -53,10 +67,10 @@ public final class ManualKeys {
   }
 
   List<ManualEntry.Key> save() {
-    return Stream.concat(trades.values().stream(), flattens.values().stream()).toList();
+    return Stream.of(trades, flattens, cancels).flatMap(keys -> keys.values().stream()).toList();
   }
 
-  /** Returns those that a strategy takes to another lane. */
+  /** Returns those that a strategy takes to another lane. Its orders end in this one. */
   List<ManualEntry.Key> latestOf(int strategy) {
     return Stream.concat(latestOf(strategy, trades), latestOf(strategy, flattens)).toList();
   }
@@ -69,7 +83,10 @@ public final class ManualKeys {
 
   void takeOver(int strategy, List<ManualEntry.Key> carried, long timeNs) {
     carried.forEach(
-        old -> add(new ManualEntry.Key(strategy, old.key(), old.digest(), timeNs, old.flatten())));
+        old ->
+            add(
+                new ManualEntry.Key(
+                    strategy, old.key(), old.digest(), timeNs, old.flatten(), old.cancel())));
   }
 
   private static boolean needsRoom(ManualEntry entry) {
