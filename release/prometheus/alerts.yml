@@ -78,7 +78,7 @@ groups:
         expr: min without (instance, name) (twinlane_alert_start_time_seconds{name="LoginStopped"})
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.subject }}: Reconcile with the venue, then restart the login."
+          summary: "{{ $labels.subject }}: Restart the login, then reconcile with the venue."
           runbook: docs/runbook.md#loginstopped
       - alert: OrderUnanswered
         expr: min without (instance, name) (twinlane_alert_start_time_seconds{name="OrderUnanswered"})
@@ -86,6 +86,12 @@ groups:
         annotations:
           summary: "{{ $labels.subject }}: Ask the venue what became of it, then settle it."
           runbook: docs/runbook.md#orderunanswered
+      - alert: OrdersNotCancelled
+        expr: min without (instance, name) (twinlane_alert_start_time_seconds{name="OrdersNotCancelled"})
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.subject }}: Ask the venue to cancel them."
+          runbook: docs/runbook.md#ordersnotcancelled
       - alert: SiteLost
         expr: min without (instance, name) (twinlane_alert_start_time_seconds{name="SiteLost"})
         labels: {severity: critical}

@@ -74,7 +74,7 @@ public record HaltRoutes(Desk desk) {
       lines.add(
           "No worker in reach could ask the exchange; resting orders are cancelled through the log.");
     }
-    return new Reply(outcome, () -> lines, outcome.complete());
+    return new Reply(outcome, () -> lines, outcome.complete() && outcome.stillResting().isEmpty());
   }
 
   /** Loads the code that reads a halt, which would otherwise delay the first. */

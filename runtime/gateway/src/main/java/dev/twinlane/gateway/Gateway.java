@@ -10,6 +10,7 @@ import dev.twinlane.gateway.session.LoginHolder;
 import dev.twinlane.gateway.session.Schedule;
 import dev.twinlane.gateway.session.SiteContext;
 import dev.twinlane.gateway.state.BookedFill;
+import dev.twinlane.gateway.state.FillSearch;
 import dev.twinlane.gateway.state.Outgoing;
 import dev.twinlane.io.About;
 import dev.twinlane.io.Agent;
@@ -25,6 +26,7 @@ import dev.twinlane.wire.VenueMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -63,13 +65,7 @@ public final class Gateway implements Agent {
       Schedule schedule = schedules.get(venue.number());
       SiteContext context =
           SiteContext.of(
-              environment,
-              venue,
-              passwords,
-              () -> replica.state().symbols(),
-              clock,
-              schedule,
-              replica.proposer());
+              environment, venue, passwords, replica::state, clock, schedule, replica.proposer());
       holders.add(new LoginHolder(context, site, usualLeader));
     }
     oldFills = new OldFills(environment, replica.proposer());
@@ -101,13 +97,13 @@ public final class Gateway implements Agent {
     clock.onReached(replica.state().timeNs());
     if (replica.proposer().joined()) {
       for (int venue = 0; venue < holders.size(); venue++) {
-        schedules.get(venue).poll(replica.state().feed(), nowNs);
+        schedules.get(venue).poll(replica.state(), nowNs);
         holders.get(venue).poll(replica.state(), reports.inMaintenance(), nowNs);
       }
       workers.poll();
     }
     deadlineNs = Math.min(deadlineNs, Math.min(feed.poll(nowNs), reports.poll(nowNs)));
-    oldFills.poll(replica.state().soughtFills());
+    oldFills.poll(replica.state(), nowNs);
     return Math.min(deadlineNs, replica.flush(nowNs));
   }
 
@@ -129,8 +125,13 @@ public final class Gateway implements Agent {
     }
 
     @Override
-    public void onForgotten(BookedFill fill) {
-      oldFills.add(fill);
+    public void onForgotten(BookedFill fill, Optional<FillSearch.Place> place) {
+      oldFills.add(fill, place);
+    }
+
+    @Override
+    public BooleanSupplier keepForgottenFills() {
+      return oldFills.flush();
     }
 
     @Override

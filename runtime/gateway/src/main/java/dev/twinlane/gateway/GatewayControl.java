@@ -2,7 +2,9 @@ package dev.twinlane.gateway;
 
 import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.gateway.state.ReportStream;
+import dev.twinlane.gateway.state.Uncancelled;
 import dev.twinlane.io.Codec;
+import dev.twinlane.io.Since;
 import dev.twinlane.io.Tag;
 import dev.twinlane.log.MemberStatus;
 import dev.twinlane.wire.CancelScope;
@@ -84,6 +86,7 @@ public sealed interface GatewayControl {
    * @param held the strategies that can send nothing until the venue answers, or a login is back
    * @param calendarEndsNs when the first calendar runs out, or 0 if there is none
    * @param version the cluster version of its log
+   * @param uncancelled what rests though the gateway is to cancel it
    */
   @Tag(20)
   record Status(
@@ -104,7 +107,8 @@ public sealed interface GatewayControl {
       List<Overdue> overdue,
       List<GatewayState.Held> held,
       long calendarEndsNs,
-      int version)
+      int version,
+      @Since(2) List<Uncancelled> uncancelled)
       implements GatewayControl {}
 
   /** How far a login is. */

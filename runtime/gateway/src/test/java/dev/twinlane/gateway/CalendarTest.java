@@ -58,6 +58,10 @@ class CalendarTest {
   }
 
   private static TradingCalendar hours(int openSecond, int closeSecond) {
+    return hours(openSecond, closeSecond, 20);
+  }
+
+  private static TradingCalendar hours(int openSecond, int closeSecond, int resetSecond) {
     LocalTime start = LocalTime.ofInstant(START, ZoneOffset.UTC);
     return new TradingCalendar(
         ZoneOffset.UTC,
@@ -67,7 +71,8 @@ class CalendarTest {
         List.of(),
         List.of(),
         LocalDate.ofInstant(START, ZoneOffset.UTC).plusDays(40),
-        new TradingCalendar.Logins(2 * SECOND, 2 * SECOND, start.plusSeconds(20), ALL_DAYS));
+        new TradingCalendar.Logins(
+            2 * SECOND, 2 * SECOND, start.plusSeconds(resetSecond), ALL_DAYS));
   }
 
   /**
@@ -175,6 +180,40 @@ class CalendarTest {
     runTo(rig, 13);
     assertThat(rig.status(Site.NORTH).open()).isFalse();
     assertThat(rig.status(Site.NORTH).day()).isEqualTo(1);
+  }
+
+  @Test
+  void aVenuesOrdersEndAtItsOwnClose() {
+    FixSettings later =
+        VenuesTest.FAR_VENUE.with(new SessionRules(0, List.of(), List.of(), hours(2, 9), false));
+    SessionRules earlier = new SessionRules(0, List.of(), List.of(), hours(2, 5), false);
+    Rig rig = new Rig(1, OrderSettings.STANDARD, earlier, List.of(later), "A");
+    var far = rig.others.get(0).agent().market;
+    rig.market().fillRatio = 0;
+    far.fillRatio = 0;
+    trade(rig, 1);
+    rig.lane.save(0, Order.Kind.NEW, 0, 100, rig.timeNs(), SECOND).symbol = later.firstSymbol();
+    runTo(rig, 7);
+    assertThat(rig.market().restingOrders()).isZero();
+    assertThat(far.restingOrders()).isOne();
+    assertThat(rig.login("DATA1").stage()).isEqualTo(LoginStage.IDLE);
+  }
+
+  @Test
+  void aBustAfterTheLogoutIsFetchedBeforeTheReset() {
+    SessionRules rules = new SessionRules(0, List.of(), List.of(), hours(4, 7, 60), false);
+    Rig rig = new Rig(1, OrderSettings.STANDARD, rules, "A");
+    rig.market().answering = false;
+    rig.await(() -> rig.status(Site.NORTH).open());
+    rig.grant(0, Site.NORTH);
+    String id = rig.resting();
+    rig.send("A", "8", "11=" + id + "|17=E1|150=F|32=100|31=99|14=100|151=0|");
+    runTo(rig, 15);
+    assertThat(rig.session("A").connected()).isFalse();
+    rig.send("A", "8", "11=" + id + "|17=E2|19=E1|150=H|14=0|151=0|");
+    runTo(rig, 55);
+    assertThat(rig.lane.story).endsWith("BUSTED 100, leaves 0");
+    assertThat(rig.session("A").connected()).isFalse();
   }
 
   @Test

@@ -88,7 +88,7 @@ class TradesTest {
 
   @ParameterizedTest
   @CsvSource({"9,|39=0|", "8,|150=5|14=0|151=55|"})
-  void anOrderThatCannotBeTrimmedIsCancelledAndOnlyOnce(String type, String answer) {
+  void anOrderThatCannotBeTrimmedIsCancelledAndNotAgainAtOnce(String type, String answer) {
     rig.send("A", type, "11=" + crossAReplaceWithABust().get(11) + answer);
     FakeFixMessage cancel = last();
     assertThat(cancel.type()).isEqualTo("F");
@@ -162,6 +162,7 @@ class TradesTest {
     rig.world.runFor(5 * SECOND);
     assertThat(filled()).isEqualTo(22_004);
 
+    rig.node(Site.NORTH).archive().wipe();
     report("17=B2|19=NEVER|150=H|14=22004|151=0|");
     assertThat(rig.login("A").stage()).isEqualTo(LoginStage.OPEN);
     rig.world.runFor(125 * SECOND);

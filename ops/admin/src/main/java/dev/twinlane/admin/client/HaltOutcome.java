@@ -1,5 +1,6 @@
 package dev.twinlane.admin.client;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,8 @@ import java.util.Map;
  * @param nameUnchecked whether no node could tell yet that there is a strategy of that name
  * @param liftedSince whether someone saw it and lifted it before this answer
  * @param gatewayUnconfirmed whether a FIX gateway may still write orders that workers gave it
+ * @param stillResting for each strategy, the orders whose cancels a FIX venue has not confirmed.
+ *     JSON leaves it out if there are none, as the former release does
  * @param ids by which it can be lifted alone. Copies that took several ways may have one each
  */
 public record HaltOutcome(
@@ -24,6 +27,7 @@ public record HaltOutcome(
     boolean nameUnchecked,
     boolean liftedSince,
     boolean gatewayUnconfirmed,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> stillResting,
     List<String> ids) {
   /** Returns whether no node can go on sending, though some may be out of reach. */
   public boolean complete() {
@@ -54,6 +58,8 @@ public record HaltOutcome(
     if (cancelAsked) {
       lines.add("The exchange was asked to cancel resting orders.");
     }
+    stillResting.forEach(
+        what -> lines.add("STILL RESTING: " + what + ". The gateway goes on cancelling."));
     if (logged && !liftedSince) {
       lines.add(
           "The log holds the halt, so it binds every "

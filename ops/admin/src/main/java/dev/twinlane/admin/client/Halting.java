@@ -201,7 +201,8 @@ final class Halting {
                 "it has had this key before, and that halt may have been lifted; give the halt with a new key, or none");
           }
         });
-    boolean gatewayUnconfirmed = config.topology().hasGateway() && !recall(inReach);
+    Recalling gateway = new Recalling(calls, config.topology(), inReach, GATEWAY_WAIT);
+    boolean gatewayUnconfirmed = config.topology().hasGateway() && !recall(gateway);
     Set<String> reached = new TreeSet<>();
     answers.keySet().forEach(endpoint -> reached.add(Names.nodeOf(endpoint)));
     reached.removeAll(unreachable.keySet());
@@ -213,6 +214,7 @@ final class Halting {
         !known(),
         lifted(),
         gatewayUnconfirmed,
+        halt.cancelOrders() ? gateway.awaitCancels(halt.strategy()) : List.of(),
         List.of(halt.label()));
   }
 
@@ -220,12 +222,11 @@ final class Halting {
    * Returns whether the gateway will send no more orders. That needs all workers to have stopped,
    * or one could give it new orders.
    */
-  private boolean recall(Predicate<String> inReach) {
+  private boolean recall(Recalling gateway) {
     boolean workersBound = logged() || unreachable.isEmpty();
     CancelScope cancels = halt.cancelOrders() && !lifted() ? CancelScope.ALL : CancelScope.NONE;
     Map<String, String> unconfirmed =
-        new Recalling(calls, config.topology(), inReach, GATEWAY_WAIT)
-            .run(new GatewayControl.Recall(halt.strategy(), cancels));
+        gateway.run(new GatewayControl.Recall(halt.strategy(), cancels));
     unconfirmed.forEach(unreachable::putIfAbsent);
     return workersBound && unconfirmed.isEmpty();
   }

@@ -1,12 +1,15 @@
 package dev.twinlane.admin.client;
 
 import dev.twinlane.gateway.GatewayControl;
+import dev.twinlane.gateway.state.Uncancelled;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
+import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Topology;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -24,6 +27,9 @@ final class Recalling {
 
   /** By node, why its member may still write. */
   private final Map<String, String> unconfirmed = new TreeMap<>();
+
+  private Site confirmedLast = Site.NORTH;
+  private List<Uncancelled> uncancelled = List.of();
 
   Recalling(Calls calls, Topology topology, Predicate<String> inReach, Duration patience) {
     this.inReach = inReach;
@@ -55,6 +61,31 @@ final class Recalling {
     return unconfirmed;
   }
 
+  /** Waits for the venue to end the orders that the recall has cancelled, and says what is left. */
+  List<String> awaitCancels(String strategy) {
+    long endNs = System.nanoTime() + patience.toNanos();
+    byte[] question = GatewayControl.CODEC.toBytes(new GatewayControl.GetStatus());
+    String endpoint = topology.gatewayEndpoint(confirmedLast);
+    try {
+      while (!resting(strategy).isEmpty() && Halting.waitUntil(endNs)) {
+        Calls.Call call = calls.start(endpoint, GatewayControl.SERVICE, question, patience);
+        if (call.await(GatewayControl.CODEC) instanceof GatewayControl.Status status) {
+          uncancelled = status.uncancelled();
+        }
+      }
+    } catch (IOException silent) {
+      // What it said last stands.
+    }
+    return resting(strategy);
+  }
+
+  private List<String> resting(String strategy) {
+    return uncancelled.stream()
+        .filter(one -> Entry.names(strategy, one.strategy()))
+        .map(Uncancelled::describe)
+        .toList();
+  }
+
   private void take(Site site, Calls.Call call) {
     String problem;
     try {
@@ -75,6 +106,8 @@ final class Recalling {
   /** A silent member may only be paused, so it counts until its logins have been taken over. */
   private void onConfirmed(Site site, GatewayControl.Status status) {
     unconfirmed.remove(node(site));
+    confirmedLast = site;
+    uncancelled = status.uncancelled();
     if (status.logins().stream().allMatch(login -> login.forData() || isOnlyAt(site, login))) {
       unconfirmed.clear();
     } else if (!unconfirmed.isEmpty() && inReach.test(node(site.other()))) {

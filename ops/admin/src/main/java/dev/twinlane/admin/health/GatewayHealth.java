@@ -182,6 +182,12 @@ public final class GatewayHealth {
       String text = place + "it was sent on " + request.login() + " for " + strategy;
       alerts.add(Alert.of(AlertKind.ORDER_UNANSWERED, request.clientOrderId(), text));
     }
+    status
+        .uncancelled()
+        .forEach(
+            one ->
+                alerts.add(
+                    Alert.of(AlertKind.ORDERS_NOT_CANCELLED, one.strategy(), one.describe())));
     return alerts;
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.gateway.GatewayControl;
 import dev.twinlane.gateway.GatewayControl.LoginStage;
+import dev.twinlane.gateway.state.Uncancelled;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.MemberStatus;
 import dev.twinlane.node.admin.HaltMessage;
@@ -65,7 +66,7 @@ class HaltAtAGatewayTest extends ScriptedNodes {
     operator.start(endpoint, new GatewayControl.GetStatus(), PATIENCE).await(GatewayControl.CODEC);
   }
 
-  private static GatewayControl login(LoginStage stage, Site holder) {
+  private static GatewayControl login(LoginStage stage, Site holder, Uncancelled... resting) {
     var login =
         new GatewayControl.LoginStatus(
             0, "A", false, stage, holder.label(), "", 1, 1, 0, false, false);
@@ -87,7 +88,8 @@ class HaltAtAGatewayTest extends ScriptedNodes {
         List.of(),
         List.of(),
         0,
-        0);
+        0,
+        List.of(resting));
   }
 
   private HaltOutcome halt() throws IOException {
@@ -120,6 +122,23 @@ class HaltAtAGatewayTest extends ScriptedNodes {
                 LoginStage.OPEN,
                 request instanceof GatewayControl.Recall ? Site.SOUTH : Site.NORTH));
     assertThat(halt().complete()).isTrue();
+  }
+
+  @Test
+  void itNamesWhatStillRestsAfterAWait() throws Exception {
+    Uncancelled quick = new Uncancelled("taker", 1, "ID1", "A");
+    Uncancelled stuck = new Uncancelled("maker", 6, "ID2", "A");
+    member(
+        Site.NORTH,
+        request ->
+            request instanceof GatewayControl.Recall
+                ? login(LoginStage.OPEN, Site.NORTH, quick, stuck)
+                : login(LoginStage.OPEN, Site.NORTH, stuck));
+    assertThat(operator.halt(Halt.ALL, true, "ann", "", PATIENCE).describe())
+        .filteredOn(line -> line.startsWith("STILL RESTING"))
+        .singleElement()
+        .asString()
+        .contains("6 orders of maker, such as ID2 on A");
   }
 
   @Test

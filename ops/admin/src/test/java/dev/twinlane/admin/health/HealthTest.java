@@ -8,6 +8,7 @@ import dev.twinlane.engine.orders.Denials;
 import dev.twinlane.gateway.GatewayControl;
 import dev.twinlane.gateway.GatewayControl.LoginStage;
 import dev.twinlane.gateway.state.GatewayState;
+import dev.twinlane.gateway.state.Uncancelled;
 import dev.twinlane.io.Site;
 import dev.twinlane.io.Versions;
 import dev.twinlane.log.MemberStatus;
@@ -42,6 +43,7 @@ class HealthTest {
   private boolean hasInputs = true;
   private long ticks;
   private int keptReports;
+  private List<Uncancelled> uncancelled = List.of();
   private long calendarEndsNs;
   private List<GatewayState.Held> held = List.of();
 
@@ -57,6 +59,15 @@ class HealthTest {
             "READY: 1 of 1 known strategies trading (1 from north, 0 from south), 1 with a ready standby")
         .contains("ALERT    NodeUnreachable (warning) witness: no answer in time");
     assertThat(StatusText.json(health)).contains("\"ready\" : true");
+  }
+
+  @Test
+  void ordersThatOutlastTheirCancelsRaiseAnAlert() {
+    lanes.put("south.log/0", lane("leader", 9, "", strategy(true, true, "")));
+    uncancelled = List.of(new Uncancelled("maker", 6, "ID", "A"));
+    assertThat(throughGateway(LoginStage.OPEN, LoginStage.OPEN))
+        .anyMatch(
+            line -> line.contains("OrdersNotCancelled") && line.contains("6 orders of maker"));
   }
 
   @Test
@@ -160,7 +171,8 @@ class HealthTest {
         List.of(overdue),
         held,
         calendarEndsNs,
-        Versions.OWN.newest());
+        Versions.OWN.newest(),
+        uncancelled);
   }
 
   @Test

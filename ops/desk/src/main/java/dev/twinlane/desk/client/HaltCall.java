@@ -90,6 +90,7 @@ public final class HaltCall {
         first.nameUnchecked() && second.nameUnchecked(),
         first.liftedSince() || second.liftedSince(),
         first.gatewayUnconfirmed() && second.gatewayUnconfirmed(),
+        (second.gatewayUnconfirmed() ? first : second).stillResting(),
         Stream.concat(first.ids().stream(), second.ids().stream()).distinct().toList());
   }
 

@@ -69,6 +69,7 @@ function haltOutcome(outcome, body, board) {
     ),
     gatewayUnconfirmed &&
       line("bad", "The gateway has not confirmed it. Orders that it already has may still go out."),
+    ...(outcome.stillResting ?? []).map((what) => line("bad", `Still resting: ${what}.`)),
     !complete && h("p", null, "Give the halt from their side too: ", haltAtOtherDesk(board, body)),
     h(
       "p",

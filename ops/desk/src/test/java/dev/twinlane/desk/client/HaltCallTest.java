@@ -7,7 +7,9 @@ import dev.twinlane.admin.client.HaltOutcome;
 import dev.twinlane.desk.HaltRoutes;
 import dev.twinlane.desk.http.Response;
 import dev.twinlane.io.BadInputException;
+import dev.twinlane.server.Json;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +17,18 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class HaltCallTest {
+  @Test
+  void whatStillRestsIsSaidOnlyIfThereIsAny() throws Exception {
+    for (List<String> resting : List.of(List.<String>of(), List.of("six"))) {
+      var outcome =
+          new HaltOutcome(List.of(), Map.of(), true, true, false, false, false, resting, List.of());
+      String json = Json.write(outcome);
+      assertThat(json.contains("stillResting")).isEqualTo(!resting.isEmpty());
+      assertThat(Json.parse(json.getBytes(StandardCharsets.UTF_8), HaltOutcome.class))
+          .isEqualTo(outcome);
+    }
+  }
+
   @Test
   void theTwoSidesOfASplitAddUpToAWholeHalt() {
     HaltOutcome north =
@@ -26,6 +40,7 @@ class HaltCallTest {
             false,
             false,
             false,
+            List.of(),
             List.of("7"));
     HaltOutcome south =
         new HaltOutcome(
@@ -36,6 +51,7 @@ class HaltCallTest {
             false,
             false,
             false,
+            List.of(),
             List.of("7"));
 
     assertThat(north.complete()).isFalse();
@@ -49,6 +65,7 @@ class HaltCallTest {
                 false,
                 false,
                 false,
+                List.of(),
                 List.of("7")));
     assertThat(HaltCall.add(north, north).complete()).isFalse();
   }
@@ -108,6 +125,7 @@ class HaltCallTest {
         false,
         false,
         gatewayUnconfirmed,
+        List.of(),
         List.of("7"));
   }
 }

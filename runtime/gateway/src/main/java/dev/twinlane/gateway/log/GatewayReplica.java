@@ -22,6 +22,7 @@ import dev.twinlane.wire.Records;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Topology;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -45,6 +46,10 @@ public final class GatewayReplica implements Agent, GatewayLog {
 
   private static final long READING_GAP_NS = 100_000_000L;
   private static final long SUMMARY_GAP_NS = 5_000_000_000L;
+
+  /** How long a summary waits for an archive that takes no old fills, while the log has room. */
+  private static final long ARCHIVE_PATIENCE_NS = 300_000_000_000L;
+
   private static final int APPLY_SLICE_BYTES = 1 << 20;
 
   private final Environment environment;
@@ -76,6 +81,10 @@ public final class GatewayReplica implements Agent, GatewayLog {
   private long summaryAtNs;
   private long unsummedBytes;
   private boolean summing;
+  private @Nullable Summed summed;
+
+  /** A summary that may replace the log once the fills that it lacks are on this site's disk. */
+  private record Summed(long position, byte[] bytes, BooleanSupplier fillsAreKept) {}
 
   /** The rest of the site's member. */
   public interface Member extends Effects {
@@ -86,6 +95,9 @@ public final class GatewayReplica implements Agent, GatewayLog {
 
     /** Returns whether the venue has been within reach lately, as far as it was tried. */
     boolean reachesVenue();
+
+    /** Has the fills made durable that the state has forgotten, and returns a test of that. */
+    BooleanSupplier keepForgottenFills();
 
     /** Effects and inputs may have been lost, so every connection must end. */
     void onTenureEnded();
@@ -326,6 +338,7 @@ public final class GatewayReplica implements Agent, GatewayLog {
     long position = state.position();
     // A small disk may not last until the next is due, and a full one has no room for it.
     boolean crowded = unsummedBytes > Math.max(settings.segmentBytes(), log.dataRoomBytes() / 2);
+    trimIfSafe(crowded || nowNs - summaryAtNs > ARCHIVE_PATIENCE_NS);
     if (summing
         || (nowNs < summaryAtNs && !crowded)
         || position == 0
@@ -336,12 +349,22 @@ public final class GatewayReplica implements Agent, GatewayLog {
     unsummedBytes = 0;
     summing = true;
     Supplier<byte[]> summary = state.summary();
+    BooleanSupplier fillsAreKept = member.keepForgottenFills();
     summaries.submit(
         summary::get,
         bytes -> {
-          summing = false;
-          log.trim(position, bytes);
+          summed = new Summed(position, bytes, fillsAreKept);
+          trimIfSafe(false);
         });
+  }
+
+  private void trimIfSafe(boolean pressed) {
+    Summed ready = summed;
+    if (ready != null && (pressed || ready.fillsAreKept.getAsBoolean())) {
+      summed = null;
+      summing = false;
+      log.trim(ready.position, ready.bytes);
+    }
   }
 
   private final class Owner implements ReplicatedLog.Owner {

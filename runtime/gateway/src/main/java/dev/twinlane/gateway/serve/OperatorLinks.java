@@ -168,7 +168,8 @@ public final class OperatorLinks implements LinkHandler {
             .mapToLong(TradingCalendar::listedUntilNs)
             .min()
             .orElse(0),
-        state.version());
+        state.version(),
+        state.uncancelled());
   }
 
   private GatewayControl.LoginStatus status(Login login) {
@@ -196,7 +197,7 @@ public final class OperatorLinks implements LinkHandler {
     boolean silent = feed.isSilent(venue.number(), replica.state().timeNs());
     String inUse =
         venue.dataLogins().contains(holding.login()) ? holding.login() : venue.dataLogins().get(0);
-    if (!feed.isOpen() || !name.equals(inUse)) {
+    if (!holders.get(venue.number()).trades(replica.state()) || !name.equals(inUse)) {
       return new GatewayControl.LoginStatus(
           venue.number(),
           name,

@@ -74,10 +74,12 @@ public final class LoginHolder {
   private Connection dialData(Holding last) {
     List<String> logins = context.venue().dataLogins();
     String login = logins.get((logins.indexOf(last.login()) + 1) % logins.size());
+    Transcript transcript = new Transcript(context.passwords().of(login));
     return new DataConnection(
         context,
         login,
-        new FixMarketData(context.venue().tickers(), context.environment()::alarm),
+        new FixMarketData(
+            context.venue().tickers(), text -> context.environment().alarm(transcript.text(text))),
         lateness);
   }
 
@@ -138,6 +140,11 @@ public final class LoginHolder {
     return context
         .schedule()
         .wantsLogin(context.schedule().trades(state.feed()) || login.hasOrders());
+  }
+
+  /** Returns whether the market is open for this venue. */
+  public boolean trades(GatewayState state) {
+    return context.schedule().trades(state.feed());
   }
 
   /** The venue serves the other site, so the fault is likely on this site's way to it. */

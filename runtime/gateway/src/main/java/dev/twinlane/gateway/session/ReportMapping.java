@@ -15,6 +15,7 @@ import dev.twinlane.wire.Report;
 import java.util.List;
 import java.util.Objects;
 import java.util.StringJoiner;
+import java.util.function.IntSupplier;
 
 /** Reads what a venue's messages say of orders, once its dialect has made them standard. */
 final class ReportMapping {
@@ -24,11 +25,19 @@ final class ReportMapping {
   /** The CxlRejReason for an order that the venue does not know. */
   private static final String UNKNOWN_TO_CHANGE = "1";
 
+  /** The OrdRejReason for an ID that the venue has had before. */
+  private static final String DUPLICATE_ORDER = "6";
+
+  /** The MultiLegReportingType of one leg of a spread. */
+  private static final String LEG = "2";
+
   private final FixDialect dialect;
   private final List<Integer> reportTags;
   private final Tickers tickers;
+  private final IntSupplier version;
 
-  ReportMapping(FixSettings venue, Tickers tickers, FixDialect dialect) {
+  ReportMapping(FixSettings venue, Tickers tickers, FixDialect dialect, IntSupplier version) {
+    this.version = version;
     this.dialect = dialect;
     reportTags = venue.orders().reportTags();
     this.tickers = tickers;
@@ -63,9 +72,11 @@ final class ReportMapping {
 
   private Execution decode(
       FixFields in, FixFields asItCame, String received, long timeNs, Transcript transcript) {
+    boolean checked = version.getAsInt() >= Execution.CHECKED_FROM;
     Execution.Kind kind =
         switch (in.text(Tags.MSG_TYPE)) {
-          case MsgTypes.EXECUTION_REPORT -> kindOf(in);
+          case MsgTypes.EXECUTION_REPORT ->
+              isUnlistedLeg(in) ? Execution.Kind.INCONCLUSIVE : kindOf(in);
           case MsgTypes.ORDER_CANCEL_REJECT -> refusalOf(in);
           default -> Execution.Kind.MESSAGE_REJECTED;
         };
@@ -114,7 +125,42 @@ final class ReportMapping {
             kind == Execution.Kind.PENDING || kind == Execution.Kind.INCONCLUSIVE
                 ? ""
                 : transcript.takeSent(id, refusedNumber),
-            received));
+            received),
+        checked
+            ? factsOf(in, priced || kind == Execution.Kind.BUSTED, restated || replaced)
+            : Execution.Facts.NONE);
+  }
+
+  /** Only the books can tell whether a leg in a listed symbol is the order itself. */
+  private boolean isUnlistedLeg(FixFields in) {
+    return in.text(Tags.MULTI_LEG_REPORTING_TYPE).equals(LEG)
+        && tickers.bearers(in.text(Tags.SYMBOL)).isEmpty();
+  }
+
+  private Execution.Facts factsOf(FixFields in, boolean traded, boolean hasNewTerms) {
+    String ticker = in.text(Tags.SYMBOL);
+    int priceTag = traded ? Tags.LAST_PX : Tags.PRICE;
+    return new Execution.Facts(
+        switch (in.text(Tags.ORD_STATUS)) {
+          case "0", "1", "5", "7", "9", "D" -> Execution.Status.RESTING;
+          case "6", "A", "E" -> Execution.Status.PENDING;
+          case "2" -> Execution.Status.FILLED;
+          case "3", "4", "C" -> Execution.Status.ENDED;
+          case "8" -> Execution.Status.REJECTED;
+          default -> Execution.Status.UNSTATED;
+        },
+        ticker,
+        tickers.bearers(ticker).stream()
+            .map(
+                symbol ->
+                    new Execution.Bearer(
+                        symbol, traded || hasNewTerms ? price(in, symbol, priceTag, false) : 0))
+            .toList(),
+        !in.text(Tags.SIDE).isEmpty(),
+        in.text(Tags.MULTI_LEG_REPORTING_TYPE).equals(LEG),
+        in.text(Tags.EXEC_TYPE).equals("5"),
+        in.text(Tags.ORD_REJ_REASON).equals(DUPLICATE_ORDER),
+        !in.text(Tags.TRANSACT_TIME).isEmpty());
   }
 
   private String keptFields(FixFields in, Transcript transcript) {

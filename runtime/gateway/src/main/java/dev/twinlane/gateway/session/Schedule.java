@@ -4,10 +4,13 @@ import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.gateway.GatewayClock;
 import dev.twinlane.gateway.TradingCalendar;
 import dev.twinlane.gateway.log.Proposer;
+import dev.twinlane.gateway.state.Execution;
 import dev.twinlane.gateway.state.Feed;
+import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.gateway.state.Input;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Follows a venue's calendar. The market is open while any venue's is in session. Both sites
@@ -20,12 +23,19 @@ public final class Schedule {
    */
   private static final long RESET_MARGIN_NS = 10 * Connection.SECOND_NS;
 
+  /** For this long before that, a login fetches what the venue has reported since its Logout. */
+  private static final long LAST_CALL_NS = 20 * Connection.SECOND_NS;
+
+  /** With less time than this between the two, a new connection would fetch nothing. */
+  private static final long LOGON_NS = 3 * Connection.SECOND_NS;
+
   /** If the other site has not confirmed the time by then, only the venue can. */
   private static final long CONFIRMATION_NS = Connection.SECOND_NS;
 
   private static final long LONGEST_LOOK_GAP_NS = 86_400 * Connection.SECOND_NS;
   private static final long REPEAT_NS = 200_000_000L;
 
+  private final int venue;
   private final TradingCalendar calendar;
   private final GatewayClock clock;
   private final Proposer proposer;
@@ -38,22 +48,23 @@ public final class Schedule {
   private long proposeAtNs;
   private long askVenueAtNs = Long.MAX_VALUE;
   private boolean asksVenue;
+  private long closeAloneAtNs;
+  private Input.@Nullable CloseVenue closedAlone;
 
   /** Returns one for each venue. */
   public static List<Schedule> of(List<FixSettings> venues, GatewayClock clock, Proposer proposer) {
     List<Schedule> all = new ArrayList<>();
     List<Schedule> each =
-        venues.stream()
-            .map(venue -> new Schedule(venue.session().calendar(), all, clock, proposer))
-            .toList();
+        venues.stream().map(venue -> new Schedule(venue, all, clock, proposer)).toList();
     each.stream().filter(one -> one.calendar.exists()).forEach(all::add);
     return each;
   }
 
   private Schedule(
-      TradingCalendar calendar, List<Schedule> all, GatewayClock clock, Proposer proposer) {
+      FixSettings settings, List<Schedule> all, GatewayClock clock, Proposer proposer) {
     this.all = all;
-    this.calendar = calendar;
+    venue = settings.number();
+    calendar = settings.session().calendar();
     this.clock = clock;
     this.proposer = proposer;
     phase = calendar.phaseAt(0);
@@ -69,7 +80,9 @@ public final class Schedule {
   }
 
   /** Call it only during a tenure. */
-  public void poll(Feed feed, long nowNs) {
+  public void poll(GatewayState state, long nowNs) {
+    Feed feed = state.feed();
+    closeAlone(state, nowNs);
     askVenueAtNs = Math.min(askVenueAtNs, nowNs + CONFIRMATION_NS);
     asksVenue = nowNs >= askVenueAtNs;
     if (all.indexOf(this) != 0 || !clock.isSet() || nowNs < proposeAtNs) {
@@ -96,6 +109,25 @@ public final class Schedule {
         && inSession
         && (dayIsOver || feed.day(feed.today()).closeNs() < openedNs)) {
       propose(new Input.OpenDay(feed.today() + 1), nowNs);
+    }
+  }
+
+  /** Ends this venue's orders at its own close, when another's session keeps the market open. */
+  private void closeAlone(GatewayState state, long nowNs) {
+    if (!state.feed().isOpen()
+        || trades(state.feed())
+        || !clock.isSet()
+        || nowNs < closeAloneAtNs
+        || state.version() < Execution.CHECKED_FROM) {
+      return;
+    }
+    long closedNs = phase().close().lastNs();
+    Input.CloseVenue close =
+        new Input.CloseVenue(venue, closedNs, clock.timeNs() - closedNs > GatewayState.AUCTION_NS);
+    // Orders that were decided before the close may still come, until the auction's minute is over.
+    if (!close.auctionToo() || !close.equals(closedAlone)) {
+      closeAloneAtNs = nowNs + Connection.SECOND_NS;
+      proposer.propose(close, refusal -> closedAlone = close);
     }
   }
 
@@ -130,9 +162,16 @@ public final class Schedule {
     if (Math.min(timeNs - now.reset().lastNs(), now.reset().nextNs() - timeNs) < RESET_MARGIN_NS) {
       return false;
     }
+    long logoutNs = now.close().lastNs() + calendar.logins().afterNs();
+    long lastChanceNs = now.reset().nextNs() - RESET_MARGIN_NS;
+    boolean lastCall =
+        now.close().lastNs() > now.reset().lastNs()
+            && lastChanceNs - logoutNs > LOGON_NS
+            && lastChanceNs - timeNs < LAST_CALL_NS;
     return inUse
+        || lastCall
         || now.inSession()
         || now.open().nextNs() - timeNs <= calendar.logins().beforeNs()
-        || timeNs - now.close().lastNs() < calendar.logins().afterNs();
+        || timeNs < logoutNs;
   }
 }

@@ -5,8 +5,8 @@ import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.gateway.GatewayClock;
 import dev.twinlane.gateway.Passwords;
 import dev.twinlane.gateway.log.Proposer;
+import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.io.Environment;
-import dev.twinlane.wire.SymbolTable;
 import java.util.function.Supplier;
 
 /** What all of a site's connections share. */
@@ -24,19 +24,19 @@ public record SiteContext(
       Environment environment,
       FixSettings venue,
       Passwords passwords,
-      Supplier<SymbolTable> symbols,
+      Supplier<GatewayState> state,
       GatewayClock clock,
       Schedule schedule,
       Proposer proposer) {
     FixDialect dialect = venue.orders().loadDialect();
-    Tickers tickers = new Tickers(venue, symbols);
+    Tickers tickers = new Tickers(venue, () -> state.get().symbols());
     return new SiteContext(
         environment,
         venue,
         passwords,
         tickers,
         new OrderMapping(venue, tickers, dialect),
-        new ReportMapping(venue, tickers, dialect),
+        new ReportMapping(venue, tickers, dialect, () -> state.get().version()),
         clock,
         schedule,
         proposer);

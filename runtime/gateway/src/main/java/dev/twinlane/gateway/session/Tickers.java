@@ -7,8 +7,11 @@ import dev.twinlane.wire.SymbolTable;
 import dev.twinlane.wire.VenueSymbols;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +21,7 @@ final class Tickers {
   private final Supplier<SymbolTable> logged;
   private final Int2ObjectHashMap<Instrument> bySymbol = new Int2ObjectHashMap<>();
   private final Map<String, Integer> numbers = new HashMap<>();
+  private final Map<String, Set<Integer>> bearers = new HashMap<>();
   private SymbolTable table = SymbolTable.EMPTY;
   private SymbolTable changes = SymbolTable.EMPTY;
   private long revision;
@@ -38,6 +42,12 @@ final class Tickers {
   int number(String ticker) {
     catchUp();
     return numbers.getOrDefault(ticker, -1);
+  }
+
+  /** Returns each symbol that has or had a ticker. */
+  Set<Integer> bearers(String ticker) {
+    catchUp();
+    return bearers.getOrDefault(ticker, Set.of());
   }
 
   /** Returns whether a price cannot be read without knowing its instrument. */
@@ -78,6 +88,10 @@ final class Tickers {
         .formerNames()
         .forEach(name -> numbers.putIfAbsent(venue.plain(name), symbol));
     numbers.put(instrument.name(), symbol);
+    Stream.concat(
+            instrument.lineage().formerNames().stream().map(venue::plain),
+            Stream.of(instrument.name()))
+        .forEach(name -> bearers.computeIfAbsent(name, any -> new TreeSet<>()).add(symbol));
     anyScaled |= !instrument.pricing().storesAs(Pricing.USUAL);
   }
 }

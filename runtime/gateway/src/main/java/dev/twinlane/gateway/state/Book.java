@@ -1,6 +1,7 @@
 package dev.twinlane.gateway.state;
 
 import dev.twinlane.io.BadInputException;
+import dev.twinlane.io.Since;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
 import java.util.ArrayDeque;
@@ -25,6 +26,9 @@ final class Book {
   private final Map<String, LiveOrder> byId = new HashMap<>();
   private final ArrayDeque<LiveOrder> finished = new ArrayDeque<>();
 
+  /** Those that may turn out to rest after all stay apart, so that no busy day displaces them. */
+  private final ArrayDeque<LiveOrder> presumedEnded = new ArrayDeque<>();
+
   /** Some may have ended since they vanished. They are sorted by their first ID. */
   private final TreeMap<String, LiveOrder> vanished = new TreeMap<>();
 
@@ -32,15 +36,23 @@ final class Book {
   final Set<Integer> parking = new TreeSet<>();
 
   final Executions executions;
+  final Agenda agenda = new Agenda();
+
+  /** By login, when the last connection opened whose resting orders were asked after. */
+  final Map<String, Long> surveyedNs = new TreeMap<>();
 
   /** {@code orders} ends with the finished ones, oldest first. */
   record Saved(
-      List<Account.Saved> accounts, List<LiveOrder.Saved> orders, Executions.Saved executions) {
-    static final Saved EMPTY = new Saved(List.of(), List.of(), Executions.Saved.EMPTY);
+      List<Account.Saved> accounts,
+      List<LiveOrder.Saved> orders,
+      Executions.Saved executions,
+      @Since(2) Map<String, Long> surveyedNs) {
+    static final Saved EMPTY = new Saved(List.of(), List.of(), Executions.Saved.EMPTY, Map.of());
   }
 
   Book(Saved saved, Map<String, Login> logins, Effects effects) {
     executions = new Executions(saved.executions, effects);
+    surveyedNs.putAll(saved.surveyedNs);
     saved.accounts.forEach(account -> accounts.put(account.strategy(), new Account(account)));
     accounts.values().stream()
         .filter(one -> !one.inherited.parked.isEmpty())
@@ -49,6 +61,7 @@ final class Book {
       LiveOrder order = new LiveOrder(stored, Objects.requireNonNull(logins.get(stored.login())));
       add(order);
       order.requests.forEach(request -> index(order, request));
+      stored.agenda().forEach(due -> agenda.put(due.task(), order, due.timeNs()));
       if (order.vanishedNs != 0) {
         onVanished(order, order.vanishedNs);
       }
@@ -59,8 +72,12 @@ final class Book {
   Saved saved() {
     return new Saved(
         accounts.values().stream().map(Account::saved).toList(),
-        Stream.concat(unfinished(), finished.stream()).map(LiveOrder::saved).toList(),
-        executions.saved());
+        Stream.of(unfinished(), presumedEnded.stream(), finished.stream())
+            .flatMap(orders -> orders)
+            .map(LiveOrder::saved)
+            .toList(),
+        executions.saved(),
+        new TreeMap<>(surveyedNs));
   }
 
   Collection<Account> accounts() {
@@ -77,6 +94,13 @@ final class Book {
 
   Stream<LiveOrder> unfinished() {
     return accounts.values().stream().flatMap(account -> account.orders.values().stream());
+  }
+
+  Stream<LiveOrder> endedBy(Input.CloseVenue close) {
+    return unfinished()
+        .filter(order -> order.login.venue() == close.venue())
+        .filter(order -> order.root.causeTimeNs <= close.closedNs())
+        .filter(order -> close.auctionToo() || order.root.auction != Order.Auction.CLOSE);
   }
 
   Account account(int strategy) {
@@ -101,6 +125,25 @@ final class Book {
     return order != null
         ? order
         : sentId(news).map(id -> find(news, account(id.strategy()))).orElse(null);
+  }
+
+  /** Like {@link #find(Execution)}, but no name that a venue has used anew leads it astray. */
+  @Nullable LiveOrder find(Login login, Execution news) {
+    LiveOrder order = findById(news);
+    String venueId = news.details().venueOrderId();
+    if (order == null && !venueId.isEmpty()) {
+      OrderIds.Parts sent = sentId(news).orElse(null);
+      Stream<LiveOrder> candidates =
+          sent != null
+              ? account(sent.strategy()).orders.headMap(sent.id(), true).values().stream()
+              : news.clientOrderId().isEmpty() ? unfinished() : Stream.empty();
+      order =
+          candidates
+              .filter(live -> live.venueId.equals(venueId) && news.namesSymbolOf(live.root))
+              .findFirst()
+              .orElse(null);
+    }
+    return order != null && order.login.venue() == login.venue() ? order : null;
   }
 
   private @Nullable LiveOrder findById(Execution news) {
@@ -160,7 +203,7 @@ final class Book {
     return due;
   }
 
-  private void stopWaitingFor(LiveOrder order) {
+  void stopWaitingFor(LiveOrder order) {
     order.vanishedNs = 0;
     vanished.remove(order.ids.get(0));
   }
@@ -169,6 +212,7 @@ final class Book {
   void revive(LiveOrder order) {
     if (!accountOf(order).orders.containsKey(order.root.id)) {
       finished.remove(order);
+      presumedEnded.remove(order);
       add(order);
     }
   }
@@ -249,9 +293,11 @@ final class Book {
   void retireIfFinished(LiveOrder order) {
     if (order.isFinished() && unlist(order)) {
       stopWaitingFor(order);
-      finished.add(order);
-      if (finished.size() > FINISHED_KEPT) {
-        forget(finished.remove());
+      agenda.clear(order);
+      ArrayDeque<LiveOrder> kept = order.presumedEnded ? presumedEnded : finished;
+      kept.add(order);
+      if (kept.size() > FINISHED_KEPT) {
+        forget(kept.remove());
       }
     }
   }

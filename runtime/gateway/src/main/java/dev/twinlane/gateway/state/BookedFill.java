@@ -1,7 +1,10 @@
 package dev.twinlane.gateway.state;
 
 import dev.twinlane.api.Side;
+import dev.twinlane.io.Since;
 import dev.twinlane.wire.Order;
+import java.nio.charset.StandardCharsets;
+import java.util.zip.CRC32C;
 
 /**
  * A fill or a restatement that has been reported.
@@ -10,6 +13,8 @@ import dev.twinlane.wire.Order;
  * @param root its order's first intent
  * @param stands false once it is busted or corrected
  * @param successor the ID of its correction, or empty
+ * @param clientMark the {@link #mark} of the ID under which it was reported
+ * @param venueMark likewise, of the venue's name for its order
  */
 public record BookedFill(
     String login,
@@ -19,7 +24,9 @@ public record BookedFill(
     long quantity,
     long price,
     boolean stands,
-    String successor) {
+    String successor,
+    @Since(2) int clientMark,
+    @Since(2) int venueMark) {
   /** Some venues give both sides of a trade one ID, or count for each symbol. */
   public record Key(String login, int symbol, Side side, String id) {
     Key(String login, Order order, String id) {
@@ -27,31 +34,46 @@ public record BookedFill(
     }
   }
 
-  static BookedFill of(LiveOrder order, Execution news) {
+  static BookedFill of(String login, Order root, Execution news) {
     return new BookedFill(
-        order.login.name(),
+        login,
         news.details().executionId(),
-        OrderBytes.of(order.root),
+        OrderBytes.of(root),
         news.timeNs(),
-        news.lastQuantity(),
-        news.lastPrice(),
+        news.isTrade() ? news.lastQuantity() : 0,
+        news.priceFor(root),
         true,
-        "");
+        "",
+        mark(news.clientOrderId()),
+        mark(news.details().venueOrderId()));
+  }
+
+  /** Returns a short stand-in for a name, or 0 for none, since millions of fills are kept. */
+  static int mark(String name) {
+    CRC32C sum = new CRC32C();
+    sum.update(name.getBytes(StandardCharsets.UTF_8));
+    return (int) sum.getValue();
   }
 
   public Key key() {
     return new Key(login, OrderBytes.read(root), id);
   }
 
-  int strategy() {
-    return OrderBytes.read(root).strategy;
+  Order order() {
+    return OrderBytes.read(root);
+  }
+
+  boolean isOf(Order other) {
+    Order own = order();
+    return own.strategy == other.strategy && own.id == other.id;
   }
 
   boolean isSame(Execution news) {
-    return quantity == news.lastQuantity() && price == news.lastPrice();
+    return quantity == news.lastQuantity() && price == news.priceFor(order());
   }
 
   BookedFill replacedBy(String correction) {
-    return new BookedFill(login, id, root, timeNs, quantity, price, false, correction);
+    return new BookedFill(
+        login, id, root, timeNs, quantity, price, false, correction, clientMark, venueMark);
   }
 }

@@ -1,6 +1,7 @@
 package dev.twinlane.gateway.state;
 
 import dev.twinlane.wire.VenueMessage;
+import java.util.Optional;
 
 /** What applying an input asks of a member. Both sites hear the same, and act on what is theirs. */
 public interface Effects {
@@ -14,8 +15,11 @@ public interface Effects {
   /** A number of the feed stands for ticks that only one of several venues has missed. */
   default void onGap(long sequence, int venue) {}
 
-  /** The state no longer has a fill, and may ask for it by {@link GatewayState#soughtFills}. */
-  default void onForgotten(BookedFill fill) {}
+  /**
+   * The state no longer has a fill, and may ask for it by {@link GatewayState#fillSearches}. It has
+   * no place at cluster version 3.
+   */
+  default void onForgotten(BookedFill fill, Optional<FillSearch.Place> place) {}
 
   void onNote(String text);
 

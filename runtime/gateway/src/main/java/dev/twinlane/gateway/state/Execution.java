@@ -2,7 +2,10 @@ package dev.twinlane.gateway.state;
 
 import dev.twinlane.api.Reason;
 import dev.twinlane.api.Side;
+import dev.twinlane.io.Since;
+import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
+import java.util.List;
 
 /**
  * What a message of the venue says about an order, in no dialect.
@@ -15,6 +18,7 @@ import dev.twinlane.wire.Report;
  * @param lastPrice a fill's price, or the limit after a restatement, or 0
  * @param filledQuantity all that has filled of the order, with this
  * @param leavesQuantity or {@link #UNSTATED}
+ * @param facts {@link Facts#NONE} before cluster version {@link #CHECKED_FROM}
  */
 public record Execution(
     Kind kind,
@@ -30,8 +34,81 @@ public record Execution(
     long filledQuantity,
     long leavesQuantity,
     Reason reason,
-    Report.Details details) {
+    Report.Details details,
+    @Since(2) Facts facts) {
   public static final long UNSTATED = -1;
+
+  /** The cluster version from which every report is checked against the books. */
+  public static final int CHECKED_FROM = 4;
+
+  /**
+   * What the books are checked against.
+   *
+   * @param ticker as the venue wrote it, or empty
+   * @param bearers each symbol that has or had that ticker
+   * @param sided whether it gives a side
+   * @param leg whether it is about one leg of a spread
+   * @param replaced whether it says that the order has new terms
+   * @param duplicate whether it refuses a request as one that the venue has had before
+   * @param timed whether it gives the time of its event, and not just its own
+   */
+  public record Facts(
+      Status status,
+      String ticker,
+      List<Bearer> bearers,
+      boolean sided,
+      boolean leg,
+      boolean replaced,
+      boolean duplicate,
+      boolean timed) {
+    public static final Facts NONE =
+        new Facts(Status.UNSTATED, "", List.of(), false, false, false, false, false);
+  }
+
+  /** A symbol, and the message's price as that symbol stores it, or 0. */
+  public record Bearer(int symbol, long price) {}
+
+  /** Where the venue has the order after the event. The log stores these by position. */
+  public enum Status {
+    UNSTATED,
+    RESTING,
+    /** A request for it is not decided. */
+    PENDING,
+    FILLED,
+    /** Cancelled, expired or done for the day. */
+    ENDED,
+    /** Rejected, or unknown to the venue. */
+    REJECTED
+  }
+
+  /** Returns {@link #lastPrice} in the scale of an order's own symbol. */
+  long priceFor(Order order) {
+    for (Bearer bearer : facts.bearers) {
+      if (bearer.symbol == order.symbol) {
+        return bearer.price;
+      }
+    }
+    return lastPrice;
+  }
+
+  boolean namesSymbolOf(Order order) {
+    return facts.bearers.stream().anyMatch(bearer -> bearer.symbol == order.symbol);
+  }
+
+  /** Returns whether it names neither the other side nor another listed symbol. */
+  boolean fits(Order order) {
+    return (!facts.sided || side == order.side)
+        && (facts.bearers.isEmpty() || namesSymbolOf(order));
+  }
+
+  /** A venue may go on stating what was left of an order that has ended. */
+  long resting() {
+    return facts.status == Status.ENDED ? 0 : leavesQuantity;
+  }
+
+  boolean isTrade() {
+    return kind == Kind.FILL || kind == Kind.BUSTED || kind == Kind.CORRECTED;
+  }
 
   /** Returns it for a message whose number the log does not know exactly. */
   Execution withoutNumber() {
@@ -49,7 +126,8 @@ public record Execution(
         filledQuantity,
         leavesQuantity,
         reason,
-        details);
+        details,
+        facts);
   }
 
   ReportStream.Occasion occasion() {

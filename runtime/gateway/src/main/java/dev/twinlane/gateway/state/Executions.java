@@ -1,55 +1,87 @@
 package dev.twinlane.gateway.state;
 
+import dev.twinlane.io.Since;
 import dev.twinlane.wire.Order;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The latest fills and restatements by their execution IDs, which busts and repeats name. Older
- * fills are left to the members' disks, and a bust of one waits here until a member has found it.
+ * fills are left to the members' disks, and a report that concerns one waits here for a search.
  */
 final class Executions {
-  private static final int KEPT = 20_000;
+  static final int KEPT = 20_000;
+
+  /** How long the members may search their disks for a fill. */
+  private static final long SEARCH_NS = 120_000_000_000L;
+
+  /** Oldest first. */
+  final List<Waiting> waiting = new ArrayList<>();
 
   private final Effects effects;
-  private final Map<BookedFill.Key, BookedFill> plain = new LinkedHashMap<>();
+  private final Map<Name, BookedFill> plain = new LinkedHashMap<>();
 
-  /**
-   * What a bust or a correction has touched stays apart, so that no older copy on a disk counts.
-   */
-  private final Map<BookedFill.Key, BookedFill> amended = new LinkedHashMap<>();
+  /** What a bust or a correction has touched stays longer, so that few searches must be whole. */
+  private final Map<Name, BookedFill> amended = new LinkedHashMap<>();
 
-  private final List<Waiting> waiting = new ArrayList<>();
+  private final Map<String, Set<Name>> byId = new HashMap<>();
+  private final Map<String, List<FillSearch>> searches = new TreeMap<>();
+  private @Nullable List<FillSearch> wanted;
   private long forgottenUpToNs;
   private long amendedForgottenUpToNs;
+  private long forgottenCount;
+
+  /** A venue may use an ID again on a later day, but then for another order. */
+  private record Name(BookedFill.Key key, int strategy, long orderId) {
+    static Name of(BookedFill fill) {
+      Order order = fill.order();
+      return new Name(new BookedFill.Key(fill.login(), order, fill.id()), order.strategy, order.id);
+    }
+  }
 
   /**
-   * A bust or a correction whose fill is being sought.
+   * A trade that cannot be booked before a search has ended.
    *
+   * @param fill the login that heard it, and the ID that is sought
    * @param orderUpdated whether what it says of its order's totals has been taken in
    */
-  record Waiting(BookedFill.Key fill, Execution news, long sinceNs, boolean orderUpdated) {}
+  record Waiting(BookedFill.Key fill, Execution news, long sinceNs, boolean orderUpdated) {
+    boolean isOverdue(long nowNs) {
+      return nowNs - sinceNs > SEARCH_NS;
+    }
+  }
 
   record Saved(
       List<BookedFill> plain,
       List<BookedFill> amended,
       List<Waiting> waiting,
       long forgottenUpToNs,
-      long amendedForgottenUpToNs) {
-    static final Saved EMPTY = new Saved(List.of(), List.of(), List.of(), 0, 0);
+      long amendedForgottenUpToNs,
+      @Since(2) long forgottenCount,
+      @Since(2) List<FillSearch> searches) {
+    static final Saved EMPTY = new Saved(List.of(), List.of(), List.of(), 0, 0, 0, List.of());
   }
 
   Executions(Saved saved, Effects effects) {
     this.effects = effects;
-    saved.plain.forEach(this::put);
-    saved.amended.forEach(this::putAmended);
+    saved.plain.forEach(fill -> put(fill, false, false));
+    saved.amended.forEach(fill -> put(fill, true, false));
     waiting.addAll(saved.waiting);
     forgottenUpToNs = saved.forgottenUpToNs;
     amendedForgottenUpToNs = saved.amendedForgottenUpToNs;
+    forgottenCount = saved.forgottenCount;
+    saved.searches.forEach(this::add);
   }
 
   Saved saved() {
@@ -58,83 +90,140 @@ final class Executions {
         List.copyOf(amended.values()),
         List.copyOf(waiting),
         forgottenUpToNs,
-        amendedForgottenUpToNs);
+        amendedForgottenUpToNs,
+        forgottenCount,
+        searches.values().stream().flatMap(List::stream).toList());
   }
 
-  @Nullable BookedFill find(Login login, Order order, String id) {
-    return find(new BookedFill.Key(login.name(), order, id));
+  /** Returns what memory has under an ID, in no order. */
+  Stream<BookedFill> withId(String id) {
+    Set<Name> names = id.isEmpty() ? Set.of() : byId.getOrDefault(id, Set.of());
+    return names.stream()
+        .map(name -> Objects.requireNonNull(plain.getOrDefault(name, amended.get(name))));
   }
 
-  private @Nullable BookedFill find(BookedFill.Key key) {
-    return key.id().isEmpty() ? null : plain.getOrDefault(key, amended.get(key));
-  }
-
-  /** Returns a fill as it was last corrected, by any of its IDs. */
-  @Nullable BookedFill latest(LiveOrder order, String id) {
-    BookedFill fill = find(order.login, order.root, id);
-    // A venue may use an ID again on a later day.
-    if (fill != null && !OrderBytes.read(fill.root()).sameTerms(order.root)) {
-      return null;
-    }
-    return fill == null || fill.successor().isEmpty() ? fill : latest(order, fill.successor());
-  }
-
-  void put(BookedFill booked) {
-    BookedFill oldest = put(booked, plain);
-    if (oldest != null) {
-      forgottenUpToNs = Math.max(forgottenUpToNs, oldest.timeNs());
-      effects.onForgotten(oldest);
+  /** {@code numbered} says whether the one that makes room gets a number. */
+  void put(BookedFill fill, boolean isAmended, boolean numbered) {
+    Name name = Name.of(fill);
+    Map<Name, BookedFill> into = isAmended ? amended : plain;
+    remove(name);
+    into.put(name, fill);
+    byId.computeIfAbsent(fill.id(), id -> new LinkedHashSet<>(2)).add(name);
+    if (into.size() > KEPT) {
+      forget(into.values().iterator().next(), isAmended, numbered);
     }
   }
 
-  void putAmended(BookedFill booked) {
-    BookedFill oldest = put(booked, amended);
-    if (oldest != null) {
+  private void forget(BookedFill oldest, boolean isAmended, boolean numbered) {
+    remove(Name.of(oldest));
+    if (numbered) {
+      effects.onForgotten(oldest, Optional.of(end()));
+      forgottenCount++;
+      searchesFor(oldest.id()).replaceAll(search -> search.with(oldest));
+    } else if (!isAmended) {
+      effects.onForgotten(oldest, Optional.empty());
+    }
+    if (isAmended) {
       amendedForgottenUpToNs = Math.max(amendedForgottenUpToNs, oldest.timeNs());
+    } else {
+      forgottenUpToNs = Math.max(forgottenUpToNs, oldest.timeNs());
     }
   }
 
-  /** Returns the one that has made room, if any. */
-  private @Nullable BookedFill put(BookedFill booked, Map<BookedFill.Key, BookedFill> into) {
-    BookedFill.Key key = booked.key();
-    plain.remove(key);
-    amended.remove(key);
-    into.put(key, booked);
-    return into.size() > KEPT ? into.remove(into.keySet().iterator().next()) : null;
+  void remove(BookedFill.Key key) {
+    byId.getOrDefault(key.id(), Set.of()).stream()
+        .filter(name -> name.key.equals(key))
+        .toList()
+        .forEach(this::remove);
   }
 
-  /** Returns whether a fill that is not found here may have been booked all the same. */
-  boolean mayHaveForgotten(Execution news) {
-    long upToNs = Math.max(forgottenUpToNs, amendedForgottenUpToNs);
-    return news.details().executionId().isEmpty()
-        || (upToNs != 0 && (news.resent() || news.timeNs() <= upToNs));
+  private void remove(Name name) {
+    plain.remove(name);
+    amended.remove(name);
+    byId.computeIfPresent(
+        name.key.id(), (id, names) -> names.remove(name) && names.isEmpty() ? null : names);
   }
 
-  /** Has a bust wait if only a disk can have its fill, and returns whether it does. */
-  boolean awaitIfForgotten(Waiting bust) {
-    boolean waits =
-        forgottenUpToNs != 0
-            && !bust.fill.id().isEmpty()
-            && find(bust.fill) == null
-            && waiting.size() < KEPT;
-    return waits && waiting.add(bust);
+  boolean hasForgottenPlainFills() {
+    return forgottenUpToNs != 0;
+  }
+
+  /** Returns when the latest of the forgotten fills traded, or 0. */
+  long anyForgottenUpToNs() {
+    return Math.max(forgottenUpToNs, amendedForgottenUpToNs);
+  }
+
+  /** Returns whether a bust of a fill from a disk may have been forgotten too. */
+  boolean mayHaveAmended(BookedFill fill) {
+    return fill.timeNs() <= amendedForgottenUpToNs;
+  }
+
+  private FillSearch.Place end() {
+    return new FillSearch.Place(forgottenCount, anyForgottenUpToNs());
+  }
+
+  /** Returns how far a search has come, and begins it if need be. */
+  FillSearch search(FillSearch.Sought sought) {
+    wanted = null;
+    return searchesFor(sought.id()).stream()
+        .filter(search -> search.sought().equals(sought))
+        .findAny()
+        .orElseGet(() -> add(new FillSearch(sought, end(), false, List.of())));
+  }
+
+  private FillSearch add(FillSearch search) {
+    searches.computeIfAbsent(search.sought().id(), id -> new ArrayList<>(1)).add(search);
+    return search;
+  }
+
+  private List<FillSearch> searchesFor(String id) {
+    return searches.getOrDefault(id, new ArrayList<>());
+  }
+
+  void onSearched(FillSearch.Result result) {
+    FillSearch theirs = result.search();
+    searchesFor(theirs.sought().id())
+        .replaceAll(
+            ours -> {
+              if (!ours.sought().equals(theirs.sought())
+                  || result.below() < ours.searched().number()) {
+                return ours;
+              }
+              FillSearch both = theirs.downTo(ours.searched());
+              for (BookedFill later : ours.found()) {
+                both = both.with(later);
+              }
+              return both;
+            });
+  }
+
+  boolean hasSearches() {
+    return !searches.isEmpty();
+  }
+
+  /** Call it when reports have ceased to wait. */
+  void tidySearches() {
+    wanted = null;
+    if (waiting.isEmpty()) {
+      searches.clear();
+    }
+  }
+
+  /** Returns the searches that a report waits for. It is the same list until they change. */
+  List<FillSearch> wanted() {
+    if (wanted == null) {
+      wanted =
+          waiting.stream()
+              .map(trade -> trade.fill.id())
+              .distinct()
+              .flatMap(id -> searchesFor(id).stream())
+              .toList();
+    }
+    return wanted;
   }
 
   List<BookedFill.Key> sought() {
     return waiting.isEmpty() ? List.of() : waiting.stream().map(Waiting::fill).toList();
-  }
-
-  /**
-   * Takes a fill back in, unless it may have been amended since. Returns the busts that awaited it.
-   */
-  List<Waiting> onFound(BookedFill fill) {
-    BookedFill.Key key = fill.key();
-    List<Waiting> busts =
-        take(bust -> bust.fill.equals(key) && fill.timeNs() > amendedForgottenUpToNs);
-    if (!busts.isEmpty() && find(key) == null) {
-      put(fill);
-    }
-    return busts;
   }
 
   List<Waiting> take(Predicate<Waiting> which) {

@@ -37,7 +37,7 @@ public final class GatewayState {
   private static final long HELD_NS = 500_000_000L;
 
   /** A closing auction's fills come a little after the close. */
-  private static final long AUCTION_NS = 60_000_000_000L;
+  public static final long AUCTION_NS = 60_000_000_000L;
 
   private static final String VOID = "it names a connection that has ended";
   private static final Codec<Summary> SUMMARY = Codec.of(Summary.class);
@@ -273,7 +273,17 @@ public final class GatewayState {
 
   /** Returns the forgotten fills that busts are waiting for. */
   public List<BookedFill.Key> soughtFills() {
-    return book.executions.sought();
+    return version() < Execution.CHECKED_FROM ? book.executions.sought() : List.of();
+  }
+
+  /** Takes the place of {@link #soughtFills} from version 4. */
+  public List<FillSearch> fillSearches() {
+    return book.executions.wanted();
+  }
+
+  /** Returns what still rests though the gateway is to cancel it. */
+  public List<Uncancelled> uncancelled() {
+    return version() < Execution.CHECKED_FROM ? List.of() : Uncancelled.in(book);
   }
 
   public long restingOrders() {
@@ -398,6 +408,10 @@ public final class GatewayState {
       router.recall(recall);
     } else if (input instanceof Input.Found found) {
       answers.onFound(login(found.fill().login()), found.fill());
+    } else if (input instanceof Input.Searched searched) {
+      answers.onSearched(searched);
+    } else if (input instanceof Input.CloseVenue close) {
+      book.endedBy(close).forEach(router::doom);
     } else if (input instanceof Input.Evict evict) {
       evict(site.other(), evict.generation());
     } else if (input instanceof Input.Connect connect) {
@@ -441,7 +455,7 @@ public final class GatewayState {
       login.onTime(timeNs, feed.isOpen(), anyUnheard);
       readUpToNs = Math.min(readUpToNs, login.readUpToNs());
     }
-    reports.onCompleteUpTo(readUpToNs);
+    reports.onCompleteUpTo(Math.min(readUpToNs, answers.bookedUpToNs()));
     feed.onTime(timeNs);
     if (awaitsAuction && timeNs - feed.day(feed.today()).closeNs() > AUCTION_NS) {
       endAuction();

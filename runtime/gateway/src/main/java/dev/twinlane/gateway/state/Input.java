@@ -83,6 +83,14 @@ public sealed interface Input {
   @Tag(19)
   record Found(BookedFill fill) implements Input {}
 
+  /** What a member's disk holds of the fills that are sought. From version 4 it replaces Found. */
+  @Tag(50)
+  record Searched(List<FillSearch.Result> results) implements Input {}
+
+  /** Cancels what rests of a venue's session that ended at a time, while the market stays open. */
+  @Tag(51)
+  record CloseVenue(int venue, long closedNs, boolean auctionToo) implements Input {}
+
   /**
    * Claims a free order login, which leaves a hole and numbers the Logon.
    *

@@ -1,8 +1,11 @@
 package dev.twinlane.gateway.state;
 
+import dev.twinlane.io.Since;
 import dev.twinlane.wire.Order;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +58,33 @@ final class LiveOrder {
   /** Whether one of those refers to an ID that the venue has refused or replaced. */
   boolean chainBroken;
 
+  /** Whether its terms are guessed from a late report, since the books had forgotten it. */
+  boolean recalled;
+
+  /** Whether it has ended with no report that proves it. */
+  boolean presumedEnded;
+
+  /** How the venue first wrote its symbol, or empty. */
+  String spelling = "";
+
+  /** The last cancel that the venue has called pending, or replace that a fill has borne. */
+  String shownId = "";
+
+  /** How much of {@link #filledQuantity} no fill has been reported for. */
+  long owedQuantity;
+
+  /** A total that the answer to a question has shown, and that fills have yet to reach; or 0. */
+  long promisedQuantity;
+
+  /** Whether the venue was asked after it while it rested, and has not answered. */
+  boolean asked;
+
+  /** How often in a row the venue has refused the gateway's cancel. */
+  int refusals;
+
+  /** See {@link Agenda}. */
+  final Map<Agenda.Task, Long> dueNs = new EnumMap<>(Agenda.Task.class);
+
   /**
    * A request that has a number and no answer.
    *
@@ -92,7 +122,16 @@ final class LiveOrder {
       long vanishedNs,
       boolean pendingNew,
       List<Request> requests,
-      boolean chainBroken) {}
+      boolean chainBroken,
+      @Since(2) boolean recalled,
+      @Since(2) boolean presumedEnded,
+      @Since(2) String spelling,
+      @Since(2) String shownId,
+      @Since(2) long owedQuantity,
+      @Since(2) long promisedQuantity,
+      @Since(2) boolean asked,
+      @Since(2) int refusals,
+      @Since(2) List<Agenda.Due> agenda) {}
 
   LiveOrder(Order root, String id, String strategy, Login login) {
     this.strategy = strategy;
@@ -120,6 +159,14 @@ final class LiveOrder {
     pendingNew = saved.pendingNew;
     requests.addAll(saved.requests);
     chainBroken = saved.chainBroken;
+    recalled = saved.recalled;
+    presumedEnded = saved.presumedEnded;
+    spelling = saved.spelling;
+    shownId = saved.shownId;
+    owedQuantity = saved.owedQuantity;
+    promisedQuantity = saved.promisedQuantity;
+    asked = saved.asked;
+    refusals = saved.refusals;
   }
 
   Saved saved() {
@@ -139,7 +186,18 @@ final class LiveOrder {
         vanishedNs,
         pendingNew,
         List.copyOf(requests),
-        chainBroken);
+        chainBroken,
+        recalled,
+        presumedEnded,
+        spelling,
+        shownId,
+        owedQuantity,
+        promisedQuantity,
+        asked,
+        refusals,
+        dueNs.entrySet().stream()
+            .map(due -> new Agenda.Due(due.getKey(), due.getValue()))
+            .toList());
   }
 
   boolean rests() {
@@ -152,14 +210,25 @@ final class LiveOrder {
 
   /** Returns whether more rests than should, and nothing that is on its way can change that. */
   boolean needsOwnRequest() {
-    return leavesQuantity > allowedLeaves() && requests.isEmpty();
+    return leavesQuantity > allowedLeaves()
+        && requests.isEmpty()
+        && !dueNs.containsKey(Agenda.Task.CANCEL_AGAIN);
+  }
+
+  boolean lacksFills() {
+    return owedQuantity > 0 || promisedQuantity > filledQuantity;
+  }
+
+  /** Returns the ID of its chain that the venue has accepted last. */
+  String acceptedId() {
+    return ids.get(ids.size() - 1);
   }
 
   void onFill(long quantity) {
     wantedLeaves -= wantedLeaves == ANY ? 0 : Math.min(quantity, wantedLeaves);
   }
 
-  /** The gateway asks no more of an order that it could not cancel. */
+  /** The gateway asks no more of it. */
   void leaveAlone() {
     doomed = false;
     wantedLeaves = ANY;
@@ -176,7 +245,7 @@ final class LiveOrder {
   }
 
   boolean isFinished() {
-    return !rests() && requests.isEmpty();
+    return !rests() && requests.isEmpty() && !lacksFills();
   }
 
   /** Returns its unanswered request with an ID, if it has one. */
@@ -195,7 +264,7 @@ final class LiveOrder {
   }
 
   private String lastId() {
-    return requests.isEmpty() ? ids.get(ids.size() - 1) : requests.get(requests.size() - 1).id;
+    return requests.isEmpty() ? acceptedId() : requests.get(requests.size() - 1).id;
   }
 
   /** Moves the chain on. Returns the ID that no longer finds it, if one does not. */

@@ -1,66 +1,268 @@
 package dev.twinlane.gateway.state;
 
 import dev.twinlane.api.Reason;
+import dev.twinlane.gateway.state.Execution.Status;
+import dev.twinlane.gateway.state.Executions.Waiting;
+import dev.twinlane.gateway.state.FillFinder.Finding;
 import dev.twinlane.gateway.state.ReportStream.Occasion;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Report;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Reports each fill, bust, correction and restatement once, even if its order ended long ago. */
+/**
+ * Books each fill, bust and correction once, even if its order ended long ago. Each is booked,
+ * shown to be a repeat, or stops its login. Where only the disks can tell which, it waits for them,
+ * and so does each later report that shares an execution ID with it.
+ */
 final class Trades {
-  private final ReportStream reports;
+  /** In place of the execution ID that a report must wait for. */
+  private static final String DECIDED = "";
+
+  private final GatewayState state;
   private final Book book;
   private final Executions executions;
-  private final Effects effects;
+  private final Transitions transitions;
+  private final Totals totals;
+  private final Consumer<LiveOrder> settled;
 
-  Trades(ReportStream reports, Book book, Effects effects) {
-    this.reports = reports;
+  /** The execution IDs in the reports that wait. */
+  private final Set<String> heldIds = new HashSet<>();
+
+  /** How many of those reports that covers. */
+  private int heldCount;
+
+  Trades(
+      GatewayState state,
+      Book book,
+      Transitions transitions,
+      Totals totals,
+      Consumer<LiveOrder> settled) {
+    this.state = state;
     this.book = book;
-    this.executions = book.executions;
-    this.effects = effects;
+    this.transitions = transitions;
+    this.totals = totals;
+    this.settled = settled;
+    executions = book.executions;
   }
 
-  /**
-   * Brings back the forgotten order of a trade, as one that has ended. The fill that it names says
-   * which it is, or else the message does. If neither can, it stops the login and returns null.
-   */
-  @Nullable LiveOrder recall(Login login, Execution news) {
-    Order root = new Order();
-    root.symbol = news.symbol();
-    root.side = news.side();
-    boolean fill = news.kind() == Execution.Kind.FILL;
-    BookedFill known =
-        executions.find(
-            login, root, fill ? news.details().executionId() : news.details().refersTo());
+  void read(Login login, Execution news) {
+    LiveOrder order = book.find(login, news);
+    if (order != null) {
+      LiveOrder.Request named = order.awaited(news.clientOrderId());
+      transitions.onHeard(order, news, named);
+      transitions.acceptIfNew(order, news.occasion().implied());
+      if (named != null
+          && named.kind() == Order.Kind.REPLACE
+          && news.facts().status() != Status.PENDING) {
+        order.shownId = named.id();
+      }
+    }
+    String awaited = behindAnother(news);
+    awaited = awaited.equals(DECIDED) ? decide(login, news, false, false) : awaited;
+    if (awaited.equals(DECIDED)) {
+      executions.tidySearches();
+      return;
+    }
+    // The order trades on meanwhile, by the totals that the bust gives.
+    boolean updates = false;
+    if (order != null
+        && news.kind() != Execution.Kind.FILL
+        && !Reading.mayBeACopy(login, order, news)) {
+      updates = true;
+      totals.recount(order, news.filledQuantity());
+      takeLeaves(order, news);
+    }
+    hold(login, news, awaited, state.timeNs(), updates);
+    if (executions.waiting.size() > Executions.KEPT) {
+      login.disconnect("too many of its reports wait for a search of the old fills");
+    }
+  }
+
+  private void hold(Login login, Execution news, String id, long sinceNs, boolean orderUpdated) {
+    BookedFill.Key sought = new BookedFill.Key(login.name(), news.symbol(), news.side(), id);
+    executions.waiting.add(new Waiting(sought, news, sinceNs, orderUpdated));
+  }
+
+  /** Returns an ID that a report shares with one that waits, if it does. */
+  private String behindAnother(Execution news) {
+    for (; heldCount < executions.waiting.size(); heldCount++) {
+      ids(executions.waiting.get(heldCount).news()).forEach(heldIds::add);
+    }
+    return heldIds.isEmpty()
+        ? DECIDED
+        : ids(news).filter(heldIds::contains).findFirst().orElse(DECIDED);
+  }
+
+  private static Stream<String> ids(Execution news) {
+    return Stream.of(news.details().executionId(), news.details().refersTo())
+        .filter(id -> !id.isEmpty());
+  }
+
+  void onSearched(List<FillSearch.Result> results) {
+    results.forEach(executions::onSearched);
+    tryAgain(
+        results.stream()
+            .map(result -> result.search().sought().id())
+            .collect(Collectors.toCollection(HashSet::new)));
+  }
+
+  /** Gives up the searches that take too long, and begins those that a lower version has left. */
+  void onTime() {
+    if (!executions.waiting.isEmpty()
+        && (executions.waiting.get(0).isOverdue(state.timeNs()) || !executions.hasSearches())) {
+      tryAgain(
+          executions.waiting.stream()
+              .map(trade -> trade.fill().id())
+              .collect(Collectors.toCollection(HashSet::new)));
+    }
+  }
+
+  /** Goes through the reports that wait for some IDs, or for another report that then ceases to. */
+  private void tryAgain(Set<String> changed) {
+    heldIds.clear();
+    heldCount = 0;
+    for (Waiting trade : executions.take(any -> true)) {
+      Login login = state.login(trade.fill().login());
+      Execution news = trade.news();
+      String awaited = trade.fill().id();
+      if (changed.contains(awaited)) {
+        awaited = behindAnother(news);
+        awaited =
+            awaited.equals(DECIDED) ? decide(login, news, true, trade.orderUpdated()) : awaited;
+      }
+      if (!awaited.equals(DECIDED) && !trade.isOverdue(state.timeNs())) {
+        hold(login, news, awaited, trade.sinceNs(), trade.orderUpdated());
+        continue;
+      } else if (!awaited.equals(DECIDED)) {
+        giveUp(login, news);
+      }
+      ids(news).forEach(changed::add);
+    }
+    executions.tidySearches();
+  }
+
+  long waitingSinceNs() {
+    return executions.waiting.isEmpty()
+        ? Long.MAX_VALUE
+        : executions.waiting.get(0).news().timeNs();
+  }
+
+  /** Returns the execution ID whose search it must wait for, or {@link #DECIDED}. */
+  private String decide(Login login, Execution news, boolean hasWaited, boolean orderUpdated) {
+    LiveOrder order = book.find(login, news);
+    FillFinder finder = new FillFinder(state, book, login, order, news);
+    return news.kind() == Execution.Kind.FILL
+        ? decideFill(login, order, news, finder)
+        : decideBust(login, news, finder, hasWaited, orderUpdated);
+  }
+
+  private String decideFill(
+      Login login, @Nullable LiveOrder order, Execution news, FillFinder finder) {
+    String id = news.details().executionId();
+    if (order != null && !order.recounted && news.filledQuantity() > order.filledQuantity) {
+      fill(order, news);
+    } else if (finder.isRecentRepeat()) {
+      onRepeat(order, news);
+    } else if (order != null && !order.recalled && (!order.recounted || id.isEmpty())) {
+      decideByTotals(login, order, news, id.isEmpty() || finder.mayBeForgotten());
+    } else if (id.isEmpty()) {
+      giveUp(login, news);
+    } else {
+      Finding earlier = finder.mayBeForgotten() ? finder.olderRepeat() : new Finding(null, true);
+      if (!earlier.isSure()) {
+        return id;
+      } else if (earlier.fill() == null && order != null) {
+        fill(order, news);
+      } else if (earlier.fill() == null) {
+        fillForgottenOrder(login, news);
+      }
+    }
+    return DECIDED;
+  }
+
+  /** Decides on a fill whose ID is not in memory, and whose total is no news. */
+  private void decideByTotals(
+      Login login, LiveOrder order, Execution news, boolean idProvesNothing) {
+    if (Totals.isOwed(order, news)) {
+      fill(order, news);
+    } else if (idProvesNothing || Reading.mayBeACopy(login, order, news)) {
+      onRepeat(order, news);
+    } else if (order.leavesQuantity - news.lastQuantity() == news.leavesQuantity()) {
+      fill(order, news);
+    } else {
+      login.stop(
+          "the fill %s of %s has a new ID, but the order's totals leave no room for it, so it is not booked"
+              .formatted(news.details().executionId(), order.ids.get(0)));
+    }
+  }
+
+  /** Of a repeat, only its word that the order is done counts. */
+  private void onRepeat(@Nullable LiveOrder order, Execution news) {
+    if (order != null
+        && !order.ended
+        && news.filledQuantity() == order.filledQuantity
+        && news.resting() == 0) {
+      transitions.cancel(order, news.occasion());
+      settled.accept(order);
+    }
+  }
+
+  private void fill(LiveOrder order, Execution news) {
+    BookedFill booked = BookedFill.of(order.login.name(), order.root, news);
+    executions.put(booked, false, true);
+    Occasion at = news.occasion().because(order.ended ? Reason.AFTER_END : Reason.NONE);
+    long rest =
+        order.leavesQuantity
+            - Math.max(news.lastQuantity(), news.filledQuantity() - order.filledQuantity);
+    boolean isLatest = totals.onFill(order, news);
+    Status status = news.facts().status();
+    boolean cancelsTheRest =
+        isLatest
+            && rest > 0
+            && news.resting() == 0
+            && (status == Status.ENDED || status == Status.RESTING);
+    if (isLatest) {
+      order.onFill(news.lastQuantity());
+      transitions.setLeaves(order, cancelsTheRest ? rest : news.resting());
+    }
+    transitions.report(Report.Type.FILL, order, booked, at);
+    if (cancelsTheRest) {
+      transitions.cancel(order, at.implied().because(news.reason()));
+    }
+    settled.accept(order);
+  }
+
+  private void fillForgottenOrder(Login login, Execution news) {
     OrderIds.Parts id = book.sentId(news).orElse(null);
-    // A venue may use an execution ID again on a later day.
-    if (known != null
-        && (!fill || known.isSame(news))
-        && (id == null || id.strategy() == known.strategy())) {
-      root = OrderBytes.read(known.root());
-    } else if (id == null || news.symbol() < 0) {
+    if (id == null || news.symbol() < 0 || news.facts().bearers().size() > 1) {
       login.stop(
           "the venue reports a trade of "
               + news.clientOrderId()
               + ", which is no order known here");
-      return null;
-    } else if (fill && executions.mayHaveForgotten(news)) {
-      login.stop(
-          "the fill "
-              + news.details().executionId()
-              + " of "
-              + id.text()
-              + " is too old to tell whether the books have it");
-      return null;
-    } else {
-      root.strategy = id.strategy();
-      root.id = id.id();
-      root.rootId = id.id();
-      root.quantity = Math.max(news.lastQuantity(), news.filledQuantity());
-      root.price = news.lastPrice();
-      root.causeTimeNs = news.timeNs();
+      return;
     }
+    Order root = new Order();
+    root.symbol = news.symbol();
+    root.side = news.side();
+    root.strategy = id.strategy();
+    root.id = id.id();
+    root.rootId = id.id();
+    root.quantity = Math.max(news.lastQuantity(), news.filledQuantity());
+    root.price = news.lastPrice();
+    root.causeTimeNs = news.timeNs();
+    fill(recall(login, root, news), news);
+  }
+
+  /** Returns an order, which it brings back as one that has ended if it is forgotten. */
+  private LiveOrder recall(Login login, Order root, Execution news) {
     Account account = book.account(root.strategy);
     String rootId = account.clientOrderId(root);
     LiveOrder order = book.find(rootId);
@@ -68,174 +270,108 @@ final class Trades {
       order = new LiveOrder(root, rootId, account.name, login);
       order.setLeaves(0);
       order.recounted = true;
-      order.filledQuantity = news.filledQuantity();
+      order.recalled = true;
+      order.venueId = news.details().venueOrderId();
       book.add(order);
-      if (!news.clientOrderId().isEmpty() && !news.clientOrderId().equals(rootId)) {
+      if (!news.clientOrderId().isEmpty() && book.find(news.clientOrderId()) == null) {
         book.moveChain(order, news.clientOrderId());
       }
     }
     return order;
   }
 
-  /** Of a repeat, only its word that the order is done counts. */
-  void fill(LiveOrder order, Execution news) {
-    boolean repeat =
-        order.recounted ? isRepeat(order, news) : news.filledQuantity() <= order.filledQuantity;
-    if (repeat) {
-      if (news.filledQuantity() == order.filledQuantity && news.leavesQuantity() == 0) {
-        cancel(order, news.occasion());
+  /** Follows a fill through its corrections, since a bust may name it by any of its IDs. */
+  private String decideBust(
+      Login login, Execution news, FillFinder finder, boolean hasWaited, boolean orderUpdated) {
+    List<BookedFill> chain = new ArrayList<>();
+    BookedFill fill = null;
+    String id = news.details().refersTo();
+    do {
+      Finding finding = finder.named(id, fill);
+      fill = finding.fill();
+      if (!finding.isSure()) {
+        return id;
+      } else if (fill == null || chain.contains(fill)) {
+        giveUp(login, news);
+        return DECIDED;
       }
-      return;
-    }
-    checkFills(order, news.filledQuantity() - news.lastQuantity());
-    order.filledQuantity = news.filledQuantity();
-    order.onFill(news.lastQuantity());
-    Occasion at = news.occasion().because(order.ended ? Reason.AFTER_END : Reason.NONE);
-    setLeaves(order, news.leavesQuantity());
-    report(Report.Type.FILL, order, remember(order, news), at);
-  }
+      chain.add(fill);
+      id = fill.successor();
+    } while (!id.isEmpty());
 
-  /**
-   * Puts off a bust whose fill must first be found on a disk, and returns whether it has. Its order
-   * trades on meanwhile, by the totals that the bust gives.
-   */
-  boolean defers(Login login, @Nullable LiveOrder order, Execution news, long nowNs) {
-    if (news.kind() != Execution.Kind.BUSTED && news.kind() != Execution.Kind.CORRECTED) {
-      return false;
+    boolean corrects = news.kind() == Execution.Kind.CORRECTED && news.lastQuantity() > 0;
+    String ownId = news.details().executionId();
+    boolean repeat =
+        corrects
+            ? chain.stream().anyMatch(one -> one.id().equals(ownId) && one.isSame(news))
+            : !fill.stands();
+    boolean fits =
+        corrects
+            ? fill.stands()
+            : news.lastQuantity() == 0
+                || chain.stream().anyMatch(one -> one.quantity() == news.lastQuantity());
+    if (!repeat && !fits) {
+      login.stop(
+          "the venue took back or corrected the fill \"%s\" of %s with a quantity of %s, but %s of it stands here, so the books are as they were"
+              .formatted(
+                  news.details().refersTo(),
+                  news.clientOrderId(),
+                  news.lastQuantity(),
+                  fill.stands() ? fill.quantity() : 0));
+    } else if (!repeat) {
+      LiveOrder named = book.find(login, news);
+      LiveOrder order =
+          named != null && !named.recalled
+              ? named
+              : recall(state.login(fill.login()), fill.order(), news);
+      bust(order, fill, news, corrects);
+      if (!orderUpdated) {
+        updateTotals(order, fill, news, hasWaited);
+      }
+      settled.accept(order);
     }
-    String named = news.details().refersTo();
-    BookedFill.Key fill =
-        order == null
-            ? new BookedFill.Key(login.name(), news.symbol(), news.side(), named)
-            : new BookedFill.Key(login.name(), order.root, named);
-    boolean waits =
-        executions.awaitIfForgotten(
-            new Executions.Waiting(fill, news, nowNs, order != null && !news.resent()));
-    if (waits && order != null && !news.resent()) {
-      updateTotals(order, news, 0);
-    }
-    return waits;
+    return DECIDED;
   }
 
   /** A correction is the bust of a fill, and then another fill. */
-  void bust(LiveOrder order, Execution news, boolean orderUpdated) {
-    boolean corrects = news.kind() == Execution.Kind.CORRECTED && news.lastQuantity() > 0;
-    BookedFill fill = executions.latest(order, news.details().refersTo());
-    if (fill == null) {
-      giveUp(order.login, news);
-      return;
-    } else if (!fill.stands() || (corrects && isRepeat(order, news))) {
-      return;
-    }
+  private void bust(LiveOrder order, BookedFill fill, Execution news, boolean corrects) {
     Occasion at = news.occasion().because(corrects ? Reason.CORRECTION : Reason.NONE);
-    executions.putAmended(fill.replacedBy(corrects ? news.details().executionId() : ""));
-    report(Report.Type.BUSTED, order, fill, at);
+    executions.put(fill.replacedBy(corrects ? news.details().executionId() : ""), true, true);
+    transitions.report(Report.Type.BUSTED, order, fill, at);
     if (corrects) {
-      BookedFill correction = BookedFill.of(order, news);
-      executions.putAmended(correction);
-      report(Report.Type.FILL, order, correction, at);
-    }
-    if (!orderUpdated) {
-      updateTotals(
-          order,
-          news,
-          order.filledQuantity - fill.quantity() + (corrects ? news.lastQuantity() : 0));
+      BookedFill correction = BookedFill.of(fill.login(), order.root, news);
+      executions.put(correction, true, true);
+      transitions.report(Report.Type.FILL, order, correction, at);
     }
   }
 
-  void giveUp(Login login, Execution bust) {
-    login.stop(
-        "the venue took back or corrected the fill \""
-            + bust.details().refersTo()
-            + "\" of "
-            + bust.clientOrderId()
-            + ", which is unknown here, so the books are as they were");
-  }
-
-  private void updateTotals(LiveOrder order, Execution news, long standingQuantity) {
-    Occasion at = news.occasion();
-    // Some venues go on counting a busted fill in the order's total.
-    order.filledQuantity = Math.max(news.filledQuantity(), standingQuantity);
-    order.recounted = true;
-    if (news.leavesQuantity() != Execution.UNSTATED
-        && news.leavesQuantity() != order.leavesQuantity) {
-      restate(order, news.leavesQuantity(), 0, at.implied());
-    }
-  }
-
-  void restate(LiveOrder order, Execution news) {
-    if (!news.resent() || !isRepeat(order, news)) {
-      remember(order, news);
-      restate(order, news.leavesQuantity(), news.lastPrice(), news.occasion());
-    }
-  }
-
-  void restate(LiveOrder order, long leaves, long price, Occasion at) {
-    if (leaves == 0) {
-      cancel(order, at);
+  /** While a bust has waited, later reports of a resting order may have said more. */
+  private void updateTotals(LiveOrder order, BookedFill busted, Execution news, boolean hasWaited) {
+    if (hasWaited && order.rests()) {
+      totals.recount(order, order.filledQuantity);
+      book.agenda.put(Agenda.Task.ASK, order, state.timeNs());
       return;
+    } else if (hasWaited || order.recalled) {
+      totals.recount(order, news.filledQuantity());
+    } else {
+      long newQuantity = news.kind() == Execution.Kind.CORRECTED ? news.lastQuantity() : 0;
+      totals.onBust(order, news.filledQuantity(), busted.quantity(), newQuantity);
     }
-    setLeaves(order, leaves);
-    order.price = price == 0 ? order.price : price;
-    if (!order.ended) {
-      report(Report.Type.RESTATED, order, 0, price, at);
-    }
+    takeLeaves(order, news);
   }
 
-  /** Ends an order that rests. */
-  void cancel(LiveOrder order, Occasion at) {
-    boolean isNews = !order.ended;
-    order.setLeaves(0);
-    if (isNews) {
-      report(Report.Type.CANCELLED, order, 0, 0, at);
+  private void takeLeaves(LiveOrder order, Execution news) {
+    if (news.leavesQuantity() != Execution.UNSTATED && news.resting() != order.leavesQuantity) {
+      transitions.restate(order, news.resting(), 0, news.occasion().implied());
     }
   }
 
-  void checkFills(LiveOrder order, long filledQuantity) {
-    if (filledQuantity > order.filledQuantity) {
-      order.login.stop(
-          "a fill is missing: the venue has filled "
-              + filledQuantity
-              + " of "
-              + order.ids.get(0)
-              + ", and has reported "
-              + order.filledQuantity);
-    }
-  }
-
-  /** No limit covers an order that has ended for its strategy, so it may not rest again. */
-  private void setLeaves(LiveOrder order, long leaves) {
-    if (leaves > 0 && !order.rests()) {
-      effects.onAlarm(order.ids.get(0) + " rests again after its end, and is being cancelled");
-      book.revive(order);
-      order.doomed = true;
-    }
-    order.setLeaves(leaves);
-  }
-
-  private boolean isRepeat(LiveOrder order, Execution news) {
-    BookedFill known = executions.find(order.login, order.root, news.details().executionId());
-    return known != null && known.isSame(news);
-  }
-
-  private BookedFill remember(LiveOrder order, Execution news) {
-    BookedFill booked = BookedFill.of(order, news);
-    executions.put(booked);
-    return booked;
-  }
-
-  private void report(Report.Type type, LiveOrder order, BookedFill fill, Occasion at) {
-    report(type, order, fill.quantity(), fill.price(), at);
-  }
-
-  private void report(Report.Type type, LiveOrder order, long quantity, long price, Occasion at) {
-    Report report = new Report();
-    report.type = type;
-    report.order.copyFrom(order.root);
-    report.epoch = book.accountOf(order).epoch;
-    report.fillQuantity = quantity;
-    report.fillPrice = price;
-    report.leavesQuantity = order.reportedLeaves();
-    reports.add(report, at);
+  static void giveUp(Login login, Execution news) {
+    login.stop(
+        news.kind() == Execution.Kind.FILL
+            ? "the fill %s of %s is too old to tell whether the books have it"
+                .formatted(news.details().executionId(), news.clientOrderId())
+            : "the venue took back or corrected the fill \"%s\" of %s, which is unknown here, so the books are as they were"
+                .formatted(news.details().refersTo(), news.clientOrderId()));
   }
 }

@@ -67,13 +67,7 @@ final class PaperDay implements Effects {
     Schedule schedule = Schedule.of(List.of(VENUE), clock, atSite.proposer()).get(0);
     SiteContext context =
         SiteContext.of(
-            world,
-            VENUE,
-            Passwords.NONE,
-            () -> atSite.state().symbols(),
-            clock,
-            schedule,
-            atSite.proposer());
+            world, VENUE, Passwords.NONE, atSite::state, clock, schedule, atSite.proposer());
     LoginHolder holder = new LoginHolder(context, site, Site.NORTH);
     Member member = new Member(atSite, holder, new EarlyWriter(site, atSite, List.of(holder)));
     members.add(member);

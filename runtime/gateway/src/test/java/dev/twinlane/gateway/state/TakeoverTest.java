@@ -319,7 +319,8 @@ class TakeoverTest implements Effects {
         0,
         100,
         Reason.NONE,
-        Report.Details.NONE);
+        Report.Details.NONE,
+        Execution.Facts.NONE);
   }
 
   private int unanswered() {

@@ -127,7 +127,13 @@ public final class FakeFixMarket {
   private void answer(FakeFixSession session, FakeFixMessage request) {
     String id = request.get(11);
     boolean refused = random.nextDouble() < rejectRatio && !request.type().equals("F");
-    if (request.type().equals("H")) {
+    Resting asked = resting.get(id);
+    if (request.type().equals("H") && asked != null) {
+      session.send(
+          "8",
+          "11=%s|17=0|150=I|39=%d|14=%d|151=%d|"
+              .formatted(id, Long.signum(asked.done), asked.done, asked.total - asked.done));
+    } else if (request.type().equals("H")) {
       session.send("8", "11=" + id + "|17=0|150=I|39=8|14=0|151=0|");
     } else if (request.type().equals("D")) {
       place(new Resting(session, request), refused);

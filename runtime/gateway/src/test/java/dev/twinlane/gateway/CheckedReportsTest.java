@@ -1,0 +1,207 @@
+package dev.twinlane.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.io.Site;
+import dev.twinlane.wire.Instrument;
+import dev.twinlane.wire.Lineage;
+import dev.twinlane.wire.Order;
+import dev.twinlane.wire.Pricing;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each report is booked, is shown to be a repeat, or stops its login. */
+class CheckedReportsTest extends ScriptedOrder {
+  private static final String FIRST = "37=V1|17=E1|150=F|39=1|32=30|31=99|14=30|151=70|";
+  private static final String SECOND = "37=V1|17=E2|150=F|39=1|32=20|31=99|14=50|151=50|";
+
+  @BeforeEach
+  void theOrderRests() {
+    accept();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 30})
+  void aFillCountsThoughTheVenueCountsAnewAfterAReplace(int totalInTheAnswer) {
+    report(FIRST);
+    String replace = rig.place(Order.Kind.REPLACE, id, 70);
+    report(replace, "150=5|39=0|151=70|14=" + totalInTheAnswer + "|");
+    for (int copy = 0; copy < 2; copy++) {
+      report(replace, "17=E2|150=F|39=1|32=20|31=99|14=20|151=50|");
+    }
+    assertThat(filled(id)).isEqualTo(50);
+    assertThatTheLoginsGoOn();
+  }
+
+  @Test
+  void aNewFillThatFitsNoTotalStopsTheLogin() {
+    report(FIRST);
+    report(FIRST.replace("E1", "E2"));
+    awaitStop("E2");
+    assertThat(filled(id)).isEqualTo(30);
+  }
+
+  @Test
+  void fillsMayOvertakeEachOtherAndTheCancel() {
+    report(SECOND);
+    report("150=4|39=4|14=60|151=0|");
+    report(FIRST);
+    report("17=E3|150=F|39=1|32=10|31=99|14=60|151=40|");
+    assertThatTheLoginsGoOn();
+    assertThat(filled(id)).isEqualTo(60);
+    assertThat(rig.status(Site.NORTH).restingOrders()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "150=5|39=2|14=60|",
+        "150=D|39=2|14=60|",
+        "150=H|19=E1|14=10|",
+        "150=I|39=2|14=100|"
+      })
+  void anyTotalShowsASkippedFillAndOneRestartIsEnough(String fields) {
+    report(FIRST);
+    report(rig.place(Order.Kind.REPLACE, id, 20), fields + "151=0|");
+    awaitStop("a fill is missing");
+    rig.command(new GatewayControl.Restart(login, 0, 0));
+    assertThatTheLoginsGoOn();
+  }
+
+  @Test
+  void theLegsOfASpreadArePassedOver() {
+    String leg = "11=" + id + "|442=2|150=F|39=2|32=200|31=70|14=200|151=0|54=2|";
+    rig.send(login, "8", leg + "17=L1|55=BBB|");
+    report("442=3|" + FIRST);
+    rig.send(login, "8", leg + "17=L2|55=UNLISTED|");
+    assertThat(story).containsExactly("ACCEPTED NEW, leaves 100", "FILL 30, leaves 70");
+    report("442=2|" + SECOND);
+    assertThat(filled(id)).as("with a fill against another's spread").isEqualTo(50);
+    assertThatTheLoginsGoOn();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"55=BBB|54=1|", "55=UNLISTED|54=1|", "55=AAA|54=2|"})
+  void aFillOfAnotherSymbolOrSideStopsTheLogin(String terms) {
+    rig.send(login, "8", FIRST + "11=" + id + "|" + terms);
+    awaitStop("another symbol or side");
+    assertThat(filled(id)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBustTakesItsOwnOrdersFillThoughTheIdIsUsedAgain(boolean forgotten) {
+    report("37=V1|17=E1|150=F|39=2|32=100|31=99|14=100|151=0|");
+    if (forgotten) {
+      forgetEndedOrders();
+    }
+    String today;
+    do {
+      today = rig.place(Order.Kind.NEW, "", 100);
+    } while (!last().get(54).equals("1"));
+    report(today, "37=V1|17=E1|150=F|39=2|32=100|31=99|14=100|151=0|");
+    report("37=V1|17=B1|19=E1|150=H|39=4|32=100|14=0|151=0|");
+    assertThat(List.of(filled(id), filled(today))).containsExactly(0L, 100L);
+  }
+
+  @Test
+  void aTradeOfAForgottenOrderCanBeBookedAnew() {
+    String replace = rig.place(Order.Kind.REPLACE, id, 100);
+    report(replace, "150=5|39=0|14=0|151=100|");
+    report(replace, FIRST);
+    report(replace, "150=4|39=4|14=30|151=0|");
+    forgetEndedOrders();
+    report(replace, "37=V1|17=E2|150=F|39=4|32=20|31=99|14=50|151=0|");
+    report(replace, "37=V1|17=B1|19=E1|150=H|39=4|32=30|14=20|151=0|");
+    assertThat(filled(id) + filled(replace)).isEqualTo(20);
+    assertThatTheLoginsGoOn();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"forgotten", "busted", "other login"})
+  void anOrdersWholeStoryMayBeToldAgain(String how) {
+    List<String> reports =
+        List.of("150=0|39=0|14=0|151=100|", FIRST, SECOND, "150=4|39=4|14=50|151=0|");
+    reports.forEach(this::report);
+    if (how.equals("busted")) {
+      report("17=B1|19=E1|150=H|39=4|14=20|151=0|");
+    } else {
+      forgetEndedOrders();
+    }
+    int told = story.size();
+    boolean other = how.equals("other login");
+    reports.forEach(
+        one -> rig.send(other ? otherLogin : login, "8", about(id, other ? one : "97=Y|" + one)));
+    assertThatTheLoginsGoOn();
+    assertThat(story).hasSize(told);
+    assertThat(rig.status(Site.NORTH).restingOrders()).isZero();
+  }
+
+  @Test
+  void aFillIsPricedByItsOrdersSymbolThoughAnotherHasItsTickerNow() {
+    Instrument renamed = Instrument.named("AAA").with(Lineage.NONE.at(1)).renamed("OLD");
+    Instrument heir = new Instrument("AAA", 1, 1, new Pricing(1, 6, false), Lineage.NONE.at(2));
+    rig.command(new GatewayControl.Relist(0, renamed));
+    assertThat(rig.command(new GatewayControl.Relist(2, heir)))
+        .isInstanceOf(GatewayControl.Status.class);
+    rig.world.runFor(20 * Rig.MS);
+    report(FIRST);
+    assertThat(rig.lane.reports.get(1).fillPrice).isEqualTo(990_000);
+  }
+
+  @Test
+  void aBustOfAnotherQuantityStopsTheLogin() {
+    report(FIRST);
+    report("17=B1|19=E1|150=H|39=1|32=10|14=20|151=70|");
+    awaitStop("a quantity of 10");
+    assertThat(filled(id)).isEqualTo(30);
+  }
+
+  @Test
+  void anEndUnderTheIdOfAReplaceAnswersIt() {
+    report(rig.place(Order.Kind.REPLACE, id, 50), "150=4|39=4|14=0|151=0|");
+    assertThat(story).endsWith("REJECTED REPLACE, leaves 100", "CANCELLED NEW, leaves 0");
+  }
+
+  @Test
+  void anEndUnderTheOrdersIdAnswersItsPendingCancel() {
+    report(rig.place(Order.Kind.CANCEL, id, 0), "150=6|39=6|14=0|151=100|");
+    report("150=4|39=4|14=0|151=0|");
+    assertThat(story).containsExactly("ACCEPTED NEW, leaves 100", "ACCEPTED CANCEL, leaves 0");
+  }
+
+  @Test
+  void aChangeOfAnOrderThatHasEndedNeedsNoAnswerButItsStatus() {
+    String cancel = rig.place(Order.Kind.CANCEL, id, 0);
+    report("150=4|39=4|14=0|151=0|");
+    rig.await(() -> !rig.session(login).heard("H").isEmpty());
+    report(cancel, "150=I|39=8|103=5|14=0|151=0|");
+    assertThat(story).endsWith("CANCELLED NEW, leaves 0", "REJECTED CANCEL, leaves 0");
+  }
+
+  @Test
+  void aFillUnderTheIdOfAReplaceAnswersItIfNothingElseDoes() {
+    String replace = rig.place(Order.Kind.REPLACE, id, 50);
+    report(replace, "17=E1|150=F|39=1|32=30|31=99|14=30|151=20|");
+    rig.world.runFor(3 * Rig.SECOND);
+    assertThat(story).endsWith("FILL 30, leaves 20", "ACCEPTED REPLACE, leaves 20");
+  }
+
+  @Test
+  void anOrderMayBeRejectedAfterItsReplace() {
+    String replace = rig.place(Order.Kind.REPLACE, id, 50);
+    report(replace, "41=" + id + "|150=5|39=0|14=0|151=50|");
+    report(replace, "41=" + id + "|150=8|39=8|14=0|151=0|");
+    assertThat(story).endsWith("ACCEPTED REPLACE, leaves 50", "CANCELLED NEW, leaves 0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 70})
+  void oneReportMayFillAPartAndCancelTheRest(int leaves) {
+    report("17=E1|150=F|39=4|32=30|31=99|14=30|151=" + leaves + "|");
+    assertThat(story).endsWith("FILL 30, leaves 70", "CANCELLED NEW, leaves 0");
+  }
+}
