@@ -44,10 +44,6 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
-      <groupId>commons-io</groupId>
-      <artifactId>commons-io</artifactId>
-    </dependency>
-    <dependency>
       <groupId>dev.twinlane</groupId>
       <artifactId>twinlane-fakes</artifactId>
       <version>${project.version}</version>

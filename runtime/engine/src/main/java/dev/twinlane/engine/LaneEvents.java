@@ -6,6 +6,7 @@ import dev.twinlane.engine.ReplicaFields.Field;
 import dev.twinlane.engine.orders.ManualDesk;
 import dev.twinlane.engine.orders.MissedReports;
 import dev.twinlane.engine.orders.OrderDesk;
+import dev.twinlane.engine.orders.Valuation;
 import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.FeedSilence;
@@ -139,6 +140,8 @@ final class LaneEvents {
     } else if (entry instanceof LimitEntry.Share share) {
       ledger.shares.apply(share);
       askForReport();
+    } else if (entry instanceof LimitEntry.Marks marks) {
+      Valuation.mark(ledger, marks);
     } else if (entry instanceof Entry.Session session) {
       session(session);
     } else if (entry instanceof TradingHours hours) {

@@ -87,6 +87,14 @@ public enum Rule {
   CATCHING_UP_IS_TOLD(4),
   /** A manual order's shares follow the fills and busts that come after its end. */
   ENDED_MANUAL_ORDERS_FOLLOWED(4),
+  /** A closing order needs no quote, for whatever reason there is none. */
+  CLOSING_NEEDS_NO_QUOTE(4),
+  /** Under reduce-only, closing makes no room for hedges, and open hedges use their allowance. */
+  HEDGES_MAKE_NO_ROOM(4),
+  /** For a group's limits, a low price that ticked last makes no order or new position cheaper. */
+  GROUPS_VALUE_BOTH_SIDES(4),
+  /** Fills count for linked groups that are joined or untouched, and flat ones are dropped. */
+  FILLS_FIND_THEIR_GROUPS(4),
   ;
 
   private final int since;

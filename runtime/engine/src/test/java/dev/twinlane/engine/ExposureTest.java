@@ -252,6 +252,45 @@ class ExposureTest {
   }
 
   @Test
+  void hedgesThatNameGroupsCountAlsoWhenThoseHaveBeenJoined() {
+    List<Long> groups = new ArrayList<>();
+    for (int i = 0; i < 200; i++) {
+      brokenPair();
+      groups.add(lastPair().get(0).id);
+    }
+    for (int i = 0; i < 200; i++) {
+      long group = groups.get(i);
+      rig.tick(c -> c.order(Side.SELL, 1, 50, 100).hedges(group).send());
+      rig.report(Report.Type.ACCEPTED, rig.last());
+      rig.fill(rig.last(), 50, 0);
+      assertThat(Inventory.of(rig.replica).uneven().stream().mapToLong(UnevenLeg::missing).sum())
+          .isEqualTo(50L * (199 - i));
+    }
+  }
+
+  @Test
+  void aLegThatIsSentAnewBeforeItsCancelIsAnsweredCountsForItsGroup() {
+    List<Order> legs = pair();
+    legs.forEach(leg -> rig.report(Report.Type.ACCEPTED, leg));
+    Order anew = rest(Side.SELL, 1, 50);
+    rig.report(Report.Type.CANCELLED, legs.get(1));
+    rig.fill(anew, 50, 0);
+    rig.fill(legs.get(0), 100, 0);
+
+    assertThat(uneven()).isEmpty();
+  }
+
+  @Test
+  void groupsWhoseSharesAreAllGoneStayOffTheListBesideAnotherPosition() {
+    trade(Side.BUY, 0, 5000);
+    brokenPair();
+    trade(Side.SELL, 0, 5100);
+    trade(Side.BUY, 2, 1);
+
+    assertThat(uneven()).isEmpty();
+  }
+
+  @Test
   void closingASoundPairWithUnlinkedOrdersClearsNoOtherGroup() {
     endedPair(Side.BUY, 100, 50, 100, 50);
     brokenPair();

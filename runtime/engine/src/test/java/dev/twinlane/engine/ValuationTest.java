@@ -4,10 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.api.Side;
 import dev.twinlane.engine.orders.Valuation;
+import dev.twinlane.wire.Draft;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Instrument;
+import dev.twinlane.wire.LimitEntry;
+import dev.twinlane.wire.Lineage;
+import dev.twinlane.wire.Pricing;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Sequences;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class ValuationTest {
@@ -59,6 +66,41 @@ class ValuationTest {
     trade(Side.SELL, 0, 4, 103);
     assertThat(rig.<Long>ask(context -> context.dayPnl(0, 105))).isEqualTo(4 * 3 + 6 * 5);
     assertThat(rig.<Long>ask(context -> context.position(0))).isEqualTo(6);
+  }
+
+  @Test
+  void aPositionInADelistedSymbolHasNoLiveMark() {
+    rig.priceSecond(2_000);
+    trade(Side.BUY, 1, 10, 2_000);
+    Lineage delisted = new Lineage(1, List.of(), Lineage.Split.NONE, true);
+    rig.change(
+        Entry.Change.Action.REVISE,
+        draft ->
+            draft.describeSymbols(
+                id -> Optional.of(new Instrument("S" + id, 1, 1, Pricing.USUAL, delisted))));
+
+    assertThat(Valuation.of(rig.replica).unpriced()).isOne();
+  }
+
+  @Test
+  void aRetiredStrategysDayGoesByThePricesThatItsLaneLogsForIt() {
+    rig.apply(rig.log.entry(new Entry.Session(0, 1, true)));
+    trade(Side.BUY, 0, 10, 100);
+    rig.change(Entry.Change.Action.REVISE, Draft::retire);
+    mark(1, 70);
+    assertThat(Valuation.of(rig.replica).dayPnl()).isEqualTo(-300);
+
+    rig.apply(rig.log.entry(new Entry.Session(Sequences.first(2), 2, true)));
+    mark(2, 65);
+    mark(1, 99);
+    assertThat(Valuation.of(rig.replica).dayPnl()).isEqualTo(-50);
+  }
+
+  private void mark(int day, long price) {
+    rig.apply(
+        rig.log.entry(
+            new LimitEntry.Marks(
+                Rig.STRATEGY, day, rig.log.timeNs + 1_000_000, Map.of(Rig.SYMBOL_IDS[0], price))));
   }
 
   private void trade(Side side, int symbol, long quantity, long price) {

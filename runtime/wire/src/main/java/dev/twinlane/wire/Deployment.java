@@ -225,10 +225,9 @@ public record Deployment(
     return draft.finish();
   }
 
-  /** Gives a new deployment that sets no limit on positions the usual one. */
+  /** Gives a new deployment that sets no limit on a position's value the usual one. */
   public Deployment withUsualPositionLimit() {
-    boolean chosen = maxPositionValue != 0 || limits.maxPosition != Limits.DEFAULTS.maxPosition;
-    return chosen
+    return maxPositionValue != 0
         ? this
         : with(draft -> draft.maxPositionValue = limits.guards.usualPositionValue());
   }

@@ -90,6 +90,16 @@ public sealed interface LimitEntry extends Entry {
   }
 
   /**
+   * The latest prices, as they are stored, of symbols that a strategy holds and gets no ticks of.
+   *
+   * @param prices by feed number
+   */
+  @Tag(82)
+  @Handling(from = LEADER, replicas = ONE, laneState = false, audited = false)
+  record Marks(int strategy, int day, long timeNs, Map<Integer, Long> prices)
+      implements LimitEntry, Addressed {}
+
+  /**
    * Ends what one round of allotting has logged in a lane. No earlier round counts there after it.
    *
    * @param term that of the leader of {@link Policy#LANE}, who allots

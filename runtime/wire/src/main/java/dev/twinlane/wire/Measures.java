@@ -26,6 +26,10 @@ public final class Measures {
     return measure >= 0;
   }
 
+  public static boolean isNet(int measure) {
+    return measure < GROSS;
+  }
+
   /** Returns the feed number of a {@link #position}. */
   public static int symbolId(int measure) {
     return measure / 2;

@@ -335,7 +335,11 @@ class HarnessTest {
   void byDefaultAPositionMayBeWorthTwoOfTheLargestOrders() {
     assertThat(ordersOfFour(Harness.of(Greedy.class))).isEqualTo(2);
     assertThat(ordersOfFour(Harness.of(Greedy.class).maxPositionValue(27_000_000))).isEqualTo(3);
-    assertThat(ordersOfFour(Harness.of(Greedy.class).maxPosition(400_000))).isEqualTo(4);
+    assertThat(ordersOfFour(Harness.of(Greedy.class).maxPosition(400_000))).isEqualTo(2);
+    assertThat(
+            ordersOfFour(
+                Harness.of(Greedy.class).maxPosition(400_000).maxPositionValue(50_000_000)))
+        .isEqualTo(4);
   }
 
   private static int ordersOfFour(Harness.Builder setup) {

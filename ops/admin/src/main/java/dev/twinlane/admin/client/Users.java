@@ -7,6 +7,7 @@ import com.fasterxml.jackson.annotation.OptBoolean;
 import dev.twinlane.host.WholeFiles;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.server.Json;
+import dev.twinlane.wire.NamePatterns;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -22,7 +23,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.apache.commons.io.FilenameUtils;
 
 /**
  * Who may use the desks, as {@code users.json} has it. Nobody chooses a secret: each is 160 random
@@ -74,8 +74,7 @@ public record Users(List<User> users) {
 
     public boolean mayPublishTo(String strategy) {
       return role == Role.OPERATOR
-          || strategies.stream()
-              .anyMatch(pattern -> FilenameUtils.wildcardMatch(strategy, pattern));
+          || strategies.stream().anyMatch(pattern -> NamePatterns.matches(strategy, pattern));
     }
 
     public User {

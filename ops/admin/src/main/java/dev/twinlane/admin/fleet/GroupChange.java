@@ -5,6 +5,7 @@ import dev.twinlane.io.BadInputException;
 import dev.twinlane.node.lane.limits.GroupBook;
 import dev.twinlane.node.lane.limits.PolicyCheck;
 import dev.twinlane.wire.LimitEntry;
+import dev.twinlane.wire.NamePatterns;
 import dev.twinlane.wire.RiskGroup;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -17,7 +18,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
-import org.apache.commons.io.FilenameUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -148,7 +148,7 @@ final class GroupChange {
                             !wish.equals("*")
                                 && !names.contains(wish)
                                 && names.stream()
-                                    .noneMatch(name -> FilenameUtils.wildcardMatch(name, wish)))
+                                    .noneMatch(name -> NamePatterns.matches(name, wish)))
                     .map(
                         wish ->
                             "  group " + group.name() + ": no strategy matches " + wish + " yet"))

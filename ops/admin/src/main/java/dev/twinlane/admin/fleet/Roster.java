@@ -12,6 +12,7 @@ import dev.twinlane.admin.placement.Layout;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.node.admin.DeployMessage;
 import dev.twinlane.node.admin.StatusMessage;
+import dev.twinlane.wire.NamePatterns;
 import dev.twinlane.wire.OrderIds;
 import java.io.IOException;
 import java.time.Duration;
@@ -26,7 +27,6 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import org.apache.commons.io.FilenameUtils;
 
 /** The deployed strategies as one request finds them, and the way to each. */
 public final class Roster {
@@ -102,7 +102,7 @@ public final class Roster {
           among.stream()
               .filter(
                   pattern
-                      ? one -> isLive(one) && FilenameUtils.wildcardMatch(one.name(), wish)
+                      ? one -> isLive(one) && NamePatterns.matches(one.name(), wish)
                       : one -> one.name().equals(wish))
               .toList();
       if (matching.isEmpty()) {

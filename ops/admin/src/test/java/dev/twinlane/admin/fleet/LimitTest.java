@@ -27,4 +27,11 @@ class LimitTest {
     assertThat(withNotional(50_000_000, OLD).maxPositionValue()).isZero();
     assertThat(Limit.apply(Limit.of(OLD), OLD).isSameAs(OLD)).isTrue();
   }
+
+  @Test
+  void aLimitInSharesLeavesTheUsualLimitOnValue() {
+    Deployment inShares = Limit.apply(Map.of("max_position", 90_000_000L), OLD);
+
+    assertThat(inShares.withUsualPositionLimit().maxPositionValue()).isEqualTo(20_000_000);
+  }
 }

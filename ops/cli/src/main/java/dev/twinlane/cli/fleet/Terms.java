@@ -44,7 +44,7 @@ public final class Terms {
       names = "--max-position-value",
       paramLabel = "N",
       description =
-          "The most that a position in a symbol may be worth (initially 20000000, or twice --max-notional if more; none with --max-position).")
+          "The most that a position in a symbol may be worth (initially 20000000, or twice --max-notional if more).")
   @Nullable Long maxPositionValue;
 
   @Option(

@@ -4,6 +4,7 @@ import dev.twinlane.api.Side;
 import dev.twinlane.engine.Region;
 import dev.twinlane.engine.ReplicaFields;
 import dev.twinlane.engine.ReplicaFields.Field;
+import dev.twinlane.engine.Rule;
 import dev.twinlane.wire.Order;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +18,7 @@ import org.agrona.collections.Long2LongHashMap;
  *
  * <p>A group is named by its first row. A hedge, which is an open order whose fills count for a
  * group, has a row too. It either names its group, or is taken to hedge the latest group that is
- * under way in its symbol.
+ * kept for its symbol.
  */
 public final class GroupTable implements Groups {
   /** Past this many rows, or half the room, old groups are joined. */
@@ -47,6 +48,12 @@ public final class GroupTable implements Groups {
   private static final long UNDER_WAY = 1L << 44;
   private static final long NAMED = 1L << 45;
   private static final long ONE_OPEN = 1L << 46;
+
+  /** In a leg's row: orders that named it have taken fills back, to make room under reduce-only. */
+  private static final long UNDONE = NAMED;
+
+  /** In a second leg's row: later groups have been joined to this one. */
+  private static final long JOINED = UNDER_WAY;
 
   public final SortedRows rows;
   private final OpenOrders orders;
@@ -123,7 +130,13 @@ public final class GroupTable implements Groups {
   @Override
   public void addSingle(Order single, int symbol, long hedgedId) {
     boolean named = hedgedId != UNNAMED;
-    int leg = named ? target(hedgedId, symbol, single.side) : latestUnderWay(symbol);
+    int leg = named ? target(hedgedId, symbol, single.side) : latest(symbol);
+    if (named && fields.follows(Rule.FILLS_FIND_THEIR_GROUPS) && rows.find(hedgedId) < 0) {
+      int oldest = joinedLeg(0, hedgedId, symbol, single.side);
+      // If it could be in any of several, it goes to the oldest that lacks it.
+      named = oldest < 0 || joinedLeg(end(first(oldest)), hedgedId, symbol, single.side) < 0;
+      leg = named ? oldest : latest(symbol);
+    }
     if (leg >= 0) {
       int row = append(single.id, HEDGE, symbol, single.side.sign() * single.quantity);
       rows.set(row, TARGET, rows.get(leg, SortedRows.ID));
@@ -141,6 +154,11 @@ public final class GroupTable implements Groups {
     } else if (leg >= 0) {
       add(leg, FILLED, sign(leg) * side.sign() * quantity);
       mark(first(leg), UNDER_WAY);
+      if (sign(leg) != side.sign()
+          && (fields.get(Field.REDUCE_ONLY) != 0 || rows.get(leg, FILLED) < 0)
+          && fields.follows(Rule.HEDGES_MAKE_NO_ROOM)) {
+        mark(leg, UNDONE);
+      }
     }
   }
 
@@ -155,11 +173,14 @@ public final class GroupTable implements Groups {
       countOpen(leg, -1);
       int first = first(leg);
       mark(first, UNDER_WAY);
-      if (hasEnded(first) && isEven(first)) {
+      if (hasEnded(first) && isEven(first) && !isJoined(first)) {
         remove(first);
       } else if (hasEnded(first) && rows.size() > Math.min(rows.room(), ROWS_KEPT_APART)) {
         joinOldestAlike();
       }
+    }
+    if (leaves == 0) {
+      clearIfFlat();
     }
   }
 
@@ -171,10 +192,26 @@ public final class GroupTable implements Groups {
   }
 
   void onCorrection(int symbol, long added) {
-    int leg = added == 0 ? -1 : latestUnderWay(symbol);
+    int leg = added == 0 ? -1 : latest(symbol);
     if (leg >= 0) {
       add(leg, LOOSE, added);
+      clearIfFlat();
     }
+  }
+
+  /** Groups that have all ended have left nothing behind once nothing is held. */
+  private void clearIfFlat() {
+    if (rows.size() == 0
+        || !fields.follows(Rule.FILLS_FIND_THEIR_GROUPS)
+        || !orders.positions.holdsNothing()) {
+      return;
+    }
+    for (int row = rows.size() - 1; row >= 0; row--) {
+      if (isHedge(row) || !hasEnded(first(row))) {
+        return;
+      }
+    }
+    rows.clear();
   }
 
   /** Multiplies the shares of a symbol's legs, none of which is open. */
@@ -226,7 +263,8 @@ public final class GroupTable implements Groups {
    * Returns how many shares the named group lacks in a symbol and on a side, beside what its other
    * legs have filled, and less what is working to make them up. Fills count only as far as they are
    * still held: the rest closed a position, or has been closed since. A group from {@code belowId}
-   * on lacks nothing, and no leg more than it ordered, so that a strategy cannot make itself room.
+   * on lacks nothing, and no leg more than it ordered and has never got, so that a strategy cannot
+   * make itself room.
    */
   long lack(long hedgedId, long belowId, int symbol, Side side, Positions positions) {
     int leg = target(hedgedId, symbol, side);
@@ -238,7 +276,11 @@ public final class GroupTable implements Groups {
       long standing = Math.min(allFilled(row), sign(row) * positions.held(symbol(row)));
       due = Math.max(due, (double) standing * quantity(leg) / quantity(row));
     }
-    long lack = Math.min(quantity(leg), (long) Math.ceil(due)) - allFilled(leg) - leaves(leg);
+    long got = allFilled(leg);
+    if (fields.follows(Rule.HEDGES_MAKE_NO_ROOM)) {
+      got = has(leg, UNDONE) ? quantity(leg) : Math.max(got, rows.get(leg, FILLED));
+    }
+    long lack = Math.min(quantity(leg), (long) Math.ceil(due)) - got - leaves(leg);
     for (int row = leg + 1; row < rows.size(); row++) {
       boolean works = isHedge(row) && has(row, NAMED) && legOf(row) == leg;
       lack -= works && sign(row) == side.sign() ? leaves(row) : 0;
@@ -284,6 +326,9 @@ public final class GroupTable implements Groups {
           add(into, FILLED, sign(into) * sign(row) * rows.get(row, FILLED));
           add(into, LOOSE, rows.get(row, LOOSE));
         }
+        if (fields.follows(Rule.FILLS_FIND_THEIR_GROUPS)) {
+          mark(older + 1, JOINED);
+        }
         remove(first);
         return;
       }
@@ -295,9 +340,28 @@ public final class GroupTable implements Groups {
     return rows.size() - end >= Math.min(rows.room(), GROUPS_KEPT_APART * (end - first));
   }
 
-  private int latestUnderWay(int symbol) {
+  private boolean isJoined(int first) {
+    return end(first) > first + 1 && has(first + 1, JOINED);
+  }
+
+  /** Returns the first leg, from a group on, to which an order may have been joined; or -1. */
+  private int joinedLeg(int from, long orderId, int symbol, Side side) {
+    for (int first = from;
+        first < rows.size() && rows.get(first, SortedRows.ID) < orderId;
+        first = end(first)) {
+      int leg = isJoined(first) ? target(rows.get(first, SortedRows.ID), symbol, side) : -1;
+      if (leg >= 0) {
+        return leg;
+      }
+    }
+    return -1;
+  }
+
+  private int latest(int symbol) {
+    boolean any = fields.follows(Rule.FILLS_FIND_THEIR_GROUPS);
     int row = rows.size() - 1;
-    while (row >= 0 && (symbol(row) != symbol || isHedge(row) || !has(first(row), UNDER_WAY))) {
+    while (row >= 0
+        && (symbol(row) != symbol || isHedge(row) || !(any || has(first(row), UNDER_WAY)))) {
       row--;
     }
     return row;

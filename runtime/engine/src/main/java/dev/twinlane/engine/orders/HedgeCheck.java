@@ -4,6 +4,9 @@ import dev.twinlane.api.Side;
 import dev.twinlane.engine.Ledger;
 import dev.twinlane.engine.ReplicaFields.Field;
 import dev.twinlane.engine.Rule;
+import dev.twinlane.engine.orders.OrderTicket.Leg;
+import java.util.List;
+import org.agrona.collections.Long2LongHashMap;
 
 /**
  * Tells a hedge of exposure that stands from an order that is only marked must-send. It counts the
@@ -23,6 +26,9 @@ public final class HedgeCheck {
 
   private final Ledger ledger;
   private final OpenOrders.Row order;
+
+  /** By symbol and side, the must-send shares that {@link #fitsAllowance} has counted so far. */
+  private final Long2LongHashMap counted = new Long2LongHashMap(-1);
 
   public HedgeCheck(Ledger ledger) {
     this.ledger = ledger;
@@ -58,6 +64,44 @@ public final class HedgeCheck {
         <= Math.min(MOST_RATIO * exposure, (double) ledger.fields.get(Field.HEDGE_ROOM));
   }
 
+  /**
+   * Returns whether the allowance covers what some legs would open, beside the must-send orders
+   * that are open.
+   */
+  boolean fitsAllowance(List<Leg> legs, int count) {
+    if (!ledger.fields.follows(Rule.HEDGES_MAKE_NO_ROOM)) {
+      return true;
+    }
+    counted.clear();
+    double open = 0;
+    for (int row = 0; row < ledger.orders.size(); row++) {
+      if (order.at(row).isMustSend()) {
+        open += opening(order.symbol(), order.side(), order.leavesQuantity(), order.storedPrice());
+      }
+    }
+    double added = 0;
+    for (int i = 0; i < count; i++) {
+      Leg leg = legs.get(i);
+      added += opening(leg.symbol, leg.side, leg.quantity, leg.price);
+    }
+    return added == 0 || open + added <= (double) ledger.fields.get(Field.HEDGE_ROOM);
+  }
+
+  /** Counts an order, and values the part of it that closes nothing, at the side that it meets. */
+  private double opening(int symbol, Side side, long quantity, long price) {
+    long key = 2L * symbol + side.ordinal();
+    long all = counted.getOrDefault(key, 0) + quantity;
+    counted.put(key, all);
+    long shares = Math.min(quantity, all + side.sign() * ledger.positions.held(symbol));
+    return shares <= 0 ? 0 : dearer(symbol, shares, price, ledger.prices.facing(symbol, side));
+  }
+
+  private double dearer(int symbol, long shares, long otherPrice, long leastPrice) {
+    return Math.max(
+        worth(symbol, shares, otherPrice),
+        (double) shares * ledger.subscription.values.worth(symbol, leastPrice));
+  }
+
   /** Under reduce-only, sets the allowance to what could hedge all that is held or open now. */
   public void renewAllowance() {
     if (!ledger.restraints.isReduceOnly() || !ledger.fields.follows(Rule.ONLY_HEDGES_PASS)) {
@@ -82,7 +126,9 @@ public final class HedgeCheck {
   void onFill(int symbol, Side side, long quantity, long price) {
     long added = quantity - Math.max(0, -side.sign() * ledger.positions.held(symbol));
     if (added > 0 && ledger.restraints.isReduceOnly()) {
-      double left = (double) ledger.fields.get(Field.HEDGE_ROOM) - worth(symbol, added, price);
+      long least = ledger.fields.follows(Rule.HEDGES_MAKE_NO_ROOM) ? price : 0;
+      double left =
+          (double) ledger.fields.get(Field.HEDGE_ROOM) - dearer(symbol, added, price, least);
       ledger.fields.set(Field.HEDGE_ROOM, (long) Math.max(0, left));
     }
   }

@@ -138,6 +138,17 @@ public final class MarketPrices {
     markChanged(symbol);
   }
 
+  /**
+   * Takes a last price that came by no tick, unless it has a later one. No order is judged by it.
+   */
+  void mark(int symbol, long price, long timeNs) {
+    if (timeNs >= pricedNs(symbol)) {
+      noteFirst(symbol, price);
+      takeOver(symbol, price, timeNs);
+      noteMissedTicks(symbol);
+    }
+  }
+
   /** Forgets all but the last prices. */
   public void forgetQuotes() {
     for (int row = 0; row < rows.length; row += WIDTH) {

@@ -35,7 +35,7 @@ public final class OpenOrders {
   private static final Side[] SIDES = Side.values();
 
   public final SortedRows rows;
-  private final Positions positions;
+  final Positions positions;
   private final PriceValues values;
 
   public OpenOrders(Region words, int capacity, Positions positions, PriceValues values) {

@@ -156,8 +156,10 @@ public final class OrderDesk implements Receipt {
                 && leg.quantity
                     <= ledger.groupTable.lack(
                         ticket.hedgedId, firstRestrainedId, leg.symbol, leg.side, ledger.positions))
-            || hedgeCheck.passes(
-                leg.symbol, leg.side, leg.quantity, leg.price, leg.alongside, worth);
+            || (hedgeCheck.passes(
+                    leg.symbol, leg.side, leg.quantity, leg.price, leg.alongside, worth)
+                && (index < ticket.legCount - 1
+                    || hedgeCheck.fitsAllowance(ticket.legs, ticket.legCount)));
     return passes ? Denial.NONE : Denial.REDUCE_ONLY;
   }
 
@@ -272,6 +274,7 @@ public final class OrderDesk implements Receipt {
   private Denial byShareOfValue(Denial verdict) {
     Denial whole =
         verdict == Denial.NONE ? ledger.shareCheck.value(runner.knownMarketNs()) : verdict;
+    ledger.usageReporter.onVerdict(whole == Denial.NONE);
     if (ledger.usageReporter.urges(runner.timeNs())) {
       runner.announceCondition();
     }

@@ -57,6 +57,15 @@ public final class Positions {
     return words.get(row(symbol));
   }
 
+  boolean holdsNothing() {
+    for (int symbol = 0; row(symbol) < words.length(); symbol++) {
+      if (held(symbol) != 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Returns what the shares held were bought for, or minus what a short position was sold for. */
   public long cost(int symbol) {
     return words.get(row(symbol) + COST);

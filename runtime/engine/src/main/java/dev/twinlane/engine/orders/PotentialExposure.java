@@ -2,6 +2,7 @@ package dev.twinlane.engine.orders;
 
 import dev.twinlane.api.Side;
 import dev.twinlane.engine.Ledger;
+import dev.twinlane.engine.Rule;
 import dev.twinlane.wire.Measures;
 import java.util.Arrays;
 import java.util.List;
@@ -9,6 +10,9 @@ import java.util.List;
 /**
  * The gross and net value that a strategy's positions could come to if its working orders filled,
  * at the last prices. It is a scratch sum, and no part of the replica's state.
+ *
+ * <p>The last tick may be a bid far below the offer. So what orders would open counts at the dearer
+ * side of the book, and once it is held it counts for its cost, as long as that side is as high.
  */
 final class PotentialExposure {
   /** The measures of value, in the order of {@link #index}. */
@@ -50,6 +54,9 @@ final class PotentialExposure {
         values[index(Measures.GROSS)] += each * (double) Math.max(mostLong, mostShort);
         values[index(Measures.net(Side.BUY))] += each * (double) mostLong;
         values[index(Measures.net(Side.SELL))] += each * (double) mostShort;
+        values[index(Measures.GROSS)] += grossSpread(symbol, each, Side.BUY, mostLong, mostShort);
+        values[index(Measures.net(Side.BUY))] += spread(symbol, each, Side.BUY, mostLong);
+        values[index(Measures.net(Side.SELL))] += spread(symbol, each, Side.SELL, mostShort);
       }
     }
   }
@@ -65,15 +72,47 @@ final class PotentialExposure {
     long growth = Math.max(own + quantity, opposite) - Math.max(own, opposite);
     values[index(Measures.GROSS)] += each * (double) growth;
     values[index(Measures.net(side))] += each * (double) quantity;
+    values[index(Measures.GROSS)] +=
+        grossSpread(symbol, each, side, own + quantity, opposite)
+            - grossSpread(symbol, each, side, own, opposite);
+    values[index(Measures.net(side))] +=
+        spread(symbol, each, side, own + quantity) - spread(symbol, each, side, own);
+  }
+
+  /**
+   * Returns what those of a side's {@link #shares} that are not held yet are worth beyond {@code
+   * each}.
+   */
+  private double spread(int symbol, double each, Side side, long shares) {
+    long opening = shares - Math.max(0, side.sign() * ledger.positions.held(symbol));
+    return opening > 0 && ledger.fields.follows(Rule.GROUPS_VALUE_BOTH_SIDES)
+        ? Math.max(0, dearerSide(symbol) - each) * (double) opening
+        : 0;
+  }
+
+  /** Returns what the {@link #spread} adds to the value of whichever side is worse. */
+  private double grossSpread(int symbol, double each, Side side, long own, long opposite) {
+    long most = Math.max(own, opposite);
+    return Math.max(
+        each * (double) (own - most) + spread(symbol, each, side, own),
+        each * (double) (opposite - most) + spread(symbol, each, side.opposite(), opposite));
+  }
+
+  private double dearerSide(int symbol) {
+    return Math.max(
+        worthAt(symbol, ledger.prices.facing(symbol, Side.BUY)),
+        worthAt(symbol, ledger.prices.facing(symbol, Side.SELL)));
   }
 
   /** Before its first tick, a symbol counts at its cost or its dearest order. */
   private double worth(int symbol) {
     long price = ledger.prices.last(symbol);
-    if (price != 0) {
-      return worthAt(symbol, price);
-    }
     double worth = worthAt(symbol, ledger.positions.averagePrice(symbol));
+    if (price != 0) {
+      return ledger.fields.follows(Rule.GROUPS_VALUE_BOTH_SIDES)
+          ? Math.max(worthAt(symbol, price), Math.min(worth, dearerSide(symbol)))
+          : worthAt(symbol, price);
+    }
     if (shares(symbol, Side.BUY) + shares(symbol, Side.SELL) != 0) {
       worth = Math.max(worth, dearest(symbol, order, ledger.orders.size()));
       worth = Math.max(worth, dearest(symbol, manualOrder, ledger.manual.orders.size()));

@@ -120,7 +120,8 @@ final class RiskLimits {
     if (revised && market == 0 && !mayGoUnpriced(side)) {
       return Denial.NO_MARKET_PRICE;
     }
-    if (!atMarket && outsideBand(symbol, side, price, market)) {
+    // What a position once cost says nothing of the market.
+    if (!atMarket && ledger.prices.last(symbol) != 0 && outsideBand(symbol, side, price, market)) {
       return Denial.PRICE_BAND;
     }
     // A low limit does not make a sale any smaller: it fills at the market's price.
@@ -161,8 +162,10 @@ final class RiskLimits {
 
   /** Returns the price that an order is judged by, or 0 if none can be trusted. */
   private long marketPrice(int symbol, Side side, long quantity, boolean atMarket, long alongside) {
-    if (hasOldPrice(symbol)) {
-      // Its prices are old, but a position in it must be closed somehow.
+    long quoted = quotedPrice(symbol, side, atMarket);
+    if (hasOldPrice(symbol)
+        || (quoted == 0 && ledger.fields.follows(Rule.CLOSING_NEEDS_NO_QUOTE))) {
+      // It has no fresh price, but a position in it must be closed somehow.
       long closable =
           ledger.fields.follows(Rule.CLOSING_WITHOUT_PRICES)
               ? closable(symbol, side) - alongside
@@ -172,6 +175,10 @@ final class RiskLimits {
       boolean byCost = last == 0 && ledger.fields.follows(Rule.CLOSING_WITHOUT_PRICES);
       return quantity > closable ? 0 : byCost ? ledger.positions.averagePrice(symbol) : last;
     }
+    return quoted;
+  }
+
+  private long quotedPrice(int symbol, Side side, boolean atMarket) {
     long facing = ledger.prices.facing(symbol, side);
     // With no opposite quote, a limit order is judged by the quote on its own side, which is the
     // stricter test.

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.LongLongConsumer;
 
 /**
  * Makes a replica's reports of what it uses and wants of its groups' limits, and says when one
@@ -32,6 +33,24 @@ public final class UsageReporter {
   /** By measure, the level at which half of the room at the last report is gone. */
   private final Long2LongHashMap halfway = new Long2LongHashMap(-1);
 
+  /** By measure, the levels of the present request that are within their shares. */
+  private final Long2LongHashMap fitted = new Long2LongHashMap(Long.MIN_VALUE);
+
+  private final LongLongConsumer fulfil =
+      (measure, level) -> {
+        if (level >= wanted.get(measure)) {
+          wanted.remove(measure);
+        }
+      };
+
+  private final LongLongConsumer keep =
+      (measure, level) -> {
+        if (level > 0) {
+          wanted.put(measure, level);
+          wantedSinceNs.remove(measure);
+        }
+      };
+
   private boolean runsShort;
   private boolean reportDue;
   private long urgedNs;
@@ -48,9 +67,18 @@ public final class UsageReporter {
       wantedSinceNs.remove(measure);
     } else {
       runsShort |= level > halfway.get(measure);
-      if (level >= wanted.get(measure)) {
-        wanted.remove(measure);
-      }
+      fitted.put(measure, level);
+    }
+  }
+
+  /**
+   * Ends the attempts of one request. One that another measure denied still wants those that it
+   * fitted, or it would get them in turns and never together.
+   */
+  void onVerdict(boolean passes) {
+    if (!fitted.isEmpty()) {
+      fitted.forEachLong(passes ? fulfil : keep);
+      fitted.clear();
     }
   }
 

@@ -1,8 +1,11 @@
 package dev.twinlane.engine.orders;
 
+import dev.twinlane.engine.Ledger;
 import dev.twinlane.engine.Replica;
+import dev.twinlane.engine.ReplicaFields;
 import dev.twinlane.engine.SubscribedSymbols;
 import dev.twinlane.engine.insight.Gauges;
+import dev.twinlane.wire.LimitEntry;
 import java.util.List;
 
 /**
@@ -34,7 +37,22 @@ public record Valuation(
   static boolean isFrozen(Replica replica, int symbol) {
     return replica.deployment().retired()
         || !replica.subscription().isSubscribed(symbol)
+        || replica.subscription().instrument(symbol).lineage().delisted()
         || replica.ledger().prices.isOld(symbol);
+  }
+
+  /** Values positions that get no ticks at the prices that their lane has seen. */
+  public static void mark(Ledger ledger, LimitEntry.Marks marks) {
+    marks
+        .prices()
+        .forEach(
+            (symbolId, price) -> {
+              int symbol = ledger.subscription.symbol(symbolId);
+              if (symbol >= 0 && marks.day() == ledger.fields.get(ReplicaFields.Field.DAY)) {
+                ledger.prices.mark(symbol, price, marks.timeNs());
+              }
+            });
+    ledger.shareCheck.forgetSums();
   }
 
   /** Reads the replica, which no other thread may have. */

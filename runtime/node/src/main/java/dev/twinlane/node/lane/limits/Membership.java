@@ -4,6 +4,7 @@ import dev.twinlane.node.lane.state.GroupStake;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.LimitEntry;
 import dev.twinlane.wire.Measures;
+import dev.twinlane.wire.NamePatterns;
 import dev.twinlane.wire.RiskGroup;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,7 +18,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import org.apache.commons.io.FilenameUtils;
 
 /**
  * Says which groups of a policy a strategy is in, and what that means for it. One thread uses it.
@@ -43,7 +43,7 @@ public final class Membership {
 
     boolean has(String strategy) {
       return names.contains(strategy)
-          || patterns.stream().anyMatch(pattern -> FilenameUtils.wildcardMatch(strategy, pattern));
+          || patterns.stream().anyMatch(pattern -> NamePatterns.matches(strategy, pattern));
     }
   }
 

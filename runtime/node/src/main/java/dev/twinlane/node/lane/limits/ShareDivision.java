@@ -2,6 +2,7 @@ package dev.twinlane.node.lane.limits;
 
 import dev.twinlane.node.lane.state.GroupStake;
 import dev.twinlane.wire.LimitEntry;
+import dev.twinlane.wire.Measures;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 
 /**
  * Divides the groups' limits on one measure among their members.
@@ -63,6 +65,9 @@ final class ShareDivision {
     long spare;
     double weight;
 
+    /** Whether one of its groups is stopped for its loss. A retired strategy is stopped too. */
+    boolean unwinds;
+
     Claim(GroupStake stake, int measure) {
       this.stake = stake;
       used = stake.used(measure);
@@ -113,6 +118,11 @@ final class ShareDivision {
   static List<LimitEntry.Share> of(List<GroupBook> books, Set<Integer> silent, boolean mayRaise) {
     Map<Integer, Map<Integer, Long>> moves = new TreeMap<>();
     Map<Integer, ShareDivision> divisions = new TreeMap<>();
+    Set<Integer> unwinding =
+        books.stream()
+            .filter(book -> book.group().lossStop().stopped())
+            .flatMap(book -> book.members().stream().map(GroupStake::strategy))
+            .collect(Collectors.toSet());
     for (GroupBook book : books) {
       book.group()
           .bounds()
@@ -120,7 +130,7 @@ final class ShareDivision {
               (measure, limit) ->
                   divisions
                       .computeIfAbsent(measure, any -> new ShareDivision(measure, silent, moves))
-                      .add(book, limit));
+                      .add(book, limit, unwinding));
     }
     divisions.values().forEach(division -> division.divide(mayRaise));
     return moves.entrySet().stream()
@@ -128,7 +138,7 @@ final class ShareDivision {
         .toList();
   }
 
-  private void add(GroupBook whole, long limit) {
+  private void add(GroupBook whole, long limit, Set<Integer> unwinding) {
     GroupBook book =
         new GroupBook(
             whole.group(),
@@ -139,10 +149,9 @@ final class ShareDivision {
     pool.uncharged = limit - book.charge(measure);
     pools.add(pool);
     for (GroupStake stake : book.members()) {
-      byStrategy
-          .computeIfAbsent(stake.strategy(), any -> new Claim(stake, measure))
-          .pools
-          .add(pool);
+      Claim claim = byStrategy.computeIfAbsent(stake.strategy(), any -> new Claim(stake, measure));
+      claim.pools.add(pool);
+      claim.unwinds = unwinding.contains(stake.strategy());
     }
   }
 
@@ -150,7 +159,9 @@ final class ShareDivision {
     List<Claim> overdue = new ArrayList<>();
     List<Claim> claims = new ArrayList<>();
     for (Claim claim : byStrategy.values()) {
-      if (claim.stake.stopped() || claim.free() < 0) {
+      // Closing one side of a hedged book raises its net value.
+      boolean closes = Measures.isNet(measure) && (claim.unwinds || claim.lack > 0);
+      if ((claim.stake.stopped() && !closes) || claim.free() < 0) {
         move(claim, 0);
       } else if (silent.contains(claim.stake.strategy())) {
         overdue.add(claim);

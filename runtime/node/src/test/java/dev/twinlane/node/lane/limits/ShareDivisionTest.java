@@ -2,6 +2,7 @@ package dev.twinlane.node.lane.limits;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.api.Prices;
 import dev.twinlane.api.Side;
 import dev.twinlane.node.lane.state.GroupStake;
 import dev.twinlane.wire.LimitEntry;
@@ -68,6 +69,29 @@ class ShareDivisionTest {
     groups = List.of(group("firm", 199_999, "*"));
     settle();
     assertThat(stakes).allMatch(stake -> stake.ceiling(LONG) == 0);
+  }
+
+  @Test
+  void aStoppedMemberGetsNetRoomToCloseAHedgedBookAndNoOther() {
+    int net = Measures.net(Side.SELL);
+    RiskGroup limits =
+        new RiskGroup(
+            "limits",
+            List.of("*"),
+            900,
+            500,
+            Map.of(),
+            0,
+            List.of(),
+            RiskGroup.SelfTrade.UNSAID,
+            RiskGroup.LossStop.NONE);
+    groups = List.of(limits, group("firm", 100, "*").with(RiskGroup.LossStop.STOPPED));
+    var binding =
+        new LimitEntry.Binding(
+            0, 1, 0, true, true, List.of(), List.of(net, Measures.GROSS, LONG), true);
+    stakes.add(GroupStake.none(0, "s0").with(binding, ++position));
+
+    assertThat(moves()).containsExactly(new LimitEntry.Share(0, Map.of(net, 500 * Prices.UNIT)));
   }
 
   @ParameterizedTest
