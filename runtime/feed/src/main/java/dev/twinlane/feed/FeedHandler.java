@@ -80,7 +80,7 @@ public final class FeedHandler implements Agent {
       clock.onUpToDate();
     }
     clock.update(complete, numberer.timeNs());
-    server.setHealthy(alive && !isBehind(nowNs) && !twin.hasJustGivenBooks(nowNs));
+    server.update(alive, alive && !isBehind(nowNs) && !twin.hasJustGivenBooks(nowNs));
     long stranded = server.strandedAt();
     if (stranded != 0 && complete) {
       environment.note("a lane is past this handler's numbers, so they leap");
@@ -94,7 +94,7 @@ public final class FeedHandler implements Agent {
     return new FeedControl.Status(
         FeedControl.printable(receiver.session()),
         days.isOpen(),
-        server.isCurrent(),
+        server.isServing(),
         receiver.next(),
         receiver.missing(),
         isBehind(environment.nowNs()),

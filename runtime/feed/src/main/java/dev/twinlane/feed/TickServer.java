@@ -30,6 +30,7 @@ final class TickServer extends StreamService {
   /** So many numbers follow a day's open, for the quotes that the night has left. */
   private final int openingTicks;
 
+  private boolean alive;
   private boolean healthy;
   private @Nullable Opening opening;
 
@@ -46,7 +47,8 @@ final class TickServer extends StreamService {
     openingTicks = Quotes.PER_SYMBOL * symbols;
   }
 
-  void setHealthy(boolean nowHealthy) {
+  void update(boolean nowAlive, boolean nowHealthy) {
+    alive = nowAlive;
     healthy = nowHealthy;
   }
 
@@ -70,9 +72,16 @@ final class TickServer extends StreamService {
   }
 
   /** No feed is expected while the market is closed. */
+  boolean isServing() {
+    return days.isKnown() && (healthy || !days.isOpen());
+  }
+
+  /** A feed that died before today still owes the open, since log time does not pass that. */
   @Override
   protected boolean isCurrent() {
-    return days.isKnown() && (healthy || !days.isOpen());
+    StreamMessage.Hours today = days.today();
+    return isServing()
+        || (!alive && today != null && today.day() > 1 && tape.lastNs() < today.openNs());
   }
 
   @Override

@@ -157,6 +157,18 @@ class SessionsTest {
     expectSizes(9, 7);
   }
 
+  @Test
+  void aFeedThatDiesAtNightStillOpensTheDay() {
+    rig.close();
+    rig.lines = List.of();
+    rig.run(3000);
+    rig.open();
+    rig.run(100);
+
+    assertThat(rig.lane(NORTH).events).containsExactly("open", "close", "open");
+    assertThat(rig.status(NORTH).serving()).isFalse();
+  }
+
   private void quoteAndClose() {
     rig.flow.writer.tradingAction("AAA", 'T').add(ORDER, 'B', 5, "AAA", 2_000_000);
     rig.run(10);

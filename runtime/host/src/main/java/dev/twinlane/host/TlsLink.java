@@ -67,6 +67,7 @@ public final class TlsLink implements Link {
 
   private String peer = "";
   private String peerSerial = "";
+  private int dialersVersion = Link.super.dialersVersion();
   private LongAdder sentBytes = new LongAdder();
   private String closeReason = "";
   private long heardNs = Host.nowNs();
@@ -95,6 +96,11 @@ public final class TlsLink implements Link {
   @Override
   public String peer() {
     return peer;
+  }
+
+  @Override
+  public int dialersVersion() {
+    return dialersVersion;
   }
 
   /** Returns why the link closed, for a handler that has had {@code onClose}. */
@@ -320,7 +326,9 @@ public final class TlsLink implements Link {
       if (Greeting.read(frame, Greeting.class) instanceof Greeting.Renewal renewal) {
         predecessor = network.renewedBy(peer, renewal);
       } else {
-        handler = network.admit(peer, Greeting.read(frame, Greeting.Hello.class));
+        Greeting.Hello heard = Greeting.read(frame, Greeting.Hello.class);
+        handler = network.admit(peer, heard);
+        dialersVersion = heard.versions().newest();
       }
       number = ThreadLocalRandom.current().nextLong();
       greet(new Greeting.Verdict("", number));

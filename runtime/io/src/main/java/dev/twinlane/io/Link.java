@@ -15,6 +15,11 @@ public interface Link {
   /** Returns the node at the other end, as its certificate names it. */
   String peer();
 
+  /** Returns the highest cluster version that the dialer knows. */
+  default int dialersVersion() {
+    return Versions.OWN.newest();
+  }
+
   /** Copies a non-empty frame into the queue. Does nothing unless the link is open. */
   void send(DirectBuffer buffer, int offset, int length);
 

@@ -3,11 +3,24 @@ package dev.twinlane.wire;
 /** Which of a strategy's resting orders a venue cancels without the strategy's asking. */
 public enum CancelScope {
   NONE,
-  /** Those that need looking after. A hedge, an order for an auction or an operator's does not. */
+  /** Those that need looking after. A hedge, a leg, an auction's or an operator's does not. */
   QUOTES,
   ALL;
 
-  /** Takes the order as it was first sent. */
+  /**
+   * Returns whether a request cancels an order. Any leg may be the hedge of another that has
+   * filled, so none is a quote.
+   *
+   * @param root the order as it was first sent
+   * @param leadsLegs whether a later leg has followed it
+   * @param untilNs see {@link VenueMessage.CancelAll#untilNs}
+   */
+  public boolean takes(Order root, boolean leadsLegs, long untilNs) {
+    boolean spared = this == QUOTES && (root.linked || leadsLegs);
+    return covers(root) && !spared && (untilNs == 0 || root.causeTimeNs <= untilNs);
+  }
+
+  /** Judges an order by its own terms alone, as a gateway does below cluster version 4. */
   public boolean covers(Order root) {
     return switch (this) {
       case NONE -> false;

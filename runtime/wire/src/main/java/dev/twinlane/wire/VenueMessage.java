@@ -1,6 +1,7 @@
 package dev.twinlane.wire;
 
 import dev.twinlane.io.Codec;
+import dev.twinlane.io.Since;
 import dev.twinlane.io.Tag;
 import java.util.Arrays;
 
@@ -9,6 +10,9 @@ public sealed interface VenueMessage {
   String SERVICE = "orders";
 
   Codec<VenueMessage> CODEC = Codec.of(VenueMessage.class);
+
+  /** The cluster version that brought dates for {@link CancelAll}. */
+  int DATES_SINCE = 4;
 
   /** The first message. Client order IDs are made of it, the last fence, and the order's ID. */
   @Tag(16)
@@ -85,9 +89,28 @@ public sealed interface VenueMessage {
   @Tag(24)
   record Halted(int strategy) implements VenueMessage {}
 
-  /** Cancels all of a strategy's resting orders within a scope. It needs no epoch. */
+  /**
+   * Cancels all of a strategy's resting orders within a scope. It needs no epoch.
+   *
+   * @param asOfNs when, on the venue's clock, its reason was last known to stand, or 0 if undated
+   */
   @Tag(20)
-  record CancelAll(int strategy, CancelScope scope) implements VenueMessage {}
+  record CancelAll(int strategy, CancelScope scope, @Since(6) long asOfNs) implements VenueMessage {
+    private static final long PROMPT_NS = 20_000_000;
+
+    public CancelAll(int strategy, CancelScope scope) {
+      this(strategy, scope, 0);
+    }
+
+    /**
+     * Returns the latest cause of an order that it cancels at a time, or 0 for any. If it is old,
+     * its reason may have ended, and later orders are not its concern. A prompt one takes all,
+     * since a tick's time may be a little ahead of the venue's clock.
+     */
+    public long untilNs(long nowNs) {
+      return nowNs - asOfNs <= PROMPT_NS ? 0 : asOfNs;
+    }
+  }
 
   /** Asks for an {@link Echo}. {@code sentNs} is on the sender's clock. */
   @Tag(18)
@@ -97,7 +120,13 @@ public sealed interface VenueMessage {
    * Answers a {@link Ping} at once, with the exchange's time.
    *
    * @param dayEndedNs when the last trading day gave way to the present one, or 0 on the first
+   * @param takesDates whether it can read {@link CancelAll#asOfNs}
    */
   @Tag(19)
-  record Echo(long sentNs, long timeNs, long dayEndedNs) implements VenueMessage {}
+  record Echo(long sentNs, long timeNs, long dayEndedNs, @Since(6) boolean takesDates)
+      implements VenueMessage {
+    public Echo(long sentNs, long timeNs, long dayEndedNs) {
+      this(sentNs, timeNs, dayEndedNs, false);
+    }
+  }
 }

@@ -9,7 +9,7 @@ class CancelScopeTest {
   @Test
   void onlyWhatItsStrategyMustLookAfterIsAQuote() {
     assertThat(isQuote(order -> {})).isTrue();
-    assertThat(isQuote(order -> order.linked = true)).isTrue();
+    assertThat(isQuote(order -> order.linked = true)).isFalse();
     assertThat(isQuote(order -> order.maxAgeNs = Order.NEVER_EXPIRES)).isFalse();
     assertThat(isQuote(order -> order.auction = Order.Auction.CLOSE)).isFalse();
     assertThat(isQuote(order -> order.cause = Order.Cause.MANUAL)).isFalse();
@@ -18,6 +18,6 @@ class CancelScopeTest {
   private static boolean isQuote(Consumer<Order> terms) {
     Order order = new Order();
     terms.accept(order);
-    return CancelScope.QUOTES.covers(order);
+    return CancelScope.QUOTES.takes(order, false, 0);
   }
 }

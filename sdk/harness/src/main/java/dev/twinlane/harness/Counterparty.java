@@ -64,6 +64,10 @@ final class Counterparty {
       root = new Resting();
       root.order.copyFrom(request);
       resting.put(request.id, root);
+      Resting before = request.linked ? resting.get(request.id - 1) : null;
+      if (before != null) {
+        before.leadsLegs = true;
+      }
     }
     root.price = request.price;
     leave(root, request.kind == Order.Kind.CANCEL ? 0 : request.quantity);
@@ -200,5 +204,6 @@ final class Counterparty {
     final Order order = new Order();
     long price;
     long leaves;
+    boolean leadsLegs;
   }
 }

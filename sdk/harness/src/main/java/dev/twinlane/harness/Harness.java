@@ -162,7 +162,7 @@ public final class Harness implements AutoCloseable {
 
   /** Has the exchange cancel what a cluster pulls for a strategy that is too late to trade. */
   public Harness pullQuotes() {
-    exchange.cancelAll(resting -> CancelScope.QUOTES.covers(resting.order));
+    exchange.cancelAll(resting -> CancelScope.QUOTES.takes(resting.order, resting.leadsLegs, 0));
     return settle();
   }
 

@@ -9,8 +9,11 @@ import dev.twinlane.fakes.World;
 import dev.twinlane.io.Names;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.StreamMessage;
+import dev.twinlane.wire.VenueMessage;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Faults across the end of a trading day, and what is deleted as days go by. */
 class DayScriptsTest {
@@ -61,6 +64,35 @@ class DayScriptsTest {
     script.network.healAll();
     script.finish();
     assertThat(script.count("order rejected as its day ended")).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void logTimeDoesNotPassAnOpenThatIsNotLogged(boolean reportsFlow) {
+    Script script = new Script(days(1, 4));
+    long[] openNs = new long[1];
+    int echo = VenueMessage.CODEC.tagOf(VenueMessage.Echo.class);
+    script.tap.watch(
+        frame -> {
+          if (openNs[0] == 0 && frame.is(VenueMessage.SERVICE, echo)) {
+            var heard = VenueMessage.CODEC.decode(frame.buffer(), frame.offset(), frame.length());
+            openNs[0] = ((VenueMessage.Echo) heard).dayEndedNs();
+          }
+        });
+    for (String log : List.of(Script.NORTH_LOG, Script.SOUTH_LOG)) {
+      if (reportsFlow) {
+        script.network.stall(log, StreamMessage.FEED, 4 * SECOND_NS);
+      } else {
+        script.network.cut(log, Names.EXCHANGE);
+      }
+    }
+    script.runMs(3500);
+
+    for (String log : List.of(Script.NORTH_LOG, Script.SOUTH_LOG)) {
+      assertThat(script.lane(log).timeNs()).isPositive().isLessThan(openNs[0]);
+    }
+    script.network.healAll();
+    script.finish();
   }
 
   @Seeds

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
+import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.BooksMessage;
 import dev.twinlane.node.admin.DeployMessage;
 import dev.twinlane.node.admin.HaltMessage;
@@ -19,9 +20,12 @@ import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Report;
+import dev.twinlane.wire.VenueMessage;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One lane, led from South, whose strategies trade from North until an operator halts them. */
 class HaltScriptsTest {
@@ -185,6 +189,53 @@ class HaltScriptsTest {
       assertThat(((BooksMessage.Books) books).openOrders()).isZero();
     }
     liftAndFinish(script);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aStandbyThatIsLateWithALiftedHaltCancelsNothing(boolean paused) {
+    Script script = script(1);
+    script.runMs(500);
+    Entry.Halt halt = order(ALL, true);
+    new HaltFaults(script.stage).give(0, halt, List.of(EVERY_NODE));
+    script.tap.strikeAt(
+        frame ->
+            frame.route().to().startsWith(SOUTH_WORKER)
+                && frame.is(
+                    AdminMessage.SERVICE, AdminMessage.CODEC.tagOf(HaltMessage.Latch.class)),
+        frame -> {
+          if (paused) {
+            script.node(SOUTH_WORKER).pauseFor(2 * SECOND_NS);
+          } else {
+            script.network.hiccup(SOUTH_WORKER, Names.EXCHANGE, 2 * SECOND_NS);
+          }
+        });
+    script.runMs(500);
+    lift(script, ALL, Long.MAX_VALUE);
+    script.awaitTradingFrom(Site.NORTH);
+    int cancelAll = VenueMessage.CODEC.tagOf(VenueMessage.CancelAll.class);
+    script.tap.strikeAt(
+        frame -> frame.arriving() && frame.is(VenueMessage.SERVICE, cancelAll), frame -> {});
+    var resting = script.tap.resting();
+    script.runMs(10);
+
+    assertThat(script.tap.resting()).isNotEmpty().containsAnyElementsOf(resting);
+    script.tap.watch(frame -> assertThat(frame.is(VenueMessage.SERVICE, cancelAll)).isFalse());
+    script.finish();
+  }
+
+  @Test
+  void aStandbyThatIsCutOffCancelsTheOrdersThatItNeverSaw() {
+    Script script = script(1);
+    List.of(NORTH_LOG, SOUTH_LOG).forEach(log -> script.network.cut(log, SOUTH_WORKER));
+    script.runMs(2000);
+    script.node(NORTH_WORKER).pauseFor(5 * SECOND_NS);
+    script.runMs(100);
+    assertThat(script.tap.resting()).isNotEmpty();
+    halt(script, ALL, true, SOUTH_WORKER);
+    script.runMs(1500);
+
+    assertThat(script.tap.resting()).isEmpty();
   }
 
   @Test

@@ -11,13 +11,10 @@ import dev.twinlane.node.admin.StatusMessage.ReplicaStatus;
 import dev.twinlane.wire.CancelScope;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Order;
-import dev.twinlane.wire.Report;
 import dev.twinlane.wire.VenueMessage;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -160,22 +157,7 @@ class LateStrategyTest {
         .map(message -> ((VenueMessage.CancelAll) message).strategy());
   }
 
-  /** Returns the orders that rest at the exchange, by its reports. */
   private static Collection<Order> resting(Script script, int strategy) {
-    Map<Long, Order> roots = new HashMap<>();
-    for (Tap.Heard heard : script.tap.reports) {
-      Report report = heard.report();
-      if (report.order.strategy != strategy
-          || report.type == Report.Type.CANCELLED_UNSENT
-          || report.type == Report.Type.REJECTED) {
-        continue;
-      }
-      if (report.leavesQuantity == 0) {
-        roots.remove(report.order.rootId);
-      } else if (report.type == Report.Type.ACCEPTED) {
-        roots.putIfAbsent(report.order.rootId, report.order);
-      }
-    }
-    return roots.values();
+    return script.tap.resting().stream().filter(order -> order.strategy == strategy).toList();
   }
 }

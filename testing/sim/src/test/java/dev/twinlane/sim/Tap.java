@@ -17,7 +17,10 @@ import dev.twinlane.wire.StreamMessage;
 import dev.twinlane.wire.Submission;
 import dev.twinlane.wire.VenueMessage;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.agrona.DirectBuffer;
@@ -116,6 +119,24 @@ final class Tap implements Observer {
 
   List<Heard> reports(Report.Type type) {
     return reports.stream().filter(heard -> heard.report.type == type).toList();
+  }
+
+  /** Returns the orders that rest at the exchange, by its reports. */
+  Collection<Order> resting() {
+    Map<String, Order> roots = new HashMap<>();
+    for (Heard heard : reports) {
+      Report report = heard.report();
+      if (report.type == Report.Type.CANCELLED_UNSENT || report.type == Report.Type.REJECTED) {
+        continue;
+      }
+      String root = report.order.strategy + " " + report.order.rootId;
+      if (report.leavesQuantity == 0) {
+        roots.remove(root);
+      } else if (report.type == Report.Type.ACCEPTED) {
+        roots.putIfAbsent(root, report.order);
+      }
+    }
+    return roots.values();
   }
 
   /** Returns the intents that reports of one type have named. */

@@ -75,7 +75,7 @@ final class Gate {
     if (request.isFence()) {
       matcher.onFence(request);
     } else if (request.report.type == Report.Type.CANCELLED) {
-      matcher.onCancelAll(account, request.cancels);
+      matcher.onCancelAll(account, request.cancels, request.cancelsUntilNs);
     } else if (!account.isFencedAt(request.report.epoch)) {
       recorder.record(Event.Kind.STALE_ORDER, request);
     } else if (request.report.order.id > account.highestId) {

@@ -161,6 +161,11 @@ final class Ledger {
       resting = unused.isEmpty() ? new RestingOrder() : unused.pop();
       resting.root.copyFrom(report.order);
       resting.sign = report.order.side.sign();
+      resting.leadsLegs = false;
+      RestingOrder before = report.order.linked ? account.resting.get(report.order.id - 1) : null;
+      if (before != null) {
+        before.leadsLegs = true;
+      }
       account.resting.put(report.order.rootId, resting);
       restingOrders++;
     } else {

@@ -65,7 +65,7 @@ public final class LocalExchange {
   /** Cancels a strategy's resting orders. */
   public void cancelAll(long timeNs, int strategy) {
     nowNs = timeNs;
-    matcher.onCancelAll(ledger.account(strategy), CancelScope.ALL);
+    matcher.onCancelAll(ledger.account(strategy), CancelScope.ALL, 0);
   }
 
   /** No order fills on the quotes so far. */

@@ -140,9 +140,9 @@ final class Matcher {
   }
 
   /** Cancels a strategy's resting orders, oldest first. */
-  void onCancelAll(Account account, CancelScope scope) {
+  void onCancelAll(Account account, CancelScope scope, long untilNs) {
     account.resting.values().stream()
-        .filter(order -> scope.covers(order.root))
+        .filter(order -> scope.takes(order.root, order.leadsLegs, untilNs))
         .sorted(Comparator.comparingLong(order -> order.root.id))
         .toList()
         .forEach(this::cancel);

@@ -16,6 +16,9 @@ final class RestingOrder {
 
   long leavesQuantity;
 
+  /** Whether a later leg has followed it. */
+  boolean leadsLegs;
+
   /** When it last changed. Only a later tick can fill it. */
   long changedNs;
 

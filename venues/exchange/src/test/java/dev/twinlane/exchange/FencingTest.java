@@ -14,6 +14,7 @@ import dev.twinlane.api.Side;
 import dev.twinlane.fakes.FakeEndpoint;
 import dev.twinlane.io.Names;
 import dev.twinlane.market.MarketConfig;
+import dev.twinlane.wire.CancelScope;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.StreamMessage;
 import dev.twinlane.wire.Ticks;
@@ -80,6 +81,19 @@ class FencingTest {
     assertThat(rig.seen).contains("north order 1 too-late", "north order 2 too-late");
     assertThat(north.agent().messages(VenueMessage.CODEC, VenueMessage.TooLate.class))
         .containsExactly(new VenueMessage.TooLate(0, 5, 1));
+  }
+
+  @Test
+  void pullingQuotesSparesEveryLeg() {
+    long age = Order.NEVER_EXPIRES - 1;
+    fence(north, 5);
+    submit(north, 5, leg(1, false, age));
+    submit(north, 5, leg(2, false, age));
+    submit(north, 5, leg(3, true, age));
+    byte[] pull = VenueMessage.CODEC.toBytes(new VenueMessage.CancelAll(0, CancelScope.QUOTES));
+    north.call(peer -> peer.send(pull));
+
+    assertThat(brief(rig.allReports())).endsWith("ACCEPTED 3 100", "CANCELLED 1 0");
   }
 
   private static Order leg(long id, boolean linked, long maxAgeNs) {

@@ -45,7 +45,11 @@ final class Peer implements Agent, LinkHandler {
   /** Returns the frames that a codec knows and that are of one type. */
   <T, M extends T> List<M> messages(Codec<T> codec, Class<M> type) {
     int tag = codec.tagOf(type);
-    return frames.stream().filter(f -> f[0] == tag).map(codec::fromBytes).map(type::cast).toList();
+    return frames.stream()
+        .filter(f -> Codec.tag(new UnsafeBuffer(f), 0) == tag)
+        .map(codec::fromBytes)
+        .map(type::cast)
+        .toList();
   }
 
   List<Report> reports() {

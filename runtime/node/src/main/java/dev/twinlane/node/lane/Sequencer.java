@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  * reports follow once that day's open is logged. So the open separates the two days in the log.
  * Within a day, {@link EarlyReports} keeps reports from overtaking a backlog of ticks.
  *
- * <p>Log time is the feed's. While that is silent, it goes on as {@link FeedWatch} says.
+ * <p>Log time is the feed's. While that is silent, it goes on as {@link FeedWatch} says, but never
+ * past an open that is not logged, since a decision's time tells its trading day.
  */
 final class Sequencer {
   private static final long CLOCK_INTERVAL_NS = 5_000_000L;
@@ -75,7 +76,7 @@ final class Sequencer {
   /** The time of the last clock entry. Only in a silence is it ahead of the feed. */
   private long clockNs;
 
-  /** The latest time that the report stream has shown. */
+  /** The latest time that the report stream has shown, of a day whose open is logged. */
   private long reportsNs;
 
   /** The latest time of a report in the log. */
@@ -496,7 +497,9 @@ final class Sequencer {
     @Override
     public void onHeartbeat(StreamMessage.Source identity, long heartbeatNs, long published) {
       super.onHeartbeat(identity, heartbeatNs, published);
-      reportsNs = Math.max(reportsNs, heartbeatNs);
+      if (Sequences.day(published) <= Sequences.day(next)) {
+        reportsNs = Math.max(reportsNs, heartbeatNs);
+      }
       // An exchange that was restored with its memory or its clock shows no new life, so its lost
       // reports are found here.
       if (published < heardBelow) {

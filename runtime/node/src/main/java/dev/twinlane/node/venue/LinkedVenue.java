@@ -33,6 +33,7 @@ public final class LinkedVenue implements Venue, LinkHandler {
   private long dayEndedNs;
   private long pingAtNs;
   private boolean echoing;
+  private boolean takesDates;
   private Consumer<VenueMessage.Answer> listener = answer -> {};
 
   public LinkedVenue(Environment environment, String endpoint, Topology topology, int lane) {
@@ -100,8 +101,9 @@ public final class LinkedVenue implements Venue, LinkHandler {
   }
 
   @Override
-  public void cancelAll(int strategy, CancelScope scope) {
-    VenueMessage.CODEC.send(dialer.link(), new VenueMessage.CancelAll(strategy, scope));
+  public void cancelAll(int strategy, CancelScope scope, long knownNs) {
+    long asOfNs = takesDates ? Math.max(1, clock.arrivalTimeNs(knownNs)) : 0;
+    VenueMessage.CODEC.send(dialer.link(), new VenueMessage.CancelAll(strategy, scope, asOfNs));
   }
 
   @Override
@@ -156,6 +158,7 @@ public final class LinkedVenue implements Venue, LinkHandler {
     echoes.onAnswered(echo.sentNs(), environment.nowNs());
     clock.onEcho(echo.sentNs(), echo.timeNs());
     dayEndedNs = echo.dayEndedNs();
+    takesDates = echo.takesDates();
     if (session == 0) {
       session = environment.random().nextLong() | 1;
     }

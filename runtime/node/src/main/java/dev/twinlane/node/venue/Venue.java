@@ -45,8 +45,12 @@ public interface Venue extends Agent {
 
   void send(Submission submission);
 
-  /** Cancels all of a strategy's resting orders within a scope, whoever holds its epoch. */
-  void cancelAll(int strategy, CancelScope scope);
+  /**
+   * Cancels all of a strategy's resting orders within a scope, whoever holds its epoch.
+   *
+   * @param knownNs when, on this worker's clock, the reason was last known to stand
+   */
+  void cancelAll(int strategy, CancelScope scope, long knownNs);
 
   /** Has a venue that queues orders give back those of a strategy, by revoking its epoch. */
   default void onHalted(int strategy) {}

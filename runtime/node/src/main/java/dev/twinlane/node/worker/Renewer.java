@@ -4,6 +4,7 @@ import dev.twinlane.node.WorkerLaneId;
 import dev.twinlane.node.link.Renewal;
 import dev.twinlane.node.venue.Venue;
 import dev.twinlane.node.worker.replay.Replay;
+import dev.twinlane.node.worker.replay.ReplayTask;
 import dev.twinlane.wire.Settings;
 import java.util.List;
 import org.agrona.ExpandableArrayBuffer;
@@ -24,6 +25,9 @@ final class Renewer {
   private final Renewal renewal = new Renewal();
   private final ExpandableArrayBuffer frame = new ExpandableArrayBuffer();
 
+  /** A log time that a replica here has reached. */
+  private long readNs;
+
   Renewer(WorkerLaneId self, Emitter.Means means, WorkerLoad load, Settings settings) {
     this.means = means;
     this.load = load;
@@ -42,11 +46,23 @@ final class Renewer {
     renewal.roundTripNs = lease.renewals().lastNs();
     renewal.waitingNs = lease.renewals().presentNs(nowNs);
     renewal.echoNs = venue.echoes().presentNs(nowNs);
-    renewal.venueNs = venue.clock().lastEchoNs();
+    renewal.venueNs = hasReadTodaysOpen(replicas) ? venue.clock().lastEchoNs() : 0;
     measure(replicas.stirred, replicas.replay(), nowNs);
     replicas.stirred.settle();
     lease.renewals().onSent(nowNs);
     means.proposer().propose(frame, renewal.write(frame));
+  }
+
+  /**
+   * Until then the venue's time must not move the log's, or yesterday's timers would trade today.
+   */
+  private boolean hasReadTodaysOpen(Replicas replicas) {
+    long openNs = means.venue().dayEndedNs();
+    for (int i = 0; readNs < openNs && i < replicas.slots().size(); i++) {
+      ReplayTask task = replicas.slots().get(i).task();
+      readNs = Math.max(readNs, task == null ? 0 : task.timeNs());
+    }
+    return readNs >= openNs;
   }
 
   private void measure(StirredSlots stirred, Replay replay, long nowNs) {

@@ -6,8 +6,6 @@ import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.HaltMessage;
 import dev.twinlane.node.admin.HaltMessage.HaltStage;
 import dev.twinlane.node.admin.PendingHalts;
-import dev.twinlane.node.venue.Venue;
-import dev.twinlane.wire.CancelScope;
 import dev.twinlane.wire.Entry.Halt;
 import java.util.List;
 import java.util.function.Consumer;
@@ -17,10 +15,12 @@ final class WorkerHalts {
   private final Emitter.Means means;
   private final Replicas replicas;
   private final PendingHalts latches;
+  private final HaltCancels cancels;
 
   WorkerHalts(Emitter.Means means, Replicas replicas) {
     this.means = means;
     this.replicas = replicas;
+    cancels = new HaltCancels(means, replicas);
     latches = new PendingHalts(means.environment());
   }
 
@@ -36,7 +36,7 @@ final class WorkerHalts {
       return;
     }
     latch(halt);
-    boolean asked = halt.cancelOrders() && cancelResting(named);
+    boolean asked = halt.cancelOrders() && cancels.ask(halt);
     latches.save(
         problem ->
             answer.accept(
@@ -71,6 +71,10 @@ final class WorkerHalts {
     }
   }
 
+  void poll(long nowNs) {
+    cancels.poll(nowNs);
+  }
+
   void repeatProposals() {
     for (int i = 0; i < latches.pending().size(); i++) {
       means.proposer().propose(latches.pending().get(i));
@@ -97,13 +101,5 @@ final class WorkerHalts {
             About.named(halt.strategy()),
             "latched a halt of " + halt.strategy() + " " + halt.describe());
     return true;
-  }
-
-  private boolean cancelResting(List<ReplicaSlot> slots) {
-    Venue venue = means.venue();
-    List<ReplicaSlot> halted = slots.stream().filter(ReplicaSlot::halted).toList();
-    halted.forEach(slot -> venue.cancelAll(slot.strategy(), CancelScope.ALL));
-    venue.flush();
-    return venue.session() != 0 && !halted.isEmpty();
   }
 }

@@ -157,6 +157,7 @@ public final class WorkerLane implements Agent {
     deadlineNs = Math.min(deadlineNs, replicas.poll(nowNs));
     deadlineNs = Math.min(deadlineNs, lateWatch.poll(replicas, nowNs));
     questions.poll(nowNs);
+    halts.poll(nowNs);
     if (nowNs >= renewAtNs) {
       renewAtNs = nowNs + (replicas.slots().isEmpty() ? EMPTY_RENEWAL_NS : settings.renewalNs());
       control.onAsked(nowNs);

@@ -159,7 +159,7 @@ class LeaseTest {
     public void send(Submission submission) {}
 
     @Override
-    public void cancelAll(int strategy, CancelScope scope) {}
+    public void cancelAll(int strategy, CancelScope scope, long knownNs) {}
 
     @Override
     public void flush() {}

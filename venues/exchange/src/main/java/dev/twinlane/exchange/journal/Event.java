@@ -64,6 +64,8 @@ public final class Event {
   /** What a request to cancel orders covers. Only its effects are stored. */
   public CancelScope cancels = CancelScope.NONE;
 
+  public long cancelsUntilNs;
+
   /** Returns whether this is an intent that used up its client order ID. */
   public boolean usesOrderId() {
     return kind == Kind.REPORT
