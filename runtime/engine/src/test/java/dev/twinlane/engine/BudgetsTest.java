@@ -62,7 +62,7 @@ class BudgetsTest extends CompiledStrategies {
   void aRunawayIsStoppedInsideALibraryToo(String members, String bug, String budget)
       throws Throwable {
     HangGuard.run(
-        Duration.ofSeconds(120),
+        Duration.ofMinutes(2),
         () -> {
           Replica replica = afterOneTick(code(members, bug).admit("Mine"), Entry.Rules.LATEST);
           assertThat(replica.fault()).isEqualTo("onTick at position 3 took " + budget);
