@@ -41,6 +41,7 @@ final class Lines implements Agent {
   private long heardNs;
   private int server;
   private long strayPackets;
+  private long restartedNs;
 
   Lines(
       Environment environment,
@@ -116,8 +117,7 @@ final class Lines implements Agent {
 
   /** Returns whether it has moved to the session, as it does once the present one is over. */
   private boolean begin(String session) {
-    boolean whole =
-        receiver.session().isEmpty() || (receiver.hasEnded() && receiver.missing() == 0);
+    boolean whole = receiver.session().isEmpty() || isWhole();
     // A session's end is announced for a while after the next has begun.
     boolean over = !receiver.session().isEmpty() && receiver.offeredEnd();
     if (over || formerSessions.contains(session) || (!whole && areAlive(environment.nowNs()))) {
@@ -130,8 +130,21 @@ final class Lines implements Agent {
     if (!receiver.session().isEmpty()) {
       numberer.onNewSession(!whole);
     }
-    receiver.moveTo(session, 1);
+    receiver.begin(session);
+    lines.forEach(line -> line.outdated = false);
     return true;
+  }
+
+  private boolean isWhole() {
+    return receiver.hasEnded() && receiver.missing() == 0;
+  }
+
+  /** Starts the present session anew. Slower lines still bring the old one for a while. */
+  private void restart() {
+    environment.note("the feed has started anew under the same name");
+    numberer.onNewSession(!isWhole());
+    receiver.begin(receiver.session());
+    lines.forEach(line -> line.outdated = true);
   }
 
   private final class Line implements Datagrams.Handler {
@@ -140,6 +153,8 @@ final class Lines implements Agent {
     private @Nullable Datagrams socket;
     private String problem = "";
     private long heardNs;
+    private final LineOrder order = new LineOrder(numberer);
+    private boolean outdated;
     private long packets;
     private long lastNumber;
     private int longestBytes = USUAL_PACKET_BYTES;
@@ -169,6 +184,10 @@ final class Lines implements Agent {
 
     @Override
     public void onDatagram(DirectBuffer buffer, int offset, int length) {
+      if (live && !mayBeCurrent(buffer, offset, length)) {
+        strayPackets++;
+        return;
+      }
       long wanted = receiver.next();
       long formerNs = numberer.timeNs();
       MoldReceiver.Verdict verdict = receiver.take(buffer, offset, length);
@@ -191,6 +210,21 @@ final class Lines implements Agent {
           onLatestPacket(receiver.next() != wanted, numberer.timeNs() != formerNs);
         }
       }
+    }
+
+    private boolean mayBeCurrent(DirectBuffer buffer, int offset, int length) {
+      if (length < MoldPacket.HEADER_BYTES || !receiver.isOfThisSession(buffer, offset)) {
+        return true;
+      }
+      if (order.startsAnew(receiver.session(), buffer, offset, length)
+          && !outdated
+          && order.number() < receiver.next()
+          && numberer.isNew(order.timeNs())) {
+        restart();
+        restartedNs = order.timeNs();
+      }
+      outdated = outdated && order.timeNs() < restartedNs;
+      return !outdated;
     }
 
     private void onLatestPacket(boolean hadMessages, boolean movedTime) {

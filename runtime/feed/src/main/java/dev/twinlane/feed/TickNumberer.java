@@ -44,6 +44,8 @@ final class TickNumberer implements MoldReceiver.Listener, TickSink {
   /** So many packets in a row are no accident. */
   private static final int MISTIMED_PACKETS = 3;
 
+  private static final int UNKNOWN_STATUS_SINCE = 4;
+
   /** Why the numbers are to leap at the next message. */
   enum Leap {
     NONE,
@@ -77,6 +79,7 @@ final class TickNumberer implements MoldReceiver.Listener, TickSink {
   private ItchDecoder decoder;
   private boolean muted;
   private long lineage;
+  private long leftLineage;
   private long booksFrom = 1;
   private long midnightNs;
   private long timeNs;
@@ -93,7 +96,7 @@ final class TickNumberer implements MoldReceiver.Listener, TickSink {
     this.tape = tape;
     settings.symbols().forEach(symbol -> numbers.put(symbol, numbers.size()));
     settings.depth().forEach(symbol -> withDepth.set(number(symbol)));
-    replaceBooks(new byte[numbers.size()]);
+    emptyBooks(new byte[numbers.size()]);
   }
 
   State state() {
@@ -124,8 +127,12 @@ final class TickNumberer implements MoldReceiver.Listener, TickSink {
     return mistimedPackets == MISTIMED_PACKETS ? aheadNs : 0;
   }
 
-  byte[] saveBooks() {
-    return books.save(numbers.size(), true);
+  /** Returns the books as a handler can read them that knows no later cluster version. */
+  byte[] saveBooks(int version) {
+    byte[] saved = books.save(numbers.size(), true);
+    return version >= UNKNOWN_STATUS_SINCE
+        ? saved
+        : Books.markStatuses(numbers.size(), saved, true);
   }
 
   void restore(State state, byte[] savedBooks) {
@@ -146,8 +153,19 @@ final class TickNumberer implements MoldReceiver.Listener, TickSink {
     tape.assume(quotes);
   }
 
+  /** Returns whether a message is later than all before it, and not from the future. */
+  boolean isNew(long messageNs) {
+    return messageNs > timeNs && days.aheadNs(messageNs) <= MOST_AHEAD_NS;
+  }
+
+  /** Returns whether another handler's state is from before the session that this one began. */
+  boolean hasLeft(State other) {
+    return other.lineage <= leftLineage && leftLineage != 0;
+  }
+
   void onNewSession(boolean afterLoss) {
-    replaceBooks(new byte[numbers.size()]);
+    leftLineage = lineage;
+    emptyBooks(new byte[numbers.size()]);
     booksFrom = 1;
     due = afterLoss || due == Leap.LOSS ? Leap.LOSS : Leap.NEW_SESSION;
     tape.voidQuotes();
@@ -161,7 +179,7 @@ final class TickNumberer implements MoldReceiver.Listener, TickSink {
    * Forgets all orders, since one whose end was lost would show as a price for the rest of the day.
    */
   void onLoss(long nextMessage) {
-    replaceBooks(books.save(numbers.size(), false));
+    emptyBooks(books.save(numbers.size(), false));
     booksFrom = nextMessage;
     due = Leap.LOSS;
     tape.voidQuotes();
@@ -229,6 +247,10 @@ final class TickNumberer implements MoldReceiver.Listener, TickSink {
     return symbol != UNLISTED && !muted && due == Leap.NONE;
   }
 
+  private void emptyBooks(byte[] halts) {
+    replaceBooks(Books.markStatuses(numbers.size(), halts, false));
+  }
+
   private void replaceBooks(byte[] saved) {
     muted = true;
     books = new Books(this);
@@ -247,13 +269,7 @@ final class TickNumberer implements MoldReceiver.Listener, TickSink {
   private long advance(long sinceMidnightNs) {
     long dayNs = midnightNs;
     if (due != Leap.NONE) {
-      Instant latest =
-          Instant.EPOCH.plusNanos(environment.wallClockNs() + CLOCK_ERROR_NS - sinceMidnightNs);
-      dayNs =
-          TimeUnit.SECONDS.toNanos(
-              LocalDate.ofInstant(latest, settings.timeZone())
-                  .atStartOfDay(settings.timeZone())
-                  .toEpochSecond());
+      dayNs = midnightBefore(sinceMidnightNs);
     } else if (dayNs + sinceMidnightNs < timeNs - ItchDecoder.DAY_NS + CLOCK_ERROR_NS) {
       dayNs += ItchDecoder.DAY_NS;
     }
@@ -275,6 +291,16 @@ final class TickNumberer implements MoldReceiver.Listener, TickSink {
       leap(timeNs / NS_PER_NUMBER, lostUntilNs);
     }
     return timeNs;
+  }
+
+  /** Returns the midnight from which a recent message counts its time. */
+  long midnightBefore(long sinceMidnightNs) {
+    Instant latest =
+        Instant.EPOCH.plusNanos(environment.wallClockNs() + CLOCK_ERROR_NS - sinceMidnightNs);
+    return TimeUnit.SECONDS.toNanos(
+        LocalDate.ofInstant(latest, settings.timeZone())
+            .atStartOfDay(settings.timeZone())
+            .toEpochSecond());
   }
 
   /**

@@ -84,8 +84,11 @@ final class Twin implements LinkHandler, Agent {
     TwinMessage message = TwinMessage.CODEC.decode(buffer, offset, length);
     if (message instanceof TwinMessage.Standing told) {
       if (told.fingerprint() == fingerprint) {
-        standing = told;
-        compare(told);
+        // A feed may start anew under its name, so the name alone does not tell sessions apart.
+        standing = numberer.hasLeft(told.numberer()) ? null : told;
+        if (standing != null) {
+          compare(told);
+        }
       } else if (!differsInSettings) {
         differsInSettings = true;
         environment.alarm("the other site's feed has other symbols or another time zone");
@@ -146,8 +149,13 @@ final class Twin implements LinkHandler, Agent {
     fetching = false;
     disagreements = 0;
     joinedNs = environment.nowNs();
+    long formerNs = numberer.timeNs();
     numberer.restore(part.standing().numberer(), all.array());
-    receiver.moveTo(part.standing().session(), part.standing().next());
+    TwinMessage.Standing taken = part.standing();
+    if (taken.next() < receiver.next() && taken.numberer().timeNs() > formerNs) {
+      receiver.begin(taken.session());
+    }
+    receiver.moveTo(taken.session(), taken.next());
     environment.note("took the other site's books, as of message " + part.standing().next());
   }
 }

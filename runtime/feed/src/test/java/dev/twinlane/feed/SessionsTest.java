@@ -5,11 +5,13 @@ import static dev.twinlane.io.Site.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.api.TickKind;
+import dev.twinlane.api.TradingStatus;
 import dev.twinlane.fakes.FakeNode;
 import dev.twinlane.feed.mold.MoldPacket;
 import dev.twinlane.feed.mold.RecentMessages;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
+import dev.twinlane.wire.BookNews;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -18,6 +20,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What lanes hear as sessions, days and handlers begin and end. A trade's size is its serial. */
@@ -167,6 +170,62 @@ class SessionsTest {
 
     assertThat(rig.lane(NORTH).events).containsExactly("open", "close", "open");
     assertThat(rig.status(NORTH).serving()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false", "false, false", "true, true"})
+  void aFeedThatStartsAnewUnderItsNameIsFollowed(boolean ends, boolean southMissesIt) {
+    trade(20, 10);
+    if (ends) {
+      rig.sendHeader(rig.session, rig.messages.next(), MoldPacket.END_OF_SESSION);
+    }
+    rig.run(10);
+    if (southMissesIt) {
+      rig.world.network().cutOneWay(Names.EXCHANGE, "south.log");
+    }
+    rig.messages = new RecentMessages(1 << 15);
+    trade(100, 10);
+    rig.world.network().healAll();
+    trade(100, 10);
+
+    expectEachTradeOnce(NORTH, ends ? new String[] {"open"} : new String[] {"open", "gap"});
+    assertThat(rig.status(SOUTH).missing()).isZero();
+    assertThat(rig.lane(SOUTH).ticks.lastEntry()).isEqualTo(rig.lane(NORTH).ticks.lastEntry());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aStatusIsUnknownUntilTheFeedNamesIt(boolean lost) {
+    rig.flow.writer.tradingAction("AAA", 'T').tradingAction("BBB", 'T');
+    rig.run(10);
+    if (lost) {
+      rig.repeats = false;
+      rig.lines = List.of();
+      rig.flow.writer.tradingAction("AAA", 'H');
+      rig.run(10);
+      rig.lines = Rig.ACCESS.lines();
+    } else {
+      turnSession();
+    }
+    rig.flow.writer.tradingAction("BBB", 'T');
+    trade(40, 100);
+
+    Map<Integer, TradingStatus> told = new TreeMap<>();
+    rig.lane(NORTH).news.values().stream()
+        .filter(news -> news.kind() == BookNews.STATUS)
+        .forEach(news -> told.put(news.symbol(), TradingStatus.values()[(int) news.price()]));
+    assertThat(told.values()).containsExactly(TradingStatus.UNKNOWN, TradingStatus.TRADING);
+  }
+
+  @Test
+  void aSlowerLinesCopyOfANewSessionsStartIsNoFreshStart() {
+    trade(10, 10);
+    turnSession();
+    rig.flow.writer.other('S', 12);
+    rig.run(10);
+    trade(10, 10);
+
+    expectEachTradeOnce("open");
   }
 
   private void quoteAndClose() {

@@ -19,6 +19,9 @@ public final class Books {
   /** How many events may be {@linkplain #expect expected} at once. */
   public static final int MOST_EXPECTED = 64;
 
+  /** The bit beside a symbol's saved halts that says that its status is unknown. */
+  private static final byte STATUS_UNKNOWN = 1 << 6;
+
   private static final int THROUGH_TOP = Integer.MIN_VALUE;
   private static final long REPEAT_NS = 2_000_000_000;
 
@@ -296,7 +299,7 @@ public final class Books {
     ByteBuffer out =
         ByteBuffer.allocate(symbols + (withOrders ? orders.count() * LiveOrders.SAVED_BYTES : 0));
     for (int i = 0; i < symbols; i++) {
-      out.put((byte) tops.get(i).halts);
+      out.put((byte) (tops.get(i).halts | (tops.get(i).statusUnknown ? STATUS_UNKNOWN : 0)));
     }
     if (withOrders) {
       orders.save(out);
@@ -304,11 +307,21 @@ public final class Books {
     return out.array();
   }
 
+  /** Marks every status in saved books as known or not, and returns those. */
+  public static byte[] markStatuses(int symbols, byte[] saved, boolean known) {
+    for (int i = 0; i < symbols; i++) {
+      saved[i] = (byte) (known ? saved[i] & ~STATUS_UNKNOWN : saved[i] | STATUS_UNKNOWN);
+    }
+    return saved;
+  }
+
   /** Takes what {@link #save} gave, into empty books that were made in the same order. */
   public void restore(int symbols, byte[] saved) {
     ByteBuffer in = ByteBuffer.wrap(saved);
     for (int i = 0; i < symbols; i++) {
-      tops.get(i).halts = in.get();
+      int flags = in.get();
+      tops.get(i).halts = flags & ~STATUS_UNKNOWN;
+      tops.get(i).statusUnknown = (flags & STATUS_UNKNOWN) != 0;
     }
     while (in.hasRemaining()) {
       add(

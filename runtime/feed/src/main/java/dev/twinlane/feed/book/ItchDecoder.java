@@ -9,12 +9,15 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.agrona.DirectBuffer;
 import org.agrona.collections.Long2LongHashMap;
 
 /** Applies Nasdaq TotalView-ITCH 5.0 messages to books. */
 public final class ItchDecoder {
   public static final long DAY_NS = TimeUnit.DAYS.toNanos(1);
   public static final int SYMBOL_BYTES = 8;
+  public static final int HEADER_BYTES = 11;
+  private static final long TIME_BITS = 0xffff_ffff_ffffL;
 
   /** By type. A table, since a switch would cost a mispredicted branch for most messages. */
   private static final int[] LENGTHS = IntStream.range(0, 256).map(ItchDecoder::lengthOf).toArray();
@@ -70,6 +73,11 @@ public final class ItchDecoder {
     expectedCount = 0;
   }
 
+  /** Returns the time since midnight of a message of at least {@link #HEADER_BYTES}. */
+  public static long sinceMidnightNs(DirectBuffer buffer, int offset) {
+    return buffer.getLong(offset + 3, ByteOrder.BIG_ENDIAN) & TIME_BITS;
+  }
+
   /** Applies the message at {@code offset}, or throws {@link MalformedException}. */
   public void decode(byte[] packet, int offset, int length) {
     bytes = packet;
@@ -84,7 +92,7 @@ public final class ItchDecoder {
       throw new MalformedException(
           "type " + type + " has " + expected + " bytes in ITCH 5.0, not " + length);
     }
-    long sinceMidnightNs = longAt(3) & 0xffff_ffff_ffffL;
+    long sinceMidnightNs = longAt(3) & TIME_BITS;
     MalformedException.check(sinceMidnightNs < DAY_NS, "the time is past midnight");
     long timeNs = clock.applyAsLong(sinceMidnightNs);
     books.advanceTo(timeNs);

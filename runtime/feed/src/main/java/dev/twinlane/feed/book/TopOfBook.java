@@ -23,6 +23,9 @@ public final class TopOfBook {
   /** One bit for each {@link Halt}. */
   int halts;
 
+  /** Whether a live feed has yet to name the status, or may have done so in a lost message. */
+  boolean statusUnknown;
+
   public TopOfBook(int symbol, TickSink sink) {
     this.symbol = symbol;
     this.sink = sink;
@@ -64,6 +67,7 @@ public final class TopOfBook {
 
   /** Ends every halt but an operational one, and begins another unless {@code cause} is null. */
   void setTradingAction(long timeNs, @Nullable Halt cause) {
+    statusUnknown = false;
     setHalts(timeNs, (halts & bit(Halt.OPERATIONAL)) | (cause == null ? 0 : bit(cause)));
   }
 
@@ -76,7 +80,9 @@ public final class TopOfBook {
 
   void tellStatus(long timeNs) {
     TradingStatus status = TradingStatus.HALTED;
-    if (halts == 0) {
+    if (statusUnknown) {
+      status = TradingStatus.UNKNOWN;
+    } else if (halts == 0) {
       status = TradingStatus.TRADING;
     } else if (halts == bit(Halt.VOLATILITY)) {
       status = TradingStatus.PAUSED;

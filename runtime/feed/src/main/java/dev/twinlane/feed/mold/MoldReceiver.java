@@ -36,6 +36,7 @@ public final class MoldReceiver {
   private final ByteBuffer packet = ByteBuffer.allocate(Datagrams.MAX_BYTES);
   private final Messages messages = new Messages();
   private final TreeMap<Long, byte[]> waiting = new TreeMap<>();
+  private final byte[] offeredName = new byte[MoldPacket.SESSION_BYTES];
   private long waitingBytes;
   private String session = "";
   private byte[] sessionBytes = new byte[0];
@@ -69,15 +70,21 @@ public final class MoldReceiver {
     return ended;
   }
 
+  /** Starts at the first message of a session, which may have the present one's name. */
+  public void begin(String newSession) {
+    session = newSession;
+    sessionBytes = newSession.getBytes(StandardCharsets.ISO_8859_1);
+    waiting.clear();
+    waitingBytes = 0;
+    published = 1;
+    ended = false;
+    recent.restartAt(1);
+  }
+
   /** Goes on from a message of this or another session. */
   public void moveTo(String newSession, long number) {
     if (!newSession.equals(session)) {
-      session = newSession;
-      sessionBytes = newSession.getBytes(StandardCharsets.ISO_8859_1);
-      waiting.clear();
-      waitingBytes = 0;
-      published = number;
-      ended = false;
+      begin(newSession);
     }
     onPublished(number);
     recent.restartAt(number);
@@ -105,14 +112,19 @@ public final class MoldReceiver {
     return end < published ? published : start;
   }
 
+  /** Reads the name in a packet that has a whole header. */
+  public boolean isOfThisSession(DirectBuffer buffer, int offset) {
+    buffer.getBytes(offset, offeredName);
+    return Arrays.equals(offeredName, sessionBytes);
+  }
+
   public Verdict take(DirectBuffer buffer, int offset, int length) {
     byte[] bytes = packet.clear().limit(length).array();
     buffer.getBytes(offset, bytes, 0, Math.min(length, MoldPacket.HEADER_BYTES));
     if (!MoldPacket.hasHeader(packet)) {
       return Verdict.MALFORMED;
     }
-    boolean ours =
-        Arrays.equals(bytes, 0, MoldPacket.SESSION_BYTES, sessionBytes, 0, sessionBytes.length);
+    boolean ours = isOfThisSession(buffer, offset);
     long number = MoldPacket.number(packet);
     int count = MoldPacket.messages(packet);
     if (ours && count > 0 && number + count <= next()) {
