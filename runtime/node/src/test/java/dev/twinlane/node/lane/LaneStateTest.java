@@ -3,6 +3,7 @@ package dev.twinlane.node.lane;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.twinlane.fakes.HangGuard;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.lane.state.GrantState;
@@ -10,6 +11,7 @@ import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.StreamMessage;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -55,6 +57,15 @@ class LaneStateTest {
     log.commitCancellation(0, epoch, 0);
 
     assertThat(log.strategy(0).right.cancellations()).isEqualTo(3);
+  }
+
+  /** At a quadratic cost, it takes minutes. */
+  @Test
+  void aBurstOfCancellationsEndsAndCountsEachOnce() throws Throwable {
+    HangGuard.run(Duration.ofSeconds(30), () -> log.commitBurstOfCancellations(0, epoch, 150_000));
+    log.commitBurstOfCancellations(0, epoch, 10);
+
+    assertThat(log.strategy(0).right.cancellations()).isEqualTo(150_000);
   }
 
   @Test

@@ -99,6 +99,22 @@ final class SoloLog implements ReplicatedLog {
     commit();
   }
 
+  /** Cancels the intents from 1 on, while the first is still in the holder's outbox. */
+  void commitBurstOfCancellations(int strategy, long epoch, int count) {
+    UnsafeBuffer frame = new UnsafeBuffer(new byte[Report.BYTES]);
+    Report report = new Report();
+    report.read(report(Report.Type.CANCELLED_UNSENT, strategy, epoch, 1), 0, Report.BYTES);
+    for (int id = 1; id <= count; id++) {
+      report.order.id = id;
+      report.write(frame, 0);
+      appender.add(frame, 0, frame.capacity());
+      if (id % 100 == 0) {
+        commit();
+      }
+    }
+    commit();
+  }
+
   /** Commits, and returns the log's entries of one type. */
   <T extends Entry> List<T> entries(Class<T> type) {
     commit();

@@ -3,9 +3,8 @@ package dev.twinlane.node.lane.state;
 import dev.twinlane.io.Since;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.Entry;
-import java.util.Collections;
+import java.util.Collection;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * A strategy's last grant.
@@ -14,7 +13,8 @@ import java.util.stream.Stream;
  * @param fenced whether the exchange's answer to its fence is in the log
  * @param cancellations how many intents were cancelled unsent, under any grant
  * @param repeatable the intents that were cancelled under this grant and may still be in its
- *     holder's outbox, in rising order. A holder that misses the news proposes them again
+ *     holder's outbox, in rising order. A holder that misses the news proposes them again. Only
+ *     summaries fill it in; {@link StrategyRecord} has the live set
  */
 public record GrantState(
     long epoch,
@@ -43,22 +43,12 @@ public record GrantState(
     return new GrantState(epoch, site, 0, fenced, false, cancellations, repeatable);
   }
 
-  boolean hasCancelled(long id) {
-    return Collections.binarySearch(repeatable, id) >= 0;
+  GrantState withCancelled(int intents) {
+    return new GrantState(
+        epoch, site, holder, fenced, recalled, cancellations + intents, repeatable);
   }
 
-  /**
-   * Counts the cancellation of an intent and its legs.
-   *
-   * @param oldestId the oldest intent that the holder may cancel again, or 0 if it does not say
-   */
-  GrantState withCancelled(long id, int intents, long oldestId) {
-    List<Long> kept =
-        oldestId == 0
-            ? List.of()
-            : Stream.concat(repeatable.stream().filter(one -> one >= oldestId), Stream.of(id))
-                .sorted()
-                .toList();
-    return new GrantState(epoch, site, holder, fenced, recalled, cancellations + intents, kept);
+  GrantState withRepeatable(Collection<Long> ids) {
+    return new GrantState(epoch, site, holder, fenced, recalled, cancellations, List.copyOf(ids));
   }
 }

@@ -374,8 +374,7 @@ public final class LaneState {
     } else if (report.epoch == strategy.right.epoch() && report.type == Report.Type.FENCED) {
       strategy.right = strategy.right.withFence();
     } else if (report.epoch == strategy.right.epoch() && !fromExchange) {
-      if (!strategy.right.hasCancelled(report.order.id)) {
-        strategy.right = strategy.right.withCancelled(report.order.id, intents, report.sequence);
+      if (strategy.countCancelled(report.order.id, intents, report.sequence)) {
         strategy.mishaps =
             strategy.mishaps.withCancellation(position, timeNs, intents, report.order.causeTimeNs);
         if (report.unsent() != Report.Unsent.HALTED) {

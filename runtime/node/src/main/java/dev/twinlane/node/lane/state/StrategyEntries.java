@@ -28,6 +28,7 @@ final class StrategyEntries {
           grant.strategy(),
           strategy -> {
             strategy.right = strategy.right.granted(state.position, grant);
+            strategy.repeatable.clear();
             strategy.whyGranted = grant.reason();
           });
     } else if (entry instanceof Entry.Recall recall) {

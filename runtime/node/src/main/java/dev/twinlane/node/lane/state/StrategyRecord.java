@@ -16,8 +16,10 @@ import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.PeakLoad;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -29,6 +31,9 @@ public final class StrategyRecord {
   public final long deployedAt;
   public ChangeHistory changes;
   public GrantState right = GrantState.NONE;
+
+  /** See {@link GrantState#repeatable}. */
+  final NavigableSet<Long> repeatable = new TreeSet<>();
 
   /** The reason for the last grant that this process has read. Summaries do not store it. */
   public MoveReason whyGranted = MoveReason.NONE;
@@ -96,7 +101,8 @@ public final class StrategyRecord {
     deployment = saved.deployment();
     deployedAt = saved.deployedAt();
     changes = saved.changes();
-    right = saved.right();
+    right = saved.right().withRepeatable(List.of());
+    repeatable.addAll(saved.right().repeatable());
     hold = saved.hold();
     agreement = saved.agreement();
     mishaps = saved.mishaps();
@@ -117,7 +123,7 @@ public final class StrategyRecord {
         deployment,
         deployedAt,
         changes,
-        right,
+        right.withRepeatable(repeatable),
         hold,
         agreement,
         mishaps,
@@ -405,5 +411,23 @@ public final class StrategyRecord {
   private static long covered(Entry.SnapshotsHeld snapshots, long start) {
     // Log may be deleted only behind a trusted snapshot, because a rebuild goes back to that.
     return Math.max(start, Math.min(snapshots.older(), snapshots.trusted()));
+  }
+
+  /**
+   * Counts the cancellation of an intent and its legs, and returns false if that is a repeat.
+   *
+   * @param oldestId the oldest intent that the holder may cancel again, or 0 if it does not say
+   */
+  boolean countCancelled(long id, int intents, long oldestId) {
+    if (repeatable.contains(id)) {
+      return false;
+    } else if (oldestId == 0) {
+      repeatable.clear();
+    } else {
+      repeatable.headSet(oldestId).clear();
+      repeatable.add(id);
+    }
+    right = right.withCancelled(intents);
+    return true;
   }
 }
