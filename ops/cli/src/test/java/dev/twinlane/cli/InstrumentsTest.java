@@ -1,17 +1,25 @@
 package dev.twinlane.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.twinlane.admin.client.Credentials;
 import dev.twinlane.admin.client.Operator;
 import dev.twinlane.io.Names;
+import dev.twinlane.node.admin.DeployMessage;
 import dev.twinlane.server.Venue;
+import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Instrument;
+import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.Lineage;
 import dev.twinlane.wire.SymbolTable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
@@ -39,17 +47,21 @@ class InstrumentsTest extends DashboardRig {
     String deploy = "deploy --class Holder --home north" + cluster.jar("holder", "Holder", HOLDER);
     cluster.run(deploy + " --name book --symbols S3,ZN,SPREAD").succeeded();
     cluster.run(deploy + " --name gone --symbols S3,ZN").succeeded();
+    cluster.run(deploy + " --name flat --symbols S3").succeeded();
+    cluster.run("retire flat").succeeded();
     cluster.run(deploy + " --name mover --symbols S3,SPREAD").succeeded();
     cluster.run("set-positions mover S3=10@30 SPREAD=2@-0.5").succeeded();
     tradesContracts();
     renamesAndSplits();
     refusesMistakes();
+    refusesADeploymentOnOldTerms();
     splitAtTheVenueAlone(directory, 3, 7, false);
     cluster.await("positions gone", " 700 ");
     splitAtTheVenueAlone(directory, 3, 2, false);
     outlastsTheExchange();
     assertThat(cluster.run("positions gone").out()).containsPattern("META +200 ");
     opensBeforeADeskCanFinishASplit();
+    opensThoughAMovingStrategyLacksAChange();
     assertThat(chromium.mishaps).isEmpty();
   }
 
@@ -91,7 +103,7 @@ class InstrumentsTest extends DashboardRig {
 
   private void renamesAndSplits() throws InterruptedException {
     assertThat(cluster.run("symbol rename S3 META").succeeded())
-        .contains("book knows", "gone knows");
+        .contains("book knows", "gone knows", "flat knows");
     cluster.run("order book buy 1 META --market").succeeded();
     cluster.run("symbol split META 3:1").refused("while the market is closed");
     cluster.run("close-market").succeeded();
@@ -119,6 +131,70 @@ class InstrumentsTest extends DashboardRig {
         .containsPattern("book +META +15 ")
         .containsPattern("mover +META +100 ")
         .containsPattern("gone +META +1000 ");
+  }
+
+  private void refusesADeploymentOnOldTerms() throws IOException {
+    try (Operator operator = new Operator(directory, Names.OPERATOR)) {
+      Duration timeout = Duration.ofSeconds(60);
+      Deployment book =
+          operator
+              .askProvenLeader(
+                  0,
+                  new DeployMessage.Describe(numberOfBook(operator)),
+                  DeployMessage.Description.class,
+                  timeout)
+              .deployment();
+      Deployment slow =
+          new Deployment(
+                  90,
+                  "slow",
+                  0,
+                  book.home(),
+                  1,
+                  book.jarHash(),
+                  "Holder",
+                  Map.of(),
+                  new int[] {3},
+                  book.stateBytes(),
+                  book.limits())
+              .with(draft -> draft.describeSymbols(symbol -> Optional.of(book.described().get(0))));
+
+      cluster.run("symbol set META --lot-size 2").succeeded();
+
+      assertThatThrownBy(() -> operator.command(0, List.of(new Entry.Deploy(slow, "ann")), timeout))
+          .hasMessageContaining("META was changed meanwhile");
+    }
+  }
+
+  private void opensThoughAMovingStrategyLacksAChange() throws IOException, InterruptedException {
+    cluster.run("close-market").succeeded();
+    cluster.await("symbol split META 4:1", "is split 4:1");
+    cluster.run("set-positions flat META=400@25").succeeded();
+    try (Operator operator = new Operator(directory, Names.OPERATOR)) {
+      operator.command(
+          0,
+          List.of(new LaneChange.Leave(numberOfBook(operator), 1, "ann")),
+          Duration.ofSeconds(60));
+    }
+    assertThat(cluster.run("symbol set META --lot-size 1").err()).contains("on its way");
+
+    cluster.run("open-market").succeeded();
+
+    assertThat(cluster.run("symbols").toString()).contains("META has other terms in book;");
+    assertThat(cluster.run("positions flat").out()).containsPattern("META +400 ");
+  }
+
+  private static int numberOfBook(Operator operator) throws IOException {
+    return operator
+        .surveyWhenLed(Duration.ofSeconds(60))
+        .lane(0)
+        .orElseThrow()
+        .strategies()
+        .stream()
+        .filter(one -> one.name().equals("book"))
+        .findAny()
+        .orElseThrow()
+        .strategy();
   }
 
   /** Does as much as a command whose desk dies halfway, and perhaps then as a calendar does. */

@@ -62,7 +62,10 @@ final class RelistingWatch implements AutoCloseable {
         finishedRevision = revision;
       } else if (lacking.equals(before)) {
         // A command that was still at work would have got further.
-        relisting.finish();
+        List<String> left = relisting.finish();
+        if (!left.isEmpty()) {
+          throw new IOException(String.join("; ", left));
+        }
       }
       trouble = "";
     } catch (IOException | RuntimeException failure) {

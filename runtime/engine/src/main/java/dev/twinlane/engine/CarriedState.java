@@ -6,6 +6,7 @@ import dev.twinlane.engine.orders.Holding;
 import dev.twinlane.engine.orders.ManualBooks;
 import dev.twinlane.engine.orders.Positions;
 import dev.twinlane.engine.orders.SignalTally;
+import dev.twinlane.engine.orders.Splitter;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -16,7 +17,8 @@ import java.util.List;
  * SavedState#DATA_SET}. It holds no order ID, epoch or position of the log.
  *
  * <p>It is little-endian words: a head, the timers, untold manual trades, a row of books for each
- * symbol, the linked groups, and the strategy's own state. Zeros at the end may be left out.
+ * symbol, the linked groups, what it keeps of splits, and the strategy's own state. Zeros at the
+ * end may be left out.
  */
 public final class CarriedState {
   private static final long FORMAT = 0x31_4755_4c4c_54L; // "TLLUG1"
@@ -53,6 +55,7 @@ public final class CarriedState {
   private final Ledger ledger;
   private final Region state;
   private final long groupsAt;
+  private final long splitsAt;
   private final long stateAt;
 
   public CarriedState(Replica replica) {
@@ -60,7 +63,9 @@ public final class CarriedState {
     ledger = replica.ledger();
     state = SavedState.stateOf(replica);
     groupsAt = place(ledger.subscription.symbolCount(), Column.HELD);
-    stateAt = groupsAt + ledger.groupTable.portableWords();
+    splitsAt = groupsAt + ledger.groupTable.portableWords();
+    long splitWords = Splitter.words(replica.deployment());
+    stateAt = splitsAt + (ledger.fields.follows(Rule.SPLITS_CONVERT_ALL) ? splitWords : 0);
   }
 
   /** Returns the position at which the replica was frozen, or 0. */
@@ -104,6 +109,8 @@ public final class CarriedState {
   private long word(long index) {
     if (index >= stateAt) {
       return state.get(index - stateAt);
+    } else if (index >= splitsAt) {
+      return ledger.splits.portableWord(index - splitsAt);
     } else if (index >= groupsAt) {
       return ledger.groupTable.portableWord(index - groupsAt);
     } else if (index >= BOOKS) {
@@ -146,6 +153,9 @@ public final class CarriedState {
 
   /** Fills a blank replica. Throws {@link IllegalStateException} if the luggage is another's. */
   static void unpack(DataSet saved, Replica blank) {
+    // The layout depends on the rules, and the first would count all that it holds as its own
+    // fills.
+    blank.ledger().adopt((int) word(saved, RULES), blank.deployment().carried());
     new CarriedState(blank).fillFrom(saved);
   }
 
@@ -154,8 +164,6 @@ public final class CarriedState {
         || word(saved, MARK) != SavedState.markWithSizes(replica.deployment())) {
       throw new IllegalStateException(SavedState.DATA_SET + " is another strategy's");
     }
-    // The first rules would count all that it holds by then as its own fills.
-    ledger.adopt((int) word(saved, RULES), replica.deployment().carried());
     ledger.signals.takeOver(index -> word(saved, SIGNALS + index));
     for (int i = 0; i < FIELDS.size(); i++) {
       ledger.fields.set(FIELDS.get(i), word(saved, FIRST_FIELD + i));
@@ -177,6 +185,7 @@ public final class CarriedState {
     }
     ledger.manual.takeOver(index -> word(saved, MANUAL + index));
     ledger.groupTable.takeOver(index -> word(saved, groupsAt + index));
+    ledger.splits.takeOver(index -> splitsAt + index < stateAt ? word(saved, splitsAt + index) : 0);
     for (long i = stateAt; i < saved.bytes() / Long.BYTES; i++) {
       state.update(i - stateAt, saved.longAt(i));
     }

@@ -167,6 +167,8 @@ final class LaneEvents {
       freeze(leave.lane() != replica.deployment().lane());
     } else if (entry instanceof LaneChange.Left left) {
       fields.set(Field.SUCCESSOR, left.successor());
+    } else if (entry instanceof LaneChange.LateReport late) {
+      replica.bookkeeper().report(late);
     } else if (entry instanceof Entry.LateStart start) {
       runner.waitForPrices(start.pricesByNs());
       // A strategy from another lane still has prices, but missed ticks on the way.
@@ -353,7 +355,7 @@ final class LaneEvents {
   private boolean tellMissedReports() {
     MissedReports missed = ledger.missed;
     long lastId = fields.firstIdAt(runner.cursor().position) + REQUESTS_IN_CATCHING_UP - 1;
-    while (!runner.isFaulted() && !runner.isWaiting() && !missed.isEmpty()) {
+    while (!runner.isFaulted() && !runner.isWaiting() && hasMissedReports()) {
       if (fields.get(Field.LAST_SAVED_ID) >= lastId
           || ledger.restraints.isPaused()
           || !desk.hasRateFor(REQUESTS_IN_CATCHING_UP)) {
@@ -373,6 +375,13 @@ final class LaneEvents {
       }
     }
     return false;
+  }
+
+  private boolean hasMissedReports() {
+    if (fields.follows(Rule.SPLITS_CONVERT_ALL)) {
+      ledger.missed.skipEmptyTrades();
+    }
+    return !ledger.missed.isEmpty();
   }
 
   /** Tells the strategy of an open or a close only once, though the log may repeat an open. */

@@ -1,6 +1,5 @@
 package dev.twinlane.engine;
 
-import dev.twinlane.api.Side;
 import dev.twinlane.engine.former.GuessedGroups;
 import dev.twinlane.engine.orders.DenialTally;
 import dev.twinlane.engine.orders.ExactBooks;
@@ -15,10 +14,10 @@ import dev.twinlane.engine.orders.OpenOrders;
 import dev.twinlane.engine.orders.Positions;
 import dev.twinlane.engine.orders.RecentFills;
 import dev.twinlane.engine.orders.ShareCheck;
-import dev.twinlane.engine.orders.ShareSplits;
 import dev.twinlane.engine.orders.Shares;
 import dev.twinlane.engine.orders.SignalTally;
 import dev.twinlane.engine.orders.SortedRows;
+import dev.twinlane.engine.orders.Splitter;
 import dev.twinlane.engine.orders.UsageReporter;
 import dev.twinlane.state.Memory;
 import dev.twinlane.wire.Deployment;
@@ -29,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The runtime's part of a replica's memory: a head, which the strategy's own state follows, and a
@@ -59,7 +59,7 @@ public final class Ledger {
   final Region ration;
   final HeldTicks heldTicks;
   final SessionHours hours;
-  final ShareSplits splits;
+  public final Splitter splits;
   public final SignalTally signals;
   public final ManualBooks manual;
 
@@ -108,7 +108,7 @@ public final class Ledger {
         new HeldTicks(
             takeFromTail(HeldTicks.rowWords(symbols)), takeFromTail(HeldTicks.markWords(symbols)));
     hours = new SessionHours(takeFromTail(SessionHours.WORDS));
-    splits = new ShareSplits(takeFromTail(ShareSplits.words(symbols)), positions);
+    splits = new Splitter(this, deployment, this::takeFromTail);
     usageReporter = new UsageReporter(this);
     subscription.parameterUse.refuseLateReadsWhile(() -> fields.follows(Rule.EXACT_PARAMETERS));
   }
@@ -144,7 +144,7 @@ public final class Ledger {
             + HeldTicks.rowWords(symbols)
             + HeldTicks.markWords(symbols)
             + SessionHours.WORDS
-            + ShareSplits.words(symbols)
+            + Splitter.words(deployment)
             + SignalTally.COUNT_WORDS
             + SignalTally.RUN_WORDS
             + ManualBooks.words(symbols, deployment.limits().openOrders()));
@@ -185,13 +185,16 @@ public final class Ledger {
 
   /** Returns the tables whose sizes depend on the limit on open orders. */
   private List<SortedRows> tables() {
-    return List.of(
-        intents.rows,
-        orders.rows,
-        groupTable.rows,
-        missed.rows,
-        recentFills.rows,
-        manual.orders.rows);
+    return Stream.concat(
+            splits.tables(),
+            Stream.of(
+                intents.rows,
+                orders.rows,
+                groupTable.rows,
+                missed.rows,
+                recentFills.rows,
+                manual.orders.rows))
+        .toList();
   }
 
   /** Follows a version of the rules from here on, unless it follows a later one. */
@@ -245,6 +248,7 @@ public final class Ledger {
   }
 
   void beginDay() {
+    splits.beginDay();
     if (fields.follows(Rule.QUOTES_AGE_OVERNIGHT)) {
       prices.ageQuotes();
     }
@@ -278,7 +282,6 @@ public final class Ledger {
       if (!open) {
         positions.foldFills(symbol, prices.last(symbol));
       }
-      splits.forget(symbol);
       long before = positions.held(symbol);
       if (action == Entry.Change.Action.SPLIT_POSITIONS) {
         bookSplit(symbol, held, open);
@@ -286,6 +289,9 @@ public final class Ledger {
         positions.setStartOfDay(symbol, held.quantity(), held.price());
       }
       added[symbol] = positions.held(symbol) - before;
+      if (added[symbol] != 0 || !fields.follows(Rule.SPLITS_CONVERT_ALL)) {
+        splits.forgetFraction(symbol);
+      }
     }
     if (alone || (open && fields.follows(Rule.HEDGES_FOLLOW_GROUPS))) {
       groups().onCorrection(added);
@@ -321,20 +327,6 @@ public final class Ledger {
     } else {
       prices.forget(symbol);
     }
-  }
-
-  /** Turns a symbol's shares and prices into new ones, between two days. */
-  void split(int symbol, long newShares, long oldShares) {
-    if (fields.get(ReplicaFields.Field.MARKET_OPEN) != 0
-        || positions.working(symbol, Side.BUY) + positions.working(symbol, Side.SELL) != 0) {
-      throw new IllegalStateException("its orders of the day have yet to end; try again shortly");
-    }
-    long lastBefore = prices.last(symbol);
-    prices.split(symbol, (double) oldShares / (double) newShares);
-    splits.split(symbol, newShares, oldShares, lastBefore);
-    positions.foldFills(symbol, prices.last(symbol));
-    groupTable.split(symbol, (double) newShares / (double) oldShares);
-    shareCheck.forgetSums();
   }
 
   /** Books start-of-day positions as trades, which is how version 0 of the rules changes them. */

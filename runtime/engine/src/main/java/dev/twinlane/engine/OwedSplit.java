@@ -27,11 +27,8 @@ record OwedSplit(int symbol, long newShares, long oldShares, boolean corrects) {
             !undone.equals(Lineage.Split.NONE)));
   }
 
-  void book(Ledger ledger) {
-    if (!corrects) {
-      ledger.splits.forget(symbol);
-    }
-    ledger.split(symbol, newShares, oldShares);
+  void book(Runner runner, Ledger ledger) {
+    ledger.splits.split(symbol, newShares, oldShares, corrects, runner.position(), runner.timeNs());
   }
 
   void tell(Strategy code, Context context) {
@@ -40,15 +37,15 @@ record OwedSplit(int symbol, long newShares, long oldShares, boolean corrects) {
 
   /** Books and tells it with no change around it. If either fails, the strategy faults. */
   void catchUp(Runner runner, Ledger ledger) {
-    if (runner.prepareOrFault("the open", (code, context) -> bookOrName(ledger))
+    if (runner.prepareOrFault("the open", (code, context) -> bookOrName(runner, ledger))
         && ledger.fields.get(ReplicaFields.Field.STARTED) != 0) {
       runner.prepareOrFault("onSplit", this::tell);
     }
   }
 
-  private void bookOrName(Ledger ledger) {
+  private void bookOrName(Runner runner, Ledger ledger) {
     try {
-      book(ledger);
+      book(runner, ledger);
     } catch (IllegalStateException | IllegalArgumentException | ArithmeticException refused) {
       throw new IllegalStateException(
           "the split of %s is not booked; give set-positions --split, and then resume"

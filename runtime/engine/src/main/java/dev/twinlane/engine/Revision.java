@@ -174,7 +174,7 @@ final class Revision {
               owed -> {
                 step = "booking a split";
                 booking = true;
-                owed.book(ledger);
+                owed.book(made.runner(), ledger);
                 booking = false;
                 step = "onSplit";
                 if (started) {
@@ -287,6 +287,7 @@ final class Revision {
     Ledger ledger = made.ledger();
     ledger.memory.commit();
     ledger.forgetQuotesMissedUnder(old.subscription());
+    ledger.splits.limits.onChangedFrom(old.deployment().limits());
     made.log().continueFrom(old.log());
     DeploymentRecord.write(ledger.memory, next);
     ledger.fields.set(ReplicaFields.Field.STARTED, 1);

@@ -6,8 +6,10 @@ import dev.twinlane.api.Context;
 import dev.twinlane.api.Reason;
 import dev.twinlane.api.Side;
 import dev.twinlane.engine.orders.Holding;
+import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Draft;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Guards;
 import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Records;
@@ -74,7 +76,13 @@ class AfterthoughtTest {
   }
 
   @Test
-  void aBustAfterAChangeOfLanesLeavesJustTheDifferenceInTheOldBooks() {
+  void underTheFormerRulesABustAfterAChangeOfLanesLeavesTheDifferenceInTheOldBooks() {
+    Rig rig =
+        new Rig(
+            Deployment.Limits.DEFAULTS,
+            Guards.DEFAULTS.withBand(Guards.MOST_BPS),
+            Rig.SYMBOL_IDS,
+            LaneChange.SINCE);
     trade(rig, Side.BUY, 30, 700);
     Order doomed = trade(rig, Side.BUY, 100, 500);
     int strategy = rig.replica.strategy();

@@ -13,10 +13,14 @@ import dev.twinlane.wire.Draft;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Guards;
 import dev.twinlane.wire.Instrument;
+import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.Lineage;
+import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Pricing;
+import dev.twinlane.wire.Records;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Sequences;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -205,6 +209,157 @@ class ContractsTest {
     assertThatThrownBy(() -> finer.checkFollows(before)).hasMessageContaining("for life");
   }
 
+  @Test
+  void aBustOfAFillFromBeforeSplitsCountsInNewShares() {
+    holdOvernight(100);
+    Order first = rig.last();
+    split(1, 1, 1, 10);
+    session(2, true);
+    trade(Side.BUY, 7, Prices.of(300));
+    session(2, false);
+    split(2, 2, 3, 1);
+
+    bust(first);
+
+    assertThat(books()).isEqualTo(new Holding(Rig.SYMBOL_IDS[1], 21, Prices.of(2100), 0));
+    assertThat(rig.heard).endsWith("bust NEW 30 leaves=0 tag=0");
+  }
+
+  @Test
+  void aBustTakesBackItsPartOfTheFractionThatASplitClosed() {
+    describe(SHARE);
+    session(1, true);
+    rig.priceSecond(Prices.of(30));
+    trade(Side.BUY, 96, Prices.of(30));
+    Order large = rig.last();
+    trade(Side.BUY, 7, Prices.of(30));
+    rig.priceSecond(Prices.of(33));
+    session(1, false);
+    split(1, 1, 1, 10);
+
+    bust(rig.last());
+    assertThat(books().quantity()).isEqualTo(9);
+    split(2, 1, 1, 1);
+    assertThat(books()).isEqualTo(new Holding(Rig.SYMBOL_IDS[1], 96, Prices.of(2880), 0));
+    split(3, 1, 1, 10);
+    bust(large);
+    assertThat(books()).isEqualTo(new Holding(Rig.SYMBOL_IDS[1], 0, 0, 0));
+  }
+
+  @Test
+  void fillsThatWereMissedOverASplitAreHeardInNewShares() {
+    describe(SHARE);
+    session(1, true);
+    rig.priceSecond(Prices.of(30));
+    assertThat(buy(25, Prices.of(30))).isEqualTo(Denial.NONE);
+    Order order = rig.last();
+    rig.report(Report.Type.ACCEPTED, order);
+    rig.tick(context -> context.position(99));
+    rig.fill(order, 6, 19);
+    rig.fill(order, 16, 3);
+    rig.fill(order, 3, 0);
+    session(1, false);
+    for (int oldShares : List.of(1000, 10)) {
+      Lineage lineage = Lineage.NONE.at(1).with(new Lineage.Split(1, 1, oldShares));
+      revise(SHARE.with(lineage));
+    }
+    rig.heard.clear();
+
+    rig.change(Entry.Change.Action.RESUME, draft -> {});
+    session(2, true);
+
+    assertThat(rig.heard)
+        .startsWith("fill NEW 2 leaves=1 tag=0", "cancelled NEW 0 leaves=0 tag=0", "close true");
+  }
+
+  @Test
+  void aSplitConvertsLimitsInSharesUntilTheyAreSetAnew() {
+    holdOvernight(100);
+    limitShares(200, 300);
+    split(1, 1, 1, 10);
+    session(2, true);
+
+    assertThat(buy(21, Prices.of(300))).isEqualTo(Denial.QUANTITY);
+    assertThat(buy(20, Prices.of(300))).isEqualTo(Denial.NONE);
+    assertThat(buy(1, Prices.of(300))).isEqualTo(Denial.POSITION);
+    assertThat(rig.<Denial>ask(context -> context.buy(0, 200, 100).denial()))
+        .isEqualTo(Denial.NONE);
+
+    limitShares(200, 60);
+    assertThat(buy(21, Prices.of(300))).isEqualTo(Denial.QUANTITY);
+    assertThat(buy(20, Prices.of(300))).isEqualTo(Denial.NONE);
+  }
+
+  @Test
+  void aCorrectedSplitStartsFromThePricesAndLegsAsTheyWere() {
+    describe(SHARE);
+    session(1, true);
+    rig.priceSecond(150);
+    rig.tick(context -> context.order(Side.BUY, 1, 10, 150).add(Side.SELL, 0, 10, 100).send());
+    rig.intents.forEach(leg -> rig.report(Report.Type.ACCEPTED, leg));
+    rig.fill(rig.intents.get(0), 10, 0);
+    rig.report(Report.Type.CANCELLED, rig.last());
+    session(1, false);
+
+    split(1, 1, 100, 1);
+    split(2, 1, 1, 40);
+    split(3, 1, 2, 1);
+
+    assertThat(rig.replica.ledger().prices.last(1)).isEqualTo(75);
+    var leg = rig.replica.ledger().groups().list().get(0).legs().get(0);
+    assertThat(List.of(leg.shares(), leg.filled())).containsOnly(20L);
+  }
+
+  @Test
+  void aClosedFractionComesBackAfterAChangeOfLanesAndPositionsThatLeaveItAlone() {
+    holdOvernight(105);
+    split(1, 1, 1, 10);
+    rig.changeLanes();
+    rig.change(
+        Entry.Change.Action.SET_POSITIONS,
+        draft ->
+            draft.carry(List.of(new Deployment.Carried(Rig.SYMBOL_IDS[1], 10, Prices.of(300)))));
+
+    split(2, 1, 10, 1);
+
+    assertThat(books()).isEqualTo(new Holding(Rig.SYMBOL_IDS[1], 1050, Prices.of(3150), 0));
+  }
+
+  @Test
+  void aBustAfterAChangeOfLanesCountsOnceAndForTheSuccessorAlone() {
+    holdOvernight(100);
+    split(1, 1, 2, 1);
+    rig.apply(rig.log.entry(new LaneChange.Left(Rig.STRATEGY, 1, 9, "ann")));
+    bust(rig.last());
+    byte[] record = rig.log.records.get(rig.log.records.size() - 1);
+    assertThat(books().quantity()).isEqualTo(200);
+
+    rig.changeLanes();
+    var late =
+        new LaneChange.LateReport(
+            Rig.STRATEGY, 1, Arrays.copyOfRange(record, Records.body(0), record.length));
+    rig.apply(rig.log.entry(late));
+    rig.apply(rig.log.entry(late));
+
+    assertThat(books()).isEqualTo(new Holding(Rig.SYMBOL_IDS[1], 0, 0, 0));
+    assertThat(rig.heard).containsOnlyOnce("bust NEW 200 leaves=0 tag=0");
+    assertThat(rig.replica.contradiction()).isEmpty();
+  }
+
+  private void limitShares(long quantity, long position) {
+    rig.change(
+        Entry.Change.Action.REVISE,
+        draft -> draft.limits = new Deployment.Limits(500_000_000, quantity, position, 1024, 1024));
+  }
+
+  private void bust(Order order) {
+    rig.apply(rig.log.report(Report.Type.BUSTED, order, rig.replica.epoch(), order.quantity, 0));
+  }
+
+  private Holding books() {
+    return rig.replica.holdings().get(1);
+  }
+
   private void holdOvernight(long shares) {
     describe(SHARE);
     session(1, true);
@@ -229,12 +384,16 @@ class ContractsTest {
   }
 
   private void describe(Instrument second) {
+    revise(second);
+    assertThat(rig.replica.fault()).isEmpty();
+  }
+
+  private void revise(Instrument second) {
     rig.change(
         Entry.Change.Action.REVISE,
         draft ->
             draft.describeSymbols(
                 symbol -> Optional.of(second).filter(any -> symbol == Rig.SYMBOL_IDS[1])));
-    assertThat(rig.replica.fault()).isEmpty();
   }
 
   private Denial buy(long quantity, long price) {

@@ -3,6 +3,7 @@ package dev.twinlane.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.api.Context;
+import dev.twinlane.api.DataSet;
 import dev.twinlane.api.LongArray;
 import dev.twinlane.api.OrderEvent;
 import dev.twinlane.api.Setup;
@@ -10,6 +11,7 @@ import dev.twinlane.api.Strategy;
 import dev.twinlane.api.Tick;
 import dev.twinlane.api.TickKind;
 import dev.twinlane.engine.artifact.Artifacts;
+import dev.twinlane.engine.artifact.LoadedData;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Draft;
@@ -114,6 +116,16 @@ final class Rig implements Replayer.Listener {
     apply(log.entry(new Entry.Change(action, replica.deployment().with(edit), 1, "")));
     boolean retires = replica.deployment().with(edit).retired();
     replica = replica.revise(retires ? Artifacts.NONE : new Artifacts(Scripted::new, Map.of()));
+    replayer = new Replayer(List.of(replica), this);
+  }
+
+  /** Goes on with a replica that starts from this one's luggage. */
+  void changeLanes() {
+    CarriedState luggage = new CarriedState(replica);
+    DataSet saved = LoadedData.of(luggage.piece(0, (int) luggage.bytes()));
+    replica =
+        Replica.start(
+            replica.deployment(), log.position, new Scripted(), Map.of(SavedState.DATA_SET, saved));
     replayer = new Replayer(List.of(replica), this);
   }
 

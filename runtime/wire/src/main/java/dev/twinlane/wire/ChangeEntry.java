@@ -50,4 +50,15 @@ public sealed interface ChangeEntry extends Entry {
   @Tag(124)
   @Handling(from = WORKER, replicas = ONE, laneState = false, audited = false)
   record WoundUp(int strategy, long epoch) implements ChangeEntry, Addressed {}
+
+  /**
+   * The venue's table has taken a change of a symbol. From here on no strategy can take that symbol
+   * up on older terms, so all that lack the change are in the log before this.
+   */
+  @Tag(91)
+  @Handling(from = OPERATOR, replicas = NONE, laneState = true, audited = true)
+  record Relisted(SymbolTable changes) implements ChangeEntry {
+    /** The cluster version that brought it. */
+    public static final int SINCE = 4;
+  }
 }

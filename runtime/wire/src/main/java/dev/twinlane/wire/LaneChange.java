@@ -21,7 +21,10 @@ public sealed interface LaneChange extends Entry {
   /** The cluster version from which halts and reports follow a strategy to its new lane. */
   int FOLLOWED_SINCE = 4;
 
-  String operator();
+  /** Returns who asked for it, or empty for what log nodes do by themselves. */
+  default String operator() {
+    return "";
+  }
 
   /** Returns the name for a strategy that has left, which no deployment can have. */
   static String alias(Deployment deployment) {
@@ -54,6 +57,21 @@ public sealed interface LaneChange extends Entry {
   @Tag(98)
   @Handling(from = OPERATOR, replicas = NONE, laneState = false, audited = true)
   record Vacate(int strategy, String operator) implements LaneChange, Addressed {}
+
+  /**
+   * In the new lane, a trade that the venue has reported to the old one since {@link Left}. It
+   * counts only if it is the next.
+   *
+   * @param number counts the predecessor's late reports from 1
+   */
+  @Tag(89)
+  @Handling(from = Handling.Origin.LOG_NODE, replicas = ONE, laneState = true, audited = true)
+  record LateReport(int strategy, long number, byte[] report) implements LaneChange, Addressed {}
+
+  /** In the old lane: the new one has committed so many late reports. */
+  @Tag(90)
+  @Handling(from = Handling.Origin.LOG_NODE, replicas = NONE, laneState = true, audited = false)
+  record PassedOn(int strategy, long count) implements LaneChange {}
 
   /**
    * What a lane keeps of a strategy, beside what its replicas do.

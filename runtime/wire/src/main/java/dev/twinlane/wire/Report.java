@@ -10,6 +10,7 @@ import java.util.Arrays;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * News of an order, as the report stream and the log both carry it. Mutable and reusable.
@@ -211,6 +212,12 @@ public final class Report {
     return details.equals(Details.NONE)
         ? BYTES
         : BYTES + Details.CODEC.encode(details, buffer, offset + BYTES);
+  }
+
+  public static Report fromBytes(byte[] bytes) {
+    Report report = new Report();
+    report.readWithDetails(new UnsafeBuffer(bytes), 0, bytes.length);
+    return report;
   }
 
   public byte[] toBytes() {

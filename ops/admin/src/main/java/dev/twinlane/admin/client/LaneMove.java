@@ -81,7 +81,10 @@ public final class LaneMove {
     if (old.crossing().lane() != to) {
       throw new BadInputException("the move of " + present.name() + " was called off or overtaken");
     } else if (!old.crossing().hasLeft()) {
-      arrive(depart(old, successor));
+      Deployment packed = depart(old, successor);
+      old = passage(from, strategy);
+      // A report may have been logged just ahead of the departure.
+      arrive(old.crossing().reportedSince() ? ship(old, successor) : packed);
     } else if (!hasArrived(old.crossing())) {
       arrive(ship(old, successor.withNumber(old.crossing().successor())));
     }
@@ -137,8 +140,8 @@ public final class LaneMove {
     try (RandomAccessFile out = new RandomAccessFile(file.toFile(), "rw")) {
       for (int number = 0; (long) number * GetCarriedState.PIECE_BYTES < first.bytes(); number++) {
         CarriedStatePiece piece = number == 0 ? first : piece(old, number);
-        if (piece.day() != first.day()) {
-          throw new IOException("the market opened meanwhile");
+        if (piece.day() != first.day() || piece.bytes() != first.bytes()) {
+          throw new IOException("the market opened, or the cluster was finalized, meanwhile");
         }
         out.seek((long) number * GetCarriedState.PIECE_BYTES);
         out.write(piece.content());

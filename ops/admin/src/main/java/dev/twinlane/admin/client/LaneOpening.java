@@ -53,8 +53,7 @@ record LaneOpening(Operator operator, int lane, Duration timeout) {
   }
 
   private StandingOrders ordersIn(int asked) throws IOException {
-    List<String> leader = List.of(operator.provenLeader(asked, timeout));
-    return operator.insist(
-        leader, new LaneChangeMessage.GetStandingOrders(), StandingOrders.class, timeout, timeout);
+    return operator.askProvenLeader(
+        asked, new LaneChangeMessage.GetStandingOrders(), StandingOrders.class, timeout);
   }
 }

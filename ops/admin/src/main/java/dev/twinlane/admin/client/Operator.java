@@ -361,6 +361,12 @@ public final class Operator implements AutoCloseable {
     return askLeader(lane, nothing, timeout);
   }
 
+  /** Asks a log node that has all that its lane had committed before. */
+  public <T extends AdminMessage> T askProvenLeader(
+      int lane, AdminMessage request, Class<T> answer, Duration timeout) throws IOException {
+    return insist(List.of(provenLeader(lane, timeout)), request, answer, timeout, timeout);
+  }
+
   /** Asks the endpoints in turn until one has done it. Every request is safe to repeat. */
   void insist(List<String> endpoints, AdminMessage request, Duration attempt, Duration timeout)
       throws IOException {

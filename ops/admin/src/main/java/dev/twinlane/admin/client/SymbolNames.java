@@ -235,7 +235,7 @@ public final class SymbolNames implements SymbolLookup {
    */
   public Deployment describe(Deployment next, Deployment before) {
     boolean untouched = before.instruments().isEmpty() && next.isSameAs(before);
-    return next.retired() || untouched
+    return (next.retired() && !before.retired()) || untouched
         ? next
         : next.with(draft -> draft.describeSymbols(this::instrument));
   }

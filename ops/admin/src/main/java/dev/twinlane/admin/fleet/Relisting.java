@@ -1,12 +1,18 @@
 package dev.twinlane.admin.fleet;
 
+import dev.twinlane.admin.client.Operator;
 import dev.twinlane.admin.client.SymbolNames;
 import dev.twinlane.admin.health.Health;
+import dev.twinlane.admin.health.StrategyState;
 import dev.twinlane.admin.toml.Listings;
 import dev.twinlane.gateway.FixSettings;
+import dev.twinlane.host.Failures;
 import dev.twinlane.io.BadInputException;
+import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.DeployMessage;
+import dev.twinlane.node.admin.LaneChangeMessage;
 import dev.twinlane.server.Venue;
+import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Instrument;
@@ -20,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 
@@ -33,6 +40,14 @@ import java.util.function.Function;
  * @param who the name that the log records
  */
 public record Relisting(Roster roster, Venue venue, int closedDay, String who) {
+  private static final Set<StrategyState> STOPPED =
+      Set.of(
+          StrategyState.RETIRED,
+          StrategyState.HALTED,
+          StrategyState.PAUSED,
+          StrategyState.RUNAWAY,
+          StrategyState.SUSPENDED,
+          StrategyState.FAULTED);
 
   /** Lists a symbol, or one that was delisted again. With several venues, its name says which. */
   public Outcome add(String given, InstrumentTerms terms) throws IOException {
@@ -127,19 +142,77 @@ public record Relisting(Roster roster, Venue venue, int closedDay, String who) {
     return behind;
   }
 
-  /** Returns the strategies that a change of a symbol has yet to reach. */
+  /** Returns the strategies that a change of a symbol has yet to reach. No other can come to. */
   public List<String> unfinished() throws IOException {
-    return stepsLeft().stream().map(Step::name).toList();
+    return announce(roster.symbols.table().instruments()).stepsLeft().stream()
+        .map(Step::name)
+        .toList();
   }
 
-  /** Does what commands that were cut short have left. */
-  public void finish() throws IOException {
-    Rollout rollout = new Rollout(roster, who, stepsLeft());
-    rollout.rehearse(0);
-    Outcome outcome = rollout.commit("knows the symbols");
-    if (!outcome.good()) {
-      throw new IOException(String.join(" ", outcome.lines()));
+  /**
+   * Does what commands that were cut short have left. Returns why some strategies that cannot trade
+   * still lack a change, and throws if any other does.
+   */
+  public List<String> finish() throws IOException {
+    Relisting present = announce(roster.symbols.table().instruments());
+    if (present.attempt(present.stepsLeft()).isEmpty()) {
+      return List.of();
     }
+    List<String> failures = new ArrayList<>();
+    boolean harmless = true;
+    for (Step step : present.stepsLeft()) {
+      String failure = present.attempt(List.of(step));
+      if (!failure.isEmpty()) {
+        failures.add(failure);
+        harmless &= present.cannotTrade(step.next());
+      }
+    }
+    if (!harmless) {
+      throw new IOException(String.join("; ", failures));
+    }
+    return failures;
+  }
+
+  private String attempt(List<Step> steps) {
+    try {
+      Rollout rollout = new Rollout(roster, who, steps);
+      rollout.rehearse(0);
+      Outcome outcome = rollout.commit("knows the symbols");
+      return outcome.good() ? "" : String.join(" ", outcome.lines());
+    } catch (BadInputException | IOException failure) {
+      return Failures.reason(failure);
+    }
+  }
+
+  private boolean cannotTrade(Deployment strategy) throws IOException {
+    var ask = new LaneChangeMessage.GetPassage(strategy.strategy());
+    return roster.all().stream()
+            .anyMatch(one -> one.number() == strategy.strategy() && STOPPED.contains(one.state()))
+        || roster
+            .operator
+            .askProvenLeader(strategy.lane(), ask, LaneChangeMessage.Passage.class, roster.timeout)
+            .crossing()
+            .isFrozen();
+  }
+
+  /** Logs changes that the venue has taken in every lane, and then looks at the strategies anew. */
+  private Relisting announce(Map<Integer, Instrument> changed) throws IOException {
+    Operator operator = roster.operator;
+    List<Entry> news = new ArrayList<>();
+    changed.forEach(
+        (symbol, terms) ->
+            news.add(new ChangeEntry.Relisted(SymbolTable.EMPTY.plus(symbol, terms))));
+    for (int lane = 0; lane < operator.config().topology().lanes(); lane++) {
+      var ask = new AdminMessage.GetVersion();
+      if (operator.askProvenLeader(lane, ask, AdminMessage.Version.class, roster.timeout).version()
+          >= ChangeEntry.Relisted.SINCE) {
+        operator.command(lane, news, roster.timeout);
+      }
+    }
+    Roster present =
+        new Roster(
+            operator, operator.surveyWhenLed(roster.timeout), roster.symbols, roster.timeout);
+    return new Relisting(present, venue, closedDay, who);
   }
 
   private List<Step> stepsLeft() throws IOException {
@@ -153,12 +226,15 @@ public record Relisting(Roster roster, Venue venue, int closedDay, String who) {
     Instrument next =
         isNew ? wanted.with(wanted.lineage().at(before.table().revision() + 1)) : wanted;
     SymbolNames after = isNew ? before.with(SymbolTable.EMPTY.plus(symbol, next)) : before;
-    Rollout rollout = new Rollout(roster, who, steps(Map.of(symbol, next), after));
-    rollout.rehearse(0);
+    Map<Integer, Instrument> changed = Map.of(symbol, next);
+    new Rollout(roster, who, steps(changed, after)).rehearse(0);
     if (isNew) {
       venue.relist(symbol, next, roster.operator::ask, roster.timeout);
     }
     try {
+      Relisting present = announce(changed);
+      Rollout rollout = new Rollout(present.roster, who, present.steps(changed, after));
+
       return Outcome.join(List.of(Outcome.of(done.apply(next)), rollout.commit("knows that")));
     } catch (BadInputException | IOException failure) {
       throw new IOException(
@@ -183,24 +259,14 @@ public record Relisting(Roster roster, Venue venue, int closedDay, String who) {
               .filter(own -> changed.containsKey(own) && !changed.get(own).equals(known.get(own)))
               .boxed()
               .toList();
-      if (!outdated.isEmpty() && (!before.retired() || hasBooksIn(outdated, all.get(i), now))) {
+      if (!outdated.isEmpty()
+          && (!before.retired() || roster.suspensions.reason(before.strategy()).isEmpty())) {
         Deployment next = before.with(draft -> draft.describeSymbols(symbols::instrument));
         next.checkFollows(before);
         steps.add(Step.changing(now, Entry.Change.Action.REVISE, next, all.get(i).worker(), ""));
       }
     }
     return steps;
-  }
-
-  private boolean hasBooksIn(
-      List<Integer> symbols, Health.StrategyHealth retired, DeployMessage.Description now)
-      throws IOException {
-    return roster.suspensions.reason(retired.number()).isEmpty()
-        && roster.client(retired).retirement().lastBooks(now).holdings().stream()
-            .anyMatch(
-                held ->
-                    symbols.contains(held.symbolId())
-                        && (held.quantity() != 0 || held.realizedPnl() != 0));
   }
 
   private String listedWith(Instrument one) {

@@ -10,6 +10,7 @@ import dev.twinlane.engine.Replica;
 import dev.twinlane.engine.ReplicaFields;
 import dev.twinlane.engine.Rule;
 import dev.twinlane.engine.Runner;
+import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
 import java.util.ArrayList;
@@ -21,6 +22,9 @@ import java.util.OptionalLong;
  * it, and outside the strategy's transaction, so a bug in the strategy cannot lose a fill.
  */
 public final class Bookkeeper {
+  /** Stands for an ID of another lane, which could name a different order in this one. */
+  static final long ORDER_OF_ANOTHER_LANE = 0;
+
   private final Replica replica;
   private final Runner runner;
   private final Ledger ledger;
@@ -67,6 +71,18 @@ public final class Bookkeeper {
       case FILL, BUSTED, CANCELLED, RESTATED -> unasked(report);
       case ACCEPTED, REJECTED -> taken(report);
       default -> throw new UnsupportedOperationException("nothing books a report " + report.type);
+    }
+  }
+
+  /** Books a trade of an order from before the strategy changed lanes. The log may repeat it. */
+  public void report(LaneChange.LateReport late) {
+    if (late.number() == fields.get(ReplicaFields.Field.LATE_REPORTS) + 1) {
+      fields.set(ReplicaFields.Field.LATE_REPORTS, late.number());
+      Report report = Report.fromBytes(late.report());
+      report.order.id = ORDER_OF_ANOTHER_LANE;
+      report.order.rootId = ORDER_OF_ANOTHER_LANE;
+      report.epoch = 0;
+      report(report);
     }
   }
 
@@ -224,14 +240,23 @@ public final class Bookkeeper {
    * Books a report that answers no intent: a fill, a bust, a restatement or the venue's own cancel.
    */
   private void unasked(Report report) {
+    if (report.type.isTrade()
+        && replica.successor() != 0
+        && fields.follows(Rule.REPORTS_FOLLOW_A_MOVE)) {
+      return;
+    }
     OrderUpdate update = updates.get(0);
     update.order.copyFrom(report.order);
     update.reason = report.reason;
     boolean open = findRoot(update);
     if (report.type.isTrade() && update.symbol >= 0) {
-      trade(report, update.symbol, open);
-      update.order.quantity = report.fillQuantity;
-      update.order.price = report.fillPrice;
+      Report booked = open ? report : ledger.splits.inTodaysShares(report, update.symbol);
+      if (booked.fillQuantity == 0 && report.fillQuantity != 0) {
+        return;
+      }
+      trade(booked, update.symbol, open);
+      update.order.quantity = booked.fillQuantity;
+      update.order.price = booked.fillPrice;
     }
     if (!open && mayFollowTheEnd(report) && update.symbol >= 0) {
       update.tag = report.order.tag;

@@ -8,6 +8,7 @@ import dev.twinlane.engine.Rule;
 import dev.twinlane.wire.Order;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongToDoubleFunction;
 import java.util.function.LongUnaryOperator;
 import org.agrona.collections.Long2LongHashMap;
 
@@ -215,12 +216,13 @@ public final class GroupTable implements Groups {
   }
 
   /** Multiplies the shares of a symbol's legs, none of which is open. */
-  public void split(int symbol, double factor) {
+  public void split(int symbol, LongToDoubleFunction scale) {
     for (int row = 0; row < rows.size(); row++) {
       if (symbol(row) == symbol) {
-        rows.set(row, SHARES, sign(row) * Math.max(1, Math.round((double) quantity(row) * factor)));
-        rows.set(row, FILLED, Math.round((double) rows.get(row, FILLED) * factor));
-        rows.set(row, LOOSE, Math.round((double) rows.get(row, LOOSE) * factor));
+        rows.set(
+            row, SHARES, sign(row) * Math.max(1, Math.round(scale.applyAsDouble(quantity(row)))));
+        rows.set(row, FILLED, Math.round(scale.applyAsDouble(rows.get(row, FILLED))));
+        rows.set(row, LOOSE, Math.round(scale.applyAsDouble(rows.get(row, LOOSE))));
       }
     }
   }

@@ -7,6 +7,7 @@ import dev.twinlane.engine.ReplicaFields;
 import dev.twinlane.engine.Rule;
 import dev.twinlane.wire.Ticks;
 import java.util.Arrays;
+import java.util.function.LongToDoubleFunction;
 
 /**
  * The latest prices of a strategy's symbols. They reach its memory only when that must be hashed or
@@ -172,9 +173,9 @@ public final class MarketPrices {
   }
 
   /** Multiplies all prices of one symbol. */
-  public void split(int symbol, double factor) {
+  public void split(int symbol, LongToDoubleFunction scale) {
     for (int at = symbol * WIDTH; at <= symbol * WIDTH + LAST; at++) {
-      long price = Math.round((double) Math.abs(rows[at]) * factor);
+      long price = Math.round(scale.applyAsDouble(Math.abs(rows[at])));
       rows[at] = Long.signum(rows[at]) * Math.max(1, Math.min(price, Ticks.MAX_PRICE));
     }
     markChanged(symbol);

@@ -8,7 +8,10 @@ import dev.twinlane.engine.Region;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Order;
 import java.math.BigInteger;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongToDoubleFunction;
+import java.util.stream.IntStream;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
@@ -17,6 +20,7 @@ import org.agrona.collections.Long2LongHashMap;
  * joined, at their average price.
  */
 public final class MissedReports {
+  static final int WRITES_TO_SPLIT = 8;
   private static final int TAG = 1;
   private static final int QUANTITY = 2;
   private static final int PRICE = 3;
@@ -90,7 +94,7 @@ public final class MissedReports {
     oldest.order.quantity = rows.get(0, QUANTITY);
     oldest.order.price = rows.get(0, PRICE);
     oldest.order.kind = Order.Kind.values()[(byte) (codes >>> KIND_SHIFT)];
-    oldest.order.side = Side.values()[(int) (codes >>> SIDE_SHIFT) & 0xf];
+    oldest.order.side = side(0);
     oldest.reason = Reason.values()[(int) (codes >>> REASON_SHIFT) & 0xf];
     oldest.symbol = (int) codes;
     oldest.tag = rows.get(0, TAG);
@@ -119,6 +123,68 @@ public final class MissedReports {
     if (isOldestStubborn()) {
       rows.remove(0);
     }
+  }
+
+  /**
+   * Converts a symbol's events. A trade becomes the step that it makes in the split position, so
+   * that the trades add up to {@code held} as the books convert it.
+   */
+  void split(int symbol, long held, LongToDoubleFunction shares, LongToDoubleFunction prices) {
+    int[] own =
+        IntStream.range(0, rows.size())
+            .filter(row -> (int) rows.get(row, CODES) == symbol)
+            .toArray();
+    long position = held - Arrays.stream(own).mapToLong(this::bought).sum();
+    long heard = ShareSplits.whole(shares.applyAsDouble(position));
+    for (int row : own) {
+      if (isTrade(row)) {
+        position += bought(row);
+        long next = ShareSplits.whole(shares.applyAsDouble(position));
+        rows.set(row, QUANTITY, Math.abs(next - heard));
+        heard = next;
+      } else {
+        scale(row, QUANTITY, shares);
+      }
+      scale(row, LEAVES, shares);
+      scale(row, PRICE, prices);
+    }
+  }
+
+  /**
+   * Drops the oldest events while they are trades of which a split has left no whole share. One
+   * that ended its order becomes a cancellation.
+   */
+  public void skipEmptyTrades() {
+    while (!isEmpty() && isTrade(0) && rows.get(0, QUANTITY) == 0) {
+      if (callback(0).equals(Callback.FILL)
+          && rows.get(0, LEAVES) == 0
+          && oldest().reason() == Reason.NONE) {
+        rows.set(
+            0,
+            CODES,
+            rows.get(0, CODES) | (long) CALLBACKS.indexOf(Callback.CANCELLED) << CALLBACK_SHIFT);
+      } else {
+        rows.remove(0);
+      }
+    }
+  }
+
+  private void scale(int row, int field, LongToDoubleFunction scale) {
+    long value = rows.get(row, field);
+    rows.set(row, field, Math.max(Long.signum(value), Math.round(scale.applyAsDouble(value))));
+  }
+
+  private boolean isTrade(int row) {
+    return callback(row).equals(Callback.FILL) || callback(row).equals(Callback.BUST);
+  }
+
+  private long bought(int row) {
+    long shares = isTrade(row) ? side(row).sign() * rows.get(row, QUANTITY) : 0;
+    return callback(row).equals(Callback.BUST) ? -shares : shares;
+  }
+
+  private Side side(int row) {
+    return Side.values()[(int) (rows.get(row, CODES) >>> SIDE_SHIFT) & 0xf];
   }
 
   private Callback<OrderEvent> callback(int row) {

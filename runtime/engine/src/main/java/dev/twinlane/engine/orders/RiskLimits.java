@@ -74,7 +74,8 @@ final class RiskLimits {
   /** Returns the most shares that one order may have at two prices, or 1 if that is none. */
   long largestOrder(int symbol, long price, long market) {
     long size = Math.max(values.size(symbol, price), values.size(symbol, market));
-    return Math.max(1, Math.min(limits.maxOrderQuantity(), mostByNotional(symbol, size)));
+    return Math.max(
+        1, Math.min(ledger.splits.limits.maxOrderQuantity(symbol), mostByNotional(symbol, size)));
   }
 
   private long mostByNotional(int symbol, long priceSize) {
@@ -98,7 +99,7 @@ final class RiskLimits {
       boolean atMarket,
       boolean atOpen,
       long alongside) {
-    if (quantity <= 0 || quantity > limits.maxOrderQuantity()) {
+    if (quantity <= 0 || quantity > ledger.splits.limits.maxOrderQuantity(symbol)) {
       return Denial.QUANTITY;
     }
     boolean revised = ledger.fields.follows(Rule.QUOTES_KEPT);
@@ -135,7 +136,7 @@ final class RiskLimits {
         side.sign() * ledger.positions.held(symbol)
             + ledger.positions.working(symbol, side)
             + alongside;
-    if (exposure > limits.maxPosition() - quantity
+    if (exposure > ledger.splits.limits.maxPosition(symbol) - quantity
         || (double) (exposure + quantity) * (double) size * values.stepWorth(symbol) > mostValue) {
       return Denial.POSITION;
     }

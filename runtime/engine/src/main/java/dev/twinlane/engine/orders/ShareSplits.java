@@ -6,7 +6,7 @@ import dev.twinlane.engine.Region;
  * Splits positions. A fraction of a share is closed, and remembered, so that a split which corrects
  * this one starts from the whole position again.
  */
-public final class ShareSplits {
+final class ShareSplits {
   // A row starts with the fraction, as the bits of a double.
   private static final int COST = 1;
   private static final int PROFIT = 2;
@@ -18,39 +18,59 @@ public final class ShareSplits {
   private final Region closed;
   private final Positions positions;
 
-  public ShareSplits(Region closed, Positions positions) {
+  ShareSplits(Region closed, Positions positions) {
     this.closed = closed;
     this.positions = positions;
   }
 
-  public static long words(int symbols) {
+  static long words(int symbols) {
     return (long) symbols * ROW_WORDS;
   }
 
   /** Makes the closing of a symbol's last fraction final. */
-  public void forget(int symbol) {
+  void forget(int symbol) {
     remember(symbol, 0, 0, 0);
   }
 
   /**
-   * Closes the fraction at {@code lastPrice}, which is from before, or at its cost if that is 0.
+   * Closes the fraction at {@code price}, which is that of a new share, or at its cost if that is
+   * 0.
    */
-  public void split(int symbol, long newShares, long oldShares, long lastPrice) {
+  void split(int symbol, long newShares, long oldShares, double price) {
     long row = words(symbol);
     long cost = positions.cost(symbol) + closed.get(row + COST);
     long realized = positions.realized(symbol) - closed.get(row + PROFIT);
     long parts = Math.multiplyExact(positions.held(symbol), newShares);
     double reopened = Double.longBitsToDouble(closed.get(row)) * (double) newShares;
     double loose = ((double) (parts % oldShares) + reopened) / (double) oldShares;
-    long whole = (long) (loose + Math.copySign(SLACK, loose));
+    long whole = whole(loose);
     long held = parts / oldShares + whole;
 
     double fraction = Math.abs(loose - (double) whole) < SLACK ? 0 : loose - (double) whole;
     long released = Math.round((double) cost * fraction / ((double) held + fraction));
-    double price = (double) lastPrice * (double) oldShares / (double) newShares;
-    long profit = lastPrice == 0 ? 0 : Math.round(fraction * price) - released;
+    long profit = price == 0 ? 0 : Math.round(fraction * price) - released;
     positions.replace(symbol, held, cost - released, realized + profit);
     remember(symbol, fraction, released, profit);
+  }
+
+  /** Books that the split has closed another fraction, which was traded at {@code price}. */
+  void amend(int symbol, double fraction, long price, long profit) {
+    long row = words(symbol);
+    positions.replace(
+        symbol,
+        positions.held(symbol),
+        positions.cost(symbol),
+        positions.realized(symbol) + profit);
+    remember(
+        symbol,
+        closed.getDouble(row) + fraction,
+        closed.get(row + COST) + Math.round(fraction * (double) price),
+        closed.get(row + PROFIT) + profit);
+  }
+
+  /** Returns the whole shares in a position. */
+  static long whole(double shares) {
+    return (long) (shares + Math.copySign(SLACK, shares));
   }
 
   private void remember(int symbol, double fraction, long cost, long profit) {

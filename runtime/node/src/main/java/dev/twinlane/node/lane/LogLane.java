@@ -73,6 +73,7 @@ public final class LogLane implements Agent {
   private final LeaderFitness fitness;
   private final CommandNotes notes;
   private final LimitService limits;
+  private final LateReportRelay lateReports;
   private LaneState state;
   private @Nullable LogReader reader;
   private @Nullable Leadership leadership;
@@ -127,6 +128,7 @@ public final class LogLane implements Agent {
     streams = new WorkerStreams(site, log, peerLog, topology.settings().streamFramesPerSecond());
     state = new LaneState(new byte[0], events);
     limits = new LimitService(environment, topology, lane, () -> state);
+    lateReports = new LateReportRelay(environment, topology, () -> state, this::propose);
 
     Predicate<String> workers = node -> Names.workerOf(node) > 0;
     Network network = environment.network();
@@ -239,6 +241,10 @@ public final class LogLane implements Agent {
           new Leadership(log, state, site, traffic, inputs, topology.settings(), events, nowNs);
       limits.onLeading(leadership.limitAppender(), log.term());
     }
+    if (leadership != null) {
+      lateReports.poll(nowNs);
+    }
+
     long deadlineNs = leadership == null ? Long.MAX_VALUE : leadership.poll(nowNs);
     return Math.min(deadlineNs, limits.poll(nowNs));
   }

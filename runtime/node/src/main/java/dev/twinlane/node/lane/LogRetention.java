@@ -168,6 +168,11 @@ final class LogRetention {
     return strategy.agreement.suspended().isEmpty() || own < oldest ? kept : Math.min(kept, own);
   }
 
+  /** A drain does not move the empty record that a change of lanes has left behind. */
+  private static boolean isLeftOnADrainedWorker(LaneState state, StrategyRecord strategy) {
+    return !strategy.isListed() && strategy.needsLog() && state.retired.contains(strategy.worker());
+  }
+
   /** Returns whether a retired strategy runs nowhere, and no snapshot of it can be continued. */
   private boolean isBeyondRecall(LaneState state, StrategyRecord strategy) {
     return strategy.current().retired()
@@ -227,7 +232,7 @@ final class LogRetention {
       Optional<Site> alone = loneTrust.judge(state, strategy, unkeptBelow, nowNs);
       if (alone.isPresent()) {
         output.propose(new Entry.TrustAlone(strategy.number(), alone.get()));
-      } else if (isBeyondRecall(state, strategy)) {
+      } else if (isBeyondRecall(state, strategy) || isLeftOnADrainedWorker(state, strategy)) {
         output.propose(new Entry.Abandon(strategy.number()));
       }
     }

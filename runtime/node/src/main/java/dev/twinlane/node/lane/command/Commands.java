@@ -126,6 +126,7 @@ public final class Commands {
           continue;
         }
         names.take(deployment);
+        SymbolRevisions.requireCurrent(deployment, 0, state);
         checkOperator(deploy.operator());
         checkNew(deployment, state, room);
       } else if (entry instanceof Entry.Change change) {
@@ -173,6 +174,10 @@ public final class Commands {
         check(move, state);
       } else if (entry instanceof Entry.DrainWorker retire) {
         checkWorker(retire.worker(), 1);
+      } else if (entry instanceof ChangeEntry.Relisted news) {
+        if (!SymbolRevisions.isNew(news, state)) {
+          continue;
+        }
       } else if (entry instanceof ChangeEntry.Adopt adopt) {
         check(adopt, state);
       } else if (entry instanceof Entry.Rebuild rebuild) {
@@ -223,6 +228,7 @@ public final class Commands {
     require(!change.operator().isBlank(), "a change needs its operator's name");
     checkOperator(change.operator());
     next.checkFollows(strategy.current());
+    SymbolRevisions.requireCurrent(next, strategy.current().symbols().length, state);
     require(
         next.limits().openOrders() == strategy.current().limits().openOrders()
             || state.versionToLead() >= Deployment.ROOM_GROWS_SINCE,

@@ -7,6 +7,7 @@ import dev.twinlane.io.Site;
 import dev.twinlane.io.Versions;
 import dev.twinlane.log.Batch;
 import dev.twinlane.node.admin.LaneChangeMessage;
+import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.EntryKinds;
 import dev.twinlane.wire.FeedSilence;
@@ -87,7 +88,8 @@ public final class LaneState {
       @Since(4) List<String> changedJars,
       @Since(4) GroupStakes.Saved stakes,
       @Since(4) SignalSources.Saved signals,
-      @Since(4) List<ManualEntry.Key> manualKeys) {}
+      @Since(4) List<ManualEntry.Key> manualKeys,
+      @Since(6) Map<Integer, Long> symbolRevisions) {}
 
   private final Listener listener;
   private final StrategyEntries strategyEntries;
@@ -106,6 +108,9 @@ public final class LaneState {
 
   /** The names that were claimed for any lane. */
   public final Map<String, Entry.Claim> claims = new TreeMap<>();
+
+  /** By symbol, the revision of its last {@link ChangeEntry.Relisted}. */
+  public final Map<Integer, Long> symbolRevisions = new TreeMap<>();
 
   /** The entry that raised the cluster version last. */
   private Entry.Rules rules = new Entry.Rules(0, 0, "");
@@ -179,6 +184,7 @@ public final class LaneState {
       signals.load(saved.signals());
       saved.manualKeys().forEach(manualKeys::add);
       retired.addAll(saved.retired());
+      symbolRevisions.putAll(saved.symbolRevisions());
       changedJars.addAll(saved.changedJars());
       saved.claims().forEach(this::apply);
       saved.strategies().forEach(strategy -> add(new StrategyRecord(strategy)));
@@ -227,7 +233,8 @@ public final class LaneState {
             List.copyOf(changedJars),
             stakes.save(),
             signals.save(),
-            manualKeys.save());
+            manualKeys.save(),
+            new TreeMap<>(symbolRevisions));
     return () -> CODEC.toBytes(summary);
   }
 
@@ -359,7 +366,7 @@ public final class LaneState {
     }
 
     if (strategy.crossing.isFrozen() && fromExchange && report.type != Report.Type.FENCED) {
-      onReportAfterLeaving(strategy);
+      onReportAfterLeaving(strategy, report);
     }
     if (report.type == Report.Type.FILL && version() >= FILLS_COUNTED_SINCE) {
       strategy.fills++;
@@ -385,7 +392,13 @@ public final class LaneState {
     }
   }
 
-  private void onReportAfterLeaving(StrategyRecord strategy) {
+  void onReportAfterLeaving(StrategyRecord strategy, Report late) {
+    if (strategy.crossing.hasLeft()
+        && late.type.isTrade()
+        && version() >= LaneChange.FOLLOWED_SINCE) {
+      strategy.lateReports = strategy.lateReports.withWaiting(late.toBytes());
+      return;
+    }
     strategy.crossing = strategy.crossing.withReport();
     if (strategy.crossing.hasLeft()) {
       listener.onAlarm(
@@ -438,6 +451,12 @@ public final class LaneState {
       sources = named;
     } else if (entry instanceof Entry.HistoryLost order) {
       stopLane(order.reason());
+    } else if (entry instanceof ChangeEntry.Relisted news) {
+      news.changes()
+          .instruments()
+          .forEach(
+              (symbol, terms) ->
+                  symbolRevisions.merge(symbol, terms.lineage().revision(), Math::max));
     } else if (entry instanceof Entry.Claim claim) {
       claims.put(claim.name(), claim);
     } else if (entry instanceof Entry.Deploy deploy) {

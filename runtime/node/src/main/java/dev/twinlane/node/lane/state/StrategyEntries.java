@@ -7,6 +7,7 @@ import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.EntryKinds;
 import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.PeakLoad;
+import dev.twinlane.wire.Report;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -117,6 +118,12 @@ final class StrategyEntries {
       change(
           left.strategy(),
           strategy -> strategy.crossing = strategy.crossing.left(left.successor()));
+    } else if (step instanceof LaneChange.LateReport late) {
+      change(late.strategy(), strategy -> take(late, strategy));
+    } else if (step instanceof LaneChange.PassedOn news) {
+      change(
+          news.strategy(),
+          strategy -> strategy.lateReports = strategy.lateReports.withPassedOn(news.count()));
     } else if (step instanceof LaneChange.Arrive arrive) {
       int number = arrive.successor().strategy();
       arrive.baggage().signals().forEach(batch -> state.signals.apply(batch.forStrategy(number)));
@@ -132,6 +139,15 @@ final class StrategyEntries {
                 ChangeHistory.none(
                     strategy.deployedAt, arrive.operator(), arrive.baggage().formerCode());
           });
+    }
+  }
+
+  private void take(LaneChange.LateReport late, StrategyRecord strategy) {
+    if (late.number() == strategy.lateReports.taken() + 1) {
+      strategy.lateReports = strategy.lateReports.withTaken();
+      if (strategy.crossing.isFrozen()) {
+        state.onReportAfterLeaving(strategy, Report.fromBytes(late.report()));
+      }
     }
   }
 

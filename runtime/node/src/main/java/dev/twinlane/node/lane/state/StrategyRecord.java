@@ -42,6 +42,7 @@ public final class StrategyRecord {
   public Agreement agreement = Agreement.NONE;
   public Mishaps mishaps = Mishaps.NONE;
   public Crossing crossing = Crossing.NONE;
+  public LateReports lateReports = LateReports.NONE;
   public boolean reduceOnly;
 
   /** How many fills were logged under version 3 or later. */
@@ -88,7 +89,8 @@ public final class StrategyRecord {
       @Since(4) Optional<Alone> adoption,
       @Since(4) Optional<PeakLoad> peak,
       @Since(4) long fills,
-      @Since(4) Crossing crossing) {}
+      @Since(4) Crossing crossing,
+      @Since(6) LateReports lateReports) {}
 
   StrategyRecord(Entry.Deploy deploy, long deployedAt) {
     deployment = deploy.deployment();
@@ -113,6 +115,7 @@ public final class StrategyRecord {
     peak = saved.peak();
     fills = saved.fills();
     crossing = saved.crossing();
+    lateReports = saved.lateReports();
 
     replaced.addAll(saved.replaced());
     reduceOnly = saved.reduceOnly();
@@ -135,7 +138,8 @@ public final class StrategyRecord {
         adoption,
         peak,
         fills,
-        crossing);
+        crossing,
+        lateReports);
   }
 
   /** Returns the deployment in force, or that of a change that is pending. */

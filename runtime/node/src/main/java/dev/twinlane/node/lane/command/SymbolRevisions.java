@@ -1,0 +1,47 @@
+package dev.twinlane.node.lane.command;
+
+import static dev.twinlane.node.lane.command.Commands.require;
+
+import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.lane.state.LaneState;
+import dev.twinlane.wire.ChangeEntry;
+import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Instrument;
+import java.util.Map;
+
+/** Keeps a strategy from taking a symbol up on terms that are out of date. */
+final class SymbolRevisions {
+  private SymbolRevisions() {}
+
+  static boolean isNew(ChangeEntry.Relisted news, LaneState state) {
+    require(
+        state.versionToLead() >= ChangeEntry.Relisted.SINCE,
+        "that needs the cluster's new version; run cluster finalize first");
+    return news.changes().instruments().entrySet().stream()
+        .anyMatch(
+            one ->
+                one.getValue().lineage().revision()
+                    > state.symbolRevisions.getOrDefault(one.getKey(), 0L));
+  }
+
+  /** Checks its symbols from an index on. Whoever changes a symbol sees to those that have it. */
+  static void requireCurrent(Deployment deployment, int first, LaneState state) {
+    int[] symbols = deployment.symbols();
+    if (state.symbolRevisions.isEmpty() || first >= symbols.length) {
+      return;
+    }
+    Map<Integer, Instrument> known = deployment.instrumentsBySymbol();
+    for (int i = first; i < symbols.length; i++) {
+      Long revision = state.symbolRevisions.get(symbols[i]);
+      if (revision != null) {
+        Instrument terms = known.getOrDefault(symbols[i], Instrument.numbered(symbols[i]));
+        require(
+            terms.lineage().revision() >= revision,
+            "the symbol "
+                + terms.name()
+                + " was changed meanwhile"
+                + AdminMessage.Command.LOOK_AGAIN);
+      }
+    }
+  }
+}
