@@ -18,17 +18,19 @@ final class LineOrder {
     this.numberer = numberer;
   }
 
-  /** Takes a packet, and returns whether it has a lower number than the last, but a later time. */
+  /**
+   * Takes a packet, and returns whether it has a later time than the last, but no higher number.
+   */
   boolean startsAnew(String ofSession, DirectBuffer buffer, int offset, int length) {
     if (length < MESSAGE_AT + ItchDecoder.HEADER_BYTES) {
       return false;
     }
-    long formerNumber = ofSession.equals(session) ? number : 0;
+    long formerNumber = ofSession.equals(session) ? number : -1;
     session = ofSession;
     long formerNs = sinceMidnightNs;
     number = buffer.getLong(offset + MoldPacket.NUMBER_AT, ByteOrder.BIG_ENDIAN);
     sinceMidnightNs = ItchDecoder.sinceMidnightNs(buffer, offset + MESSAGE_AT);
-    return number < formerNumber && timeNs() > dated(formerNs);
+    return number <= formerNumber && timeNs() > dated(formerNs);
   }
 
   /** Returns the number of the last packet that had a message. */

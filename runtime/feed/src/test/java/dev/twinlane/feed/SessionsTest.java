@@ -173,9 +173,10 @@ class SessionsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, false", "false, false", "true, true"})
-  void aFeedThatStartsAnewUnderItsNameIsFollowed(boolean ends, boolean southMissesIt) {
-    trade(20, 10);
+  @CsvSource({"20, true, false", "1, true, false", "20, false, false", "20, true, true"})
+  void aFeedThatStartsAnewUnderItsNameIsFollowed(int packets, boolean ends, boolean southMissesIt) {
+    turnSession();
+    trade(packets, 10);
     if (ends) {
       rig.sendHeader(rig.session, rig.messages.next(), MoldPacket.END_OF_SESSION);
     }

@@ -39,6 +39,9 @@ public interface TickSink {
   /** Notes that from {@code timeNs} on, nobody stands behind the quotes given so far. */
   default void onQuotesLapsed(long timeNs) {}
 
+  /** Rows went on between two times, so quotes that gave no tick meanwhile still hold. */
+  default void onQuotesHeld(long fromNs, long toNs) {}
+
   /**
    * Takes one tick.
    *
