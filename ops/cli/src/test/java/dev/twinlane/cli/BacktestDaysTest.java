@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -70,6 +71,34 @@ class BacktestDaysTest {
             "order_id,kind,root_order_id,symbol,side,quantity,price,terms,tag,cause,cause_time,outcome,outcome_time,reason",
             "ID,new,ID,X,buy,10,,ioc,7,timer,2024-01-31T14:30:01Z,accepted,2024-01-31T14:30:01.003Z,",
             "ID,new,ID,X,sell,100,100,,0,timer,2024-01-31T14:30:01Z,accepted,2024-01-31T14:30:01.003Z,");
+  }
+
+  @Test
+  void quotesThatAreRepeatedAllNightStandAtTheOpen() throws IOException {
+    StringBuilder polled = new StringBuilder(QUOTES);
+    for (int hour = 0; hour < 27; hour++) {
+      Instant time = Instant.parse("2024-01-31T14:30:00Z").plusSeconds(3600L * hour);
+      polled.append(time).append(",X,99,50,100,50\n");
+    }
+    write("polled.csv", polled.toString());
+    write(
+        "trades.csv",
+        TRADES + "2024-01-31T14:31Z,X,99,1\n2024-02-01T14:31Z,X,99,1\n2024-02-01T14:32Z,X,99,1");
+
+    backtest("DIR/polled.csv DIR/trades.csv").succeeded();
+    assertThat(rows("days.csv"))
+        .map(row -> row.split(",", -1)[3])
+        .containsExactly("fills", "1", "1");
+  }
+
+  @Test
+  void aStubQuoteMovesNoMarkOfASymbolWithNegativePrices() throws IOException {
+    write("stub.csv", QUOTES + "2024-01-31T14:30Z,X,99,50,100,50\n2024-01-31T14:31Z,X,99,50,900,1");
+    backtest("DIR/stub.csv").succeeded();
+    List<String> usual = rows("days.csv");
+
+    backtest("DIR/stub.csv --negative-prices X").succeeded();
+    assertThat(rows("days.csv")).isEqualTo(usual);
   }
 
   @Test

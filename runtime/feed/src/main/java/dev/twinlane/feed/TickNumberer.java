@@ -96,7 +96,7 @@ final class TickNumberer implements MoldReceiver.Listener, TickSink {
     this.tape = tape;
     settings.symbols().forEach(symbol -> numbers.put(symbol, numbers.size()));
     settings.depth().forEach(symbol -> withDepth.set(number(symbol)));
-    emptyBooks(new byte[numbers.size()]);
+    replaceBooks(withoutStatuses(new byte[numbers.size()]));
   }
 
   State state() {
@@ -165,7 +165,7 @@ final class TickNumberer implements MoldReceiver.Listener, TickSink {
 
   void onNewSession(boolean afterLoss) {
     leftLineage = lineage;
-    emptyBooks(new byte[numbers.size()]);
+    replaceBooks(withoutStatuses(new byte[numbers.size()]));
     booksFrom = 1;
     due = afterLoss || due == Leap.LOSS ? Leap.LOSS : Leap.NEW_SESSION;
     tape.voidQuotes();
@@ -179,7 +179,7 @@ final class TickNumberer implements MoldReceiver.Listener, TickSink {
    * Forgets all orders, since one whose end was lost would show as a price for the rest of the day.
    */
   void onLoss(long nextMessage) {
-    emptyBooks(books.save(numbers.size(), false));
+    replaceBooks(withoutStatuses(books.save(numbers.size(), false)));
     booksFrom = nextMessage;
     due = Leap.LOSS;
     tape.voidQuotes();
@@ -247,8 +247,8 @@ final class TickNumberer implements MoldReceiver.Listener, TickSink {
     return symbol != UNLISTED && !muted && due == Leap.NONE;
   }
 
-  private void emptyBooks(byte[] halts) {
-    replaceBooks(Books.markStatuses(numbers.size(), halts, false));
+  private byte[] withoutStatuses(byte[] halts) {
+    return Books.markStatuses(numbers.size(), halts, false);
   }
 
   private void replaceBooks(byte[] saved) {

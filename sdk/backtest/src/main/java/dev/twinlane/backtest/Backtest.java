@@ -119,8 +119,12 @@ public final class Backtest {
       long firstWord = market.firstWord(tick, sinceNs);
       long size = market.size(tick);
       if (market.isNight(nowNs, openNs + sinceNs)) {
+        boolean held = market.holdsQuotes(nowNs, openNs + sinceNs);
         close();
         advanceTo(openNs + sinceNs);
+        if (!held) {
+          exchange.forgetQuotes();
+        }
         open();
       }
       boolean lost = outage.loses(openNs, sinceNs, lane, advance);
@@ -142,7 +146,7 @@ public final class Backtest {
   }
 
   private void open() {
-    exchange.open(nowNs);
+    exchange.openKeepingQuotes(nowNs);
     blotter.onOpen(nowNs, replica);
     TradingHours hours = calendar.apply(nowNs);
     if (!hours.equals(TradingHours.NONE)) {

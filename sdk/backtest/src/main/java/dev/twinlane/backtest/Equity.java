@@ -23,6 +23,7 @@ final class Equity {
 
   private final long[] rows;
   private final double[] stepWorths;
+  private final List<Pricing> pricings;
 
   /** It may pass a {@code long}, and is exact up to 2^53. */
   private double value;
@@ -33,6 +34,7 @@ final class Equity {
 
   Equity(List<Pricing> pricings) {
     stepWorths = pricings.stream().mapToDouble(Pricing::stepWorth).toArray();
+    this.pricings = pricings;
     rows = new long[WIDTH * pricings.size()];
   }
 
@@ -55,13 +57,19 @@ final class Equity {
   private void remark(int row, long price) {
     long bid = rows[row];
     long ask = rows[row + 1];
-    boolean close = bid > 0 && ask > 0 && ask - bid <= ask / CLOSE_SPREAD;
+    boolean close =
+        bid > 0 && ask > 0 && ask - bid <= magnitude(ask, pricings.get(row / WIDTH)) / CLOSE_SPREAD;
     long mark = close ? (bid + ask) / 2 : Math.max(bid, ask > 0 ? Math.min(ask, price) : price);
     if (mark == 0) {
       return;
     }
     value += (double) rows[row + POSITION] * (mark - rows[row + MARK]) * stepWorths[row / WIDTH];
     rows[row + MARK] = mark;
+  }
+
+  /** Where prices pass through zero, a small one does not make every spread wide. */
+  private static long magnitude(long price, Pricing pricing) {
+    return pricing.signed() ? Math.max(Math.abs(pricing.steps(price)), pricing.unit()) : price;
   }
 
   /** Books a purchase, or a sale if the quantity is negative, and returns the position. */

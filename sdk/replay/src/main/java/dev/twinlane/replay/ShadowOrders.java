@@ -55,13 +55,11 @@ final class ShadowOrders {
     Set<Order> onlyLive = new LinkedHashSet<>(live);
     for (Order order : own) {
       Queue<Order> alike = byRequest.get(new Request(order));
-      if (alike != null && !alike.isEmpty()) {
-        long liveRoot = pairs.liveId(order.rootId);
-        Order like =
-            alike.stream()
-                .filter(one -> one.rootId == liveRoot)
-                .findFirst()
-                .orElse(alike.element());
+      Order like =
+          alike == null
+              ? null
+              : alike.stream().filter(one -> haveOneRoot(one, order)).findFirst().orElse(null);
+      if (alike != null && like != null) {
         alike.remove(like);
         onlyLive.remove(like);
         likes.put(order, like);
@@ -78,13 +76,12 @@ final class ShadowOrders {
       Order like = likes.get(order);
       if (like == null) {
         comparison.onDifference(false, order, shadow);
+        part(order.rootId, shadow);
       } else {
         comparison.onSame();
-      }
-      if (like != null && join(like, order)) {
-        pairedLive.add(like.id);
-      } else {
-        part(order.rootId, shadow);
+        if (join(like, order)) {
+          pairedLive.add(like.id);
+        }
       }
     }
     simulate(group);
@@ -93,6 +90,14 @@ final class ShadowOrders {
         part(pairs.shadowId(order.rootId), shadow);
       }
     }
+  }
+
+  /** Orders that have parted can no longer be told apart, and their difference has been told. */
+  private boolean haveOneRoot(Order live, Order own) {
+    long partner = pairs.liveId(own.rootId);
+    return own.kind == Order.Kind.NEW
+        || partner == live.rootId
+        || (partner == OrderPairs.NONE && pairs.shadowId(live.rootId) == OrderPairs.NONE);
   }
 
   /**

@@ -56,7 +56,8 @@ class ShadowTest {
         }
         basket.send();
       } else if (trade.size() == 2 && moveTo > 0) {
-        context.replace(context.openOrder(0).orderId(), 50, moveTo);
+        context.replace(
+            context.openOrder((int) context.parameters().whole("which", 0)).orderId(), 50, moveTo);
       }
     }
   }
@@ -104,6 +105,21 @@ class ShadowTest {
     trade(990, 500);
     assertThat(position()).isEqualTo(100);
     assertThat(finish()).endsWith("1 only live, 0 only new");
+  }
+
+  @Test
+  void aLikeReplaceOfAnotherOrderIsADifference() throws IOException {
+    start(
+        Map.of("extra", "1", "move", "995"),
+        Map.of("extra", "1", "move", "995", "which", "1"),
+        true);
+    trade(1000, 1);
+    accept();
+    accept();
+    trade(1000, 2);
+    accept();
+
+    assertThat(finish()).isEqualTo("2 the same, 1 only live, 1 only new");
   }
 
   @Test

@@ -83,6 +83,10 @@ public final class LocalExchange {
     matcher.open(timeNs);
   }
 
+  public void openKeepingQuotes(long timeNs) {
+    matcher.openKeepingQuotes(timeNs);
+  }
+
   /** Cancels all that rests. Later orders get what they can at once. */
   public void close(long timeNs) {
     nowNs = timeNs;

@@ -223,10 +223,14 @@ final class Matcher {
    * is over, and is rejected.
    */
   void open(long lastEndedNs) {
+    forgetQuotes();
+    openKeepingQuotes(lastEndedNs);
+  }
+
+  void openKeepingQuotes(long lastEndedNs) {
     closed = false;
     dayEndedNs = lastEndedNs;
     auctions.beginDay();
-    forgetQuotes();
   }
 
   void forgetQuotes() {

@@ -45,6 +45,7 @@ final class Merger implements AutoCloseable {
             .toArray();
     whole.adopt(recording, parts.isEmpty());
     lapsesNs.addAll(recording.lapsesNs);
+    recording.heldNs.forEach(whole::onQuotesHeld);
     long first = waiting.count();
     Long2ObjectHashMap<Span> own = new Long2ObjectHashMap<>();
     try (Spool spool = recording.spool) {

@@ -70,6 +70,7 @@ final class QuoteReader implements TextFile.Table {
   private Top top;
   private long timeNs;
   private boolean hasQuoted;
+  private long quotedSinceNs;
 
   /** Whether the rows have had quotes or a price, but none both. Zeros then fill unused cells. */
   private boolean apart;
@@ -193,6 +194,9 @@ final class QuoteReader implements TextFile.Table {
   @Override
   public void finish(Consumer<String> lastNotes) {
     prices.settle(lastNotes);
+    if (hasQuoted) {
+      sink.onQuotesHeld(quotedSinceNs, timeNs);
+    }
   }
 
   /** Returns whether a row's quotes are zeros only because the row is a price's. */
@@ -214,6 +218,7 @@ final class QuoteReader implements TextFile.Table {
 
   private void lapse() {
     notes.accept("After an hour without a row, as at night, no order fills on the earlier quotes.");
+    sink.onQuotesHeld(quotedSinceNs, timeNs);
     sink.onQuotesLapsed(timeNs + LAPSE_NS);
     top.book.lapse();
     tops.values().forEach(other -> other.book.lapse());
@@ -247,6 +252,7 @@ final class QuoteReader implements TextFile.Table {
 
   /** One venue's quote must not replace another's, which may be the better. */
   private void noteQuote(Row row) {
+    quotedSinceNs = hasQuoted ? quotedSinceNs : timeNs;
     hasQuoted = true;
     int cell = layout.of(Column.VENUE);
     if (cell == Layout.ABSENT || cell >= row.size() || row.isEmpty(cell)) {

@@ -63,6 +63,12 @@ public final class RecordedMarket implements Market {
         && (toNs - fromNs >= SURE_NIGHT_NS || !date(fromNs).equals(date(toNs)));
   }
 
+  /** Returns whether a file kept its quotes up between two times, as a polling recorder does. */
+  public boolean holdsQuotes(long fromNs, long toNs) {
+    return recording.heldNs.headMap(fromNs, true).values().stream()
+        .anyMatch(endNs -> endNs >= toNs);
+  }
+
   /** Returns the date of a time, in the zone in which its days are counted. */
   public LocalDate date(long timeNs) {
     return LocalDate.ofInstant(Instant.EPOCH.plusNanos(timeNs), recording.zone);

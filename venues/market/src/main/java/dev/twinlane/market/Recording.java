@@ -16,7 +16,9 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.agrona.collections.LongArrayList;
@@ -31,6 +33,10 @@ final class Recording implements TickSink {
   final SizeScale sizes;
   final Set<String> notes = new LinkedHashSet<>();
   final LongArrayList lapsesNs = new LongArrayList();
+
+  /** By its start, the end of each time in which a file's quotes did not lapse. */
+  final NavigableMap<Long, Long> heldNs = new TreeMap<>();
+
   final List<String> names = new ArrayList<>();
 
   /** If several files were merged, each time at which one begins after all before it have ended. */
@@ -103,6 +109,11 @@ final class Recording implements TickSink {
   @Override
   public void onQuotesLapsed(long timeNs) {
     lapsesNs.addLong(timeNs);
+  }
+
+  @Override
+  public void onQuotesHeld(long fromNs, long toNs) {
+    heldNs.merge(fromNs, toNs, Math::max);
   }
 
   @Override
