@@ -14,6 +14,7 @@ import urllib.request
 from collections.abc import Iterator
 from dataclasses import asdict, dataclass, field
 from decimal import Decimal
+from fractions import Fraction
 from pathlib import Path
 from typing import Any
 
@@ -33,11 +34,40 @@ class State:
 
     cursor: str = ""
     positions: dict[str, dict[str, int]] = field(default_factory=dict)
+    # By strategy, symbol ID and day. A fill counts the shares of its order's day.
+    bought: dict[str, dict[str, dict[str, int]]] = field(default_factory=dict)
+    symbols: dict[str, dict[str, Any]] = field(default_factory=dict)
+
+    def add_fill(self, fill: dict[str, Any]) -> None:
+        symbol, day = str(fill["symbolId"]), str(fill["orderDay"])
+        self.symbols.setdefault(symbol, {"symbol": fill["symbol"], "revision": 0, "splits": []})
+        days = self.bought.setdefault(fill["strategy"], {}).setdefault(symbol, {})
+        days[day] = days.get(day, 0) + (1 if fill["side"] == "buy" else -1) * fill["quantity"]
+
+    def change_symbol(self, news: dict[str, Any]) -> None:
+        symbol = str(news["symbolId"])
+        if news["revision"] >= self.symbols.get(symbol, news)["revision"]:
+            self.symbols[symbol] = news
+
+    def add_up(self) -> None:
+        self.positions = {
+            strategy: {self.symbols[n]["symbol"]: held(days, self.symbols[n]["splits"]) for n, days in own.items()}
+            for strategy, own in self.bought.items()
+        }
+
+
+def held(bought: dict[str, int], splits: list[dict[str, int]]) -> int:
+    """Adds the days up in today's shares. Each split drops the fraction of a share."""
+    ratios = {split["day"]: Fraction(split["newShares"], split["oldShares"]) for split in splits}
+    shares = 0
+    for day in sorted({*map(int, bought), *ratios}):
+        shares = int((shares + bought.get(str(day), 0)) * ratios.get(day, Fraction(1)))
+    return shares
 
 
 def read(desk: str, credentials: bytes, cursor: str) -> Iterator[Event]:
     """Yields the whole events of one connection."""
-    request = urllib.request.Request(f"{desk}/api/stream?what=fills")
+    request = urllib.request.Request(f"{desk}/api/stream?what=fills&symbols=true")
     request.add_header("Authorization", "Basic " + base64.b64encode(credentials).decode())
     if cursor:
         request.add_header("Last-Event-ID", cursor)
@@ -58,7 +88,7 @@ def follow(desks: list[str], credentials: bytes, cursor: str) -> Iterator[Event]
         try:
             for event in read(desk, credentials, cursor):
                 if event.name != "stopped":
-                    cursor = event.cursor
+                    cursor = event.cursor or cursor
                     yield event
                 elif event.data["retry"]:
                     raise ConnectionError(event.data["error"])
@@ -73,14 +103,16 @@ def follow(desks: list[str], credentials: bytes, cursor: str) -> Iterator[Event]
 
 def main(credentials: Path, saved: Path, desks: list[str]) -> None:
     state = State(**json.loads(saved.read_text())) if saved.exists() else State()
+    if state.positions and not state.bought:
+        state = State()  # An earlier version saved only the sums, which no split can convert.
     for event in follow(desks, credentials.read_text("utf-8-sig").strip().encode(), state.cursor):
-        state.cursor = event.cursor
+        state.cursor = event.cursor or state.cursor
         if event.name == "fills":
-            fill = event.data
-            held = state.positions.setdefault(fill["strategy"], {})
-            sign = 1 if fill["side"] == "buy" else -1
-            held[fill["symbol"]] = held.get(fill["symbol"], 0) + sign * fill["quantity"]
+            state.add_fill(event.data)
+        elif event.name == "symbols":
+            state.change_symbol(event.data)
         elif event.name == "alive":
+            state.add_up()
             draft = saved.with_name(saved.name + ".part")
             draft.write_text(json.dumps(asdict(state)))
             draft.replace(saved)

@@ -59,12 +59,19 @@ final class StreamReaders implements AutoCloseable {
     }
     assertThat(held).isNotEmpty();
     List<String> expected = export.lines().sorted().toList();
-    for (int i = 0;
-        i < 600 && !(rows().equals(expected) && positions().equals(Json.tree(held)));
-        i++) {
+    for (int i = 0; i < 600 && !rows().equals(expected); i++) {
       Thread.sleep(100);
     }
     assertThat(rows()).isEqualTo(expected);
+    assertPositions(held);
+  }
+
+  /** Waits until the example in Python has these positions, by strategy and symbol. */
+  void assertPositions(Map<String, Map<String, Integer>> held)
+      throws IOException, InterruptedException {
+    for (int i = 0; i < 600 && !positions().equals(Json.tree(held)); i++) {
+      Thread.sleep(100);
+    }
     assertThat(positions()).isEqualTo(Json.tree(held));
   }
 

@@ -12,6 +12,7 @@ import dev.twinlane.io.BadInputException;
 import dev.twinlane.node.admin.Mishaps;
 import dev.twinlane.node.admin.StatusMessage.StrategyStatus;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.Report;
 import java.io.IOException;
 import java.time.Duration;
@@ -43,7 +44,7 @@ public final class CancelledRoutes {
    * A listing holds until its strategies' counts change. Reading the trail is slow, and pages ask
    * often.
    */
-  private record Known(Map<String, Mishaps> pending, int limit, boolean oldest, Reply reply) {}
+  private record Known(Map<Integer, Mishaps> pending, int limit, boolean oldest, Reply reply) {}
 
   private final Desk desk;
   private @Nullable Known last;
@@ -64,11 +65,11 @@ public final class CancelledRoutes {
     Survey survey = desk.views().view(request.flag("fresh")).survey();
     String name = request.text("strategy").isEmpty() ? Entry.Halt.ALL : request.text("strategy");
     boolean oldest = request.flag("oldest");
-    Map<String, StrategyStatus> statuses = new TreeMap<>();
+    Map<Integer, StrategyStatus> statuses = new TreeMap<>();
     pending(survey, name)
         .values()
-        .forEach(lane -> lane.forEach(one -> statuses.put(one.name(), one)));
-    Map<String, Mishaps> pending = new TreeMap<>();
+        .forEach(lane -> lane.forEach(one -> statuses.put(one.strategy(), one)));
+    Map<Integer, Mishaps> pending = new TreeMap<>();
     statuses.forEach((strategy, status) -> pending.put(strategy, status.mishaps()));
     boolean sure =
         IntStream.range(0, desk.config().topology().lanes())
@@ -105,7 +106,7 @@ public final class CancelledRoutes {
   }
 
   /** Looks back ever further, since the oldest may be weeks old and the newest suffice. */
-  private static OrderRows newest(Audit audit, Map<String, Mishaps> pending, int wanted)
+  private static OrderRows newest(Audit audit, Map<Integer, Mishaps> pending, int wanted)
       throws IOException {
     long oldestNs = oldestCauseNs(pending);
     for (long spanNs = FIRST_SPAN_NS; ; spanNs *= 8) {
@@ -117,7 +118,7 @@ public final class CancelledRoutes {
     }
   }
 
-  private static Selection select(Audit audit, Map<String, Mishaps> pending, long fromNs)
+  private static Selection select(Audit audit, Map<Integer, Mishaps> pending, long fromNs)
       throws IOException {
     // No intent is cancelled before its cause, but log time may trail a tick's by a moment.
     long toNs = latestNs(pending) + FIRST_SPAN_NS;
@@ -125,24 +126,25 @@ public final class CancelledRoutes {
         new Filter(List.of(Report.Type.CANCELLED_UNSENT), List.of(), fromNs, toNs, 0, false), true);
   }
 
-  private static long latestNs(Map<String, Mishaps> pending) {
+  private static long latestNs(Map<Integer, Mishaps> pending) {
     return pending.values().stream().mapToLong(Mishaps::lastCancelledNs).max().orElse(0);
   }
 
-  private static long oldestCauseNs(Map<String, Mishaps> pending) {
+  private static long oldestCauseNs(Map<Integer, Mishaps> pending) {
     return pending.values().stream().mapToLong(Mishaps::oldestCauseNs).min().orElse(0);
   }
 
   /** A strategy's unacknowledged intents are its last in the log. */
-  private static OrderRows read(Selection selection, Map<String, Mishaps> pending, int wanted)
+  private static OrderRows read(Selection selection, Map<Integer, Mishaps> pending, int wanted)
       throws IOException {
     OrderRows rows = new OrderRows(selection, wanted);
-    Map<String, Deque<Row>> latest = new HashMap<>();
+    Map<Integer, Deque<Row>> latest = new HashMap<>();
     selection.read(
         row -> {
-          Mishaps mishaps = pending.get(row.strategy());
+          Mishaps mishaps = pending.get(row.strategyNumber());
           if (mishaps != null && row.causeNs() >= mishaps.oldestCauseNs()) {
-            Deque<Row> own = latest.computeIfAbsent(row.strategy(), name -> new ArrayDeque<>());
+            Deque<Row> own =
+                latest.computeIfAbsent(row.strategyNumber(), any -> new ArrayDeque<>());
             own.add(row);
             if (own.size() > Math.min(wanted, mishaps.unacknowledged())) {
               own.remove();
@@ -190,7 +192,11 @@ public final class CancelledRoutes {
       List<StrategyStatus> named =
           survey.lane(lane).stream()
               .flatMap(view -> view.strategies().stream())
-              .filter(one -> name.equals(Entry.Halt.ALL) || name.equals(one.name()))
+              .filter(
+                  one ->
+                      name.equals(Entry.Halt.ALL)
+                          || name.equals(one.name())
+                          || name.equals(LaneChange.nameIn(one.name())))
               .toList();
       known |= !named.isEmpty();
       pending.put(lane, named.stream().filter(one -> one.mishaps().unacknowledged() > 0).toList());

@@ -34,7 +34,7 @@ final class EventWriter implements Flushable {
   }
 
   /** Writes a row as an event that is named after its table. Empty cells are left out. */
-  void row(String cursor, Row row) throws IOException {
+  void row(String cursor, Row row, boolean withSymbolId) throws IOException {
     List<SerializedString> names = Objects.requireNonNull(keys.get(row.table()));
     @Nullable Object[] cells = row.cells();
     begin(row.table().label(), cursor);
@@ -45,6 +45,11 @@ final class EventWriter implements Flushable {
         json.writeObject(cells[i]);
       }
     }
+    if (withSymbolId) {
+      json.writeNumberField("symbolId", row.symbolId());
+      json.writeNumberField("orderDay", row.orderDay());
+    }
+
     json.writeEndObject();
     json.writeRaw("\n\n");
   }

@@ -19,7 +19,7 @@ import java.util.TreeMap;
  */
 final class OldestUnacknowledged {
   /** An intent, and the count that acknowledges its strategy's up to it. */
-  private record Next(Row row, long count) {}
+  private record Next(Row row, String listedName, long count) {}
 
   /** In the order in which they were cancelled. */
   final List<Row> rows = new ArrayList<>();
@@ -27,12 +27,12 @@ final class OldestUnacknowledged {
   /** By name, the count by which the listed intents, and no others, are acknowledged. */
   final Map<String, Long> seen = new TreeMap<>();
 
-  private final Map<String, StrategyStatus> pending;
-  private final Map<String, Long> met = new HashMap<>();
+  private final Map<Integer, StrategyStatus> pending;
+  private final Map<Integer, Long> met = new HashMap<>();
   private final Map<Integer, Deque<Next>> lanes = new HashMap<>();
 
   /** The selection must hold every unacknowledged intent of the strategies. It may hold more. */
-  OldestUnacknowledged(Selection selection, Map<String, StrategyStatus> pending, int wanted)
+  OldestUnacknowledged(Selection selection, Map<Integer, StrategyStatus> pending, int wanted)
       throws IOException {
     this.pending = pending;
 
@@ -48,7 +48,7 @@ final class OldestUnacknowledged {
         break;
       }
       rows.add(oldest.row);
-      seen.put(oldest.row.strategy(), oldest.count);
+      seen.put(oldest.listedName, oldest.count);
     }
   }
 
@@ -57,15 +57,15 @@ final class OldestUnacknowledged {
   }
 
   private void take(Row row) {
-    StrategyStatus status = pending.get(row.strategy());
+    StrategyStatus status = pending.get(row.strategyNumber());
     if (status == null
         || row.position() < status.mishaps().runPosition()
         || row.causeNs() < status.mishaps().oldestCauseNs()) {
       return;
     }
-    long later = status.mishaps().runIntents() - met.merge(row.strategy(), 1L, Long::sum);
+    long later = status.mishaps().runIntents() - met.merge(row.strategyNumber(), 1L, Long::sum);
     if (later >= 0 && later < status.mishaps().unacknowledged()) {
-      inLane(row.lane()).add(new Next(row, status.cancelledUnsent() - later));
+      inLane(row.lane()).add(new Next(row, status.name(), status.cancelledUnsent() - later));
     }
   }
 }

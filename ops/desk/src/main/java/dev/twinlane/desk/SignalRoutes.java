@@ -61,10 +61,9 @@ public record SignalRoutes(Desk desk) {
     new SignalBatch(0, user, given.source, given.sequence, given.signals).check();
     Duration timeout = Timeouts.of(given.timeoutSeconds, USUAL_TIMEOUT_SECONDS);
     long startNs = System.nanoTime();
-    Health.StrategyHealth strategy = desk.whereabouts(given.strategy);
-    var batch =
-        new SignalBatch(strategy.number(), user, given.source, given.sequence, given.signals);
-    long last = new SignalClient(desk.operator(), timeout).publish(strategy.lane(), batch);
+    SignalDelivery.Logged logged = new SignalDelivery(desk, timeout).publish(given, user);
+    Health.StrategyHealth strategy = logged.strategy();
+    long last = logged.last();
     long first = last - given.signals.size() + 1;
     List<Long> missed =
         missed(strategy, first, last, timeout.minusNanos(System.nanoTime() - startNs));
@@ -125,6 +124,8 @@ public record SignalRoutes(Desk desk) {
     }
     Map<Integer, String> names = new HashMap<>();
     view.health().strategies().forEach(one -> names.put(one.number(), one.name()));
+    batches.removeIf(batch -> !names.containsKey(batch.strategy()));
+
     batches.sort(Comparator.comparingLong(SignalEntry.Published::timeNs).reversed());
     Listing listing = new Listing("strategy signals time publisher source sequence values", gaps);
     for (SignalEntry.Published last : batches) {

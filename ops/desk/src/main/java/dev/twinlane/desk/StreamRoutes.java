@@ -4,6 +4,7 @@ import dev.twinlane.admin.audit.Cursor;
 import dev.twinlane.admin.audit.Filter;
 import dev.twinlane.admin.audit.OrderStream;
 import dev.twinlane.admin.audit.Selection;
+import dev.twinlane.admin.audit.SymbolHistory;
 import dev.twinlane.desk.http.Request;
 import dev.twinlane.desk.http.Response;
 import dev.twinlane.desk.http.Route;
@@ -23,6 +24,9 @@ public record StreamRoutes(Desk desk) {
   /** The event that shows a stream to be alive, and moves its cursor on. */
   public static final String ALIVE = "alive";
 
+  /** The query key that asks for splits and renames, and the event that tells of them. */
+  private static final String SYMBOLS = "symbols";
+
   private static final long ALIVE_EVERY_NS = 500_000_000;
 
   /** Why a stream ended, and whether it is worth resuming, best at the other desk. */
@@ -30,7 +34,15 @@ public record StreamRoutes(Desk desk) {
 
   List<Route> routes() {
     return List.of(
-        Route.get("/api/stream", this::stream, "what", Route.AFTER, "strategy", "outcome", "since")
+        Route.get(
+                "/api/stream",
+                this::stream,
+                "what",
+                Route.AFTER,
+                "strategy",
+                "outcome",
+                "since",
+                SYMBOLS)
             .asStream());
   }
 
@@ -48,27 +60,35 @@ public record StreamRoutes(Desk desk) {
     for (String name : filter.strategies()) {
       desk.views().latest().strategy(name, topology);
     }
+    boolean symbols = request.flag(SYMBOLS);
+
     return new Response(
         200,
         "text/event-stream",
         Response.UNKNOWN,
-        out -> serve(after, filter, out),
+        out -> serve(after, filter, symbols, out),
         true,
         List.of(),
         "");
   }
 
   /** If it is the reader that fails, so does the last event, and that ends the answer. */
-  private void serve(String after, Filter filter, OutputStream out) throws IOException {
+  private void serve(String after, Filter filter, boolean symbols, OutputStream out)
+      throws IOException {
     EventWriter events = new EventWriter(out);
     try (OrderStream stream = desk.openStream(after, filter)) {
-      Selection.Rows rows = row -> events.row(stream.cursor(), row);
+      Selection.Rows rows = row -> events.row(stream.cursor(), row, symbols);
       for (long aliveAtNs = System.nanoTime(); ; ) {
         if (System.nanoTime() - aliveAtNs >= 0 && stream.hasCursor()) {
           aliveAtNs = System.nanoTime() + ALIVE_EVERY_NS;
           events.other(ALIVE, stream.cursor(), Map.of());
         }
         stream.read(rows, events);
+        if (symbols) {
+          for (SymbolHistory.Symbol changed : stream.symbols.takeNews()) {
+            events.other(SYMBOLS, "", changed);
+          }
+        }
       }
     } catch (BadInputException | IOException e) {
       events.other(STOPPED, "", new Stop(Failures.reason(e), e instanceof IOException));

@@ -2,7 +2,9 @@ package dev.twinlane.desk;
 
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.admin.health.Health;
+import dev.twinlane.admin.health.StrategyState;
 import dev.twinlane.io.BadInputException;
+import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.Topology;
 import java.io.IOException;
 
@@ -23,6 +25,11 @@ public record View(long timeMs, long askedNs, Survey survey, Health health) {
     for (Health.StrategyHealth one : health.strategies()) {
       if (one.name().equals(name)) {
         return one;
+      }
+    }
+    for (Health.StrategyHealth one : health.strategies()) {
+      if (LaneChange.nameIn(one.name()).equals(name) && one.state() != StrategyState.RETIRED) {
+        throw new IOException(name + " is between two lanes; twinlane status says how far it is");
       }
     }
     survey.requireLeaders(topology.lanes());

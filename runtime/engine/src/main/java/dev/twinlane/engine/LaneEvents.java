@@ -332,6 +332,7 @@ final class LaneEvents {
       hasChores = true;
       return;
     }
+    tellUnheardTicks();
     tellSession();
     if (ledger.manual.hasUntoldTrades()
         && runner.run(Callback.POSITIONS_CHANGED, 0L)
@@ -362,7 +363,11 @@ final class LaneEvents {
         return true;
       }
       OrderEvent event = missed.oldest();
+      ReplayCursor cursor = runner.cursor();
+      Order.Cause ofEntry = cursor.cause;
+      cursor.cause = fields.follows(Rule.CATCHING_UP_IS_TOLD) ? Order.Cause.REPORT : ofEntry;
       runner.call(missed.oldestCallback(), event);
+      cursor.cause = ofEntry;
       missed.onOldestTold(runner.isFaulted());
       if (runner.isFaulted() && missed.isOldestStubborn()) {
         fields.setFault(
@@ -375,6 +380,28 @@ final class LaneEvents {
       }
     }
     return false;
+  }
+
+  /**
+   * A tick may not overtake missed reports. The first that is dropped is told at once, as a gap.
+   */
+  void onUnheardTick() {
+    if (fields.follows(Rule.CATCHING_UP_IS_TOLD)) {
+      fields.set(Field.UNHEARD_TICKS, fields.get(Field.UNHEARD_TICKS) + 1);
+      if (fields.get(Field.UNHEARD_TICKS) == 1) {
+        runner.call(Callback.FEED_GAP, 1L);
+      }
+    }
+  }
+
+  private void tellUnheardTicks() {
+    long unheard = fields.get(Field.UNHEARD_TICKS);
+    if (unheard > 0 && !runner.isFaulted() && !runner.isWaiting()) {
+      fields.set(Field.UNHEARD_TICKS, 0);
+      if (unheard > 1) {
+        runner.call(Callback.FEED_GAP, unheard - 1);
+      }
+    }
   }
 
   private boolean hasMissedReports() {

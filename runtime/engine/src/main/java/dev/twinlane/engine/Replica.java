@@ -516,6 +516,11 @@ public final class Replica implements Stateful {
     return lateSinceNs == 0 ? timeNs() - ReportsLate.AFTER_NS : Math.min(timeNs(), lateSinceNs);
   }
 
+  /** Returns how many reports it has yet to hear, or 0 under rules whose status lacks that. */
+  public int missedReports() {
+    return ledger.fields.follows(Rule.CATCHING_UP_IS_TOLD) ? ledger.missed.rows.size() : 0;
+  }
+
   public long denialCount() {
     return ledger.fields.get(ReplicaFields.Field.DENIALS);
   }

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.agrona.collections.Long2LongHashMap;
 
 /** A deployment's parameters, and its symbols by index, by feed number and by name. */
@@ -40,11 +41,13 @@ public final class SubscribedSymbols implements Configuration {
     for (int symbol = 0; symbol < symbolIds.length; symbol++) {
       byName.putIfAbsent(instruments.get(symbol).name(), symbol);
     }
+    Map<Integer, Instrument> renamed = new TreeMap<>();
     for (int symbol = 0; symbol < symbolIds.length; symbol++) {
-      for (String former : instruments.get(symbol).lineage().formerNames()) {
-        byName.putIfAbsent(former, symbol);
+      if (!instruments.get(symbol).lineage().formerNames().isEmpty()) {
+        renamed.put(symbol, instruments.get(symbol));
       }
     }
+    Lineage.forEachFormerName(renamed, byName::putIfAbsent);
     dropped.set(0, symbolIds.length);
     Arrays.stream(deployment.subscribed()).map(this::symbol).forEach(dropped::clear);
   }

@@ -58,6 +58,28 @@ class FaultTest {
   }
 
   @Test
+  void ticksThatMissedReportsHoldBackAreToldAsAGapAndOrdersAnswerTheReports() {
+    Order order = rest(100);
+    rig.tick(FaultTest::fail);
+    rig.fill(order, 100, 0);
+    rig.afterEvent = context -> context.sell(0, 100, 100);
+    rig.apply(
+        rig.log.entry(
+            new Entry.Change(Entry.Change.Action.PAUSE, rig.replica.deployment(), 1, "")));
+    rig.change(Entry.Change.Action.UPGRADE, draft -> draft.jarHash = "mended");
+    for (int i = 0; i < 5; i++) {
+      rig.priceSecond(100);
+    }
+    assertThat(rig.heard).containsExactly("gap 1");
+    assertThat(rig.replica.missedReports()).isOne();
+
+    resume();
+
+    assertThat(rig.heard).containsExactly("gap 1", "fill NEW 100 leaves=0 tag=7", "gap 4");
+    assertThat(rig.last().cause).isEqualTo(Order.Cause.REPORT);
+  }
+
+  @Test
   void aReportThatCausesAFaultIsSkippedOnlyByAResumeAfterAWarning() {
     Order order = rest(100);
     rig.afterEvent = FaultTest::fail;

@@ -15,12 +15,11 @@ public record InstrumentTerms(
 
   /**
    * Returns a new instrument that is otherwise like {@code usual}. Its prices get as many decimals
-   * as its tick size needs, unless it is given more.
+   * as its tick size needs, unless it is given more or {@code usual} has more.
    */
   public Instrument create(String name, Instrument usual) {
-    int needed =
-        tickSize == null ? usual.pricing().decimals() : tickSize.stripTrailingZeros().scale();
-    int fitting = Math.min(Math.max(needed, Pricing.USUAL_DECIMALS), Pricing.MOST_DECIMALS);
+    int needed = tickSize == null ? 0 : tickSize.stripTrailingZeros().scale();
+    int fitting = Math.min(Math.max(needed, usual.pricing().decimals()), Pricing.MOST_DECIMALS);
     return over(usual, name, Objects.requireNonNullElse(decimals, fitting));
   }
 

@@ -21,6 +21,9 @@ public sealed interface LaneChange extends Entry {
   /** The cluster version from which halts and reports follow a strategy to its new lane. */
   int FOLLOWED_SINCE = 4;
 
+  /** Stands in a refusal that holds only until a move has ended. */
+  String ON_ITS_WAY = "is on its way to lane";
+
   /** Returns who asked for it, or empty for what log nodes do by themselves. */
   default String operator() {
     return "";
@@ -68,6 +71,12 @@ public sealed interface LaneChange extends Entry {
   @Handling(from = Handling.Origin.LOG_NODE, replicas = ONE, laneState = true, audited = true)
   record LateReport(int strategy, long number, byte[] report) implements LaneChange, Addressed {}
 
+  /** In the new lane, before {@link Arrive}: sources of signals for which that has no room. */
+  @Tag(92)
+  @Handling(from = OPERATOR, replicas = NONE, laneState = true, audited = true)
+  record CarriedSources(int successor, List<SignalEntry.Published> signals, String operator)
+      implements LaneChange {}
+
   /** In the old lane: the new one has committed so many late reports. */
   @Tag(90)
   @Handling(from = Handling.Origin.LOG_NODE, replicas = NONE, laneState = true, audited = false)
@@ -92,6 +101,8 @@ public sealed interface LaneChange extends Entry {
       boolean reduceAllUndone,
       List<ManualEntry.Key> manualKeys,
       @Since(6) long reduceAllId) {
+    public static final int MOST_SOURCES = 500;
+
     public boolean isExemptFrom(Entry.ReduceOnly ofAll) {
       return reduceAllUndone && reduceAllId == ofAll.id();
     }

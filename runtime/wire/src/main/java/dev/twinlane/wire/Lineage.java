@@ -1,7 +1,13 @@
 package dev.twinlane.wire;
 
 import dev.twinlane.io.BadInputException;
+import dev.twinlane.io.Since;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 
 /**
@@ -11,8 +17,18 @@ import java.util.stream.Stream;
  *     configured
  * @param formerNames the oldest first. Commands and strategies can still use them
  * @param split the latest
+ * @param reusedNames the former names that another symbol had first, each with the revision at
+ *     which this one gave it up
  */
-public record Lineage(long revision, List<String> formerNames, Split split, boolean delisted) {
+public record Lineage(
+    long revision,
+    List<String> formerNames,
+    Split split,
+    boolean delisted,
+    @Since(6) Map<String, Long> reusedNames) {
+  /** The cluster version that brought {@code reusedNames}. */
+  public static final int REUSE_SINCE = 4;
+
   public static final Lineage NONE = new Lineage(0, List.of(), Split.NONE, false);
 
   /** In the night after a trading day, each {@code oldShares} became {@code newShares}. */
@@ -31,20 +47,48 @@ public record Lineage(long revision, List<String> formerNames, Split split, bool
     formerNames = List.copyOf(formerNames);
   }
 
+  public Lineage(long revision, List<String> formerNames, Split split, boolean delisted) {
+    this(revision, formerNames, split, delisted, Map.of());
+  }
+
+  /** Gives each former name with its symbol. The symbol that had a name last comes first. */
+  public static void forEachFormerName(
+      Map<Integer, Instrument> symbols, ObjIntConsumer<String> action) {
+    record Former(String name, int symbol, long until) {}
+    List<Former> all = new ArrayList<>();
+    symbols.forEach(
+        (symbol, one) ->
+            one.lineage()
+                .formerNames
+                .forEach(
+                    name ->
+                        all.add(
+                            new Former(
+                                name, symbol, one.lineage().reusedNames.getOrDefault(name, 0L)))));
+    all.sort(Comparator.comparingLong(Former::until).reversed());
+    all.forEach(former -> action.accept(former.name, former.symbol));
+  }
+
+  public Lineage withReused(String name, long untilRevision) {
+    Map<String, Long> all = new TreeMap<>(reusedNames);
+    all.put(name, untilRevision);
+    return new Lineage(revision, formerNames, split, delisted, all);
+  }
+
   public Lineage at(long otherRevision) {
-    return new Lineage(otherRevision, formerNames, split, delisted);
+    return new Lineage(otherRevision, formerNames, split, delisted, reusedNames);
   }
 
   public Lineage with(Split other) {
-    return new Lineage(revision, formerNames, other, delisted);
+    return new Lineage(revision, formerNames, other, delisted, reusedNames);
   }
 
   public Lineage withDelisted(boolean gone) {
-    return new Lineage(revision, formerNames, split, gone);
+    return new Lineage(revision, formerNames, split, gone, reusedNames);
   }
 
   Lineage formerly(String name) {
     List<String> all = Stream.concat(formerNames.stream(), Stream.of(name)).distinct().toList();
-    return new Lineage(revision, all, split, delisted);
+    return new Lineage(revision, all, split, delisted, reusedNames);
   }
 }

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.agrona.DirectBuffer;
@@ -54,6 +55,33 @@ final class OriginSearch {
     this.name = name;
     this.wantedNumber = wantedNumber;
     this.to = to;
+  }
+
+  /** Returns the number that the strategy got in its last lane, or 0 if none is found. */
+  int lastNumber() throws IOException {
+    int last = 0;
+    for (StrategyReplay.Lane lane : lanes) {
+      for (Disk disk : lane.snapshots()) {
+        for (StoredSnapshot snapshot : StoredSnapshot.list(disk)) {
+          try {
+            last = Math.max(last, numberIfWanted(DeploymentRecord.read(snapshot)));
+          } catch (MalformedException e) {
+            obstacles.add(String.valueOf(e.getMessage()));
+          }
+        }
+      }
+      try {
+        for (Batch batch :
+            History.readCommitted(lane.logs(), History.unbrokenFrom(lane.logs(), to))) {
+          for (Deployment deployment : deploymentsIn(batch).values()) {
+            last = Math.max(last, numberIfWanted(deployment));
+          }
+        }
+      } catch (MalformedException e) {
+        obstacles.add(String.valueOf(e.getMessage()));
+      }
+    }
+    return last;
   }
 
   /** Returns its deployment, or its oldest snapshot once that has expired. */
@@ -89,22 +117,37 @@ final class OriginSearch {
   }
 
   private Optional<Origin> deploymentIn(Batch batch, List<Disk> logs) {
-    MalformedException.check(!batch.packed(), "a replay cannot read the witness's files");
-    DirectBuffer records = batch.buffer();
-    int end = batch.offset() + batch.length();
-    for (int at = batch.offset(); at < end; at += Records.length(records, at)) {
-      long position = Records.position(records, at);
-      if (position <= to && Records.tag(records, at) == DEPLOY_TAG) {
-        Deployment deployment = ((Entry.Deploy) Records.entry(records, at)).deployment();
-        if (isWanted(deployment)) {
-          ArtifactFinder code = new ArtifactFinder(Map.of(), logs);
-          Artifacts found = code.of(deployment);
-          Replica replica = Replica.start(deployment, position, found.code().get(), found.data());
-          return Optional.of(new Origin(logs, code::of, replica, false));
-        }
+    for (Map.Entry<Long, Deployment> logged : deploymentsIn(batch).entrySet()) {
+      Deployment deployment = logged.getValue();
+      if (logged.getKey() <= to && isWanted(deployment)) {
+        ArtifactFinder code = new ArtifactFinder(Map.of(), logs);
+        Artifacts found = code.of(deployment);
+        Replica replica =
+            Replica.start(deployment, logged.getKey(), found.code().get(), found.data());
+        return Optional.of(new Origin(logs, code::of, replica, false));
       }
     }
     return Optional.empty();
+  }
+
+  /** Returns them by position. */
+  private static Map<Long, Deployment> deploymentsIn(Batch batch) {
+    MalformedException.check(!batch.packed(), "a replay cannot read the witness's files");
+    Map<Long, Deployment> found = new TreeMap<>();
+    DirectBuffer records = batch.buffer();
+    int end = batch.offset() + batch.length();
+    for (int at = batch.offset(); at < end; at += Records.length(records, at)) {
+      if (Records.tag(records, at) == DEPLOY_TAG) {
+        found.put(
+            Records.position(records, at),
+            ((Entry.Deploy) Records.entry(records, at)).deployment());
+      }
+    }
+    return found;
+  }
+
+  private int numberIfWanted(Deployment deployment) {
+    return isWanted(deployment) ? deployment.strategy() : 0;
   }
 
   /** A trusted snapshot goes first. */

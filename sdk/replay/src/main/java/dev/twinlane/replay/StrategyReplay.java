@@ -104,7 +104,13 @@ public final class StrategyReplay {
       Path directory)
       throws IOException {
     String columns = "position,ordinal,kind,symbol,side,quantity,price,cause,cause_time_ns,outcome";
-    for (int number = 0; ; ) {
+    // A position means something in one lane only, which is the last unless another is named.
+    boolean bound = to != Long.MAX_VALUE || (trial != null && trial.from != 0);
+    int number =
+        bound && lanes.size() > 1
+            ? new OriginSearch(lanes, name, 0, Long.MAX_VALUE).lastNumber()
+            : 0;
+    while (true) {
       Origin origin = new OriginSearch(lanes, name, number, to).earliest();
       Files.createDirectories(directory);
       try (TableWriter orders = ReplicaTables.open(directory, "orders", columns);
@@ -118,8 +124,7 @@ public final class StrategyReplay {
         replay.play();
         Result result = replay.finish(directory);
         number = result.replica.successor();
-        // A position means something in one lane only.
-        boolean bound = to != Long.MAX_VALUE || (trial != null && trial.from != 0);
+
         if (!result.agrees || number == 0 || lanes.size() == 1 || bound) {
           if (trial != null) {
             trial.comparison.finish(result.replica, replay.candidate());

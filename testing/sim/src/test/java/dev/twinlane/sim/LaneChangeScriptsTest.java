@@ -216,6 +216,35 @@ class LaneChangeScriptsTest {
     assertThat(replica(script, 4).ledger().restraints.isReduceOnly()).isTrue();
   }
 
+  @Test
+  void everySourceOfSignalsGoesAlong() throws IOException {
+    Script script = afterTheClose(14, false);
+    ScriptedMover mover = new ScriptedMover(script, () -> {});
+    signal(mover, 0, 0);
+    for (int source = 0; source < LaneChange.Baggage.MOST_SOURCES; source++) {
+      var batch =
+          new SignalBatch(0, "ann", "other-" + source, 1, List.of(Map.of("id", "" + (source + 2))));
+      mover.askLane(0, new SignalMessage.Publish(batch), SignalMessage.Signalled.class);
+    }
+
+    moveUntilDone(script, mover, 0, 4);
+
+    assertThat(signal(mover, 1, 4).through()).as("the number of a repeat").isOne();
+  }
+
+  @Test
+  void recordThatIsLeftOnADrainedWorkerNeedsNoLog() {
+    Script script = afterTheClose(15, false);
+    moveUntilDone(script, new ScriptedMover(script, () -> {}), 0, 4);
+
+    script.command(new Entry.DrainWorker(1, true));
+    script.runMs(2000);
+
+    assertThat(script.count("entry Abandon")).isPositive();
+    assertThat(script.lane(Script.SOUTH_LOG).strategies())
+        .allMatch(one -> one.suspended().isEmpty());
+  }
+
   private static SignalMessage.Signalled signal(ScriptedMover mover, int lane, int strategy)
       throws IOException {
     var batch = new SignalBatch(strategy, "ann", "model", 1, List.of(Map.of("id", "1")));

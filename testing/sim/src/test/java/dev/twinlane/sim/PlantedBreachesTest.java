@@ -163,7 +163,8 @@ class PlantedBreachesTest {
         Map.of(),
         denials,
         "",
-        TickRation.Summary.NONE);
+        TickRation.Summary.NONE,
+        0);
   }
 
   /** In a settled split, the checks hear an alarm, but not of the cut that moves the trading. */

@@ -302,6 +302,13 @@ final class Explainer {
         && known.cause.body()[0] != Ticks.TAG) {
       notes.add("Its strategy was late, and got the latest prices at that entry.");
     }
+    if (own != null
+        && own.order.cause == Order.Cause.REPORT
+        && known.cause != null
+        && known.cause.body()[0] != Report.TAG) {
+      notes.add("It answers an earlier report, which its strategy heard only at that entry.");
+    }
+
     if (known.cut) {
       notes.add("The order has too many reports to give, so its state and totals are partial.");
     }
@@ -340,6 +347,12 @@ final class Explainer {
     Map<Long, DayIndex.Restraint> given = new HashMap<>();
     DayIndex.Restraint later = null;
     for (DayIndex.Restraint one : known.dayIndex.restraintsThrough(last)) {
+      // One from before its deployment concerned an earlier stay in this lane.
+      if (one.entry() instanceof Entry.Halt own
+          && own.strategy().equals(name())
+          && history.versionAt(one.position()) == null) {
+        continue;
+      }
       if (one.position() <= first) {
         // A strategy that is deployed later gets no lifting of its own.
         boolean endsAll =

@@ -31,6 +31,7 @@ final class LaneStream {
   private final Set<String> strategies;
   private final Trail.Query wanted;
   private final LaneIndex index;
+  private final SymbolHistory symbols;
   private final Repeats repeats = new Repeats();
   private final ReadAhead ahead = new ReadAhead();
 
@@ -48,7 +49,13 @@ final class LaneStream {
   private long withinLogNs;
   private long lookAtNs;
 
-  LaneStream(OrderStream.Cluster cluster, int lane, Cursor.Place place, Filter filter) {
+  LaneStream(
+      OrderStream.Cluster cluster,
+      int lane,
+      Cursor.Place place,
+      Filter filter,
+      SymbolHistory symbols) {
+    this.symbols = symbols;
     this.place = place;
     live = cluster.lanes().get(lane);
     led = cluster.led();
@@ -170,6 +177,7 @@ final class LaneStream {
     long position = Records.position(buffer, record);
     Entry entry = Records.entry(buffer, record);
     index.add(position, timeNs, entry);
+    symbols.add(entry);
     if (entry instanceof Entry.Deploy deploy && position < firstDeployedAt) {
       firstDeployedAt = position;
       lineage = index.series(deploy.deployment().strategy());

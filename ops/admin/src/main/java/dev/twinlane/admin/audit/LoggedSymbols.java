@@ -4,6 +4,8 @@ import dev.twinlane.admin.client.SymbolLookup;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.Pricing;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -17,22 +19,30 @@ import org.agrona.collections.Int2ObjectHashMap;
  *
  * @param others knows the plain symbols, of which there may be too many to keep
  * @param logged by symbol, and then by the position from which each held
+ * @param plain the symbols that some deployment has had as they were configured, priced as shares
  */
 record LoggedSymbols(
-    SymbolLookup others, Int2ObjectHashMap<NavigableMap<Long, Instrument>> logged, long position)
+    SymbolLookup others,
+    Int2ObjectHashMap<NavigableMap<Long, Instrument>> logged,
+    BitSet plain,
+    long position)
     implements SymbolLookup {
 
   LoggedSymbols(SymbolLookup others) {
-    this(others, new Int2ObjectHashMap<>(), Long.MAX_VALUE);
+    this(others, new Int2ObjectHashMap<>(), new BitSet(), Long.MAX_VALUE);
   }
 
   void add(long at, Deployment deployment) {
-    if (!deployment.instruments().plain()) {
+    if (deployment.instruments().plain() && !deployment.instruments().isEmpty()) {
+      Arrays.stream(deployment.symbols()).forEach(plain::set);
+    } else {
       deployment
           .instrumentsBySymbol()
           .forEach(
               (symbol, one) -> {
-                if (!one.plain()) {
+                if (one.plain()) {
+                  plain.set(symbol);
+                } else {
                   add(at, symbol, one);
                 }
               });
@@ -62,14 +72,14 @@ record LoggedSymbols(
 
   @Override
   public SymbolLookup at(long other) {
-    return new LoggedSymbols(others, logged, other);
+    return new LoggedSymbols(others, logged, plain, other);
   }
 
   @Override
   public String apply(int number) {
     NavigableMap<Long, Instrument> all = logged.get(number);
     if (all == null) {
-      return others.apply(number);
+      return plain.get(number) ? others.firstName(number) : others.apply(number);
     }
     Instrument then = nearest(all);
     List<String> former = then.lineage().formerNames();
@@ -79,6 +89,10 @@ record LoggedSymbols(
   @Override
   public Pricing pricing(int number) {
     NavigableMap<Long, Instrument> all = logged.get(number);
+    if (plain.get(number) && (all == null || position < all.firstKey())) {
+      return Pricing.USUAL;
+    }
+
     return all == null ? others.pricing(number) : nearest(all).pricing();
   }
 

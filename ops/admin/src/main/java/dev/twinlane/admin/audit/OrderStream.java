@@ -22,6 +22,8 @@ public final class OrderStream implements AutoCloseable {
   /** What a stream reads. {@code led} says whether a lane has a leader in reach. */
   record Cluster(int id, List<LiveLane> lanes, SymbolLookup symbols, IntPredicate led) {}
 
+  public final SymbolHistory symbols = new SymbolHistory();
+
   private final Cluster cluster;
   private final Cursor cursor;
   private final List<LaneStream> lanes = new ArrayList<>();
@@ -32,7 +34,7 @@ public final class OrderStream implements AutoCloseable {
     this.onClose = onClose;
     cursor = new Cursor(after, cluster.id, cluster.lanes.size());
     for (Cursor.Place place : cursor.places) {
-      lanes.add(new LaneStream(cluster, lanes.size(), place, filter));
+      lanes.add(new LaneStream(cluster, lanes.size(), place, filter, symbols));
     }
   }
 

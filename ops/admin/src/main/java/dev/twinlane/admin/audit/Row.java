@@ -10,6 +10,7 @@ import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Pricing;
 import dev.twinlane.wire.Report;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One report as a row of its {@link Table}. Making its cells costs far more than finding it. */
@@ -43,6 +44,20 @@ public final class Row {
 
   public String strategy() {
     return history.name(report.order.strategy);
+  }
+
+  /** Returns its strategy's number, which unlike the name belongs to one lane. */
+  public int strategyNumber() {
+    return report.order.strategy;
+  }
+
+  public int symbolId() {
+    return report.order.symbol;
+  }
+
+  /** Returns the trading day of its order, in whose shares it counts, or 0. */
+  public int orderDay() {
+    return Objects.requireNonNullElse(index.dayIndex.dayAt(causeNs()), 0);
   }
 
   public long intent() {

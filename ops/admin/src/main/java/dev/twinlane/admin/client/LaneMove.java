@@ -9,14 +9,17 @@ import dev.twinlane.node.admin.LaneChangeMessage;
 import dev.twinlane.node.admin.LaneChangeMessage.CarriedStatePiece;
 import dev.twinlane.node.admin.LaneChangeMessage.GetCarriedState;
 import dev.twinlane.node.admin.LaneChangeMessage.Passage;
+import dev.twinlane.node.admin.SignalMessage;
 import dev.twinlane.wire.Crossing;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.LaneChange;
+import dev.twinlane.wire.SignalEntry;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -165,10 +168,32 @@ public final class LaneMove {
   }
 
   private void arrive(Deployment successor) throws IOException {
-    cluster.command(
-        to,
-        new LaneChange.Arrive(successor, strategy, passage(from, strategy).baggage(), user),
-        false);
+    Passage old = passage(from, strategy);
+    if (old.baggage().signals().size() == LaneChange.Baggage.MOST_SOURCES
+        && takesAllSources(from)
+        && takesAllSources(to)) {
+      carrySources(successor.strategy());
+    }
+    cluster.command(to, new LaneChange.Arrive(successor, strategy, old.baggage(), user), false);
+  }
+
+  private boolean takesAllSources(int lane) throws IOException {
+    return cluster
+            .askLane(lane, new AdminMessage.GetVersion(), AdminMessage.Version.class)
+            .version()
+        >= LaneChange.FOLLOWED_SINCE;
+  }
+
+  private void carrySources(int successor) throws IOException {
+    List<SignalEntry.Published> all =
+        cluster
+            .askLane(from, new LaneChangeMessage.GetSources(strategy), SignalMessage.Signals.class)
+            .latest();
+    for (int first = 0; first < all.size(); first += LaneChange.Baggage.MOST_SOURCES) {
+      int end = Math.min(all.size(), first + LaneChange.Baggage.MOST_SOURCES);
+      cluster.command(
+          to, new LaneChange.CarriedSources(successor, all.subList(first, end), user), false);
+    }
   }
 
   /** Waits until the successor needs neither its luggage nor the old replicas. */

@@ -10,6 +10,11 @@ public interface SymbolLookup extends IntFunction<String> {
     return "";
   }
 
+  /** Returns what a symbol was called before any command renamed it. */
+  default String firstName(int number) {
+    return apply(number);
+  }
+
   default Pricing pricing(int number) {
     return Pricing.USUAL;
   }

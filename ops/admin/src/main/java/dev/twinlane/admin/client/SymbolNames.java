@@ -6,6 +6,7 @@ import dev.twinlane.server.ClusterConfig;
 import dev.twinlane.server.Venue;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Instrument;
+import dev.twinlane.wire.Lineage;
 import dev.twinlane.wire.Pricing;
 import dev.twinlane.wire.SymbolTable;
 import dev.twinlane.wire.Ticks;
@@ -15,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -65,11 +67,8 @@ public final class SymbolNames implements SymbolLookup {
     List<String> first = listings.get(0).symbols();
     count = venue == null && first.isEmpty() ? Ticks.MAX_SYMBOLS : first.size();
     table.instruments().forEach((number, one) -> addName(one.name(), number));
-    all().forEach(number -> addName(name(number), number));
-    table
-        .instruments()
-        .forEach(
-            (number, one) -> one.lineage().formerNames().forEach(name -> addName(name, number)));
+    all().forEach(number -> addName(Objects.requireNonNull(listed(number)), number));
+    Lineage.forEachFormerName(table.instruments(), this::addName);
     digitsMayBeAName =
         namesAreElsewhere || numbers.keySet().stream().anyMatch(name -> name.matches("\\d+"));
   }
@@ -275,9 +274,21 @@ public final class SymbolNames implements SymbolLookup {
         .findFirst();
   }
 
+  /** Returns a name that no other symbol has. */
   public String name(int number) {
     String name = listed(number);
-    return name == null ? Integer.toString(number) : name;
+    if (name == null) {
+      return Integer.toString(number);
+    }
+    boolean taken = numbers.getOrDefault(name, number) != number && !venue(number).isEmpty();
+    return taken ? FixSettings.qualified(venue(number), name) : name;
+  }
+
+  @Override
+  public String firstName(int number) {
+    Instrument changed = table.instruments().get(number);
+    List<String> former = changed == null ? List.of() : changed.lineage().formerNames();
+    return former.isEmpty() ? name(number) : former.get(0);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.twinlane.admin.fleet;
 
 import dev.twinlane.admin.client.Operator;
+import dev.twinlane.admin.client.Releases;
 import dev.twinlane.admin.client.SymbolNames;
 import dev.twinlane.admin.health.Health;
 import dev.twinlane.admin.health.StrategyState;
@@ -8,7 +9,6 @@ import dev.twinlane.admin.toml.Listings;
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.host.Failures;
 import dev.twinlane.io.BadInputException;
-import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.DeployMessage;
 import dev.twinlane.node.admin.LaneChangeMessage;
 import dev.twinlane.server.Venue;
@@ -84,7 +84,7 @@ public record Relisting(Roster roster, Venue venue, int closedDay, String who) {
     Instrument before = instrument(symbol);
     return change(
         symbol,
-        holder.isPresent() ? before : before.renamed(unique(at, ticker)),
+        holder.isPresent() ? before : renamed(symbol, unique(at, ticker)),
         one -> name + " is named " + one.name() + ".");
   }
 
@@ -203,9 +203,7 @@ public record Relisting(Roster roster, Venue venue, int closedDay, String who) {
         (symbol, terms) ->
             news.add(new ChangeEntry.Relisted(SymbolTable.EMPTY.plus(symbol, terms))));
     for (int lane = 0; lane < operator.config().topology().lanes(); lane++) {
-      var ask = new AdminMessage.GetVersion();
-      if (operator.askProvenLeader(lane, ask, AdminMessage.Version.class, roster.timeout).version()
-          >= ChangeEntry.Relisted.SINCE) {
+      if (Releases.versionOf(operator, lane, roster.timeout) >= ChangeEntry.Relisted.SINCE) {
         operator.command(lane, news, roster.timeout);
       }
     }
@@ -267,6 +265,22 @@ public record Relisting(Roster roster, Venue venue, int closedDay, String who) {
       }
     }
     return steps;
+  }
+
+  /** The name that it gives up goes on meaning this symbol, even if another had it before. */
+  private Instrument renamed(int symbol, String name) throws IOException {
+    Instrument before = instrument(symbol);
+    Instrument after = before.renamed(name);
+    SymbolTable table = roster.symbols.table();
+    boolean reused =
+        table.instruments().entrySet().stream()
+            .anyMatch(
+                other ->
+                    other.getKey() != symbol
+                        && other.getValue().lineage().formerNames().contains(before.name()));
+    return reused && Releases.versionOf(roster.operator, 0, roster.timeout) >= Lineage.REUSE_SINCE
+        ? after.with(after.lineage().withReused(before.name(), table.revision() + 1))
+        : after;
   }
 
   private String listedWith(Instrument one) {

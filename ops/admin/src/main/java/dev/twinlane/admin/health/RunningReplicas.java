@@ -15,6 +15,7 @@ import java.util.Map;
  */
 final class RunningReplicas {
   private final Map<String, BitSet> byEndpoint = new HashMap<>();
+  private final Map<Integer, Integer> missedReports = new HashMap<>();
 
   RunningReplicas(Survey survey) {
     survey
@@ -24,7 +25,16 @@ final class RunningReplicas {
               BitSet strategies = new BitSet();
               worker.replicas().stream().mapToInt(ReplicaStatus::strategy).forEach(strategies::set);
               byEndpoint.put(endpoint, strategies);
+              worker
+                  .replicas()
+                  .forEach(
+                      one -> missedReports.merge(one.strategy(), one.missedReports(), Math::min));
             });
+  }
+
+  /** Returns how many reports the replica that is furthest on has yet to hear. */
+  int missedReports(StrategyStatus strategy) {
+    return missedReports.getOrDefault(strategy.strategy(), 0);
   }
 
   /** Returns whether a strategy's worker at a site has answered, and does not run it. */

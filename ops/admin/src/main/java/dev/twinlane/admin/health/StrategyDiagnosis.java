@@ -143,6 +143,10 @@ final class StrategyDiagnosis {
       return new Verdict(StrategyState.REDUCE_ONLY, "its group is stopped for its loss");
     } else if (status.reduceOnly()) {
       return new Verdict(StrategyState.REDUCE_ONLY, detail);
+    } else if (status.emission().afterHours()) {
+      return new Verdict(
+          StrategyState.TRADING,
+          detail.isEmpty() ? "it sends orders while the market is closed" : detail);
     }
     return new Verdict(view.marketOpen() ? StrategyState.TRADING : StrategyState.CLOSED, detail);
   }
@@ -176,6 +180,14 @@ final class StrategyDiagnosis {
     if (running.lacks(emitter, lane, status)) {
       return Wait.held(flowing, obstacle(emitter, status, lane));
     }
+    if (running.missedReports(status) > 0) {
+      return Wait.held(
+          false,
+          "it hears no ticks until it has heard "
+              + running.missedReports(status)
+              + " missed reports, at its order rate");
+    }
+
     if (status.emission().expiring()) {
       return Wait.held(false, "all its intents for over a second have been cancelled unsent");
     }

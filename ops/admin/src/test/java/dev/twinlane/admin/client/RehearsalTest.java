@@ -105,7 +105,8 @@ class RehearsalTest extends ScriptedNodes {
             Map.of(),
             Denials.NONE,
             "",
-            TickRation.Summary.NONE);
+            TickRation.Summary.NONE,
+            0);
     return new StatusMessage.WorkerStatus(0, 0, 0, 0, 0, 0, 0, null, List.of(replica), 0);
   }
 }

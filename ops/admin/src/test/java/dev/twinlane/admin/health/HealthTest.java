@@ -300,7 +300,8 @@ class HealthTest {
             Map.of(),
             Denials.NONE,
             "",
-            TickRation.Summary.NONE);
+            TickRation.Summary.NONE,
+            0);
     var worker = new WorkerStatus(9, 0, 0, 0, 0, 0, 0, null, List.of(replica), 0);
 
     assertOnly(StrategyState.FAULTED, Map.of("north.worker1/0", worker));
@@ -335,7 +336,8 @@ class HealthTest {
             Map.of(),
             Denials.NONE,
             "",
-            TickRation.Summary.NONE);
+            TickRation.Summary.NONE,
+            0);
     var worker = new WorkerStatus(9, 0, 0, 0, 0, 0, 0, null, List.of(replica), 0);
     return new Survey(lanes, Map.of("north.worker1/0", worker), null, Map.of());
   }
@@ -424,7 +426,8 @@ class HealthTest {
             Map.of(),
             Denials.NONE,
             "",
-            TickRation.Summary.NONE);
+            TickRation.Summary.NONE,
+            0);
     var worker = new WorkerStatus(9, 0, 0, 0, 0, 0, 0, null, List.of(replica), 0);
     Health health =
         Health.of(ONE_LANE, new Survey(lanes, Map.of("north.worker1/0", worker), null, Map.of()));

@@ -9,6 +9,8 @@ import dev.twinlane.io.BadInputException;
 import dev.twinlane.server.ClusterConfig;
 import dev.twinlane.server.ClusterFiles;
 import dev.twinlane.wire.Instrument;
+import dev.twinlane.wire.Lineage;
+import dev.twinlane.wire.SymbolTable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -102,6 +104,23 @@ class VenueTableTest {
         new SymbolNames(
             apply(TOML.replace("\"7203\"]", "'7203', 'CCC@broker']") + SECOND).config());
     assertThat(names.numbers("--symbols", List.of("CCC@broker,CCC"))).containsExactly(2, 65537);
+  }
+
+  @Test
+  void aTickerThatACommandGaveToAnotherVenueBearsItsOwnVenuesName() throws IOException {
+    Instrument added = new Instrument("CCC", 100, 1).with(Lineage.NONE.at(1));
+    SymbolNames names =
+        new SymbolNames(apply(TOML + SECOND).config()).with(SymbolTable.EMPTY.plus(65535, added));
+
+    assertThat(names.spelling(65537)).isEqualTo("CCC@b");
+    assertThat(names.all()).allMatch(number -> names.number("", names.spelling(number)) == number);
+  }
+
+  @Test
+  void aListingWithATickSizeKeepsItsVenuesDecimals() throws IOException {
+    assertThat(apply(TOML + "decimals = 6").config().venues().get(0).symbols())
+        .map(one -> one.pricing().decimals())
+        .containsExactly(6, 6);
   }
 
   @Test

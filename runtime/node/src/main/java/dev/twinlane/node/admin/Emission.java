@@ -1,5 +1,7 @@
 package dev.twinlane.node.admin;
 
+import dev.twinlane.io.Since;
+
 /**
  * How a strategy's orders get to the exchange.
  *
@@ -11,6 +13,7 @@ package dev.twinlane.node.admin;
  * @param feedSilent whether the log has the feed as silent, so that its ordinary orders are denied
  * @param expiring whether all its outcomes for over a second have been cancellations
  * @param venues those of its symbols, as bits, or 0 if they are unknown
+ * @param afterHours whether the venue has lately accepted an order that it made since the close
  */
 public record Emission(
     long delayNs,
@@ -19,6 +22,18 @@ public record Emission(
     String away,
     boolean feedSilent,
     boolean expiring,
-    int venues) {
+    int venues,
+    @Since(6) boolean afterHours) {
   public static final Emission NONE = new Emission(-1, "", false, "", false, false, 0);
+
+  public Emission(
+      long delayNs,
+      String obstacle,
+      boolean flowing,
+      String away,
+      boolean feedSilent,
+      boolean expiring,
+      int venues) {
+    this(delayNs, obstacle, flowing, away, feedSilent, expiring, venues, false);
+  }
 }

@@ -23,6 +23,10 @@ public sealed interface LaneChangeMessage extends AdminMessage {
       boolean saved)
       implements LaneChangeMessage {}
 
+  /** Asks a log node for the {@link SignalMessage.Signals} of all a strategy's sources. */
+  @Tag(94)
+  record GetSources(int strategy) implements LaneChangeMessage {}
+
   /** Asks a worker for a {@link CarriedStatePiece} of the replica that was frozen at a position. */
   @Tag(101)
   record GetCarriedState(int strategy, long frozenAt, int piece) implements LaneChangeMessage {

@@ -3,6 +3,7 @@ package dev.twinlane.node.admin;
 import dev.twinlane.engine.TickRation;
 import dev.twinlane.engine.orders.Denials;
 import dev.twinlane.io.BadInputException;
+import dev.twinlane.io.Since;
 import dev.twinlane.io.Site;
 import dev.twinlane.io.Tag;
 import dev.twinlane.log.MemberStatus;
@@ -243,6 +244,7 @@ public sealed interface StatusMessage extends AdminMessage {
    * @param loadNs how long its code has lately run for each second of log time
    * @param problem its fault or contradiction, or empty
    * @param latch who gave a halt that holds here but is not in the log yet, and why, or empty
+   * @param missedReports how many it has yet to hear, before any tick
    */
   record ReplicaStatus(
       int strategy,
@@ -258,7 +260,8 @@ public sealed interface StatusMessage extends AdminMessage {
       Map<Integer, Long> positions,
       Denials denials,
       String latch,
-      TickRation.Summary ration) {}
+      TickRation.Summary ration,
+      @Since(6) int missedReports) {}
 
   /** Each lane at the witness. */
   @Tag(23)

@@ -48,10 +48,15 @@ record EmissionReport(LaneState state, WorkerHealth health, long nowNs) {
         measured ? emitter.latest().delayNs(strategy.number()) : -1,
         obstacle(strategy),
         flowing,
-        right.holder() == 0 || right.site() == strategy.deployment.home() ? "" : whyAway(strategy),
+        right.holder() == 0
+                || right.site() == strategy.deployment.home()
+                || strategy.current().retired()
+            ? ""
+            : whyAway(strategy),
         state.feedSilentSinceNs != 0,
         strategy.expiries.goOn(state.timeNs),
-        VenueSymbols.venuesOf(strategy.deployment.symbols()));
+        VenueSymbols.venuesOf(strategy.deployment.symbols()),
+        state.tradesAfterHours(strategy));
   }
 
   private String obstacle(StrategyRecord strategy) {

@@ -31,6 +31,7 @@ import dev.twinlane.node.lane.feed.SitePacking;
 import dev.twinlane.node.lane.limits.LimitService;
 import dev.twinlane.node.lane.peer.PeerLog;
 import dev.twinlane.node.lane.state.LaneState;
+import dev.twinlane.node.lane.state.SignalSources;
 import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.node.lane.stream.WorkerStreams;
 import dev.twinlane.node.link.Control;
@@ -314,6 +315,11 @@ public final class LogLane implements Agent {
       AdminMessage.CODEC.send(link, new AdminMessage.Version(state.versionToLead()));
     } else if (request instanceof SignalMessage.GetSignals) {
       AdminMessage.CODEC.send(link, new SignalMessage.Signals(state.signals.lastOfEachStrategy()));
+    } else if (request instanceof LaneChangeMessage.GetSources get) {
+      AdminMessage.CODEC.send(
+          link,
+          new SignalMessage.Signals(
+              state.signals.latestOf(get.strategy(), SignalSources.MOST_IN_A_MESSAGE)));
     } else if (request instanceof SignalMessage.Publish publish) {
       onPublish(link, publish);
     } else if (request instanceof DeployMessage.GetRoom) {

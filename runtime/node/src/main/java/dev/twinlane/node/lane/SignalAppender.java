@@ -145,7 +145,7 @@ final class SignalAppender {
           "signals need the cluster's new version; run cluster finalize first");
     } else if (strategy == null) {
       throw new BadInputException("no such strategy in this lane");
-    } else if (strategy.isBetweenLanes()) {
+    } else if (strategy.crossing.isFrozen()) {
       throw new BadInputException(strategy.deployment.name() + " " + strategy.describeCrossing());
     } else if (strategy.current().retired()) {
       throw new BadInputException(strategy.deployment.name() + " is retired, and takes no signals");

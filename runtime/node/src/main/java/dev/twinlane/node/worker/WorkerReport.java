@@ -120,7 +120,8 @@ final class WorkerReport {
                     withPositions ? replica.positions() : Map.of(),
                     replica.denials(),
                     slot.latch == null ? "" : slot.latch.describe(),
-                    replica.ration().summary()))
+                    replica.ration().summary(),
+                    replica.missedReports()))
         .ifPresent(statuses::add);
   }
 

@@ -115,6 +115,8 @@ public final class Commands {
         Deployment deployment = deploy.deployment();
         Deployment earlier = deployed.putIfAbsent(deployment.strategy(), deployment);
         if (earlier != null) {
+          LaneChanges.refuseIfBetweenLanes(deployment.strategy(), state);
+
           // It may have moved since, so a repeat may name another worker. Each attempt also draws
           // its own series of order IDs.
           require(

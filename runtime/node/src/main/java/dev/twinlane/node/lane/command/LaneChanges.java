@@ -24,8 +24,14 @@ final class LaneChanges {
         entry instanceof Entry.Addressed addressed
             ? addressed.strategy()
             : entry instanceof Entry.Move move ? move.strategy() : -1;
+    if (!(entry instanceof LaneChange)) {
+      refuseIfBetweenLanes(number, state);
+    }
+  }
+
+  static void refuseIfBetweenLanes(int number, LaneState state) {
     StrategyRecord strategy = state.find(number);
-    if (strategy != null && strategy.isBetweenLanes() && !(entry instanceof LaneChange)) {
+    if (strategy != null && strategy.isBetweenLanes()) {
       throw new BadInputException(strategy.deployment.name() + " " + strategy.describeCrossing());
     }
   }
@@ -37,6 +43,11 @@ final class LaneChanges {
         "a change of lanes needs the cluster's new version; run cluster finalize first");
     if (step instanceof LaneChange.Arrive arrive) {
       return arrival(arrive, state);
+    } else if (step instanceof LaneChange.CarriedSources sources) {
+      boolean wanted =
+          state.versionToLead() >= LaneChange.FOLLOWED_SINCE
+              && state.find(sources.successor()) == null;
+      return wanted ? List.of(sources) : List.of();
     }
     StrategyRecord strategy = state.find(((Entry.Addressed) step).strategy());
     if (strategy == null) {

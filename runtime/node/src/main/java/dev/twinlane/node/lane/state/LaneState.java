@@ -15,6 +15,7 @@ import dev.twinlane.wire.Input;
 import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.LimitEntry;
 import dev.twinlane.wire.ManualEntry;
+import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Records;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Sequences;
@@ -41,7 +42,8 @@ public final class LaneState {
    */
   private static final int FILLS_COUNTED_SINCE = 3;
 
-  private static final int MOST_SOURCES_CARRIED = 500;
+  private static final int AFTER_HOURS_TOLD_SINCE = 4;
+  private static final long LATELY_NS = 60_000_000_000L;
 
   private static final Codec<Summary> CODEC = Codec.of(Summary.class);
 
@@ -301,6 +303,16 @@ public final class LaneState {
     return stopReason.isEmpty() ? strategy.agreement.suspended() : stopReason;
   }
 
+  /**
+   * Returns whether the venue has lately accepted an order that a strategy made since the close.
+   */
+  public boolean tradesAfterHours(StrategyRecord strategy) {
+    return version() >= AFTER_HOURS_TOLD_SINCE
+        && session != null
+        && !session.open()
+        && strategy.acceptedCauseNs > Math.max(session.timeNs(), timeNs - LATELY_NS);
+  }
+
   public boolean drained(Site site, int worker) {
     return absences.drained(site, worker);
   }
@@ -368,6 +380,10 @@ public final class LaneState {
     if (strategy.crossing.isFrozen() && fromExchange && report.type != Report.Type.FENCED) {
       onReportAfterLeaving(strategy, report);
     }
+    if (report.type == Report.Type.ACCEPTED && report.order.kind != Order.Kind.CANCEL) {
+      strategy.acceptedCauseNs = report.order.causeTimeNs;
+    }
+
     if (report.type == Report.Type.FILL && version() >= FILLS_COUNTED_SINCE) {
       strategy.fills++;
     } else if (fromExchange && report.type.isOutcome()) {
@@ -513,7 +529,7 @@ public final class LaneState {
             strategy.changes.paused(),
             strategy.reduceOnly,
             strategy.changes.formerCode(),
-            signals.latestOf(strategy.number(), MOST_SOURCES_CARRIED),
+            signals.latestOf(strategy.number(), LaneChange.Baggage.MOST_SOURCES),
             halts.all().halt().stream()
                 .filter(any -> !strategy.hold.stands())
                 .map(Entry.Halt::id)

@@ -14,6 +14,8 @@ public final class SignalSources {
   /** Each publisher has room of its own, so that none can push out another's keys. */
   public static final int MOST_OF_A_PUBLISHER = 8192;
 
+  public static final int MOST_IN_A_MESSAGE = 4 * MOST_OF_A_PUBLISHER;
+
   private static final long KEPT_AT_LEAST_NS = 3_600_000_000_000L;
 
   /** The form kept in a lane's summary. */
@@ -38,7 +40,7 @@ public final class SignalSources {
   }
 
   /** Returns the last batch of each of a strategy's latest sources, the oldest first. */
-  List<Published> latestOf(int strategy, int most) {
+  public List<Published> latestOf(int strategy, int most) {
     Comparator<Published> inOrder = Comparator.comparingLong(Published::through);
     return Stream.concat(save().ofSources.stream(), byStrategy.values().stream())
         .filter(batch -> batch.strategy() == strategy)
@@ -61,15 +63,26 @@ public final class SignalSources {
   }
 
   public void apply(Published batch) {
+    boolean isNew = last(batch.strategy(), batch.publisher(), batch.source()).isEmpty();
+    Map<Source, Published> own = keep(batch);
+    if (isNew && own.size() > MOST_OF_A_PUBLISHER) {
+      own.remove(own.keySet().iterator().next());
+    }
+  }
+
+  /** Pushes no other source out. Returns those of its publisher. */
+  private Map<Source, Published> keep(Published batch) {
     Map<Source, Published> own =
         byPublisher.computeIfAbsent(batch.publisher(), any -> new LinkedHashMap<>());
     Source source = new Source(batch.strategy(), batch.source());
     own.remove(source);
     own.put(source, batch);
-    if (own.size() > MOST_OF_A_PUBLISHER) {
-      own.remove(own.keySet().iterator().next());
-    }
     byStrategy.put(batch.strategy(), batch);
+    return own;
+  }
+
+  void takeOver(List<Published> batches) {
+    batches.forEach(this::keep);
   }
 
   public SignalSources copy() {
@@ -85,7 +98,7 @@ public final class SignalSources {
   }
 
   void load(Saved saved) {
-    saved.ofSources.forEach(this::apply);
+    takeOver(saved.ofSources);
     saved.ofStrategies.forEach(last -> byStrategy.put(last.strategy(), last));
   }
 }

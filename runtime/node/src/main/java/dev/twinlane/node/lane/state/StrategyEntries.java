@@ -124,6 +124,9 @@ final class StrategyEntries {
       change(
           news.strategy(),
           strategy -> strategy.lateReports = strategy.lateReports.withPassedOn(news.count()));
+    } else if (step instanceof LaneChange.CarriedSources sources) {
+      state.signals.takeOver(
+          sources.signals().stream().map(batch -> batch.forStrategy(sources.successor())).toList());
     } else if (step instanceof LaneChange.Arrive arrive) {
       int number = arrive.successor().strategy();
       arrive.baggage().signals().forEach(batch -> state.signals.apply(batch.forStrategy(number)));

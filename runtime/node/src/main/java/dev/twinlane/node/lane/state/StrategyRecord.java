@@ -45,6 +45,9 @@ public final class StrategyRecord {
   public LateReports lateReports = LateReports.NONE;
   public boolean reduceOnly;
 
+  /** When it decided on its last accepted order. Summaries do not store it. */
+  long acceptedCauseNs;
+
   /** How many fills were logged under version 3 or later. */
   public long fills;
 
@@ -238,8 +241,10 @@ public final class StrategyRecord {
 
   /** Returns the end of a sentence that says how to finish its change of lanes. */
   public String describeCrossing() {
-    return "is on its way to lane %2$d; finish that with twinlane move %1$s --lane %2$d"
-        .formatted(deployment.name(), crossing.isFrozen() ? crossing.lane() : deployment.lane());
+    return LaneChange.ON_ITS_WAY
+        + " %2$d; finish that with twinlane move %1$s --lane %2$d"
+            .formatted(
+                deployment.name(), crossing.isFrozen() ? crossing.lane() : deployment.lane());
   }
 
   public int number() {
