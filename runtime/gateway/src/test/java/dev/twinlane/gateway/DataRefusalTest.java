@@ -5,8 +5,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.Lineage;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class DataRefusalTest {
+  @ParameterizedTest
+  @CsvSource({"j, 379, 262", "3, 45, 34"})
+  void anyRefusalOfAListedSymbolLeavesTheOthersTheirData(String type, int tag, int refersTo) {
+    Rig rig = Rig.scripted("A");
+    rig.command(new GatewayControl.Relist(2, Instrument.named("TYPO").with(Lineage.NONE.at(1))));
+    rig.await(() -> rig.session("DATA1").heard("V").size() == 3);
+    rig.send("DATA1", type, tag + "=" + rig.session("DATA1").heard("V").get(2).get(refersTo) + "|");
+    assertThat(rig.login("DATA1").stage()).isEqualTo(GatewayControl.LoginStage.OPEN);
+    assertThat(rig.world.nodes().stream().flatMap(node -> node.alarms().stream()))
+        .anyMatch(alarm -> alarm.contains("TYPO"));
+  }
+
   @Test
   void itsAlarmHidesAPasswordThatTheVenueQuotes() {
     Rig rig = Rig.scripted("A");

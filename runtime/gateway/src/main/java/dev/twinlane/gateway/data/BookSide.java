@@ -19,8 +19,8 @@ final class BookSide {
   /** Shared by all sides, since a change or a deletion may name nothing but its ID. */
   private final Map<String, BookSide> sideById;
 
+  private final Habits habits;
   private final List<Shown> entries = new ArrayList<>(1);
-  private long deepestPosition;
   private long toldPrice = DataEntry.ABSENT;
   private long toldSize;
 
@@ -30,17 +30,41 @@ final class BookSide {
     long price;
     long size;
     boolean inactive;
+
+    /** The deepest position to which others have pushed it. */
+    long pushedTo;
   }
 
-  BookSide(int symbol, Pricing pricing, TickKind kind, Map<String, BookSide> sideById) {
+  BookSide(
+      int symbol, Pricing pricing, TickKind kind, Map<String, BookSide> sideById, Habits habits) {
+    this.habits = habits;
     this.symbol = symbol;
     this.pricing = pricing;
     this.kind = kind;
     this.sideById = sideById;
   }
 
-  int depth() {
-    return entries.size();
+  /** Returns whether entries add to each other here. If not, each quote replaces the last. */
+  boolean isInDepth(DataEntry next) {
+    habits.showsDepth |= next.position() > 1;
+    boolean addressed = !next.knownId().isEmpty() || next.position() > 0;
+    if (!habits.showsDepth) {
+      return addressed && entries.size() > 1;
+    } else if (addressed || next.action == DataEntry.NEW) {
+      return true;
+    }
+    // What names no entry that the book has can only mean the side.
+    return next.action == DataEntry.DELETE
+        ? next.price(pricing) != DataEntry.ABSENT
+        : indexOf(next) >= 0 || hasTwoPrices();
+  }
+
+  private boolean hasTwoPrices() {
+    return entries.size() > 1 && entries.get(0).price != entries.get(entries.size() - 1).price;
+  }
+
+  boolean isEmpty() {
+    return entries.isEmpty();
   }
 
   boolean holds(String id) {
@@ -56,14 +80,18 @@ final class BookSide {
   /** Adds an entry of a snapshot. */
   void add(DataEntry entry) {
     replace(-1, entry);
+    habits.showsDepth |= hasTwoPrices();
   }
 
   /** Applies an entry of a venue that shows only the top, where each quote replaces the last. */
   void applyToTop(DataEntry entry) {
     if (entry.action != DataEntry.DELETE) {
+      while (entries.size() > 1) {
+        remove(1);
+      }
       replace(entries.isEmpty() ? -1 : 0, entry);
     } else if (!entries.isEmpty() && !namesAnother(entry, entries.get(0))) {
-      remove(0);
+      clear();
     }
   }
 
@@ -72,13 +100,39 @@ final class BookSide {
     int index = indexOf(entry);
     if (entry.action != DataEntry.DELETE) {
       replace(index, entry);
-      // What is pushed off the end of a book of fixed depth is never deleted.
-      if (entry.position > 0 && entry.id.isEmpty() && entries.size() > deepestPosition) {
-        remove(entries.size() - 1);
+      if (entry.position() > 0) {
+        dropWhatFellOff(entry.position());
       }
     } else if (index >= 0) {
       remove(index);
     }
+  }
+
+  /**
+   * FIX has a venue delete each entry, but one of a fixed depth may let the last fall off. That
+   * shows when it fills the place of such an entry with one that is no better.
+   */
+  private void dropWhatFellOff(long position) {
+    if (position < entries.size()) {
+      Shown added = entries.get((int) position - 1);
+      Shown next = entries.get((int) position);
+      if (next.pushedTo > habits.deepestPosition
+          && !isBetter(added.price, next.price)
+          && (added.id.isEmpty() || added.price != next.price)) {
+        habits.fixedDepth = habits.deepestPosition;
+      }
+    }
+    for (int i = entries.size() - 1; i >= 0; i--) {
+      Shown shown = entries.get(i);
+      shown.pushedTo = Math.max(shown.pushedTo, i + 1L);
+      if (shown.pushedTo > habits.fixedDepth && habits.fixedDepth == habits.deepestPosition) {
+        remove(i);
+      }
+    }
+  }
+
+  private boolean isBetter(long price, long other) {
+    return kind == TickKind.BID ? price > other : price < other;
   }
 
   /** Tells the best price with all the size there, if it has changed or {@code always}. */
@@ -89,7 +143,7 @@ final class BookSide {
       Shown entry = entries.get(i);
       if (entry.price <= 0 || entry.size == 0 || entry.inactive) {
         continue;
-      } else if (size == 0 || (kind == TickKind.BID ? entry.price > price : entry.price < price)) {
+      } else if (size == 0 || isBetter(entry.price, price)) {
         price = entry.price;
         size = 0;
       }
@@ -122,9 +176,9 @@ final class BookSide {
 
   private int indexOf(DataEntry entry) {
     String id = entry.knownId();
-    if (id.isEmpty() && entry.position > 0) {
-      boolean held = entry.position <= entries.size() && entry.action != DataEntry.NEW;
-      return held ? (int) entry.position - 1 : -1;
+    if (id.isEmpty() && entry.position() > 0) {
+      boolean held = entry.position() <= entries.size() && entry.action != DataEntry.NEW;
+      return held ? (int) entry.position() - 1 : -1;
     }
     long price = entry.price(pricing);
     for (int i = 0; i < entries.size(); i++) {
@@ -141,17 +195,18 @@ final class BookSide {
     boolean changes = index >= 0 && entry.action != DataEntry.NEW;
     long price = entry.price(pricing);
     shown.price = changes && price == DataEntry.ABSENT ? shown.price : price;
-    shown.size = changes && entry.size == DataEntry.ABSENT ? shown.size : entry.size;
+    shown.size = changes && entry.size() == DataEntry.ABSENT ? shown.size : entry.size();
     shown.id = entry.id;
+    shown.pushedTo = 0;
     shown.inactive = entry.inactive;
     MalformedException.check(entries.size() < MAX_ENTRIES, "a book has over 10,000 entries a side");
-    boolean placed = entry.position > 0;
+    boolean placed = entry.position() > 0;
     entries.add(
-        placed ? (int) Math.min(entry.position - 1, entries.size()) : entries.size(), shown);
+        placed ? (int) Math.min(entry.position() - 1, entries.size()) : entries.size(), shown);
     if (!entry.id.isEmpty()) {
       sideById.put(entry.id, this);
     }
-    deepestPosition = Math.max(deepestPosition, entry.position);
+    habits.deepestPosition = Math.max(habits.deepestPosition, entry.position());
   }
 
   private Shown remove(int index) {

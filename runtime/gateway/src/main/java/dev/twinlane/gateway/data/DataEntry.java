@@ -3,6 +3,7 @@ package dev.twinlane.gateway.data;
 import com.paritytrading.philadelphia.FIXMessage;
 import com.paritytrading.philadelphia.FIXValue;
 import dev.twinlane.gateway.fix.FixValues;
+import dev.twinlane.io.MalformedException;
 import dev.twinlane.wire.Pricing;
 import dev.twinlane.wire.Ticks;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,7 @@ final class DataEntry {
   private static final int PRICE_LEVEL = 1023;
 
   private static final long PRICE_UNITS = 10_000;
+  private static final long JUST_MADE_NS = 5_000_000L;
 
   char action;
   char type;
@@ -51,10 +53,9 @@ final class DataEntry {
   /** It can be read only once its instrument is known. */
   private @Nullable CharSequence price;
 
-  long size = ABSENT;
-
-  /** Its place on its side of the book, from 1. */
-  long position = ABSENT;
+  // Nor are these read before they are needed, since an entry of another type may hold anything.
+  private @Nullable CharSequence size;
+  private @Nullable CharSequence position;
 
   boolean inactive;
 
@@ -68,8 +69,8 @@ final class DataEntry {
     date = "";
     time = "";
     price = null;
-    size = ABSENT;
-    position = ABSENT;
+    size = null;
+    position = null;
     inactive = false;
     int at = first;
     do {
@@ -91,12 +92,10 @@ final class DataEntry {
       case FORMER_ID -> formerId = value.toString();
       case DATE -> date = value;
       case TIME -> time = value;
-      case POSITION, PRICE_LEVEL -> position = FixValues.whole(value);
+      case POSITION, PRICE_LEVEL -> position = value;
       case QUOTE_CONDITION -> inactive = (" " + value + " ").contains(" B ");
       case PRICE -> price = value;
-      // A fraction of a share is dropped.
-      case SIZE ->
-          size = Math.max(0, Math.min(Ticks.MAX_SIZE, FixValues.price(value) / PRICE_UNITS));
+      case SIZE -> size = value;
       default -> {}
     }
   }
@@ -110,16 +109,43 @@ final class DataEntry {
     return given > Ticks.MAX_PRICE ? 0 : Math.max(0, given);
   }
 
+  /** A fraction of a share is dropped. */
+  long size() {
+    return size == null
+        ? ABSENT
+        : Math.max(0, Math.min(Ticks.MAX_SIZE, FixValues.price(size) / PRICE_UNITS));
+  }
+
+  /** Returns its place on its side of the book, from 1. */
+  long position() {
+    return position == null ? ABSENT : FixValues.whole(position);
+  }
+
   /** Returns the ID under which the book has known it so far. */
   String knownId() {
     return formerId.isEmpty() ? id : formerId;
   }
 
-  /**
-   * Returns when it happened. A time in whole seconds would make its orders up to a second too old,
-   * so the message's own serves then.
-   */
+  /** Returns a time at which a quote held. One that was made long ago holds as it is sent. */
+  long quoteTimeNs(long sentNs) {
+    long madeNs = timeNs(sentNs);
+    return sentNs - madeNs > JUST_MADE_NS ? sentNs : madeNs;
+  }
+
+  /** Returns when it happened, or else when it was sent. */
   long timeNs(long sentNs) {
+    try {
+      return statedTimeNs(sentNs);
+    } catch (MalformedException placeholder) {
+      return sentNs;
+    }
+  }
+
+  /**
+   * A time in whole seconds would make its orders up to a second too old, so the message's own
+   * serves then.
+   */
+  private long statedTimeNs(long sentNs) {
     if (FixValues.isInWholeSeconds(time)) {
       return sentNs;
     } else if (FixValues.hasDate(time)) {

@@ -3,6 +3,7 @@ package dev.twinlane.gateway.data;
 import com.paritytrading.philadelphia.FIXMessage;
 import com.paritytrading.philadelphia.FIXValue;
 import dev.twinlane.api.TickKind;
+import dev.twinlane.gateway.data.LastTrades.Trade;
 import dev.twinlane.gateway.fix.Fields;
 import dev.twinlane.gateway.fix.FixValues;
 import dev.twinlane.gateway.fix.FixWriter;
@@ -11,6 +12,7 @@ import dev.twinlane.io.MalformedException;
 import dev.twinlane.wire.Instrument;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -35,6 +37,7 @@ public final class FixMarketData implements MarketData {
   private static final int NO_ENTRIES = 268;
   private static final int REJECT_REASON = 281;
   private static final char SNAPSHOT_AND_UPDATES = '1';
+  private static final char UNSUBSCRIBE = '2';
   private static final char INCREMENTAL = '1';
 
   private final Consumer<String> alarms;
@@ -46,9 +49,14 @@ public final class FixMarketData implements MarketData {
   private final TickerKey sought = new TickerKey();
   private final DataEntry entry = new DataEntry();
   private final List<BookSide> untold = new ArrayList<>();
-  private boolean showsDepth;
+  private final Habits habits = new Habits();
 
-  private record Trade(String id, String time, long price, long size) {}
+  /** By ticker, the request under which the venue serves it. */
+  private final Map<String, String> subscriptions = new HashMap<>();
+
+  private final Set<String> endedRequests = new HashSet<>();
+  private final Map<Long, String> requestByNumber = new HashMap<>();
+  private String lastRequest = "";
 
   private static final class Book {
     final int number;
@@ -56,14 +64,14 @@ public final class FixMarketData implements MarketData {
     final BookSide offers;
     Instrument instrument;
 
-    /** The trades of the last snapshot, which the next may repeat. Null before the first. */
-    @Nullable List<Trade> lastTrades;
+    final LastTrades trades = new LastTrades();
+    boolean awaitsSnapshot = true;
 
-    Book(int number, Instrument instrument, Map<String, BookSide> sideById) {
+    Book(int number, Instrument instrument, Map<String, BookSide> sideById, Habits habits) {
       this.instrument = instrument;
       this.number = number;
-      bids = new BookSide(number, instrument.pricing(), TickKind.BID, sideById);
-      offers = new BookSide(number, instrument.pricing(), TickKind.ASK, sideById);
+      bids = new BookSide(number, instrument.pricing(), TickKind.BID, sideById, habits);
+      offers = new BookSide(number, instrument.pricing(), TickKind.ASK, sideById, habits);
     }
 
     @Nullable BookSide side(char type) {
@@ -81,7 +89,8 @@ public final class FixMarketData implements MarketData {
 
   @Override
   public void list(int symbol, Instrument instrument) {
-    Book book = bookByNumber.computeIfAbsent(symbol, any -> new Book(symbol, instrument, sideById));
+    Book book =
+        bookByNumber.computeIfAbsent(symbol, any -> new Book(symbol, instrument, sideById, habits));
     boolean followed =
         books.remove(sought.set(book.instrument.name()), book)
             && book.instrument.name().equals(instrument.name());
@@ -110,10 +119,34 @@ public final class FixMarketData implements MarketData {
       @Override
       public FixWriter next() {
         Book book = unasked.iterator().next();
+        String ticker = book.instrument.name();
+        // A ticker that is listed again would otherwise be served twice.
+        String former = subscriptions.remove(ticker);
+        if (former != null) {
+          endedRequests.add(former);
+          return request(former, UNSUBSCRIBE, ticker);
+        }
         unasked.remove(book);
-        return request(book);
+        book.awaitsSnapshot = true;
+        book.bids.clear();
+        book.offers.clear();
+        subscriptions.put(ticker, requestId(book));
+        return request(requestId(book), SNAPSHOT_AND_UPDATES, ticker);
       }
     };
+  }
+
+  @Override
+  public void onRequestSent(long number) {
+    requestByNumber.put(number, lastRequest);
+  }
+
+  @Override
+  public boolean survives(FIXMessage reject, TickSink ticks) {
+    String number = text(reject, Tags.REF_SEQ_NUM);
+    String byNumber = number.isEmpty() ? null : requestByNumber.get(FixValues.whole(number));
+    return survives(
+        reject, byNumber != null ? byNumber : text(reject, Tags.BUSINESS_REJECT_REF_ID), ticks);
   }
 
   @Override
@@ -127,12 +160,16 @@ public final class FixMarketData implements MarketData {
   @Override
   public void decode(FIXMessage message, TickSink ticks) {
     Fields fields = new Fields(message);
+    if (!endedRequests.isEmpty() && endedRequests.contains(text(message, REQUEST_ID))) {
+      return;
+    }
     if (fields.is(Tags.MSG_TYPE, "X")) {
       onRefresh(message, FixValues.timestampNs(fields.value(Tags.SENDING_TIME)), ticks);
     } else if (fields.is(Tags.MSG_TYPE, "W")) {
       onSnapshot(message, FixValues.timestampNs(fields.value(Tags.SENDING_TIME)), ticks);
-    } else if (fields.is(Tags.MSG_TYPE, "Y")) {
-      onRefusal(message);
+    } else if (fields.is(Tags.MSG_TYPE, "Y")
+        && !survives(message, text(message, REQUEST_ID), ticks)) {
+      throw new MalformedException(refusal(message, bookByRequest.get(text(message, REQUEST_ID))));
     }
   }
 
@@ -141,10 +178,11 @@ public final class FixMarketData implements MarketData {
     return "MD" + book.number + (revision == 0 ? "" : "." + revision);
   }
 
-  private FixWriter request(Book book) {
+  private FixWriter request(String id, char type, String ticker) {
+    lastRequest = id;
     return new FixWriter('V')
-        .add(REQUEST_ID, requestId(book))
-        .add(SUBSCRIPTION_TYPE, SNAPSHOT_AND_UPDATES)
+        .add(REQUEST_ID, id)
+        .add(SUBSCRIPTION_TYPE, type)
         .add(MARKET_DEPTH, 1)
         .add(UPDATE_TYPE, INCREMENTAL)
         .add(NO_ENTRY_TYPES, 3)
@@ -152,23 +190,33 @@ public final class FixMarketData implements MarketData {
         .add(DataEntry.TYPE, DataEntry.OFFER)
         .add(DataEntry.TYPE, DataEntry.TRADE)
         .add(NO_RELATED_SYM, 1)
-        .add(Tags.SYMBOL, book.instrument.name());
+        .add(Tags.SYMBOL, ticker);
   }
 
   /** An operator's slip, or a contract that has expired, must not cost the others their prices. */
-  private void onRefusal(FIXMessage message) {
-    Book book = bookByRequest.get(text(message, REQUEST_ID));
+  private boolean survives(FIXMessage refusal, String request, TickSink ticks) {
+    Book book = bookByRequest.get(request);
+    if (book == null || book.instrument.lineage().revision() == 0) {
+      return false;
+    }
+    alarms.accept(refusal(refusal, book));
+    if (subscriptions.remove(book.instrument.name(), request)) {
+      long sentNs = FixValues.timestampNs(text(refusal, Tags.SENDING_TIME));
+      for (BookSide side : List.of(book.bids, book.offers)) {
+        side.clear();
+        side.retell(sentNs, ticks);
+      }
+    }
+    return true;
+  }
+
+  private static String refusal(FIXMessage message, @Nullable Book book) {
     String code = text(message, REJECT_REASON);
     String words = text(message, Tags.TEXT);
-    String problem =
-        "the venue refuses market data"
-            + (book == null ? "" : " for " + book.instrument.name())
-            + (code.isEmpty() ? "" : ", with MDReqRejReason " + code)
-            + (words.isEmpty() ? "" : ": " + words);
-    if (book == null || book.instrument.lineage().revision() == 0) {
-      throw new MalformedException(problem);
-    }
-    alarms.accept(problem);
+    return "the venue refuses market data"
+        + (book == null ? "" : " for " + book.instrument.name())
+        + (code.isEmpty() ? "" : ", with MDReqRejReason " + code)
+        + (words.isEmpty() ? "" : ": " + words);
   }
 
   /** Its quotes hold now, however long ago they were made, so they bear the message's time. */
@@ -184,29 +232,29 @@ public final class FixMarketData implements MarketData {
       at = entry.read(message, at);
       onlyTrades &= entry.type == DataEntry.TRADE;
       if (entry.type == DataEntry.TRADE) {
-        trades.add(
-            new Trade(
-                entry.id,
-                entry.time.toString(),
-                entry.price(book.instrument.pricing()),
-                entry.size));
+        trades.add(tradeOf(book));
       }
     }
     // Some venues report each trade in a snapshot of its own, which says nothing of the quotes.
-    List<Trade> known = List.of();
-    if (!onlyTrades) {
+    book.awaitsSnapshot &= !onlyTrades || (book.bids.isEmpty() && book.offers.isEmpty());
+    if (onlyTrades && !book.awaitsSnapshot && trades.stream().noneMatch(book.trades::isRepeated)) {
+      trades.forEach(trade -> book.trades.add(trade.cameAlone()));
+    } else {
       replaceQuotes(book, message, first);
       book.bids.tell(sentNs, false, ticks);
       book.offers.tell(sentNs, false, ticks);
-      // The first snapshot's trades are history.
-      known = book.lastTrades == null ? trades : book.lastTrades;
-      book.lastTrades = trades;
+      trades = book.trades.onSnapshot(trades);
     }
-    for (Trade trade : trades) {
-      if (!known.contains(trade)) {
-        tellTrade(book, trade.price, trade.size, sentNs, ticks);
-      }
+    // The first snapshot's trades are history.
+    if (!book.awaitsSnapshot) {
+      trades.forEach(trade -> tellTrade(book, trade, sentNs, ticks));
     }
+    book.awaitsSnapshot = false;
+  }
+
+  private Trade tradeOf(Book book) {
+    long price = entry.price(book.instrument.pricing());
+    return new Trade(entry.id, entry.time.toString(), price, entry.size(), false);
   }
 
   private void replaceQuotes(Book book, FIXMessage message, int first) {
@@ -217,7 +265,6 @@ public final class FixMarketData implements MarketData {
       BookSide side = book.side(entry.type);
       if (side != null) {
         side.add(entry);
-        showsDepth |= side.depth() > 1;
       }
     }
   }
@@ -231,10 +278,9 @@ public final class FixMarketData implements MarketData {
     for (int at = firstEntry(message); at < message.getFieldCount(); ) {
       at = entry.read(message, at);
       book = entry.symbol.isEmpty() ? book : books.get(sought.set(entry.symbol));
-      timeNs = entry.timeNs(sentNs);
       BookSide side = sideOf(book);
-      showsDepth |= side != null && entry.position > 1;
-      if (side != null && showsDepth) {
+      timeNs = side == null ? timeNs : entry.quoteTimeNs(sentNs);
+      if (side != null && side.isInDepth(entry)) {
         side.applyInDepth(entry);
         untold.add(side);
       } else if (side != null) {
@@ -249,7 +295,9 @@ public final class FixMarketData implements MarketData {
         book.offers.clear();
         untold.addAll(List.of(book.bids, book.offers));
       } else if (book != null && entry.type == DataEntry.TRADE && entry.action == DataEntry.NEW) {
-        tellTrade(book, entry.price(book.instrument.pricing()), entry.size, timeNs, ticks);
+        Trade trade = tradeOf(book);
+        book.trades.add(trade);
+        tellTrade(book, trade, entry.timeNs(sentNs), ticks);
       }
     }
     for (BookSide side : untold) {
@@ -259,8 +307,12 @@ public final class FixMarketData implements MarketData {
 
   private @Nullable BookSide sideOf(@Nullable Book book) {
     BookSide named = book == null ? null : book.side(entry.type);
+    boolean isNoQuote =
+        entry.type != DataEntry.NO_TYPE
+            && entry.type != DataEntry.BID
+            && entry.type != DataEntry.OFFER;
     boolean namedInFull = !entry.symbol.isEmpty() && entry.type != DataEntry.NO_TYPE;
-    if (namedInFull || entry.action == DataEntry.NEW) {
+    if (namedInFull || isNoQuote || entry.action == DataEntry.NEW) {
       return named;
     }
     // Some venues use an ID once for each symbol, so the symbol's own sides come first.
@@ -279,9 +331,9 @@ public final class FixMarketData implements MarketData {
         : books.get(sought.set(symbol));
   }
 
-  private static void tellTrade(Book book, long price, long size, long timeNs, TickSink ticks) {
-    if (price > 0 && size > 0) {
-      ticks.onTick(timeNs, TickKind.TRADE, book.number, price, size);
+  private static void tellTrade(Book book, Trade trade, long timeNs, TickSink ticks) {
+    if (trade.price() > 0 && trade.size() > 0) {
+      ticks.onTick(timeNs, TickKind.TRADE, book.number, trade.price(), trade.size());
     }
   }
 

@@ -14,6 +14,12 @@ public interface MarketData {
    */
   Iterator<FixWriter> requests();
 
+  /** Notes the sequence number of the request that it gave last. */
+  void onRequestSent(long number);
+
+  /** Takes a Reject or a BusinessMessageReject, and returns whether the connection can go on. */
+  boolean survives(FIXMessage reject, TickSink ticks);
+
   /** Takes up a symbol that an operator has listed or changed, by its number at its venue. */
   void list(int symbol, Instrument instrument);
 

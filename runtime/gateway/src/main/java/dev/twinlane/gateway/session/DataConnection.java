@@ -15,6 +15,7 @@ import dev.twinlane.wire.Ticks;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.regex.Pattern;
 import org.agrona.ExpandableArrayBuffer;
 
 /**
@@ -32,6 +33,9 @@ final class DataConnection extends Connection implements MarketData.TickSink {
   private static final long QUIET_NS = 400_000_000L;
 
   private static final long TELLING_GAP_NS = 100_000_000L;
+  private static final long STAMP_GAP_NS = 100_000_000L;
+  private static final long MILLISECOND_NS = 1_000_000L;
+  private static final Pattern STAMP = Pattern.compile("\\d{13}");
 
   /** How long it may stay behind, or leave a TestRequest unanswered beyond the Logon's time. */
   private static final long PATIENCE_NS = 400_000_000L;
@@ -59,6 +63,13 @@ final class DataConnection extends Connection implements MarketData.TickSink {
   /** The present message's SendingTime if that is in whole seconds, and else -1. */
   private long sentSecondNs = -1;
 
+  /**
+   * Whole seconds would hide a delay, so such a venue gets TestRequests that bear the time. What it
+   * sends before it echoes the next was sent by about this time.
+   */
+  private long sentByNs = Long.MAX_VALUE;
+
+  private long stampAtNs = Long.MIN_VALUE;
   private long testAtNs = Long.MAX_VALUE;
 
   DataConnection(SiteContext context, String login, MarketData mapping, Lateness lateness) {
@@ -95,7 +106,12 @@ final class DataConnection extends Connection implements MarketData.TickSink {
       takeUpListings();
     }
     for (int i = 0; i < REQUESTS_A_ROUND && requests.hasNext(); i++) {
-      write(requests.next(), nextOutgoing++);
+      write(requests.next(), nextOutgoing);
+      mapping.onRequestSent(nextOutgoing++);
+    }
+    if (sentSecondNs >= 0 && loggedOn() && nowNs >= stampAtNs) {
+      stampAtNs = nowNs + STAMP_GAP_NS;
+      say(Outgoing.Word.TEST_REQUEST, Long.toString(context.clock().timeNs() / MILLISECOND_NS));
     }
     if (nowNs >= testAtNs) {
       giveUpAtNs = Math.min(giveUpAtNs, nowNs + PATIENCE_NS + roundTripNs);
@@ -127,6 +143,9 @@ final class DataConnection extends Connection implements MarketData.TickSink {
     CharSequence sent = message.value(Tags.SENDING_TIME);
     long statedNs = FixValues.timestampNs(sent);
     sentSecondNs = FixValues.isInWholeSeconds(sent) ? statedNs : -1;
+    if (sentSecondNs >= 0 && message.type().equals(MsgTypes.HEARTBEAT)) {
+      onEcho(message.text(Tags.TEST_REQ_ID));
+    }
     long sentNs = believe(statedNs);
     long nowNs = context.environment().nowNs();
     testAtNs = nowNs + QUIET_NS;
@@ -136,6 +155,12 @@ final class DataConnection extends Connection implements MarketData.TickSink {
       tellAtNs = nowNs + TELLING_GAP_NS;
       proposeRun();
       context.proposer().propose(new Input.Heard(id, sentNs));
+    }
+  }
+
+  private void onEcho(String stamp) {
+    if (STAMP.matcher(stamp).matches()) {
+      sentByNs = Long.parseLong(stamp) * MILLISECOND_NS + STAMP_GAP_NS + roundTripNs;
     }
   }
 
@@ -172,8 +197,11 @@ final class DataConnection extends Connection implements MarketData.TickSink {
       }
       case MsgTypes.RESEND_REQUEST, MsgTypes.SEQUENCE_RESET ->
           end(Cause.BROKEN, "the venue has lost track of the numbers");
-      case MsgTypes.REJECT, MsgTypes.BUSINESS_REJECT ->
+      case MsgTypes.REJECT, MsgTypes.BUSINESS_REJECT -> {
+        if (!mapping.survives(message.message(), behind ? NOBODY : this)) {
           end(Cause.REFUSED, "the venue refused a request for data: " + message.remark());
+        }
+      }
       default -> mapping.decode(message.message(), behind ? NOBODY : this);
     }
   }
@@ -196,7 +224,7 @@ final class DataConnection extends Connection implements MarketData.TickSink {
         .clock()
         .believe(
             venueNs == sentSecondNs
-                ? FixValues.withinSecondNs(venueNs, context.clock().timeNs())
+                ? FixValues.withinSecondNs(venueNs, Math.min(sentByNs, context.clock().timeNs()))
                 : venueNs);
   }
 

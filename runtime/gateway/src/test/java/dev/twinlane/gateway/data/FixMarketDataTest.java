@@ -17,6 +17,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FixMarketDataTest {
   private static final Pricing FINE = new Pricing(1, 8, true);
@@ -97,8 +98,10 @@ class FixMarketDataTest {
   }
 
   @Test
-  void positionsShiftAndTheLastFallsOff() {
+  void theLastPositionFallsOffOnceTheVenueHasShownThatItDoes() {
     read("35=W 55=AAA 268=2 269=0 270=10 271=1 290=1 269=0 270=9 271=2 290=2");
+    read("35=X 268=1 279=0 269=0 55=AAA 270=11 271=3 290=1");
+    read("35=X 268=2 279=2 269=0 55=AAA 290=1 279=0 269=0 270=9 271=2 290=2");
     assertThat(read("35=X 268=1 279=0 269=0 55=AAA 270=11 271=3 290=1")).isEqualTo("BID 0 11 3");
     assertThat(read("35=X 268=1 279=2 269=0 55=AAA 290=1")).isEqualTo("BID 0 10 1");
     assertThat(read("35=X 268=1 279=2 269=0 55=AAA 290=1")).isEqualTo("BID 0 0 0");
@@ -147,8 +150,84 @@ class FixMarketDataTest {
     data.list(9, listed.called("LC").with(Lineage.NONE.at(3)));
     assertThat(requests).toIterable().hasSize(1);
     assertThat(read("35=W 55=CL 268=0")).isEmpty();
-    assertThat(read("35=Y 262=MD9.3")).isEmpty();
+    assertThat(read("35=Y 262=MD9.3")).isEqualTo("BID 9 0 0, ASK 9 0 0");
     assertThat(alarms).containsExactly("the venue refuses market data for LC");
+  }
+
+  @Test
+  void aSnapshotDoesNotRepeatTheTradeOfARefresh() {
+    read(TOP);
+    read("35=X 268=1 279=0 269=2 55=AAA 278=T1 270=10.5 271=1 273=00:00:00.250");
+    assertThat(read(TOP.replace("268=2", "268=3") + " 269=2 270=10.5 271=1 273=00:00:00"))
+        .isEmpty();
+  }
+
+  @Test
+  void aFirstSnapshotOfATradeAloneShowsAnEmptyBook() {
+    assertThat(read("35=W 55=AAA 268=1 269=2 270=5 271=7")).isEqualTo("BID 0 0 0, ASK 0 0 0");
+  }
+
+  @Test
+  void soDoesALaterOneThatRepeatsTheLastTrade() {
+    String trade = " 269=2 270=10.5 271=1 273=00:00:00.250";
+    read(TOP.replace("268=2", "268=3") + trade);
+    assertThat(read("35=W 55=AAA 268=1" + trade)).isEqualTo("BID 0 0 0, ASK 0 0 0");
+    assertThat(read("35=W 55=AAA 268=1" + trade)).isEmpty();
+  }
+
+  @Test
+  void aVenueThatBeginsWithRefreshesKeepsItsQuotesThroughItsFirstTrade() {
+    read("35=X 268=1 279=0 269=1 55=AAA 270=11 271=1");
+    assertThat(read("35=W 55=AAA 268=1 269=2 270=5 271=7")).isEqualTo("TRADE 0 5 7");
+  }
+
+  @Test
+  void aQuoteThatWasMadeLongAgoHoldsAsItIsSent() {
+    read("35=X 268=1 279=0 269=1 55=AAA 270=11 271=1 273=23:59:55.500");
+    assertThat(timesNs).containsExactly(FixValues.timestampNs(SENT));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"50", "49"})
+  void aChangeBySideReplacesTheTopThoughAnotherSymbolShowsMore(String secondBid) {
+    read("35=W 55=BBB 268=2 269=0 270=50 271=1 269=0 270=" + secondBid + " 271=1");
+    read(TOP);
+    assertThat(read("35=X 268=1 279=1 269=0 55=AAA 270=9 271=5")).isEqualTo("BID 0 9 5");
+  }
+
+  @Test
+  void whatIsNeverUsedMayHoldAnything() {
+    assertThat(
+            read(
+                "35=X 268=2 279=0 269=B 55=AAA 271=1.2E7 279=0 269=0 270=9 271=5 272=00000000 273=00:00:00.499"))
+        .isEqualTo("BID 0 9 5");
+  }
+
+  @Test
+  void aTickerThatIsListedAgainIsServedOnce() {
+    data.requests().forEachRemaining(asked -> {});
+    data.list(0, Instrument.named("AAA").with(Lineage.NONE.at(1).withDelisted(true)));
+    data.list(0, Instrument.named("AAA").with(Lineage.NONE.at(2)));
+    assertThat(data.requests())
+        .toIterable()
+        .map(asked -> new String(asked.frame("US", "VENUE", 1, 0), StandardCharsets.US_ASCII))
+        .satisfiesExactly(
+            text -> assertThat(text).contains("262=MD0\001263=2"),
+            text -> assertThat(text).contains("262=MD0.2\001263=1"));
+    String trade = " 268=1 279=0 269=2 55=AAA 270=7 271=2";
+    assertThat(read("35=X 262=MD0" + trade) + read("35=X 262=MD0.2" + trade))
+        .isEqualTo("TRADE 0 7 2");
+
+    read(TOP);
+    assertThat(read("35=Y 262=MD0.2")).as("its end").isEqualTo("BID 0 0 0, ASK 0 0 0");
+  }
+
+  @Test
+  @ExpectedToFail("a venue that shows only the top sends the same messages when its bid falls")
+  void depthWithoutPositionsIsSeenAfterAnEmptySnapshot() {
+    read("35=W 55=AAA 268=0");
+    read("35=X 268=1 279=0 269=0 55=AAA 270=10 271=1");
+    assertThat(read("35=X 268=1 279=0 269=0 55=AAA 270=9 271=1")).isEmpty();
   }
 
   @Test

@@ -1,0 +1,52 @@
+package dev.twinlane.gateway.data;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** One symbol's latest trades, which a snapshot may show again. */
+final class LastTrades {
+  private static final int KEPT = 16;
+
+  private final List<Trade> known = new ArrayList<>(0);
+
+  /** {@code alone} says whether it came in a snapshot without quotes. */
+  record Trade(String id, String time, long price, long size, boolean alone) {
+    Trade cameAlone() {
+      return new Trade(id, time, price, size, true);
+    }
+
+    /** One kind of message may leave out the ID, or a part of the time. */
+    boolean mayBe(Trade other) {
+      boolean named = !id.isEmpty() && !other.id.isEmpty();
+      return price == other.price
+          && size == other.size
+          && (!named || id.equals(other.id))
+          && (time.contains(other.time) || other.time.contains(time));
+    }
+  }
+
+  void add(Trade trade) {
+    known.add(trade);
+    if (known.size() > KEPT) {
+      known.remove(0);
+    }
+  }
+
+  /** Takes the trades of a whole snapshot, and returns those that are new. */
+  List<Trade> onSnapshot(List<Trade> shown) {
+    List<Trade> news = shown.stream().filter(one -> known.stream().noneMatch(one::mayBe)).toList();
+    known.clear();
+    known.addAll(shown);
+    return news;
+  }
+
+  /** Returns whether a trade is surely one that was told, and not just another like it. */
+  boolean isRepeated(Trade trade) {
+    return known.stream()
+        .filter(trade::mayBe)
+        .anyMatch(
+            told ->
+                (!trade.id.isEmpty() && !told.id.isEmpty())
+                    || (!trade.time.isEmpty() && !told.time.isEmpty() && !told.alone));
+  }
+}
