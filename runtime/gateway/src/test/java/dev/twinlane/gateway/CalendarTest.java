@@ -199,6 +199,41 @@ class CalendarTest {
     assertThat(rig.login("DATA1").stage()).isEqualTo(LoginStage.IDLE);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sessionsAroundTheClockTurnTheDayAfterTheAuctionUnlessAnOperatorHasClosedIt(boolean closed) {
+    FixSettings always =
+        VenuesTest.FAR_VENUE.with(
+            new SessionRules(0, List.of(), List.of(), hours(5, 4, 900), false));
+    SessionRules brief = new SessionRules(0, List.of(), List.of(), hours(2, 8, 900), false);
+    Rig rig = new Rig(1, OrderSettings.STANDARD, brief, List.of(always), "A");
+    rig.others.get(0).agent().market.quoteRatio = 0;
+    runTo(rig, 6);
+    if (closed) {
+      rig.command(new GatewayControl.Close(1));
+    }
+    runTo(rig, 60);
+    assertThat(rig.status(Site.NORTH).day()).isOne();
+    runTo(rig, 70);
+    assertThat(rig.status(Site.NORTH).day()).isEqualTo(closed ? 1 : 2);
+    assertThat(rig.status(Site.NORTH).open()).isEqualTo(!closed);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSessionThatFollowsAtOnceWaitsAWhileForTheLastOnesCancels(boolean confirmed) {
+    SessionRules rules = new SessionRules(0, List.of(), List.of(), hours(5, 5, 900), false);
+    Rig rig = new Rig(1, OrderSettings.STANDARD, rules, "A");
+    rig.market().fillRatio = 0;
+    trade(rig, 1);
+    rig.market().holds = 1;
+    runTo(rig, 7);
+    assertThat(rig.status(Site.NORTH).open()).isFalse();
+    rig.market().holds = confirmed ? 0 : 1;
+    runTo(rig, confirmed ? 8 : 16);
+    assertThat(rig.status(Site.NORTH).day()).isEqualTo(2);
+  }
+
   @Test
   void aBustAfterTheLogoutIsFetchedBeforeTheReset() {
     SessionRules rules = new SessionRules(0, List.of(), List.of(), hours(4, 7, 60), false);

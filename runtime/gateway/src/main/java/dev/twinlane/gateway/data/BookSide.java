@@ -85,7 +85,9 @@ final class BookSide {
 
   /** Applies an entry of a venue that shows only the top, where each quote replaces the last. */
   void applyToTop(DataEntry entry) {
-    if (entry.action != DataEntry.DELETE) {
+    boolean emptiesAnEntry =
+        entry.action != DataEntry.NEW && !entry.id.isEmpty() && entry.size() == 0;
+    if (entry.action != DataEntry.DELETE && !emptiesAnEntry) {
       while (entries.size() > 1) {
         remove(1);
       }
@@ -159,6 +161,16 @@ final class BookSide {
     }
   }
 
+  /** Returns whether it has an entry that reaches the quote last told of the other side. */
+  boolean crosses(BookSide other) {
+    for (int i = 0; i < entries.size() && other.toldSize > 0; i++) {
+      if (!isBetter(other.toldPrice, entries.get(i).price)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Tells its quote again, if it ever had one to tell. */
   void retell(long timeNs, MarketData.TickSink ticks) {
     if (toldPrice != DataEntry.ABSENT) {
@@ -171,18 +183,26 @@ final class BookSide {
     long price = deletion.price(pricing);
     return (deletion.id.isEmpty() || top.id.isEmpty())
         ? (price > 0 && price != top.price)
-        : !deletion.id.equals(top.id);
+        : !deletion.knownId().equals(top.id);
   }
 
+  /** A snapshot need not give IDs, so a change under an unknown one may mean an entry without. */
   private int indexOf(DataEntry entry) {
     String id = entry.knownId();
-    if (id.isEmpty() && entry.position() > 0) {
-      boolean held = entry.position() <= entries.size() && entry.action != DataEntry.NEW;
-      return held ? (int) entry.position() - 1 : -1;
+    for (int i = 0; i < entries.size() && !id.isEmpty(); i++) {
+      if (entries.get(i).id.equals(id)) {
+        return i;
+      }
+    }
+    long position = entry.position();
+    if (entry.action == DataEntry.NEW && (position > 0 || !id.isEmpty())) {
+      return -1;
     }
     long price = entry.price(pricing);
     for (int i = 0; i < entries.size(); i++) {
-      if (id.isEmpty() ? entries.get(i).price == price : entries.get(i).id.equals(id)) {
+      Shown shown = entries.get(i);
+      if ((id.isEmpty() || shown.id.isEmpty())
+          && (position > 0 ? i + 1 == position : shown.price == price)) {
         return i;
       }
     }
@@ -198,7 +218,10 @@ final class BookSide {
     shown.size = changes && entry.size() == DataEntry.ABSENT ? shown.size : entry.size();
     shown.id = entry.id;
     shown.pushedTo = 0;
-    shown.inactive = entry.inactive;
+    shown.inactive =
+        changes && price == DataEntry.ABSENT && !entry.hasCondition
+            ? shown.inactive
+            : entry.inactive;
     MalformedException.check(entries.size() < MAX_ENTRIES, "a book has over 10,000 entries a side");
     boolean placed = entry.position() > 0;
     entries.add(

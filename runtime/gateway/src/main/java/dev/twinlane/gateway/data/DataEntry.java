@@ -57,6 +57,7 @@ final class DataEntry {
   private @Nullable CharSequence size;
   private @Nullable CharSequence position;
 
+  boolean hasCondition;
   boolean inactive;
 
   /** Reads the entry that starts at a field, and returns where the next does, with the same tag. */
@@ -71,6 +72,7 @@ final class DataEntry {
     price = null;
     size = null;
     position = null;
+    hasCondition = false;
     inactive = false;
     int at = first;
     do {
@@ -93,7 +95,10 @@ final class DataEntry {
       case DATE -> date = value;
       case TIME -> time = value;
       case POSITION, PRICE_LEVEL -> position = value;
-      case QUOTE_CONDITION -> inactive = (" " + value + " ").contains(" B ");
+      case QUOTE_CONDITION -> {
+        hasCondition = true;
+        inactive = (" " + value + " ").contains(" B ");
+      }
       case PRICE -> price = value;
       case SIZE -> size = value;
       default -> {}

@@ -241,6 +241,9 @@ public final class FixMarketData implements MarketData {
       trades.forEach(trade -> book.trades.add(trade.cameAlone()));
     } else {
       replaceQuotes(book, message, first);
+      if (book.bids.crosses(book.offers)) {
+        book.offers.tell(sentNs, false, ticks);
+      }
       book.bids.tell(sentNs, false, ticks);
       book.offers.tell(sentNs, false, ticks);
       trades = book.trades.onSnapshot(trades);

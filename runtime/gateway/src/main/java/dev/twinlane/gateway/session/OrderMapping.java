@@ -115,7 +115,7 @@ final class OrderMapping {
   private FixWriter write(FixRequest body, String id, String originalId) {
     try {
       dialect.encode(body);
-    } catch (RuntimeException | LinkageError e) {
+    } catch (Throwable e) {
       throw new MalformedException("the dialect failed on " + id + ", which was not sent: " + e);
     }
     FixWriter out = MsgTypes.begin(body.type()).add(Tags.CL_ORD_ID, id);

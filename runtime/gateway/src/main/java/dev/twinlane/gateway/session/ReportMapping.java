@@ -65,7 +65,7 @@ final class ReportMapping {
       return decode(dialect.decode(message), message, transcript.text(raw), timeNs, transcript);
     } catch (MalformedException e) {
       throw e;
-    } catch (RuntimeException | LinkageError e) {
+    } catch (Throwable e) {
       throw new MalformedException("the dialect failed on it: " + e);
     }
   }

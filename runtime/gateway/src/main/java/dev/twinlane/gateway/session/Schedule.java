@@ -33,6 +33,7 @@ public final class Schedule {
   private static final long CONFIRMATION_NS = Connection.SECOND_NS;
 
   private static final long LONGEST_LOOK_GAP_NS = 86_400 * Connection.SECOND_NS;
+  private static final long WIND_UP_NS = 10 * Connection.SECOND_NS;
   private static final long REPEAT_NS = 200_000_000L;
 
   private final int venue;
@@ -103,13 +104,26 @@ public final class Schedule {
     boolean dayIsOver =
         feed.today() == 0
             || feed.day(feed.today()).openNs() < (inSession ? closedBeforeNs : allClosedNs);
-    if (feed.isOpen() && dayIsOver) {
+    // Sessions that overlap around the clock leave no night. The day then turns after an auction.
+    long turnNs = allClosedNs + (inSession && openedNs < allClosedNs ? GatewayState.AUCTION_NS : 0);
+    if (feed.isOpen() && dayIsOver && clock.timeNs() >= turnNs) {
       propose(new Input.CloseDay(feed.today(), true), nowNs);
     } else if (!feed.isOpen()
         && inSession
-        && (dayIsOver || feed.day(feed.today()).closeNs() < openedNs)) {
+        && hasWoundUp(state)
+        && (feed.today() == 0
+            || feed.day(feed.today()).closeNs() < openedNs
+            || (dayIsOver && feed.day(feed.today()).closeNs() >= turnNs))) {
       propose(new Input.OpenDay(feed.today() + 1), nowNs);
     }
+  }
+
+  /** A session may begin as the last one ends, whose cancels then get a while to be confirmed. */
+  private boolean hasWoundUp(GatewayState state) {
+    Feed feed = state.feed();
+    return feed.today() == 0
+        || state.timeNs() - feed.day(feed.today()).closeNs() > WIND_UP_NS
+        || state.isIdle();
   }
 
   /** Ends this venue's orders at its own close, when another's session keeps the market open. */

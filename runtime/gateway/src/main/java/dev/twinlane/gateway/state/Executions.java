@@ -51,12 +51,25 @@ final class Executions {
   }
 
   /**
-   * A trade that cannot be booked before a search has ended.
+   * A trade that cannot be booked before a search has ended, or a replace is answered.
    *
-   * @param fill the login that heard it, and the ID that is sought
+   * @param fill the login that heard it, and the ID that it waits for
    * @param orderUpdated whether what it says of its order's totals has been taken in
    */
   record Waiting(BookedFill.Key fill, Execution news, long sinceNs, boolean orderUpdated) {
+    Waiting awaiting(String id) {
+      BookedFill.Key sought = new BookedFill.Key(fill.login(), fill.symbol(), fill.side(), id);
+      return new Waiting(sought, news, sinceNs, orderUpdated);
+    }
+
+    Waiting withOrderUpdated() {
+      return new Waiting(fill, news, sinceNs, true);
+    }
+
+    boolean hasWaited() {
+      return !fill.id().isEmpty();
+    }
+
     boolean isOverdue(long nowNs) {
       return nowNs - sinceNs > SEARCH_NS;
     }

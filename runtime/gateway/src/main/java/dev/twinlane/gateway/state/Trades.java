@@ -11,6 +11,7 @@ import dev.twinlane.wire.Report;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -23,9 +24,6 @@ import org.jspecify.annotations.Nullable;
  * and so does each later report that shares an execution ID with it.
  */
 final class Trades {
-  /** In place of the execution ID that a report must wait for. */
-  private static final String DECIDED = "";
-
   private final GatewayState state;
   private final Book book;
   private final Executions executions;
@@ -65,40 +63,33 @@ final class Trades {
         order.shownId = named.id();
       }
     }
-    String awaited = behindAnother(news);
-    awaited = awaited.equals(DECIDED) ? decide(login, news, false, false) : awaited;
-    if (awaited.equals(DECIDED)) {
+    BookedFill.Key heard = new BookedFill.Key(login.name(), news.symbol(), news.side(), "");
+    Waiting trade = decide(new Waiting(heard, news, state.timeNs(), false));
+    if (trade == null) {
       executions.tidySearches();
       return;
     }
     // The order trades on meanwhile, by the totals that the bust gives.
-    boolean updates = false;
     if (order != null
         && news.kind() != Execution.Kind.FILL
+        && !trade.orderUpdated()
         && !Reading.mayBeACopy(login, order, news)) {
-      updates = true;
+      trade = trade.withOrderUpdated();
       totals.recount(order, news.filledQuantity());
       takeLeaves(order, news);
     }
-    hold(login, news, awaited, state.timeNs(), updates);
+    executions.waiting.add(trade);
     if (executions.waiting.size() > Executions.KEPT) {
       login.disconnect("too many of its reports wait for a search of the old fills");
     }
   }
 
-  private void hold(Login login, Execution news, String id, long sinceNs, boolean orderUpdated) {
-    BookedFill.Key sought = new BookedFill.Key(login.name(), news.symbol(), news.side(), id);
-    executions.waiting.add(new Waiting(sought, news, sinceNs, orderUpdated));
-  }
-
   /** Returns an ID that a report shares with one that waits, if it does. */
-  private String behindAnother(Execution news) {
+  private Optional<String> behindAnother(Execution news) {
     for (; heldCount < executions.waiting.size(); heldCount++) {
       ids(executions.waiting.get(heldCount).news()).forEach(heldIds::add);
     }
-    return heldIds.isEmpty()
-        ? DECIDED
-        : ids(news).filter(heldIds::contains).findFirst().orElse(DECIDED);
+    return heldIds.isEmpty() ? Optional.empty() : ids(news).filter(heldIds::contains).findFirst();
   }
 
   private static Stream<String> ids(Execution news) {
@@ -114,7 +105,7 @@ final class Trades {
             .collect(Collectors.toCollection(HashSet::new)));
   }
 
-  /** Gives up the searches that take too long, and begins those that a lower version has left. */
+  /** Gives up the searches that take too long, and looks again at what waits for no search. */
   void onTime() {
     if (!executions.waiting.isEmpty()
         && (executions.waiting.get(0).isOverdue(state.timeNs()) || !executions.hasSearches())) {
@@ -130,21 +121,14 @@ final class Trades {
     heldIds.clear();
     heldCount = 0;
     for (Waiting trade : executions.take(any -> true)) {
-      Login login = state.login(trade.fill().login());
-      Execution news = trade.news();
-      String awaited = trade.fill().id();
-      if (changed.contains(awaited)) {
-        awaited = behindAnother(news);
-        awaited =
-            awaited.equals(DECIDED) ? decide(login, news, true, trade.orderUpdated()) : awaited;
-      }
-      if (!awaited.equals(DECIDED) && !trade.isOverdue(state.timeNs())) {
-        hold(login, news, awaited, trade.sinceNs(), trade.orderUpdated());
+      Waiting undecided = changed.contains(trade.fill().id()) ? decide(trade) : trade;
+      if (undecided != null && !trade.isOverdue(state.timeNs())) {
+        executions.waiting.add(undecided);
         continue;
-      } else if (!awaited.equals(DECIDED)) {
-        giveUp(login, news);
+      } else if (undecided != null) {
+        giveUp(state.login(trade.fill().login()), trade.news());
       }
-      ids(news).forEach(changed::add);
+      ids(trade.news()).forEach(changed::add);
     }
     executions.tidySearches();
   }
@@ -155,16 +139,25 @@ final class Trades {
         : executions.waiting.get(0).news().timeNs();
   }
 
-  /** Returns the execution ID whose search it must wait for, or {@link #DECIDED}. */
-  private String decide(Login login, Execution news, boolean hasWaited, boolean orderUpdated) {
+  /** Deals with a trade, or returns it with the execution ID that it must wait for. */
+  private @Nullable Waiting decide(Waiting trade) {
+    Execution news = trade.news();
+    Optional<String> shared = behindAnother(news);
+    if (shared.isPresent()) {
+      return trade.awaiting(shared.get());
+    }
+    Login login = state.login(trade.fill().login());
     LiveOrder order = book.find(login, news);
     FillFinder finder = new FillFinder(state, book, login, order, news);
-    return news.kind() == Execution.Kind.FILL
-        ? decideFill(login, order, news, finder)
-        : decideBust(login, news, finder, hasWaited, orderUpdated);
+    if (news.kind() != Execution.Kind.FILL) {
+      return decideBust(login, trade, finder);
+    }
+    return decidesFill(login, order, news, finder)
+        ? null
+        : trade.awaiting(news.details().executionId());
   }
 
-  private String decideFill(
+  private boolean decidesFill(
       Login login, @Nullable LiveOrder order, Execution news, FillFinder finder) {
     String id = news.details().executionId();
     if (order != null && !order.recounted && news.filledQuantity() > order.filledQuantity) {
@@ -178,14 +171,14 @@ final class Trades {
     } else {
       Finding earlier = finder.mayBeForgotten() ? finder.olderRepeat() : new Finding(null, true);
       if (!earlier.isSure()) {
-        return id;
+        return false;
       } else if (earlier.fill() == null && order != null) {
         fill(order, news);
       } else if (earlier.fill() == null) {
         fillForgottenOrder(login, news);
       }
     }
-    return DECIDED;
+    return true;
   }
 
   /** Decides on a fill whose ID is not in memory, and whose total is no news. */
@@ -281,8 +274,8 @@ final class Trades {
   }
 
   /** Follows a fill through its corrections, since a bust may name it by any of its IDs. */
-  private String decideBust(
-      Login login, Execution news, FillFinder finder, boolean hasWaited, boolean orderUpdated) {
+  private @Nullable Waiting decideBust(Login login, Waiting trade, FillFinder finder) {
+    Execution news = trade.news();
     List<BookedFill> chain = new ArrayList<>();
     BookedFill fill = null;
     String id = news.details().refersTo();
@@ -290,10 +283,10 @@ final class Trades {
       Finding finding = finder.named(id, fill);
       fill = finding.fill();
       if (!finding.isSure()) {
-        return id;
+        return trade.awaiting(id);
       } else if (fill == null || chain.contains(fill)) {
         giveUp(login, news);
-        return DECIDED;
+        return null;
       }
       chain.add(fill);
       id = fill.successor();
@@ -324,13 +317,27 @@ final class Trades {
           named != null && !named.recalled
               ? named
               : recall(state.login(fill.login()), fill.order(), news);
-      bust(order, fill, news, corrects);
-      if (!orderUpdated) {
-        updateTotals(order, fill, news, hasWaited);
+      boolean waits = crossesAReplace(order, trade);
+      if (!waits) {
+        bust(order, fill, news, corrects);
+      }
+      if (!trade.orderUpdated()) {
+        updateTotals(order, fill, news, trade.hasWaited());
       }
       settled.accept(order);
+      return waits ? trade.withOrderUpdated().awaiting(news.details().refersTo()) : null;
     }
-    return DECIDED;
+    return null;
+  }
+
+  /**
+   * Returns whether a replace whose total counts the busted fill is still on its way. The busted
+   * shares will rest again, so the strategy must hear that before its limits have room for them.
+   */
+  private boolean crossesAReplace(LiveOrder order, Waiting bust) {
+    return state.timeNs() - bust.sinceNs() < Answers.OVERDUE_NS
+        && order.requests.stream()
+            .anyMatch(one -> one.kind() == Order.Kind.REPLACE && one.sentNs() <= bust.sinceNs());
   }
 
   /** A correction is the bust of a fill, and then another fill. */

@@ -181,6 +181,26 @@ class FixMarketDataTest {
     assertThat(read("35=W 55=AAA 268=1 269=2 270=5 271=7")).isEqualTo("TRADE 0 5 7");
   }
 
+  @ParameterizedTest
+  @CsvSource({"270=10", "290=1"})
+  void aLevelOfASnapshotCanBeDeletedUnderAnIdThatItNeverShowed(String address) {
+    read("35=W 55=AAA 268=2 269=0 270=10 271=1 269=0 270=9 271=2");
+    assertThat(read("35=X 268=1 279=2 269=0 278=B10 55=AAA " + address)).isEqualTo("BID 0 9 2");
+  }
+
+  @Test
+  void aSnapshotThatMovesTheMarketUpShowsNoCrossedBook() {
+    read(TOP);
+    assertThat(read(TOP.replace("270=1", "270=2"))).isEqualTo("ASK 0 21 6, BID 0 20 5");
+  }
+
+  @Test
+  void aChangeOfSizeNeitherWakesAQuoteNorEmptiesAnother() {
+    read("35=W 55=AAA 268=2 269=0 270=10 271=5 278=b 269=1 270=11 271=6 276=B");
+    assertThat(read("35=X 268=2 279=1 269=0 55=AAA 278=a 271=0 279=1 269=1 271=7"))
+        .isEqualTo("BID 0 10 5, ASK 0 0 0");
+  }
+
   @Test
   void aQuoteThatWasMadeLongAgoHoldsAsItIsSent() {
     read("35=X 268=1 279=0 269=1 55=AAA 270=11 271=1 273=23:59:55.500");
