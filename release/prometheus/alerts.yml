@@ -74,6 +74,12 @@ groups:
         annotations:
           summary: "{{ $labels.subject }}: Check its positions, and decide whether to resume it."
           runbook: docs/runbook.md#groupstopped
+      - alert: GroupUnjudged
+        expr: min without (instance, name) (twinlane_alert_start_time_seconds{name="GroupUnjudged"})
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.subject }}: Bring back the lane or strategy that the text names."
+          runbook: docs/runbook.md#groupunjudged
       - alert: LoginStopped
         expr: min without (instance, name) (twinlane_alert_start_time_seconds{name="LoginStopped"})
         labels: {severity: critical}

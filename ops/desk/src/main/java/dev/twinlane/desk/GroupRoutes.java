@@ -164,8 +164,7 @@ public record GroupRoutes(Desk desk) {
               "day loss",
               loss / Prices.UNIT,
               group.maxDayLoss(),
-              state(
-                  standing.obstacleToAll(), group.lossStop().stopped() ? "stopped" : "in force")));
+              state(standing.obstacleToAll(), standing.lossState(group))));
     }
     return uses;
   }

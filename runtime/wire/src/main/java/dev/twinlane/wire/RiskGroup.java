@@ -72,6 +72,16 @@ public record RiskGroup(
         || !restricted.isEmpty();
   }
 
+  /** Returns whether it has a limit on the day's loss, and is not stopped for it. */
+  public boolean watchesLoss() {
+    return maxDayLoss != 0 && !lossStop.stopped;
+  }
+
+  /** Returns whether a day's profit, in units of price, is at or past that limit. */
+  public boolean hasLostTooMuch(int day, long dayPnl) {
+    return maxDayLoss != 0 && dayPnl <= lossStop.baseline(day) - maxDayLoss * Prices.UNIT;
+  }
+
   public RiskGroup with(LossStop other) {
     return new RiskGroup(
         name, strategies, maxGross, maxNet, maxPosition, maxDayLoss, restricted, selfTrade, other);

@@ -3,10 +3,12 @@ package dev.twinlane.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.twinlane.admin.client.LaneMove;
 import dev.twinlane.api.Denial;
 import dev.twinlane.api.Prices;
 import dev.twinlane.api.Side;
 import dev.twinlane.engine.sandbox.StrategyCode;
+import dev.twinlane.exchange.ExchangeControl;
 import dev.twinlane.fakes.World;
 import dev.twinlane.io.Names;
 import dev.twinlane.node.lane.limits.GroupBook;
@@ -20,7 +22,9 @@ import dev.twinlane.wire.LimitEntry;
 import dev.twinlane.wire.Measures;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.RiskGroup;
+import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -35,6 +39,7 @@ import org.junit.jupiter.api.Test;
  */
 class GroupScriptsTest {
   private static final List<String> ALL = List.of("*");
+  private static final long AMPLE = 1_000_000_000;
 
   @Seeds
   void aLoweredLimitHoldsThroughTheLossOfTheAllotter(long seed) {
@@ -176,6 +181,137 @@ class GroupScriptsTest {
     assertThat(retired.ceiling(Measures.GROSS)).isZero();
     assertThat(retired.used(Measures.GROSS)).isPositive();
     assertThat(script.count("share raised")).isGreaterThanOrEqualTo(3);
+  }
+
+  @Test
+  void aRetiredStrategysPositionsGoByTheLivePrices() {
+    Setting setting = new Setting(1);
+    setting.symbols = strategy -> strategy == 0 ? new int[] {0, 1} : new int[] {2, 3};
+    Script script = new Script(setting);
+    set(script, group(List.of("juggler-0"), 100_000_000, AMPLE));
+    script.submit(script.change(Draft::retire), Operator.Files.NONE);
+    script.runMs(1500);
+    Set<Long> values = new HashSet<>();
+    for (int look = 0; look < 4; look++) {
+      values.add(books(script).get(0).used(Measures.GROSS));
+      script.runMs(600);
+    }
+
+    assertThat(values).hasSizeGreaterThan(2);
+  }
+
+  @Test
+  void theLossOfMembersThatReportNothingGoesByTheLivePricesAndHoldsNobody() {
+    Script script = start(1);
+    set(script, group(ALL, 0, AMPLE));
+    script.runMs(1200);
+    script.powerOff(7000, Script.NORTH_WORKER, Script.SOUTH_WORKER);
+    Set<Long> profits = new HashSet<>();
+    for (int look = 0; look < 5; look++) {
+      script.runMs(1000);
+      profits.add(books(script).get(0).dayPnl());
+    }
+
+    assertThat(profits).hasSizeGreaterThan(2);
+    assertThat(books(script).get(0).members()).noneMatch(GroupStake::held);
+  }
+
+  @Test
+  void withoutLaneZeroOnlyTheGroupsThatReachIntoItAreHeldAndOnlyUntilItIsBack() {
+    Setting setting = new Setting(1);
+    setting.marketNs = 30 * World.SECOND_NS;
+    Script script = new Script(setting);
+    set(script, losing("both", AMPLE, "juggler-*"), losing("apart", AMPLE, "market-*"));
+    script.runMs(1000);
+    stallLaneZero(script, 6);
+    script.runMs(4500);
+
+    assertThat(view(script, 1).losses().orElseThrow().unjudged()).containsOnlyKeys("both");
+    assertThat(view(script, 1).stakes())
+        .filteredOn(GroupStake::held)
+        .extracting(GroupStake::name)
+        .containsExactly("juggler-1");
+    assertThat(script.health().alerts())
+        .anyMatch(alert -> alert.line().contains("cannot be judged"));
+    stallLaneZero(script, 0);
+    script.runMs(3000);
+    await(script, books -> books.get(0).members().stream().noneMatch(GroupStake::held));
+  }
+
+  @Test
+  void aLaneStopsAGroupWithoutLaneZeroWhichAdoptsTheStopLater() {
+    Setting setting = new Setting(2);
+    setting.marketNs = 30 * World.SECOND_NS;
+    Script script = new Script(setting);
+    script.runMs(2000);
+    set(script, losing("own", 1, "juggler-1"));
+    script.runMs(100);
+    assertThat(view(script, 1).policyNumber()).isOne();
+    stallLaneZero(script, 4);
+    script.runMs(3000);
+
+    assertThat(view(script, 1).policyNumber()).isOne();
+    assertThat(view(script, 1).stakes())
+        .filteredOn(GroupStake::stopped)
+        .extracting(GroupStake::name)
+        .containsExactly("juggler-1");
+    stallLaneZero(script, 0);
+    script.runMs(2000);
+    await(script, books -> books.get(0).group().lossStop().stopped());
+  }
+
+  @Seeds
+  void theLossOfASiteHoldsNoGroup(long seed) {
+    Script script = new Script(Setting.longDay(seed, false));
+    set(script, group(ALL, 0, AMPLE));
+    script.runMs(1000);
+    long bindings = script.count("entry Binding");
+    script.powerOff(4000, Script.SOUTH_LOG, Script.SOUTH_WORKER);
+    script.runMs(4000);
+    script.awaitHealth();
+    script.powerOff(4000, Script.NORTH_LOG, Script.NORTH_WORKER);
+    script.runMs(4000);
+
+    assertThat(script.count("entry Binding")).isPositive().isEqualTo(bindings);
+  }
+
+  @Test
+  void aStrategyThatHasChangedLanesCountsOnceAndLeavesNoStakeBehind() throws IOException {
+    Setting setting = Setting.longDay(1, false);
+    setting.successorLanes = List.of(1);
+    setting.leftOut = 1;
+    Script script = new Script(setting);
+    set(script, group(List.of("juggler-0"), 100_000_000, AMPLE));
+    script.stage.operator.askExchange(new ExchangeControl.Close(1), status -> {});
+    script.runMs(3000);
+    long profit = books(script).get(0).dayPnl();
+    new LaneMove(new ScriptedMover(script, () -> {}), 0, 0, 1, "ann").run();
+    script.stage.operator.onChangedLanes(0, script.stage.plan.deployments().get(4));
+    script.runMs(2000);
+
+    assertThat(books(script).get(0).dayPnl()).isNotZero().isEqualTo(profit);
+    assertThat(books(script).get(0).members())
+        .filteredOn(GroupStake::limited)
+        .extracting(GroupStake::strategy)
+        .containsExactly(4);
+  }
+
+  private static void stallLaneZero(Script script, long seconds) {
+    Stream.of(Script.NORTH_LOG, Script.SOUTH_LOG)
+        .forEach(node -> script.firstLane(node).slow(seconds * World.SECOND_NS));
+  }
+
+  private static RiskGroup losing(String name, long maxDayLoss, String pattern) {
+    return new RiskGroup(
+        name,
+        List.of(pattern),
+        0,
+        0,
+        Map.of(),
+        maxDayLoss,
+        List.of(),
+        RiskGroup.SelfTrade.UNSAID,
+        RiskGroup.LossStop.NONE);
   }
 
   @Test

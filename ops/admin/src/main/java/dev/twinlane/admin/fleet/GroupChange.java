@@ -100,7 +100,9 @@ final class GroupChange {
               + " cannot deny self-trades, since cluster.toml has no self_trade_tag for "
               + String.join(", ", unmarked));
     }
-    next.put(spec.name(), group);
+    next.put(
+        spec.name(),
+        former.containsKey(spec.name()) ? before.book(spec.name()).succeededBy(group) : group);
   }
 
   private GroupChange checked() {

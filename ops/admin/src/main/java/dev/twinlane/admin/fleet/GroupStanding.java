@@ -12,6 +12,7 @@ import dev.twinlane.node.lane.limits.Membership;
 import dev.twinlane.node.lane.limits.PolicyCheck;
 import dev.twinlane.node.lane.state.GroupStake;
 import dev.twinlane.wire.LimitEntry;
+import dev.twinlane.wire.RiskGroup;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The groups and their members' stakes, as one node of each lane has them. */
 public final class GroupStanding {
@@ -124,10 +126,32 @@ public final class GroupStanding {
 
   /** Says where the figures may be out of date. */
   public List<String> gaps() {
-    return IntStream.range(0, lanes.size())
-        .filter(lane -> !lanes.get(lane).leads())
-        .mapToObj(lane -> "lane " + lane + " has no leader in reach")
+    return Stream.concat(
+            IntStream.range(0, lanes.size())
+                .filter(lane -> !lanes.get(lane).leads())
+                .mapToObj(lane -> "lane " + lane + " has no leader in reach"),
+            losses()
+                .flatMap(losses -> losses.unjudged().entrySet().stream())
+                .map(
+                    group ->
+                        "the loss of group "
+                            + group.getKey()
+                            + " cannot be judged: "
+                            + group.getValue()))
+        .distinct()
         .toList();
+  }
+
+  /** Says how a group's limit on the day's loss stands. */
+  public String lossState(RiskGroup group) {
+    if (group.lossStop().stopped() || losses().anyMatch(losses -> losses.stops(group))) {
+      return "stopped";
+    }
+    return losses().anyMatch(losses -> losses.holds(group)) ? "unjudged" : "in force";
+  }
+
+  private Stream<LimitEntry.Losses> losses() {
+    return lanes.stream().flatMap(lane -> lane.losses().stream());
   }
 
   /** Returns whether the policy binds every strategy, and so any that is deployed from now on. */

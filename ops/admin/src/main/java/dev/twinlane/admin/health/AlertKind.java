@@ -21,6 +21,7 @@ public enum AlertKind {
   STRATEGY_FAULTED(Severity.CRITICAL, 0, "Cancel its orders, then upgrade it to a corrected jar."),
   STRATEGY_RUNAWAY(Severity.CRITICAL, 0, "Find out why it broke its limits, then resume it."),
   GROUP_STOPPED(Severity.CRITICAL, 0, "Check its positions, and decide whether to resume it."),
+  GROUP_UNJUDGED(Severity.CRITICAL, 0, "Bring back the lane or strategy that the text names."),
   LOGIN_STOPPED(Severity.CRITICAL, 0, "Restart the login, then reconcile with the venue."),
   ORDER_UNANSWERED(Severity.CRITICAL, 2, "Ask the venue what became of it, then settle it."),
   ORDERS_NOT_CANCELLED(Severity.CRITICAL, 5, "Ask the venue to cancel them."),

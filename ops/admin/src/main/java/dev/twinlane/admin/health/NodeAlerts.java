@@ -8,12 +8,14 @@ import dev.twinlane.log.Trouble;
 import dev.twinlane.node.admin.StatusMessage.LaneStatus;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.LimitEntry;
-import dev.twinlane.wire.RiskGroup;
 import dev.twinlane.wire.Topology;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.IntPredicate;
 
 /** The alerts about sites, nodes, links and lanes that one {@link Survey} shows. */
@@ -39,9 +41,7 @@ final class NodeAlerts {
     }
     members.forEach((node, lanes) -> lanes.forEach(member -> found.checkMember(node, member)));
     found.checkNodes(spare);
-    survey
-        .lane(LimitEntry.Policy.LANE)
-        .ifPresent(lane -> lane.groupStops().forEach(found::checkGroup));
+    found.checkGroups(topology);
     found.alerts.addAll(Copies.alerts(survey));
     for (Site site : Site.values()) {
       found.checkSite(topology, site);
@@ -49,13 +49,35 @@ final class NodeAlerts {
     return found.alerts;
   }
 
-  private void checkGroup(String name, RiskGroup.LossStop stop) {
-    if (stop.stopped()) {
+  private void checkGroups(Topology topology) {
+    Set<String> stopped = new TreeSet<>();
+    Map<String, String> unjudged = new TreeMap<>();
+    survey.lane(LimitEntry.Policy.LANE).stream()
+        .flatMap(lane -> lane.groupStops().entrySet().stream())
+        .filter(group -> group.getValue().stopped())
+        .forEach(group -> stopped.add(group.getKey()));
+    for (int lane = 0; lane < topology.lanes(); lane++) {
+      survey
+          .leader(lane)
+          .map(leader -> leader.getValue().losses())
+          .ifPresent(
+              losses -> {
+                stopped.addAll(losses.reached().keySet());
+                unjudged.putAll(losses.unjudged());
+              });
+    }
+    for (String name : stopped) {
       add(
           AlertKind.GROUP_STOPPED,
           name,
           "it has reached its limit on the day's loss, and only closes positions");
     }
+    unjudged.forEach(
+        (name, cause) ->
+            add(
+                AlertKind.GROUP_UNJUDGED,
+                name,
+                "its loss cannot be judged, so it only closes positions: " + cause));
   }
 
   private void checkSite(Topology topology, Site site) {

@@ -140,7 +140,11 @@ final class StrategyDiagnosis {
     if (waiting.stops) {
       return new Verdict(StrategyState.WAITING, detail);
     } else if (status.groupStopped()) {
-      return new Verdict(StrategyState.REDUCE_ONLY, "its group is stopped for its loss");
+      return new Verdict(
+          StrategyState.REDUCE_ONLY,
+          view.losses().unjudged().isEmpty()
+              ? "its group is stopped for its loss"
+              : "its group's loss cannot be judged, or has stopped it");
     } else if (status.reduceOnly()) {
       return new Verdict(StrategyState.REDUCE_ONLY, detail);
     } else if (status.emission().afterHours()) {

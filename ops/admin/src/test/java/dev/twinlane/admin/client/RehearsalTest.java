@@ -14,6 +14,7 @@ import dev.twinlane.node.admin.Reported;
 import dev.twinlane.node.admin.StatusMessage;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.LimitEntry;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -60,7 +61,8 @@ class RehearsalTest extends ScriptedNodes {
             0,
             List.of(),
             List.of(),
-            Map.of());
+            Map.of(),
+            LimitEntry.Losses.NONE);
     Survey survey =
         new Survey(
             Map.of("north.log/0", lane, "south.log/0", lane),

@@ -17,6 +17,7 @@ import dev.twinlane.node.admin.StatusMessage.StrategyStatus;
 import dev.twinlane.node.admin.StatusMessage.Twins;
 import dev.twinlane.node.admin.StatusMessage.WitnessStatus;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.LimitEntry;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Topology;
 import java.util.HashMap;
@@ -190,7 +191,8 @@ class AlertsTest {
               Long.MAX_VALUE,
               List.of(),
               all,
-              Map.of()));
+              Map.of(),
+              LimitEntry.Losses.NONE));
     }
     MemberStatus witness = members.get("witness");
     return Health.of(

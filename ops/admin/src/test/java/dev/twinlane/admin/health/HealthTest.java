@@ -24,6 +24,7 @@ import dev.twinlane.node.admin.StatusMessage.StrategyStatus;
 import dev.twinlane.node.admin.StatusMessage.Twins;
 import dev.twinlane.node.admin.StatusMessage.WitnessStatus;
 import dev.twinlane.node.admin.StatusMessage.WorkerStatus;
+import dev.twinlane.wire.LimitEntry;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Topology;
 import java.io.IOException;
@@ -265,7 +266,8 @@ class HealthTest {
             Long.MAX_VALUE,
             List.of(),
             List.of(),
-            Map.of()));
+            Map.of(),
+            LimitEntry.Losses.NONE));
     Health health = Health.of(ONE_LANE, new Survey(lanes, Map.of(), null, Map.of()));
     assertThat(health.alerts())
         .filteredOn(alert -> alert.name() == AlertKind.SITE_DECLARED_GONE)
@@ -554,7 +556,8 @@ class HealthTest {
         Long.MAX_VALUE,
         List.of(),
         List.of(strategies),
-        Map.of());
+        Map.of(),
+        LimitEntry.Losses.NONE);
   }
 
   private static MemberStatus member(String role, String waiting, List<Trouble> troubles) {

@@ -18,7 +18,10 @@ public final class Shares {
   // The head starts with the shares of gross and net value.
   private static final int SELF_TRADE_GROUP = 3;
   private static final int LIMITED = 4;
+
+  /** 1 while it is stopped, and 2 while it is only held. */
   private static final int STOPPED = 5;
+
   private static final int AWAITED = 6;
   private static final int POLICY = 7;
   private static final int HEAD_WORDS = 8;
@@ -47,14 +50,14 @@ public final class Shares {
 
   /** Returns whether it stops the strategy, whose open orders must then be cancelled. */
   public boolean apply(LimitEntry.Binding binding, long position) {
-    boolean stops = binding.stopped() && !isStopped();
+    boolean stops = binding.stopped() && words.get(STOPPED) != 1;
     words.update(POLICY, binding.policy());
     words.update(SELF_TRADE_GROUP, binding.selfTradeGroup());
     if (!binding.limited() && !isLimited()) {
       return false;
     }
     words.update(LIMITED, binding.limited() ? 1 : 0);
-    words.update(STOPPED, binding.stopped() ? 1 : 0);
+    words.update(STOPPED, binding.stopped() ? 1 : binding.held() ? 2 : 0);
 
     Set<Integer> former = new HashSet<>(measures());
     for (int measure : binding.measures()) {

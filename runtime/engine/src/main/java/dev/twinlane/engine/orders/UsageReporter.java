@@ -5,6 +5,9 @@ import dev.twinlane.engine.Replica;
 import dev.twinlane.engine.ReplicaFields;
 import dev.twinlane.wire.LimitEntry;
 import dev.twinlane.wire.Measures;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -21,6 +24,9 @@ public final class UsageReporter {
 
   /** A strategy that tries again this much later still finds the room that it lacked. */
   private static final long WANTED_FOR_NS = 120_000_000_000L;
+
+  /** So many fit in an entry. Smaller ones count at the replica's own prices. */
+  private static final int MOST_POSITIONS = 8192;
 
   private final Ledger ledger;
   private final PotentialExposure potential;
@@ -129,7 +135,31 @@ public final class UsageReporter {
             used,
             wishes,
             (int) ledger.fields.get(ReplicaFields.Field.DAY),
-            (long) Valuation.of(replica).dayPnl()));
+            (long) Valuation.of(replica).dayPnl(),
+            ledger.fields.get(ReplicaFields.Field.RULES) >= LimitEntry.TALLIES_SINCE
+                ? positions()
+                : List.of()));
+  }
+
+  private List<LimitEntry.Position> positions() {
+    List<LimitEntry.Position> all = new ArrayList<>();
+    for (int symbol = 0; symbol < ledger.subscription.symbolCount(); symbol++) {
+      if (ledger.positions.held(symbol) != 0) {
+        all.add(
+            new LimitEntry.Position(
+                ledger.subscription.symbolId(symbol),
+                ledger.positions.held(symbol),
+                ledger.prices.last(symbol),
+                ledger.subscription.values.stepWorth(symbol)));
+      }
+    }
+    if (all.size() <= MOST_POSITIONS) {
+      return all;
+    }
+    all.sort(
+        Comparator.comparingDouble(
+            one -> -Math.abs(one.stepWorth() * (double) one.shares() * (double) one.mark())));
+    return all.subList(0, MOST_POSITIONS);
   }
 
   private long level(int measure) {

@@ -9,6 +9,7 @@ import dev.twinlane.io.Tag;
 import dev.twinlane.log.MemberStatus;
 import dev.twinlane.state.snapshot.Snapshots;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.LimitEntry;
 import dev.twinlane.wire.RiskGroup;
 import java.util.List;
 import java.util.Map;
@@ -80,7 +81,8 @@ public sealed interface StatusMessage extends AdminMessage {
       long shortestAgeNs,
       List<WorkerPath> paths,
       List<StrategyStatus> strategies,
-      Map<String, RiskGroup.LossStop> groupStops)
+      Map<String, RiskGroup.LossStop> groupStops,
+      @Since(6) LimitEntry.Losses losses)
       implements StatusMessage {
     public LaneStatus with(List<StrategyStatus> all) {
       return new LaneStatus(
@@ -105,7 +107,8 @@ public sealed interface StatusMessage extends AdminMessage {
           shortestAgeNs,
           paths,
           all,
-          groupStops);
+          groupStops,
+          losses);
     }
   }
 

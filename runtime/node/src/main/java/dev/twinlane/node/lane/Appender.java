@@ -85,10 +85,8 @@ public final class Appender implements LimitAppender.Output {
     finish(Entry.CODEC.encode(entry, batch, body()), 1);
   }
 
-  /**
-   * Adds an entry and leaves its batch open, so that what follows commits with it or not at all.
-   */
-  void addLeavingOpen(Entry entry) {
+  @Override
+  public void addLeavingOpen(Entry entry) {
     count(Entry.CODEC.encode(entry, batch, body()), 1);
   }
 

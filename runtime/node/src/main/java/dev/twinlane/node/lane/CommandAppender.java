@@ -77,7 +77,17 @@ final class CommandAppender {
     reduce.ifPresent(order -> appender.addLeavingOpen(order.repeatedFor(name)));
   }
 
-  /** Logs any other command. */
+  /** Logs any other command. Its ID shares the last batch, so that a repeat is known as one. */
+  void command(List<Entry> entries) {
+    for (int i = 0; i < entries.size(); i++) {
+      command(entries.get(i));
+      boolean idFollows = i + 1 < entries.size() && entries.get(i + 1) instanceof Entry.Commanded;
+      if (appender.full() && !idFollows) {
+        appender.flush();
+      }
+    }
+  }
+
   void command(Entry entry) {
     if (entry instanceof Finalize order) {
       // They share a batch, or a change of leader could keep the order and lose its effect.
@@ -96,9 +106,6 @@ final class CommandAppender {
       sequencer.limitAppender.behind(change).forEach(appender::addLeavingOpen);
     } else if (entry instanceof Entry.ReduceOnly order) {
       reduceAll = order.standingForAll(reduceAll);
-    }
-    if (appender.full()) {
-      appender.flush();
     }
   }
 }

@@ -67,7 +67,8 @@ final class LaneReport {
                 .filter(StrategyRecord::isListed)
                 .map(h -> strategy(h, state, traffic, present, flowAtNs, nowNs))
                 .toList(),
-            state.stakes.groupStops());
+            state.stakes.groupStops(),
+            state.stakes.losses);
     return to == all.size()
         ? status
         : new StatusMessage.Part(AdminMessage.CODEC.toBytes(status), to);

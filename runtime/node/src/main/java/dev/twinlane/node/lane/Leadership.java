@@ -194,7 +194,7 @@ final class Leadership {
       sequencer.commands.arrive(entries, arrive.baggage(), halts.haltOfAll());
     } else {
       sequencer.commands.deploy(deploys, halts.haltOfAll());
-      others.forEach(sequencer.commands::command);
+      sequencer.commands.command(others);
     }
     if (others.stream().anyMatch(LaneChange.class::isInstance)) {
       signals.onLaneChange();

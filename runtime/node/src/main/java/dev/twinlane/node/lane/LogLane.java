@@ -128,7 +128,7 @@ public final class LogLane implements Agent {
             this::propose);
     streams = new WorkerStreams(site, log, peerLog, topology.settings().streamFramesPerSecond());
     state = new LaneState(new byte[0], events);
-    limits = new LimitService(environment, topology, lane, () -> state);
+    limits = new LimitService(environment, topology, lane, () -> state, inputs.wanted::hold);
     lateReports = new LateReportRelay(environment, topology, () -> state, this::propose);
 
     Predicate<String> workers = node -> Names.workerOf(node) > 0;
@@ -205,6 +205,7 @@ public final class LogLane implements Agent {
     while (bytes < APPLY_SLICE_BYTES && (batch = reader.next()) != null) {
       bytes += batch.length();
       hooks.onCommitted(batch);
+      limits.onCommitted(batch);
       state.apply(batch);
       files.trail().offer(batch);
     }

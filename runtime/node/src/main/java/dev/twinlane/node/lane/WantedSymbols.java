@@ -12,8 +12,9 @@ import java.util.BitSet;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
- * Works out whose ticks a lane logs: the symbols of its strategies, and at the leader also those of
- * commands that are not yet committed. So both sites come to the same set.
+ * Works out whose ticks a lane logs: the symbols that its strategies subscribe to or hold for a
+ * group, and at the leader also those of commands that are not yet committed. So both sites come to
+ * the same set.
  */
 final class WantedSymbols {
   private record Counted(Deployment deployment, boolean changing) {
@@ -33,6 +34,7 @@ final class WantedSymbols {
   /** For each symbol, how many want it. A change then costs no pass over the other strategies. */
   private int[] counts = {};
 
+  private BitSet held = new BitSet();
   private boolean changed;
   private long ticks;
 
@@ -59,6 +61,13 @@ final class WantedSymbols {
   void onLogged(long position, Deployment deployment) {
     uncommitted.add(new Uncommitted(position, deployment.subscribed()));
     count(uncommitted.getLast().symbols, 1);
+  }
+
+  /** Takes the symbols in which groups have positions. Their holders may have dropped them. */
+  void hold(BitSet now) {
+    held.xor(now);
+    held.stream().forEach(symbol -> count(new int[] {symbol}, now.get(symbol) ? 1 : -1));
+    held = now;
   }
 
   void onTermEnded() {

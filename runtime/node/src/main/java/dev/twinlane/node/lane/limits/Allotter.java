@@ -15,8 +15,9 @@ import java.util.Set;
 import java.util.function.Supplier;
 
 /**
- * Moves shares between the strategies of all lanes, and stops a group for its loss. The leader of
- * {@link LimitEntry.Policy#LANE} has one for its term.
+ * Moves shares between the strategies of all lanes. The leader of {@link LimitEntry.Policy#LANE}
+ * has one for its term. While any lane is of a version with no {@link LossWatch}, it also stops
+ * groups.
  *
  * <p>It stores nothing. Its first round in each lane shuts earlier allotters out, and the lane's
  * log then tells it all that they gave. It raises no share until it has heard that from every lane.
@@ -110,12 +111,14 @@ public final class Allotter {
     List<GroupStake> stakes = new ArrayList<>();
     lanes.forEach(lane -> stakes.addAll(lane.takeStock()));
     boolean heardAll = lanes.stream().allMatch(lane -> lane.isKnownUnder(policy));
+    boolean judges = lanes.stream().anyMatch(lane -> !lane.judgesLosses);
     Set<Integer> silent = silentAmong(stakes, nowNs);
     dividedAtNs = nowNs;
     dividing = true;
     background
         .get()
-        .submit(() -> plan(groups, stakes, silent, heardAll), plan -> carryOut(policy, plan));
+        .submit(
+            () -> plan(groups, stakes, silent, heardAll, judges), plan -> carryOut(policy, plan));
   }
 
   private Set<Integer> silentAmong(List<GroupStake> stakes, long nowNs) {
@@ -132,14 +135,20 @@ public final class Allotter {
   }
 
   private static Plan plan(
-      Membership groups, List<GroupStake> stakes, Set<Integer> silent, boolean heardAll) {
+      Membership groups,
+      List<GroupStake> stakes,
+      Set<Integer> silent,
+      boolean heardAll,
+      boolean judges) {
     List<GroupBook> books = groups.books(stakes);
     boolean allBound =
         heardAll && stakes.stream().allMatch(stake -> stake.policy() == groups.policy.number());
     // The members that are not yet known may have gained what the others have lost.
     return new Plan(
         ShareDivision.of(books, silent, allBound),
-        allBound ? books.stream().map(GroupBook::judged).toList() : groups.policy.groups());
+        allBound && judges
+            ? books.stream().map(GroupBook::judged).toList()
+            : groups.policy.groups());
   }
 
   private void carryOut(LimitEntry.Policy policy, Plan plan) {

@@ -17,7 +17,6 @@ import org.agrona.DirectBuffer;
  */
 final class LaneLine implements LinkHandler {
   private static final long REPEAT_NS = 100_000_000;
-  private static final long MAX_BACKLOG_BYTES = 64 << 10;
 
   /** So that a round holds the lane's ticks up for well under a millisecond. */
   private static final int MOST_SHARES_A_ROUND = 256;
@@ -41,6 +40,8 @@ final class LaneLine implements LinkHandler {
 
   /** Whether anything was heard that the last division did not know. */
   boolean hasNews;
+
+  boolean judgesLosses;
 
   LaneLine(LaneLinks links, long term) {
     this.links = links;
@@ -101,7 +102,7 @@ final class LaneLine implements LinkHandler {
     boolean repeats = !committed && nowNs >= repeatAtNs;
     for (Dialer member : links.members) {
       Link link = member.link();
-      if (link != null && link.backlogBytes() < MAX_BACKLOG_BYTES) {
+      if (link != null && link.backlogBytes() < LaneLinks.MAX_BACKLOG_BYTES) {
         if (repeats) {
           LimitMessage.CODEC.send(link, sent);
           repeatAtNs = nowNs + REPEAT_NS;
@@ -126,6 +127,7 @@ final class LaneLine implements LinkHandler {
       position = view.position();
       policyNumber = view.policyNumber();
       strategies = view.strategies();
+      judgesLosses = view.losses().isPresent();
       view.stakes().forEach(stake -> stakes.put(stake.strategy(), stake));
     }
   }

@@ -12,10 +12,12 @@ import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An allotter's links to both members of one lane. They outlast its term, since their handshakes
- * would hold up every lane just as a new leader has leases to confirm.
+ * A log node's links to both members of one lane. They outlast a term, since their handshakes would
+ * hold up every lane just as a new leader has leases to confirm.
  */
 final class LaneLinks implements LinkHandler {
+  static final long MAX_BACKLOG_BYTES = 64 << 10;
+
   final List<Dialer> members = new ArrayList<>();
 
   /** The present allotter's end, which ignores answers to earlier ones. */
@@ -32,6 +34,16 @@ final class LaneLinks implements LinkHandler {
   void poll(long nowNs) {
     for (int i = 0; i < members.size(); i++) {
       members.get(i).poll(nowNs);
+    }
+  }
+
+  /** Sends a message that may be lost. */
+  void tell(LimitMessage message) {
+    for (Dialer member : members) {
+      Link link = member.link();
+      if (link != null && link.backlogBytes() < MAX_BACKLOG_BYTES) {
+        LimitMessage.CODEC.send(link, message);
+      }
     }
   }
 

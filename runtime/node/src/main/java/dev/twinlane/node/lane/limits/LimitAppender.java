@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Logs all that a lane's leader does for groups, for one term. */
@@ -28,7 +29,13 @@ public final class LimitAppender {
     boolean isOpen();
 
     void add(Entry entry);
+
+    /** Adds an entry that commits with what follows, or not at all. */
+    void addLeavingOpen(Entry entry);
   }
+
+  /** What of a binding can change with no change of its strategy. */
+  private record Bound(long policy, boolean limited, boolean stopped, boolean held) {}
 
   private final LaneState state;
   private final Output log;
@@ -36,10 +43,13 @@ public final class LimitAppender {
   // These are ahead of the state by what this term has yet to commit.
   private Membership membership;
   private LimitEntry.Round round;
+  private LimitEntry.Losses losses;
   private final Map<Integer, Deployment> deployments = new HashMap<>();
-  private final Map<Integer, Long> boundUnder = new HashMap<>();
+  private final Map<Integer, Bound> bound = new HashMap<>();
+  private final Map<Integer, Map<Integer, Long>> marked = new HashMap<>();
   private final Map<Integer, Long> reportedAt = new HashMap<>();
 
+  private Predicate<LimitEntry.Usage> isNeeded = usage -> false;
   private int nextInPass;
   private long passAtNs;
 
@@ -49,6 +59,7 @@ public final class LimitAppender {
     this.log = log;
     membership = new Membership(state.stakes.policy);
     round = state.stakes.round;
+    losses = state.stakes.losses;
   }
 
   /**
@@ -93,15 +104,52 @@ public final class LimitAppender {
   /** Logs a policy, unless it has one as new. */
   public void adopt(LimitEntry.Policy policy) {
     if (policy.number() > membership.policy.number() && log.isOpen()) {
-      command(policy);
+      membership = new Membership(policy);
+      nextInPass = 0;
+      log.add(policy);
     }
   }
 
-  /** Logs an operator's policy, which has been checked. */
+  boolean hasLast(LimitEntry.Policy policy) {
+    return membership.policy.number() == policy.number();
+  }
+
+  LimitEntry.Losses losses() {
+    return losses;
+  }
+
+  /** Logs what was found of the groups' losses, if it is news. */
+  void adopt(LimitEntry.Losses found) {
+    if (!found.equals(losses) && log.isOpen()) {
+      losses = found;
+      nextInPass = 0;
+      log.add(found);
+    }
+  }
+
+  /** Logs prices for a strategy, unless they are those that it was given last. */
+  void mark(LimitEntry.Marks marks) {
+    if (marks.prices().isEmpty()) {
+      marked.remove(marks.strategy());
+    } else if (log.isOpen()
+        && !marks.prices().equals(marked.put(marks.strategy(), marks.prices()))) {
+      log.add(marks);
+    }
+  }
+
+  /** Has it also log the usages that pass a test, though the lane's state has their figures. */
+  void alsoLog(Predicate<LimitEntry.Usage> test) {
+    isNeeded = test;
+  }
+
+  /**
+   * Logs an operator's policy, which has been checked. The command's ID follows in its batch, or a
+   * repeat could be refused for what it did itself.
+   */
   public void command(LimitEntry.Policy policy) {
     membership = new Membership(policy);
     nextInPass = 0;
-    log.add(policy);
+    log.addLeavingOpen(policy);
   }
 
   public void take(LimitMessage.Allot allot) {
@@ -123,7 +171,8 @@ public final class LimitAppender {
     StrategyRecord strategy = state.find(usage.strategy());
     if (strategy != null
         && usage.position() > reportedAt.getOrDefault(usage.strategy(), 0L)
-        && state.stakes.of(strategy).isNews(usage)
+        && state.stakes.of(strategy).limited()
+        && (state.stakes.of(strategy).isNews(usage) || isNeeded.test(usage))
         && log.isOpen()) {
       reportedAt.put(usage.strategy(), usage.position());
       log.add(usage);
@@ -151,20 +200,42 @@ public final class LimitAppender {
     return nowNs;
   }
 
+  /**
+   * Returns false for a strategy that will never report again, and would hold its share for good.
+   */
+  static boolean hasBooks(StrategyRecord strategy) {
+    return strategy.needsLog() && !strategy.hasVacated();
+  }
+
   private void look(StrategyRecord strategy) {
     GroupStake stake = state.stakes.of(strategy);
     int number = strategy.number();
     long policy = membership.policy.number();
-    if (boundUnder.getOrDefault(number, stake.policy()) != policy) {
-      log.add(bind(deployments.getOrDefault(number, strategy.current()), false));
-    } else if (!strategy.needsLog() && stake.limited()) {
-      // It is retired and has no books left, so it would hold its share for good.
-      log.add(new LimitEntry.Binding(number, policy, 0, false, false, List.of(), List.of(), false));
+    Deployment deployment = deployments.getOrDefault(number, strategy.current());
+    Bound due =
+        hasBooks(strategy)
+            ? new Bound(
+                policy,
+                membership.limits(deployment.name()),
+                membership.stops(deployment, losses),
+                membership.holds(deployment, losses))
+            : new Bound(policy, false, false, false);
+    Bound logged = new Bound(stake.policy(), stake.limited(), stake.stopped(), stake.held());
+    if (!due.equals(bound.getOrDefault(number, logged))) {
+      bound.put(number, due);
+      log.add(
+          hasBooks(strategy)
+              ? bind(deployment, false)
+              : new LimitEntry.Binding(
+                  number, policy, 0, false, false, List.of(), List.of(), false));
     }
   }
 
   private LimitEntry.Binding bind(Deployment deployment, boolean startsFlat) {
-    boundUnder.put(deployment.strategy(), membership.policy.number());
-    return membership.binding(deployment, state.preventsSelfTrade(), startsFlat);
+    var binding = membership.binding(deployment, losses, state.preventsSelfTrade(), startsFlat);
+    bound.put(
+        deployment.strategy(),
+        new Bound(binding.policy(), binding.limited(), binding.stopped(), binding.held()));
+    return binding;
   }
 }

@@ -5,35 +5,57 @@ import dev.twinlane.io.Environment;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.Names;
+import dev.twinlane.log.Batch;
+import dev.twinlane.node.lane.state.GroupStake;
 import dev.twinlane.node.lane.state.GroupStakes;
 import dev.twinlane.node.lane.state.LaneState;
+import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.wire.LimitEntry;
 import dev.twinlane.wire.Topology;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One lane's part in group limits at a log node: it answers {@link LimitMessage}s, and may allot.
+ * One lane's part in group limits at a log node. It answers {@link LimitMessage}s and values the
+ * lane's strategies. While it leads it judges losses, and may allot.
  */
 public final class LimitService implements LinkHandler {
+  private static final long CHORES_EVERY_NS = 250_000_000;
+
   private final Environment environment;
+  private final Topology topology;
   private final List<LaneLinks> links = new ArrayList<>();
+  private final Tallies tallies = new Tallies();
   private final int lane;
   private final Supplier<LaneState> state;
+  private final Consumer<BitSet> heldSymbols;
   private @Nullable Background background;
+  private @Nullable LiveProfits profits;
   private @Nullable LimitAppender limitAppender;
+  private @Nullable LossWatch lossWatch;
   private @Nullable Allotter allotter;
+  private boolean limitsLosses;
+  private long choresAtNs;
 
+  /** {@code heldSymbols} is told whose ticks the lane must log so that positions can be valued. */
   public LimitService(
-      Environment environment, Topology topology, int lane, Supplier<LaneState> state) {
+      Environment environment,
+      Topology topology,
+      int lane,
+      Supplier<LaneState> state,
+      Consumer<BitSet> heldSymbols) {
     this.environment = environment;
+    this.topology = topology;
     this.lane = lane;
     this.state = state;
-    for (int each = 0; lane == LimitEntry.Policy.LANE && each < topology.lanes(); each++) {
+    this.heldSymbols = heldSymbols;
+    for (int each = 0; each < topology.lanes(); each++) {
       links.add(new LaneLinks(environment, topology, each));
     }
     environment
@@ -44,6 +66,8 @@ public final class LimitService implements LinkHandler {
 
   public void onLeading(LimitAppender ofTerm, long term) {
     limitAppender = ofTerm;
+    ofTerm.alsoLog(usage -> profits != null && profits.lacks(usage));
+    lossWatch = new LossWatch(topology, lane, state.get(), ofTerm, this::background);
     if (lane == LimitEntry.Policy.LANE) {
       allotter = new Allotter(environment, this::background, links, state.get(), ofTerm, term);
     }
@@ -54,13 +78,36 @@ public final class LimitService implements LinkHandler {
       allotter.end();
     }
     allotter = null;
+    lossWatch = null;
     limitAppender = null;
+  }
+
+  /** Reads a committed batch, before the lane's state does. */
+  @SuppressWarnings("ReferenceEquality") // a state that was loaded anew has skipped entries
+  public void onCommitted(Batch batch) {
+    LaneState now = state.get();
+    if (now.stakes.policy.number() > 0 && now.version() >= LimitEntry.TALLIES_SINCE) {
+      if (profits == null || profits.state != now) {
+        profits = new LiveProfits(now, this::onCut);
+      }
+      profits.read(batch);
+    }
   }
 
   /** Call it on a follower too. The lane's own work comes often enough for the links. */
   public long poll(long nowNs) {
-    for (int i = 0; i < links.size() && state.get().stakes.policy.number() > 0; i++) {
-      links.get(i).poll(nowNs);
+    boolean allots = lane == LimitEntry.Policy.LANE && state.get().stakes.policy.number() > 0;
+    for (int i = 0; i < links.size(); i++) {
+      if (allots || (profits != null && i != lane)) {
+        links.get(i).poll(nowNs);
+      }
+    }
+    if (profits != null && nowNs >= choresAtNs) {
+      choresAtNs = nowNs + CHORES_EVERY_NS;
+      doChores(profits);
+    }
+    if (lossWatch != null && profits != null) {
+      lossWatch.poll(tallies, nowNs);
     }
     return allotter == null ? Long.MAX_VALUE : allotter.poll(nowNs);
   }
@@ -72,9 +119,61 @@ public final class LimitService implements LinkHandler {
         && limitAppender != null
         && Names.isLogNode(link.peer())) {
       limitAppender.take(round);
+    } else if (message instanceof LimitMessage.Tally tally && Names.isLogNode(link.peer())) {
+      tallies.add(tally);
     } else if (message instanceof LimitMessage.Look look
         && !look.round().isAfter(state.get().stakes.round)) {
       LimitMessage.CODEC.send(link, view(state.get(), limitAppender != null, look.after()));
+    }
+  }
+
+  private void doChores(LiveProfits live) {
+    LaneState now = live.state;
+    limitsLosses = now.stakes.policy.groups().stream().anyMatch(group -> group.maxDayLoss() != 0);
+    heldSymbols.accept(live.heldSymbols());
+    if (!limitsLosses) {
+      tallies.clear();
+    }
+    tallies.touch();
+    if (limitAppender == null) {
+      tell(live, 0, List.of());
+      return;
+    }
+    for (StrategyRecord strategy : now.strategies()) {
+      limitAppender.mark(
+          new LimitEntry.Marks(
+              strategy.number(), live.day(), now.timeNs, live.missedPrices(strategy)));
+    }
+  }
+
+  private void onCut(long timeNs) {
+    if (limitAppender != null && profits != null && limitsLosses) {
+      tell(profits, timeNs, profits.state.strategies().stream().map(profits::dayPnl).toList());
+    }
+  }
+
+  private void tell(LiveProfits live, long timeNs, List<Long> figures) {
+    if (!limitsLosses) {
+      return;
+    }
+    List<StrategyRecord> all = live.state.strategies();
+    var tally =
+        new LimitMessage.Tally(
+            lane,
+            timeNs,
+            live.day(),
+            all.stream().map(StrategyRecord::number).toList(),
+            all.stream()
+                .map(one -> LimitAppender.hasBooks(one) ? one.deployment.name() : "")
+                .toList(),
+            figures,
+            live.state.stakes.policy.number(),
+            live.state.stakes.losses);
+    tallies.add(tally);
+    for (int i = 0; i < links.size(); i++) {
+      if (i != lane) {
+        links.get(i).tell(tally);
+      }
     }
   }
 
@@ -86,7 +185,7 @@ public final class LimitService implements LinkHandler {
     return background;
   }
 
-  private static LimitMessage.View view(LaneState state, boolean leads, long after) {
+  private LimitMessage.View view(LaneState state, boolean leads, long after) {
     GroupStakes stakes = state.stakes;
     return new LimitMessage.View(
         state.position,
@@ -97,6 +196,19 @@ public final class LimitService implements LinkHandler {
         Optional.of(stakes.policy).filter(any -> after == 0),
         state.preventsSelfTrade(),
         state.strategies().size(),
-        stakes.changedAfter(after));
+        after == 0
+            ? stakes.changedAfter(0).stream().map(this::current).toList()
+            : stakes.changedAfter(after),
+        Optional.of(stakes.losses).filter(any -> state.version() >= LimitEntry.TALLIES_SINCE));
+  }
+
+  /** Returns a stake with the profit that it has now, if that is known. */
+  private GroupStake current(GroupStake stake) {
+    StrategyRecord strategy = state.get().find(stake.strategy());
+    if (profits == null || strategy == null) {
+      return stake;
+    }
+    long dayPnl = profits.dayPnl(strategy);
+    return dayPnl < LimitMessage.Tally.LEAST ? stake : stake.withProfit(profits.day(), dayPnl);
   }
 }

@@ -75,7 +75,25 @@ public final class Membership {
     return groupsOf(strategy).stream().anyMatch(one -> one.group.hasLimits());
   }
 
-  LimitEntry.Binding binding(Deployment deployment, boolean preventsSelfTrade, boolean startsFlat) {
+  List<RiskGroup> groups(String strategy) {
+    return groupsOf(strategy).stream().map(Indexed::group).toList();
+  }
+
+  boolean stops(Deployment deployment, LimitEntry.Losses losses) {
+    return (deployment.retired() && limits(deployment.name()))
+        || groupsOf(deployment.name()).stream()
+            .anyMatch(one -> one.group.lossStop().stopped() || losses.stops(one.group));
+  }
+
+  boolean holds(Deployment deployment, LimitEntry.Losses losses) {
+    return groupsOf(deployment.name()).stream().anyMatch(one -> losses.holds(one.group));
+  }
+
+  LimitEntry.Binding binding(
+      Deployment deployment,
+      LimitEntry.Losses losses,
+      boolean preventsSelfTrade,
+      boolean startsFlat) {
     List<Indexed> own = groupsOf(deployment.name());
     boolean limited = limits(deployment.name());
     BitSet symbols = new BitSet();
@@ -83,12 +101,10 @@ public final class Membership {
     BitSet restricted = new BitSet();
     Set<Integer> measures = new TreeSet<>();
     Set<RiskGroup.SelfTrade> said = new HashSet<>();
-    boolean stopped = limited && deployment.retired();
     for (Indexed one : own) {
       restricted.or(one.restricted);
       measures.addAll(one.bounds.keySet());
       said.add(one.group.selfTrade());
-      stopped |= one.group.lossStop().stopped();
     }
     restricted.and(symbols);
     measures.removeIf(
@@ -101,10 +117,11 @@ public final class Membership {
         policy.number(),
         marked ? LimitEntry.Binding.FIRM : 0,
         limited,
-        stopped,
+        stops(deployment, losses),
         restricted.stream().boxed().toList(),
         List.copyOf(measures),
-        startsFlat);
+        startsFlat,
+        holds(deployment, losses));
   }
 
   private List<Indexed> groupsOf(String strategy) {

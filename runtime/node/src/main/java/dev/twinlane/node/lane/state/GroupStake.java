@@ -1,5 +1,6 @@
 package dev.twinlane.node.lane.state;
 
+import dev.twinlane.io.Since;
 import dev.twinlane.wire.LimitEntry;
 import java.util.Map;
 import java.util.TreeMap;
@@ -13,6 +14,7 @@ import java.util.TreeMap;
  * @param unreleased the higher shares that it had before, and may have used for all that is known
  * @param loweredAt a usage from this position on releases those
  * @param changedAt the position of the last entry that changed this
+ * @param held whether it may open nothing, since a group's loss cannot be judged
  */
 public record GroupStake(
     String name,
@@ -23,13 +25,14 @@ public record GroupStake(
     Map<Integer, Long> unreleased,
     long loweredAt,
     LimitEntry.Usage usage,
-    long changedAt) {
+    long changedAt,
+    @Since(6) boolean held) {
   /** Before a measure bound a strategy, it could use any amount. */
   public static final long UNKNOWN = Long.MAX_VALUE;
 
   public static GroupStake none(int strategy, String name) {
     return new GroupStake(
-        name, 0, false, false, Map.of(), Map.of(), 0, LimitEntry.Usage.none(strategy), 0);
+        name, 0, false, false, Map.of(), Map.of(), 0, LimitEntry.Usage.none(strategy), 0, false);
   }
 
   public int strategy() {
@@ -56,38 +59,40 @@ public record GroupStake(
 
   public GroupStake with(LimitEntry.Binding binding, long position) {
     Map<Integer, Long> bound = new TreeMap<>();
-    Map<Integer, Long> held = new TreeMap<>(unreleased);
+    Map<Integer, Long> owed = new TreeMap<>(unreleased);
     for (int measure : binding.measures()) {
       bound.put(measure, share(measure));
       if (!shares.containsKey(measure) && !binding.startsFlat()) {
-        held.put(measure, UNKNOWN);
+        owed.put(measure, UNKNOWN);
       }
     }
-    held.keySet().retainAll(bound.keySet());
+    owed.keySet().retainAll(bound.keySet());
     return new GroupStake(
         name,
         binding.policy(),
         binding.limited(),
         binding.stopped(),
         bound,
-        held,
+        owed,
         position,
         binding.limited() ? usage : LimitEntry.Usage.none(strategy()),
-        position);
+        position,
+        binding.held());
   }
 
   public GroupStake with(LimitEntry.Share share, long position) {
     Map<Integer, Long> next = new TreeMap<>(shares);
-    Map<Integer, Long> held = new TreeMap<>(unreleased);
+    Map<Integer, Long> owed = new TreeMap<>(unreleased);
     long lowered = loweredAt;
     for (Map.Entry<Integer, Long> amount : share.amounts().entrySet()) {
       next.replace(amount.getKey(), amount.getValue());
       if (amount.getValue() < share(amount.getKey())) {
-        held.put(amount.getKey(), ceiling(amount.getKey()));
+        owed.put(amount.getKey(), ceiling(amount.getKey()));
         lowered = position;
       }
     }
-    return new GroupStake(name, policy, limited, stopped, next, held, lowered, usage, position);
+    return new GroupStake(
+        name, policy, limited, stopped, next, owed, lowered, usage, position, held);
   }
 
   public GroupStake with(LimitEntry.Usage next, long position) {
@@ -100,9 +105,24 @@ public record GroupStake(
             shares,
             releases(next) ? Map.of() : unreleased,
             loweredAt,
-            next,
-            position)
+            next.withProfit(next.day(), next.dayPnl()),
+            position,
+            held)
         : this;
+  }
+
+  public GroupStake withProfit(int day, long dayPnl) {
+    return new GroupStake(
+        name,
+        policy,
+        limited,
+        stopped,
+        shares,
+        unreleased,
+        loweredAt,
+        usage.withProfit(day, dayPnl),
+        changedAt,
+        held);
   }
 
   public boolean isNews(LimitEntry.Usage next) {

@@ -1,5 +1,6 @@
 package dev.twinlane.node.lane.state;
 
+import dev.twinlane.io.Since;
 import dev.twinlane.wire.LimitEntry;
 import dev.twinlane.wire.RiskGroup;
 import java.util.HashMap;
@@ -18,7 +19,8 @@ public final class GroupStakes {
       LimitEntry.Policy policy,
       long policyAt,
       LimitEntry.Round round,
-      List<GroupStake> stakes) {}
+      List<GroupStake> stakes,
+      @Since(6) LimitEntry.Losses losses) {}
 
   /**
    * Whether the lane began under a version that prevents self-trades unless a group allows them.
@@ -28,6 +30,7 @@ public final class GroupStakes {
   public LimitEntry.Policy policy = LimitEntry.Policy.EMPTY;
   public long policyAt;
   public LimitEntry.Round round = LimitEntry.Round.FIRST;
+  public LimitEntry.Losses losses = LimitEntry.Losses.NONE;
 
   private final Map<Integer, GroupStake> byStrategy = new HashMap<>();
   private final TreeMap<Long, GroupStake> byChange = new TreeMap<>();
@@ -42,9 +45,9 @@ public final class GroupStakes {
     return policy.groups().stream().collect(Collectors.toMap(RiskGroup::name, RiskGroup::lossStop));
   }
 
-  /** Returns whether one of a running strategy's groups is stopped for its loss. */
+  /** Returns whether one of a running strategy's groups is stopped or held for its loss. */
   public boolean isStopped(StrategyRecord strategy) {
-    return of(strategy).stopped() && !strategy.current().retired();
+    return (of(strategy).stopped() || of(strategy).held()) && !strategy.current().retired();
   }
 
   public List<GroupStake> changedAfter(long position) {
@@ -57,6 +60,8 @@ public final class GroupStakes {
       policyAt = lane.position;
     } else if (entry instanceof LimitEntry.Round next) {
       round = next;
+    } else if (entry instanceof LimitEntry.Losses next) {
+      losses = next;
     } else if (entry instanceof LimitEntry.Binding binding) {
       change(lane.find(binding.strategy()), stake -> stake.with(binding, lane.position));
     } else if (entry instanceof LimitEntry.Share share) {
@@ -81,7 +86,7 @@ public final class GroupStakes {
   }
 
   Saved save() {
-    return new Saved(preventsSelfTrade, policy, policyAt, round, changedAfter(0));
+    return new Saved(preventsSelfTrade, policy, policyAt, round, changedAfter(0), losses);
   }
 
   void load(Saved saved) {
@@ -89,6 +94,7 @@ public final class GroupStakes {
     policy = saved.policy;
     policyAt = saved.policyAt;
     round = saved.round;
+    losses = saved.losses;
     saved.stakes.forEach(this::put);
   }
 }

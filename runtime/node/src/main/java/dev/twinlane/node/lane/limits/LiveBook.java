@@ -1,0 +1,94 @@
+package dev.twinlane.node.lane.limits;
+
+import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.LimitEntry;
+import dev.twinlane.wire.Report;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** One strategy's last logged usage, and the fills that the log has had since. */
+final class LiveBook {
+  private record Fill(long position, int symbolId, long bought, long price) {}
+
+  private final ArrayDeque<Fill> fills = new ArrayDeque<>();
+
+  /** Those of {@link #terms} that are not 1. */
+  private final Map<Integer, Double> stepWorths = new HashMap<>();
+
+  private @Nullable Deployment terms;
+  private LimitEntry.@Nullable Usage usage;
+
+  void onTrade(long position, Report report) {
+    fills.add(new Fill(position, report.order.symbol, report.bought(), report.fillPrice));
+  }
+
+  void onUsage(LimitEntry.Usage next) {
+    if (usage == null || next.position() > usage.position()) {
+      usage = next;
+      while (!fills.isEmpty() && fills.getFirst().position <= next.position()) {
+        fills.removeFirst();
+      }
+    }
+  }
+
+  boolean hasFills() {
+    return !fills.isEmpty();
+  }
+
+  boolean isOf(int day) {
+    return usage != null && usage.day() == day;
+  }
+
+  /** Returns whether a usage would tell it anything of what is held. */
+  boolean lacks(LimitEntry.Usage next) {
+    return usage == null
+        || (hasFills() && fills.getFirst().position <= next.position())
+        || (next.position() > usage.position() && !next.positions().equals(usage.positions()));
+  }
+
+  List<LimitEntry.Position> positions() {
+    return usage == null ? List.of() : usage.positions();
+  }
+
+  /** Returns the day's profit at some prices. Where one is 0, the usage's own stands. */
+  long dayPnl(Deployment deployment, IntToLongFunction prices) {
+    double gain = 0;
+    for (LimitEntry.Position held : positions()) {
+      long price = prices.applyAsLong(held.symbolId());
+      if (price != 0 && held.mark() != 0) {
+        gain += (double) held.shares() * (double) (price - held.mark()) * held.stepWorth();
+      }
+    }
+    for (Fill fill : fills) {
+      long price = prices.applyAsLong(fill.symbolId);
+      if (price != 0) {
+        gain +=
+            (double) fill.bought
+                * (double) (price - fill.price)
+                * stepWorth(deployment, fill.symbolId);
+      }
+    }
+    return (long) (gain + (double) (usage == null ? 0 : usage.dayPnl()));
+  }
+
+  @SuppressWarnings("ReferenceEquality") // comparing the symbols would cost as much as reading them
+  private double stepWorth(Deployment deployment, int symbolId) {
+    if (terms != deployment) {
+      terms = deployment;
+      stepWorths.clear();
+      deployment
+          .instrumentsBySymbol()
+          .forEach(
+              (id, instrument) -> {
+                if (instrument.pricing().stepWorth() != 1) {
+                  stepWorths.put(id, instrument.pricing().stepWorth());
+                }
+              });
+    }
+    return stepWorths.getOrDefault(symbolId, 1.0);
+  }
+}

@@ -1,0 +1,48 @@
+package dev.twinlane.node.lane.limits;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.api.Side;
+import dev.twinlane.engine.LocalLane;
+import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.LimitEntry;
+import dev.twinlane.wire.Report;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class LiveBookTest {
+  private static final Deployment TERMS =
+      LocalLane.deployment("S", Map.of(), new int[] {0}, 0, Deployment.Limits.DEFAULTS);
+
+  private final LiveBook book = new LiveBook();
+
+  @Test
+  void aPositionLosesWithThePriceOnlyAsFarAsItWasNotSoldSinceTheUsage() {
+    book.onUsage(usage(10, 7, 1000));
+    assertThat(book.dayPnl(TERMS, symbol -> 50)).isEqualTo(7 - 50_000);
+
+    Report sale = new Report();
+    sale.type = Report.Type.FILL;
+    sale.order.side = Side.SELL;
+    sale.fillQuantity = 900;
+    sale.fillPrice = 99;
+    book.onTrade(20, sale);
+    assertThat(book.dayPnl(TERMS, symbol -> 50)).isEqualTo(7 - 900 - 5000);
+    book.onUsage(usage(15, 7, 1000));
+    assertThat(book.dayPnl(TERMS, symbol -> 50)).isEqualTo(7 - 900 - 5000);
+    book.onUsage(usage(25, 7 - 900, 100));
+    assertThat(book.dayPnl(TERMS, symbol -> 50)).isEqualTo(7 - 900 - 5000);
+  }
+
+  private static LimitEntry.Usage usage(long position, long dayPnl, long shares) {
+    return new LimitEntry.Usage(
+        0,
+        position,
+        Map.of(),
+        Map.of(),
+        1,
+        dayPnl,
+        List.of(new LimitEntry.Position(0, shares, 100, 1)));
+  }
+}
