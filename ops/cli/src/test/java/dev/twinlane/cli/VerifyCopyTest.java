@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -47,6 +48,30 @@ class VerifyCopyTest {
     Outcome verdict = Outcome.of(VERIFY, directory);
     assertThat(verdict.exitCode()).isOne();
     assertThat(verdict.out().lines()).anyMatch(printed -> printed.matches(line));
+  }
+
+  @Test
+  void aWorkersFolderIsFoundAtAnyDepth() throws IOException {
+    unzip(Outcome.ROOT.resolve("ops/cli/src/test/kept/0.3.0.zip"));
+    Path deep = Files.createDirectories(directory.resolve("backup/workers/host1")).resolve("w");
+    Files.move(directory.resolve("data/north.worker1"), deep);
+    for (Path file : filesIn(deep.resolve("lane0"), "strategy-1-")) {
+      Files.delete(file);
+    }
+
+    assertThat(Outcome.of("log verify DIR/archive/north.log DIR/backup", directory).out())
+        .contains("holds no snapshot of");
+  }
+
+  @Test
+  void aLaneThatWorkersServedNeedsItsLogNodesArchive() throws IOException {
+    unzip(Outcome.ROOT.resolve("ops/cli/src/test/kept/0.3.0.zip"));
+    Files.createDirectory(directory.resolve("data/north.worker1/lane7"));
+
+    Outcome verdict = Outcome.of(VERIFY, directory);
+
+    assertThat(verdict.out()).containsPattern("MISSING .* no archive of lane 7");
+    assertThat(verdict.exitCode()).isOne();
   }
 
   private void unzip(Path zip) throws IOException {

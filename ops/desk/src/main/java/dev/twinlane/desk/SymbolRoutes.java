@@ -6,6 +6,7 @@ import dev.twinlane.admin.fleet.Relisting;
 import dev.twinlane.admin.fleet.Roster;
 import dev.twinlane.desk.http.Reply;
 import dev.twinlane.desk.http.Request;
+import dev.twinlane.desk.http.Response;
 import dev.twinlane.desk.http.Route;
 import dev.twinlane.host.Failures;
 import dev.twinlane.io.BadInputException;
@@ -15,6 +16,7 @@ import dev.twinlane.server.Venue;
 import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.InstrumentTerms;
 import dev.twinlane.wire.Lineage;
+import dev.twinlane.wire.SymbolTable;
 import dev.twinlane.wire.Ticks;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -86,6 +88,15 @@ public record SymbolRoutes(Desk desk) {
     }
   }
 
+  /** The symbols that commands have listed or changed, for a restore. */
+  public record Changed(String table) {
+    private static final Codec<SymbolTable> CODEC = Codec.of(SymbolTable.class);
+
+    public SymbolTable read() {
+      return CODEC.fromBytes(HexFormat.of().parseHex(table));
+    }
+  }
+
   private interface Work {
     Outcome run(Relisting relisting) throws IOException;
   }
@@ -93,6 +104,7 @@ public record SymbolRoutes(Desk desk) {
   List<Route> routes() {
     return List.of(
         Route.report("/api/symbols", this::list, "symbol", "limit", "fresh"),
+        Route.get("/api/symbol/changed", request -> changed()),
         Route.action(
             "/api/symbol/add",
             Terms.class,
@@ -119,6 +131,12 @@ public record SymbolRoutes(Desk desk) {
             Restore.class,
             (body, user) ->
                 act(user, body.timeoutSeconds, it -> it.restore(body.number, body.saved()))));
+  }
+
+  private Response changed() throws IOException {
+    desk.knownSymbols().ask(Duration.ofSeconds(5));
+    return Response.json(
+        new Changed(HexFormat.of().formatHex(Changed.CODEC.toBytes(desk.symbols().table()))));
   }
 
   Relisting relisting(String user, int timeoutSeconds) throws IOException {

@@ -95,6 +95,8 @@ public enum Rule {
   GROUPS_VALUE_BOTH_SIDES(4),
   /** Fills count for linked groups that are joined or untouched, and flat ones are dropped. */
   FILLS_FIND_THEIR_GROUPS(4),
+  /** Its worker logs when a strategy becomes a runaway or is faulted. */
+  STOPS_LOGGED(4),
   ;
 
   private final int since;

@@ -7,10 +7,14 @@ import dev.twinlane.io.Job;
 import dev.twinlane.log.Batch;
 import dev.twinlane.log.LogReader;
 import dev.twinlane.log.ReplicatedLog;
+import dev.twinlane.wire.AuditEntry;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.LimitEntry;
 import dev.twinlane.wire.Records;
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableDirectByteBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -25,9 +29,21 @@ public final class TrailKeeper {
   private static final long SAVE_EVERY_NS = 2_000_000_000L;
 
   /** After the close, nodes may be stopped at any moment, and no order waits for the disk. */
-  private static final long SAVE_WHEN_CLOSED_NS = 50_000_000L;
+  private static final long SAVE_SOON_NS = 50_000_000L;
 
   private static final int SESSION_TAG = Entry.CODEC.tagOf(Entry.Session.class);
+
+  /** These can restrain strategies, so a backup that follows one must not have to wait for it. */
+  private static final BitSet RESTRAINING_TAGS =
+      Stream.of(
+              Entry.Change.class,
+              Entry.Halt.class,
+              Entry.ReduceOnly.class,
+              LimitEntry.Policy.class,
+              AuditEntry.Stopped.class)
+          .mapToInt(Entry.CODEC::tagOf)
+          .collect(BitSet::new, BitSet::set, BitSet::or);
+
   private static final int MAX_VOLUME_BYTES = 4 << 20;
   private static final int CATCH_UP_SLICE_BYTES = 256 << 10;
 
@@ -104,7 +120,7 @@ public final class TrailKeeper {
     } else {
       stopReading();
     }
-    long everyNs = closed ? SAVE_WHEN_CLOSED_NS : SAVE_EVERY_NS;
+    long everyNs = closed || filling.restrains ? SAVE_SOON_NS : SAVE_EVERY_NS;
     if (filling.length >= pieceBytes
         || filling.logBytes >= 4L * segmentBytes
         || (nowNs >= savedNs + everyNs
@@ -182,6 +198,7 @@ public final class TrailKeeper {
     private long last;
     private long logBytes;
     private boolean notable;
+    private boolean restrains;
     private String failure = "";
 
     void start(long position) {
@@ -190,6 +207,7 @@ public final class TrailKeeper {
       last = position - 1;
       logBytes = 0;
       notable = false;
+      restrains = false;
     }
 
     void take(Batch batch) {
@@ -201,6 +219,7 @@ public final class TrailKeeper {
           records.putBytes(length, buffer, at, Records.length(buffer, at));
           length += Records.length(buffer, at);
           notable |= tag != TrailFileBuilder.CLOCK_TAG;
+          restrains |= RESTRAINING_TAGS.get(tag);
         }
         if (tag == SESSION_TAG) {
           closed = !((Entry.Session) Records.entry(buffer, at)).open();

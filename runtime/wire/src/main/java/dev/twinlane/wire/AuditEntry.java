@@ -29,4 +29,12 @@ public sealed interface AuditEntry extends Entry {
   @Handling(from = WORKER, replicas = NONE, laneState = false, audited = true)
   record Denied(int strategy, Site site, long before, Map<String, Long> counts, long timeNs)
       implements AuditEntry {}
+
+  /**
+   * At a position, a strategy was a runaway, faulted or contradicted, or no longer so. A restore
+   * cannot replay the log to find that out.
+   */
+  @Tag(86)
+  @Handling(from = WORKER, replicas = NONE, laneState = false, audited = true)
+  record Stopped(int strategy, long position, boolean on) implements AuditEntry {}
 }

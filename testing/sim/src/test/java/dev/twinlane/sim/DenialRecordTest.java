@@ -11,6 +11,7 @@ import dev.twinlane.wire.AuditEntry;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Records;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,24 +43,41 @@ class DenialRecordTest {
     }
   }
 
+  @Test
+  void aRestraintIsInTheTrailsFilesWithinAMoment() throws IOException {
+    Script script = new Script(Setting.northTrades(1));
+    for (int i = 0; i < 4; i++) {
+      Entry order = new Entry.ReduceOnly(Entry.Halt.ALL, true, false, "kim" + i);
+      script.command(order);
+      script.runMs(300);
+
+      assertThat(entriesIn(script.firstLane(Script.NORTH_LOG))).contains(order);
+    }
+  }
+
   /** Adds up the last word of each of North's replicas of strategy 0. */
   private static Map<String, Long> countsIn(FakeEndpoint<?> lane) throws IOException {
     Map<Long, Map<String, Long>> byStart = new HashMap<>();
-    Trail trail = new StoredTrail(List.of(lane.archive()), 7, 0);
-    Trail.Query entries = new Trail.Query(1, new int[0], 0, 0, 0, false);
-    Trail.Visitor visitor =
-        (timeNs, buffer, record) -> {
-          if (Records.entry(buffer, record) instanceof AuditEntry.Denied one
-              && one.strategy() == 0
-              && one.site() == Site.NORTH) {
-            byStart.put(one.before(), one.counts());
-          }
-        };
-    for (Trail.Step step = trail.read(entries, visitor); step.next() <= step.end(); ) {
-      step = trail.read(entries.at(step.next()), visitor);
+    for (Entry entry : entriesIn(lane)) {
+      if (entry instanceof AuditEntry.Denied one
+          && one.strategy() == 0
+          && one.site() == Site.NORTH) {
+        byStart.put(one.before(), one.counts());
+      }
     }
     Map<String, Long> counts = new HashMap<>();
     byStart.values().forEach(some -> some.forEach((cause, n) -> counts.merge(cause, n, Long::sum)));
     return counts;
+  }
+
+  private static List<Entry> entriesIn(FakeEndpoint<?> lane) throws IOException {
+    List<Entry> found = new ArrayList<>();
+    Trail trail = new StoredTrail(List.of(lane.archive()), 7, 0);
+    Trail.Query entries = new Trail.Query(1, new int[0], 0, 0, 0, false);
+    Trail.Visitor visitor = (timeNs, buffer, record) -> found.add(Records.entry(buffer, record));
+    for (Trail.Step step = trail.read(entries, visitor); step.next() <= step.end(); ) {
+      step = trail.read(entries.at(step.next()), visitor);
+    }
+    return found;
   }
 }

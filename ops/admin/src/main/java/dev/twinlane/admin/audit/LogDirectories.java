@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,9 +31,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The directories, at or below those that a person names, that hold some of one cluster's log. */
 public final class LogDirectories {
-  /** Enough to get from a cluster's directory, through data and a node, to a lane. */
-  private static final int MAX_DEPTH = 3;
-
   private static final Pattern LANE_FILE =
       Pattern.compile("lane(\\d{1,2})-.*\\.(log|archive|trail|causes|stand-in)1");
   private static final Pattern LANE_DIRECTORY = Pattern.compile("lane(\\d{1,2})");
@@ -54,11 +52,8 @@ public final class LogDirectories {
 
   /** Throws {@link BadInputException} if they hold no log, or they are of different clusters. */
   public LogDirectories(List<Path> roots) throws IOException {
-    for (Path root : roots) {
-      if (!Files.isDirectory(root)) {
-        throw new BadInputException(root + " is not a directory");
-      }
-      search(root, MAX_DEPTH);
+    for (Path directory : below(roots)) {
+      search(directory);
     }
     // The witness keeps the gateway's log among the lanes'.
     Stream.of(lanes, data, archives).forEach(byLane -> byLane.remove(Topology.GATEWAY_LOG));
@@ -103,15 +98,17 @@ public final class LogDirectories {
     return archives.containsKey(lane);
   }
 
-  /** Returns whether a directory of some worker is here, with a directory for each lane. */
-  public boolean hasWorkers() throws IOException {
+  /** Returns the lanes for which a worker's directory is here. */
+  public Set<Integer> workersLanes() throws IOException {
+    Set<Integer> found = new TreeSet<>();
     for (Path directory : searched) {
-      if (LANE_DIRECTORY.matcher(String.valueOf(directory.getFileName())).matches()
+      Matcher named = LANE_DIRECTORY.matcher(String.valueOf(directory.getFileName()));
+      if (named.matches()
           && ownerAbove(directory).filter(node -> Names.workerOf(node) > 0).isPresent()) {
-        return true;
+        found.add(Integer.parseInt(named.group(1)));
       }
     }
-    return false;
+    return found;
   }
 
   /** Returns the log nodes' directories for a lane. The witness keeps no summaries. */
@@ -191,21 +188,38 @@ public final class LogDirectories {
   }
 
   /**
-   * Returns whether a path is a directory, other than the one that a file system keeps for root.
+   * Returns each directory at or below some, once, but for those that a file system keeps for root.
    */
-  public static boolean mayHoldFiles(Path path) {
-    return !path.endsWith("lost+found") && Files.isDirectory(path);
+  public static List<Path> below(List<Path> roots) throws IOException {
+    Map<Path, Path> found = new LinkedHashMap<>();
+    for (Path root : roots) {
+      if (!Files.isDirectory(root)) {
+        throw new BadInputException(root + " is not a directory");
+      }
+      walk(root, found);
+    }
+    return List.copyOf(found.values());
   }
 
-  private void search(Path directory, int depth) throws IOException {
+  private static void walk(Path directory, Map<Path, Path> byRealPath) throws IOException {
+    if (byRealPath.putIfAbsent(directory.toRealPath(), directory) == null) {
+      try (Stream<Path> listed = Files.list(directory).sorted()) {
+        for (Path path : listed.toList()) {
+          if (!path.endsWith("lost+found") && Files.isDirectory(path)) {
+            walk(path, byRealPath);
+          }
+        }
+      }
+    }
+  }
+
+  private void search(Path directory) throws IOException {
     Set<Integer> here = new TreeSet<>();
     try (Stream<Path> listed = Files.list(directory).sorted()) {
       for (Path path : listed.toList()) {
         Matcher name = LANE_FILE.matcher(path.getFileName().toString());
         if (name.matches()) {
           here.add(Integer.parseInt(name.group(1)));
-        } else if (depth > 0 && mayHoldFiles(path)) {
-          search(path, depth - 1);
         }
       }
     }

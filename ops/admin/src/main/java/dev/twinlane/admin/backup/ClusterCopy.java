@@ -13,10 +13,13 @@ import dev.twinlane.node.admin.PendingHalts;
 import dev.twinlane.state.Memory;
 import dev.twinlane.state.snapshot.StoredSnapshot;
 import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Instrument;
+import dev.twinlane.wire.SymbolTable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -147,6 +150,21 @@ public final class ClusterCopy {
           "Restraints that were given after the snapshots may be lost: " + Failures.reason(e));
     }
     return restraints;
+  }
+
+  /**
+   * Returns the symbols that commands had listed or changed, as far as strategies or groups had
+   * them.
+   */
+  public SymbolTable relisted(LoggedRestraints logged) {
+    Map<Integer, Instrument> all = new TreeMap<>(logged.symbolsOfGroups());
+    SymbolTable held = SymbolTable.EMPTY;
+    for (Deployment saved : deployments()) {
+      held = held.plus(new SymbolTable(saved.instrumentsBySymbol()).after(0));
+      Arrays.stream(saved.symbols()).forEach(all::remove);
+    }
+    all.putAll(held.instruments());
+    return new SymbolTable(all);
   }
 
   public int clusterId() {

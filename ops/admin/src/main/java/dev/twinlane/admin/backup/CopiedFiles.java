@@ -13,11 +13,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -27,35 +25,23 @@ public final class CopiedFiles {
       Pattern.compile(
           "(" + ArtifactFinder.JAR_PREFIX + "|" + ArtifactFinder.DATA_PREFIX + ")\\p{XDigit}+");
 
-  final List<Path> directories = new ArrayList<>();
+  final List<Path> directories;
 
   /** Every jar and data set, of which several may be copies of one. */
   final List<Path> files = new ArrayList<>();
 
-  private final Set<Path> seen = new HashSet<>();
   private final Map<Path, Boolean> sound = new HashMap<>();
 
   public CopiedFiles(List<Path> roots) throws IOException {
-    for (Path root : roots) {
-      if (!Files.isDirectory(root)) {
-        throw new BadInputException(root + " is not a directory");
-      }
-      search(root);
-    }
-  }
-
-  private void search(Path directory) throws IOException {
-    if (!seen.add(directory.toRealPath())) {
-      return;
-    }
-    directories.add(directory);
-    try (Stream<Path> listed = Files.list(directory).sorted()) {
-      for (Path path : listed.toList()) {
-        if (LogDirectories.mayHoldFiles(path)) {
-          search(path);
-        } else if (JAR_OR_DATA_SET.matcher(path.getFileName().toString()).matches()) {
-          files.add(path);
-        }
+    directories = LogDirectories.below(roots);
+    for (Path directory : directories) {
+      try (Stream<Path> listed = Files.list(directory).sorted()) {
+        listed
+            .filter(
+                path ->
+                    JAR_OR_DATA_SET.matcher(path.getFileName().toString()).matches()
+                        && !Files.isDirectory(path))
+            .forEach(files::add);
       }
     }
   }

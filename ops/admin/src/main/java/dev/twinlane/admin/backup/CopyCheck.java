@@ -10,6 +10,7 @@ import dev.twinlane.log.store.Inspection.Flaw;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.trail.StrategyHistory;
 import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.LaneChange;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -57,15 +58,28 @@ public final class CopyCheck {
     }
     List<Deployment> deployed = deployed();
     for (Deployment deployment : deployed) {
-      requireFiles(deployment);
+      if (!deployment.retired()) {
+        requireFiles(deployment);
+      }
     }
-    if (log.hasWorkers() && !deployed.isEmpty()) {
+    Set<Integer> lanes = log.workersLanes();
+    if (log.lanes().keySet().stream().anyMatch(log::hasArchive)) {
+      lanes.stream()
+          .filter(lane -> !log.hasArchive(lane))
+          .forEach(
+              lane ->
+                  flaws.add(
+                      Flaw.gap(
+                          where,
+                          "it holds no archive of lane " + lane + ", which its workers served")));
+    }
+    if (!lanes.isEmpty() && !deployed.stream().allMatch(Deployment::retired)) {
       checkSnapshots(deployed);
     }
     return new ArrayList<>(flaws);
   }
 
-  /** Returns the last version of each strategy that is not retired. */
+  /** Returns the last version of each strategy. A retired one may still hold shares. */
   private List<Deployment> deployed() throws IOException {
     Map<Integer, Deployment> last = new TreeMap<>();
     if (log.clusterId() >= 0) {
@@ -83,7 +97,7 @@ public final class CopyCheck {
         flaws.add(Flaw.damage(where, 0, "its strategies cannot be listed: " + e.getMessage()));
       }
     }
-    return last.values().stream().filter(version -> !version.retired()).toList();
+    return List.copyOf(last.values());
   }
 
   private void requireFiles(Deployment deployment) throws IOException {
@@ -108,8 +122,10 @@ public final class CopyCheck {
       requireFiles(copy.deployment(name));
     }
     for (Deployment deployment : deployed) {
-      if (!copy.names().contains(deployment.name())) {
-        flaws.add(Flaw.gap(where, "it holds no snapshot of " + deployment.name()));
+      String name = LaneChange.nameIn(deployment.name());
+      if (!copy.names().contains(name)
+          && !(deployment.retired() && copy.retired().contains(name))) {
+        flaws.add(Flaw.gap(where, "it holds no snapshot of " + name));
       }
     }
   }

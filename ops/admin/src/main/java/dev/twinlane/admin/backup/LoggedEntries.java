@@ -8,6 +8,7 @@ import dev.twinlane.trail.Trail;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Records;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -21,7 +22,12 @@ final class LoggedEntries {
 
   private LoggedEntries() {}
 
-  static void read(LogDirectories directories, int clusterId, Visitor each) throws IOException {
+  /**
+   * Returns, for each lane that is there, the position from which nothing is missing or damaged.
+   */
+  static Map<Integer, Long> read(LogDirectories directories, int clusterId, Visitor each)
+      throws IOException {
+    Map<Integer, Long> wholeFrom = new HashMap<>();
     for (Map.Entry<Integer, List<Disk>> lane : directories.lanes().entrySet()) {
       Trail trail =
           new StoredTrail(
@@ -30,10 +36,15 @@ final class LoggedEntries {
           (timeNs, buffer, record) ->
               each.visit(
                   lane.getKey(), Records.position(buffer, record), Records.entry(buffer, record));
-      Trail.Step step = trail.read(ENTRIES, visitor);
+      wholeFrom.put(lane.getKey(), 0L);
+      Trail.Step step = new Trail.Step(true, 1, 1, 0);
       while (step.next() <= step.end()) {
         step = trail.read(ENTRIES.at(step.next()), visitor);
+        if (!step.held()) {
+          wholeFrom.put(lane.getKey(), step.next());
+        }
       }
     }
+    return wholeFrom;
   }
 }

@@ -1,11 +1,15 @@
 package dev.twinlane.admin.backup;
 
 import dev.twinlane.admin.audit.LogDirectories;
+import dev.twinlane.engine.Replica;
 import dev.twinlane.node.lane.state.HaltState;
 import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.LimitEntry;
+import dev.twinlane.wire.RiskGroup;
+import dev.twinlane.wire.SymbolTable;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -32,6 +36,23 @@ public final class LoggedRestraints {
 
   private LimitEntry.Policy policy = LimitEntry.Policy.EMPTY;
 
+  private Map<Integer, Long> wholeFrom = Map.of();
+  private final Set<Integer> deployed = new HashSet<>();
+  private SymbolTable symbols = SymbolTable.EMPTY;
+  private final LoggedStops stops = new LoggedStops();
+
+  /** Returns those that groups limit, and that commands had listed or changed. */
+  Map<Integer, Instrument> symbolsOfGroups() {
+    Set<Integer> limited = new HashSet<>();
+    for (RiskGroup group : policy.groups()) {
+      limited.addAll(group.restricted());
+      limited.addAll(group.maxPosition().keySet());
+    }
+    Map<Integer, Instrument> found = new TreeMap<>(symbols.instruments());
+    found.keySet().retainAll(limited);
+    return found;
+  }
+
   public LimitEntry.Policy policy() {
     return policy;
   }
@@ -41,10 +62,11 @@ public final class LoggedRestraints {
   }
 
   void read(LogDirectories directories, int clusterId) throws IOException {
-    LoggedEntries.read(directories, clusterId, this::add);
+    wholeFrom = LoggedEntries.read(directories, clusterId, this::add);
   }
 
   private void add(int lane, long position, Entry entry) {
+    stops.add(position, entry);
     if (entry instanceof Entry.Change change) {
       if (change.action() == Entry.Change.Action.PAUSE || change.deployment().retired()) {
         stopped.add(change.strategy());
@@ -53,6 +75,8 @@ public final class LoggedRestraints {
       }
     } else if (entry instanceof LimitEntry.Policy next && next.number() > policy.number()) {
       policy = next;
+    } else if (entry instanceof ChangeEntry.Relisted news) {
+      symbols = symbols.plus(news.changes());
     } else if (entry instanceof ChangeEntry.Doubt doubt) {
       doubted.add(doubt.strategy());
     } else if (entry instanceof Entry.Rebuild order) {
@@ -63,6 +87,7 @@ public final class LoggedRestraints {
         || entry instanceof Entry.Lift
         || entry instanceof Entry.EndHalts
         || entry instanceof LaneChange.Arrive
+        || (entry instanceof Entry.Deploy first && deployed.add(first.deployment().strategy()))
         || entry instanceof Entry.ReduceOnly) {
       orders.computeIfAbsent(lane, first -> new TreeMap<>()).put(position, entry);
     }
@@ -71,6 +96,18 @@ public final class LoggedRestraints {
   /** Returns whether a strategy was paused or retired. */
   public boolean isStopped(int strategy) {
     return stopped.contains(strategy);
+  }
+
+  /**
+   * Returns whether a strategy became a runaway, or was faulted, after a snapshot, and stayed so.
+   */
+  public boolean hasStoppedSince(Replica saved) {
+    return stops.standsAfter(saved.strategy(), saved.position());
+  }
+
+  /** Returns whether a part of the trail that follows a snapshot is missing or damaged. */
+  public boolean hasGapAfter(Replica saved) {
+    return wholeFrom.getOrDefault(saved.deployment().lane(), Long.MAX_VALUE) > saved.position() + 1;
   }
 
   /** Returns whether a strategy was suspended as not deterministic. */
@@ -111,9 +148,13 @@ public final class LoggedRestraints {
     return on;
   }
 
-  /** All that binds a strategy is logged again behind its arrival. It may have been here before. */
+  /**
+   * All that binds a strategy is logged again behind its deployment or arrival. It may have been
+   * here before.
+   */
   private static boolean isArrivalOf(Entry entry, String name) {
-    return entry instanceof LaneChange.Arrive arrive && arrive.successor().name().equals(name);
+    return (entry instanceof LaneChange.Arrive arrive && arrive.successor().name().equals(name))
+        || (entry instanceof Entry.Deploy first && first.deployment().name().equals(name));
   }
 
   private Map<Long, Entry> ordersOf(int lane) {

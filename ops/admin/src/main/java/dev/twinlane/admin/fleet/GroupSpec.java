@@ -51,6 +51,12 @@ public record GroupSpec(
             : group.selfTrade().name().toLowerCase(Locale.ROOT));
   }
 
+  /** Returns it with its symbols spelled otherwise. */
+  public GroupSpec withSymbols(Map<String, Long> positions, List<String> listed) {
+    return new GroupSpec(
+        where, name, strategies, maxGross, maxNet, positions, maxDayLoss, listed, selfTrade);
+  }
+
   private static @Nullable Long ifSet(long limit) {
     return limit == 0 ? null : limit;
   }

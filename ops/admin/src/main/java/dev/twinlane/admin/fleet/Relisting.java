@@ -115,12 +115,17 @@ public record Relisting(Roster roster, Venue venue, int closedDay, String who) {
                 .formatted(one.name(), newShares, oldShares, closedDay));
   }
 
-  /** Takes over a symbol of a backup under its own number, unless this cluster has changed that. */
+  /**
+   * Takes over a symbol of a backup. While the market is closed, its split counts as this night's.
+   */
   public Outcome restore(int symbol, Instrument saved) throws IOException {
-    Instrument unsplit = saved.with(saved.lineage().with(Lineage.Split.NONE));
-    Instrument wanted = roster.symbols.table().instruments().getOrDefault(symbol, unsplit);
+    Lineage.Split split = saved.lineage().split();
+    Lineage.Split tonight =
+        closedDay == SymbolTable.MARKET_OPEN || split.newShares() == split.oldShares()
+            ? Lineage.Split.NONE
+            : new Lineage.Split(closedDay, split.newShares(), split.oldShares());
     roster.symbols.instrument(symbol).ifPresent(saved::checkFollows);
-    return change(symbol, wanted, this::listedWith);
+    return change(symbol, saved.with(saved.lineage().with(tonight)), this::listedWith);
   }
 
   /** Returns, by symbol, the running strategies that know it otherwise than the venue does. */

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -109,22 +110,31 @@ public record Spec(
         null);
   }
 
-  /** Describes a strategy of another cluster, whose start-of-day positions it is to begin with. */
-  public static Spec restoring(Deployment saved, Map<String, String> data, SymbolNames names) {
+  /**
+   * Describes a strategy of another cluster, whose start-of-day positions it is to begin with. Its
+   * symbols and its positions both go by the {@code numbers} that they have in the new cluster.
+   */
+  public static Spec restoring(
+      Deployment saved, Map<String, String> data, IntUnaryOperator numbers) {
     return new Spec(
         "the backup",
         saved.name(),
         saved.jarHash(),
         saved.className(),
-        Arrays.stream(saved.symbols()).mapToObj(names::spelling).toList(),
-        Arrays.stream(saved.dropped()).mapToObj(names::spelling).toList(),
+        Arrays.stream(saved.symbols()).map(numbers).mapToObj(number -> "#" + number).toList(),
+        Arrays.stream(saved.dropped()).map(numbers).mapToObj(number -> "#" + number).toList(),
         saved.home().label(),
         0,
         saved.parameters(),
         Limit.of(saved),
         data,
         new Origin(
-            saved.carried(),
+            saved.carried().stream()
+                .map(
+                    held ->
+                        new Deployment.Carried(
+                            numbers.applyAsInt(held.symbol()), held.quantity(), held.price()))
+                .toList(),
             INSTRUMENTS.toBytes(saved.instruments()),
             !data.containsKey(SavedState.DATA_SET)));
   }

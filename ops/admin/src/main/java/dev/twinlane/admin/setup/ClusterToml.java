@@ -43,6 +43,10 @@ public final class ClusterToml {
   }
 
   final Section top;
+
+  /** It has room for every symbol of every venue. */
+  private static final int MAX_BYTES = 32 << 20;
+
   private final Topology topology;
   private final int basePort;
   private final Ports ports;
@@ -53,7 +57,7 @@ public final class ClusterToml {
 
   /** Reads the file, or throws {@link BadInputException} with the line and the cause. */
   public ClusterToml(Path file, int clusterId, Markets markets, @Nullable ClusterConfig before) {
-    top = Section.read(file, "cluster");
+    top = Section.read(file, "cluster", MAX_BYTES);
     top.allow(
         "data",
         "archive",

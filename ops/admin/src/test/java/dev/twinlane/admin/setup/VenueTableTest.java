@@ -3,11 +3,15 @@ package dev.twinlane.admin.setup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.twinlane.admin.backup.CopiedSymbols;
 import dev.twinlane.admin.client.SymbolNames;
+import dev.twinlane.admin.fleet.Spec;
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.io.BadInputException;
+import dev.twinlane.io.Site;
 import dev.twinlane.server.ClusterConfig;
 import dev.twinlane.server.ClusterFiles;
+import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.Lineage;
 import dev.twinlane.wire.SymbolTable;
@@ -15,6 +19,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -67,6 +74,46 @@ class VenueTableTest {
       """;
 
   @TempDir Path directory;
+
+  @Test
+  void aRestoredStrategyKeepsItsVenueThoughAnotherHasItsTicker() throws IOException {
+    SymbolNames configured = new SymbolNames(apply(TOML + SECOND).config());
+    int atSecond = configured.number("", "CCC");
+    SymbolTable added =
+        SymbolTable.EMPTY.plus(
+            configured.freeNumber("broker"), Instrument.named("CCC").with(Lineage.NONE.at(1)));
+    CopiedSymbols copied = new CopiedSymbols(configured, added, SymbolTable.EMPTY);
+    Deployment saved =
+        new Deployment(
+            0,
+            "a",
+            0,
+            Site.NORTH,
+            1,
+            "",
+            "",
+            Map.of(),
+            new int[] {atSecond},
+            0,
+            Deployment.Limits.DEFAULTS);
+
+    Spec spec = Spec.restoring(saved, Map.of(), copied::number);
+
+    assertThat(configured.with(added).numbers("", spec.symbols())).containsExactly(atSecond);
+  }
+
+  @Test
+  void twoVenuesTakeAllTheSymbolsThatTheyMayHave() throws IOException {
+    String many =
+        IntStream.range(2, 65_536).mapToObj(i -> "\"T" + i + "\", ").collect(Collectors.joining());
+
+    ClusterConfig config =
+        apply((TOML + SECOND).replace("symbols = [", "symbols = [" + many)).config();
+
+    assertThat(config.venues())
+        .map(venue -> venue.symbols().size())
+        .containsExactly(65_536, 65_536);
+  }
 
   @Test
   void aVenueIsAddedAndOnlyWhatItSharesBearsItsName() throws IOException {

@@ -26,6 +26,10 @@ final class CopiedRestraints {
   private final Set<String> paused = new HashSet<>();
   private long newestPolicy;
   private final Set<String> doubted = new HashSet<>();
+
+  /** Those that may have had a restraint, or a group, which the audit trail lacks. */
+  private final Set<String> unbound = new HashSet<>();
+
   private final Set<String> reduceOnly = new HashSet<>();
 
   /** By a strategy's name or {@link Entry.Halt#ALL}, the reasons to give its halts with. */
@@ -46,9 +50,13 @@ final class CopiedRestraints {
     boolean faulted = SavedState.exists(saved) && !saved.fault().isEmpty();
     if (restraints.awaitsResume()
         || faulted
+        || logged.hasStoppedSince(saved)
         || deployment.retired()
         || logged.isStopped(deployment.strategy())) {
       paused.add(name);
+    }
+    if (logged.hasGapAfter(saved) || saved.ledger().shares.policy() > logged.policy().number()) {
+      unbound.add(name);
     }
     if (logged.isDoubted(deployment.strategy())) {
       doubted.add(name);
@@ -76,7 +84,7 @@ final class CopiedRestraints {
   }
 
   boolean isPaused(String name) {
-    return paused.contains(name) || doubted.contains(name);
+    return paused.contains(name) || doubted.contains(name) || unbound.contains(name);
   }
 
   /** Takes a strategy's name or {@link Entry.Halt#ALL}, as {@link #haltReasons} does. */
@@ -89,8 +97,7 @@ final class CopiedRestraints {
   }
 
   /**
-   * Returns a line for each group. The audit trail is written every few seconds, so a snapshot can
-   * be newer.
+   * Returns a line for each group. A snapshot that was copied after the audit trail can be newer.
    */
   List<String> describeGroups() {
     List<String> lines = new ArrayList<>();
@@ -115,7 +122,11 @@ final class CopiedRestraints {
       lines.add("It was under a halt of all, which comes back.");
     }
     haltReasons(name).forEach(reason -> lines.add("Its halt comes back: " + reason + "."));
-    if (isPaused(name)) {
+    if (unbound.contains(name)) {
+      lines.add(
+          "Some of its restraints may be lost with a missing or damaged part of the audit trail, so it is paused until twinlane resume.");
+    }
+    if (paused.contains(name) || doubted.contains(name)) {
       lines.add(
           doubted.contains(name)
               ? "It was suspended, since it seemed not deterministic, and is paused until twinlane resume."

@@ -2,6 +2,8 @@ package dev.twinlane.cli.fleet;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.twinlane.admin.backup.ClusterCopy;
+import dev.twinlane.admin.backup.CopiedSymbols;
+import dev.twinlane.admin.backup.LoggedRestraints;
 import dev.twinlane.admin.backup.RetiredBooks;
 import dev.twinlane.admin.backup.VenueBook;
 import dev.twinlane.admin.client.HaltOutcome;
@@ -17,6 +19,7 @@ import dev.twinlane.desk.client.ApiClient;
 import dev.twinlane.desk.client.ApiClients;
 import dev.twinlane.desk.client.HaltCall;
 import dev.twinlane.engine.Replica;
+import dev.twinlane.engine.ReplicaFields;
 import dev.twinlane.engine.SavedState;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.node.admin.PendingHalts;
@@ -93,7 +96,12 @@ public final class RestoreCommand extends RolloutCommand {
   @Option(names = "--dry-run", description = "Checks the copy against the venue, and stops.")
   boolean dryRun;
 
-  private SymbolNames symbols = new SymbolNames(null);
+  private CopiedSymbols symbols =
+      new CopiedSymbols(new SymbolNames(null), SymbolTable.EMPTY, SymbolTable.EMPTY);
+
+  /** The latest trading day that any snapshot has seen open. */
+  private long lastDay;
+
   private final Uploads checked = new Uploads();
 
   public RestoreCommand(PrintStream out) {
@@ -103,7 +111,7 @@ public final class RestoreCommand extends RolloutCommand {
   @Override
   protected int run(ApiClients desks) throws IOException {
     ClusterConfig config = ClusterFiles.read(cluster.directory);
-    symbols = new SymbolNames(config);
+    SymbolNames configured = new SymbolNames(config);
     VenueBook.requireNoOpenOrders(openOrders);
     ClusterCopy copy = new ClusterCopy(roots, unchecked, out::println);
     if (copy.clusterId() == config.topology().clusterId()) {
@@ -114,10 +122,11 @@ public final class RestoreCommand extends RolloutCommand {
     }
     Set<String> named = new HashSet<>(copy.names());
     named.addAll(copy.retired());
-    SymbolTable relisted = relistedIn(copy);
-    symbols = symbols.with(relisted);
-    VenueBook venue = new VenueBook(positions, named, symbols);
-    CopiedRestraints restraints = new CopiedRestraints(copy.loggedRestraints());
+    LoggedRestraints logged = copy.loggedRestraints();
+    SymbolTable relisted = copy.relisted(logged);
+    symbols = new CopiedSymbols(configured, relisted, SymbolTable.EMPTY);
+    VenueBook venue = new VenueBook(positions, named, symbols.names());
+    CopiedRestraints restraints = new CopiedRestraints(logged);
     List<Deployment> all = new ArrayList<>();
     for (String name : copy.names()) {
       all.add(review(copy, venue, restraints, name));
@@ -126,21 +135,22 @@ public final class RestoreCommand extends RolloutCommand {
     List<Deployment> holders = reviewRetired(copy, venue);
 
     ApiClient desk = desks.best();
-    if (dryRun && relisted.revision() > 0) {
-      out.printf(
-          "To restore: %d, and first %d symbols that commands had listed or changed.%n",
-          all.size(), relisted.instruments().size());
-      return 0;
-    }
-    for (Map.Entry<Integer, Instrument> one : relisted.instruments().entrySet()) {
-      require(
-          act(
-              desks,
-              "/api/symbol/restore",
-              SymbolRoutes.Restore.of(one.getKey(), one.getValue(), timeoutSeconds)));
+    if (relisted.revision() > 0) {
+      SymbolTable present =
+          desk.read(desk.ask("/api/symbol/changed", null, patience()), SymbolRoutes.Changed.class)
+              .read();
+      symbols = new CopiedSymbols(configured, relisted, present);
+      if (dryRun) {
+        restraints.describeGroups().forEach(out::println);
+        out.printf(
+            "To restore: %d, and first %d symbols that commands had listed or changed.%n",
+            all.size(), relisted.instruments().size());
+        return 0;
+      }
+      restoreSymbols(desk, desks);
     }
     List<Spec> specs =
-        all.stream().map(each -> Spec.restoring(each, each.data(), symbols)).toList();
+        all.stream().map(each -> Spec.restoring(each, each.data(), symbols::number)).toList();
     Set<String> absent = new HashSet<>();
     for (List<Spec> part : inRequests(specs)) {
       plan(desk, change(part, new Uploads()))
@@ -155,7 +165,7 @@ public final class RestoreCommand extends RolloutCommand {
         "To restore: %d. Deployed already, and left as they are: %d.%n",
         absent.size() + unfinished.size(), all.size() - absent.size() - unfinished.size());
     restraints.describeGroups().forEach(out::println);
-    List<RiskGroup> groups = copy.loggedRestraints().policy().groups();
+    List<RiskGroup> groups = logged.policy().groups();
     if (!groups.isEmpty() && !absent.isEmpty()) {
       restoreGroups(groups, desk);
     }
@@ -194,31 +204,19 @@ public final class RestoreCommand extends RolloutCommand {
     return 0;
   }
 
-  /** Returns the symbols that commands had listed or changed, as far as strategies had them. */
-  private SymbolTable relistedIn(ClusterCopy copy) throws IOException {
-    SymbolTable table = SymbolTable.EMPTY;
-    for (Deployment saved : copy.deployments()) {
-      table = table.plus(new SymbolTable(saved.instrumentsBySymbol()).after(0));
+  /**
+   * The venue's positions hold any split already, so none may reach a strategy that is deployed.
+   */
+  private void restoreSymbols(ApiClient desk, ApiClients desks) throws IOException {
+    boolean empty = view(desk, "/api/strategies").path("strategies").isEmpty();
+    for (Map.Entry<Integer, Instrument> one :
+        symbols.changes(empty ? lastDay : Long.MAX_VALUE).entrySet()) {
+      require(
+          act(
+              desks,
+              "/api/symbol/restore",
+              SymbolRoutes.Restore.of(one.getKey(), one.getValue(), timeoutSeconds)));
     }
-    table
-        .instruments()
-        .forEach(
-            (number, saved) ->
-                symbols
-                    .instrument(number)
-                    .ifPresent(configured -> requireSame("the backup", number, saved, configured)));
-    return table;
-  }
-
-  private static void requireSame(String who, int number, Instrument saved, Instrument now) {
-    if (!saved.name().equals(now.name())
-        && !saved.lineage().formerNames().contains(now.name())
-        && !now.lineage().formerNames().contains(saved.name())) {
-      throw new BadInputException(
-          "%s traded symbol %d as %s, but the new market has %s there"
-              .formatted(who, number, saved.name(), now.name()));
-    }
-    now.checkFollows(saved);
   }
 
   /** Brings the groups back before any strategy, but for those that the new cluster has already. */
@@ -231,7 +229,8 @@ public final class RestoreCommand extends RolloutCommand {
         saved.stream().filter(group -> !present.contains(group.name())).toList();
     List<String> stopped =
         absent.stream().filter(group -> group.lossStop().stopped()).map(RiskGroup::name).toList();
-    List<GroupSpec> specs = absent.stream().map(group -> GroupSpec.of(group, symbols)).toList();
+    List<GroupSpec> specs =
+        absent.stream().map(group -> symbols.spec(group, out::println)).toList();
     FleetRoutes.Change change =
         change(new Fleet.Target(List.of(), false, specs, stopped), null, false, new Uploads());
     if (dryRun) {
@@ -274,7 +273,9 @@ public final class RestoreCommand extends RolloutCommand {
               .map(
                   one ->
                       Spec.restoring(
-                          RetiredBooks.of(one, hash, venue.positions(one)), Map.of(), symbols))
+                          RetiredBooks.of(one, hash, venue.positions(one)),
+                          Map.of(),
+                          symbols::number))
               .toList();
       if (!specs.isEmpty()) {
         apply(specs, uploads, desk);
@@ -323,7 +324,8 @@ public final class RestoreCommand extends RolloutCommand {
                 draft.carry(venue.positions(saved));
                 draft.data.remove(SavedState.DATA_SET);
               });
-      checkSymbols(saved);
+      symbols.check(saved);
+      lastDay = Math.max(lastDay, replica.ledger().fields.get(ReplicaFields.Field.DAY));
       for (String hash : next.data().values()) {
         checked.dataSet(copy.files().dataSet(next, hash));
       }
@@ -350,18 +352,6 @@ public final class RestoreCommand extends RolloutCommand {
       differences.forEach(line -> out.println("  " + line));
     }
     return holders;
-  }
-
-  private void checkSymbols(Deployment saved) {
-    saved
-        .instrumentsBySymbol()
-        .forEach(
-            (number, one) ->
-                requireSame(
-                    saved.name(),
-                    number,
-                    one,
-                    symbols.instrument(number).orElse(Instrument.numbered(number))));
   }
 
   private HaltOutcome halt(String scope, String reason, ApiClients desks) throws IOException {
@@ -396,7 +386,7 @@ public final class RestoreCommand extends RolloutCommand {
         states
             .get(specs.size())
             .ifPresent(state -> data.put(SavedState.DATA_SET, uploads.dataSet(state)));
-        specs.add(Spec.restoring(deployment, data, symbols));
+        specs.add(Spec.restoring(deployment, data, symbols::number));
       }
       apply(specs, uploads, desks.best());
       finish(specs, restraints, desks);

@@ -8,19 +8,24 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Has a replica's counts of denials logged: the first at once, and later ones now and then. */
+/**
+ * Has a replica's counts of denials logged: the first at once, and later ones now and then. Its
+ * stops are logged too.
+ */
 final class DenialRecords {
   private static final long EVERY_NS = 10_000_000_000L;
 
   /** A proposal may be lost, and no later denial may come to make up for it. */
   private static final int PROPOSALS = 2;
 
+  private final StopRecords stops = new StopRecords();
   private @Nullable DenialTally tally;
   private long total;
   private int proposalsLeft;
   private long nextNs;
 
   void look(Replica replica, Site site, Consumer<AuditEntry> log, long nowNs) {
+    stops.look(replica, log, nowNs);
     DenialTally present = replica.denialTally();
     if (tally != null && !tally.equals(present)) {
       // A change makes a new replica, which counts anew.
