@@ -18,4 +18,4 @@ Positions are kept out of the lane's summary, which has a size limit. So a log n
 
 A retired strategy's next day must start from the right price, so the leader also logs the prices that it misses, and the lane keeps taking those ticks.
 
-**The cost.** With any group, a log node looks at each tick once more, and a usage grows by 28 bytes a position. With a limit on the loss, each lane sends its strategies' names and profits to every other five times a second. None of this was timed. A slow member's gross and net values still go by its own prices.
+**The cost.** With any group, a log node looks at each tick once more, and a usage grows by 28 bytes a position. With a limit on the loss, each lane sends its strategies' names and profits to every other five times a second. None of this was timed.

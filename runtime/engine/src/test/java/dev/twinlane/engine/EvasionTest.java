@@ -108,6 +108,15 @@ class EvasionTest {
     assertThat(send(Side.SELL, 1, 1000, ticket -> ticket)).isEqualTo(Denial.NONE);
   }
 
+  @Test
+  void noOrderIsValuedForAGroupAtAPriceFromBeforeAGap() {
+    share(Measures.GROSS, 1000 * PRICE);
+    rig.priceSecond(1);
+    log(new Entry.FeedGap(5, 9, 0));
+
+    assertThat(send(Side.BUY, 1, 5000, ticket -> ticket)).isEqualTo(Denial.NO_MARKET_PRICE);
+  }
+
   /** All orders fill at the offer, which stands, while the bid comes and goes far below. */
   @ParameterizedTest
   @MethodSource("seeds")

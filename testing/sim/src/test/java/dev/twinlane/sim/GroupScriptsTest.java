@@ -217,6 +217,21 @@ class GroupScriptsTest {
   }
 
   @Test
+  void theValuesOfMembersThatReportNothingRiseWithThePrices() {
+    Script script = start(1);
+    set(script, group(ALL, AMPLE, 0));
+    script.runMs(1200);
+    script.powerOff(7000, Script.NORTH_WORKER, Script.SOUTH_WORKER);
+    Set<List<Map<Integer, Long>>> values = new HashSet<>();
+    for (int look = 0; look < 24; look++) {
+      script.runMs(250);
+      values.add(books(script).get(0).members().stream().map(one -> one.usage().used()).toList());
+    }
+
+    assertThat(values).hasSizeGreaterThan(2);
+  }
+
+  @Test
   void withoutLaneZeroOnlyTheGroupsThatReachIntoItAreHeldAndOnlyUntilItIsBack() {
     Setting setting = new Setting(1);
     setting.marketNs = 30 * World.SECOND_NS;

@@ -5,6 +5,7 @@ import dev.twinlane.api.Reason;
 import dev.twinlane.api.Side;
 import dev.twinlane.engine.Ledger;
 import dev.twinlane.engine.Region;
+import dev.twinlane.engine.Rule;
 import dev.twinlane.wire.Measures;
 import dev.twinlane.wire.Report;
 
@@ -66,7 +67,7 @@ public final class ShareCheck {
         return Denial.GROUP_LOSS;
       } else if (shares.restrictedFromId(symbol) != 0) {
         return Denial.RESTRICTED;
-      } else if (boundsValue && ledger.prices.last(symbol) == 0) {
+      } else if (boundsValue && !hasPrice(symbol)) {
         return Denial.NO_MARKET_PRICE;
       } else if (!fits(Measures.position(ledger.subscription.symbolId(symbol), side), after)) {
         return Denial.GROUP_POSITION;
@@ -129,6 +130,12 @@ public final class ShareCheck {
   /** Has the next order value all positions anew. */
   public void forgetSums() {
     kept.update(KEPT_UNTIL_NS, 0);
+  }
+
+  private boolean hasPrice(int symbol) {
+    boolean old = !ledger.subscription.isSubscribed(symbol) || ledger.prices.isOld(symbol);
+    return ledger.prices.last(symbol) != 0
+        && !(old && ledger.fields.follows(Rule.GROUPS_VALUE_BOTH_SIDES));
   }
 
   private boolean isWide() {

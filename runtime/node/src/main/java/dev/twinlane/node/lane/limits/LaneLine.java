@@ -122,13 +122,15 @@ final class LaneLine implements LinkHandler {
     if (LimitMessage.CODEC.decode(buffer, offset, length) instanceof LimitMessage.View view
         && view.round().equals(sent.round())
         && view.position() > position) {
-      hasNews |= !committed || !view.stakes().isEmpty() || policyNumber != view.policyNumber();
+      hasNews |= !committed || policyNumber != view.policyNumber();
       committed = true;
       position = view.position();
       policyNumber = view.policyNumber();
       strategies = view.strategies();
       judgesLosses = view.losses().isPresent();
-      view.stakes().forEach(stake -> stakes.put(stake.strategy(), stake));
+      for (GroupStake stake : view.stakes()) {
+        hasNews |= !stake.equals(stakes.put(stake.strategy(), stake));
+      }
     }
   }
 }

@@ -32,6 +32,7 @@ public final class LimitService implements LinkHandler {
   private final Topology topology;
   private final List<LaneLinks> links = new ArrayList<>();
   private final Tallies tallies = new Tallies();
+  private final LateStakes late = new LateStakes();
   private final int lane;
   private final Supplier<LaneState> state;
   private final Consumer<BitSet> heldSymbols;
@@ -131,6 +132,7 @@ public final class LimitService implements LinkHandler {
     LaneState now = live.state;
     limitsLosses = now.stakes.policy.groups().stream().anyMatch(group -> group.maxDayLoss() != 0);
     heldSymbols.accept(live.heldSymbols());
+    late.review(live);
     if (!limitsLosses) {
       tallies.clear();
     }
@@ -197,8 +199,8 @@ public final class LimitService implements LinkHandler {
         state.preventsSelfTrade(),
         state.strategies().size(),
         after == 0
-            ? stakes.changedAfter(0).stream().map(this::current).toList()
-            : stakes.changedAfter(after),
+            ? late.changedAfter(state, 0).stream().map(this::current).toList()
+            : late.changedAfter(state, after),
         Optional.of(stakes.losses).filter(any -> state.version() >= LimitEntry.TALLIES_SINCE));
   }
 

@@ -1,7 +1,10 @@
 package dev.twinlane.node.lane.limits;
 
+import dev.twinlane.api.Side;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.LimitEntry;
+import dev.twinlane.wire.Measures;
+import dev.twinlane.wire.Pricing;
 import dev.twinlane.wire.Report;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -16,8 +19,8 @@ final class LiveBook {
 
   private final ArrayDeque<Fill> fills = new ArrayDeque<>();
 
-  /** Those of {@link #terms} that are not 1. */
-  private final Map<Integer, Double> stepWorths = new HashMap<>();
+  /** Those of {@link #terms} that are not the usual one. */
+  private final Map<Integer, Pricing> pricings = new HashMap<>();
 
   private @Nullable Deployment terms;
   private LimitEntry.@Nullable Usage usage;
@@ -69,26 +72,47 @@ final class LiveBook {
         gain +=
             (double) fill.bought
                 * (double) (price - fill.price)
-                * stepWorth(deployment, fill.symbolId);
+                * pricing(deployment, fill.symbolId).stepWorth();
       }
     }
     return (long) (gain + (double) (usage == null ? 0 : usage.dayPnl()));
   }
 
+  /** Returns the measures of value that some prices put above the usage's, and by how much. */
+  Map<Integer, Long> rise(Deployment deployment, IntToLongFunction prices) {
+    double gross = 0;
+    double net = 0;
+    for (LimitEntry.Position held : positions()) {
+      long price = prices.applyAsLong(held.symbolId());
+      if (price != 0 && held.mark() != 0 && price != held.mark()) {
+        long zero = pricing(deployment, held.symbolId()).zero();
+        double each =
+            (double) (Math.abs(price - zero) - Math.abs(held.mark() - zero)) * held.stepWorth();
+        gross += each * (double) Math.abs(held.shares());
+        net += each * (double) held.shares();
+      }
+    }
+    Map<Integer, Long> rise = new HashMap<>();
+    rise.put(Measures.GROSS, (long) gross);
+    rise.put(Measures.net(net > 0 ? Side.BUY : Side.SELL), (long) Math.abs(net));
+    rise.values().removeIf(amount -> amount <= 0);
+    return rise;
+  }
+
   @SuppressWarnings("ReferenceEquality") // comparing the symbols would cost as much as reading them
-  private double stepWorth(Deployment deployment, int symbolId) {
+  private Pricing pricing(Deployment deployment, int symbolId) {
     if (terms != deployment) {
       terms = deployment;
-      stepWorths.clear();
+      pricings.clear();
       deployment
           .instrumentsBySymbol()
           .forEach(
               (id, instrument) -> {
-                if (instrument.pricing().stepWorth() != 1) {
-                  stepWorths.put(id, instrument.pricing().stepWorth());
+                if (!instrument.pricing().equals(Pricing.USUAL)) {
+                  pricings.put(id, instrument.pricing());
                 }
               });
     }
-    return stepWorths.getOrDefault(symbolId, 1.0);
+    return pricings.getOrDefault(symbolId, Pricing.USUAL);
   }
 }

@@ -40,9 +40,7 @@ final class LiveProfits {
   private final long knownAfter;
   private final Int2ObjectHashMap<LiveBook> books = new Int2ObjectHashMap<>();
   private final Report report = new Report();
-
-  /** By feed number, the day's last price, or 0. */
-  private long[] prices = {};
+  private final LivePrices prices = new LivePrices();
 
   private int day;
   private long closedAt = Long.MAX_VALUE;
@@ -133,6 +131,12 @@ final class LiveProfits {
     return missed;
   }
 
+  /** Returns by measure how much prices have added to a strategy's values since its usage. */
+  Map<Integer, Long> rise(StrategyRecord strategy) {
+    LiveBook book = book(strategy.number());
+    return book.isOf(day) ? book.rise(strategy.current(), pricesFor(strategy)) : Map.of();
+  }
+
   /** Forgets the strategies that no group limits, and returns the symbols that the others hold. */
   BitSet heldSymbols() {
     BitSet symbols = new BitSet();
@@ -154,7 +158,7 @@ final class LiveProfits {
   private IntToLongFunction pricesFor(StrategyRecord strategy) {
     long changedAt = Math.max(strategy.changes.position(), strategy.changes.pendingAt());
     boolean fit = Math.max(strategy.deployedAt, changedAt) < closedAt;
-    return symbolId -> fit && symbolId < prices.length ? prices[symbolId] : 0;
+    return symbolId -> fit ? prices.of(symbolId) : 0;
   }
 
   private void readTicks(DirectBuffer buffer, int run, int count) {
@@ -163,12 +167,11 @@ final class LiveProfits {
       long first = buffer.getLong(Ticks.at(run, i));
       long second = buffer.getLong(Ticks.at(run, i) + Long.BYTES);
       onTime(baseNs + Ticks.timeOffsetNs(second));
-      if (!BookNews.is(first) && Ticks.size(second) != 0 && Ticks.price(first) != 0) {
-        int symbolId = Ticks.symbol(first);
-        if (symbolId >= prices.length) {
-          prices = Arrays.copyOf(prices, 2 * symbolId + 1);
-        }
-        prices[symbolId] = Ticks.price(first);
+      if (!BookNews.is(first)) {
+        prices.note(
+            Ticks.symbol(first),
+            Ticks.kind(first),
+            Ticks.size(second) == 0 ? 0 : Ticks.price(first));
       }
     }
   }
@@ -185,7 +188,7 @@ final class LiveProfits {
     closedAt = session.open() ? Long.MAX_VALUE : Math.min(closedAt, position);
     if (Sequences.day(session.feedSequence()) > day) {
       day = Sequences.day(session.feedSequence());
-      Arrays.fill(prices, 0);
+      prices.clear();
     }
   }
 }

@@ -112,17 +112,23 @@ public record GroupStake(
   }
 
   public GroupStake withProfit(int day, long dayPnl) {
+    return showing(usage.withProfit(day, dayPnl));
+  }
+
+  /** Returns it as using more of those measures that it uses at all. */
+  public GroupStake withRise(Map<Integer, Long> rise) {
+    Map<Integer, Long> used = new TreeMap<>(usage.used());
+    used.replaceAll(
+        (measure, level) ->
+            level + Math.min(rise.getOrDefault(measure, 0L), Long.MAX_VALUE - level));
+    return showing(
+        new LimitEntry.Usage(
+            strategy(), usage.position(), used, usage.wanted(), usage.day(), usage.dayPnl()));
+  }
+
+  private GroupStake showing(LimitEntry.Usage other) {
     return new GroupStake(
-        name,
-        policy,
-        limited,
-        stopped,
-        shares,
-        unreleased,
-        loweredAt,
-        usage.withProfit(day, dayPnl),
-        changedAt,
-        held);
+        name, policy, limited, stopped, shares, unreleased, loweredAt, other, changedAt, held);
   }
 
   public boolean isNews(LimitEntry.Usage next) {

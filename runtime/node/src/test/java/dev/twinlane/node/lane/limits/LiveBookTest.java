@@ -6,6 +6,7 @@ import dev.twinlane.api.Side;
 import dev.twinlane.engine.LocalLane;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.LimitEntry;
+import dev.twinlane.wire.Measures;
 import dev.twinlane.wire.Report;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,15 @@ class LiveBookTest {
     assertThat(book.dayPnl(TERMS, symbol -> 50)).isEqualTo(7 - 900 - 5000);
     book.onUsage(usage(25, 7 - 900, 100));
     assertThat(book.dayPnl(TERMS, symbol -> 50)).isEqualTo(7 - 900 - 5000);
+  }
+
+  @Test
+  void onlyTheValuesThatAPriceHasRaisedRise() {
+    book.onUsage(usage(10, 0, -1000));
+
+    assertThat(book.rise(TERMS, symbol -> 150))
+        .isEqualTo(Map.of(Measures.GROSS, 50_000L, Measures.net(Side.SELL), 50_000L));
+    assertThat(book.rise(TERMS, symbol -> 90)).isEqualTo(Map.of(Measures.net(Side.BUY), 10_000L));
   }
 
   private static LimitEntry.Usage usage(long position, long dayPnl, long shares) {

@@ -1,0 +1,26 @@
+package dev.twinlane.node.lane.limits;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.api.TickKind;
+import org.junit.jupiter.api.Test;
+
+class LivePricesTest {
+  private final LivePrices prices = new LivePrices();
+
+  @Test
+  void aStubQuoteIsNoPriceButACrashIs() {
+    assertThat(after(TickKind.ASK, 101)).isEqualTo(101);
+    assertThat(after(TickKind.BID, 100)).isEqualTo(100);
+    assertThat(after(TickKind.BID, 1)).isEqualTo(100);
+    assertThat(after(TickKind.ASK, 99_999)).isEqualTo(100);
+    assertThat(after(TickKind.ASK, 30)).isEqualTo(30);
+    assertThat(after(TickKind.TRADE, 5)).isEqualTo(5);
+    assertThat(after(TickKind.BID, 0)).isEqualTo(5);
+  }
+
+  private long after(TickKind kind, long price) {
+    prices.note(7, kind, price);
+    return prices.of(7);
+  }
+}
