@@ -97,6 +97,23 @@ class HiddenCounterTest {
     }
   }
 
+  @Test
+  void itIsHaltedAgainWhenARollbackBringsItsCodeBack() throws Exception {
+    try (LocalCluster cluster = new LocalCluster(directory)) {
+      cluster.startOnDemoMarket();
+      String jar = cluster.jar("hidden", "Hidden", CODE);
+      cluster.run("deploy --name one --class Hidden --home north --symbols 0" + jar).succeeded();
+      cluster.run("open-market").succeeded();
+      cluster.await("show one", "by twinlane");
+      cluster.run("upgrade one --class Hidden$Mended" + jar).succeeded();
+      cluster.run("lift one").succeeded();
+
+      cluster.run("rollback one").succeeded();
+
+      cluster.await("show one", "by twinlane");
+    }
+  }
+
   /** The hashes of later checkpoints make a snapshot trusted. */
   private void awaitAgreedCheckpoints(int count) throws IOException, InterruptedException {
     Set<Long> agreed = new HashSet<>();

@@ -7,8 +7,10 @@ import dev.twinlane.admin.backup.ClusterCopy;
 import dev.twinlane.admin.client.LaneMove;
 import dev.twinlane.admin.client.LaneMover;
 import dev.twinlane.admin.client.Operator;
+import dev.twinlane.admin.client.Survey;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.server.ClusterFiles;
+import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.LaneChange;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
@@ -102,6 +104,13 @@ class PlacementTest {
       addLane(cluster, toml);
       assertThatThrownBy(() -> outdated.halt("*", false, "ann", "", Duration.ofSeconds(5)))
           .hasMessageContaining("has not reached the newest lanes");
+      assertThatThrownBy(
+              () ->
+                  outdated.commandAllLanes(new Entry.DrainWorker(2, true), Duration.ofSeconds(60)))
+          .hasMessageContaining(Survey.LACKS_LANES);
+      Survey partial = outdated.survey(Duration.ofSeconds(60));
+      assertThat(partial.doubt(0)).contains(Survey.LACKS_LANES);
+      assertThatThrownBy(() -> partial.requireLeaders(2)).hasMessage(Survey.LACKS_LANES);
     }
     moveToTheNewLane(cluster);
   }

@@ -55,6 +55,7 @@ public final class Replica implements Stateful {
   private final Gauges gauges = new Gauges();
 
   private Entry.@Nullable Change stoppedBy;
+  private long codeFrom;
 
   /**
    * How a change would go.
@@ -87,6 +88,7 @@ public final class Replica implements Stateful {
     ledger = new Ledger(deployment, symbols, memory);
     runner = new Runner(this, deployment, ledger, code, position);
     bookkeeper = new Bookkeeper(this, runner, ledger);
+    codeFrom = ledger.fields.get(ReplicaFields.Field.CODE_FROM);
   }
 
   /**
@@ -365,6 +367,16 @@ public final class Replica implements Stateful {
                 "changes what its field "
                     + field.getName()
                     + " holds; keep what changes in state from declare()");
+  }
+
+  /** Returns the position of the change that brought its code, or 0. Any thread may call it. */
+  public long codeFrom() {
+    return codeFrom;
+  }
+
+  void noteCodeFrom(long position) {
+    codeFrom = position;
+    ledger.fields.set(ReplicaFields.Field.CODE_FROM, position);
   }
 
   /** Returns whether a change is still copying its state. {@link #hash} would wait for that. */

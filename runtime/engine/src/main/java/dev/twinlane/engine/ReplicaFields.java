@@ -80,6 +80,8 @@ public final class ReplicaFields {
     LATE_REPORTS(38),
     /** How many ticks it has not heard while missed reports waited. */
     UNHEARD_TICKS(39),
+    /** The position of the change that brought its present code, or 0. */
+    CODE_FROM(40),
     /** The log time at which the latest flatten gives up, or 0 if it was resumed since. */
     FLATTEN_UNTIL_NS(48),
     /** While reports are late, the time before which it has them all. Otherwise 0. */

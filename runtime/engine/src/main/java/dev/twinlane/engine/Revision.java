@@ -292,6 +292,9 @@ final class Revision {
     DeploymentRecord.write(ledger.memory, next);
     ledger.fields.set(ReplicaFields.Field.STARTED, 1);
     ledger.fields.set(ReplicaFields.Field.FAILED_CHANGES, 0);
+    if (upgrade && ledger.fields.follows(Rule.START_OF_CODE_KEPT)) {
+      made.noteCodeFrom(position);
+    }
     boolean resumes = action == Entry.Change.Action.RESUME;
     // An upgrade may keep the jar, and mend a parameter or a limit.
     boolean mends =

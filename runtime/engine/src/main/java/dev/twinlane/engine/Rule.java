@@ -85,6 +85,8 @@ public enum Rule {
   REPORTS_FOLLOW_A_MOVE(4),
   /** Missed reports have a report as their cause, and ticks that they hold back count as a gap. */
   CATCHING_UP_IS_TOLD(4),
+  /** A replica keeps the position from which its present code has run. */
+  START_OF_CODE_KEPT(4),
   /** A manual order's shares follow the fills and busts that come after its end. */
   ENDED_MANUAL_ORDERS_FOLLOWED(4),
   /** A closing order needs no quote, for whatever reason there is none. */

@@ -55,6 +55,28 @@ class DenialRecordTest {
     }
   }
 
+  @Test
+  void aReplicaThatIsLetGoLogsItsLastDenials() throws IOException {
+    Setting setting = Setting.northTrades(1);
+    setting.archiveRetentionMs = 500;
+    setting.workers = 2;
+    Script script = new Script(setting);
+    script.command(new Entry.ReduceOnly(Entry.Halt.ALL, true, false, "kim"));
+    script.runMs(3000);
+
+    script.command(new Entry.ReduceOnly(Entry.Halt.ALL, false, false, "kim"));
+
+    script.command(new Entry.Move(0, 2));
+    script.runMs(30_000);
+
+    long denied = script.worker("north.worker2").replicas().get(0).denials().count();
+    assertThat(
+            countsIn(script.firstLane(Script.NORTH_LOG)).values().stream()
+                .mapToLong(Long::longValue)
+                .sum())
+        .isEqualTo(denied);
+  }
+
   /** Adds up the last word of each of North's replicas of strategy 0. */
   private static Map<String, Long> countsIn(FakeEndpoint<?> lane) throws IOException {
     Map<Long, Map<String, Long>> byStart = new HashMap<>();

@@ -78,7 +78,7 @@ public final class LiveLanes {
 
   private boolean isLed(int lane) {
     Survey latest = survey;
-    return latest != null && latest.hasLeader(lane);
+    return latest != null && latest.hasLeader(lane) && !latest.lacksLanes();
   }
 
   private void follow(LiveLane lane) {

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Function;
@@ -70,29 +71,27 @@ public record Commander(Operator operator, Duration timeout, long idInAllLanes) 
   }
 
   /**
-   * Logs a handover in all lanes. Lane 0 goes first, so of two conflicting handovers one is refused
-   * before any other lane has it. If a later lane refuses, and {@code mayUndo}, the earlier ones
-   * take it back.
+   * Logs an order in some lanes, the lowest first, so that of two conflicting orders one is
+   * refused. If a later lane refuses, the earlier ones get {@code undo}, unless that is empty.
    */
-  void handOver(
-      Entry.Handover order, Map<Integer, List<Entry>> byLane, LogSeen seen, boolean mayUndo)
+  void logInTurn(Map<Integer, List<Entry>> byLane, LogSeen seen, List<Entry> undo)
       throws IOException {
     tryOut(byLane, seen);
-    Effects.excuse(() -> handOverInTurn(order, byLane, seen, mayUndo)).requireWhole();
+    Effects.excuse(() -> sendInTurn(new TreeMap<>(byLane), seen, undo)).requireWhole();
   }
 
-  private Progress<Integer> handOverInTurn(
-      Entry.Handover order, Map<Integer, List<Entry>> byLane, LogSeen seen, boolean mayUndo) {
-    Progress<Integer> progress = new Progress<>("lanes", new TreeSet<>(byLane.keySet()));
-    for (int next = 0; next < byLane.size() && !progress.hasStopped(); next++) {
-      int lane = next;
-      progress.attempt(List.of(lane), () -> send(lane, List.of(order), seen.position(lane), false));
-    }
-    if (mayUndo && progress.wasRefused()) {
-      Entry undo = new Entry.Handover(order.site(), order.worker(), false, order.operator());
+  private Progress<Integer> sendInTurn(
+      Map<Integer, List<Entry>> byLane, LogSeen seen, List<Entry> undo) {
+    Progress<Integer> progress = new Progress<>("lanes", byLane.keySet());
+    byLane.forEach(
+        (lane, entries) -> {
+          if (!progress.hasStopped()) {
+            progress.attempt(List.of(lane), () -> send(lane, entries, seen.position(lane), false));
+          }
+        });
+    if (!undo.isEmpty() && progress.wasRefused()) {
       for (int lane : progress.done()) {
-        if (progress.attempt(
-            List.of(lane), () -> send(lane, List.of(undo), Long.MAX_VALUE, false))) {
+        if (progress.attempt(List.of(lane), () -> send(lane, undo, Long.MAX_VALUE, false))) {
           progress.undone(List.of(lane));
         }
       }

@@ -2,12 +2,10 @@ package dev.twinlane.admin.client;
 
 import dev.twinlane.admin.health.Health;
 import dev.twinlane.io.BadInputException;
-import dev.twinlane.io.Codec;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.link.DataMessage;
-import dev.twinlane.node.link.JarClient;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.LaneChange;
@@ -128,40 +126,16 @@ public final class LaneMover implements LaneMove.Cluster {
 
   @Override
   public void copy(Deployment.Code code, int from, int to) throws IOException {
-    String source = operator.provenLeader(from, left());
-    var jar =
-        (JarClient.Jar)
-            fetch(source, JarClient.SERVICE, JarClient.CODEC, new JarClient.Get(code.jarHash()));
-    uploader(to).putJar(jar.bytes());
-    for (String hash : code.data().values()) {
-      upload(
-          to,
-          offset ->
-              (DataMessage.Piece)
-                  fetch(
-                      source,
-                      DataMessage.SERVICE,
-                      DataMessage.CODEC,
-                      new DataMessage.Get(hash, offset)));
-    }
-  }
-
-  /** A log node that is busy reading leaves a request unanswered. */
-  private <T> T fetch(String source, String service, Codec<T> codec, T request) throws IOException {
-    while (true) {
-      try {
-        return operator.ask(source, service, codec, request, StrategyClient.ATTEMPT);
-      } catch (IOException unanswered) {
-        await("a file from " + unanswered.getMessage());
-      }
+    for (String hash : code.files().toList()) {
+      new StoredFiles(operator, left()).copy(hash, hash.equals(code.jarHash()), from, uploader(to));
     }
   }
 
   @Override
   public void store(DataFile data, int lane) throws IOException {
     try (RandomAccessFile in = new RandomAccessFile(data.path().toFile(), "r")) {
-      upload(
-          lane,
+      StoredFiles.upload(
+          uploader(lane),
           offset -> {
             byte[] block =
                 new byte[(int) Math.min(16 * DataMessage.PIECE_BYTES, data.bytes() - offset)];
@@ -170,20 +144,6 @@ public final class LaneMover implements LaneMove.Cluster {
             return new DataMessage.Piece(data.hash(), data.bytes(), offset, block);
           });
     }
-  }
-
-  private interface Blocks {
-    DataMessage.Piece at(long offset) throws IOException;
-  }
-
-  private void upload(int lane, Blocks blocks) throws IOException {
-    Uploader uploader = uploader(lane);
-    long offset = 0;
-    DataMessage.Piece block;
-    do {
-      block = blocks.at(offset);
-      offset = uploader.putData(block.hash(), block.bytes(), offset, block.content());
-    } while (offset < block.bytes());
   }
 
   @Override

@@ -60,7 +60,8 @@ public final class Maintenance {
     }
     await(MaintenanceCover::unread, timeout, refusal);
     await(MaintenanceCover::withoutIt, DOUBT, refusal);
-    operator.command(entries(true), LogSeen.now(operator), timeout);
+    new Commander(operator, timeout)
+        .logInTurn(entries(true), LogSeen.now(operator), List.of(order(false)));
 
     await(
         MaintenanceCover::stillOnIt,
@@ -85,13 +86,16 @@ public final class Maintenance {
 
   /** A log node feeds all the workers of its site, so for it they are all drained in its lanes. */
   private Map<Integer, List<Entry>> entries(boolean on) {
-    Entry order =
-        Names.siteOf(node)
-            .map(site -> new Entry.Maintenance(site, Names.workerOf(node), on, user))
-            .orElse(Entry.Maintenance.ofWitness(on, user));
+
     Map<Integer, List<Entry>> byLane = new TreeMap<>();
-    look().lanes().forEach(lane -> byLane.put(lane, List.of(order)));
+    look().lanes().forEach(lane -> byLane.put(lane, List.of(order(on))));
     return byLane;
+  }
+
+  private Entry order(boolean on) {
+    return Names.siteOf(node)
+        .map(site -> new Entry.Maintenance(site, Names.workerOf(node), on, user))
+        .orElse(Entry.Maintenance.ofWitness(on, user));
   }
 
   private MaintenanceCover look() {

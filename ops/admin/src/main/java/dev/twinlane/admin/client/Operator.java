@@ -13,6 +13,7 @@ import dev.twinlane.log.MemberStatus;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.AdminMessage.Answer;
 import dev.twinlane.node.admin.DeployMessage;
+import dev.twinlane.node.admin.LaneChangeMessage;
 import dev.twinlane.node.admin.StatusMessage;
 import dev.twinlane.server.AddressBook;
 import dev.twinlane.server.ClusterConfig;
@@ -231,11 +232,13 @@ public final class Operator implements AutoCloseable {
   /** Commits an entry in every lane. */
   public void commandAllLanes(Entry entry, Duration timeout) throws IOException {
     new Commander(this, timeout).log(inEveryLane(entry));
+    requireNoFurtherLanes();
   }
 
   /** Likewise, unless it would undo something that was not seen. */
   public void commandAllLanes(Entry entry, LogSeen seen, Duration timeout) throws IOException {
     command(inEveryLane(entry), seen, timeout);
+    requireNoFurtherLanes();
   }
 
   /**
@@ -244,7 +247,25 @@ public final class Operator implements AutoCloseable {
    */
   public void handOver(Entry.Handover order, LogSeen seen, boolean mayUndo, Duration timeout)
       throws IOException {
-    new Commander(this, timeout).handOver(order, inEveryLane(order), seen, mayUndo);
+    Entry undo = new Entry.Handover(order.site(), order.worker(), false, order.operator());
+    new Commander(this, timeout)
+        .logInTurn(inEveryLane(order), seen, mayUndo ? List.of(undo) : List.of());
+    requireNoFurtherLanes();
+  }
+
+  /** Throws if an order that was just logged has missed lanes which this configuration lacks. */
+  private void requireNoFurtherLanes() throws IOException {
+    var ask = new LaneChangeMessage.GetStandingOrders();
+    int lanes;
+    try {
+      lanes = askBoth(0, ask, LaneChangeMessage.StandingOrders.class, ATTEMPT).lanes();
+    } catch (IOException silent) {
+      return;
+    }
+    if (lanes > config().topology().lanes()) {
+      throw new IOException(
+          "the order has not reached the newest lanes, since " + Survey.LACKS_LANES);
+    }
   }
 
   private Map<Integer, List<Entry>> inEveryLane(Entry entry) {

@@ -11,6 +11,7 @@ import dev.twinlane.node.admin.StatusMessage.LaneStatus;
 import dev.twinlane.node.admin.StatusMessage.StrategyStatus;
 import dev.twinlane.node.admin.StatusMessage.WitnessStatus;
 import dev.twinlane.node.admin.StatusMessage.WorkerStatus;
+import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Topology;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -117,8 +118,26 @@ public record Survey(
     return lanes.entrySet().stream().filter(view -> view.getValue().member().lane() == lane);
   }
 
+  /** Returns whether the witness has a lane whose log nodes were not asked. */
+  public boolean lacksLanes() {
+    return Stream.ofNullable(witness)
+        .flatMap(status -> status.lanes().stream())
+        .mapToInt(MemberStatus::lane)
+        .anyMatch(
+            lane ->
+                lane < OrderIds.MAX_LANES
+                    && views(lane).findAny().isEmpty()
+                    && unreachable.keySet().stream()
+                        .noneMatch(
+                            endpoint ->
+                                endpoint.equals(Names.endpoint(Names.nodeOf(endpoint), lane))));
+  }
+
   /** Throws unless each of so many lanes has a leader. */
   public void requireLeaders(int count) throws IOException {
+    if (lacksLanes()) {
+      throw new IOException(LACKS_LANES);
+    }
     for (int lane = 0; lane < count; lane++) {
       if (!hasLeader(lane)) {
         throw new IOException("lane " + lane + " has no leader in reach; twinlane status says why");
@@ -127,7 +146,7 @@ public record Survey(
   }
 
   public boolean isLed(int count) {
-    return IntStream.range(0, count).allMatch(this::hasLeader);
+    return !lacksLanes() && IntStream.range(0, count).allMatch(this::hasLeader);
   }
 
   /** It also takes the number of the gateway's log. */
@@ -144,6 +163,9 @@ public record Survey(
 
   /** Returns why what the nodes in reach hold of a lane may not be all that the exchange has. */
   public Optional<String> doubt(int lane) {
+    if (lane == 0 && lacksLanes()) {
+      return Optional.of(LACKS_LANES);
+    }
     String halt = lane(lane).map(LaneStatus::halt).orElse("");
     if (!halt.isEmpty()) {
       return Optional.of(halted(lane, halt));

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.twinlane.admin.client.LogSeen;
 import dev.twinlane.admin.client.Parallel;
+import dev.twinlane.admin.client.StoredFiles;
 import dev.twinlane.admin.health.Health;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.node.admin.DeployMessage;
@@ -132,13 +133,30 @@ public record Fleet(Roster roster, LogSeen seen, String who) {
     roster.describe(leaving).forEach(seen::requireSeen);
     Parallel.map(leaving, roster::requireFlat);
     GroupChange groups = target.groups == null ? null : GroupChange.toward(roster, target);
-    Rollout rollout = new Rollout(roster, who, difference.steps());
-    rollout.rehearse(dataBytes);
-    // The limits come first, so that no new strategy trades without them.
-    Outcome limited = groups == null ? Outcome.join(List.of()) : groups.commit(seen, who);
-    Outcome rolled = rollout.commit("is as listed");
-    return Outcome.join(
-        List.of(limited, rolled, new Steering(roster, seen, who).retireEach(leaving, false, true)));
+    Rollout rollout = rehearsed(difference, dataBytes);
+
+    if (groups != null && !groups.lines().isEmpty()) {
+      roster.groups().requireSeen(seen);
+    }
+
+    // Strategies leave under their old limits. The others change under the stricter of both.
+    List<Outcome> outcomes = new ArrayList<>();
+    boolean loosens = groups != null && !difference.steps().isEmpty() && groups.keepLimits();
+    outcomes.add(new Steering(roster, seen, who).retireEach(leaving, false, false));
+    if (groups != null) {
+      Outcome limited = groups.commit(seen, who);
+      if (!loosens) {
+        outcomes.add(limited);
+      }
+    }
+    outcomes.add(rollout.commit("is as listed"));
+
+    if (groups != null && loosens) {
+      LogSeen now = LogSeen.now(roster.operator);
+      GroupChange rest = GroupChange.toward(roster, target);
+      outcomes.add(rest.commit(rest.follows(groups) ? now : seen, who));
+    }
+    return Outcome.join(outcomes);
   }
 
   /** Changes strategies. {@code done} says how one stands afterwards. */
@@ -169,9 +187,15 @@ public record Fleet(Roster roster, LogSeen seen, String who) {
   }
 
   private Outcome roll(Difference difference, long dataBytes) throws IOException {
-    Rollout rollout = new Rollout(roster, who, difference.steps());
-    rollout.rehearse(dataBytes);
-    return rollout.commit("is as listed");
+    return rehearsed(difference, dataBytes).commit("is as listed");
+  }
+
+  private Rollout rehearsed(Difference difference, long dataBytes) throws IOException {
+    new StoredFiles(roster.operator, roster.timeout)
+        .supply(difference.steps().stream().map(Step::next).toList(), difference.running());
+    Rollout tried = new Rollout(roster, who, difference.steps());
+    tried.rehearse(dataBytes);
+    return tried;
   }
 
   private List<Step> steps(Edit edit) throws IOException {

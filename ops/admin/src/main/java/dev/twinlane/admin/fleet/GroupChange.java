@@ -105,6 +105,24 @@ final class GroupChange {
         former.containsKey(spec.name()) ? before.book(spec.name()).succeededBy(group) : group);
   }
 
+  /** Leaves out all that would loosen a limit, and returns whether there was any. */
+  boolean keepLimits() {
+    Map<String, RiskGroup> asked = Map.copyOf(next);
+    former.forEach(
+        (name, old) -> next.merge(name, old, (wish, any) -> Tightening.between(old, wish)));
+    return !next.equals(asked);
+  }
+
+  /** Returns whether it starts from the limits that an earlier change has left. */
+  boolean follows(GroupChange earlier) {
+    return former.keySet().equals(earlier.next.keySet())
+        && earlier.next.values().stream()
+            .allMatch(
+                left ->
+                    former.values().stream()
+                        .anyMatch(now -> now.equals(left.with(now.lossStop()))));
+  }
+
   private GroupChange checked() {
     PolicyCheck.check(policy(""));
     return this;

@@ -48,6 +48,12 @@ final class DenialRecords {
     }
   }
 
+  /** Its counts by cause are lost with a replica, so the last ones cannot wait. */
+  void onLettingGo(Replica replica, Site site, Consumer<AuditEntry> log, long nowNs) {
+    nextNs = nowNs;
+    look(replica, site, log, nowNs);
+  }
+
   private static void propose(
       Replica replica, Site site, DenialTally counted, long total, Consumer<AuditEntry> log) {
     Map<String, Long> counts = counted.byCause(total);

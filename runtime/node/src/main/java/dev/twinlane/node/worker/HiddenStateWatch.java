@@ -77,7 +77,15 @@ final class HiddenStateWatch {
       finding.look.slot.hidesState = true;
       environment.alarm(About.named(deployment.name()), deployment.name() + " " + finding.problem);
       // Both twins, in all their lives, give one halt for this code, so a lifting of it lasts.
-      String code = deployment.name() + " " + deployment.jarHash() + " " + deployment.className();
+      // Code that comes back, as by a rollback, gets a new one.
+      long from = finding.look.replica.codeFrom();
+      String code =
+          deployment.name()
+              + " "
+              + deployment.jarHash()
+              + " "
+              + deployment.className()
+              + (from == 0 ? "" : " " + from);
       long id =
           UUID.nameUUIDFromBytes(code.getBytes(StandardCharsets.UTF_8)).getLeastSignificantBits();
       String reason = PendingHalts.fitReason("it " + finding.problem);

@@ -472,6 +472,10 @@ final class Replicas implements Agent {
       slot.stop(replay);
       TrackedReplica old = slot.tracked;
       boolean sound = !slot.condemned;
+      if (sound && replica.damage().isEmpty()) {
+        slot.denialRecords.onLettingGo(
+            replica, self.site(), means.proposer()::propose, environment.nowNs());
+      }
       slot.unload();
       snapshots.untrack(slot.strategy());
       if (keep && sound && slot.former == null && slot.role() == Control.Role.HOST) {

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.twinlane.io.Site;
+import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.lane.command.Commands;
 import dev.twinlane.node.lane.command.LaneRoom;
 import dev.twinlane.node.lane.command.NameClaims;
 import dev.twinlane.node.lane.state.LaneState;
@@ -11,6 +14,7 @@ import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Draft;
 import dev.twinlane.wire.Entry;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -55,6 +59,30 @@ class AdmissionTest {
     Deployment huge = SoloLog.deploy(0, IntStream.range(0, 140_000).toArray()).deployment();
     assertThatThrownBy(() -> new LaneRoom(log.state).add(huge))
         .hasMessageContaining("one strategy's may take");
+  }
+
+  @Test
+  void aNodeCannotGoIntoMaintenanceWhileOneThatItCoversIs() {
+    var northLog = new Entry.Maintenance(Site.NORTH, 0, true, "ann");
+    log.commit(SoloLog.deploy(0), northLog);
+
+    for (Entry order :
+        List.of(
+            new Entry.Maintenance(Site.SOUTH, 0, true, "bob"),
+            new Entry.Maintenance(Site.SOUTH, 1, true, "bob"),
+            Entry.Maintenance.ofWitness(true, "bob"))) {
+      assertThatThrownBy(() -> check(order)).hasMessageContaining("is in maintenance");
+    }
+    assertThat(check(northLog)).hasSize(1);
+    assertThat(check(new Entry.Maintenance(Site.NORTH, 1, true, "bob"))).hasSize(1);
+  }
+
+  private List<Entry> check(Entry entry) {
+    return new Commands(1, 0, null, null)
+        .check(
+            new AdminMessage.Command(List.of(Entry.CODEC.toBytes(entry)), 0, Long.MAX_VALUE, false),
+            log.state,
+            Site.SOUTH);
   }
 
   @Test

@@ -164,6 +164,7 @@ public final class Commands {
         entries.addAll(HaltEndings.liftings(end, state));
       } else if (entry instanceof Entry.Maintenance order) {
         checkWorker(order.isOfWitness() ? 0 : order.worker(), 0);
+        MaintenanceCheck.check(order, state);
         checkOperator(order.operator());
       } else if (entry instanceof Finalize order) {
         checkOperator(order.operator());
