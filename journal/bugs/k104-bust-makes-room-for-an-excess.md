@@ -6,8 +6,10 @@
 
 **Cause.** Position and excess together are what the strategy meant. But it heard of the bust first, and could use that room for another order before the replace's answer showed the excess.
 
-**Fix.** The gateway holds such a bust until the replace is answered, so the limits count the excess first. It waits 2 s at most, since a venue may keep a replace pending through a trading halt; beyond that the gap remains.
+**Fix.** While an order has a replace on its way, its busted shares count as working.
 
-**Test.** `TradesTest.aReplaceThatABustHasCrossedIsTrimmedToWhatWasAsked`.
+**What failed.** The gateway first held such a bust until the replace was answered. The audit's storm 980801 showed that later fills then passed it, so the books had positions that the venue never had. That was taken out.
 
-**Cost.** Such a bust is heard up to a round trip later. It waits for cluster version 4.
+**Test.** `CrossedReplaceTest`.
+
+**Cost.** An order near the limit can be denied for that round trip. It waits for cluster version 4.

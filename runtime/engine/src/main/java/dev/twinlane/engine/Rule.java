@@ -89,6 +89,8 @@ public enum Rule {
   START_OF_CODE_KEPT(4),
   /** A manual order's shares follow the fills and busts that come after its end. */
   ENDED_MANUAL_ORDERS_FOLLOWED(4),
+  /** Shares that are busted while a replace of their order is on its way count as working. */
+  CROSSED_BUSTS_STAY_WORKING(4),
   /** A closing order needs no quote, for whatever reason there is none. */
   CLOSING_NEEDS_NO_QUOTE(4),
   /** Under reduce-only, closing makes no room for hedges, and open hedges use their allowance. */

@@ -153,6 +153,14 @@ class CheckedReportsTest extends ScriptedOrder {
   }
 
   @Test
+  void legsWithoutTheSpreadsOwnFillAreNotLostInSilence() {
+    rig.send(login, "8", FIRST + "11=" + id + "|442=2|55=BBB|54=2|");
+    rig.await(() -> !rig.session(login).heard("H").isEmpty());
+    report("150=I|39=1|14=30|151=70|");
+    awaitStop("a fill is missing");
+  }
+
+  @Test
   void aBustOfAnotherQuantityStopsTheLogin() {
     report(FIRST);
     report("17=B1|19=E1|150=H|39=1|32=10|14=20|151=70|");

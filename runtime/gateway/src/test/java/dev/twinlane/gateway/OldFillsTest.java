@@ -45,6 +45,22 @@ class OldFillsTest extends ScriptedOrder {
   }
 
   @Test
+  void eachSitesDiskMakesUpForTheOthersGap() {
+    fill(KEPT + 600);
+    for (Site site : SITES) {
+      rig.world.runFor(6 * SECOND);
+      rig.node(site).crash();
+      fill(600);
+      rig.world.runFor(12 * SECOND);
+      rig.node(site).data().wipe();
+      rig.node(site).restart();
+      rig.awaitLogins();
+    }
+    report("17=B1|19=NEVER|150=H|14=%d|151=1|".formatted(total));
+    awaitStop("\"NEVER\"");
+  }
+
+  @Test
   void aFewOutlastASummaryAndTheLossOfPower() {
     fill(KEPT + 300);
     rig.world.runFor(12 * SECOND);

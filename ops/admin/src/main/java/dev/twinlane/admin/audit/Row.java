@@ -100,7 +100,8 @@ public final class Row {
       orNull(report.details.fields()),
       request == null ? null : request.operator(),
       orNull(symbols.venue(report.order.symbol)),
-      pricing().multiplier() == 1 ? null : pricing().exactMultiplier()
+      pricing().multiplier() == 1 ? null : pricing().exactMultiplier(),
+      VenueTime.of(report)
     };
     @Nullable Object[] all = Arrays.copyOf(own, own.length + shared.length);
     System.arraycopy(shared, 0, all, own.length, shared.length);

@@ -101,11 +101,11 @@ final class ScriptedLane {
   }
 
   long report(Report report, Order... legs) {
-    report.write(record, Records.body(0));
+    int length = report.write(record, Records.body(0));
     for (int i = 0; i < legs.length; i++) {
       legs[i].write(record, Records.body(0) + Report.legAt(i));
     }
-    return append(Report.legAt(legs.length), 1);
+    return append(Math.max(length, Report.legAt(legs.length)), 1);
   }
 
   /** Logs some segments' worth of ticks. */

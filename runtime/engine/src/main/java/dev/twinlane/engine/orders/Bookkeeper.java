@@ -300,6 +300,9 @@ public final class Bookkeeper {
     OptionalLong trueCost = OptionalLong.empty();
     if (report.type == Report.Type.BUSTED) {
       trueCost = ledger.recentFills.remove(orderId, symbol, -shares, report.fillPrice, positions);
+      if (open && fields.follows(Rule.CROSSED_BUSTS_STAY_WORKING)) {
+        root.onBust(report.fillQuantity);
+      }
     } else {
       if (fields.follows(Rule.FILLS_KEPT)) {
         ledger.recentFills.add(orderId, symbol, shares, report.fillPrice, positions);

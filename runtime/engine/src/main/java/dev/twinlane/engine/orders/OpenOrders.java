@@ -11,7 +11,9 @@ import java.util.Objects;
  * quantities in {@link Positions} up to date.
  */
 public final class OpenOrders {
+  /** Its upper half holds the busted shares that may rest again. */
   private static final int SYMBOL = 1;
+
   private static final int SIDE = 2;
   private static final int PRICE = 3;
   private static final int LEAVES = 4;
@@ -167,6 +169,31 @@ public final class OpenOrders {
     void countPending(Order.Kind kind, int change) {
       long weight = kind == Order.Kind.CANCEL ? CANCELLING : 1;
       rows.set(row, PENDING, rows.get(row, PENDING) + change * weight);
+      if (!isReplacing()) {
+        setBusted(0);
+      }
+    }
+
+    private boolean isReplacing() {
+      return rows.get(row, PENDING) % CANCELLING != 0;
+    }
+
+    /** A replace that is on its way may name a total that still counts these shares. */
+    void onBust(long quantity) {
+      if (isReplacing()) {
+        setBusted(Math.min(Integer.MAX_VALUE, busted() + quantity));
+      }
+    }
+
+    private long busted() {
+      return rows.get(row, SYMBOL) >>> Integer.SIZE;
+    }
+
+    private void setBusted(long quantity) {
+      if (quantity != busted()) {
+        positions.addWorking(symbol(), side(), quantity - busted());
+        rows.set(row, SYMBOL, (quantity << Integer.SIZE) + symbol());
+      }
     }
 
     void setPrice(long price) {
@@ -177,6 +204,7 @@ public final class OpenOrders {
     void setLeaves(long leaves) {
       positions.addWorking(symbol(), side(), leaves - leavesQuantity());
       if (leaves == 0) {
+        setBusted(0);
         rows.remove(row);
       } else {
         rows.set(row, LEAVES, leaves);

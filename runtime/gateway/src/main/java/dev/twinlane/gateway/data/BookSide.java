@@ -219,7 +219,7 @@ final class BookSide {
     shown.id = entry.id;
     shown.pushedTo = 0;
     shown.inactive =
-        changes && price == DataEntry.ABSENT && !entry.hasCondition
+        (changes && price == DataEntry.ABSENT && !entry.hasCondition)
             ? shown.inactive
             : entry.inactive;
     MalformedException.check(entries.size() < MAX_ENTRIES, "a book has over 10,000 entries a side");

@@ -66,6 +66,10 @@ final class Answers {
     if (transitions.isFormer()) {
       order = former.read(login, news, order, named);
     } else if (!Reading.admits(login, order, news)) {
+      if (order != null && order.rests() && news.facts().leg()) {
+        // Its total will show if the spread's own fill never comes.
+        book.agenda.put(Agenda.Task.ASK, order, state.timeNs() + OVERDUE_NS);
+      }
       return;
     } else if (news.isTrade()) {
       trades.read(login, news);

@@ -51,7 +51,7 @@ final class Executions {
   }
 
   /**
-   * A trade that cannot be booked before a search has ended, or a replace is answered.
+   * A trade that cannot be booked before a search has ended.
    *
    * @param fill the login that heard it, and the ID that it waits for
    * @param orderUpdated whether what it says of its order's totals has been taken in

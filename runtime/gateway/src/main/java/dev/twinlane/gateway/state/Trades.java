@@ -105,7 +105,7 @@ final class Trades {
             .collect(Collectors.toCollection(HashSet::new)));
   }
 
-  /** Gives up the searches that take too long, and looks again at what waits for no search. */
+  /** Gives up the searches that take too long, and begins those that a lower version has left. */
   void onTime() {
     if (!executions.waiting.isEmpty()
         && (executions.waiting.get(0).isOverdue(state.timeNs()) || !executions.hasSearches())) {
@@ -317,27 +317,13 @@ final class Trades {
           named != null && !named.recalled
               ? named
               : recall(state.login(fill.login()), fill.order(), news);
-      boolean waits = crossesAReplace(order, trade);
-      if (!waits) {
-        bust(order, fill, news, corrects);
-      }
+      bust(order, fill, news, corrects);
       if (!trade.orderUpdated()) {
         updateTotals(order, fill, news, trade.hasWaited());
       }
       settled.accept(order);
-      return waits ? trade.withOrderUpdated().awaiting(news.details().refersTo()) : null;
     }
     return null;
-  }
-
-  /**
-   * Returns whether a replace whose total counts the busted fill is still on its way. The busted
-   * shares will rest again, so the strategy must hear that before its limits have room for them.
-   */
-  private boolean crossesAReplace(LiveOrder order, Waiting bust) {
-    return state.timeNs() - bust.sinceNs() < Answers.OVERDUE_NS
-        && order.requests.stream()
-            .anyMatch(one -> one.kind() == Order.Kind.REPLACE && one.sentNs() <= bust.sinceNs());
   }
 
   /** A correction is the bust of a fill, and then another fill. */

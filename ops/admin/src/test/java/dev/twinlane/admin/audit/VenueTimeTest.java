@@ -1,0 +1,25 @@
+package dev.twinlane.admin.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.wire.Report;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+class VenueTimeTest extends AuditFixture {
+  @Test
+  void aLateFillKeepsTheTimeAtWhichItTraded() throws IOException {
+    trade(1);
+    Report late = report(Report.Type.FILL, order(lane.ticks(1), 0));
+    late.details =
+        new Report.Details("E1", "", "", "", "", "", "", "35=8|60=20250102-15:59:59.123|");
+    lane.report(late);
+    lane.settle();
+
+    assertThat(export(Filter.parse("fills", "", "", "", "", ""), data, archive))
+        .map(row -> row.get("venue_time"))
+        .satisfiesExactly(
+            time -> assertThat(time).isEmpty(),
+            time -> assertThat(time).startsWith("2025-01-02T15:59:59.123"));
+  }
+}
