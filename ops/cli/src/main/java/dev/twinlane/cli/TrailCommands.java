@@ -342,6 +342,10 @@ final class TrailCommands {
     }
 
     private int write(Response csv) throws IOException {
+      if (file != null && !csv.good() && !partial) {
+        csv.gaps().forEach(this::warn);
+        throw new IOException(file + " is not written; --partial takes what there is");
+      }
       save(csv.body());
       csv.gaps().forEach(this::warn);
       if (!csv.until().isEmpty() && !partial) {

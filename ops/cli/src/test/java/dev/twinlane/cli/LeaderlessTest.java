@@ -33,6 +33,8 @@ class LeaderlessTest {
       Outcome export = cluster.run("export fills");
       assertThat(export.exitCode()).isEqualTo(1);
       assertThat(export.err()).contains("INCOMPLETE");
+      assertThat(cluster.run("export fills --out DIR/part.csv").exitCode()).isOne();
+      assertThat(directory.resolve("part.csv")).doesNotExist();
     }
   }
 

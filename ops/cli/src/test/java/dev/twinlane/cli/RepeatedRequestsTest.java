@@ -83,6 +83,14 @@ class RepeatedRequestsTest {
   }
 
   @Test
+  void settingPositionsSaysThatAdjustmentsAdd() {
+    deploy("f");
+
+    assertThat(cluster.run("set-positions f S0=500@1").succeeded())
+        .contains("fills and adjustments");
+  }
+
+  @Test
   void aNumberIsNoTicker() {
     deploy("e");
 

@@ -38,6 +38,7 @@ final class BoardRoutes {
       long ageMs,
       String now,
       boolean hasGroups,
+      boolean hasGateway,
       @JsonUnwrapped Board board) {}
 
   private record Drawn(View view, Board board) {}
@@ -69,6 +70,7 @@ final class BoardRoutes {
             Deadline.after(Duration.ZERO),
             drawn.view.survey().lanes().values().stream()
                 .anyMatch(lane -> !lane.groupStops().isEmpty()),
+            desk.config().topology().hasGateway(),
             drawn.board));
   }
 
@@ -82,7 +84,7 @@ final class BoardRoutes {
               config.nodes().keySet(),
               view.survey(),
               view.health(),
-              PositionSurvey.gather(desk.operator(), view.survey(), VALUATION_PATIENCE));
+              PositionSurvey.aged(desk.operator(), view.survey(), VALUATION_PATIENCE));
       last = new Drawn(view, board);
     }
     return last;

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class OrderRows {
   private static final int MAX_ROWS = 10_000;
   private static final String COLUMNS =
-      "causeTime orderId strategy kind symbol side quantity price cause outcome site why";
+      "causeTime orderId strategy kind symbol side quantity price cause outcome site why market shortSale";
   private static final List<String> SOURCES =
       List.of(
           "cause_time order_id strategy kind symbol side quantity price cause outcome site"
@@ -61,11 +61,13 @@ final class OrderRows {
     int[] places = SOURCES.stream().mapToInt(selection.columns()::indexOf).toArray();
     for (Row row : rows) {
       @Nullable Object[] all = row.cells();
-      @Nullable Object[] cells = new @Nullable Object[places.length + 1];
+      @Nullable Object[] cells = new @Nullable Object[places.length + 3];
       for (int i = 0; i < places.length; i++) {
         cells[i] = all[places[i]];
       }
       cells[places.length] = row.whyUnsent();
+      cells[places.length + 1] = row.isMarketOrder();
+      cells[places.length + 2] = row.isShortSale();
       listing.add(cells);
     }
     return listing;

@@ -17,6 +17,7 @@ import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.SignalEntry;
 import dev.twinlane.wire.Ticks;
+import dev.twinlane.wire.VenueSymbols;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
@@ -116,13 +117,20 @@ final class Explainer {
       why = "lane " + id.lane() + " had no strategy " + id.strategy() + " at position " + position;
     } else if (known.cause != null && !couldCause(known.cause.body())) {
       why = "the entry at position " + position + " is not one that " + name() + " reacts to";
-    } else if (known.overtaken && gaps.stream().noneMatch(gap -> gap.last() >= position)) {
+    } else if (known.overtaken
+        && !hasSeveralVenues()
+        && gaps.stream().noneMatch(gap -> gap.last() >= position)) {
       why = "it has no outcome, though the exchange has taken later intents of " + name();
     }
     if (!why.isEmpty()) {
       List<String> parts = Stream.concat(Stream.of(why), known.silentSites.stream()).toList();
       throw new UnknownOrderException(id.text(), String.join("; ", parts), position > known.end());
     }
+  }
+
+  /** Intents keep their order only at each venue, so a later outcome elsewhere proves nothing. */
+  private boolean hasSeveralVenues() {
+    return version != null && Integer.bitCount(VenueSymbols.venuesOf(version.symbols())) > 1;
   }
 
   private boolean couldCause(byte[] body) {
@@ -215,7 +223,9 @@ final class Explainer {
         filled += shares;
         worth = worth.add(price(report.order, report.fillPrice).multiply(new BigDecimal(shares)));
       }
-      if (report.type == Report.Type.BUSTED || report.reason == Reason.CORRECTION) {
+      if (report.type == Report.Type.BUSTED
+          || report.reason == Reason.CORRECTION
+          || (report.reason == Reason.AFTER_END && filled < report.order.quantity)) {
         continue;
       }
       boolean failed = report.type.isOutcome() && report.type != Report.Type.ACCEPTED;

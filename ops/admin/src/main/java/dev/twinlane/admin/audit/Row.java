@@ -64,6 +64,14 @@ public final class Row {
     return report.order.id;
   }
 
+  public boolean isMarketOrder() {
+    return report.order.kind == Order.Kind.NEW && report.order.price == 0;
+  }
+
+  public boolean isShortSale() {
+    return report.order.shortSale;
+  }
+
   public long causeNs() {
     return report.order.causeTimeNs;
   }

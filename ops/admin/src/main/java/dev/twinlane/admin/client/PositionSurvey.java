@@ -30,6 +30,14 @@ public final class PositionSurvey {
    * answers within {@code timeout} in all.
    */
   public static Map<Integer, Valuation> gather(Operator operator, Survey survey, Duration timeout) {
+    return aged(operator, survey, timeout).entrySet().stream()
+        .filter(one -> !one.getValue().isOld(operator.config().topology().settings()))
+        .collect(Collectors.toMap(Map.Entry::getKey, one -> one.getValue().value()));
+  }
+
+  /** Likewise, but with those too that only lack some venue's latest reports. */
+  public static Map<Integer, AgedAnswer<Valuation>> aged(
+      Operator operator, Survey survey, Duration timeout) {
     Map<Integer, AgedAnswer<Valuation>> all =
         freshest(
             operator,
@@ -43,7 +51,7 @@ public final class PositionSurvey {
                         : null,
                 Valuation::strategy),
             (one, worker) -> one.value());
-    all.values().removeIf(one -> one.isOld(operator.config().topology().settings()));
+    all.values().removeIf(one -> one.lags(operator.config().topology().settings()));
     dropSuperseded(
         all,
         survey,
@@ -51,8 +59,7 @@ public final class PositionSurvey {
             .collect(
                 Collectors.toMap(
                     StrategyStatus::strategy, StrategyStatus::name, (one, twin) -> one)));
-    return all.entrySet().stream()
-        .collect(Collectors.toMap(Map.Entry::getKey, one -> one.getValue().value()));
+    return all;
   }
 
   /**

@@ -36,7 +36,8 @@ final class WorkerPoll<T, K> {
 
   private record Found<T>(AgedAnswer<T> aged, long heardNs) {
     AgedAnswer<T> at(long nowNs) {
-      return new AgedAnswer<>(aged.value(), aged.ageNs() + nowNs - heardNs);
+      return new AgedAnswer<>(
+          aged.value(), aged.ageNs() + nowNs - heardNs, aged.lagNs() + nowNs - heardNs);
     }
   }
 
@@ -140,7 +141,8 @@ final class WorkerPoll<T, K> {
       }
       found.merge(
           question.strategy.applyAsInt(item),
-          new Found<>(new AgedAnswer<>(keep.apply(aged, worker), aged.ageNs()), nowNs),
+          new Found<>(
+              new AgedAnswer<>(keep.apply(aged, worker), aged.ageNs(), aged.lagNs()), nowNs),
           (one, other) -> new Found<>(AgedAnswer.fresher(one.at(nowNs), other.aged), nowNs));
     }
     if (page.next != BooksMessage.Valuations.END) {

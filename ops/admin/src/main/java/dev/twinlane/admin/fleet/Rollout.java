@@ -162,7 +162,9 @@ final class Rollout {
                   passed,
                   erasure(step, rehearsal.erased()),
                   Outcome.of(
-                      flat ? "That leaves no position." : "With today's fills, that gives:")))
+                      flat
+                          ? "That leaves no position."
+                          : "With today's fills and adjustments, that gives:")))
           .followedBy(rehearsal.holdings(), roster.symbols)
           .lacking(client.gaps(tried, step.name()));
     } catch (BadInputException refused) {

@@ -8,13 +8,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.twinlane.api.Reason;
 import dev.twinlane.fakes.World;
 import dev.twinlane.io.BadInputException;
+import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Sequences;
+import dev.twinlane.wire.VenueSymbols;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -135,6 +138,34 @@ class AuditTest extends AuditFixture {
         .asString()
         .endsWith("by kim: bad prices");
     assertThat(explain(stale, data).notes()).singleElement().asString().contains("older than");
+  }
+
+  @Test
+  void aLaterOutcomeAtAnotherVenueRulesNoIntentOut() throws IOException {
+    Deployment both = deployment("a1", "1").with(draft -> draft.subscribe(VenueSymbols.first(1)));
+    lane.add(new Entry.Change(Entry.Change.Action.REVISE, both, 1, "lee"));
+    long waiting = lane.ticks(2);
+    log(ACCEPTED, order(waiting + 1, 0), 100);
+    lane.settle();
+
+    assertThat(explain(order(waiting, 0), data).outcome()).isEqualTo("unknown");
+  }
+
+  @Test
+  void aPartThatFillsAfterTheEndLeavesAnOrderCancelled() throws IOException {
+    Order order = order(lane.ticks(1), 0);
+    log(ACCEPTED, order, 100);
+    log(Report.Type.CANCELLED, order, 0);
+    Report late = report(Report.Type.FILL, order);
+    late.reason = Reason.AFTER_END;
+    late.fillQuantity = 30;
+    late.fillPrice = order.price;
+    lane.report(late);
+    lane.settle();
+
+    assertThat(explain(order, data).order())
+        .extracting("state", "filledQuantity")
+        .containsExactly("cancelled-by-exchange", 30L);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.twinlane.desk.board;
 
+import dev.twinlane.admin.client.AgedAnswer;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.admin.health.GatewayHealth;
 import dev.twinlane.admin.health.Health;
@@ -70,7 +71,7 @@ public record Board(
       Collection<String> nodes,
       Survey survey,
       Health health,
-      Map<Integer, Valuation> valuations) {
+      Map<Integer, AgedAnswer<Valuation>> valuations) {
     List<Lane> lanes =
         IntStream.range(0, topology.lanes()).mapToObj(i -> lane(topology, survey, i)).toList();
     long[] timesNs =
@@ -89,7 +90,11 @@ public record Board(
         health.strategies().stream()
             .map(
                 strategy ->
-                    Row.of(strategy, valuations.get(strategy.number()), timesNs[strategy.lane()]))
+                    Row.of(
+                        strategy,
+                        valuations.get(strategy.number()),
+                        timesNs[strategy.lane()],
+                        topology.settings()))
             .toList());
   }
 

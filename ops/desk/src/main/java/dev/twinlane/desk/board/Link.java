@@ -37,19 +37,27 @@ public record Link(String from, String to, String state) {
     return links;
   }
 
-  /** A site that holds no login has not tried the way, unless no site can open one. */
+  /**
+   * A site that holds no login has not tried the way, unless no site can open one at some venue.
+   */
   private static Stream<Boolean> hearsVenue(Survey survey, Site site) {
     return survey.gateway().stream()
         .flatMap(
             gateway -> {
-              List<String> holders =
+              List<GatewayControl.LoginStatus> open =
                   gateway.logins().stream()
                       .filter(login -> login.stage() == GatewayControl.LoginStage.OPEN)
-                      .map(GatewayControl.LoginStatus::holder)
                       .toList();
-              return holders.isEmpty()
+              boolean venueLost =
+                  gateway.logins().stream()
+                      .filter(login -> login.stage() != GatewayControl.LoginStage.IDLE)
+                      .anyMatch(
+                          login -> open.stream().noneMatch(one -> one.venue() == login.venue()));
+              return open.isEmpty() || venueLost
                   ? Stream.of(false)
-                  : holders.stream().filter(site.label()::equals).map(here -> true);
+                  : open.stream()
+                      .filter(login -> login.holder().equals(site.label()))
+                      .map(here -> true);
             });
   }
 

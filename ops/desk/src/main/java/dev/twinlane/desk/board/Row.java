@@ -1,11 +1,13 @@
 package dev.twinlane.desk.board;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import dev.twinlane.admin.client.AgedAnswer;
 import dev.twinlane.admin.health.Health.StrategyHealth;
 import dev.twinlane.admin.health.RiskHealth;
 import dev.twinlane.admin.health.StrategyState;
 import dev.twinlane.api.Prices;
 import dev.twinlane.engine.orders.Valuation;
+import dev.twinlane.wire.Settings;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import java.util.List;
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param detail why it is in its state, or empty
  * @param denied the limit that has lately denied it an order, or empty
+ * @param reportsLate whether its figures may lack some venue's latest fills
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
 public record Row(
@@ -45,11 +48,17 @@ public record Row(
     @Nullable Double shortValue,
     @Nullable Double dayPnl,
     @Nullable Double pnl,
-    int unpriced) {
+    int unpriced,
+    boolean reportsLate) {
   static final List<String> COLUMNS =
       Arrays.stream(Row.class.getRecordComponents()).map(RecordComponent::getName).toList();
 
-  static Row of(StrategyHealth health, @Nullable Valuation value, long logTimeNs) {
+  static Row of(
+      StrategyHealth health,
+      @Nullable AgedAnswer<Valuation> aged,
+      long logTimeNs,
+      Settings settings) {
+    Valuation value = aged == null ? null : aged.value();
     boolean retired = health.state() == StrategyState.RETIRED;
     return new Row(
         health.number(),
@@ -77,6 +86,7 @@ public record Row(
         value == null ? null : value.shortValue() / Prices.UNIT,
         value == null ? null : value.dayPnl() / Prices.UNIT,
         value == null ? null : (value.realizedPnl() + value.unrealizedPnl()) / Prices.UNIT,
-        value == null ? 0 : value.unpriced());
+        value == null ? 0 : value.unpriced(),
+        aged != null && aged.isOld(settings));
   }
 }

@@ -2,8 +2,9 @@
 import { Component, h } from "./preact.js";
 import { acknowledge } from "./actions.js";
 import { counted, whole } from "./format.js";
-import { Live, count, phrase, price, table, text, time } from "./listing.js";
+import { Live, count, phrase, table, text, time } from "./listing.js";
 import { actionButton, badge, note, pageButton, panel } from "./parts.js";
+import { LIMIT, SIDE_OR_SHORT } from "./terms.js";
 
 const PAGE_ROWS = 100;
 
@@ -16,9 +17,9 @@ const COLUMNS = [
   text("Order", "orderId"),
   text("Kind", "kind"),
   text("Symbol", "symbol"),
-  text("Side", "side"),
+  SIDE_OR_SHORT,
   count("Shares", "quantity"),
-  price("Price", "price"),
+  LIMIT,
   phrase("Why", "why"),
 ];
 

@@ -4,6 +4,7 @@ import { endReduceOnly, halt, lift, pause, reduceOnly, resume } from "./actions.
 import { capital, preciseClock, profit, whole } from "./format.js";
 import { eventList } from "./lists.js";
 import { Live, count, money, price, shares, table, text, time } from "./listing.js";
+import { LIMIT, SIDE_OR_SHORT } from "./terms.js";
 import { adjust, cancel, flatten, order, reconcile } from "./manual.js";
 import { actionButton, badge, line, note } from "./parts.js";
 import { reason, stateBadge } from "./strategies.js";
@@ -34,9 +35,9 @@ const REQUESTS = [
   time("Cause", "causeTime"),
   text("Kind", "kind"),
   SYMBOL,
-  SIDE,
+  SIDE_OR_SHORT,
   count("Shares", "quantity"),
-  PRICE,
+  LIMIT,
   text("Outcome", "outcome"),
 ];
 const LOG = [time("Time", "time"), text("Text", "text")];

@@ -62,11 +62,13 @@ function standby({ standbyReady, standbyLagMs }) {
     : badge(standbyReady ? "good" : "warning", duration(standbyLagMs));
 }
 
-function money(pnl, unpriced) {
-  const title = unpriced
-    ? `${unpriced} positions have no live price, and are valued at their last, or at cost`
-    : null;
-  return h("span", { class: pnl < 0 ? "loss" : "", title }, unpriced ? "≈ " : "", profit(pnl));
+function money(pnl, { unpriced, reportsLate }) {
+  const doubts = [
+    unpriced && `${unpriced} positions have no live price, and are valued at their last, or at cost`,
+    reportsLate && "A venue's latest fills may be missing",
+  ];
+  const title = doubts.filter(Boolean).join(". ") || null;
+  return h("span", { class: pnl < 0 ? "loss" : "", title }, title ? "≈ " : "", profit(pnl));
 }
 
 const gross = (s) => (s.longValue === null ? null : s.longValue + s.shortValue);
@@ -101,8 +103,8 @@ const COLUMNS = [
   number("Orders", "openOrders"),
   number("Net shares", "netShares", signed),
   { title: "Gross value", numeric: true, rank: gross, cell: (s) => whole(gross(s)), minor: true },
-  { ...number("Day P&L", "dayPnl"), cell: (s) => money(s.dayPnl, s.unpriced) },
-  { ...number("Total P&L", "pnl"), cell: (s) => money(s.pnl, s.unpriced) },
+  { ...number("Day P&L", "dayPnl"), cell: (s) => money(s.dayPnl, s) },
+  { ...number("Total P&L", "pnl"), cell: (s) => money(s.pnl, s) },
 ];
 
 /** A narrow window leaves out the minor columns, so that the reason for a state has room. */

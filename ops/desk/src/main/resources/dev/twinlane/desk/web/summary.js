@@ -124,6 +124,8 @@ function pnl({ strategies, lanes, day }) {
     note(details),
     unpriced > 0 && note(badge("warning", `${counted(unpriced, "position")} with no live price`)),
     gap && note(gap),
+    valued.some(({ reportsLate }) => reportsLate) &&
+      note(badge("warning", "A venue's latest fills may be missing")),
     lanes.some((lane) => lane.cutOff) && note(badge("warning", "May be old")),
   );
 }
