@@ -3,6 +3,7 @@ package dev.twinlane.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.api.Side;
+import dev.twinlane.api.TickKind;
 import dev.twinlane.engine.orders.Valuation;
 import dev.twinlane.wire.Draft;
 import dev.twinlane.wire.Entry;
@@ -94,6 +95,18 @@ class ValuationTest {
     mark(2, 65);
     mark(1, 99);
     assertThat(Valuation.of(rig.replica).dayPnl()).isEqualTo(-50);
+  }
+
+  @Test
+  void aStubQuoteThatEndsADayIsNoLossOnTheNext() {
+    rig.priceSecond(2_000);
+    trade(Side.SELL, 1, 10, 2_000);
+    rig.market(TickKind.ASK, 1, 2_001, 300);
+    rig.market(TickKind.BID, 1, 1, 300);
+    rig.apply(rig.log.entry(new Entry.Session(Sequences.first(2), 2, true)));
+    rig.priceSecond(2_000);
+
+    assertThat(Valuation.of(rig.replica).dayPnl()).isZero();
   }
 
   private void mark(int day, long price) {

@@ -65,6 +65,14 @@ public final class MarketPrices {
     return (long) symbols * KINDS;
   }
 
+  /**
+   * In a book whose offer is over twice its bid, a quote is no price. Returns an earlier price
+   * brought inside such a book, and 0 for any other book.
+   */
+  public static long amidStubs(long price, long bid, long ask) {
+    return price > 0 && bid > 0 && ask > 2 * bid ? Math.max(bid, Math.min(price, ask)) : 0;
+  }
+
   /** Notes a tick, whose words are as {@link Ticks} has them. */
   public void note(int symbol, long firstWord, long secondWord, long timeNs) {
     long price = Ticks.size(secondWord) == 0 ? 0 : Ticks.price(firstWord);
@@ -166,6 +174,16 @@ public final class MarketPrices {
 
   /** Begins a day. Each symbol keeps its quotes and its last trade only until its next tick. */
   public void ageQuotes() {
+    for (int row = 0;
+        row < rows.length && fields.follows(Rule.GROUPS_VALUE_BOTH_SIDES);
+        row += WIDTH) {
+      long price =
+          amidStubs(
+              rows[row + TickKind.TRADE.ordinal()],
+              rows[row + TickKind.BID.ordinal()],
+              rows[row + TickKind.ASK.ordinal()]);
+      rows[row + LAST] = price == 0 ? rows[row + LAST] : price;
+    }
     for (int at = 0; at < rows.length; at++) {
       rows[at] = at % WIDTH >= LAST ? rows[at] : -Math.abs(rows[at]);
       markChanged(at / WIDTH);

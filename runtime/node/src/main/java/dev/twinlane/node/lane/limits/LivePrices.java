@@ -1,12 +1,10 @@
 package dev.twinlane.node.lane.limits;
 
 import dev.twinlane.api.TickKind;
+import dev.twinlane.engine.orders.MarketPrices;
 import java.util.Arrays;
 
-/**
- * The day's last price of each symbol, by feed number. In a book whose offer is over twice its bid
- * a quote is no price, and only moves the last one as far as to bring it inside the book.
- */
+/** The day's last price of each symbol, by feed number. See {@link MarketPrices#amidStubs}. */
 final class LivePrices {
   private static final int LAST = 0;
   private static final int BID = 1;
@@ -25,11 +23,9 @@ final class LivePrices {
     if (quote) {
       rows[row + (kind == TickKind.BID ? BID : ASK)] = price;
     }
-    long last = rows[row + LAST];
-    long bid = rows[row + BID];
-    long ask = rows[row + ASK];
-    if (quote && last != 0 && bid != 0 && ask > 2 * bid) {
-      rows[row + LAST] = Math.max(bid, Math.min(last, ask));
+    long kept = MarketPrices.amidStubs(rows[row + LAST], rows[row + BID], rows[row + ASK]);
+    if (quote && kept != 0) {
+      rows[row + LAST] = kept;
     } else if (price != 0) {
       rows[row + LAST] = price;
     }
