@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ManualTest {
   private static final long PRICE = 1_000_000;
@@ -67,6 +68,19 @@ class ManualTest {
 
     assertThat(held()).isZero();
     assertThat(result().shares()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("TB5: the books know no accounts, so a flatten names no profile")
+  void aFlattenClosesAPositionUnderTheProfileThatOpenedIt() {
+    rig.tick(context -> context.order(Side.BUY, 1, 100, PRICE).profile(1).send());
+    Order opening = rig.last();
+    rig.report(Report.Type.ACCEPTED, opening);
+    rig.fill(opening, 100, 0);
+
+    flatten();
+
+    assertThat(List.<Object>of(rig.last().side, rig.last().profile)).containsExactly(Side.SELL, 1);
   }
 
   @Test
