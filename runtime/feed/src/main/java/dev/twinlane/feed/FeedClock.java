@@ -10,6 +10,7 @@ final class FeedClock {
 
   private final VenueDays days;
   private long lateNs;
+  private long heardNs;
   private long provenNs;
   private long presumedNs;
 
@@ -39,13 +40,14 @@ final class FeedClock {
 
   /** Notes that a line has just shown that no message is missing. */
   void onUpToDate() {
-    provenNs = Math.max(provenNs, punctualNs() - lateNs);
+    heardNs = punctualNs();
+    provenNs = Math.max(provenNs, heardNs - lateNs);
   }
 
   /** {@code complete} says that the feed lives, and that nothing is known to be missing. */
   void update(boolean complete, long messageNs) {
     provenNs = Math.max(provenNs, messageNs);
-    long quietNs = complete ? Math.min(punctualNs(), provenNs + HEARTBEAT_DUE_NS) : 0;
+    long quietNs = complete ? Math.min(punctualNs(), heardNs + HEARTBEAT_DUE_NS) : 0;
     presumedNs = Math.max(presumedNs, Math.max(provenNs, quietNs));
   }
 }

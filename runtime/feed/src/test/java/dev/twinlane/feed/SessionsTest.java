@@ -12,6 +12,7 @@ import dev.twinlane.feed.mold.RecentMessages;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.BookNews;
+import dev.twinlane.wire.Sequences;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What lanes hear as sessions, days and handlers begin and end. A trade's size is its serial. */
 class SessionsTest {
@@ -227,6 +229,26 @@ class SessionsTest {
     trade(10, 10);
 
     expectEachTradeOnce("open");
+  }
+
+  @Test
+  void heartbeatsMoveTimeAfterOneLateMessage() {
+    rig.timeErrorNs = -1500 * Rig.MS;
+    rig.run(2000);
+    trade(1, 3000);
+
+    assertThat(rig.timeNs() - rig.lane(NORTH).timeNs).isLessThan(100 * Rig.MS);
+  }
+
+  @Test
+  @ExpectedToFail("TB8: only a message makes the handler repeat a status")
+  void aFeedOfHeartbeatsAloneRepeatsTheStatus() {
+    rig.flow.writer.tradingAction("AAA", 'H');
+    rig.close();
+    rig.open();
+    rig.run(2500);
+
+    assertThat(rig.lane(NORTH).news.tailMap(Sequences.first(2))).isNotEmpty();
   }
 
   private void quoteAndClose() {

@@ -118,6 +118,7 @@ class ShadowTest {
     accept();
     trade(1000, 2);
     accept();
+    trade(1000, 500);
 
     assertThat(finish()).isEqualTo("2 the same, 1 only live, 1 only new");
   }
