@@ -2,9 +2,21 @@ package dev.twinlane.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.admin.client.LogSeen;
+import dev.twinlane.admin.client.Operator;
+import dev.twinlane.admin.client.SymbolNames;
+import dev.twinlane.admin.fleet.Fleet;
+import dev.twinlane.admin.fleet.Roster;
+import dev.twinlane.admin.fleet.Spec;
+import dev.twinlane.node.admin.HaltMessage;
+import dev.twinlane.server.Json;
+import dev.twinlane.wire.Entry;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -68,7 +80,61 @@ class ApplyOrderTest {
 
       String copy = fleet.replace("stayer", "copy").replace("north", "south");
       assertThat(apply(cluster, fleet + copy)).contains("in lane 1");
+
+      convertsAGroupsLimitAtASplit(cluster);
+      haltOvertakesADeployment(cluster);
     }
+  }
+
+  private static void convertsAGroupsLimitAtASplit(LocalCluster cluster) throws Exception {
+    cluster.run("set-group stayer --max-position S0=1000").succeeded();
+    cluster.run("close-market").succeeded();
+    for (String ratio : List.of("4:1", "1:10", "1:10")) {
+      cluster.await("symbol split S0 " + ratio, "is split");
+    }
+    cluster.run("symbol set S0 --lot-size 2").succeeded();
+    assertThat(cluster.run("fleet").succeeded()).containsPattern("S0\"? = 100\\b");
+  }
+
+  private void haltOvertakesADeployment(LocalCluster cluster) throws Exception {
+    Duration timeout = Duration.ofSeconds(60);
+    try (Operator operator = new Operator(directory)) {
+      latchOnTrust(operator, "earlier", timeout);
+      Roster roster =
+          new Roster(
+              operator,
+              operator.surveyWhenLed(timeout),
+              new SymbolNames(operator.config()),
+              timeout);
+      Fleet fleet = new Fleet(roster, LogSeen.now(operator), "ann");
+      latchOnTrust(operator, "late", timeout);
+
+      for (String name : List.of("earlier", "late")) {
+        String model =
+            new String(
+                Json.compact(
+                    roster.specs().stream()
+                        .filter(one -> one.name().equals("stayer"))
+                        .findAny()
+                        .orElseThrow()),
+                StandardCharsets.UTF_8);
+        byte[] spec =
+            model.replace("stayer", name).replace("S0", "S2").getBytes(StandardCharsets.UTF_8);
+        fleet.deploy(List.of(Json.parse(spec, Spec.class)), 0);
+      }
+    }
+    assertThat(cluster.run("strategies").out())
+        .containsPattern("late +halted")
+        .doesNotContainPattern("earlier +halted");
+  }
+
+  private static void latchOnTrust(Operator operator, String name, Duration timeout)
+      throws IOException {
+    var latch = new HaltMessage.Latch(new Entry.Halt(name.length(), name, false, "bob", ""), true);
+    HaltMessage.HaltStage stage;
+    do {
+      stage = operator.askProvenLeader(0, latch, HaltMessage.Latched.class, timeout).stage();
+    } while (stage == HaltMessage.HaltStage.LATCHED);
   }
 
   private String apply(LocalCluster cluster, String fleet) throws IOException {

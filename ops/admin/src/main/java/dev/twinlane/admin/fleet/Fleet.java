@@ -193,7 +193,7 @@ public record Fleet(Roster roster, LogSeen seen, String who) {
   private Rollout rehearsed(Difference difference, long dataBytes) throws IOException {
     new StoredFiles(roster.operator, roster.timeout)
         .supply(difference.steps().stream().map(Step::next).toList(), difference.running());
-    Rollout tried = new Rollout(roster, who, difference.steps());
+    Rollout tried = new Rollout(roster, who, difference.steps()).since(seen);
     tried.rehearse(dataBytes);
     return tried;
   }

@@ -2,6 +2,7 @@ package dev.twinlane.admin.fleet;
 
 import dev.twinlane.admin.client.AgedAnswer;
 import dev.twinlane.admin.client.Commander;
+import dev.twinlane.admin.client.LogSeen;
 import dev.twinlane.admin.client.Parallel;
 import dev.twinlane.admin.client.Progress;
 import dev.twinlane.admin.client.StrategyClient;
@@ -26,6 +27,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Takes some steps: it tries them all before it logs any, and then logs a few at a time. */
 final class Rollout {
@@ -51,11 +53,20 @@ final class Rollout {
   private final String who;
   private final List<Step> steps;
   private boolean mayErase;
+  private @Nullable LogSeen begun;
 
   Rollout(Roster roster, String who, List<Step> steps) {
     this.roster = roster;
     this.who = who;
     this.steps = steps;
+  }
+
+  /**
+   * Says where the request began. A halt that was logged since binds a strategy that it deploys.
+   */
+  Rollout since(LogSeen seen) {
+    begun = seen;
+    return this;
   }
 
   /** Says whether the operator consents to the loss of positions that a step does not name. */
@@ -281,9 +292,16 @@ final class Rollout {
 
   private boolean logInOneCommand(List<Step> part, Progress<String> progress) {
     List<Entry> entries = part.stream().map(step -> step.entry(who)).toList();
+    int lane = part.get(0).next().lane();
     return progress.attempt(
         part.stream().map(Step::name).toList(),
-        () -> roster.operator.command(part.get(0).next().lane(), entries, roster.timeout));
+        () -> {
+          if (begun == null) {
+            roster.operator.command(lane, entries, roster.timeout);
+          } else {
+            roster.operator.command(Map.of(lane, entries), begun, roster.timeout);
+          }
+        });
   }
 
   private static Outcome deployed(Step step) {

@@ -8,6 +8,7 @@ import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.LimitEntry;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Logs operators' commands for one term, each with the entries that must share its batch. */
 final class CommandAppender {
@@ -34,10 +35,12 @@ final class CommandAppender {
    * repeated for it, and then the rules and the open. They share its batch, or a change of leader
    * could keep it and lose them.
    */
-  void deploy(List<Entry.Deploy> deploys, Optional<Entry.Halt> haltOfAll) {
+  void deploy(List<Entry.Deploy> deploys, Optional<Entry.Halt> haltOfAll, Entry.Halt... ownHalts) {
     for (int i = 0; i < deploys.size(); i++) {
       addDeployment(deploys.get(i));
-      repeatFor(deploys.get(i).deployment().name(), haltOfAll, reduceAll);
+      String name = deploys.get(i).deployment().name();
+      Stream.of(ownHalts).filter(halt -> halt.covers(name)).forEach(appender::addLeavingOpen);
+      repeatFor(name, haltOfAll, reduceAll);
       if (appender.full() || i == deploys.size() - 1) {
         sequencer.addRulesAndOpen();
       }

@@ -183,9 +183,12 @@ final class Leadership {
   void command(List<Entry> entries, Link link) {
     List<Entry.Deploy> deploys = new ArrayList<>();
     List<Entry> others = new ArrayList<>();
+    List<Entry.Halt> ownHalts = new ArrayList<>();
     for (Entry entry : entries) {
       if (entry instanceof Entry.Deploy deploy) {
         deploys.add(deploy);
+      } else if (entry instanceof Entry.Halt halt) {
+        ownHalts.add(halt);
       } else {
         others.add(entry);
       }
@@ -193,7 +196,7 @@ final class Leadership {
     if (!others.isEmpty() && others.get(0) instanceof LaneChange.Arrive arrive) {
       sequencer.commands.arrive(entries, arrive.baggage(), halts.haltOfAll());
     } else {
-      sequencer.commands.deploy(deploys, halts.haltOfAll());
+      sequencer.commands.deploy(deploys, halts.haltOfAll(), ownHalts.toArray(Entry.Halt[]::new));
       sequencer.commands.command(others);
     }
     if (others.stream().anyMatch(LaneChange.class::isInstance)) {

@@ -59,6 +59,9 @@ public final class Commands {
       return List.of();
     }
     List<Entry> entries = checkEntries(command, state, here);
+    if (lane == LimitEntry.Policy.LANE) {
+      GroupSplits.after(entries, state).ifPresent(entries::add);
+    }
     if (command.trial() || entries.isEmpty()) {
       return List.of();
     } else if (command.id() != 0) {
@@ -128,6 +131,7 @@ public final class Commands {
           continue;
         }
         names.take(deployment);
+        entries.addAll(state.earlyHalts.since(command.seen(), deployment.name()));
         SymbolRevisions.requireCurrent(deployment, 0, state);
         checkOperator(deploy.operator());
         checkNew(deployment, state, room);

@@ -7,6 +7,7 @@ import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Instrument;
+import dev.twinlane.wire.Lineage;
 import java.util.Map;
 
 /** Keeps a strategy from taking a symbol up on terms that are out of date. */
@@ -21,22 +22,22 @@ final class SymbolRevisions {
         .anyMatch(
             one ->
                 one.getValue().lineage().revision()
-                    > state.symbolRevisions.getOrDefault(one.getKey(), 0L));
+                    > state.symbols.getOrDefault(one.getKey(), Lineage.NONE).revision());
   }
 
   /** Checks its symbols from an index on. Whoever changes a symbol sees to those that have it. */
   static void requireCurrent(Deployment deployment, int first, LaneState state) {
     int[] symbols = deployment.symbols();
-    if (state.symbolRevisions.isEmpty() || first >= symbols.length) {
+    if (state.symbols.isEmpty() || first >= symbols.length) {
       return;
     }
     Map<Integer, Instrument> known = deployment.instrumentsBySymbol();
     for (int i = first; i < symbols.length; i++) {
-      Long revision = state.symbolRevisions.get(symbols[i]);
-      if (revision != null) {
+      Lineage logged = state.symbols.get(symbols[i]);
+      if (logged != null) {
         Instrument terms = known.getOrDefault(symbols[i], Instrument.numbered(symbols[i]));
         require(
-            terms.lineage().revision() >= revision,
+            terms.lineage().revision() >= logged.revision(),
             "the symbol "
                 + terms.name()
                 + " was changed meanwhile"

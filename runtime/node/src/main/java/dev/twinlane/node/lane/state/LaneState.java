@@ -14,6 +14,7 @@ import dev.twinlane.wire.FeedSilence;
 import dev.twinlane.wire.Input;
 import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.LimitEntry;
+import dev.twinlane.wire.Lineage;
 import dev.twinlane.wire.ManualEntry;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Records;
@@ -22,12 +23,14 @@ import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.SignalEntry;
 import dev.twinlane.wire.Ticks;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
@@ -91,7 +94,7 @@ public final class LaneState {
       @Since(4) GroupStakes.Saved stakes,
       @Since(4) SignalSources.Saved signals,
       @Since(4) List<ManualEntry.Key> manualKeys,
-      @Since(6) Map<Integer, Long> symbolRevisions) {}
+      @Since(6) Map<Integer, Lineage> symbols) {}
 
   private final Listener listener;
   private final StrategyEntries strategyEntries;
@@ -101,6 +104,7 @@ public final class LaneState {
 
   public final Absences absences = new Absences();
   public final Decisions decisions = new Decisions();
+  public final EarlyHalts earlyHalts = new EarlyHalts();
   public final GroupStakes stakes = new GroupStakes();
   public final SignalSources signals = new SignalSources();
   public final ManualKeys manualKeys = new ManualKeys();
@@ -111,8 +115,8 @@ public final class LaneState {
   /** The names that were claimed for any lane. */
   public final Map<String, Entry.Claim> claims = new TreeMap<>();
 
-  /** By symbol, the revision of its last {@link ChangeEntry.Relisted}. */
-  public final Map<Integer, Long> symbolRevisions = new TreeMap<>();
+  /** By symbol, what its last {@link ChangeEntry.Relisted} says. */
+  public final Map<Integer, Lineage> symbols = new TreeMap<>();
 
   /** The entry that raised the cluster version last. */
   private Entry.Rules rules = new Entry.Rules(0, 0, "");
@@ -186,7 +190,7 @@ public final class LaneState {
       signals.load(saved.signals());
       saved.manualKeys().forEach(manualKeys::add);
       retired.addAll(saved.retired());
-      symbolRevisions.putAll(saved.symbolRevisions());
+      symbols.putAll(saved.symbols());
       changedJars.addAll(saved.changedJars());
       saved.claims().forEach(this::apply);
       saved.strategies().forEach(strategy -> add(new StrategyRecord(strategy)));
@@ -236,7 +240,7 @@ public final class LaneState {
             stakes.save(),
             signals.save(),
             manualKeys.save(),
-            new TreeMap<>(symbolRevisions));
+            new TreeMap<>(symbols));
     return () -> CODEC.toBytes(summary);
   }
 
@@ -472,7 +476,10 @@ public final class LaneState {
           .instruments()
           .forEach(
               (symbol, terms) ->
-                  symbolRevisions.merge(symbol, terms.lineage().revision(), Math::max));
+                  symbols.merge(
+                      symbol,
+                      terms.lineage(),
+                      BinaryOperator.maxBy(Comparator.comparingLong(Lineage::revision))));
     } else if (entry instanceof Entry.Claim claim) {
       claims.put(claim.name(), claim);
     } else if (entry instanceof Entry.Deploy deploy) {
@@ -512,6 +519,10 @@ public final class LaneState {
 
   private void haltOrLift(Entry entry) {
     halts = halts.with(entry, position);
+    if (entry instanceof Entry.Halt halt
+        && strategies.stream().noneMatch(one -> halt.covers(one.deployment.name()))) {
+      earlyHalts.add(halt, position);
+    }
     for (StrategyRecord strategy : strategies) {
       HaltState next = strategy.hold.with(entry, strategy.deployment.name(), position);
       if (!next.equals(strategy.hold)) {
