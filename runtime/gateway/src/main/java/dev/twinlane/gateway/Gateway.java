@@ -5,7 +5,6 @@ import dev.twinlane.gateway.serve.FeedServer;
 import dev.twinlane.gateway.serve.OperatorLinks;
 import dev.twinlane.gateway.serve.ReportServer;
 import dev.twinlane.gateway.serve.WorkerLinks;
-import dev.twinlane.gateway.session.EarlyWriter;
 import dev.twinlane.gateway.session.LoginHolder;
 import dev.twinlane.gateway.session.Schedule;
 import dev.twinlane.gateway.session.SiteContext;
@@ -41,7 +40,6 @@ public final class Gateway implements Agent {
   private final List<Schedule> schedules;
   private final List<LoginHolder> holders = new ArrayList<>();
   private final OldFills oldFills;
-  private final EarlyWriter writer;
   private final WorkerLinks workers;
   private final FeedServer feed;
   private final ReportServer reports;
@@ -69,8 +67,7 @@ public final class Gateway implements Agent {
       holders.add(new LoginHolder(context, site, usualLeader));
     }
     oldFills = new OldFills(environment, replica.proposer());
-    writer = new EarlyWriter(site, replica, holders);
-    workers = new WorkerLinks(replica, writer, clock, venues);
+    workers = new WorkerLinks(replica, clock, venues);
     feed = new FeedServer(replica, topology, clock);
     reports = new ReportServer(replica, topology);
     operators = new OperatorLinks(replica, holders, clock, venues);
@@ -83,13 +80,9 @@ public final class Gateway implements Agent {
     network.listen(GatewayControl.SERVICE, Names::mayOperate, operators);
   }
 
-  /**
-   * One round: send the early writes, apply what is committed, write and serve what that gave, and
-   * log what is new.
-   */
+  /** One round: apply what is committed, write and serve what that gave, and log what is new. */
   @Override
   public long poll(long nowNs) {
-    holders.forEach(LoginHolder::flush);
     replica.log().setPeerGoneThrough(reports.otherSiteGone() ? replica.state().position() : 0);
     inServiceNs = reports.inMaintenance().contains(site) ? inServiceNs : nowNs;
     replica.log().setFit(nowNs - inServiceNs < LoginHolder.MOVE_GAP_NS);
@@ -178,7 +171,6 @@ public final class Gateway implements Agent {
     public void onTenureEnded() {
       holders.forEach(LoginHolder::closeAll);
       workers.closeAll();
-      writer.onTenureEnded();
     }
   }
 }

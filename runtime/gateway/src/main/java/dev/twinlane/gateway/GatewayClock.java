@@ -32,6 +32,12 @@ public final class GatewayClock {
   /** A lead over the wall clock shrinks by one part in this, or each pull would count for ever. */
   private static final long DECAY = 10_000;
 
+  /** A lead is given back quickly once the venue's times have fallen short of it for this long. */
+  private static final long SUPPORT_NS = 500_000_000L;
+
+  /** By so much they may fall short, for their time on the way. */
+  private static final long SLACK_NS = 10_000_000L;
+
   /** Within this of waking, it has heard the time from the venue or the other site. */
   private static final long DOUBT_NS = 100_000_000L;
 
@@ -49,6 +55,11 @@ public final class GatewayClock {
   // What the offset would be if the last jump forward was true, and until when it may be.
   private long suspectedOffsetNs;
   private long doubtEndsNs = Long.MIN_VALUE;
+
+  // The highest offsets that the venue's times have shown, in the present span and the one before.
+  private long venueOffsetNs = Long.MAX_VALUE;
+  private long formerVenueOffsetNs = Long.MAX_VALUE;
+  private long spanEndsNs = Long.MIN_VALUE;
 
   /** What it was set by. */
   private enum Source {
@@ -138,8 +149,22 @@ public final class GatewayClock {
     }
   }
 
+  /** Hears a time of the venue's, from either site, which shows whether a pull still holds. */
+  public void onVenueTime(long venueNs) {
+    long nowNs = environment.nowNs();
+    if (venueNs == 0) {
+      return;
+    } else if (nowNs >= spanEndsNs) {
+      spanEndsNs = nowNs + SUPPORT_NS;
+      formerVenueOffsetNs = venueOffsetNs;
+      venueOffsetNs = Long.MIN_VALUE;
+    }
+    venueOffsetNs = Math.max(venueOffsetNs, venueNs - nowNs);
+  }
+
   /** Returns a timestamp of the venue, or the latest time that it can plausibly stand for. */
   public long believe(long venueNs) {
+    onVenueTime(venueNs);
     if (venueNs <= lastNs) {
       return venueNs;
     }
@@ -182,5 +207,17 @@ public final class GatewayClock {
     wallOffsetNs = measuredNs;
     sampledNs = nowNs;
     offsetNs -= Math.max(0, Math.min(offsetNs - steadyOffsetNs, elapsedNs / DECAY));
+    if (isSet() && nowNs < spanEndsNs + SUPPORT_NS) {
+      giveBackRefutedLead(Math.min(elapsedNs, 2 * SAMPLE_GAP_NS));
+    }
+  }
+
+  /** It runs at an eighth of its rate while it is ahead of both its own time and the venue's. */
+  private void giveBackRefutedLead(long elapsedNs) {
+    long shownNs = Math.max(venueOffsetNs, formerVenueOffsetNs);
+    if (shownNs < offsetNs - SLACK_NS && steadyOffsetNs < offsetNs) {
+      long floorNs = Math.max(steadyOffsetNs, shownNs + SLACK_NS);
+      offsetNs = Math.max(floorNs, offsetNs - elapsedNs * 7 / 8);
+    }
   }
 }

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Queues and late ticks, which must not let intents expire beside an open order login. */
 class FallingBehindTest {
@@ -48,7 +49,7 @@ class FallingBehindTest {
     for (int sent = 0; sent < REPLACES; sent++) {
       rig.lane.save(0, Order.Kind.NEW, 0, 100, rig.timeNs(), MAX_AGE_NS);
       rig.lane.save(0, Order.Kind.CANCEL, 1, 100, rig.timeNs(), Order.NEVER_EXPIRES);
-      runAndRenewGrant(5 * MS);
+      rig.world.runFor(5 * MS);
     }
     rig.world.runFor(50 * MS);
     assertThat(rig.market().consumed).hasSize(REPLACES);
@@ -83,6 +84,28 @@ class FallingBehindTest {
   void noReplaceExpiresIfEachOrderGetsLessThanOneARoundTrip(int orders, long gapMs) {
     assertThat(replaceInTurn(orders, gapMs))
         .isEqualTo(Map.of(Report.Type.ACCEPTED, (long) REPLACES));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSecondCancelOfAnOrderThatStaysPendingHoldsUpNoHedge(boolean replaced) {
+    rig.market().answering = false;
+    String id = replaced ? rig.resting() : rig.place(Order.Kind.NEW, "", 100);
+    String pending = replaced ? rig.place(Order.Kind.REPLACE, id, 50) : id;
+    String refused = rig.place(Order.Kind.CANCEL, id, 0);
+    rig.send("A", "9", "11=" + refused + "|41=" + pending + "|39=E|102=3|");
+    rig.save(Order.Kind.CANCEL, id, 0);
+    String hedge = rig.save(Order.Kind.NEW, "", 100);
+    rig.world.runFor(300 * MS);
+    assertThat(rig.market().consumed).extracting(one -> one.get(11)).endsWith(hedge);
+
+    rig.send(
+        "A",
+        "8",
+        "11=" + pending + (replaced ? "|41=" + id + "|150=5|151=50" : "|150=0|151=100") + "|14=0|");
+    assertThat(rig.market().consumed)
+        .last()
+        .matches(one -> one.text().contains("35=F|") && one.get(41).equals(pending));
   }
 
   @Test
@@ -199,24 +222,16 @@ class FallingBehindTest {
     for (int sent = 0; sent < REPLACES; sent++) {
       long root = OrderIds.parse(roots.get(sent % orders)).id();
       rig.lane.save(0, Order.Kind.REPLACE, root, 101 + sent, rig.timeNs(), MAX_AGE_NS);
-      runAndRenewGrant(gapMs * MS);
+      rig.world.runFor(gapMs * MS);
     }
     for (int step = 0; step < 100; step++) {
-      runAndRenewGrant(20 * MS);
+      rig.world.runFor(20 * MS);
     }
     if (rig.lane.outcomes.size() != REPLACES) {
       throw new IllegalStateException("some replaces have no outcome");
     }
     return rig.lane.outcomes.values().stream()
         .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
-  }
-
-  /** An intent that is too old at the write costs its epoch, and a real lane grants another. */
-  private void runAndRenewGrant(long durationNs) {
-    rig.world.runFor(durationNs);
-    if (rig.lane.strategy(0).released) {
-      rig.grant(0, Site.SOUTH);
-    }
   }
 
   /** For ten seconds its messages leave at half their rate, so it ends five seconds behind. */

@@ -5,6 +5,7 @@ import static dev.twinlane.gateway.Rig.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.fakes.World;
+import dev.twinlane.gateway.fix.FixValues;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.Site;
 import java.util.stream.Stream;
@@ -92,6 +93,36 @@ class GatewayClockTest {
     }
     rig.awaitLogins();
     assertThat(rig.status(Site.NORTH).timeNs()).isLessThanOrEqualTo(rig.timeNs());
+  }
+
+  @Test
+  void aTransactTimeBeyondItsMessageMovesNoClock() {
+    Rig rig = Rig.scripted("A");
+    String id = rig.resting();
+    rig.send(
+        "A",
+        "8",
+        "11="
+            + id
+            + "|150=4|14=0|151=0|60="
+            + FixValues.timestampText(rig.timeNs() + 900 * MS)
+            + "|");
+    assertThat(rig.status(Site.NORTH).timeNs() - rig.timeNs()).isLessThan(10 * MS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void bothSitesKeepAPullOnlyWhileTheVenueBearsItOut(boolean mended) {
+    Rig rig = Rig.scripted("A");
+    rig.world.node(Rig.VENUE).jumpWallClock(900);
+    rig.world.runFor(SECOND);
+    assertThat(rig.status(Site.NORTH).timeNs() - rig.timeNs()).isGreaterThan(850 * MS);
+    rig.world.node(Rig.VENUE).jumpWallClock(mended ? -900 : 0);
+    rig.world.runFor(3 * SECOND);
+    for (Site site : Site.values()) {
+      assertThat(rig.status(site).timeNs() - rig.timeNs() - (mended ? 0 : 900 * MS))
+          .isBetween(-20 * MS, 20 * MS);
+    }
   }
 
   @Test

@@ -220,8 +220,6 @@ class OrdersTest {
     rig.await(() -> rig.lane.strategy(0).isFenced());
     rig.node(Site.SOUTH).pauseFor(90 * MS);
     Order order = rig.lane.save(0, Order.Kind.NEW, 0, 100, rig.timeNs(), 80 * MS);
-    rig.await(() -> rig.lane.strategy(0).released);
-    rig.grant(0, Site.NORTH);
     String next = rig.place(Order.Kind.NEW, "", 100);
     assertThat(rig.lane.outcomes).containsEntry(FakeLane.text(order), Report.Type.CANCELLED_UNSENT);
     assertThat(venue.heard("D")).extracting(message -> message.get(11)).containsExactly(next);

@@ -143,6 +143,11 @@ final class Rig {
     return rig;
   }
 
+  static OrderSettings withProfiles(OrderSettings.Profile... profiles) {
+    return new OrderSettings(
+        OrderSettings.STANDARD.dialect(), "", Map.of(), List.of(profiles), 0, List.of(), List.of());
+  }
+
   FakeFixMarket market() {
     return venue.agent().market;
   }

@@ -23,7 +23,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One strategy at a near and a far venue, which have the same CompIDs and ticker. */
 class VenuesTest {
@@ -197,7 +196,6 @@ class VenuesTest {
   }
 
   @Test
-  @ExpectedToFail("ST2: a declared intent is in doubt only at its own venue")
   void anIdThatADivergedTwinGivesToAnotherVenueIsSentOnce() {
     Site lost = rig.login("A").holder().equals("north") ? Site.NORTH : Site.SOUTH;
     rig.grant(0, lost);

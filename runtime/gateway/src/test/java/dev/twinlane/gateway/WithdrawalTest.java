@@ -4,9 +4,13 @@ import static dev.twinlane.gateway.Rig.MS;
 import static dev.twinlane.gateway.Rig.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.gateway.OrderSettings.Profile;
+import dev.twinlane.io.ByteStream;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.Order;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -35,8 +39,22 @@ class WithdrawalTest {
     String fresh = FakeLane.text(save(LATE + 1, 100 * MS));
     rig.world.runFor(SECOND);
 
-    assertThat(rig.lane.strategy(1).released).as("the first was withdrawn").isTrue();
+    assertThat(rig.lane.strategy(1).outbox).as("the first was withdrawn").isEmpty();
+    assertThat(rig.lane.strategy(1).isFenced()).as("its epoch lasts").isTrue();
     assertThat(rig.market().consumed).extracting(order -> order.get(11)).contains(fresh);
+  }
+
+  @Test
+  void moreThanTheSocketCanQueueIsWrittenOnOneConnection() {
+    Profile bulky = new Profile(List.of("*"), 0, "A".repeat(4000), List.of());
+    Rig slow = Rig.scripted(Rig.withProfiles(bulky), "A");
+    long orders = ByteStream.MAX_BACKLOG_BYTES / 4000 + 100;
+    for (int i = 0; i < orders; i++) {
+      slow.save(Order.Kind.NEW, "", 100);
+    }
+    slow.world.network().hiccup("south.log", Rig.VENUE, 200 * MS);
+    slow.await(() -> slow.market().consumed.size() == orders);
+    assertThat(slow.session("A").heard("A")).hasSize(1);
   }
 
   private Order save(int strategy, long maxAgeNs) {

@@ -458,7 +458,7 @@ class FixClusterTest {
             .isEqualTo(new Books(held.strategy, positionsAtVenue(held.strategy), 0, 0));
       }
       assertThat(market.restingOrders()).isZero();
-      assertThat(status().keptReports()).as("reports that some lane has not acknowledged").isZero();
+      await("every lane has acknowledged its reports", () -> status().keptReports() == 0);
     }
 
     private Map<Integer, Long> positionsAtVenue(int strategy) {

@@ -8,7 +8,4 @@ public interface GatewayLog {
   GatewayState state();
 
   Proposer proposer();
-
-  /** Returns whether it has committed so lately that a further input is unlikely to be lost. */
-  boolean prompt();
 }

@@ -39,9 +39,7 @@ public final class GatewayReplica implements Agent, GatewayLog {
   /** Pulses move the feed's time on, so they come this often whatever the failure timeout. */
   private static final long PULSE_GAP_NS = 10_000_000L;
 
-  /**
-   * On an open market they come sooner, so that a successor finds a low ceiling of early writes.
-   */
+  /** On an open market they come sooner, so that a lost holder's logins are soon avoided. */
   private static final long TRADING_PULSE_GAP_NS = 4_000_000L;
 
   private static final long READING_GAP_NS = 100_000_000L;
@@ -142,11 +140,6 @@ public final class GatewayReplica implements Agent, GatewayLog {
     return proposer.joined() && state.timeNs() > 0 && proposer.stalledNs() < patienceNs / 4;
   }
 
-  @Override
-  public boolean prompt() {
-    return proposer.joined() && environment.nowNs() - pulsedNs < patienceNs / 10;
-  }
-
   /** Applies what is committed. The member then acts on that, and calls {@link #flush}. */
   @Override
   public long poll(long nowNs) {
@@ -229,6 +222,9 @@ public final class GatewayReplica implements Agent, GatewayLog {
       state.join(from, life, join);
     } else if (state.admit(from, life, Proposal.number(buffer, offset))) {
       String refusal = state.apply(from, input);
+      if (input instanceof Input.Timed timed) {
+        member.clock().onVenueTime(timed.sentNs());
+      }
       if (from == site && life == proposer.life()) {
         proposer.onApplied(refusal);
       } else if (from != site && proposer.joined() && input instanceof Input.Reading reading) {
@@ -299,15 +295,15 @@ public final class GatewayReplica implements Agent, GatewayLog {
     return pulsing ? nowNs + PULSE_GAP_NS : pulseAtNs;
   }
 
-  /** The ceiling must last until the next pulse is committed. */
+  /** Each pulse says by when the next should be committed. */
   private void pulse(long nowNs) {
     boolean hasSuccessor = state.tenure(site.other()).present();
     long gapNs = state.feed().isOpen() && hasSuccessor ? TRADING_PULSE_GAP_NS : PULSE_GAP_NS;
     long commitNs = Math.max(0, Math.min(pulsedNs - pulseSentNs, patienceNs / 10));
-    long ceilingNs = member.clock().timeNs() + Math.max(gapNs, commitNs) + commitNs;
+    long nextDueNs = member.clock().timeNs() + Math.max(gapNs, commitNs) + commitNs;
     pulseSentNs = nowNs;
     pulseAtNs = nowNs + gapNs;
-    proposer.propose(new Input.Pulse(member.reportsLogged(), ceilingNs), refusal -> onPulsed());
+    proposer.propose(new Input.Pulse(member.reportsLogged(), nextDueNs), refusal -> onPulsed());
   }
 
   /** A time in which this site could commit nothing either does not count against the other. */

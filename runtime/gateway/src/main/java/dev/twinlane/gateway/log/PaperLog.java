@@ -17,8 +17,7 @@ public final class PaperLog {
   private final Map<Site, Proposer> proposers = new EnumMap<>(Site.class);
   private final ArrayDeque<DirectBuffer> proposals = new ArrayDeque<>();
 
-  private record AtSite(GatewayState state, Proposer proposer, boolean prompt)
-      implements GatewayLog {}
+  private record AtSite(GatewayState state, Proposer proposer) implements GatewayLog {}
 
   public PaperLog(GatewayState state) {
     this.state = state;
@@ -30,7 +29,7 @@ public final class PaperLog {
     Proposer proposer = new Proposer(site, proposals::add);
     proposer.begin(LIFE);
     proposers.put(site, proposer);
-    return new AtSite(state, proposer, true);
+    return new AtSite(state, proposer);
   }
 
   /** Applies all that is proposed, and returns whether there was anything. */

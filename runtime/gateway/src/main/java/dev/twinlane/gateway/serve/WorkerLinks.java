@@ -4,7 +4,6 @@ import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.gateway.GatewayClock;
 import dev.twinlane.gateway.log.GatewayReplica;
 import dev.twinlane.gateway.log.Proposer;
-import dev.twinlane.gateway.session.EarlyWriter;
 import dev.twinlane.gateway.state.Input;
 import dev.twinlane.gateway.state.OrderBytes;
 import dev.twinlane.io.Codec;
@@ -30,7 +29,6 @@ import org.agrona.DirectBuffer;
  */
 public final class WorkerLinks implements LinkHandler {
   private final GatewayReplica replica;
-  private final EarlyWriter writer;
   private final GatewayClock clock;
   private final List<FixSettings> venues;
   private final Map<Link, VenueMessage.Login> logins = new LinkedHashMap<>();
@@ -45,11 +43,9 @@ public final class WorkerLinks implements LinkHandler {
 
   private record Fenced(Link link, long epoch) {}
 
-  public WorkerLinks(
-      GatewayReplica replica, EarlyWriter writer, GatewayClock clock, List<FixSettings> venues) {
+  public WorkerLinks(GatewayReplica replica, GatewayClock clock, List<FixSettings> venues) {
     this.venues = venues;
     this.replica = replica;
-    this.writer = writer;
     this.clock = clock;
   }
 
@@ -60,7 +56,9 @@ public final class WorkerLinks implements LinkHandler {
       MalformedException.check(submission.order.id >= 0, "an order's ID is negative");
       checkStrategy(link, submission.order.strategy);
       if (keeps(link)) {
-        writer.submit(submission.epoch, submission.order);
+        replica
+            .proposer()
+            .propose(new Input.Submit(submission.epoch, OrderBytes.of(submission.order)));
       }
       return;
     }
@@ -70,7 +68,7 @@ public final class WorkerLinks implements LinkHandler {
       if (replica.current() && !replica.proposer().busy() && clock.isSure()) {
         long dayEndedNs = replica.state().feed().dayEndedNs();
         VenueMessage.CODEC.send(
-            link, new VenueMessage.Echo(ping.sentNs(), clock.timeNs(), dayEndedNs));
+            link, new VenueMessage.Echo(ping.sentNs(), clock.timeNs(), dayEndedNs, takesDates()));
       }
     } else if (message instanceof VenueMessage.Fence fence) {
       onFence(link, fence);
@@ -78,7 +76,7 @@ public final class WorkerLinks implements LinkHandler {
       onDeclare(link, intent);
     } else if (message instanceof VenueMessage.CancelAll all) {
       checkStrategy(link, all.strategy());
-      haltsDue.add(new Input.Halt(all.strategy(), all.scope()));
+      haltsDue.add(new Input.Halt(all.strategy(), all.scope(), takesDates() ? all.asOfNs() : 0));
     } else if (message instanceof VenueMessage.Halted halted) {
       checkStrategy(link, halted.strategy());
       haltsDue.add(new Input.Halt(halted.strategy(), CancelScope.NONE));
@@ -89,6 +87,10 @@ public final class WorkerLinks implements LinkHandler {
     } else {
       throw new MalformedException("only the gateway sends an answer");
     }
+  }
+
+  private boolean takesDates() {
+    return replica.state().version() >= VenueMessage.DATES_SINCE;
   }
 
   @Override
@@ -134,7 +136,7 @@ public final class WorkerLinks implements LinkHandler {
   private void onDeclare(Link link, VenueMessage.Declare intent) {
     MalformedException.check(intent.order().length == Order.BYTES, "a declared intent is no order");
     checkStrategy(link, OrderBytes.read(intent.order()).strategy);
-    if (keeps(link)) {
+    if (keeps(link) && replica.state().mayLackWrites()) {
       replica.proposer().propose(new Input.Declare(intent.epoch(), intent.order()));
     }
   }
@@ -150,15 +152,16 @@ public final class WorkerLinks implements LinkHandler {
     if (!keeps(link)) {
       return;
     }
-    writer.propose(
-        fence.strategy(),
-        new Input.Fence(
-            login.lane(),
-            fence.strategy(),
-            fence.epoch(),
-            series,
-            fence.name(),
-            venues.stream().map(one -> one.orders().profileNumbersOf(fence.name())).toList()));
+    replica
+        .proposer()
+        .propose(
+            new Input.Fence(
+                login.lane(),
+                fence.strategy(),
+                fence.epoch(),
+                series,
+                fence.name(),
+                venues.stream().map(one -> one.orders().profileNumbersOf(fence.name())).toList()));
   }
 
   /** Closes the link, and returns false, unless there is a tenure to take what it brings. */

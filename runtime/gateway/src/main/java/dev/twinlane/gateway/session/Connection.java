@@ -262,6 +262,10 @@ abstract class Connection implements ByteStream.Handler {
     return bytes;
   }
 
+  final long backlogBytes() {
+    return stream.backlogBytes();
+  }
+
   final void flush() {
     stream.flush();
   }

@@ -1,8 +1,6 @@
 package dev.twinlane.gateway.session;
 
 import dev.twinlane.gateway.data.FixMarketData;
-import dev.twinlane.gateway.log.Proposer;
-import dev.twinlane.gateway.state.EarlyWrites;
 import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.gateway.state.Holding;
 import dev.twinlane.gateway.state.Login;
@@ -87,24 +85,6 @@ public final class LoginHolder {
     for (LoginSlot slot : slots) {
       if (slot.connection != null && slot.connection.id == connection) {
         slot.connection.onNumbered(message);
-      }
-    }
-  }
-
-  /** Returns whether it has written the request, and proposed it with that outcome. */
-  boolean writeEarly(EarlyWrites.Plan plan, long epoch, Proposer.Outcome outcome) {
-    for (LoginSlot slot : slots) {
-      if (slot.connection instanceof OrderConnection orders && orders.id == plan.connection()) {
-        return orders.writeEarly(plan.request(), epoch, outcome);
-      }
-    }
-    return false;
-  }
-
-  public void flush() {
-    for (LoginSlot slot : slots) {
-      if (slot.connection != null) {
-        slot.connection.flush();
       }
     }
   }

@@ -6,11 +6,9 @@ import dev.twinlane.gateway.fix.FixValues;
 import dev.twinlane.gateway.fix.FixWriter;
 import dev.twinlane.gateway.fix.MsgTypes;
 import dev.twinlane.gateway.fix.Tags;
-import dev.twinlane.gateway.log.Proposer;
 import dev.twinlane.gateway.session.WrittenRequests.Written;
 import dev.twinlane.gateway.state.Execution;
 import dev.twinlane.gateway.state.Input;
-import dev.twinlane.gateway.state.OrderBytes;
 import dev.twinlane.gateway.state.Outgoing;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.wire.Order;
@@ -24,8 +22,8 @@ import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongArrayQueue;
 
 /**
- * One connection of an order login. It writes what the log has numbered for it, in that order, and
- * early writes between those. It passes the venue's messages to the log in theirs.
+ * One connection of an order login. It writes what the log has numbered for it, in that order. It
+ * passes the venue's messages to the log in theirs.
  */
 final class OrderConnection extends Connection implements Arrivals.Taker<OrderConnection.Arrival> {
   private static final int MAX_FIELDS = 512;
@@ -37,8 +35,14 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
   /** A venue may leave it to the one who logged out to close the socket. */
   private static final long CLOSE_LIMIT_NS = 10_000_000L;
 
+  /** What the socket has no room for waits here, where its age is still checked. */
+  private static final long MOST_BACKLOG_BYTES = 256 << 10;
+
+  /** By so much, the clock of a venue's matching may be ahead of its session's. */
+  private static final long SKEW_NS = 5_000_000L;
+
   private final Transcript transcript;
-  private final ArrayDeque<Numbered> numbered = new ArrayDeque<>();
+  private final ArrayDeque<Outgoing> numbered = new ArrayDeque<>();
   private Arrivals<Arrival> arrivals = new Arrivals<>(1, this);
   private final WrittenRequests written = new WrittenRequests();
   private final LongArrayQueue requestTimesNs = new LongArrayQueue();
@@ -48,15 +52,6 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
 
   private long resetNs;
   private long logonNumber;
-  private long nextNumber;
-
-  // Below these, the log has been told of every early write, and has committed that.
-  private long toldBelow;
-  private long exactBelow;
-
-  /** How many of the venue's ResendRequests the log has yet to answer. */
-  private int resendsDue;
-
   private Stage stage = Stage.AWAITING_CUT;
   private long progressNs;
 
@@ -74,9 +69,6 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
   private String farewell = "";
   private boolean leaving;
   private long closeAtNs = Long.MAX_VALUE;
-
-  /** {@code number} is the message's own, plus the early writes that the log lacked at the time. */
-  private record Numbered(Outgoing message, long number) {}
 
   private enum Stage {
     AWAITING_CUT,
@@ -123,49 +115,13 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
       blank(withdrawal);
       return;
     } else if (message instanceof Outgoing.Recall recall) {
-      recalledBelow.put(recall.strategy(), nextNumber);
-      return;
-    } else if (message instanceof Outgoing.RollCall call) {
-      mark(call.number());
+      recalledBelow.put(recall.strategy(), recall.number());
       return;
     } else if (message instanceof Outgoing.Logon logon) {
-      nextNumber = logon.number();
       logonNumber = logon.number();
       arrivals = new Arrivals<>(logon.nextIncoming(), this);
     }
-    numbered.add(new Numbered(message, takesNumber(message) ? nextNumber++ : message.number()));
-  }
-
-  private static boolean takesNumber(Outgoing message) {
-    return !(message instanceof Outgoing.GapFill || message instanceof Outgoing.Resend);
-  }
-
-  private void mark(long position) {
-    long number = nextNumber;
-    toldBelow = number;
-    context
-        .proposer()
-        .propose(
-            new Input.Mark(id, number, position),
-            refusal -> exactBelow = refusal.isEmpty() ? number : exactBelow);
-  }
-
-  /** See {@link LoginHolder#writeEarly}. */
-  boolean writeEarly(Outgoing.Request request, long epoch, Proposer.Outcome outcome) {
-    boolean idle =
-        stage == Stage.OPEN && !ended() && !leaving && resendsDue == 0 && numbered.isEmpty();
-    if (!idle || isAtItsRate() || mayBeTooOld(request.intent())) {
-      return false;
-    }
-    long number = nextNumber++;
-    toldBelow = nextNumber;
-    context
-        .proposer()
-        .propose(
-            new Input.Wrote(id, number, request.id(), epoch, OrderBytes.of(request.intent())),
-            outcome);
-    write(new Numbered(request, number));
-    return true;
+    numbered.add(message);
   }
 
   /** Before the cut nothing may take the number that the GapFill is to name. */
@@ -192,18 +148,15 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
 
   @Override
   void work(long nowNs) {
-    if (stage == Stage.OPEN && toldBelow < nextNumber) {
-      mark(0);
-    }
-    boolean wrote = false;
-    while (withdrawing == 0 && !ended() && !numbered.isEmpty() && mayWrite(numbered.element())) {
+    while (withdrawing == 0
+        && !ended()
+        && !numbered.isEmpty()
+        && backlogBytes() < MOST_BACKLOG_BYTES
+        && mayWrite(numbered.element())) {
       write(numbered.remove());
-      wrote = true;
     }
     withdrawalNs = numbered.isEmpty() ? 0 : withdrawalNs;
-    if (wrote) {
-      flush();
-    }
+    flush();
     if (nowNs >= closeAtNs) {
       end(Cause.LEFT, "");
     } else if (!loggedOn() || nowNs - progressNs <= STEP_LIMIT_NS) {
@@ -219,17 +172,14 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
     }
   }
 
-  /**
-   * An order that is no longer wanted must first be declared dead in the log. A count of answers
-   * would miss any other message, so that waits until the log has its exact number.
-   */
-  private boolean mayWrite(Numbered next) {
-    if (!(next.message instanceof Outgoing.Request request)) {
-      return toldBelow == 0 || next.number < exactBelow || !takesNumber(next.message);
+  /** An order that is no longer wanted must first be declared dead in the log. */
+  private boolean mayWrite(Outgoing next) {
+    if (!(next instanceof Outgoing.Request request)) {
+      return true;
     }
     if (isAtItsRate()) {
       return false;
-    } else if (isUnwanted(request.intent(), next.number, 0)) {
+    } else if (isUnwanted(request.intent(), next.number(), 0)) {
       withdrawUnwanted();
     }
     return withdrawing == 0 && !mayBeTooOld(request.intent());
@@ -242,12 +192,14 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
   private void withdrawUnwanted() {
     IntHashSet strategies = new IntHashSet();
     withdrewNs = context.environment().nowNs();
-    for (Numbered next : numbered) {
-      if (next.message instanceof Outgoing.Request request
-          && isUnwanted(request.intent(), next.number, 2 * withdrawalNs)
+    for (Outgoing next : numbered) {
+      if (next instanceof Outgoing.Request request
+          && isUnwanted(request.intent(), next.number(), 2 * withdrawalNs)
           && strategies.add(request.intent().strategy)) {
         withdrawing++;
-        context.proposer().propose(new Input.Withdraw(id, request.intent().strategy, next.number));
+        context
+            .proposer()
+            .propose(new Input.Withdraw(id, request.intent().strategy, next.number()));
       }
     }
   }
@@ -257,32 +209,28 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
     withdrawing--;
     withdrawalNs = context.environment().nowNs() - withdrewNs;
     for (int left = numbered.size(); left > 0; left--) {
-      Numbered next = numbered.remove();
+      Outgoing next = numbered.remove();
       boolean dead =
-          next.number >= withdrawal.number()
-              && next.message instanceof Outgoing.Request request
+          next.number() >= withdrawal.number()
+              && next instanceof Outgoing.Request request
               && request.intent().strategy == withdrawal.strategy();
-      numbered.add(
-          dead
-              ? new Numbered(
-                  new Outgoing.Said(next.number, Outgoing.Word.HEARTBEAT, ""), next.number)
-              : next);
+      numbered.add(dead ? new Outgoing.Said(next.number(), Outgoing.Word.HEARTBEAT, "") : next);
     }
   }
 
-  private void write(Numbered next) {
-    Outgoing message = next.message;
+  private void write(Outgoing message) {
     if (message instanceof Outgoing.Resend resend) {
       writeAgain(resend);
       return;
     }
     try {
       FixWriter encoded = encode(message);
-      byte[] bytes = write(encoded, next.number);
+      byte[] bytes = write(encoded, message.number());
       if (message instanceof Outgoing.Request request) {
         requestTimesNs.addLong(context.environment().nowNs());
-        transcript.onSent(request.id(), next.number, bytes);
-        written.add(new Written(next.number, encoded, request.intent(), context.clock().timeNs()));
+        transcript.onSent(request.id(), request.number(), bytes);
+        written.add(
+            new Written(request.number(), encoded, request.intent(), context.clock().timeNs()));
       }
     } catch (MalformedException e) {
       end(Cause.NEEDS_OPERATOR, String.valueOf(e.getMessage()));
@@ -321,7 +269,7 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
 
   private void fillGap(long from, long end) {
     if (from < end) {
-      write(new Numbered(new Outgoing.GapFill(from, end), from));
+      write(new Outgoing.GapFill(from, end));
     }
   }
 
@@ -460,12 +408,9 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
     if (stage == Stage.AWAITING_CUT && from < logonNumber) {
       cut(from);
     } else if (stage == Stage.OPEN) {
-      resendsDue++;
       context
           .proposer()
-          .propose(
-              new Input.Resend(id, from, message.count(Tags.END_SEQ_NO), !arrivals.hasGap()),
-              refusal -> resendsDue--);
+          .propose(new Input.Resend(id, from, message.count(Tags.END_SEQ_NO), !arrivals.hasGap()));
     } else {
       end(Cause.BROKEN, "the venue asked for our messages from " + from + " again");
     }
@@ -499,7 +444,10 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
               repeated ? Tags.ORIG_SENDING_TIME : Tags.SENDING_TIME,
               0,
               context.clock().timeNs());
-      long timeNs = time(message, Tags.TRANSACT_TIME, sentNs, sentNs);
+      long namedNs = time(message, Tags.TRANSACT_TIME, sentNs, sentNs);
+      // Nothing happens after the message that tells of it.
+      long latestNs = Math.max(sentNs, context.clock().timeNs());
+      long timeNs = namedNs - latestNs > SKEW_NS ? latestNs : namedNs;
       Optional<Execution> execution =
           ReportMapping.concernsOrders(message.type())
               ? Optional.of(context.reports().decode(message::text, raw(), timeNs, transcript))

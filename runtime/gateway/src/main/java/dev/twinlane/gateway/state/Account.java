@@ -1,6 +1,8 @@
 package dev.twinlane.gateway.state;
 
+import dev.twinlane.io.Since;
 import dev.twinlane.io.Site;
+import dev.twinlane.wire.CancelScope;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.VenueMessage;
@@ -14,6 +16,8 @@ import java.util.TreeSet;
 
 /** One strategy's epoch, its tracks, and its orders that are not finished. */
 final class Account {
+  private static final int PRUNED_EVERY = 256;
+
   final int strategy;
 
   /** By venue, as far as it has used them. */
@@ -43,6 +47,9 @@ final class Account {
   /** The intents that a leg which is yet to come may belong to. */
   private final TreeSet<Long> firsts = new TreeSet<>();
 
+  /** The intents that a later leg has followed. Some may be finished. */
+  private final TreeSet<Long> followed = new TreeSet<>();
+
   /** The last of this epoch's intents that came too late. Its legs share that fate. */
   private long lateId = -1;
 
@@ -67,7 +74,8 @@ final class Account {
       long lateId,
       List<StrategyTrack.Saved> tracks,
       Site site,
-      InheritedIntents.Saved inherited) {}
+      InheritedIntents.Saved inherited,
+      @Since(2) List<Long> followed) {}
 
   Account(int strategy) {
     this.strategy = strategy;
@@ -85,6 +93,7 @@ final class Account {
     gaveBack = saved.gaveBack;
     firsts.addAll(saved.firsts);
     lateId = saved.lateId;
+    followed.addAll(saved.followed);
     site = saved.site;
     inherited = new InheritedIntents(saved.inherited);
     saved.tracks.forEach(track -> tracks.add(new StrategyTrack(this, track)));
@@ -104,7 +113,8 @@ final class Account {
         lateId,
         tracks.stream().map(StrategyTrack::saved).toList(),
         site,
-        inherited.saved());
+        inherited.saved(),
+        List.copyOf(followed));
   }
 
   /** A cancel or a replace has the symbol of its order, and so its track. */
@@ -148,6 +158,28 @@ final class Account {
     if (firstId != lateId) {
       trackOf(intent).queue.add(intent, firstId, bytes, timeNs);
     }
+  }
+
+  void onLaterLeg(Order leg) {
+    if (followed.add(leg.id - 1) && followed.size() % PRUNED_EVERY == 0) {
+      followed.removeIf(
+          id -> !orders.containsKey(id) && tracks.stream().noneMatch(one -> one.queue.holds(id)));
+    }
+  }
+
+  /** See {@link CancelScope#takes}. */
+  boolean isTaken(LiveOrder order, CancelScope scope, long untilNs) {
+    return scope.takes(order.root, followed.contains(order.root.id), untilNs);
+  }
+
+  boolean hasQueuedCausedBy(long timeNs) {
+    return tracks.stream()
+        .anyMatch(
+            track ->
+                track
+                    .queue
+                    .newestFirst()
+                    .anyMatch(one -> OrderBytes.read(one.intent()).causeTimeNs <= timeNs));
   }
 
   /** All that its emitter sent before this is logged too. */

@@ -14,11 +14,8 @@ import dev.twinlane.io.Site;
  */
 record EarlyWriteLicence(
     long connection, Site site, long exactBelow, long seenPosition, long ceilingNs) {
-  /** Less than any failover takes, so that a lost site's strategies do not return to its login. */
-  private static final long GRACE_NS = 25_000_000L;
-
   boolean hasLapsed(long timeNs) {
-    return timeNs > ceilingNs + GRACE_NS;
+    return timeNs > ceilingNs + Login.PULSE_GRACE_NS;
   }
 
   EarlyWriteLicence movedTo(long number, long position) {

@@ -2,64 +2,24 @@ package dev.twinlane.gateway.state;
 
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.Order;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Lets a holder write its own site's intents at once, and log them afterwards. The lanes' logs
- * already have them, so all that a lost holder takes with it is which of them it wrote. {@link
- * LostWriteCounts} finds that.
+ * Follows a holder of release 0.4, which writes its own site's intents at once and logs them
+ * afterwards. {@link LostWriteCounts} finds what such a holder takes with it when it is lost. This
+ * release writes only what is logged, and asks for no licence.
  */
-public final class EarlyWrites {
+final class EarlyWrites {
   /** The most that one connection has written and the log lacks. */
-  public static final int MOST_UNLOGGED = 256;
+  static final int MOST_UNLOGGED = 256;
 
   private final GatewayState state;
   private final Book book;
   private final Router router;
-  private final Effects effects;
 
-  /** A request that lacks only its number, and the connection that may write it now. */
-  public record Plan(long connection, int venue, Outgoing.Request request) {}
-
-  EarlyWrites(GatewayState state, Book book, Router router, Effects effects) {
+  EarlyWrites(GatewayState state, Book book, Router router) {
     this.state = state;
     this.book = book;
     this.router = router;
-    this.effects = effects;
-  }
-
-  /**
-   * Returns how a site may write an intent, or null if the log must decide. It changes nothing.
-   *
-   * @param unlogged how many early writes of the site are on their way to the log
-   */
-  public @Nullable Plan plan(Site site, long epoch, Order intent, int unlogged) {
-    Account account = book.knownAccount(intent.strategy);
-    if (account == null
-        || account.epoch != epoch
-        || account.right != Account.Right.TRADING
-        || account.site != site
-        || account.hasQueued()) {
-      return null;
-    }
-    StrategyTrack track = account.peekTrackOf(intent);
-    LiveOrder order = account.orders.get(intent.rootId);
-    if (intent.id <= track.seenId
-        || (order != null && !order.requests.isEmpty())
-        || router.objection(track, intent, order) != null) {
-      return null;
-    }
-    Login login = router.loginFor(track, intent, order);
-    if (login == null
-        || login.licence == null
-        || login.licence.site() != site
-        || intent.causeTimeNs > login.licence.ceilingNs()
-        || !login.throttle.hasRoomBehind(unlogged)) {
-      return null;
-    }
-    String id = account.clientOrderId(intent);
-    LiveOrder subject = order == null ? new LiveOrder(intent, id, account.name, login) : order;
-    return new Plan(login.licence.connection(), track.venue, subject.request(0, id, intent));
   }
 
   /** Takes what concerns a licence, which outlasts a connection that the log has ended. */
@@ -104,17 +64,6 @@ public final class EarlyWrites {
             wrote.number(), wrote.id(), wrote.order(), wrote.epoch(), state.timeNs()));
     Order intent = OrderBytes.read(wrote.order());
     book.account(intent.strategy).onWrittenEarly(intent);
-  }
-
-  /** Asks each holder that may still be writing for a fenced account to say that it has stopped. */
-  void callRoll(Account account) {
-    for (Login login : state.logins()) {
-      if (login.licence != null
-          && !account.inherited.doubtful.isEmpty()
-          && (account.inherited.tradedAt(login.licence.site()) || awaitsUndeclared(account))) {
-        effects.onNumbered(login.licence.connection(), new Outgoing.RollCall(state.position()));
-      }
-    }
   }
 
   /** Returns whether an account's {@code FENCED} must wait. */

@@ -152,7 +152,7 @@ public final class GatewayState {
     book = new Book(saved.book, logins, effects);
     router = new Router(this, book, saved.ownCancels, effects);
     answers = new Answers(this, book, router, effects);
-    earlyWrites = new EarlyWrites(this, book, router, effects);
+    earlyWrites = new EarlyWrites(this, book, router);
     counts = new LostWriteCounts(this, book, router, answers, effects, saved.counts);
     strays = new Strays(this, book, router);
   }
@@ -186,6 +186,10 @@ public final class GatewayState {
   /** Returns the cluster version, which fixes what may be logged and how it is applied. */
   public int version() {
     return version.number;
+  }
+
+  boolean isAtLeast4() {
+    return version.number >= 4;
   }
 
   private void raiseVersion(int number, String release) {
@@ -255,7 +259,16 @@ public final class GatewayState {
     return Objects.requireNonNull(logins.get(name));
   }
 
-  public EarlyWrites earlyWrites() {
+  /**
+   * Returns whether a holder may have written {@linkplain EarlyWrites early} what is not logged.
+   */
+  public boolean mayLackWrites() {
+    return !isAtLeast4()
+        || !counts.isEmpty()
+        || logins.values().stream().anyMatch(login -> login.licence != null);
+  }
+
+  EarlyWrites earlyWrites() {
     return earlyWrites;
   }
 
@@ -396,8 +409,8 @@ public final class GatewayState {
     } else if (input instanceof Input.Submit submit) {
       router.submit(submit);
     } else if (input instanceof Input.Pulse pulse) {
-      earlyWrites.raiseCeiling(site, pulse.ceilingNs());
-      onPulse(pulse);
+      earlyWrites.raiseCeiling(site, pulse.nextDueNs());
+      onPulse(site, pulse);
     } else if (input instanceof Input.Fence fence) {
       router.fence(site, fence);
     } else if (input instanceof Input.Declare intent) {
@@ -446,11 +459,14 @@ public final class GatewayState {
     book.unfinished().filter(one -> one.login == login).forEach(router::doom);
   }
 
-  private void onPulse(Input.Pulse pulse) {
+  private void onPulse(Site site, Input.Pulse pulse) {
     reports.dropBelow(pulse.reportsLogged());
     long readUpToNs = timeNs;
     boolean anyUnheard = logins.values().stream().anyMatch(login -> login.isUnheard(timeNs));
     for (Login login : logins.values()) {
+      if (isAtLeast4() && login.holding().isAt(site)) {
+        login.pulseDueNs = Math.max(timeNs, pulse.nextDueNs());
+      }
       answers.query(login);
       login.onTime(timeNs, feed.isOpen(), anyUnheard);
       readUpToNs = Math.min(readUpToNs, login.readUpToNs());
@@ -475,7 +491,7 @@ public final class GatewayState {
     } else if (input instanceof Input.CloseDay close) {
       return closeDay(close.day(), close.byCalendar());
     } else if (input instanceof Input.Settle settle) {
-      return counts.settle(settle.clientOrderId(), settle.accepted());
+      return settle(settle.clientOrderId(), settle.accepted());
     } else if (input instanceof Input.Restart restart) {
       return restart(restart);
     } else if (input instanceof Input.Finalize order) {
@@ -487,6 +503,23 @@ public final class GatewayState {
       return refusal;
     }
     throw new IllegalArgumentException("no rule applies " + input);
+  }
+
+  /** A settled request overtakes no earlier one that may yet have to be sent again. */
+  private String settle(String id, boolean accepted) {
+    LiveOrder order = book.find(id);
+    LiveOrder.Request request = order == null ? null : order.awaited(id);
+    if (!isAtLeast4()
+        || order == null
+        || request == null
+        || !order.login.mayLoseOneBefore(request.number(), order.root.strategy)) {
+      return counts.settle(id, accepted);
+    }
+    StrategyTrack track = book.trackOf(order);
+    long answeredId = track.answeredId;
+    String refusal = counts.settle(id, accepted);
+    track.answeredId = answeredId;
+    return refusal;
   }
 
   /** A new incoming number may skip reports, so only a cancel can show which orders still rest. */
@@ -624,7 +657,7 @@ public final class GatewayState {
     } else if (news instanceof Input.Throttled) {
       login.throttle.onExceeded(timeNs);
     } else if (news instanceof Input.Withdraw withdraw) {
-      router.giveBack(login.withdraw(withdraw.strategy(), withdraw.number()));
+      router.onWithdrawn(withdraw.number(), login.withdraw(withdraw.strategy(), withdraw.number()));
     } else if (news instanceof Input.Disconnect end && end.stop()) {
       login.stop(end.problem());
     } else if (news instanceof Input.Disconnect end) {

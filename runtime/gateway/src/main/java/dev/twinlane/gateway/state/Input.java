@@ -2,10 +2,12 @@ package dev.twinlane.gateway.state;
 
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.io.Codec;
+import dev.twinlane.io.Since;
 import dev.twinlane.io.Tag;
 import dev.twinlane.io.Versions;
 import dev.twinlane.wire.CancelScope;
 import dev.twinlane.wire.Instrument;
+import dev.twinlane.wire.VenueMessage;
 import java.util.List;
 import java.util.Optional;
 
@@ -49,10 +51,10 @@ public sealed interface Input {
   /**
    * Shows that a site lives, and moves time on. Every lane has logged the reports below a number.
    *
-   * @param ceilingNs see {@link EarlyWriteLicence#ceilingNs}
+   * @param nextDueNs by when its next pulse should be logged
    */
   @Tag(3)
-  record Pulse(long reportsLogged, long ceilingNs) implements Input {}
+  record Pulse(long reportsLogged, long nextDueNs) implements Input {}
 
   /** What a site's clock reads, for the other site's. See {@link GatewayClock#onReading}. */
   @Tag(4)
@@ -75,9 +77,21 @@ public sealed interface Input {
   @Tag(18)
   record Declare(long epoch, byte[] order) implements Input {}
 
-  /** Gives back a strategy's queue, and perhaps cancels its resting orders. */
+  /**
+   * Gives back a strategy's queue, and perhaps cancels its resting orders.
+   *
+   * @param asOfNs see {@link VenueMessage.CancelAll#asOfNs}
+   */
   @Tag(12)
-  record Halt(int strategy, CancelScope cancels) implements Input {}
+  record Halt(int strategy, CancelScope cancels, @Since(2) long asOfNs) implements Input {
+    public Halt(int strategy, CancelScope cancels) {
+      this(strategy, cancels, 0);
+    }
+
+    long untilNs(long timeNs) {
+      return new VenueMessage.CancelAll(strategy, cancels, asOfNs).untilNs(timeNs);
+    }
+  }
 
   /** A member has found on its disk a fill that a bust is waiting for. */
   @Tag(19)
@@ -109,6 +123,11 @@ public sealed interface Input {
     long connection();
   }
 
+  /** News that shows what the venue's clock read. */
+  interface Timed {
+    long sentNs();
+  }
+
   /** The venue has named the first number that it has not consumed. */
   @Tag(22)
   record Cut(long connection, long firstUnconsumed) implements OnConnection {}
@@ -126,7 +145,7 @@ public sealed interface Input {
   @Tag(24)
   record Received(
       long connection, long number, long next, long sentNs, Optional<Execution> execution)
-      implements OnConnection {}
+      implements OnConnection, Timed {}
 
   /** The venue has echoed, and all that it sent before that is logged. */
   @Tag(25)
@@ -146,7 +165,7 @@ public sealed interface Input {
 
   /** All that the venue sent on a data connection up to a time of its clock is logged. */
   @Tag(29)
-  record Heard(long connection, long sentNs) implements OnConnection {}
+  record Heard(long connection, long sentNs) implements OnConnection, Timed {}
 
   /** A data connection has begun to leave out ticks. */
   @Tag(30)
@@ -170,7 +189,7 @@ public sealed interface Input {
   @Tag(33)
   record Throttled(long connection) implements OnConnection {}
 
-  /** An intent that the holder has written {@linkplain EarlyWrites early}. */
+  /** An intent that a holder of release 0.4 has written {@linkplain EarlyWrites early}. */
   @Tag(38)
   record Wrote(long connection, long number, String id, long epoch, byte[] order)
       implements OnConnection {}

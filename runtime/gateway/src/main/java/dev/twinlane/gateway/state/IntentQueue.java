@@ -1,9 +1,13 @@
 package dev.twinlane.gateway.state;
 
 import dev.twinlane.wire.Order;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** The intents of a {@link StrategyTrack} that have no number yet. They get theirs in order. */
 final class IntentQueue {
@@ -15,18 +19,19 @@ final class IntentQueue {
 
   private final TreeMap<Long, Queued> intents = new TreeMap<>();
   private long pressedAtNs = NEVER;
-  private int urgent;
+  private int newOrders;
 
-  /** No intent expires before this. */
-  private long expiryNs = NEVER;
+  /** Those that can expire, the soonest first. */
+  private final TreeSet<Queued> expiring =
+      new TreeSet<>(Comparator.comparingLong(Queued::expiryNs).thenComparingLong(Queued::id));
 
   /** Whether it has waited so long that only its emitter can say if it may still go. */
   boolean stale;
 
   /** {@code firstId} is that of its first leg, or its own. */
   record Queued(long id, long firstId, byte[] intent, long sinceNs, long expiryNs) {
-    private int urgency() {
-      return expiryNs == NEVER ? 1 : 0;
+    private boolean isNew() {
+      return OrderBytes.read(intent).kind == Order.Kind.NEW;
     }
   }
 
@@ -67,7 +72,22 @@ final class IntentQueue {
 
   /** Returns whether it holds a cancel, a hedge, or a leg whose first may have gone. */
   boolean isUrgent() {
-    return urgent > 0;
+    return intents.size() > expiring.size();
+  }
+
+  boolean hasNewOrders() {
+    return newOrders > 0;
+  }
+
+  Stream<Queued> newestFirst() {
+    return Stream.iterate(
+            intents.lastEntry(), Objects::nonNull, one -> intents.lowerEntry(one.getKey()))
+        .map(Map.Entry::getValue);
+  }
+
+  /** Returns a time before which no intent expires. */
+  long expiryNs() {
+    return expiring.isEmpty() ? NEVER : expiring.first().expiryNs;
   }
 
   void add(Order intent, long firstId, byte[] bytes, long timeNs) {
@@ -85,13 +105,16 @@ final class IntentQueue {
 
   private void put(Queued intent) {
     intents.put(intent.id, intent);
-    urgent += intent.urgency();
-    expiryNs = Math.min(expiryNs, intent.expiryNs);
+    newOrders += intent.isNew() ? 1 : 0;
+    if (intent.expiryNs != NEVER) {
+      expiring.add(intent);
+    }
   }
 
   void remove(Queued intent) {
     intents.remove(intent.id);
-    urgent -= intent.urgency();
+    expiring.remove(intent);
+    newOrders -= intent.isNew() ? 1 : 0;
     if (isEmpty()) {
       clear();
     }
@@ -99,12 +122,15 @@ final class IntentQueue {
 
   /** Removes what has passed its age limit behind an intent that must wait, and returns it. */
   List<Queued> takeExpired(long timeNs) {
-    if (timeNs <= expiryNs) {
+    if (timeNs <= expiryNs()) {
       return List.of();
     }
-    List<Queued> expired = intents.values().stream().filter(one -> timeNs > one.expiryNs).toList();
+    List<Queued> expired =
+        expiring.stream()
+            .takeWhile(one -> timeNs > one.expiryNs)
+            .sorted(Comparator.comparingLong(Queued::id))
+            .toList();
     expired.forEach(this::remove);
-    expiryNs = intents.values().stream().mapToLong(Queued::expiryNs).min().orElse(NEVER);
     return expired;
   }
 
@@ -117,9 +143,9 @@ final class IntentQueue {
 
   void clear() {
     intents.clear();
-    urgent = 0;
+    expiring.clear();
+    newOrders = 0;
     pressedAtNs = NEVER;
-    expiryNs = NEVER;
     stale = false;
   }
 }

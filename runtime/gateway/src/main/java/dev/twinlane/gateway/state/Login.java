@@ -1,9 +1,11 @@
 package dev.twinlane.gateway.state;
 
+import dev.twinlane.io.Since;
 import dev.twinlane.io.Site;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -21,6 +23,12 @@ public final class Login {
   private static final long SLOW_NS = 400_000_000L;
   private static final long ECHO_LOST_NS = 2_000_000_000L;
   private static final long DELAY_REMEMBERED_NS = 10_000_000_000L;
+
+  /** Less than any failover takes, so that a lost site's strategies do not return to its login. */
+  static final long PULSE_GRACE_NS = 25_000_000L;
+
+  /** So many cancels in bulk may be under way, ahead of other strategies' orders. */
+  static final int WINDOW = 512;
 
   /** By their numbers. */
   final TreeMap<Long, AwaitedRequest> unanswered = new TreeMap<>();
@@ -79,6 +87,9 @@ public final class Login {
   /** Whether it has not been open since its numbers were reset. */
   private boolean unused;
 
+  /** By when its holder's next pulse should be logged, or 0 before the first. */
+  long pulseDueNs;
+
   record Saved(
       int venue,
       Holding holding,
@@ -100,7 +111,8 @@ public final class Login {
       long reportedNs,
       boolean unused,
       Throttle.Saved throttle,
-      Optional<EarlyWriteLicence> licence) {}
+      Optional<EarlyWriteLicence> licence,
+      @Since(2) long pulseDueNs) {}
 
   Login(int venue, String name, Effects effects) {
     this.venue = venue;
@@ -130,6 +142,7 @@ public final class Login {
     reportDelayNs = saved.reportDelayNs;
     reportedNs = saved.reportedNs;
     unused = saved.unused;
+    pulseDueNs = saved.pulseDueNs;
     licence = saved.licence.orElse(null);
     throttle = new Throttle(saved.throttle);
   }
@@ -156,7 +169,8 @@ public final class Login {
         reportedNs,
         unused,
         throttle.saved(),
-        Optional.ofNullable(licence));
+        Optional.ofNullable(licence),
+        pulseDueNs);
   }
 
   public String name() {
@@ -190,6 +204,25 @@ public final class Login {
   /** Returns whether its rate holds ordinary orders back. */
   public boolean isThrottled() {
     return !throttle.hasRoom(false);
+  }
+
+  /** Returns whether a request that gets a number now is likely to be written. */
+  boolean isAttended(long timeNs) {
+    return holding.isOpen() && (pulseDueNs == 0 || timeNs <= pulseDueNs + PULSE_GRACE_NS);
+  }
+
+  /**
+   * Returns whether the venue is a window behind. A request that it never answers counts briefly.
+   */
+  boolean isCrowded(long timeNs) {
+    Map.Entry<Long, AwaitedRequest> behind = unanswered.floorEntry(nextOutgoing - WINDOW);
+    return behind != null && timeNs - behind.getValue().request().sentNs() < STALLED_NS;
+  }
+
+  /** Returns whether a takeover may yet find one of a strategy's earlier requests dead. */
+  boolean mayLoseOneBefore(long number, int strategy) {
+    return unanswered.subMap(Math.min(consumedBelow, number), number).values().stream()
+        .anyMatch(one -> one.order().root.strategy == strategy && !one.request().isOwn());
   }
 
   public int unansweredCount() {
@@ -261,6 +294,7 @@ public final class Login {
    */
   void connect(Site site, long connection, boolean resetFlag) {
     holding = holding.claimed(name(), site, connection);
+    pulseDueNs = 0;
     if (unused && resetFlag) {
       countFrom(1, 1);
     } else {

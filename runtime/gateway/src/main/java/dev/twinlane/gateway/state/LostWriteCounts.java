@@ -60,6 +60,10 @@ final class LostWriteCounts {
     return counts.stream().map(LostWriteCount::saved).toList();
   }
 
+  boolean isEmpty() {
+    return counts.isEmpty() && book.parking.isEmpty();
+  }
+
   /** Ends any licence of a login without its holder's word. Each suspect needs a new epoch. */
   void onLost(Login login) {
     EarlyWriteLicence licence = login.licence;
@@ -301,6 +305,9 @@ final class LostWriteCounts {
   }
 
   private List<Doubt> doubts(Account account) {
+    if (counts.isEmpty()) {
+      return List.of();
+    }
     List<Doubt> doubts = new ArrayList<>();
     for (byte[] bytes : account.inherited.doubtful.values()) {
       Order intent = OrderBytes.read(bytes);
@@ -330,6 +337,9 @@ final class LostWriteCounts {
   /** Reports an outcome on an operator's word, and sends nothing again. Returns a refusal. */
   String settle(String id, boolean accepted) {
     for (Doubt doubt : doubts().filter(one -> one.id().equals(id)).toList()) {
+      if (state.isAtLeast4() && state.timeNs() - doubt.sinceNs() <= Answers.OVERDUE_NS) {
+        return id + " came into doubt a moment ago, and the venue may yet answer";
+      }
       adopt(doubt.account, doubt.intent, state.login(doubt.count.login));
       doubt.count.logged.add(id);
     }

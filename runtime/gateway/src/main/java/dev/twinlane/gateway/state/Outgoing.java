@@ -3,10 +3,7 @@ package dev.twinlane.gateway.state;
 import dev.twinlane.wire.Order;
 import java.util.List;
 
-/**
- * A message that has its number. It is written only on the connection that it is for, and its
- * number moves only for an {@linkplain EarlyWrites early write} before it.
- */
+/** A message that has its number. It is written only on the connection that it is for. */
 public sealed interface Outgoing {
   long number();
 
@@ -43,9 +40,6 @@ public sealed interface Outgoing {
    * end}.
    */
   record Resend(long number, long end, List<Long> requests) implements Outgoing {}
-
-  /** Is no message: the holder is to {@linkplain Input.Mark mark} that it has seen a position. */
-  record RollCall(long number) implements Outgoing {}
 
   /** See {@link Word}. */
   record Said(long number, Word word, String argument) implements Outgoing {}

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Router {
   /** After this a queue goes back to its emitter, where halts and leases can reach it. */
-  private static final long LONGEST_WAIT_NS = 1_000_000_000L;
+  static final long LONGEST_WAIT_NS = 1_000_000_000L;
 
   private static final Comparator<StrategyTrack> WHOSE_TURN =
       Comparator.comparing((StrategyTrack one) -> !one.queue.isUrgent())
@@ -35,6 +35,7 @@ final class Router {
   private final GatewayState state;
   private final Book book;
   private final Effects effects;
+  private final StuckChanges stuck;
   private final TreeSet<Integer> waiting = new TreeSet<>();
   private long ownCancels;
   private long turns;
@@ -46,6 +47,7 @@ final class Router {
     this.book = book;
     this.ownCancels = ownCancels;
     this.effects = effects;
+    stuck = new StuckChanges(state);
     book.accounts().stream().filter(Account::waits).forEach(one -> waiting.add(one.strategy));
     turns = book.tracks().mapToLong(one -> one.turn).max().orElse(0);
     book.unfinished()
@@ -72,7 +74,6 @@ final class Router {
       account.right = Account.Right.FENCING;
       account.clearQueues();
       state.counts().onFence(account);
-      state.earlyWrites().callRoll(account);
       state.counts().bookParked(account);
       advance(account);
     }
@@ -88,6 +89,9 @@ final class Router {
           "dropped " + account.clientOrderId(intent) + ", which is not its strategy's newest ID");
       return;
     }
+    if (intent.linked && state.isAtLeast4()) {
+      account.onLaterLeg(intent);
+    }
     account.enqueue(intent, submit.order(), state.timeNs());
     advance(account);
   }
@@ -99,11 +103,17 @@ final class Router {
   void halt(Input.Halt halt) {
     Account account = book.account(halt.strategy());
     account.inherited.onCancel(halt.cancels());
-    if (account.hasQueued() && halt.cancels() != CancelScope.QUOTES) {
+    long untilNs = halt.untilNs(state.timeNs());
+    boolean queued = untilNs == 0 ? account.hasQueued() : account.hasQueuedCausedBy(untilNs);
+    if (queued && halt.cancels() != CancelScope.QUOTES) {
       revoke(account);
     }
     account.orders.values().stream()
-        .filter(order -> halt.cancels().covers(order.root))
+        .filter(
+            order ->
+                state.isAtLeast4()
+                    ? !order.doomed && account.isTaken(order, halt.cancels(), untilNs)
+                    : halt.cancels().covers(order.root))
         .forEach(this::doom);
   }
 
@@ -133,19 +143,47 @@ final class Router {
   /** Takes back requests that the venue will never consume. Their IDs stay unused. */
   void giveBack(List<AwaitedRequest> dead) {
     for (AwaitedRequest one : dead) {
-      LiveOrder order = one.order();
-      LiveOrder.Request request = one.request();
-      book.stopAwaiting(order, request);
-      if (request.kind() == Order.Kind.NEW) {
-        order.leavesQuantity = 0;
-        book.forget(order);
-      }
-      if (!request.isOwn()) {
-        book.trackOf(order).refusals.removeIf(later -> later.id() > request.intentId());
-        revoke(book.accountOf(order));
+      takeBack(one.order(), one.request());
+      if (!one.request().isOwn()) {
+        revoke(book.accountOf(one.order()));
       }
     }
     dead.forEach(one -> onSettled(one.order()));
+  }
+
+  /**
+   * Takes back one track's unwritten requests. The one with the number was too old. The others
+   * return to their queue if they can, since a new epoch would make them older still.
+   */
+  void onWithdrawn(long number, List<AwaitedRequest> dead) {
+    if (!state.isAtLeast4() || dead.isEmpty() || dead.get(0).request().number() != number) {
+      giveBack(dead);
+      return;
+    }
+    StrategyTrack track = book.trackOf(dead.get(0).order());
+    List<Unwritten> unwritten = Unwritten.toQueueAgain(track, dead, state.timeNs());
+    if (unwritten.isEmpty()) {
+      giveBack(dead);
+      return;
+    }
+    dead.forEach(one -> takeBack(one.order(), one.request()));
+    unwritten.forEach(one -> one.addTo(track.queue));
+    IntentQueue.Queued late = track.queue.first();
+    track.queue.remove(late);
+    onLate(track.account, late.id());
+    dead.forEach(one -> onSettled(one.order()));
+  }
+
+  private void takeBack(LiveOrder order, LiveOrder.Request request) {
+    book.stopAwaiting(order, request);
+    if (request.kind() == Order.Kind.NEW) {
+      order.leavesQuantity = 0;
+      book.forget(order);
+    }
+    if (!request.isOwn()) {
+      long id = request.intentId();
+      book.trackOf(order).refusals.removeIf(later -> later.id() > id);
+    }
   }
 
   /** Gives each queue that waits one intent's turn at a time, the urgent ones first. */
@@ -189,9 +227,10 @@ final class Router {
     track.queue.stale |=
         overNs > Throttle.WINDOW_NS
             || (overNs > 0 && state.loginsAt(track.venue).stream().noneMatch(Login::isThrottled));
-    // A new epoch would interrupt the other venues, so there it is put off until the queue can
-    // move.
-    if (track.queue.stale && state.venues().size() == 1) {
+    // A new epoch would interrupt what still trades, so it is put off until the queue can move.
+    if (track.queue.stale
+        && state.venues().size() == 1
+        && !(state.isAtLeast4() && state.takesOrders())) {
       revoke(track.account);
     }
   }
@@ -233,6 +272,16 @@ final class Router {
     }
 
     LiveOrder order = account.orders.get(intent.rootId);
+    if (order != null && state.isAtLeast4()) {
+      StuckChanges.Obstacle obstacle = stuck.toStepAsideFor(track, intent, order);
+      if (obstacle != null) {
+        boolean ends = obstacle.ends(account, order, intent);
+        if (ends) {
+          doom(order);
+        }
+        return refuse(track, head, new Objection(Reason.NONE, obstacle.words(ends)));
+      }
+    }
     boolean chained = order != null && !order.requests.isEmpty();
     // Some venues refuse a change to an order that is pending, so it waits while it can afford to.
     if (order != null && chained && !(track.queue.isPressed(state.timeNs()) && order.mayChain())) {
@@ -240,14 +289,12 @@ final class Router {
     }
     Objection objection = objection(track, intent, order);
     if (objection != null) {
-      return track.refusals.add(
-          new StrategyTrack.Refusal(
-              head.id(), head.intent(), account.epoch, objection.reason, objection.words));
+      return refuse(track, head, objection);
     }
     Login login = loginFor(track, intent, order);
     if (login == null) {
       return false;
-    } else if (track.queue.stale) {
+    } else if (track.queue.stale && needsItsEmittersWord(track, intent)) {
       revoke(account);
       return false;
     }
@@ -261,8 +308,22 @@ final class Router {
     return true;
   }
 
+  /** Neither a halt nor a lease takes a cancel, so that would only come back. */
+  private boolean needsItsEmittersWord(StrategyTrack track, Order head) {
+    return !state.isAtLeast4()
+        || (head.kind != Order.Kind.CANCEL
+            && track.queue.waitedNs(state.timeNs()) > LONGEST_WAIT_NS);
+  }
+
+  private static boolean refuse(StrategyTrack track, IntentQueue.Queued head, Objection why) {
+    return track.refusals.add(
+        new StrategyTrack.Refusal(
+            head.id(), head.intent(), track.account.epoch, why.reason, why.words));
+  }
+
   /** Returns why the gateway itself rejects an intent, if it does. It changes nothing. */
-  @Nullable Objection objection(StrategyTrack track, Order intent, @Nullable LiveOrder order) {
+  private @Nullable Objection objection(
+      StrategyTrack track, Order intent, @Nullable LiveOrder order) {
     Account account = track.account;
     if (intent.causeTimeNs < state.feed().dayEndedNs()) {
       return new Objection(Reason.NONE, "the gateway found its day over");
@@ -299,7 +360,7 @@ final class Router {
   }
 
   /** Returns the login that could take an intent now, if any. It changes nothing. */
-  @Nullable Login loginFor(StrategyTrack track, Order intent, @Nullable LiveOrder order) {
+  private @Nullable Login loginFor(StrategyTrack track, Order intent, @Nullable LiveOrder order) {
     boolean bound = !track.unanswered.isEmpty();
     boolean urgent = track.queue.isUrgent();
     Login login =
@@ -312,7 +373,8 @@ final class Router {
     if (login == null || !login.holding().isOpen() || (bound && login != track.login())) {
       return null;
     }
-    if (order == null && bound && isLeaving(track, login, urgent)) {
+    if ((order == null && bound && isLeaving(track, login, urgent))
+        || (state.isAtLeast4() && isHeldBack(track, intent, login))) {
       return null;
     }
     boolean heard = intent.kind == Order.Kind.CANCEL || !login.isSilent(state.timeNs());
@@ -320,12 +382,21 @@ final class Router {
     return heard && !blocked && login.throttle.hasRoom(urgent) ? login : null;
   }
 
+  private boolean isHeldBack(StrategyTrack track, Order intent, Login login) {
+    if (intent.kind == Order.Kind.NEW) {
+      return state.reports().isFull();
+    }
+    boolean inBulk = intent.kind == Order.Kind.CANCEL && track.unanswered.size() >= Login.WINDOW;
+    // A number on a lost holder's login would bind the track until the takeover.
+    return (inBulk && login.isCrowded(state.timeNs())) || !track.reaches(login, state.timeNs());
+  }
+
   /**
    * Returns whether a new order should wait for a track's answers, and then use another login. A
    * busy strategy always has a request unanswered, and would otherwise never leave.
    */
   private boolean isLeaving(StrategyTrack track, Login login, boolean urgent) {
-    Login newest = loginOfNewestOrder(track);
+    Login newest = track.loginOfNewestOrder();
     if (newest != null && newest != login) {
       // With orders on two logins it waits at each change between them, so the older must drain.
       return newest == state.loginForNewOrders(track.venue, preference(track), urgent);
@@ -334,31 +405,27 @@ final class Router {
     return state.timeNs() - track.replacedNs > LONGEST_WAIT_NS && state.isWorthLeaving(login);
   }
 
-  private static @Nullable Login loginOfNewestOrder(StrategyTrack track) {
-    if (track.liveOrders > 0) {
-      for (LiveOrder order : track.account.orders.descendingMap().values()) {
-        if (order.login.venue() == track.venue) {
-          return order.login;
-        }
-      }
-    }
-    return null;
-  }
-
   /**
-   * A login at the emitter's site can write early. But each change of login costs a round trip, so
-   * a strategy stays where its orders rest, unless that holder has missed its pulses, or must drain
-   * a login to hand it back.
+   * A login at the emitter's site fails only with it. But each change of login costs a round trip,
+   * so a strategy stays where its orders rest, unless that holder has missed its pulses, or must
+   * drain a login to hand it back.
    */
   private Predicate<Login> preference(StrategyTrack track) {
-    Login last = loginOfNewestOrder(track);
-    if (last != null
-        && last.licence != null
-        && !last.licence.hasLapsed(state.timeNs())
-        && !state.awaitsLogin(last.licence.site().other(), track.venue)) {
+    Login last = track.loginOfNewestOrder();
+    Site holder = last == null ? null : punctualHolder(track, last);
+    if (holder != null && !state.awaitsLogin(holder.other(), track.venue)) {
       return login -> login == last;
     }
     return login -> login.holding().isAt(track.account.site);
+  }
+
+  private @Nullable Site punctualHolder(StrategyTrack track, Login login) {
+    if (state.isAtLeast4()) {
+      return track.reaches(login, state.timeNs()) ? login.holding().holder().orElseThrow() : null;
+    }
+    return login.licence == null || login.licence.hasLapsed(state.timeNs())
+        ? null
+        : login.licence.site();
   }
 
   private void onLate(Account account, long id) {
@@ -396,7 +463,8 @@ final class Router {
   private void sendOwnRequests(Login login) {
     while (!login.ownRequestsDue.isEmpty()
         && login.holding().isOpen()
-        && login.throttle.hasRoom(true)) {
+        && login.throttle.hasRoom(true)
+        && !(state.isAtLeast4() && login.isCrowded(state.timeNs()))) {
       LiveOrder order = Objects.requireNonNull(login.ownRequestsDue.pollFirst());
       if (order.needsOwnRequest()) {
         cancelOrTrim(order);

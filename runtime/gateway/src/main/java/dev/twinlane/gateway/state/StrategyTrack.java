@@ -75,6 +75,26 @@ final class StrategyTrack {
     return unanswered.isEmpty() ? null : unanswered.get(unanswered.lastKey());
   }
 
+  @Nullable Login loginOfNewestOrder() {
+    if (liveOrders > 0) {
+      for (LiveOrder order : account.orders.descendingMap().values()) {
+        if (order.login.venue() == venue) {
+          return order.login;
+        }
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Returns whether a login is open, and no late pulse speaks against it. One does not count if the
+   * track depends on that holder anyway.
+   */
+  boolean reaches(Login login, long timeNs) {
+    return login.isAttended(timeNs)
+        || (login.holding().isOpen() && (login.holding().isAt(account.site) || login == login()));
+  }
+
   /** Returns the IDs that have left the queue, and whose outcomes are still to come. */
   LongStream awaited() {
     return LongStream.concat(

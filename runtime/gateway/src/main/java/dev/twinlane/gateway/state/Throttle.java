@@ -47,12 +47,7 @@ final class Throttle {
   }
 
   boolean hasRoom(boolean urgent) {
-    return hasRoomBehind(urgent ? -rate / RESERVE : 0);
-  }
-
-  /** Returns whether an ordinary message has room behind some that are not counted yet. */
-  boolean hasRoomBehind(int uncounted) {
-    return !pausing && (rate == 0 || count + uncounted < rate - rate / RESERVE);
+    return !pausing && (rate == 0 || count < (urgent ? rate : rate - rate / RESERVE));
   }
 
   void onSent() {

@@ -5,7 +5,6 @@ import dev.twinlane.gateway.GatewayClock;
 import dev.twinlane.gateway.Passwords;
 import dev.twinlane.gateway.log.GatewayLog;
 import dev.twinlane.gateway.log.PaperLog;
-import dev.twinlane.gateway.session.EarlyWriter;
 import dev.twinlane.gateway.session.LoginHolder;
 import dev.twinlane.gateway.session.Schedule;
 import dev.twinlane.gateway.session.SiteContext;
@@ -31,7 +30,7 @@ final class PaperDay implements Effects {
   private static final int STRATEGIES = 8;
   private static final long STEP_NS = 10_000;
   private static final long WAIT_NS = 20_000_000;
-  private static final long CEILING_NS = 1_000_000;
+  private static final long PULSE_GAP_NS = 1_000_000;
   private static final FixSettings VENUE =
       new FixSettings(
           "warm-up",
@@ -53,7 +52,11 @@ final class PaperDay implements Effects {
   private List<Site> inMaintenance = List.of();
   private long position;
 
-  private record Member(GatewayLog atSite, LoginHolder holder, EarlyWriter writer) {}
+  private record Member(GatewayLog atSite, LoginHolder holder) {
+    void submit(long epoch, Order intent) {
+      atSite.proposer().propose(new Input.Submit(epoch, OrderBytes.of(intent)));
+    }
+  }
 
   PaperDay() {
     north = join(Site.NORTH);
@@ -69,7 +72,7 @@ final class PaperDay implements Effects {
         SiteContext.of(
             world, VENUE, Passwords.NONE, atSite::state, clock, schedule, atSite.proposer());
     LoginHolder holder = new LoginHolder(context, site, Site.NORTH);
-    Member member = new Member(atSite, holder, new EarlyWriter(site, atSite, List.of(holder)));
+    Member member = new Member(atSite, holder);
     members.add(member);
     return member;
   }
@@ -84,6 +87,8 @@ final class PaperDay implements Effects {
 
     List<Order> outbox = placeAll(north, epoch, true);
     if (northDies) {
+      log.commit(world.wallClockNs());
+      north.holder.poll(state, inMaintenance, world.nowNs());
       log.lose(Site.NORTH);
       world.venue.lose();
       members.remove(north);
@@ -98,7 +103,6 @@ final class PaperDay implements Effects {
     epoch = ++position;
     for (Order intent : outbox) {
       send(new VenueMessage.Declare(epoch, OrderBytes.of(intent)));
-      south.atSite.proposer().propose(new Input.Declare(epoch, OrderBytes.of(intent)));
     }
     fenceAll(south, epoch);
     trade(south, epoch);
@@ -113,18 +117,17 @@ final class PaperDay implements Effects {
     List<Long> profiles = List.of(VENUE.orders().profileNumbersOf("paper"));
     for (int strategy = 0; strategy < STRATEGIES; strategy++) {
       send(new VenueMessage.Fence(strategy, epoch, 0, "paper"));
-      emitter.writer.propose(strategy, new Input.Fence(0, strategy, epoch, 0, "paper", profiles));
+      emitter.atSite.proposer().propose(new Input.Fence(0, strategy, epoch, 0, "paper", profiles));
     }
     settle();
   }
 
-  /** The cancel follows an unanswered replace, so it is not written early. */
   private void trade(Member emitter, long epoch) {
     List<Order> resting = placeAll(emitter, epoch, false);
     settle();
     for (Order order : resting) {
-      emitter.writer.submit(epoch, intent(order.strategy, Order.Kind.REPLACE, order.id));
-      emitter.writer.submit(epoch, intent(order.strategy, Order.Kind.CANCEL, order.id));
+      emitter.submit(epoch, intent(order.strategy, Order.Kind.REPLACE, order.id));
+      emitter.submit(epoch, intent(order.strategy, Order.Kind.CANCEL, order.id));
       VENUE.symbols().forEach(symbol -> world.venue.quote(symbol.name(), position));
       settle();
     }
@@ -138,7 +141,7 @@ final class PaperDay implements Effects {
       Order order = intent(strategy, Order.Kind.NEW, 0);
       order.rootId = order.id;
       order.immediate = immediate;
-      emitter.writer.submit(epoch, order);
+      emitter.submit(epoch, order);
       orders.add(order);
     }
     return orders;
@@ -164,7 +167,7 @@ final class PaperDay implements Effects {
       member
           .atSite
           .proposer()
-          .propose(new Input.Pulse(state.reports().next(), world.wallClockNs() + CEILING_NS));
+          .propose(new Input.Pulse(state.reports().next(), world.wallClockNs() + PULSE_GAP_NS));
     }
     for (int quietSteps = 0; quietSteps < 2; ) {
       world.pass(STEP_NS);

@@ -2,51 +2,18 @@ package dev.twinlane.gateway.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.twinlane.api.Reason;
-import dev.twinlane.api.Side;
 import dev.twinlane.io.Site;
 import dev.twinlane.io.Versions;
-import dev.twinlane.wire.Order;
-import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.VenueMessage;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
-/**
- * The rules of testing/models/gateway.pml, one story each. The state goes through its summary after
- * every input, so a field that the summary lacks fails these too.
- */
-class TakeoverTest implements Effects {
-  private static final long A = 1000;
-  private static final long B = 2000;
-
-  private final List<Outgoing> numbered = new ArrayList<>();
-  private final List<VenueMessage.Answer> answers = new ArrayList<>();
-  private final ArrayDeque<VenueMessage.Inherited> inherited = new ArrayDeque<>();
-  private GatewayState state = new GatewayState(new byte[0], this);
-
-  /** The present connection of the login A, which is open. Its next number is 4. */
-  private long connection = A;
-
+/** The rules of testing/models/gateway.pml, one story each. */
+class TakeoverTest extends StateStories {
   TakeoverTest() {
-    state.join(
-        Site.NORTH,
-        1,
-        new Input.Join(
-            0, Versions.OWN, List.of(new Input.Join.Venue("broker", List.of("A", "B"), 0))));
-    apply(
-        new Input.OpenDay(1),
-        new Input.Connect("A", A, 0, false),
-        new Input.Cut(A, 1),
-        test(A),
-        new Input.Opened(A));
-    fence(1);
+    super(Versions.OWN.newest());
   }
 
   @Test
@@ -177,7 +144,9 @@ class TakeoverTest implements Effects {
   @Test
   void aRefusalDiesWithAnEarlierOrder() {
     submit(1, 2);
-    apply(cancel(3, 1), new Input.Withdraw(A, 0, 4));
+    apply(cancel(3, 1));
+    reconnect();
+    apply(new Input.Cut(connection, 4), test(connection), new Input.Opened(connection));
     assertThat(reports()).as("reports behind a dead order").containsExactly(Report.Type.FENCED);
   }
 
@@ -210,7 +179,6 @@ class TakeoverTest implements Effects {
     accept(1);
     reconnect();
     apply(new Input.Connect("B", B, 0, false), new Input.Cut(B, 1), test(B), new Input.Opened(B));
-    apply(new Input.Mark(B, 4, 0));
     submit(1, 2);
     apply(new Input.Received(B, 1, 2, 0, Optional.of(acceptance(2))));
     apply(
@@ -233,6 +201,7 @@ class TakeoverTest implements Effects {
     submit(1, 1);
     submit(1, 2);
     submit(1, 3);
+    fence(2);
     apply(new Input.Withdraw(A, 0, 5));
     assertThat(unanswered()).as("unanswered orders").isEqualTo(1);
   }
@@ -259,105 +228,4 @@ class TakeoverTest implements Effects {
     assertThat(unanswered()).isEqualTo(1);
     assertThat(state.reports().firstKept()).isEqualTo(10);
   }
-
-  private void apply(Input... inputs) {
-    for (Input input : inputs) {
-      state.apply(Site.NORTH, Input.CODEC.fromBytes(Input.CODEC.toBytes(input)));
-      state = new GatewayState(state.summary().get(), this);
-    }
-  }
-
-  private static Input test(long onConnection) {
-    return new Input.Say(onConnection, Outgoing.Word.TEST_REQUEST, "open");
-  }
-
-  private void reconnect() {
-    apply(
-        new Input.Disconnect(connection, "lost", false),
-        new Input.Connect("A", ++connection, 0, false));
-  }
-
-  private void fence(long epoch) {
-    apply(new Input.Fence(0, 0, epoch, 1, "maker", List.of(1L)));
-  }
-
-  private void submit(long epoch, long id) {
-    apply(new Input.Submit(epoch, OrderBytes.of(intent(Order.Kind.NEW, id, id))));
-  }
-
-  private static Input cancel(long id, long rootId) {
-    return new Input.Submit(1, OrderBytes.of(intent(Order.Kind.CANCEL, id, rootId)));
-  }
-
-  private static Order intent(Order.Kind kind, long id, long rootId) {
-    Order order = new Order();
-    order.kind = kind;
-    order.id = id;
-    order.rootId = rootId;
-    order.quantity = 100;
-    order.maxAgeNs = Order.NEVER_EXPIRES;
-    return order;
-  }
-
-  private void accept(long id) {
-    long next = state.logins().iterator().next().nextIncoming();
-    apply(new Input.Received(connection, next, next + 1, 0, Optional.of(acceptance(id))));
-  }
-
-  private static Execution acceptance(long id) {
-    return new Execution(
-        Execution.Kind.ACCEPTED,
-        OrderIds.text(1, 0, 0, id),
-        "",
-        0,
-        0,
-        false,
-        0,
-        Side.BUY,
-        0,
-        0,
-        0,
-        100,
-        Reason.NONE,
-        Report.Details.NONE,
-        Execution.Facts.NONE);
-  }
-
-  private int unanswered() {
-    return state.logins().stream().mapToInt(Login::unansweredCount).sum();
-  }
-
-  private List<Report.Type> reports() {
-    List<Report.Type> types = new ArrayList<>();
-    for (long sequence = 0; sequence < state.reports().next(); sequence++) {
-      byte[] bytes = Objects.requireNonNull(state.reports().report(sequence));
-      Report report = new Report();
-      report.read(new UnsafeBuffer(bytes), 0, bytes.length);
-      types.add(report.type);
-    }
-    return types;
-  }
-
-  @Override
-  public void onNumbered(long forConnection, Outgoing message) {
-    numbered.add(message);
-  }
-
-  @Override
-  public void onAnswer(VenueMessage.Answer answer) {
-    if (answer instanceof VenueMessage.Inherited latest) {
-      inherited.add(latest);
-    } else {
-      answers.add(answer);
-    }
-  }
-
-  @Override
-  public void onTicks(byte[] run) {}
-
-  @Override
-  public void onNote(String text) {}
-
-  @Override
-  public void onAlarm(String text) {}
 }

@@ -208,7 +208,7 @@ public final class LogFacts {
           }
         }
         case Report.TAG -> {
-          report.read(buffer, body, Records.bodyLength(buffer, record));
+          report.readWithDetails(buffer, body, Records.bodyLength(buffer, record));
           readReport(lane, endpoint, position);
         }
         default -> {
@@ -244,7 +244,9 @@ public final class LogFacts {
     Order order = report.order;
     List<Long> root = List.of((long) order.strategy, order.rootId);
     if (report.type == Report.Type.REJECTED) {
-      if (resting.contains(root)) {
+      boolean stuck = report.details.reason().startsWith("the gateway did not send it, since");
+      events.count("change that stepped aside at the gateway", stuck ? 1 : 0);
+      if (resting.contains(root) && !stuck) {
         rejectedWhileResting.add(List.of((long) order.strategy, order.id));
       }
     } else if (report.leavesQuantity == 0) {
@@ -263,7 +265,10 @@ public final class LogFacts {
     return settledUnsent.contains(List.of((long) order.strategy, order.id));
   }
 
-  /** Returns whether the log showed a change's order as resting when it rejected that change. */
+  /**
+   * Returns whether the log showed a change's order as resting when it rejected that change, and
+   * not for being stuck in the gateway's queue.
+   */
   boolean wasRejectedWhileResting(Order change) {
     return rejectedWhileResting.contains(List.of((long) change.strategy, change.id));
   }

@@ -1,0 +1,102 @@
+package dev.twinlane.gateway.state;
+
+import dev.twinlane.wire.CancelScope;
+import dev.twinlane.wire.Order;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Judges when a cancel or a replace that cannot be sent must stop holding up its queue. Nothing may
+ * pass it, so the gateway rejects it. An order that was to end gets the gateway's own cancel, which
+ * has no place in its strategy's order.
+ */
+final class StuckChanges {
+  /** Longer than a login takes to move, and well within the usual age limit. */
+  private static final long PATIENCE_NS = 200_000_000L;
+
+  /** Bounds the search of a long queue for a change that could go. */
+  private static final int MOST_SEARCHED = 64;
+
+  private final GatewayState state;
+
+  enum Obstacle {
+    PENDING("an earlier request for the order is unanswered"),
+    LOGIN_DOWN("the order's login is down"),
+    LOGIN_LEFT("its strategy has left the order's login");
+
+    private final String words;
+
+    Obstacle(String words) {
+      this.words = words;
+    }
+
+    /** A quote that cannot be moved is pulled, as cancel on disconnect would do. */
+    boolean ends(Account account, LiveOrder order, Order change) {
+      return change.kind == Order.Kind.CANCEL
+          || (this != PENDING && account.isTaken(order, CancelScope.QUOTES, 0));
+    }
+
+    String words(boolean ends) {
+      return "the gateway did not send it, since "
+          + words
+          + (ends ? ". It cancels the order as soon as it can" : "");
+    }
+  }
+
+  StuckChanges(GatewayState state) {
+    this.state = state;
+  }
+
+  /** Returns why the change at the head of a queue is to be rejected now, if it is. */
+  @Nullable Obstacle toStepAsideFor(StrategyTrack track, Order change, LiveOrder order) {
+    Obstacle obstacle = obstacle(track, order);
+    boolean mustGo = change.linked || change.maxAgeNs == Order.NEVER_EXPIRES;
+    if (obstacle == null || (change.kind != Order.Kind.CANCEL && mustGo)) {
+      return null;
+    }
+    long timeNs = state.timeNs();
+    long waitedNs = track.queue.waitedNs(timeNs);
+    boolean due =
+        switch (obstacle) {
+          case PENDING -> {
+            long stuckNs = Math.min(waitedNs, timeNs - order.requests.get(0).sentNs());
+            yield (order.chainBroken && stuckNs > Router.LONGEST_WAIT_NS) || harms(track, stuckNs);
+          }
+          case LOGIN_DOWN -> harms(track, waitedNs);
+          case LOGIN_LEFT ->
+              harms(track, waitedNs)
+                  || (order.login.delayNs(timeNs) > PATIENCE_NS
+                      && state.isWorthLeaving(order.login));
+        };
+    return due ? obstacle : null;
+  }
+
+  private @Nullable Obstacle obstacle(StrategyTrack track, LiveOrder order) {
+    if (!order.requests.isEmpty() && !order.mayChain()) {
+      return Obstacle.PENDING;
+    } else if (!track.reaches(order.login, state.timeNs())) {
+      return Obstacle.LOGIN_DOWN;
+    }
+    Login newest = track.loginOfNewestOrder();
+    boolean left = newest != null && newest != order.login && track.reaches(newest, state.timeNs());
+    return left ? Obstacle.LOGIN_LEFT : null;
+  }
+
+  /** Returns whether the wait is long, or has used half of an intent's time, and one could go. */
+  private boolean harms(StrategyTrack track, long waitedNs) {
+    if (waitedNs < Math.min(PATIENCE_NS, track.queue.expiryNs() - state.timeNs())) {
+      return false;
+    }
+    Login bound = track.login();
+    Login next = bound != null ? bound : state.loginForNewOrders(track.venue, any -> true, true);
+    return next != null
+        && next.holding().isOpen()
+        && next.throttle.hasRoom(track.queue.isUrgent())
+        && (track.queue.hasNewOrders()
+            || track
+                .queue
+                .newestFirst()
+                .limit(MOST_SEARCHED)
+                .map(one -> track.account.orders.get(OrderBytes.read(one.intent()).rootId))
+                .anyMatch(order -> order != null && obstacle(track, order) == null));
+  }
+}
