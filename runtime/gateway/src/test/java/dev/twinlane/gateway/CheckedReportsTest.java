@@ -161,6 +161,19 @@ class CheckedReportsTest extends ScriptedOrder {
   }
 
   @Test
+  void aBustMayBearNoIdButThatOfTheClosesCancel() {
+    report(FIRST);
+    rig.command(new GatewayControl.Close(1));
+    rig.await(() -> last().type().equals("F"));
+    String cancel = last().get(11);
+    report(cancel, "37=V2|150=4|39=4|14=30|151=0|");
+    rig.command(new GatewayControl.Open(2));
+    forgetEndedOrders();
+    report(cancel, "37=V2|17=B1|19=E1|150=H|39=4|14=0|151=0|");
+    assertThat(story).endsWith("BUSTED 30, leaves 0");
+  }
+
+  @Test
   void aBustOfAnotherQuantityStopsTheLogin() {
     report(FIRST);
     report("17=B1|19=E1|150=H|39=1|32=10|14=20|151=70|");

@@ -21,6 +21,7 @@ final class BookSide {
 
   private final Habits habits;
   private final List<Shown> entries = new ArrayList<>(1);
+  private long deepestPosition;
   private long toldPrice = DataEntry.ABSENT;
   private long toldSize;
 
@@ -48,15 +49,15 @@ final class BookSide {
   boolean isInDepth(DataEntry next) {
     habits.showsDepth |= next.position() > 1;
     boolean addressed = !next.knownId().isEmpty() || next.position() > 0;
+    boolean deletesByPrice =
+        next.action == DataEntry.DELETE && next.price(pricing) != DataEntry.ABSENT;
     if (!habits.showsDepth) {
-      return addressed && entries.size() > 1;
+      return habits.showsOrders && (addressed || deletesByPrice);
     } else if (addressed || next.action == DataEntry.NEW) {
       return true;
     }
     // What names no entry that the book has can only mean the side.
-    return next.action == DataEntry.DELETE
-        ? next.price(pricing) != DataEntry.ABSENT
-        : indexOf(next) >= 0 || hasTwoPrices();
+    return next.action == DataEntry.DELETE ? deletesByPrice : indexOf(next) >= 0 || hasTwoPrices();
   }
 
   private boolean hasTwoPrices() {
@@ -80,6 +81,7 @@ final class BookSide {
   /** Adds an entry of a snapshot. */
   void add(DataEntry entry) {
     replace(-1, entry);
+    habits.showsOrders |= entries.size() > 1;
     habits.showsDepth |= hasTwoPrices();
   }
 
@@ -118,16 +120,16 @@ final class BookSide {
     if (position < entries.size()) {
       Shown added = entries.get((int) position - 1);
       Shown next = entries.get((int) position);
-      if (next.pushedTo > habits.deepestPosition
+      if (next.pushedTo > deepestPosition
           && !isBetter(added.price, next.price)
           && (added.id.isEmpty() || added.price != next.price)) {
-        habits.fixedDepth = habits.deepestPosition;
+        habits.fixedDepths.add(deepestPosition);
       }
     }
     for (int i = entries.size() - 1; i >= 0; i--) {
       Shown shown = entries.get(i);
       shown.pushedTo = Math.max(shown.pushedTo, i + 1L);
-      if (shown.pushedTo > habits.fixedDepth && habits.fixedDepth == habits.deepestPosition) {
+      if (shown.pushedTo > deepestPosition && habits.fixedDepths.contains(deepestPosition)) {
         remove(i);
       }
     }
@@ -229,7 +231,7 @@ final class BookSide {
     if (!entry.id.isEmpty()) {
       sideById.put(entry.id, this);
     }
-    habits.deepestPosition = Math.max(habits.deepestPosition, entry.position());
+    deepestPosition = Math.max(deepestPosition, entry.position());
   }
 
   private Shown remove(int index) {

@@ -237,8 +237,12 @@ public final class FixMarketData implements MarketData {
     }
     // Some venues report each trade in a snapshot of its own, which says nothing of the quotes.
     book.awaitsSnapshot &= !onlyTrades || (book.bids.isEmpty() && book.offers.isEmpty());
-    if (onlyTrades && !book.awaitsSnapshot && trades.stream().noneMatch(book.trades::isRepeated)) {
-      trades.forEach(trade -> book.trades.add(trade.cameAlone()));
+    if (onlyTrades
+        && !book.awaitsSnapshot
+        && trades.stream()
+            .noneMatch(one -> book.trades.isRepeated(one, !habits.sendsTradesAlone))) {
+      habits.sendsTradesAlone = true;
+      trades.forEach(book.trades::add);
     } else {
       replaceQuotes(book, message, first);
       if (book.bids.crosses(book.offers)) {
@@ -257,7 +261,7 @@ public final class FixMarketData implements MarketData {
 
   private Trade tradeOf(Book book) {
     long price = entry.price(book.instrument.pricing());
-    return new Trade(entry.id, entry.time.toString(), price, entry.size(), false);
+    return new Trade(entry.id, entry.time.toString(), price, entry.size());
   }
 
   private void replaceQuotes(Book book, FIXMessage message, int first) {

@@ -1,12 +1,18 @@
 package dev.twinlane.gateway.data;
 
+import org.agrona.collections.LongHashSet;
+
 /** What a venue has shown on one connection of how it keeps its books. */
 final class Habits {
+  /** The positions beyond which it has dropped entries without a word. */
+  final LongHashSet fixedDepths = new LongHashSet();
+
   /** Whether it has shown more than the best price of some symbol. */
   boolean showsDepth;
 
-  long deepestPosition;
+  /** Whether it has shown several entries on a side, if only at one price. */
+  boolean showsOrders;
 
-  /** The position beyond which it drops entries without a word, once it has done so. */
-  long fixedDepth = Long.MAX_VALUE;
+  /** Whether it has reported a new trade in a snapshot without quotes. */
+  boolean sendsTradesAlone;
 }

@@ -9,12 +9,7 @@ final class LastTrades {
 
   private final List<Trade> known = new ArrayList<>(0);
 
-  /** {@code alone} says whether it came in a snapshot without quotes. */
-  record Trade(String id, String time, long price, long size, boolean alone) {
-    Trade cameAlone() {
-      return new Trade(id, time, price, size, true);
-    }
-
+  record Trade(String id, String time, long price, long size) {
     /** One kind of message may leave out the ID, or a part of the time. */
     boolean mayBe(Trade other) {
       boolean named = !id.isEmpty() && !other.id.isEmpty();
@@ -40,13 +35,13 @@ final class LastTrades {
     return news;
   }
 
-  /** Returns whether a trade is surely one that was told, and not just another like it. */
-  boolean isRepeated(Trade trade) {
+  /** Returns whether a trade is one that was told, by its ID or, if that counts, its time. */
+  boolean isRepeated(Trade trade, boolean timeCounts) {
     return known.stream()
         .filter(trade::mayBe)
         .anyMatch(
             told ->
                 (!trade.id.isEmpty() && !told.id.isEmpty())
-                    || (!trade.time.isEmpty() && !told.time.isEmpty() && !told.alone));
+                    || (timeCounts && !trade.time.isEmpty() && !told.time.isEmpty()));
   }
 }

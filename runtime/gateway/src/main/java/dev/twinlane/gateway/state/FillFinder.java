@@ -3,6 +3,8 @@ package dev.twinlane.gateway.state;
 import dev.twinlane.wire.Order;
 import java.util.Comparator;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 final class FillFinder {
   /** Two logins' copies of a report may bear times that differ by this. */
   private static final long SLACK_NS = 1_000_000_000L;
+
+  /** See {@link Router#nextOwnId}. */
+  private static final Pattern OWN_ID = Pattern.compile("X([0-9a-z]{8})[0-9a-z]{1,10}");
 
   private final GatewayState state;
   private final Book book;
@@ -110,7 +115,18 @@ final class FillFinder {
 
   private boolean mayBeOfItsOrder(BookedFill fill) {
     return news.fits(fill.order())
-        && (bearsItsId(fill) || book.sentId(news).isPresent() || !contradictsVenueId(fill));
+        && (bearsItsId(fill)
+            || book.sentId(news).isPresent()
+            || !contradictsVenueId(fill)
+            || precedesOwnId(fill));
+  }
+
+  /** An ID of the gateway's own names no order, but it starts with the time of its making. */
+  private boolean precedesOwnId(BookedFill fill) {
+    Matcher own = OWN_ID.matcher(news.clientOrderId());
+    return own.matches()
+        && fill.order().causeTimeNs / 1_000_000
+            <= Long.parseLong(own.group(1), Character.MAX_RADIX);
   }
 
   private boolean isRepeated(BookedFill fill) {

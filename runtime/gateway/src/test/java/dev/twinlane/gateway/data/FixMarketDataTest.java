@@ -202,6 +202,34 @@ class FixMarketDataTest {
   }
 
   @Test
+  void ordersAtTheTopStillAddUpAfterOnlyOneWasLeft() {
+    read("35=W 55=AAA 268=2 269=0 270=9 271=1 278=a 269=0 270=9 271=2 278=b");
+    read("35=X 268=1 279=2 278=a");
+    assertThat(read("35=X 268=1 279=0 269=0 55=AAA 278=c 270=9 271=4")).isEqualTo("BID 0 9 6");
+  }
+
+  @Test
+  void tradesThatComeAloneMayBeAlike() {
+    String trade = " 269=2 270=10.5 271=1 273=00:00:00";
+    read(TOP);
+    read("35=W 55=AAA 268=1" + trade);
+    assertThat(read(TOP.replace("268=2", "268=3") + trade)).isEmpty();
+    assertThat(read("35=W 55=AAA 268=1" + trade)).isEqualTo("TRADE 0 10.5 1");
+  }
+
+  @Test
+  void booksMayHaveDifferentFixedDepths() {
+    String two = " 269=0 270=9 271=1 290=1 269=0 270=8 271=1 290=2";
+    read("35=W 55=BBB 268=3" + two + " 269=0 270=7 271=1 290=3");
+    read("35=W 55=AAA 268=2" + two);
+    read("35=X 268=1 279=0 269=0 55=AAA 270=10 271=1 290=1");
+    String fall = "35=X 268=2 279=2 269=0 55=AAA 290=1 279=0 269=0 271=1 290=2 270=";
+    read(fall + 8);
+    read(fall + 7);
+    assertThat(read(fall + 6)).isEqualTo("BID 0 7 1");
+  }
+
+  @Test
   void aQuoteThatWasMadeLongAgoHoldsAsItIsSent() {
     read("35=X 268=1 279=0 269=1 55=AAA 270=11 271=1 273=23:59:55.500");
     assertThat(timesNs).containsExactly(FixValues.timestampNs(SENT));
