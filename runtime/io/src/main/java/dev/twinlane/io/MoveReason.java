@@ -16,7 +16,8 @@ public enum MoveReason {
   HANDED_OVER("an operator handed the worker over"),
   HOME_IS_BACK("home has been as good as its twin for a while"),
   UNFIT("this site is unfit to lead"),
-  DISK_STALLED("the disk here is stalled");
+  DISK_STALLED("the disk here is stalled"),
+  ONE_SITE("only one site trades while the log nodes are out of touch");
 
   private final String text;
 

@@ -40,6 +40,11 @@ public interface MemberRole {
     return false;
   }
 
+  /** See {@link ReplicatedLog.Owner#drained}. */
+  default boolean drained() {
+    return false;
+  }
+
   /** See {@link ReplicatedLog.Owner#drawsBacklog}. */
   default boolean drawsBacklog() {
     return false;

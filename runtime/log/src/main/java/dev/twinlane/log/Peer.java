@@ -181,7 +181,7 @@ public final class Peer implements LinkHandler {
     long ownTerm = member.ballot.term();
     boolean due = member.nowNs >= beatAtNs;
     if (due || news != saidFlags || ownTerm != saidTerm) {
-      send(Frames.BEAT, news, member.store.lastTerm(), member.store.last());
+      send(Frames.BEAT, Integer.toUnsignedLong(news), member.store.lastTerm(), member.store.last());
       saidFlags = news;
       saidTerm = ownTerm;
     }

@@ -32,9 +32,6 @@ final class TieBreak {
   /** TCP resends a lost packet within this. The {@link BatchRelay} covers such a silence. */
   private static final long LOST_PACKET_NS = 215_000_000L;
 
-  /** A site whose ticks take this much longer than twice the other's cannot trade on them. */
-  private static final long TOO_LATE_NS = 100_000_000L;
-
   /** After a start, the chosen site has this long to dial in before it counts as failed. */
   private static final long START_GRACE_NS = 3_000_000_000L;
 
@@ -327,7 +324,8 @@ final class TieBreak {
     for (Member lane : lanes) {
       led += ledLast(lane, lane.peers[site.ordinal()]) ? 1 : 0;
     }
-    return ((able(site) ? 4 : 0) + fitness(site)) * (lanes.size() + 1) + led;
+    int wanted = lanesWith(site, Flags.DRAINED) == 0 ? 1 : 0;
+    return ((able(site) ? 8 : 0) + 2 * fitness(site) + wanted) * (lanes.size() + 1) + led;
   }
 
   /** While nobody leads, as when the witness comes back, the longer log shows who did. */
@@ -371,7 +369,7 @@ final class TieBreak {
     for (int i = 0; i < lanes.size(); i++) {
       Peer[] sites = lanes.get(i).peers;
       long otherNs = sites[site.other().ordinal()].deliveryNs();
-      if (sites[site.ordinal()].deliveryNs() > 2 * otherNs + TOO_LATE_NS) {
+      if (Timings.tooLate(sites[site.ordinal()].deliveryNs(), otherNs)) {
         return true;
       }
     }

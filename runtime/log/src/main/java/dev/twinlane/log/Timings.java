@@ -14,6 +14,9 @@ final class Timings {
   /** Stands for the delay of a part that cannot be used at all. */
   static final long NEVER_NS = Judge.NEVER_NS;
 
+  /** A site whose ticks take this much longer than twice the other's cannot trade on them. */
+  private static final long TOO_LATE_NS = 100_000_000L;
+
   private final Member member;
   private final LogStore store;
   private final Lag disk = new Lag();
@@ -28,6 +31,10 @@ final class Timings {
   Timings(Member member) {
     this.member = member;
     this.store = member.store;
+  }
+
+  static boolean tooLate(long deliveryNs, long otherSitesNs) {
+    return deliveryNs > 2 * otherSitesNs + TOO_LATE_NS;
   }
 
   /** Takes the time by which this poll is later than any heartbeat allows. */

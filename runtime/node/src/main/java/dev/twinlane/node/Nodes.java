@@ -18,6 +18,7 @@ import dev.twinlane.node.admin.AdminService;
 import dev.twinlane.node.admin.StatusMessage;
 import dev.twinlane.node.lane.Inputs;
 import dev.twinlane.node.lane.LogLane;
+import dev.twinlane.node.lane.TradingSide;
 import dev.twinlane.node.lane.feed.FeedTap;
 import dev.twinlane.node.lane.feed.LaneFeed;
 import dev.twinlane.node.lane.feed.LaneShare;
@@ -43,7 +44,7 @@ public final class Nodes {
   private Nodes() {}
 
   /**
-   * Makes one lane of a log node, at {@code <site>.log/<lane>}.
+   * Makes one lane of a log node, at {@code <site>.log/<lane>}, which judges its guests alone.
    *
    * @param recent the same for all lanes of the node
    */
@@ -54,16 +55,21 @@ public final class Nodes {
       int lane,
       RecentFeed recent,
       LaneHooks hooks) {
-    return logLane(environment, topology, site, lane, recent, List.of(), hooks);
+    return logLane(environment, topology, site, lane, recent, new TradingSide(), List.of(), hooks);
   }
 
-  /** Likewise, with the calendars of the venues, in their order. */
+  /**
+   * Likewise, with the calendars of the venues, in their order.
+   *
+   * @param side the same for all lanes of the node
+   */
   public static Agent logLane(
       Environment environment,
       Topology topology,
       Site site,
       int lane,
       RecentFeed recent,
+      TradingSide side,
       List<TradingCalendar> calendars,
       LaneHooks hooks) {
     Settings settings = topology.settings();
@@ -83,7 +89,7 @@ public final class Nodes {
                             environment, topology.venueEndpoint(site), input.service(), settings),
                 share)
             .withHours(timeNs -> TradingCalendar.hoursAt(calendars, timeNs));
-    return new LogLane(environment, topology, logConfig(topology), site, lane, inputs, hooks);
+    return new LogLane(environment, topology, logConfig(topology), site, lane, inputs, side, hooks);
   }
 
   /**

@@ -24,6 +24,7 @@ import dev.twinlane.node.Nodes;
 import dev.twinlane.node.WorkerHooks;
 import dev.twinlane.node.WorkerLaneId;
 import dev.twinlane.node.lane.LogLane;
+import dev.twinlane.node.lane.TradingSide;
 import dev.twinlane.node.lane.feed.RecentFeed;
 import dev.twinlane.node.worker.WorkerLoad;
 import dev.twinlane.state.MemoryBudget;
@@ -47,6 +48,7 @@ final class RunningNode implements Closeable {
   private final Decorators decorators;
   private final NodeDirectories directories;
   private final @Nullable RecentFeed recentFeed;
+  private final TradingSide tradingSide = new TradingSide();
   private final WorkerLoad workerLoad = new WorkerLoad();
   private final AddressBook addresses;
   private final Passwords passwords;
@@ -160,6 +162,7 @@ final class RunningNode implements Closeable {
           site,
           lane,
           Objects.requireNonNull(recentFeed),
+          tradingSide,
           config.calendars(),
           new LaneHooks() {});
     }

@@ -9,11 +9,13 @@ import dev.twinlane.node.LaneHooks;
 import dev.twinlane.node.Nodes;
 import dev.twinlane.node.WorkerHooks;
 import dev.twinlane.node.WorkerLaneId;
+import dev.twinlane.node.lane.TradingSide;
 import dev.twinlane.node.lane.feed.RecentFeed;
 import dev.twinlane.node.worker.WorkerLoad;
 import dev.twinlane.wire.Topology;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Makes the agents of one release. */
@@ -29,6 +31,7 @@ public interface Build {
   /** The release that this class was loaded with. */
   final class Own implements Build {
     private final Map<Site, RecentFeed> feeds = new EnumMap<>(Site.class);
+    private final Map<String, TradingSide> sides = new HashMap<>();
     private final Map<String, WorkerLoad> loads = new HashMap<>();
 
     @Override
@@ -44,7 +47,12 @@ public interface Build {
     @Override
     public Agent logLane(Environment env, Topology topology, Site site, int lane, LaneHooks hooks) {
       RecentFeed recent = feeds.computeIfAbsent(site, any -> new RecentFeed(topology.settings()));
-      return Nodes.logLane(env, topology, site, lane, recent, hooks);
+      String node = topology.logNodes().name(site, lane);
+      if (lane == 0 || !node.equals(topology.logNodes().name(site, lane - 1))) {
+        sides.remove(node); // It dies with its process, which starts its lanes in order.
+      }
+      TradingSide side = sides.computeIfAbsent(node, any -> new TradingSide());
+      return Nodes.logLane(env, topology, site, lane, recent, side, List.of(), hooks);
     }
 
     @Override

@@ -30,9 +30,6 @@ final class LastingFault {
   private boolean begun;
   private boolean inForce;
 
-  /** The node whose disk it has stalled, or empty. */
-  private String stalled = "";
-
   LastingFault(Stage stage, LossBudget budget, NetworkFaults network, DiskFaults disks) {
     this.stage = stage;
     this.budget = budget;
@@ -83,10 +80,7 @@ final class LastingFault {
           case 1 -> sever("isolation", network.around(nodes));
           case 2 -> sever("cut", network.between(List.of(node), List.of(network.peer(node))));
           case 3 -> sever("one-way cut", network.oneWay(node));
-          case 4 -> {
-            stalled = node.name();
-            yield hold("stalled disk", node::stallDisk);
-          }
+          case 4 -> hold("stalled disk", node::stallDisk);
           case 5 -> hold("slow disk", on -> node.slowSyncs(on ? slowNs : 0));
           case 6 -> hold("slow node", on -> endpoints.forEach(e -> e.slow(on ? slowNs : 0)));
           case 7 -> hold("full disk", on -> disks.keepFull(node, on));
@@ -153,11 +147,8 @@ final class LastingFault {
     }
   }
 
-  /** A site whose disk has stalled may lead a moment longer. Nobody would give up the sound one. */
   private void declareOtherGone(String endpoint, StatusMessage.LaneStatus lane) {
-    if (lane.member().role().equals("leader")
-        && !Names.nodeOf(endpoint).equals(stalled)
-        && lane.goneSite().isEmpty()) {
+    if (lane.member().role().equals("leader") && lane.goneSite().isEmpty()) {
       Site other = Names.siteOf(endpoint).orElseThrow().other();
       var command =
           new AdminMessage.Command(List.of(Entry.CODEC.toBytes(new Entry.SiteGone(other))));

@@ -9,7 +9,11 @@ import static dev.twinlane.sim.Script.SOUTH_WORKER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.admin.health.Health;
+import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
+import dev.twinlane.wire.Entry;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -18,7 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class GuestWorkerTest {
   private static final String GUEST_ORDER = "order sent by a guest of the other site's log node";
 
-  private final Script script = new Script(setting());
+  private Script script = new Script(setting());
 
   private static Setting setting() {
     Setting setting = new Setting(1);
@@ -61,6 +65,66 @@ class GuestWorkerTest {
     assertThat(script.count(GUEST_ORDER)).isPositive();
     script.finish();
     assertThat(script.count("cancelled")).isZero();
+  }
+
+  /** Only the first lane has a strategy on the dead worker. The other must follow it. */
+  @Test
+  void guestsTakeEveryStrategyIfTheirHostLacksAWorker() {
+    cutOffNorthsLogBesideTwoWorkers();
+    script.powerOff(4000, "south.worker2");
+
+    assertThat(laterOrders()).extracting(seen -> seen.site()).containsOnly(Site.NORTH);
+    script.awaitTradingFrom(Site.NORTH);
+  }
+
+  @Test
+  void siteThatCanRunMoreTradesIfEachLacksAWorker() {
+    cutOffNorthsLogBesideTwoWorkers();
+    script.powerOff(4000, SOUTH_WORKER, "north.worker2");
+
+    assertThat(laterOrders()).extracting(seen -> seen.site()).containsOnly(Site.NORTH);
+  }
+
+  @Test
+  void tradesOnWhenItsSiteIsDeclaredGone() {
+    script.powerOff(5000, NORTH_LOG, SOUTH_WORKER);
+    script.runMs(1000);
+    script.command(new Entry.SiteGone(Site.NORTH));
+
+    assertThat(laterOrders()).isNotEmpty();
+    script.finish();
+    assertThat(script.count("cancelled")).isZero();
+  }
+
+  @Test
+  void tradesWhileItsLogNodesDiskIsFull() {
+    script.node(NORTH_LOG).data().setCapacityBytes(32 << 10);
+    script.runMs(1500);
+    script.powerOff(4000, SOUTH_WORKER);
+
+    assertThat(laterOrders()).isNotEmpty();
+    script.node(NORTH_LOG).data().setCapacityBytes(1L << 30);
+    script.finish();
+  }
+
+  private void cutOffNorthsLogBesideTwoWorkers() {
+    Setting setting = setting();
+    setting.workers = 2;
+    script = new Script(setting);
+    script.stage.operator.command(0, new Entry.Move(0, 2), () -> {});
+    script.runUntil(() -> script.count("entry Moved") == 1);
+    script.awaitHealth();
+    Stream.of(SOUTH_LOG, Names.WITNESS, Names.EXCHANGE, NORTH_WORKER, "north.worker2")
+        .forEach(
+            node -> {
+              script.network.cut(NORTH_LOG, node);
+              script.network.cut(node, NORTH_LOG);
+            });
+  }
+
+  private List<Tap.Seen> laterOrders() {
+    script.runMs(3000);
+    return script.tap.sentSince(script.nowNs() - 2 * SECOND_NS);
   }
 
   @Test

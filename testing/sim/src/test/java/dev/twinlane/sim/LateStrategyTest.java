@@ -56,6 +56,30 @@ class LateStrategyTest {
     assertThat(pulled).containsOnly(MAKER);
   }
 
+  @Test
+  void oneThatIsFarBehindSinceItWasLoadedHasItsQuotesPulled() {
+    Setting setting = setting(1);
+    setting.snapshotIntervalMs = 60_000;
+    setting.ticksPerSecond = 3000;
+    setting.marketNs = 30 * SECOND_NS;
+    setting.leftOut = 1;
+    Script script = new Script(setting);
+    script.stage.checks.replicas().starve(Site.NORTH, true);
+    script.stage.operator.deploy(
+        script.stage.plan.deployments().get(MAKER), Strategies.jar(), () -> {});
+    script.runMs(3000);
+    List<Integer> pulled = new ArrayList<>();
+    script.tap.watch(frame -> pulledBy(frame).ifPresent(pulled::add));
+    slow(script, 100 * MILLISECOND_NS, Site.NORTH);
+    script.stage.checks.replicas().starve(Site.NORTH, false);
+    script.runMs(3000);
+    assertThat(pulled).as("while its twin trades").isEmpty();
+
+    script.powerOff(20_000, Script.SOUTH_WORKER);
+    script.runMs(1000);
+    assertThat(pulled).containsOnly(MAKER);
+  }
+
   /** It needs three cores for 5 s. */
   @Seeds
   void oneForWhichTheLatestPricesWillDoTradesOnAndThenGetsEveryTickAgain(long seed) {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.admin.health.Alert;
 import dev.twinlane.admin.health.AlertKind;
+import dev.twinlane.io.Site;
 import dev.twinlane.wire.Entry;
 import org.junit.jupiter.api.Test;
 
@@ -25,17 +26,18 @@ class LogLeftToOneSiteTest {
 
   /** Nothing renews the strategy's starts, and North has room for all of its log. */
   @Test
-  void siteWithNoRoomKeepsTheLogAndTicksPauseUntilARebuild() {
+  void siteWithNoRoomKeepsTheLogAndTheOtherTradesOn() {
     Script script = waitingForAnOperator(true, 45);
-    script.runMs(20_000);
+    onlyTheOthersTrade(script);
 
     assertThat(script.lane(SOUTH_LOG).retention().unrestorable()).isEmpty();
-    assertThat(script.tap.sentSince(script.nowNs() - 2 * SECOND_NS)).isEmpty();
     assertThat(script.health().alerts())
         .extracting(Alert::name)
         .contains(AlertKind.LOG_IRREPLACEABLE);
     assertThat(script.count("entry TrustAlone")).isZero();
     script.command(new Entry.Rebuild(0));
+    script.awaitTradingFrom(Site.NORTH);
+    script.node(SOUTH_LOG).archive().setCapacityBytes(1L << 30);
     script.finish();
   }
 

@@ -28,6 +28,34 @@ class MaintenanceScriptsTest {
   }
 
   @Test
+  void logNodeInMaintenanceLeadsWhileTheOtherCannot() {
+    script.command(new Entry.Maintenance(Site.NORTH, 0, true, "ann"));
+    script.runMs(200);
+    script.network.cut(Names.EXCHANGE, SOUTH_LOG);
+    script.runMs(2000);
+    assertThat(SmallDisks.ordersIn(script, 500)).isPositive();
+
+    script.network.heal(Names.EXCHANGE, SOUTH_LOG);
+    script.runMs(2500);
+    assertThat(script.lane(SOUTH_LOG).member().role()).isEqualTo("leader");
+    script.command(new Entry.Maintenance(Site.NORTH, 0, false, "ann"));
+    script.finish();
+  }
+
+  @Test
+  void splitLeavesAHandedOverSiteOutThoughItLeads() {
+    script.command(new Entry.Handover(Site.SOUTH, 0, true, "ann"));
+    script.runMs(200);
+    long splitNs = script.nowNs();
+    script.network.cut(NORTH_LOG, SOUTH_LOG);
+    script.network.cut(SOUTH_LOG, NORTH_LOG);
+    script.runMs(2000);
+
+    assertThat(SmallDisks.ordersIn(script, 500)).isPositive();
+    assertThat(script.tap.sentSince(splitNs)).allMatch(seen -> seen.site() == Site.NORTH);
+  }
+
+  @Test
   void witnessStaysInMaintenanceThoughItGetsAnEmptyDisk() {
     script.command(Entry.Maintenance.ofWitness(true, "ann"));
     script.powerOff(200, Names.WITNESS);

@@ -76,6 +76,9 @@ public final class Flags {
   /** Five bits from here on tell of the sender's room for ticks. See {@code TickRoom}. */
   public static final int TICK_ROOM_SHIFT = 26;
 
+  /** An operator has handed over workers of the sender's site. Only the tie-break asks. */
+  public static final int DRAINED = 1 << 31;
+
   private Flags() {}
 
   public static int when(boolean condition, int flag) {

@@ -34,6 +34,7 @@ final class EmitterChoice {
 
   private final Supplier<LaneState> state;
   private final WorkerHealth health;
+  private final SoleSite soleSite;
   private final Settings settings;
   private final SlicedPass pass;
   private final Int2ObjectHashMap<Judge> judges = new Int2ObjectHashMap<>();
@@ -43,9 +44,10 @@ final class EmitterChoice {
 
   private long loadingUntilNs = Long.MIN_VALUE;
 
-  EmitterChoice(Supplier<LaneState> state, WorkerHealth health) {
+  EmitterChoice(Supplier<LaneState> state, WorkerHealth health, SoleSite soleSite) {
     this.state = state;
     this.health = health;
+    this.soleSite = soleSite;
     settings = health.settings();
     pass = new SlicedPass(settings.renewalNs() / 2);
   }
@@ -84,8 +86,29 @@ final class EmitterChoice {
     return session != null && session.open();
   }
 
+  /** Returns whether a right is held at a site that may not trade now. */
+  boolean isAtBarredSite(StrategyRecord strategy) {
+    return soleSite.get() == strategy.right.site().other();
+  }
+
+  /** Returns whether a right's holder is gone, and a worker is there that cannot emit yet. */
+  boolean isReloading(StrategyRecord strategy, long nowNs) {
+    WorkerHealth.Vitals last = vitals(strategy, strategy.right.site());
+    WorkerHealth.Vitals twin = vitals(strategy, strategy.right.site().other());
+    boolean holderIsGone =
+        last.holder() != strategy.right.holder() || nowNs - last.heardNs() >= WAIT_NS / 2;
+    return holderIsGone && (loads(strategy, last, nowNs) || loads(strategy, twin, nowNs));
+  }
+
+  private static boolean loads(StrategyRecord strategy, WorkerHealth.Vitals worker, long nowNs) {
+    return worker.fresh(nowNs) && !worker.able(strategy.number(), nowNs);
+  }
+
   /** Returns why a right whose holder has a lease should go to the twin, or {@code NONE}. */
   MoveReason whyMove(StrategyRecord strategy, long nowNs) {
+    if (soleSite.get() != null) {
+      return isAtBarredSite(strategy) ? MoveReason.ONE_SITE : MoveReason.NONE;
+    }
     int number = strategy.number();
     Site from = strategy.right.site();
     WorkerHealth.Vitals twin = vitals(strategy, from.other());
@@ -117,9 +140,15 @@ final class EmitterChoice {
       StrategyRecord strategy, @Nullable Site toward, Leases leases, long nowNs) {
     GrantState right = strategy.right;
     int number = strategy.number();
-    if (right.holder() != 0
-        && !right.recalled()
-        && right.holder() == vitals(strategy, right.site()).holder()) {
+    boolean holderMayGoOn =
+        right.holder() != 0
+            && !right.recalled()
+            && right.holder() == vitals(strategy, right.site()).holder();
+    Site sole = soleSite.get();
+    if (sole != null) {
+      boolean staysPut = holderMayGoOn && right.site() == sole;
+      return !staysPut && vitals(strategy, sole).able(number, nowNs) ? sole : null;
+    } else if (holderMayGoOn) {
       return twinOutdoesSilence(strategy, leases, nowNs) ? right.site().other() : null;
     }
     Site site = toward != null ? toward : usual(strategy, nowNs);

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * A holder that is silent or slow keeps its right for as long as its twin would do no better.
  */
 final class Granter {
+  /** The first cluster version whose grants may give {@link MoveReason#ONE_SITE}. */
+  private static final int ONE_SITE_SINCE = 4;
+
   private final LaneState state;
   private final EmitterChoice choice;
   private final Leases leases;
@@ -130,10 +133,15 @@ final class Granter {
       decideAtNs = Math.min(decideAtNs, endNs);
     }
     if (why != MoveReason.NONE) {
-      log(strategy, new Entry.Recall(strategy.number(), right.epoch()));
-      recalls.put(strategy.number(), new Recalled(right.epoch(), endNs, right.site().other()));
+      recall(strategy, endNs, right.site().other());
       events.onRecall(strategy, why, nowNs);
     }
+  }
+
+  private void recall(StrategyRecord strategy, long endNs, @Nullable Site toward) {
+    long epoch = strategy.right.epoch();
+    log(strategy, new Entry.Recall(strategy.number(), epoch));
+    recalls.put(strategy.number(), new Recalled(epoch, endNs, toward));
   }
 
   /** Returns by when the holder has surely stopped, unless it is given another lease first. */
@@ -173,11 +181,24 @@ final class Granter {
         suspended || leases.deaf() ? null : choice.successor(strategy, toward, leases, nowNs);
     if (site != null) {
       MoveReason why = events.onGrant(strategy, site, nowNs);
-      MoveReason stored = state.version() >= Entry.Grant.REASONS_SINCE ? why : MoveReason.NONE;
+      int since = why == MoveReason.ONE_SITE ? ONE_SITE_SINCE : Entry.Grant.REASONS_SINCE;
+      MoveReason stored = state.version() >= since ? why : MoveReason.NONE;
       long holder = choice.vitals(strategy, site).holder();
       log(strategy, new Entry.Grant(strategy.number(), site, holder, stored));
       recalls.remove(strategy.number());
+    } else if (!suspended && !leases.deaf() && mustEndUnreplaced(strategy, nowNs)) {
+      recall(strategy, nowNs, null);
     }
+  }
+
+  /**
+   * A holder at a barred site must not wake and go on. A worker that is reloading learns from the
+   * recall that nobody looks after the strategy's quotes.
+   */
+  private boolean mustEndUnreplaced(StrategyRecord strategy, long nowNs) {
+    return strategy.right.holder() != 0
+        && !strategy.right.recalled()
+        && (choice.isAtBarredSite(strategy) || choice.isReloading(strategy, nowNs));
   }
 
   private void logDoubt(StrategyRecord strategy) {

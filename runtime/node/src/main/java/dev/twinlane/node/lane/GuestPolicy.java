@@ -5,7 +5,8 @@ import dev.twinlane.log.ReplicatedLog.PeerState;
 
 /**
  * Says whether a lane's leader feeds the other site's workers too: from when their own log node is
- * down until it has caught up. In a split it does not, since only one site may trade then.
+ * down or stuck until it has caught up. In a split it does not, since only one site may trade then.
+ * {@link SoleSite} says whether they may emit.
  */
 final class GuestPolicy {
   /** A log node that has just started is slow, and finds its two peers one after the other. */
@@ -22,13 +23,13 @@ final class GuestPolicy {
     this.patienceNs = patienceNs;
   }
 
-  /** {@code may} says whether this node leads, and the other site is not declared gone. */
-  boolean admits(boolean may, long nowNs) {
-    PeerState peer = may ? log.peerState() : PeerState.APART;
-    if (!may || !admits) {
-      changeAtNs = peer == PeerState.DOWN ? changeAtNs : nowNs + patienceNs;
+  boolean admits(boolean leads, long nowNs) {
+    PeerState peer = leads ? log.peerState() : PeerState.APART;
+    boolean feedsNobody = peer == PeerState.DOWN || peer == PeerState.STUCK;
+    if (!leads || !admits) {
+      changeAtNs = feedsNobody ? changeAtNs : nowNs + patienceNs;
       admits = nowNs >= changeAtNs;
-    } else if (peer == PeerState.DOWN || peer == PeerState.RECOVERING) {
+    } else if (feedsNobody || peer == PeerState.RECOVERING) {
       changeAtNs = nowNs + SETTLING_NS;
       awaitedPosition = Long.MAX_VALUE;
     } else if (nowNs >= changeAtNs) {

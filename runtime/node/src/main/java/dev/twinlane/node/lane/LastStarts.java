@@ -39,6 +39,20 @@ final class LastStarts {
   }
 
   /**
+   * Returns whether a site lacks room below a position, and its starts may pass that by themselves.
+   * Those of a strategy whose rebuilt replicas differ wait for an operator.
+   */
+  static boolean mayPass(LaneState state, Site site, long crowdedBelow) {
+    return crowdedBelow > 0
+        && state.strategies().stream()
+            .noneMatch(
+                strategy ->
+                    strategy.agreement.differedWhenRebuilt()
+                        && !strategy.current().retired()
+                        && strategy.restorableFrom(site) < crowdedBelow);
+  }
+
+  /**
    * Returns the first position that a site's worker would replay, or 0 if it has no start. One with
    * no trusted snapshot that the log reaches falls back on an untrusted one.
    */

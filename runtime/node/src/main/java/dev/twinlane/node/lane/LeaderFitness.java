@@ -6,6 +6,9 @@ import dev.twinlane.io.Event;
 
 /** Judges whether this site is fit to lead a lane. */
 final class LeaderFitness {
+  /** A node in maintenance stays in service for this long after the other site was unfit. */
+  private static final long STAND_IN_NS = 1_000_000_000L;
+
   private final Environment environment;
   private final Inputs inputs;
   private final long readyLagNs;
@@ -13,6 +16,7 @@ final class LeaderFitness {
   /** Whether an operator has put the node in maintenance. */
   boolean aside;
 
+  private long standsInUntilNs = Long.MIN_VALUE;
   private boolean caughtUp;
   private long caughtUpNs;
   private boolean hasCaughtUp;
@@ -47,10 +51,14 @@ final class LeaderFitness {
     return hasCaughtUp && position > storedPosition;
   }
 
-  /** Returns whether it is fit. A leader that is not puts the reason on the timeline. */
-  boolean judge(boolean leading, long nowNs) {
+  /**
+   * Returns whether it is fit. A leader that is not puts the reason on the timeline. Maintenance
+   * counts only while the other site can lead.
+   */
+  boolean judge(boolean leading, boolean peerIsUnfit, long nowNs) {
+    standsInUntilNs = peerIsUnfit ? nowNs + STAND_IN_NS : standsInUntilNs;
     String why = "";
-    if (aside) {
+    if (aside && nowNs >= standsInUntilNs) {
       why = "it is in maintenance";
     } else if (!inputs.heard(nowNs)) {
       why = "the exchange's feed or reports are silent";

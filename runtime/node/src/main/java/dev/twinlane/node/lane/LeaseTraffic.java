@@ -19,11 +19,15 @@ import org.jspecify.annotations.Nullable;
  * workers. It lasts through all terms, and so does what it has learnt of the workers.
  */
 final class LeaseTraffic {
+  /** The first cluster version whose witness is told of a handover. */
+  private static final int DRAINS_TOLD_SINCE = 4;
+
   final WorkerHealth health;
   final EmitterChoice choice;
   final SitePace pace;
   final CatchUp catchUp;
   final OrderFlows flows;
+  private final SoleSite soleSite;
   private final Site here;
   private final ReplicatedLog log;
   private final Settings settings;
@@ -39,12 +43,14 @@ final class LeaseTraffic {
       Site here,
       ReplicatedLog log,
       WorkerHealth health,
+      SoleSite soleSite,
       ConfirmationRelay.Output workers) {
     this.here = here;
     this.log = log;
     this.settings = health.settings();
     this.health = health;
-    choice = new EmitterChoice(state, health);
+    this.soleSite = soleSite;
+    choice = new EmitterChoice(state, health, soleSite);
     pace = new SitePace(here, health);
     catchUp = new CatchUp(here, health);
     flows = new OrderFlows(health);
@@ -102,10 +108,21 @@ final class LeaseTraffic {
   /** The workers must have been told all that the state reflects. */
   void poll(LaneState state, long nowNs) {
     relay.release(log.term(), state.position);
+    soleSite.poll(state, log.peerState(), nowNs);
     choice.weigh(nowNs);
     if (state.position >= log.commitPosition()) {
       flows.poll(state, nowNs);
     }
+  }
+
+  /** Returns whether a worker here is handed over to its twin. */
+  boolean drainedHere(LaneState state) {
+    for (int worker = 1; worker <= health.workers(); worker++) {
+      if (state.drained(here, worker) && !state.drained(here.other(), worker)) {
+        return state.version() >= DRAINS_TOLD_SINCE;
+      }
+    }
+    return false;
   }
 
   /** Returns whether this site's workers could emit for every strategy, were they confirmed. */

@@ -94,6 +94,7 @@ public final class LogLane implements Agent {
       Site site,
       int lane,
       Inputs inputs,
+      TradingSide side,
       LaneHooks hooks) {
     this.hooks = hooks;
     this.environment = environment;
@@ -116,7 +117,8 @@ public final class LogLane implements Agent {
     housekeeping = new Housekeeping(environment, topology, site, lane, log, files, health, inputs);
     PeerLog peerLog = housekeeping.peerLog;
     controls = new WorkerControls(site, log, peerLog, housekeeping.retention, this::onWorkerFrame);
-    traffic = new LeaseTraffic(() -> state, site, log, health, controls::send);
+    SoleSite soleSite = new SoleSite(side, site, lane, health);
+    traffic = new LeaseTraffic(() -> state, site, log, health, soleSite, controls::send);
     guests = new GuestPolicy(log, topology.settings().readyLagNs());
     halts =
         new HaltRelay(
@@ -152,7 +154,7 @@ public final class LogLane implements Agent {
   public long poll(long nowNs) {
     long deadlineNs = inputs.poll(nowNs);
     fitness.aside = isInMaintenance(site);
-    log.setFit(fitness.judge(leadership != null, nowNs));
+    log.setFit(fitness.judge(leadership != null, log.peerIsUnfit(), nowNs));
     log.setInputDelayNs(inputs.delayNs(nowNs));
     workersCanTrade = traffic.ableHere(state, nowNs);
     long logDeadlineNs = log.poll(nowNs);
@@ -166,8 +168,7 @@ public final class LogLane implements Agent {
     deadlineNs = Math.min(deadlineNs, halts.poll(nowNs));
     deadlineNs = Math.min(deadlineNs, lead(nowNs));
     if (log.serving()) {
-      boolean mayAdmit = leadership != null && state.gone != site.other();
-      controls.brief(state, halts, guests.admits(mayAdmit, nowNs));
+      controls.brief(state, halts, guests.admits(leadership != null, nowNs));
       controls.tellTime(state.timeNs);
       traffic.poll(state, nowNs);
       deadlineNs = Math.min(deadlineNs, streams.pump(state, nowNs));
@@ -385,6 +386,11 @@ public final class LogLane implements Agent {
 
   private void onCommand(Link link, AdminMessage.Command command) {
     if (Commands.declaresGone(command, state, site.other())) {
+      if (log.storesLessThanPeer()) {
+        String why = site.label() + "'s own disk is failing, so it gives up no other site";
+        AdminMessage.CODEC.send(link, new AdminMessage.Answer(why, true));
+        return;
+      }
       peerDeclaredGoneInTerm = log.term();
     }
     if (leadership == null || !leadership.takesCommands()) {
@@ -482,6 +488,11 @@ public final class LogLane implements Agent {
     }
 
     @Override
+    public boolean drained() {
+      return traffic.drainedHere(state);
+    }
+
+    @Override
     public boolean drawsBacklog() {
       return traffic.catchUp.unbroken();
     }
@@ -513,7 +524,7 @@ public final class LogLane implements Agent {
 
     @Override
     public boolean crowded() {
-      return housekeeping.retention.crowdedBelow() > 0;
+      return LastStarts.mayPass(state, site, housekeeping.retention.crowdedBelow());
     }
 
     @Override

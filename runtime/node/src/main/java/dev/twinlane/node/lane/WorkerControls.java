@@ -238,7 +238,8 @@ final class WorkerControls implements LinkHandler {
     silence.sinceNs = logTimeNs;
     silence.tellAfterNs = SILENT_NS;
     if (Codec.tag(buffer, offset) == Renewal.TAG) {
-      if (silence.awaitsLease && briefed.contains(link)) {
+      // Silence sends the worker to the other site's log node.
+      if (silence.awaitsLease && briefed.contains(link) && !log.stuck()) {
         link.send(RUNNING, 0, RUNNING.capacity());
       }
       silence.awaitsLease = true;

@@ -27,7 +27,7 @@ final class UnattendedOrders {
   /** When, on the venue's clock, its quotes were last pulled. */
   private long pulledNs;
 
-  /** For how long the replica has had the right to emit while it was too late to use it. */
+  /** For how long the replica has been too late, while no other looked after its quotes. */
   private long tooLateForNs;
 
   /** When the last look found it so, or 0 if that did not. */
@@ -77,14 +77,23 @@ final class UnattendedOrders {
   private boolean staysTooLate(long nowNs) {
     long beforeNs = tooLateAtNs;
     tooLateAtNs = 0;
-    if (!slot.isTooLate(means.venue().arrivalTimeNs(nowNs))) {
+    if (!slot.isTooLate(means.venue().arrivalTimeNs(nowNs))
+        || (!slot.serving() && !isReloadedUnattended())) {
       tooLateForNs = 0;
       return false;
     }
-    if (slot.right.named() && means.lease().valid()) {
+    boolean answerable = slot.right.named() || isReloadedUnattended();
+    if (answerable && means.lease().valid()) {
       tooLateAtNs = nowNs;
       tooLateForNs += beforeNs == 0 ? 0 : Math.min(nowNs - beforeNs, GRACE_NS / 2);
     }
-    return slot.right.named() && tooLateForNs >= GRACE_NS;
+    return answerable && tooLateForNs >= GRACE_NS;
+  }
+
+  /** A replica that has never caught up gets no grant, so it acts if nobody else has one. */
+  private boolean isReloadedUnattended() {
+    return !slot.serving()
+        && slot.standing.epoch() != 0
+        && (slot.standing.holder() == 0 || slot.standing.mustRelease());
   }
 }

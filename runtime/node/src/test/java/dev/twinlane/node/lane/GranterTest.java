@@ -35,7 +35,9 @@ class GranterTest {
   private final Map<Site, Long> roundTripsMs = new EnumMap<>(Site.class);
   private final Map<Site, Long> holders = new EnumMap<>(Map.of(Site.NORTH, 1L, Site.SOUTH, 2L));
   private final Map<Site, Long> lengthsMs = new EnumMap<>(Site.class);
-  private final EmitterChoice choice = new EmitterChoice(() -> log.state, health);
+  private final EmitterChoice choice =
+      new EmitterChoice(
+          () -> log.state, health, new SoleSite(new TradingSide(), Site.SOUTH, 0, health));
   private long nowNs = 1000 * MS;
   private final List<String> told = new ArrayList<>();
   private final GrantEvents chronicle =

@@ -129,6 +129,7 @@ public final class Checks implements Observer {
 
   @Override
   public void onReceive(Route route, DirectBuffer buffer, int offset, int length) {
+    emitters.onReceive(route, buffer, offset, length);
     frames.update(buffer.byteArray(), offset, length);
     digest += frames.getValue();
     if (!unprobed.isEmpty() && isMember(route.from()) && isMember(route.to())) {

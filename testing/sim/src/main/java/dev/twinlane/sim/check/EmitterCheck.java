@@ -12,6 +12,7 @@ import dev.twinlane.io.Disk;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.store.DiskReserve;
+import dev.twinlane.node.link.Confirmation;
 import dev.twinlane.node.link.Control;
 import dev.twinlane.node.link.Renewal;
 import dev.twinlane.sim.Events;
@@ -21,7 +22,6 @@ import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Submission;
 import dev.twinlane.wire.VenueMessage;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
@@ -51,11 +51,14 @@ public final class EmitterCheck {
   /** By node, the clock of the present life of the exchange or of a member of the gateway. */
   private final Map<String, ExchangeClock> presentClocks = new HashMap<>();
 
-  /** By a worker's endpoint and a log node, when it last renewed or was served there. */
-  private final Map<List<String>, Long> renewedNs = new HashMap<>();
+  /** By a worker's endpoint, the holder as which it last asked the other site for a lease. */
+  private final Map<String, Long> guests = new HashMap<>();
 
-  /** By site, when its log node last lacked a majority. */
-  private final long[] strandedNs = new long[2];
+  /** By a worker's endpoint, when it last received a lease from there. */
+  private final Map<String, Long> leasedThereNs = new HashMap<>();
+
+  private final Renewal renewal = new Renewal();
+  private final Confirmation confirmation = new Confirmation();
 
   private final SplitCheck split;
 
@@ -71,11 +74,9 @@ public final class EmitterCheck {
   void onSend(Observer.Route route, DirectBuffer buffer, int offset, int length) {
     int tag = Codec.tag(buffer, offset);
     if (!route.service().equals(VenueMessage.SERVICE)) {
-      if (tag == Renewal.TAG && route.service().equals(Control.SERVICE)) {
-        renewedNs.put(List.of(route.from(), Names.nodeOf(route.to())), world.nowNs());
-      } else if (route.service().equals(Control.SERVICE)
-          && Names.isLogNode(Names.nodeOf(route.from()))) {
-        renewedNs.put(List.of(route.to(), Names.nodeOf(route.from())), world.nowNs());
+      if (tag == Renewal.TAG && isGuestsLink(route)) {
+        renewal.read(buffer, offset, length);
+        guests.put(route.from(), renewal.holder);
       }
       if (tag == Report.TAG
           && length >= Report.BYTES
@@ -103,6 +104,22 @@ public final class EmitterCheck {
     }
   }
 
+  void onReceive(Observer.Route route, DirectBuffer buffer, int offset, int length) {
+    if (isGuestsLink(route)
+        && Codec.tag(buffer, offset) == Confirmation.TAG
+        && guests.containsKey(route.to())) {
+      confirmation.read(buffer, offset, length);
+      if (guests.get(route.to()) == confirmation.holder) {
+        leasedThereNs.put(route.to(), world.nowNs());
+      }
+    }
+  }
+
+  private static boolean isGuestsLink(Observer.Route route) {
+    return route.service().equals(Control.SERVICE)
+        && !Names.siteOf(route.from()).equals(Names.siteOf(route.to()));
+  }
+
   void onStop(FakeNode node) {
     presentClocks.remove(node.name());
     review();
@@ -113,7 +130,6 @@ public final class EmitterCheck {
     for (Site site : Site.values()) {
       String log = Names.logNode(site);
       boolean hasMajority = joined(log, Names.WITNESS) || joined(log, Names.logNode(site.other()));
-      strandedNs[site.ordinal()] = stranded(site) ? world.nowNs() : strandedNs[site.ordinal()];
       mark(log, hasMajority);
       for (int i = 1; i <= plan.topology().workersPerSite(); i++) {
         for (Site at : Site.values()) {
@@ -168,19 +184,15 @@ public final class EmitterCheck {
     long allowedNs = Math.min(PROMISED_NS, leaseNs * 102 / 100);
     Site site = Names.siteOf(endpoint).orElseThrow();
     long cutOffNs = cutOffNs(endpoint, site);
-    Long askedThereNs = renewedNs.get(List.of(endpoint, Names.logNode(site.other())));
-    boolean guest = askedThereNs != null && nowNs - askedThereNs <= allowedNs;
-    if (guest) {
+    Long leasedNs = leasedThereNs.get(endpoint);
+    if (leasedNs != null && nowNs - leasedNs <= allowedNs) {
       events.count("order sent by a guest of the other site's log node");
       cutOffNs = Math.min(cutOffNs, cutOffNs(endpoint, site.other()));
     }
     if (cutOffNs > allowedNs) {
       throw violation("P5:", endpoint, "sends", what, "though cut off for", cutOffNs, "ns");
     }
-    // A guest trades for its host's side, until its own log node has long been part of a split.
-    if (!guest || (!stranded(site) && nowNs - strandedNs[site.ordinal()] > PROMISED_NS)) {
-      split.onOrder(site, leaseNs, nowNs);
-    }
+    split.onOrder(site, leaseNs, nowNs);
   }
 
   /** Returns for how long a worker has had no way to a majority through a site's log node. */
@@ -189,10 +201,6 @@ public final class EmitterCheck {
     String log = Names.logNode(through);
     long workerSinceNs = cutOffSinceNs.getOrDefault(Names.nodeOf(endpoint) + " " + log, nowNs);
     return nowNs - Math.min(workerSinceNs, cutOffSinceNs.getOrDefault(log, nowNs));
-  }
-
-  private boolean stranded(Site site) {
-    return cutOffSinceNs.containsKey(Names.logNode(site));
   }
 
   private boolean joined(String a, String b) {

@@ -1,0 +1,79 @@
+package dev.twinlane.node.lane;
+
+import dev.twinlane.io.Site;
+import dev.twinlane.log.ReplicatedLog.PeerState;
+import dev.twinlane.node.lane.state.LaneState;
+import dev.twinlane.node.lane.state.SlicedPass;
+import dev.twinlane.node.lane.state.StrategyRecord;
+import dev.twinlane.wire.Settings;
+import org.jspecify.annotations.Nullable;
+
+/** One lane's part in the choice of a {@link TradingSide}. */
+final class SoleSite {
+  private final TradingSide side;
+  private final Site here;
+  private final int lane;
+  private final WorkerHealth health;
+  private final Settings settings;
+  private boolean apart;
+  private boolean hasGuests;
+  private long countAtNs;
+
+  SoleSite(TradingSide side, Site here, int lane, WorkerHealth health) {
+    this.side = side;
+    this.here = here;
+    this.lane = lane;
+    this.health = health;
+    settings = health.settings();
+  }
+
+  /** Returns the only site that may emit, or null if each strategy is judged by itself. */
+  @Nullable Site get() {
+    if (!apart) {
+      return null;
+    }
+    return side.guestsTrade() ? here.other() : hasGuests ? here : null;
+  }
+
+  void poll(LaneState state, PeerState peer, long nowNs) {
+    boolean wasApart = apart;
+    apart = peer == PeerState.DOWN || peer == PeerState.APART;
+    if (wasApart && !apart) {
+      side.withdraw(lane);
+      hasGuests = false;
+      countAtNs = 0;
+    } else if (apart && nowNs >= countAtNs) {
+      long restNs = SlicedPass.restAfterNs(state.strategies().size());
+      countAtNs = nowNs + Math.max(settings.renewalNs() / 2, restNs);
+      count(state, nowNs);
+    }
+  }
+
+  private void count(LaneState state, long nowNs) {
+    int own = 0;
+    int guests = 0;
+    for (StrategyRecord strategy : state.strategies()) {
+      WorkerHealth.Vitals host = health.at(here, strategy.worker());
+      WorkerHealth.Vitals twin = health.at(here.other(), strategy.worker());
+      hasGuests |= twin.guest() && twin.fresh(nowNs);
+      if (!state.barsEmitter(strategy)) {
+        own += runs(strategy, host, nowNs) && fails(strategy, twin, nowNs) ? 1 : 0;
+        guests +=
+            twin.guest() && runs(strategy, twin, nowNs) && fails(strategy, host, nowNs) ? 1 : 0;
+      }
+    }
+    side.report(lane, new TradingSide.Claims(own, guests));
+  }
+
+  /** After a stall of this node, one worker's renewal is read just before the other's. */
+  private boolean runs(StrategyRecord strategy, WorkerHealth.Vitals worker, long nowNs) {
+    return !fails(strategy, worker, nowNs) && worker.heardTwiceSince(nowNs - settings.readyLagNs());
+  }
+
+  private boolean fails(StrategyRecord strategy, WorkerHealth.Vitals worker, long nowNs) {
+    return worker.holder() == 0
+        || nowNs - worker.heardNs() >= 2 * settings.readyLagNs()
+        || !worker.latest().ready(strategy.number())
+        || worker.tooLateFor(strategy);
+  }
+}

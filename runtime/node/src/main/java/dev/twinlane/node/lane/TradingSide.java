@@ -1,0 +1,40 @@
+package dev.twinlane.node.lane;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Says whether a log node's own workers trade, or its guests, while the other site's log node is
+ * out of touch. That may be a split, so never both. All lanes of the node share one.
+ */
+public final class TradingSide {
+  /** How many strategies only the node's own workers could run, and how many only the guests. */
+  record Claims(int own, int guests) {}
+
+  private final Map<Integer, Claims> byLane = new HashMap<>();
+  private volatile boolean guestsTrade;
+
+  boolean guestsTrade() {
+    return guestsTrade;
+  }
+
+  /** A change moves every emitter, so it must free far more strategies than it pauses. */
+  synchronized void report(int lane, Claims claims) {
+    byLane.put(lane, claims);
+    int own = 0;
+    int guests = 0;
+    for (Claims each : byLane.values()) {
+      own += each.own;
+      guests += each.guests;
+    }
+    guestsTrade = guestsTrade ? own <= 2 * guests : guests > 2 * own;
+  }
+
+  /** A lane is in touch with the other site again. */
+  synchronized void withdraw(int lane) {
+    byLane.remove(lane);
+    if (byLane.isEmpty()) {
+      guestsTrade = false;
+    }
+  }
+}
