@@ -10,4 +10,4 @@
 
 **Test.** Two scripts in `LaneChangeScriptsTest`, and `TrueRefusalsTest`.
 
-**Cost.** A move that is cut off after the arrival keeps the strategy from trading until it is finished. The parts about unfinished moves need cluster version 4.
+**Cost.** A move that is cut off after the arrival keeps the strategy from trading until it is finished, so a desk now finishes it after about 20 s. The parts about unfinished moves need cluster version 4.

@@ -3,6 +3,7 @@ package dev.twinlane.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.admin.client.Operator;
+import dev.twinlane.node.admin.LaneChangeMessage;
 import dev.twinlane.wire.LaneChange;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -71,6 +72,7 @@ class LaneChangeTest {
       assertThat(directory.resolve("replay/orders.csv")).content().contains(from + ",0,");
 
       splitsAndRenames(cluster);
+      aDeskFinishesAMove(cluster);
       retiresAwayFromHome(cluster);
     }
   }
@@ -87,6 +89,21 @@ class LaneChangeTest {
     try (StreamReaders readers = new StreamReaders(directory)) {
       readers.assertPositions(Map.of("mover", Map.of("FIRST", 8)));
     }
+  }
+
+  private void aDeskFinishesAMove(LocalCluster cluster) throws Exception {
+    Duration timeout = Duration.ofSeconds(60);
+    try (Operator operator = new Operator(directory)) {
+      operator.command(1, List.of(new LaneChange.Leave(1, 0, "ann")), timeout);
+      long leaveAt =
+          operator
+              .askProvenLeader(
+                  1, new LaneChangeMessage.GetPassage(1), LaneChangeMessage.Passage.class, timeout)
+              .crossing()
+              .leaveAt();
+      operator.command(1, List.of(new LaneChange.Left(1, leaveAt, 2, "ann")), timeout);
+    }
+    cluster.await("show mover", "north.desk");
   }
 
   private static void retiresAwayFromHome(LocalCluster cluster) throws Exception {

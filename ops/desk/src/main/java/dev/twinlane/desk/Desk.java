@@ -38,6 +38,7 @@ public final class Desk implements AutoCloseable {
 
   private final KnownSymbols symbols;
   private final RelistingWatch relistings = new RelistingWatch(this);
+  private final MoveWatch moves = new MoveWatch(this);
   private boolean watching;
 
   public Desk(Path clusterDirectory, String name, Console console) {
@@ -167,12 +168,14 @@ public final class Desk implements AutoCloseable {
 
     telemetry.start();
     relistings.start();
+    moves.start();
     watch();
   }
 
   @Override
   public void close() {
     relistings.close();
+    moves.close();
     telemetry.close();
     views.close();
     operator.close();

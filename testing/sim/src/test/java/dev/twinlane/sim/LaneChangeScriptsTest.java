@@ -33,7 +33,14 @@ class LaneChangeScriptsTest {
   @ParameterizedTest(name = "seed {0}, FIX {1}")
   @CsvSource({"1, false", "2, false", "3, false", "4, true", "5, true"})
   void moveThatIsCutOffAgainAndAgainAmongFaultsLosesNothing(long seed, boolean fix) {
-    Script script = afterTheClose(seed, fix);
+    Script script = duringTheDay(seed, fix);
+    for (int look = 0;
+        look < 100
+            && replica(script, 0).holdings().stream().noneMatch(held -> held.realizedPnl() != 0);
+        look++) {
+      script.runMs(100);
+    }
+    close(script);
     Rolling faults = new Rolling(script, script.stage.plan.topology(), true);
     ScriptedMover mover =
         new ScriptedMover(
@@ -252,13 +259,21 @@ class LaneChangeScriptsTest {
   }
 
   private static Script afterTheClose(long seed, boolean fix) {
+    Script script = duringTheDay(seed, fix);
+    close(script);
+    return script;
+  }
+
+  private static Script duringTheDay(long seed, boolean fix) {
     Setting setting = Setting.longDay(seed, fix);
     setting.successorLanes = List.of(1, 0);
     setting.leftOut = 2;
-    Script script = new Script(setting);
+    return new Script(setting);
+  }
+
+  private static void close(Script script) {
     script.stage.operator.askExchange(new ExchangeControl.Close(1), status -> {});
     script.runMs(3000);
-    return script;
   }
 
   private static void openNextDay(Script script) {

@@ -13,6 +13,7 @@ import dev.twinlane.node.admin.DeployMessage;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.LaneChange;
+import dev.twinlane.wire.SymbolTable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
@@ -97,6 +98,11 @@ final class ScriptedMover implements LaneMove.Cluster {
   @Override
   public void store(DataFile data, int lane) throws IOException {
     store(new Operator.Files(List.of(), List.of(Files.readAllBytes(data.path()))), lane);
+  }
+
+  @Override
+  public SymbolTable symbols() {
+    return SymbolTable.EMPTY;
   }
 
   private void store(Operator.Files files, int lane) throws IOException {

@@ -13,13 +13,17 @@ import dev.twinlane.node.admin.SignalMessage;
 import dev.twinlane.wire.Crossing;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.SignalEntry;
+import dev.twinlane.wire.SymbolTable;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -51,6 +55,9 @@ public final class LaneMove {
     void copy(Deployment.Code code, int from, int to) throws IOException;
 
     void store(DataFile data, int lane) throws IOException;
+
+    /** Returns the symbols that commands have changed, as far as the venue says in time. */
+    SymbolTable symbols();
 
     /** Lets a moment pass. */
     void await(String what) throws IOException;
@@ -209,11 +216,19 @@ public final class LaneMove {
       }
     }
 
+    // A symbol may have changed while it was frozen. If that faults it, the next try does without.
+    Map<Integer, Instrument> terms = new HashMap<>(cluster.symbols().instruments());
     Passage now = passage(to, old.crossing().successor());
     while (!now.saved() || now.description().pending() || hasLuggage(now)) {
       if (now.saved() && !now.description().pending()) {
         Deployment detached =
-            now.description().deployment().with(draft -> draft.data.remove(SavedState.DATA_SET));
+            now.description()
+                .deployment()
+                .with(
+                    draft -> {
+                      draft.data.remove(SavedState.DATA_SET);
+                      draft.describeSymbols(symbol -> Optional.ofNullable(terms.remove(symbol)));
+                    });
         cluster.command(
             to,
             new Entry.Change(

@@ -6,10 +6,12 @@ import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.link.DataMessage;
+import dev.twinlane.server.Venue;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.OrderIds;
+import dev.twinlane.wire.SymbolTable;
 import dev.twinlane.wire.Topology;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -152,6 +154,18 @@ public final class LaneMover implements LaneMove.Cluster {
       throw new IOException("it waited in vain for " + what);
     }
     LockSupport.parkNanos(PAUSE_NS);
+  }
+
+  @Override
+  public SymbolTable symbols() {
+    try {
+      Venue venue = Venue.of(operator.config()).orElse(null);
+      return venue == null
+          ? SymbolTable.EMPTY
+          : venue.symbolsAfter(0, operator::ask, StrategyClient.ATTEMPT).changes();
+    } catch (IOException silent) {
+      return SymbolTable.EMPTY;
+    }
   }
 
   private Uploader uploader(int lane) throws IOException {
