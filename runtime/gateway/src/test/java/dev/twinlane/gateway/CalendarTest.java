@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CalendarTest {
   private static final List<DayOfWeek> ALL_DAYS = List.of(DayOfWeek.values());
@@ -232,6 +233,22 @@ class CalendarTest {
     rig.market().holds = confirmed ? 0 : 1;
     runTo(rig, confirmed ? 8 : 16);
     assertThat(rig.status(Site.NORTH).day()).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail("a day ends at all venues at once")
+  void anOrderOutlastsTheTurnOfTheDayWhileItsVenueIsInSession() {
+    FixSettings brief =
+        VenuesTest.FAR_VENUE.with(
+            new SessionRules(0, List.of(), List.of(), hours(2, 8, 900), false));
+    SessionRules always = new SessionRules(0, List.of(), List.of(), hours(5, 4, 900), false);
+    Rig rig = new Rig(1, OrderSettings.STANDARD, always, List.of(brief), "A");
+    rig.market().fillRatio = 0;
+    rig.market().quoteRatio = 0;
+    runTo(rig, 6);
+    trade(rig, 1);
+    runTo(rig, 70);
+    assertThat(rig.market().restingOrders()).isOne();
   }
 
   @Test

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each report is booked, is shown to be a repeat, or stops its login. */
 class CheckedReportsTest extends ScriptedOrder {
@@ -171,6 +172,17 @@ class CheckedReportsTest extends ScriptedOrder {
     forgetEndedOrders();
     report(cancel, "37=V2|17=B1|19=E1|150=H|39=4|14=0|151=0|");
     assertThat(story).endsWith("BUSTED 30, leaves 0");
+  }
+
+  @Test
+  @ExpectedToFail("no disk keeps the IDs of a forgotten order")
+  void aLateFillUnderTheIdOfAReplaceIsBookedToItsForgottenOrder() {
+    String replace = rig.place(Order.Kind.REPLACE, id, 100);
+    report(replace, "150=5|39=0|14=0|151=100|");
+    report(replace, "150=4|39=4|14=0|151=0|");
+    forgetEndedOrders();
+    report(replace, "37=V1|17=E1|150=F|39=4|32=30|31=99|14=30|151=0|");
+    assertThat(filled(id)).isEqualTo(30);
   }
 
   @Test

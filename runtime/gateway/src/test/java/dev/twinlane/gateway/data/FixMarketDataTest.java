@@ -279,6 +279,16 @@ class FixMarketDataTest {
   }
 
   @Test
+  @ExpectedToFail(
+      "a venue that shows its whole book sends the same messages, and still has the level")
+  void aLevelThatFellOffIsGoneEvenBeforeTheVenuesFirstRefill() {
+    read("35=W 55=AAA 268=2 269=0 270=10 271=1 290=1 269=0 270=9 271=2 290=2");
+    read("35=X 268=1 279=0 269=0 55=AAA 270=11 271=3 290=1");
+    read("35=X 268=1 279=2 269=0 55=AAA 290=1");
+    assertThat(read("35=X 268=1 279=2 269=0 55=AAA 290=1")).isEqualTo("BID 0 0 0");
+  }
+
+  @Test
   void aDelistedSymbolIsNotAskedFor() {
     data.list(0, Instrument.named("AAA").with(Lineage.NONE.at(1).withDelisted(true)));
     assertThat(data.requests()).toIterable().hasSize(1);
