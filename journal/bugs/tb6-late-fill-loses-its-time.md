@@ -6,8 +6,10 @@
 
 **Cause.** A report's time is raised to the watermark, or a poller would miss it, and no column had another.
 
-**Fix.** Exports end with `venue_time`, which is read from the venue's message in the trail, so old records have it too. `time`, `day` and the filters still go by the booking.
+**Fix.** Such a row has its TransactTime in `venue_fields`. It is read from the venue's message in the trail, so old records have it too. `time`, `day` and the filters still go by the booking.
 
 **Test.** `VenueTimeTest`.
 
-**Cost.** One more column, at the end.
+**What failed.** A new last column broke readers that take the last for the multiplier, as the manual lets them.
+
+**Cost.** None.

@@ -91,7 +91,7 @@ class InstrumentsTest extends DashboardRig {
     assertThat(cluster.run("orders book").succeeded()).containsPattern("SPREAD +buy +2 +-7.25");
     cluster.await("export orders --strategy book", ",SPREAD,buy,2,-7.2500,");
     assertThat(cluster.run("export fills --strategy book").out())
-        .containsPattern("(?m),ZN,buy,1,\\d+\\.\\d{6},.*,1000,$");
+        .containsPattern("(?m),ZN,buy,1,\\d+\\.\\d{6},.*,1000$");
 
     cluster.run("adjust gone ZN=+3 --price 110.015625 --reason test").succeeded();
     cluster.run("adjust gone ZN=-2 --price 111.03125 --reason test").succeeded();

@@ -105,11 +105,10 @@ public final class Row {
       orNull(report.details.account()),
       report.order.tag,
       orNull(report.details.venueOrderId()),
-      orNull(report.details.fields()),
+      orNull(VenueTime.withFields(report)),
       request == null ? null : request.operator(),
       orNull(symbols.venue(report.order.symbol)),
-      pricing().multiplier() == 1 ? null : pricing().exactMultiplier(),
-      VenueTime.of(report)
+      pricing().multiplier() == 1 ? null : pricing().exactMultiplier()
     };
     @Nullable Object[] all = Arrays.copyOf(own, own.length + shared.length);
     System.arraycopy(shared, 0, all, own.length, shared.length);

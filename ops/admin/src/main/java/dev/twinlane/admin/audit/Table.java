@@ -20,7 +20,7 @@ public enum Table {
   UPDATES("order_id,strategy,lane,update_position,symbol,side,kind,price,leaves,time,day");
 
   private static final String SHARED =
-      ",reason,venue_text,account,tag,venue_order_id,venue_fields,operator,venue,multiplier,venue_time";
+      ",reason,venue_text,account,tag,venue_order_id,venue_fields,operator,venue,multiplier";
 
   @SuppressWarnings("ImmutableEnumChecker") // List.of makes it unmodifiable.
   private final List<String> columns;

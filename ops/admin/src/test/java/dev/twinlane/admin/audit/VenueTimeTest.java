@@ -12,14 +12,14 @@ class VenueTimeTest extends AuditFixture {
     trade(1);
     Report late = report(Report.Type.FILL, order(lane.ticks(1), 0));
     late.details =
-        new Report.Details("E1", "", "", "", "", "", "", "35=8|60=20250102-15:59:59.123|");
+        new Report.Details("E1", "", "", "", "", "", "", "35=8|60=19700101-00:00:00.123|");
     lane.report(late);
     lane.settle();
 
     assertThat(export(Filter.parse("fills", "", "", "", "", ""), data, archive))
-        .map(row -> row.get("venue_time"))
+        .map(row -> row.get("venue_fields"))
         .satisfiesExactly(
             time -> assertThat(time).isEmpty(),
-            time -> assertThat(time).startsWith("2025-01-02T15:59:59.123"));
+            time -> assertThat(time).isEqualTo("60=19700101-00:00:00.123"));
   }
 }
