@@ -12,4 +12,4 @@ window of 512 numbers.
 **Test.** `WithdrawalTest.moreThanTheSocketCanQueueIsWrittenOnOneConnection`,
 `RouterTest.manyCancelsGoAtTheVenuesPaceUnderOneEpoch`
 
-**Cost.** A login cancels at most 512 orders in a round trip, or about 1,000 a second if the venue is slower than that.
+**Cost.** A login cancels at most 512 orders in a round trip, or 250 to 1,000 a second if the venue is slower.

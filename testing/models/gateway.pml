@@ -234,11 +234,17 @@ inline crash(l) {
 }
 
 /* The holder finds an order too old to write. It and the later ones go out as Heartbeats. */
-inline withdraw(l, i) {
+inline withdraw(l, i, keepsEpoch) {
   faults++; x = number[i];
   for (n : x .. next[l] - 1) { content[l * NN + n] = 0 };
 #ifndef M_WITHDRAW_UNLOGGED
-  giveBack(l, x);
+  if
+  :: keepsEpoch && emitter != Waiting && !revoked && !(inherited & B(i)) ->   /* the later ones return to their queue */
+     queue = (queue | ((unanswered[l] | refusing) & LATER(i))) & ~LEGS(i); refusing = refusing & ~LATER(i);
+     for (m : i .. NI) { if :: (unanswered[l] & B(m)) -> unanswered[l] = unanswered[l] & ~B(m); number[m] = 0 :: else fi };
+     if :: emitter == Live -> cancel(i) :: else fi
+  :: else -> giveBack(l, x)
+  fi;
 #endif
   skip
 }
@@ -283,12 +289,14 @@ inline withdraw(l, i) {
 #define ALONE(l) ((UNANSWERED & AT(l)) == unanswered[l])
 #endif
 #define READING(l) (phase[current[l]] == Filled || phase[current[l]] == Echoed || phase[current[l]] == Trading)
+#define TOO_OLD(l, i) ((unanswered[l] & B(i)) && EXPIRES(i) && open[l] && phase[current[l]] == Trading && \
+                       number[i] >= arrives[current[l]] && faults < FAULTS)
 /* A session Reject is not replayed. If its connection is lost first, an operator settles that one order. */
 #define INTENT(l, i) \
   :: d_step { (matching[l] & B(i)) -> trade(l, i) } \
   :: d_step { (unanswered[l] & rejected & B(i)) && open[l] -> rejected = rejected & ~B(i); answer(l, i) } \
-  :: d_step { (unanswered[l] & B(i)) && EXPIRES(i) && open[l] && phase[current[l]] == Trading && \
-              number[i] >= arrives[current[l]] && faults < FAULTS -> withdraw(l, i) }
+  :: d_step { TOO_OLD(l, i) -> withdraw(l, i, true) } \
+  :: d_step { TOO_OLD(l, i) -> withdraw(l, i, false) }
 #if NI > 2
 #define INTENTS(l) INTENT(l, 1) INTENT(l, 2) INTENT(l, 3)
 #else

@@ -91,13 +91,20 @@ public final class Gateway implements Agent {
     if (replica.proposer().joined()) {
       for (int venue = 0; venue < holders.size(); venue++) {
         schedules.get(venue).poll(replica.state(), nowNs);
-        holders.get(venue).poll(replica.state(), reports.inMaintenance(), nowNs);
+        holders.get(venue).poll(replica.state(), givingWay(), nowNs);
       }
       workers.poll();
     }
     deadlineNs = Math.min(deadlineNs, Math.min(feed.poll(nowNs), reports.poll(nowNs)));
     oldFills.poll(replica.state(), nowNs);
     return Math.min(deadlineNs, replica.flush(nowNs));
+  }
+
+  /** A full disk ends a tenure, so the logins leave before that, as they do for maintenance. */
+  private List<Site> givingWay() {
+    return reports.inMaintenance().isEmpty() && replica.log().aloneInReserve()
+        ? List.of(site)
+        : reports.inMaintenance();
   }
 
   public GatewayControl.Status status() {

@@ -38,8 +38,14 @@ public final class GatewayClock {
   /** By so much they may fall short, for their time on the way. */
   private static final long SLACK_NS = 10_000_000L;
 
-  /** Within this of waking, it has heard the time from the venue or the other site. */
+  /** Within this of hearing the venue or the other site again, it has heard the present time. */
   private static final long DOUBT_NS = 100_000_000L;
+
+  /** A site that hears nobody for this long has no login left to write on. */
+  private static final long LONGEST_DOUBT_NS = 3_000_000_000L;
+
+  /** A pulse names a time up to this far ahead of its site's clock. */
+  private static final long PULSE_LEAD_NS = 25_000_000L;
 
   private final Environment environment;
 
@@ -55,6 +61,7 @@ public final class GatewayClock {
   // What the offset would be if the last jump forward was true, and until when it may be.
   private long suspectedOffsetNs;
   private long doubtEndsNs = Long.MIN_VALUE;
+  private long jumpedNs;
 
   // The highest offsets that the venue's times have shown, in the present span and the one before.
   private long venueOffsetNs = Long.MAX_VALUE;
@@ -149,6 +156,28 @@ public final class GatewayClock {
     }
   }
 
+  /**
+   * Hears the other site's pulse. One that was made after a jump shows whether that was true.
+   *
+   * @param notBeyondNs a time that the other's clock had not passed
+   * @param madeAfterNs on this machine's monotonic clock
+   */
+  public void onPulse(long notBeyondNs, long madeAfterNs) {
+    onHeard();
+    if (Math.abs(notBeyondNs - timeNs()) < Math.min(doubtNs() / 2, PULSE_LEAD_NS)
+        && madeAfterNs >= jumpedNs) {
+      doubtEndsNs = Long.MIN_VALUE;
+    }
+  }
+
+  /** What it reads on waking has waited in a socket, and shows no way to be open. */
+  private void onHeard() {
+    long nowNs = environment.nowNs();
+    if (nowNs - jumpedNs > SAMPLE_GAP_NS) {
+      doubtEndsNs = Math.min(doubtEndsNs, nowNs + DOUBT_NS - SAMPLE_GAP_NS);
+    }
+  }
+
   /** Hears a time of the venue's, from either site, which shows whether a pull still holds. */
   public void onVenueTime(long venueNs) {
     long nowNs = environment.nowNs();
@@ -164,6 +193,7 @@ public final class GatewayClock {
 
   /** Returns a timestamp of the venue, or the latest time that it can plausibly stand for. */
   public long believe(long venueNs) {
+    onHeard();
     onVenueTime(venueNs);
     if (venueNs <= lastNs) {
       return venueNs;
@@ -197,7 +227,8 @@ public final class GatewayClock {
           "the wall clock jumped by " + movedNs / 1_000_000 + " ms, which the gateway ignores");
       if (movedNs > 0) {
         suspectedOffsetNs = (nowNs < doubtEndsNs ? suspectedOffsetNs : offsetNs) + movedNs;
-        doubtEndsNs = nowNs + DOUBT_NS;
+        doubtEndsNs = nowNs + LONGEST_DOUBT_NS;
+        jumpedNs = nowNs;
       }
     }
     if (Math.abs(measuredNs - offsetNs) <= AGREEMENT_NS) {

@@ -187,6 +187,49 @@ class FallingBehindTest {
   }
 
   @Test
+  void aQuoteThatIsLeftOnAnotherLoginLetsNoOrderExpire() {
+    Rig two = Rig.scripted("A", "B");
+    two.market().answering = true;
+    two.market().fillRatio = 0;
+    long quote = two.lane.save(0, Order.Kind.NEW, 0, 100, two.timeNs(), MAX_AGE_NS).id;
+    two.world.runFor(50 * MS);
+    two.session("A").refusal = "not yet";
+    two.venue.call(venue -> venue.session("A").disconnect());
+    two.world.runFor(50 * MS);
+    two.place(Order.Kind.NEW, "", 100);
+    assertThat(two.session("B").heard("D")).hasSize(1);
+    two.session("A").refusal = "";
+    two.awaitLogins();
+    for (Site site : Site.values()) {
+      two.world.network().delay(Names.logNode(site), Rig.VENUE, 35 * MS, 0);
+    }
+    for (int sent = 0; sent < 100; sent++) {
+      two.lane.save(0, Order.Kind.REPLACE, quote, 101 + sent, two.timeNs(), MAX_AGE_NS);
+      two.lane.save(0, Order.Kind.NEW, 0, 100, two.timeNs(), MAX_AGE_NS);
+      two.world.runFor(20 * MS);
+    }
+    two.await(() -> two.lane.strategy(0).outbox.isEmpty());
+    assertThat(two.lane.outcomes).doesNotContainValue(Report.Type.CANCELLED_UNSENT);
+    assertThat(two.lane.strategy(0).leaves).doesNotContainKey(quote);
+  }
+
+  @Test
+  void aCancelOnASlowLoginThatItsStrategyHasLeftHoldsUpNoOrder() {
+    Rig two = Rig.scripted("A", "B");
+    String resting = two.resting();
+    two.market().answering = true;
+    two.market().fillRatio = 0;
+    two.world.network().slowOneWay(Names.logNode(Site.SOUTH), Rig.VENUE, 350 * MS);
+    two.world.runFor(2 * SECOND);
+    two.place(Order.Kind.NEW, "", 100);
+    two.save(Order.Kind.CANCEL, resting, 0);
+    two.lane.save(0, Order.Kind.NEW, 0, 100, two.timeNs(), 200 * MS);
+    two.world.runFor(SECOND);
+    assertThat(two.session("B").heard("D")).hasSize(2);
+    assertThat(two.session("A").heard("F")).extracting(one -> one.get(41)).containsExactly(resting);
+  }
+
+  @Test
   void aSiteThatGivesUpASlowLoginDoesNotTakeItBack() {
     Rig two = slowAtSouth(700);
     two.market().fillRatio = 0;

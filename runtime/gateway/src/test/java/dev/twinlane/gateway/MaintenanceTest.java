@@ -10,6 +10,19 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class MaintenanceTest {
   @Test
+  void aSiteWhoseDiskIsInItsReserveGivesUpItsLogins() {
+    Rig low = Rig.scripted("A", "B");
+    long capacityBytes = 256 << 20;
+    low.node(Site.SOUTH).data().setCapacityBytes(capacityBytes);
+    low.node(Site.SOUTH).data().setForeignBytes(capacityBytes - (20 << 20));
+    low.world.runFor(4 * Rig.SECOND);
+    assertThat(low.status(Site.NORTH).logins())
+        .filteredOn(one -> one.holder().equals("north"))
+        .as("both order logins, and the data")
+        .hasSize(3);
+  }
+
+  @Test
   void theLogAndEachLoginMoveOneAtATime() {
     Rig rig = Rig.scripted("A", "B");
     rig.await(() -> openAtNorth(rig) == 2 && leads(rig, Site.NORTH));

@@ -51,6 +51,7 @@ final class Rig {
   final Map<Site, FakeEndpoint<Gateway>> gateways = new EnumMap<>(Site.class);
   final Map<Site, FakeEndpoint<FakeWorker>> workers = new EnumMap<>(Site.class);
   private final FakeEndpoint<Caller> operator;
+  private List<FixSettings> venues;
 
   private record Caller(Environment environment) implements Agent {
     @Override
@@ -101,8 +102,7 @@ final class Rig {
             .with(orders);
     venue = world.start(VENUE, FakeFixVenue::new);
     others = more.stream().map(one -> world.start(one.host(), FakeFixVenue::new)).toList();
-    List<FixSettings> venues =
-        Stream.concat(Stream.of(settings.with(rules)), more.stream()).toList();
+    venues = Stream.concat(Stream.of(settings.with(rules)), more.stream()).toList();
     world.start(Names.WITNESS, env -> new Witness(env, config));
     for (Site site : Site.values()) {
       Passwords passwords = login -> Optional.of(PASSWORD);
@@ -160,6 +160,14 @@ final class Rig {
   void send(String login, String type, String body) {
     venue.call(agent -> agent.session(login).send(type, body));
     world.runFor(20 * MS);
+  }
+
+  /** Restarts one site with other settings. */
+  void restart(Site site, OrderSettings orders) {
+    venues = venues.stream().map(one -> one.with(orders)).toList();
+    node(site).crash();
+    node(site).restart();
+    world.runFor(2 * SECOND);
   }
 
   FakeNode node(Site site) {

@@ -346,10 +346,12 @@ class SessionTest {
 
   @ParameterizedTest
   @CsvSource({"5000, a value of over 4096 bytes", "300000, longer than 262144 bytes"})
-  void anOversizedMessageEndsItsConnectionAlone(int length, String cause) {
-    rig.send("A", "0", "58=" + "x".repeat(length) + "|");
-    assertThat(rig.node(Site.SOUTH).alarms()).singleElement().asString().contains("login A", cause);
-    assertThat(rig.login("B").stage()).isEqualTo(LoginStage.OPEN);
+  void anOversizedMessageStopsItsLoginAloneAndIsNamed(int length, String cause) {
+    long number = venue.next;
+    rig.send("A", "8", "37=" + "x".repeat(length) + "|");
+    awaitStop(cause);
+    assertThat(rig.login("A").problem()).contains("message " + number + " cannot be read");
+    rig.command(new GatewayControl.Restart("A", 0, number + 1));
     rig.awaitLogins();
   }
 

@@ -4,8 +4,10 @@ import static dev.twinlane.gateway.Rig.MS;
 import static dev.twinlane.gateway.Rig.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.Order;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -27,12 +29,36 @@ class SuspensionTest {
   }
 
   @Test
+  void aHolderThatHearsNobodyOnWakingWritesNoOldOrder() {
+    requireNotWrittenAfterADeafWaking(0);
+  }
+
+  @Test
+  @ExpectedToFail("K106: nothing on a machine shows a suspension that stops its wall clock too")
+  void norDoesOneWhoseWallClockStoodStillToo() {
+    requireNotWrittenAfterADeafWaking(-300);
+  }
+
+  private void requireNotWrittenAfterADeafWaking(long wallClockMs) {
+    rig.grant(0, Site.NORTH);
+    rig.world.runFor(SECOND);
+    rig.node(Site.SOUTH).suspendFor(300 * MS);
+    rig.node(Site.SOUTH).jumpWallClock(wallClockMs);
+    rig.lane.save(0, Order.Kind.NEW, 0, 100, rig.timeNs(), 250 * MS);
+    rig.world.runFor(30 * MS);
+    for (String peer : List.of("north.log", Names.WITNESS, Rig.VENUE)) {
+      rig.world.network().hiccup(peer, "south.log", 600 * MS);
+    }
+    rig.world.runFor(2 * SECOND);
+    assertThat(rig.session("A").heard("D")).isEmpty();
+  }
+
+  @Test
   void aWallClockThatJumpsCostsNoOrder() {
     requireSentAfterAJump(200 * MS);
   }
 
   @Test
-  @ExpectedToFail("JUMP: the gateway doubts its clock for 100 ms after a jump forward")
   void aWallClockThatJumpsCostsNoOrderWithATightLimit() {
     requireSentAfterAJump(50 * MS);
   }

@@ -11,6 +11,8 @@ import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Report;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ThrottleTest {
   private static final int RATE = 20;
@@ -91,6 +93,47 @@ class ThrottleTest {
     List<FakeFixMessage> orders = rig.market().consumed;
     assertThat(orders.get(RATE).timeNs(52) - orders.get(0).timeNs(52))
         .isGreaterThanOrEqualTo(SECOND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void questionsAndRepeatsKeepTheRate(boolean askedAgain) {
+    Rig rig = limited("A");
+    rig.market().answering = false;
+    for (int second = 0; second < 4; second++) {
+      save(rig, 0, RATE * 3 / 4, Order.NEVER_EXPIRES);
+      if (askedAgain && second == 0) {
+        rig.session("A").expected = rig.session("A").heard("D").get(0).number();
+        rig.send("A", "2", "7=" + rig.session("A").expected + "|16=0|");
+      }
+      rig.world.runFor(SECOND);
+    }
+    rig.await(() -> rig.session("A").heard("H").size() >= RATE * 3 / 4);
+    List<FakeFixMessage> heard =
+        rig.session("A").heard.stream().filter(one -> "DH".contains(one.type())).toList();
+    for (int i = RATE; i < heard.size(); i++) {
+      assertThat(heard.get(i).timeNs(52) - heard.get(i - RATE).timeNs(52))
+          .isGreaterThanOrEqualTo(SECOND);
+    }
+  }
+
+  @Test
+  void cancelsThatTheVenueKeepsRefusingLeaveTheRateToOthers() {
+    Rig rig = limited("A");
+    rig.market().answering = false;
+    String id = rig.resting();
+    for (int step = 0, refused = 0; step < 100; step++) {
+      if (rig.lane.strategy(0).outbox.isEmpty()) {
+        rig.save(Order.Kind.CANCEL, id, 0);
+      }
+      rig.world.runFor(20 * MS);
+      for (List<FakeFixMessage> cancels = rig.session("A").heard("F");
+          refused < cancels.size();
+          refused++) {
+        rig.send("A", "9", "11=" + cancels.get(refused).get(11) + "|41=" + id + "|39=0|102=99|");
+      }
+    }
+    assertThat(rig.session("A").heard("F")).hasSizeBetween(4, 7);
   }
 
   @Test

@@ -13,6 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** North's orders go by way of the log to South's login. A commit takes about 10 ms. */
 class WithdrawalTest {
@@ -55,6 +56,15 @@ class WithdrawalTest {
     slow.world.network().hiccup("south.log", Rig.VENUE, 200 * MS);
     slow.await(() -> slow.market().consumed.size() == orders);
     assertThat(slow.session("A").heard("A")).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail("K105: a FIX venue checks no age, so a delay after the write makes an order late")
+  void anOrderThatIsDelayedOnItsWayDoesNotArriveLate() {
+    rig.world.network().hiccup("south.log", Rig.VENUE, 300 * MS);
+    save(0, 100 * MS);
+    rig.world.runFor(SECOND);
+    assertThat(rig.market().consumed).isEmpty();
   }
 
   private Order save(int strategy, long maxAgeNs) {

@@ -7,7 +7,6 @@ import dev.twinlane.io.Environment;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.sim.check.LogFacts;
-import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.StreamMessage;
 import java.util.ArrayDeque;
 import java.util.HashSet;
@@ -25,11 +24,6 @@ import org.jspecify.annotations.Nullable;
  * login whose numbers the venue has found again.
  */
 final class GatewayLine implements VenueLine {
-  /** How long it takes to have the venue confirm that it lacks an order. */
-  private static final long INQUIRY_NS = 10_000_000_000L;
-
-  /** The logins on which it has settled a request whose Reject was lost. */
-  private final Set<String> lostRejects = new HashSet<>();
 
   private final ExchangeConfig days;
   private final List<FixVenueNode> venues;
@@ -177,6 +171,10 @@ final class GatewayLine implements VenueLine {
   private void onStatus(Member member, GatewayControl.Status status) {
     statuses.put(member.endpoint, status);
     facts.onOpened(status.openTimeNs());
+    facts.stuckCancels.check(
+        status.nextReportSequence(),
+        status.uncancelled(),
+        venues.stream().flatMap(one -> one.venue.market.restingIds()));
     if (status.current() && (latest == null || status.timeNs() >= latest.timeNs())) {
       latest = status;
       seenOpenNs = status.open() ? status.timeNs() : seenOpenNs;
@@ -197,36 +195,15 @@ final class GatewayLine implements VenueLine {
     return status.day() > 0 && status.day() < days.days();
   }
 
-  /**
-   * A lost Reject keeps a count from balancing, so what is in doubt beside it must be settled too,
-   * once a takeover has shown that the venue will never get it.
-   */
+  /** A Reject may be lost with its connection. */
   private void settle(GatewayControl.Status status) {
     for (GatewayControl.Overdue overdue : status.overdue()) {
       String id = overdue.clientOrderId();
       if (venues.stream().anyMatch(one -> one.venue.market.sessionRejected.contains(id))) {
         events.log(Names.OPERATOR, "order settled by hand", id);
-        lostRejects.add(overdue.login());
-      } else if (lostRejects.contains(overdue.login()) && neverArrives(overdue, status)) {
-        events.log(Names.OPERATOR, "unsent order settled by hand", id);
-        facts.onSettledUnsent(OrderIds.parse(id));
-      } else {
-        continue;
+        requests.add(new Request(new GatewayControl.Settle(id, false), answer -> {}));
       }
-      requests.add(new Request(new GatewayControl.Settle(id, false), answer -> {}));
     }
-  }
-
-  private boolean neverArrives(GatewayControl.Overdue overdue, GatewayControl.Status status) {
-    return status.timeNs() - overdue.sentNs() > INQUIRY_NS
-        && status.logins().stream()
-            .anyMatch(
-                one ->
-                    one.name().equals(overdue.login())
-                        && one.stage() == GatewayControl.LoginStage.OPEN)
-        && venues.stream()
-            .flatMap(one -> one.venue.market.consumed.stream())
-            .noneMatch(order -> order.get(11).equals(overdue.clientOrderId()));
   }
 
   private void restartIfStopped(GatewayControl.LoginStatus login) {

@@ -30,6 +30,7 @@ public final class FixReader {
   private final ByteBuffer bytes = ByteBuffer.allocate(MAX_MESSAGE_BYTES);
   private @Nullable FIXMessage parsed;
   private int start;
+  private boolean tooLong;
 
   /** Hears each message, which is valid only during the call. */
   public interface Listener {
@@ -59,16 +60,18 @@ public final class FixReader {
       for (int whole; (whole = nextLength()) <= bytes.remaining(); ) {
         start = bytes.position();
         bytes.position(start + whole);
-        boolean sound = parse(bytes.slice(start, whole));
-        if (!sound || DataFields.occurIn(Objects.requireNonNull(parsed))) {
-          sound = parse(DataFields.withoutSeparators(raw()));
-        }
+        boolean sound = parseOrAbridge(whole);
         if (sound && !listener.onMessage(Objects.requireNonNull(parsed))) {
           return;
         }
       }
       bytes.compact();
     }
+  }
+
+  /** Returns whether it has refused a message that is past a limit even without its free text. */
+  public boolean foundTooLong() {
+    return tooLong;
   }
 
   /** Returns the bytes of the message that the listener is hearing. */
@@ -93,6 +96,7 @@ public final class FixReader {
         MalformedException.check(next >= '0' && next <= '9', "a BodyLength is no number");
         body = 10 * body + next - '0';
         if (at + 2 + body + TRAILER_BYTES > MAX_MESSAGE_BYTES) {
+          tooLong = true;
           throw new MalformedException("a message is longer than " + MAX_MESSAGE_BYTES + " bytes");
         }
       }
@@ -100,11 +104,26 @@ public final class FixReader {
     return Integer.MAX_VALUE;
   }
 
+  private boolean parseOrAbridge(int length) {
+    try {
+      return (parse(bytes.slice(start, length))
+              && !DataFields.occurIn(Objects.requireNonNull(parsed)))
+          || parse(DataFields.withoutSeparators(raw()));
+    } catch (MalformedException e) {
+      if (!tooLong) {
+        throw e;
+      }
+      tooLong = false;
+      return parse(FreeText.abridge(DataFields.withoutSeparators(raw()).array(), maxValueBytes));
+    }
+  }
+
   /** Returns false if the message is garbled. */
   private boolean parse(ByteBuffer message) {
     try {
       return parser.parse(message);
     } catch (IOException e) {
+      tooLong = true;
       throw new MalformedException(
           "a message has over "
               + maxFields

@@ -74,6 +74,13 @@ public final class GatewayReplica implements Agent, GatewayLog {
   private boolean pulsing;
   private long pulsedNs;
   private long pulseSentNs;
+
+  /** When the last of its pulses that is applied was proposed. */
+  private long appliedPulseNs;
+
+  /** The other site makes a pulse only once it has applied its last, and so all before that. */
+  private long otherPulsesAfterNs;
+
   private long readingAtNs;
   private long otherSilentNs;
   private long summaryAtNs;
@@ -229,6 +236,9 @@ public final class GatewayReplica implements Agent, GatewayLog {
         proposer.onApplied(refusal);
       } else if (from != site && proposer.joined() && input instanceof Input.Reading reading) {
         member.clock().onReading(reading.timeNs(), reading.isSet());
+      } else if (from != site && input instanceof Input.Pulse pulse) {
+        member.clock().onPulse(pulse.nextDueNs(), otherPulsesAfterNs);
+        otherPulsesAfterNs = appliedPulseNs;
       }
     }
     otherSilentNs = from == site ? otherSilentNs : 0;
@@ -300,7 +310,8 @@ public final class GatewayReplica implements Agent, GatewayLog {
     boolean hasSuccessor = state.tenure(site.other()).present();
     long gapNs = state.feed().isOpen() && hasSuccessor ? TRADING_PULSE_GAP_NS : PULSE_GAP_NS;
     long commitNs = Math.max(0, Math.min(pulsedNs - pulseSentNs, patienceNs / 10));
-    long nextDueNs = member.clock().timeNs() + Math.max(gapNs, commitNs) + commitNs;
+    long nextDueNs =
+        member.clock().timeNs() + member.clock().doubtNs() + Math.max(gapNs, commitNs) + commitNs;
     pulseSentNs = nowNs;
     pulseAtNs = nowNs + gapNs;
     proposer.propose(new Input.Pulse(member.reportsLogged(), nextDueNs), refusal -> onPulsed());
@@ -312,6 +323,7 @@ public final class GatewayReplica implements Agent, GatewayLog {
     long nowNs = environment.nowNs();
     otherSilentNs += Math.min(nowNs - pulsedNs, patienceNs / 10);
     pulsedNs = nowNs;
+    appliedPulseNs = pulseSentNs;
     Tenure other = state.tenure(site.other());
     if (other.present() && otherSilentNs > patienceNs / 2) {
       otherSilentNs = 0;

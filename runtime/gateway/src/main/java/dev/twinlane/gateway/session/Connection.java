@@ -93,6 +93,14 @@ abstract class Connection implements ByteStream.Handler {
   /** Receives a message that the log has numbered for this connection. */
   void onNumbered(Outgoing message) {}
 
+  /** Returns whether a message of a type may pass the venue's Logon. */
+  boolean takesBeforeLogon(String type) {
+    return false;
+  }
+
+  /** Hears of a message past a limit, before that breaks the connection. */
+  void onTooLong(String why) {}
+
   final @Nullable Ending ending() {
     return ending;
   }
@@ -181,6 +189,9 @@ abstract class Connection implements ByteStream.Handler {
       MalformedException.check(claimed, "the venue spoke before our Logon");
       reader.read(buffer, offset, length, this::read);
     } catch (MalformedException e) {
+      if (reader.foundTooLong()) {
+        onTooLong(String.valueOf(e.getMessage()));
+      }
       end(Cause.BROKEN, "the venue's message is malformed: " + e.getMessage());
     }
   }
@@ -201,6 +212,8 @@ abstract class Connection implements ByteStream.Handler {
     if (loggedOn || fields.type().equals(MsgTypes.LOGON)) {
       onMessage(fields);
       loggedOn = true;
+    } else if (takesBeforeLogon(fields.type())) {
+      onMessage(fields);
     } else {
       end(Cause.REFUSED, "the venue refused the Logon: " + fields.remark());
     }

@@ -66,6 +66,9 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
   /** How long the last withdrawals took, until the queue is next empty. */
   private long withdrawalNs;
 
+  /** The TestReqID of a TestRequest that came before the cut, or empty. */
+  private String echoOwed = "";
+
   private String farewell = "";
   private boolean leaving;
   private long closeAtNs = Long.MAX_VALUE;
@@ -102,6 +105,23 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
   @Override
   FixReader newReader() {
     return new FixReader(MAX_FIELDS, MAX_VALUE_BYTES);
+  }
+
+  @Override
+  boolean takesBeforeLogon(String type) {
+    return type.equals(MsgTypes.RESEND_REQUEST);
+  }
+
+  /** The venue would send it again on every connection. */
+  @Override
+  void onTooLong(String why) {
+    end(
+        Cause.NEEDS_OPERATOR,
+        "the venue's message "
+            + arrivals.expected()
+            + (arrivals.hasGap() ? ", or a later one," : "")
+            + " cannot be read: "
+            + why);
   }
 
   @Override
@@ -175,11 +195,15 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
   /** An order that is no longer wanted must first be declared dead in the log. */
   private boolean mayWrite(Outgoing next) {
     if (!(next instanceof Outgoing.Request request)) {
-      return true;
+      boolean counts =
+          next instanceof Outgoing.StatusRequest
+              || next instanceof Outgoing.Unawaited
+              || (next instanceof Outgoing.Resend again && !again.requests().isEmpty());
+      return !counts || !isAtItsRate();
     }
     if (isAtItsRate()) {
       return false;
-    } else if (isUnwanted(request.intent(), next.number(), 0)) {
+    } else if (mustWithdraw(request, 0)) {
       withdrawUnwanted();
     }
     return withdrawing == 0 && !mayBeTooOld(request.intent());
@@ -194,12 +218,14 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
     withdrewNs = context.environment().nowNs();
     for (Outgoing next : numbered) {
       if (next instanceof Outgoing.Request request
-          && isUnwanted(request.intent(), next.number(), 2 * withdrawalNs)
+          && mustWithdraw(request, 2 * withdrawalNs)
           && strategies.add(request.intent().strategy)) {
         withdrawing++;
+        String refusal =
+            context.version().getAsInt() >= 4 ? context.requests().refusal(request) : "";
         context
             .proposer()
-            .propose(new Input.Withdraw(id, request.intent().strategy, next.number()));
+            .propose(new Input.Withdraw(id, request.intent().strategy, next.number(), refusal));
       }
     }
   }
@@ -231,6 +257,9 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
         transcript.onSent(request.id(), request.number(), bytes);
         written.add(
             new Written(request.number(), encoded, request.intent(), context.clock().timeNs()));
+      } else if (message instanceof Outgoing.StatusRequest
+          || message instanceof Outgoing.Unawaited) {
+        requestTimesNs.addLong(context.environment().nowNs());
       }
     } catch (MalformedException e) {
       end(Cause.NEEDS_OPERATOR, String.valueOf(e.getMessage()));
@@ -260,8 +289,15 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
     }
     long next = resend.number();
     for (Written request : requests) {
+      if (isAtItsRate()) {
+        List<Long> rest =
+            resend.requests().stream().filter(one -> one >= request.number()).toList();
+        numbered.addFirst(new Outgoing.Resend(next, resend.end(), rest));
+        return;
+      }
       fillGap(next, request.number());
       write(request.message().behind(possibleDuplicate(request.sentNs())), request.number());
+      requestTimesNs.addLong(context.environment().nowNs());
       next = request.number() + 1;
     }
     fillGap(next, resend.end());
@@ -287,6 +323,11 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
     }
     int rate = context.venue().session().rate();
     return rate > 0 && requestTimesNs.size() >= rate;
+  }
+
+  private boolean mustWithdraw(Outgoing.Request request, long waitNs) {
+    return isUnwanted(request.intent(), request.number(), waitNs)
+        || !context.requests().refusal(request).isEmpty();
   }
 
   private boolean isUnwanted(Order intent, long number, long waitNs) {
@@ -387,7 +428,13 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
           context.proposer().propose(new Input.Throttled(id));
         }
       }
-      case MsgTypes.TEST_REQUEST -> say(Outgoing.Word.HEARTBEAT, message.text(Tags.TEST_REQ_ID));
+      case MsgTypes.TEST_REQUEST -> {
+        if (stage == Stage.AWAITING_CUT) {
+          echoOwed = message.text(Tags.TEST_REQ_ID);
+        } else {
+          say(Outgoing.Word.HEARTBEAT, message.text(Tags.TEST_REQ_ID));
+        }
+      }
       case MsgTypes.LOGOUT -> {
         if (hasLoggedOut()) {
           closeAtNs = context.environment().nowNs() + CLOSE_LIMIT_NS;
@@ -421,6 +468,9 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
     progressNs = context.environment().nowNs();
     context.proposer().propose(new Input.Cut(id, firstUnconsumed));
     askForGap();
+    if (!echoOwed.isEmpty()) {
+      say(Outgoing.Word.HEARTBEAT, echoOwed);
+    }
     say(Outgoing.Word.TEST_REQUEST, echoId());
   }
 

@@ -1,6 +1,7 @@
 package dev.twinlane.gateway.session;
 
 import dev.twinlane.adapter.FixDialect;
+import dev.twinlane.adapter.FixField;
 import dev.twinlane.adapter.FixRequest;
 import dev.twinlane.api.Side;
 import dev.twinlane.gateway.FixSettings;
@@ -18,11 +19,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 
 /** Words requests in standard FIX 4.4, adds what is configured, and lets the dialect edit that. */
 final class OrderMapping {
   /** What FIX calls a symbol that has no name. The venue then refuses the order. */
   private static final Instrument NO_SYMBOL = Instrument.named("[N/A]");
+
+  private static final String POST_ONLY = "6";
 
   private final Tickers tickers;
   private final OrderSettings settings;
@@ -65,7 +69,7 @@ final class OrderMapping {
   private FixRequest name(String type, Outgoing.Subject order) {
     Order root = order.root();
     FixRequest body = new FixRequest(type, order.strategy(), root.profile);
-    for (Profile profile : profilesOf(body)) {
+    for (Profile profile : profilesOf(body.strategy(), body.profile())) {
       if (!profile.account().isEmpty()) {
         body.set(Tags.ACCOUNT, profile.account());
       }
@@ -84,7 +88,7 @@ final class OrderMapping {
       body.add(Tags.PRICE, FixValues.priceText(intent.price, instrumentOf(root).pricing()));
     }
     if (root.postOnly) {
-      body.add(Tags.EXEC_INST, "6");
+      body.add(Tags.EXEC_INST, POST_ONLY);
     }
     body.add(
         Tags.TIME_IN_FORCE,
@@ -96,19 +100,45 @@ final class OrderMapping {
     if (root.selfTradeGroup != 0 && settings.selfTradeTag() != 0) {
       body.add(settings.selfTradeTag(), settings.selfTradeId(root.selfTradeGroup));
     }
-    for (Profile profile : profilesOf(body)) {
+    for (Profile profile : profilesOf(body.strategy(), body.profile())) {
       profile.tags().forEach(field -> body.remove(field.tag()));
       profile.tags().forEach(field -> body.add(field.tag(), field.value()));
     }
+    if (root.postOnly) {
+      keepPostOnly(body);
+    }
+  }
+
+  /** ExecInst is a list, so a configured value joins the order's own. */
+  private static void keepPostOnly(FixRequest body) {
+    String instructions =
+        body.fields().stream()
+            .filter(field -> field.tag() == Tags.EXEC_INST)
+            .map(FixField::value)
+            .collect(Collectors.joining(" "));
+    if (!List.of(instructions.split(" ", -1)).contains(POST_ONLY)) {
+      body.set(Tags.EXEC_INST, instructions + " " + POST_ONLY);
+    }
+  }
+
+  /** Returns why this site cannot word a request, or empty. The other's settings may differ. */
+  String refusal(Outgoing.Request request) {
+    int number = request.order().root().profile;
+    String strategy = request.order().strategy();
+    return number == 0
+            || request.intent().kind == Order.Kind.CANCEL
+            || profilesOf(strategy, number).stream().anyMatch(profile -> profile.number() == number)
+        ? ""
+        : "the settings of the login's holder give " + strategy + " no profile " + number;
   }
 
   private Instrument instrumentOf(Order order) {
     return Objects.requireNonNullElse(tickers.instrument(order.symbol), NO_SYMBOL);
   }
 
-  private List<Profile> profilesOf(FixRequest body) {
+  private List<Profile> profilesOf(String strategy, int number) {
     return profiles.computeIfAbsent(
-        new Sender(body.strategy(), body.profile()),
+        new Sender(strategy, number),
         sender -> settings.profilesOf(sender.strategy, sender.profile));
   }
 

@@ -7,6 +7,7 @@ import dev.twinlane.gateway.Passwords;
 import dev.twinlane.gateway.log.Proposer;
 import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.io.Environment;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /** What all of a site's connections share. */
@@ -19,7 +20,8 @@ public record SiteContext(
     ReportMapping reports,
     GatewayClock clock,
     Schedule schedule,
-    Proposer proposer) {
+    Proposer proposer,
+    IntSupplier version) {
   public static SiteContext of(
       Environment environment,
       FixSettings venue,
@@ -39,6 +41,7 @@ public record SiteContext(
         new ReportMapping(venue, tickers, dialect, () -> state.get().version()),
         clock,
         schedule,
-        proposer);
+        proposer,
+        () -> state.get().version());
   }
 }

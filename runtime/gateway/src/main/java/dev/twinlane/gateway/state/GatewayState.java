@@ -144,7 +144,8 @@ public final class GatewayState {
     symbols = saved.symbols;
     awaitsAuction = saved.awaitsAuction;
     tenures = saved.tenures.toArray(Tenure[]::new);
-    saved.logins.forEach(login -> logins.put(login.holding().login(), new Login(login, effects)));
+    saved.logins.forEach(
+        login -> logins.put(login.holding().login(), new Login(login, effects, this::isAtLeast4)));
     venues.addAll(saved.venues);
     sortLogins();
     feed = new Feed(saved.feed, effects);
@@ -394,7 +395,10 @@ public final class GatewayState {
       venues.add(venue.name());
       feed.addVenue(timeNs);
     }
-    venue.logins().forEach(name -> logins.putIfAbsent(name, new Login(number, name, effects)));
+    venue
+        .logins()
+        .forEach(
+            name -> logins.putIfAbsent(name, new Login(number, name, effects, this::isAtLeast4)));
     sortLogins();
     for (Login login : loginsAt(number)) {
       login.listed = venue.logins().contains(login.name());
@@ -533,6 +537,10 @@ public final class GatewayState {
     String refusal = login.restartRefusal(restart.nextOutgoing(), restart.nextIncoming());
     if (!refusal.isEmpty()) {
       return refusal;
+    } else if (isAtLeast4()
+        && login.holding().isOpen()
+        && (restart.nextOutgoing() > 0 || renumbered)) {
+      return login.name() + " is open, so the venue agrees with its numbers. They stay as they are";
     } else if (restart.nextOutgoing() > 0) {
       counts.onLost(login);
       counts.onRenumbered(login);
@@ -657,7 +665,7 @@ public final class GatewayState {
     } else if (news instanceof Input.Throttled) {
       login.throttle.onExceeded(timeNs);
     } else if (news instanceof Input.Withdraw withdraw) {
-      router.onWithdrawn(withdraw.number(), login.withdraw(withdraw.strategy(), withdraw.number()));
+      router.onWithdrawn(withdraw, login.withdraw(withdraw.strategy(), withdraw.number()));
     } else if (news instanceof Input.Disconnect end && end.stop()) {
       login.stop(end.problem());
     } else if (news instanceof Input.Disconnect end) {

@@ -151,9 +151,18 @@ public sealed interface Input {
   @Tag(25)
   record Opened(long connection) implements OnConnection {}
 
-  /** A strategy's requests from a number on are not written, and Heartbeats take their numbers. */
+  /**
+   * A strategy's requests from a number on are not written, and Heartbeats take their numbers.
+   *
+   * @param refusal why the holder cannot word the first, or empty if that is too old or recalled
+   */
   @Tag(26)
-  record Withdraw(long connection, int strategy, long number) implements OnConnection {}
+  record Withdraw(long connection, int strategy, long number, @Since(2) String refusal)
+      implements OnConnection {
+    public Withdraw(long connection, int strategy, long number) {
+      this(connection, strategy, number, "");
+    }
+  }
 
   /** Frees the login, or with {@code stop} leaves it to an operator. */
   @Tag(27)

@@ -82,6 +82,9 @@ final class LiveOrder {
   /** How often in a row the venue has refused the gateway's cancel. */
   int refusals;
 
+  /** How many of its strategy's cancels have a number and are not dead. */
+  int cancelsSent;
+
   /** See {@link Agenda}. */
   final Map<Agenda.Task, Long> dueNs = new EnumMap<>(Agenda.Task.class);
 
@@ -131,7 +134,8 @@ final class LiveOrder {
       @Since(2) long promisedQuantity,
       @Since(2) boolean asked,
       @Since(2) int refusals,
-      @Since(2) List<Agenda.Due> agenda) {}
+      @Since(2) List<Agenda.Due> agenda,
+      @Since(2) int cancelsSent) {}
 
   LiveOrder(Order root, String id, String strategy, Login login) {
     this.strategy = strategy;
@@ -167,6 +171,7 @@ final class LiveOrder {
     promisedQuantity = saved.promisedQuantity;
     asked = saved.asked;
     refusals = saved.refusals;
+    cancelsSent = saved.cancelsSent;
   }
 
   Saved saved() {
@@ -195,9 +200,8 @@ final class LiveOrder {
         promisedQuantity,
         asked,
         refusals,
-        dueNs.entrySet().stream()
-            .map(due -> new Agenda.Due(due.getKey(), due.getValue()))
-            .toList());
+        dueNs.entrySet().stream().map(due -> new Agenda.Due(due.getKey(), due.getValue())).toList(),
+        cancelsSent);
   }
 
   boolean rests() {

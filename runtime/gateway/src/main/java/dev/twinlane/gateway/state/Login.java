@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,7 @@ public final class Login {
   final Throttle throttle;
   private final int venue;
   private final Effects effects;
+  private final BooleanSupplier questionsWait;
   private Holding holding;
   @Nullable EarlyWriteLicence licence;
 
@@ -114,14 +116,16 @@ public final class Login {
       Optional<EarlyWriteLicence> licence,
       @Since(2) long pulseDueNs) {}
 
-  Login(int venue, String name, Effects effects) {
+  Login(int venue, String name, Effects effects, BooleanSupplier questionsWait) {
+    this.questionsWait = questionsWait;
     this.venue = venue;
     this.effects = effects;
     holding = Holding.free(name);
     throttle = new Throttle();
   }
 
-  Login(Saved saved, Effects effects) {
+  Login(Saved saved, Effects effects, BooleanSupplier questionsWait) {
+    this.questionsWait = questionsWait;
     this.effects = effects;
     venue = saved.venue;
     holding = saved.holding;
@@ -216,7 +220,11 @@ public final class Login {
    */
   boolean isCrowded(long timeNs) {
     Map.Entry<Long, AwaitedRequest> behind = unanswered.floorEntry(nextOutgoing - WINDOW);
-    return behind != null && timeNs - behind.getValue().request().sentNs() < STALLED_NS;
+    if (behind == null) {
+      return false;
+    }
+    long sentNs = behind.getValue().request().sentNs();
+    return timeNs - sentNs < (probe.echoedNs() >= sentNs ? STALLED_NS : ECHO_LOST_NS);
   }
 
   /** Returns whether a takeover may yet find one of a strategy's earlier requests dead. */
@@ -237,10 +245,17 @@ public final class Login {
   /** Asks the venue what became of a request, unless that was done. */
   void query(AwaitedRequest awaited) {
     LiveOrder.Request request = awaited.request();
-    if (request.number() >= queriedBelow) {
+    if (request.number() >= queriedBelow && hasRoomToAsk(request)) {
       queriedBelow = request.number() + 1;
       send(number -> new Outgoing.StatusRequest(number, request.id(), awaited.order().subject()));
     }
+  }
+
+  /** Questions leave half of the rate to orders, but a busy login still asks after its oldest. */
+  private boolean hasRoomToAsk(LiveOrder.Request request) {
+    return !questionsWait.getAsBoolean()
+        || (throttle.hasRoom(false)
+            && (throttle.isHalfFree() || request.number() == unanswered.firstKey()));
   }
 
   long openedNs() {

@@ -152,11 +152,11 @@ final class Router {
   }
 
   /**
-   * Takes back one track's unwritten requests. The one with the number was too old. The others
+   * Takes back one track's unwritten requests. The first was too old, or is refused. The others
    * return to their queue if they can, since a new epoch would make them older still.
    */
-  void onWithdrawn(long number, List<AwaitedRequest> dead) {
-    if (!state.isAtLeast4() || dead.isEmpty() || dead.get(0).request().number() != number) {
+  void onWithdrawn(Input.Withdraw why, List<AwaitedRequest> dead) {
+    if (!state.isAtLeast4() || dead.isEmpty() || dead.get(0).request().number() != why.number()) {
       giveBack(dead);
       return;
     }
@@ -168,9 +168,13 @@ final class Router {
     }
     dead.forEach(one -> takeBack(one.order(), one.request()));
     unwritten.forEach(one -> one.addTo(track.queue));
-    IntentQueue.Queued late = track.queue.first();
-    track.queue.remove(late);
-    onLate(track.account, late.id());
+    IntentQueue.Queued first = track.queue.first();
+    track.queue.remove(first);
+    if (why.refusal().isEmpty()) {
+      onLate(track.account, first.id());
+    } else {
+      refuse(track, first, new Objection(Reason.NONE, why.refusal()));
+    }
     dead.forEach(one -> onSettled(one.order()));
   }
 
@@ -181,6 +185,7 @@ final class Router {
       book.forget(order);
     }
     if (!request.isOwn()) {
+      order.cancelsSent -= order.cancelsSent > 0 && request.kind() == Order.Kind.CANCEL ? 1 : 0;
       long id = request.intentId();
       book.trackOf(order).refusals.removeIf(later -> later.id() > id);
     }
@@ -276,10 +281,12 @@ final class Router {
       StuckChanges.Obstacle obstacle = stuck.toStepAsideFor(track, intent, order);
       if (obstacle != null) {
         boolean ends = obstacle.ends(account, order, intent);
-        if (ends) {
+        if (ends && order.vanishedNs == 0) {
           doom(order);
         }
         return refuse(track, head, new Objection(Reason.NONE, obstacle.words(ends)));
+      } else if (StuckChanges.isOneCancelTooMany(intent, order)) {
+        return false;
       }
     }
     boolean chained = order != null && !order.requests.isEmpty();
@@ -303,6 +310,7 @@ final class Router {
     order = order == null ? open(intent, id, login) : order;
     // This cancel fails if the request before it does, and the order must end all the same.
     order.doomed |= chained && intent.kind == Order.Kind.CANCEL;
+    order.cancelsSent += state.isAtLeast4() && intent.kind == Order.Kind.CANCEL ? 1 : 0;
     send(order, id, intent, head.intent(), account.epoch);
     track.turn = ++turns;
     return true;

@@ -16,10 +16,14 @@ final class StuckChanges {
   /** Bounds the search of a long queue for a change that could go. */
   private static final int MOST_SEARCHED = 64;
 
+  /** After so many refusals, only the gateway's own cancel goes on, which backs off. */
+  private static final int MOST_CANCELS = 2;
+
   private final GatewayState state;
 
   enum Obstacle {
     PENDING("an earlier request for the order is unanswered"),
+    REFUSED("the venue keeps refusing to cancel the order"),
     LOGIN_DOWN("the order's login is down"),
     LOGIN_LEFT("its strategy has left the order's login");
 
@@ -46,9 +50,16 @@ final class StuckChanges {
     this.state = state;
   }
 
+  static boolean isOneCancelTooMany(Order change, LiveOrder order) {
+    return change.kind == Order.Kind.CANCEL
+        && order.cancelsSent >= MOST_CANCELS
+        && order.requests.isEmpty();
+  }
+
   /** Returns why the change at the head of a queue is to be rejected now, if it is. */
   @Nullable Obstacle toStepAsideFor(StrategyTrack track, Order change, LiveOrder order) {
-    Obstacle obstacle = obstacle(track, order);
+    Obstacle obstacle =
+        isOneCancelTooMany(change, order) ? Obstacle.REFUSED : obstacle(track, order);
     boolean mustGo = change.linked || change.maxAgeNs == Order.NEVER_EXPIRES;
     if (obstacle == null || (change.kind != Order.Kind.CANCEL && mustGo)) {
       return null;
@@ -61,6 +72,10 @@ final class StuckChanges {
             long stuckNs = Math.min(waitedNs, timeNs - order.requests.get(0).sentNs());
             yield (order.chainBroken && stuckNs > Router.LONGEST_WAIT_NS) || harms(track, stuckNs);
           }
+          case REFUSED ->
+              (!order.doomed && order.vanishedNs == 0)
+                  || track.queue.hasNewOrders()
+                  || waitedNs > PATIENCE_NS;
           case LOGIN_DOWN -> harms(track, waitedNs);
           case LOGIN_LEFT ->
               harms(track, waitedNs)

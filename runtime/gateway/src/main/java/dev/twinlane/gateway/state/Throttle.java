@@ -50,6 +50,10 @@ final class Throttle {
     return !pausing && (rate == 0 || count < (urgent ? rate : rate - rate / RESERVE));
   }
 
+  boolean isHalfFree() {
+    return rate == 0 || 2 * count < rate;
+  }
+
   void onSent() {
     sinceLastBatch++;
     count++;

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * Takes orders, fills them at random, and quotes. It trades a repeated ID again. It answers in
@@ -81,6 +82,11 @@ public final class FakeFixMarket {
   FakeFixMarket(Environment environment) {
     this.environment = environment;
     random = environment.random();
+  }
+
+  /** Returns the first ID of each resting order. */
+  public Stream<String> restingIds() {
+    return resting.values().stream().map(order -> order.first.get(11));
   }
 
   public int restingOrders() {

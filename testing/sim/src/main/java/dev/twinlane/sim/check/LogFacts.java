@@ -12,7 +12,6 @@ import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.Order;
-import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Records;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Sequences;
@@ -64,10 +63,10 @@ public final class LogFacts {
   private final SignalCheck signals = new SignalCheck();
   private final ManualCheck manual = new ManualCheck();
   private final GroupCheck groups;
+  public final StuckCancelCheck stuckCancels = new StuckCancelCheck();
   private final Report report = new Report();
   private final Set<List<Long>> resting = new HashSet<>();
   private final Set<List<Long>> rejectedWhileResting = new HashSet<>();
-  private final Set<List<Long>> settledUnsent = new HashSet<>();
   private long lastOpenNs;
   private IntConsumer moved = strategy -> {};
 
@@ -246,7 +245,9 @@ public final class LogFacts {
     if (report.type == Report.Type.REJECTED) {
       boolean stuck = report.details.reason().startsWith("the gateway did not send it, since");
       events.count("change that stepped aside at the gateway", stuck ? 1 : 0);
-      if (resting.contains(root) && !stuck) {
+      if (stuck && order.kind == Order.Kind.CANCEL) {
+        stuckCancels.onRejected(order.strategy, order.rootId, report.sequence);
+      } else if (resting.contains(root) && !stuck) {
         rejectedWhileResting.add(List.of((long) order.strategy, order.id));
       }
     } else if (report.leavesQuantity == 0) {
@@ -257,14 +258,6 @@ public final class LogFacts {
   }
 
   /** The operator has ended an intent that the venue never got. */
-  public void onSettledUnsent(OrderIds.Parts id) {
-    settledUnsent.add(List.of((long) id.strategy(), id.id()));
-  }
-
-  boolean wasSettledUnsent(Order order) {
-    return settledUnsent.contains(List.of((long) order.strategy, order.id));
-  }
-
   /**
    * Returns whether the log showed a change's order as resting when it rejected that change, and
    * not for being stuck in the gateway's queue.

@@ -127,18 +127,17 @@ public final class OrderCheck implements Observer {
   }
 
   /**
-   * The gateway itself refuses an order of a day that is over, a change to a finished one, and what
-   * an operator has settled.
+   * The gateway itself refuses an order of a day that is over, and a change to a finished one or
+   * that is stuck.
    */
   private boolean gatewayMayRefuse(Order order) {
     boolean finished = order.kind != Order.Kind.NEW && !facts.wasRejectedWhileResting(order);
-    return hasGateway
-        && (finished || order.causeTimeNs < facts.lastOpenNs() || facts.wasSettledUnsent(order));
+    return hasGateway && (finished || order.causeTimeNs < facts.lastOpenNs());
   }
 
   /**
    * A FIX venue has consumed an intent that was written at some time. Returns that intent, unless
-   * its ID may stand for two.
+   * its ID or its order's may stand for two.
    */
   Optional<Order> onConsumed(int venue, int strategy, long id, long writtenNs) {
     Book book = book(strategy);
@@ -162,7 +161,9 @@ public final class OrderCheck implements Observer {
     }
     take(intent);
     waits.onArrived(intent.order, events.nowNs(), writtenNs);
-    return Optional.of(intent.order);
+    // A change bears the symbol and side of the order that was sent.
+    order.id = intent.order.rootId;
+    return isAmbiguous(order) ? Optional.empty() : Optional.of(intent.order);
   }
 
   private void take(Intent intent) {
