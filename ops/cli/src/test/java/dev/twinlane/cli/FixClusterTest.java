@@ -221,6 +221,10 @@ class FixClusterTest {
   }
 
   static Process startVenue(Path directory) throws IOException {
+    return startVenue(directory, 0);
+  }
+
+  static Process startVenue(Path directory, double surpriseRatio) throws IOException {
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     return new ProcessBuilder(
             java,
@@ -231,6 +235,7 @@ class FixClusterTest {
             Main.class.getName(),
             "lab",
             "venue",
+            "--surprise-ratio=" + surpriseRatio,
             "--cluster=" + directory,
             "--out=" + directory.resolve("venue"))
         .redirectErrorStream(true)

@@ -20,6 +20,7 @@ import java.util.stream.Stream;
  * It holds no key, certificate or password.
  */
 final class KeptCluster {
+  static final Path KEPT = Outcome.ROOT.resolve("ops/cli/src/test/kept");
   static final String STRATEGY = "maker";
   static final String HALT_REASON = "kept-on-disk";
   static final String NODE = "node --print-command";
@@ -54,15 +55,7 @@ final class KeptCluster {
       cluster.run("open-market").succeeded();
       cluster.await("orders --recent", "accepted");
       new KeptHistory(cluster, directory).play();
-      for (String site : List.of("north", "south")) {
-        // A restart ends a segment, which can then be archived.
-        cluster.stop(site + ".log");
-        cluster.start(NODE, site + ".log");
-        while (names(directory.resolve("archive/" + site + ".log")).stream()
-            .noneMatch(name -> name.contains(".archive"))) {
-          Thread.sleep(300);
-        }
-      }
+      archiveSegments(cluster, directory);
       cluster.run("set " + STRATEGY + " --max-order-rate 500").succeeded();
       cluster.await("export fills", STRATEGY);
       cluster.run("close-market").succeeded();
@@ -71,15 +64,25 @@ final class KeptCluster {
       assertThat(cluster.run("halt --all --reason " + HALT_REASON).out())
           .contains("Halted at north.log, north.worker1", "does not hold the halt yet");
     }
-    Outcome.of("replay " + STRATEGY + " --cluster DIR --out DIR/known", directory).succeeded();
-    for (String name : KeptHistory.STRATEGIES) {
-      Outcome.of("replay %1$s --cluster DIR --out DIR/known/%1$s".formatted(name), directory)
-          .succeeded();
+    pack(directory, zip, KeptHistory.STRATEGIES, "market.toml");
+  }
+
+  static void archiveSegments(LocalCluster cluster, Path directory) throws Exception {
+    for (String site : List.of("north", "south")) {
+      // A restart ends a segment, which can then be archived.
+      cluster.stop(site + ".log");
+      cluster.start(NODE, site + ".log");
+      while (names(directory.resolve("archive/" + site + ".log")).stream()
+          .noneMatch(name -> name.contains(".archive"))) {
+        Thread.sleep(300);
+      }
     }
-    for (String table : List.of("orders", "fills")) {
-      String export = "export " + table + " --log DIR/data --log DIR/archive";
-      Outcome.of(export + " --out DIR/known/export-" + table + ".csv", directory).succeeded();
-    }
+  }
+
+  /** Packs a stopped cluster with what this build reads from it, and with its venue's files. */
+  static void pack(Path directory, Path zip, List<String> moreStrategies, String venue)
+      throws IOException {
+    read(directory, moreStrategies, "DIR/known");
     for (Path file : files(directory.resolve("data"))) {
       if (file.toString().endsWith(".reserve")) {
         // It only holds room, and does not compress.
@@ -89,15 +92,53 @@ final class KeptCluster {
     replace(directory.resolve(ClusterFiles.CONFIG_FILE), directory.toString(), PLACE);
     Files.createDirectories(zip.getParent());
     try (FileSystem packed = FileSystems.newFileSystem(zip, Map.of("create", "true"))) {
-      for (String part :
-          List.of("data", "archive", "known", "market.toml", ClusterFiles.CONFIG_FILE)) {
+      for (String part : List.of("data", "archive", "known", venue, ClusterFiles.CONFIG_FILE)) {
         copy(directory, directory.resolve(part), packed.getPath("/"));
       }
     }
   }
 
-  /** Unpacks the files, and gives the cluster new ports and certificates. No node is started. */
+  /** Requires sound logs, and the orders, fills, state and hashes that their own build read. */
+  static void assertReadAsKnown(Path directory, List<String> moreStrategies) throws IOException {
+    for (String node : List.of("north.log", "south.log")) {
+      Outcome.of("log verify DIR/data/" + node + " DIR/archive/" + node, directory).succeeded();
+    }
+    read(directory, moreStrategies, "DIR/read");
+    Path known = directory.resolve("known");
+    for (Path file : files(known)) {
+      List<String> read =
+          Files.readAllLines(directory.resolve("read").resolve(known.relativize(file)));
+      List<String> expected = Files.readAllLines(file);
+      // A table may have gained last columns.
+      int gained = columns(read.get(0)) - columns(expected.get(0));
+      assertThat(read.stream().map(row -> row.replaceFirst("(,[^,]*){" + gained + "}$", "")))
+          .as("%s", file)
+          .containsExactlyElementsOf(expected);
+    }
+  }
+
+  private static int columns(String header) {
+    return header.split(",", -1).length;
+  }
+
+  private static void read(Path directory, List<String> moreStrategies, String out) {
+    Outcome.of("replay " + STRATEGY + " --cluster DIR --out " + out, directory).succeeded();
+    for (String name : moreStrategies) {
+      Outcome.of("replay %1$s --cluster DIR --out %2$s/%1$s".formatted(name, out), directory)
+          .succeeded();
+    }
+    for (String table : List.of("orders", "fills")) {
+      String export = "export %1$s --log DIR/data --log DIR/archive --out %2$s/export-%1$s.csv";
+      Outcome.of(export.formatted(table, out), directory).succeeded();
+    }
+  }
+
   static LocalCluster unpack(Path zip, Path directory) throws IOException {
+    return unpack(zip, directory, toml(directory));
+  }
+
+  /** Unpacks the files, and gives the cluster new ports and certificates. No node is started. */
+  static LocalCluster unpack(Path zip, Path directory, String toml) throws IOException {
     try (FileSystem packed = FileSystems.newFileSystem(zip)) {
       copy(packed.getPath("/"), packed.getPath("/"), directory);
     }
@@ -106,7 +147,6 @@ final class KeptCluster {
     Path certificates = directory.resolve(ClusterFiles.CERTIFICATES);
     Certificates.generate(certificates, clusterId, List.of()).saveKey(certificates);
     LocalCluster cluster = new LocalCluster(directory);
-    String toml = toml(directory);
     movePorts(directory, toml);
     cluster.configure(toml).succeeded();
     return cluster;
@@ -117,22 +157,40 @@ final class KeptCluster {
     return files(directory).stream().map(file -> file.getFileName().toString()).toList();
   }
 
-  /** Scratch space lies in the directory, since every copy of a kept cluster has the same ID. */
   private static String toml(Path directory) {
-    String small = "[cluster]\nlanes = 1\nsegment_size = '1MB'\nsnapshot_interval = '1s'";
-    StringBuilder toml =
-        new StringBuilder(LocalCluster.toml(directory).replace("[cluster]", small));
-    toml.append("market = '%s/market.toml'\n".formatted(directory));
-    for (String node : NODES) {
+    return toml(directory, 1, NODES)
+        + "[exchange]\nhost = '127.0.0.1'\nmarket = '%s/market.toml'\n".formatted(directory);
+  }
+
+  /**
+   * Returns a {@code cluster.toml} that lacks only its venue. Scratch space lies in the directory,
+   * since every copy of a kept cluster has the same ID.
+   */
+  static String toml(Path directory, int lanes, List<String> nodes) {
+    String small = "[cluster]\nsegment_size = '1MB'\nsnapshot_interval = '1s'\nlanes = " + lanes;
+    String usual = LocalCluster.toml(directory).replace("[cluster]", small);
+    StringBuilder toml = new StringBuilder(usual.substring(0, usual.indexOf("[exchange]")));
+    for (String node : nodes) {
       toml.append("[nodes.'%s']\nscratch = '%s/scratch'\n".formatted(node, directory));
     }
     return toml.toString();
   }
 
+  static int basePort(String toml) {
+    return Integer.parseInt(toml.replaceFirst("(?s).*base_port = (\\d+).*", "$1"));
+  }
+
+  static void assertNoDamage(LocalCluster cluster, List<String> nodes) throws IOException {
+    for (String node : nodes) {
+      assertThat(Files.readString(cluster.output(node)))
+          .doesNotContain("damaged", "not used", "differ", "starting again", "is halted:");
+    }
+  }
+
   /** Shifts every port of a {@code cluster.json} to where a {@code cluster.toml} has it. */
   private static void movePorts(Path directory, String toml) throws IOException {
-    int before = ClusterFiles.read(directory).endpoint(Names.EXCHANGE).listen().port();
-    int shift = Integer.parseInt(toml.replaceFirst("(?s).*base_port = (\\d+).*", "$1")) - before;
+    int before = ClusterFiles.read(directory).endpoint(Names.WITNESS).listen().port() - 1;
+    int shift = basePort(toml) - before;
     Path file = directory.resolve(ClusterFiles.CONFIG_FILE);
     Files.writeString(
         file,

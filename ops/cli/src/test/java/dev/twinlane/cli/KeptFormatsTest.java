@@ -1,6 +1,8 @@
 package dev.twinlane.cli;
 
+import static dev.twinlane.cli.KeptCluster.KEPT;
 import static dev.twinlane.cli.KeptCluster.STRATEGY;
+import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -18,16 +20,12 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** This build must read, and go on trading from, the files that earlier ones left. */
 @Timeout(300)
 class KeptFormatsTest {
-  private static final Path KEPT = Outcome.ROOT.resolve("ops/cli/src/test/kept");
-
   private static final int DAY_COLUMN = 20;
 
   @TempDir Path directory;
 
   static List<Path> kept() throws IOException {
-    try (Stream<Path> zips = Files.list(KEPT)) {
-      return zips.sorted().toList();
-    }
+    return KeptCluster.files(KEPT).stream().filter(not(KeptFixCluster::isOne)).toList();
   }
 
   @Test
@@ -44,29 +42,7 @@ class KeptFormatsTest {
     KeptCluster.unpack(zip, directory).close();
     assertThat(String.join(" ", KeptCluster.names(directory)))
         .contains(".log1", ".archive1", ".trail1", ".snapshot", ".summary", ".journal", "halts");
-    for (String node : List.of("north.log", "south.log")) {
-      run("log verify DIR/data/" + node + " DIR/archive/" + node);
-    }
-    run("replay " + STRATEGY + " --cluster DIR --out DIR/read");
-    for (String name : moreStrategies()) {
-      run("replay %1$s --cluster DIR --out DIR/read/%1$s".formatted(name));
-    }
-    for (String table : List.of("orders", "fills")) {
-      run(
-          "export %1$s --log DIR/data --log DIR/archive --out DIR/read/export-%1$s.csv"
-              .formatted(table));
-    }
-    Path known = directory.resolve("known");
-    for (Path file : KeptCluster.files(known)) {
-      List<String> read =
-          Files.readAllLines(directory.resolve("read").resolve(known.relativize(file)));
-      List<String> expected = Files.readAllLines(file);
-      // A table may have gained last columns.
-      int gained = columns(read.get(0)) - columns(expected.get(0));
-      assertThat(read.stream().map(row -> row.replaceFirst("(,[^,]*){" + gained + "}$", "")))
-          .as("%s", file)
-          .containsExactlyElementsOf(expected);
-    }
+    KeptCluster.assertReadAsKnown(directory, moreStrategies());
     assertThat(known("hashes.csv")).hasSizeGreaterThan(5);
     assertThat(known("export-fills.csv")).isNotEmpty();
     assertThat(run("explain " + firstOrder() + " --log DIR/archive/north.log"))
@@ -104,10 +80,7 @@ class KeptFormatsTest {
         assertThat(run("replay " + name + " --cluster DIR --out DIR/both"))
             .contains("are the replay's");
       }
-      for (String node : KeptCluster.NODES) {
-        assertThat(Files.readString(cluster.output(node)))
-            .doesNotContain("damaged", "not used", "differ", "starting again", "is halted:");
-      }
+      KeptCluster.assertNoDamage(cluster, KeptCluster.NODES);
     }
   }
 
@@ -125,10 +98,6 @@ class KeptFormatsTest {
 
   private String firstOrder() throws IOException {
     return known("export-orders.csv").get(0).split(",", -1)[0];
-  }
-
-  private static int columns(String header) {
-    return header.split(",", -1).length;
   }
 
   private int lastDay() throws IOException {

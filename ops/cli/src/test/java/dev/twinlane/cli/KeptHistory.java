@@ -126,8 +126,12 @@ final class KeptHistory {
     return cluster.jar("rough" + version, "Rough", ROUGH.replace("NUMBER", "" + version));
   }
 
-  /** Lets the strategies trade under each command for a while. */
   private void run(String... commands) throws InterruptedException {
+    run(cluster, commands);
+  }
+
+  /** Lets the strategies trade under each command for a while. */
+  static void run(LocalCluster cluster, String... commands) throws InterruptedException {
     for (String command : commands) {
       cluster.run(command).succeeded();
       Thread.sleep(700);
