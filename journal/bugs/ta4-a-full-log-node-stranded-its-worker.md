@@ -11,3 +11,5 @@ Found by a model testing the core.
 **Test.** `GuestWorkerTest.tradesWhileItsLogNodesDiskIsFull`.
 
 **Cost.** Those workers' streams cross between the sites until their node has caught up.
+
+**What went wrong.** At first such a guest kept its right beside a twin that was handed over, which `TakeoverHazardsTest` caught. It now gives way, as it does when its log node dies.

@@ -128,6 +128,9 @@ final class EmitterChoice {
       return verdict;
     }
     boolean fit = twin.ready(number, nowNs) && twin.steadyNs() >= settings.failureTimeoutNs();
+    if (fit && holder.guest() && !drained(strategy, from) && !twin.tooLateFor(strategy)) {
+      return MoveReason.SLOWER; // A guest is only a standby, even to a twin that is handed over.
+    }
     return drained(strategy, from) && fit ? MoveReason.HANDED_OVER : MoveReason.NONE;
   }
 
