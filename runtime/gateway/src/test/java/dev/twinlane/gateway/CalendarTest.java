@@ -252,6 +252,19 @@ class CalendarTest {
   }
 
   @Test
+  void aVenueMayResetAtAnyTimeAfterTheLogout() {
+    SessionRules rules = new SessionRules(0, List.of(), List.of(), hours(4, 7, 60), false);
+    Rig rig = new Rig(1, OrderSettings.STANDARD, rules, "A");
+    trade(rig, 1);
+    runTo(rig, 15);
+    rig.session("A").reset();
+    runTo(rig, 75);
+    rig.command(new GatewayControl.Open(2));
+    trade(rig, 2);
+    assertThat(rig.login("A").stage()).isEqualTo(LoginStage.OPEN);
+  }
+
+  @Test
   void aBustAfterTheLogoutIsFetchedBeforeTheReset() {
     SessionRules rules = new SessionRules(0, List.of(), List.of(), hours(4, 7, 60), false);
     Rig rig = new Rig(1, OrderSettings.STANDARD, rules, "A");

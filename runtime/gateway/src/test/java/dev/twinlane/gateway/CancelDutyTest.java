@@ -110,6 +110,15 @@ class CancelDutyTest extends ScriptedOrder {
   }
 
   @Test
+  void aRejectionThatMayOnlyRefuseAQuestionLeavesNothingResting() {
+    accept();
+    rig.venue.call(venue -> venue.session(login).disconnect());
+    rig.await(() -> !rig.session(login).heard("H").isEmpty());
+    report("150=8|39=8|103=99|14=0|151=0|");
+    assertThatItIsCancelled(id);
+  }
+
+  @Test
   void aStrategysCancelEndsAnOrderThatTheVenueHasForgotten() {
     accept();
     rig.place(Order.Kind.CANCEL, id, 0);

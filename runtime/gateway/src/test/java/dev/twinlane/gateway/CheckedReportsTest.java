@@ -186,6 +186,19 @@ class CheckedReportsTest extends ScriptedOrder {
   }
 
   @Test
+  void aSymbolWithASuffixIsNotAnotherSymbol() {
+    rig.send(login, "8", FIRST + "11=" + id + "|55=BBB|65=A|54=1|");
+    assertThat(filled(id)).isEqualTo(30);
+  }
+
+  @Test
+  void theStatusOfAReplacedIdEndsNothing() {
+    report(rig.place(Order.Kind.REPLACE, id, 50), "150=5|39=0|14=0|151=50|");
+    report("150=I|39=4|14=0|151=0|");
+    assertThat(story).endsWith("ACCEPTED REPLACE, leaves 50");
+  }
+
+  @Test
   void aBustOfAnotherQuantityStopsTheLogin() {
     report(FIRST);
     report("17=B1|19=E1|150=H|39=1|32=10|14=20|151=70|");

@@ -5,8 +5,27 @@ import static dev.twinlane.gateway.Rig.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class WholeSecondsTest {
+  @ParameterizedTest
+  @CsvSource({"0, 800", "3, 0"})
+  void slowOrRefusedEchoesCostNoTicks(String type, int afterMs) {
+    Rig rig = Rig.scripted("A");
+    var data = rig.session("DATA1");
+    data.wholeSeconds = true;
+    data.onTestRequest =
+        test ->
+            rig.world.after(
+                afterMs * MS,
+                () -> rig.venue.call(venue -> data.send(type, "372=1|112=" + test.get(112) + "|")));
+    rig.market().quoteRatio = 0.1;
+    int news = rig.lane.feedNews.size();
+    rig.world.runFor(5 * SECOND);
+    assertThat(rig.lane.feedNews).as("gaps").hasSize(news);
+  }
+
   @Test
   void aDelayWithinTheVenuesSecondIsSeen() {
     Rig rig = Rig.scripted("A");

@@ -36,6 +36,7 @@ public final class Tags {
   public static final int TEXT = 58;
   public static final int TIME_IN_FORCE = 59;
   public static final int TRANSACT_TIME = 60;
+  public static final int SYMBOL_SFX = 65;
   public static final int RAW_DATA = 96;
   public static final int POSS_RESEND = 97;
 

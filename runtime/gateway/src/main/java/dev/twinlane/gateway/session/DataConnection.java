@@ -69,6 +69,7 @@ final class DataConnection extends Connection implements MarketData.TickSink {
    */
   private long sentByNs = Long.MAX_VALUE;
 
+  private long quickestEchoNs = Long.MAX_VALUE;
   private long stampAtNs = Long.MIN_VALUE;
   private long testAtNs = Long.MAX_VALUE;
 
@@ -146,6 +147,11 @@ final class DataConnection extends Connection implements MarketData.TickSink {
     if (sentSecondNs >= 0 && message.type().equals(MsgTypes.HEARTBEAT)) {
       onEcho(message.text(Tags.TEST_REQ_ID));
     }
+    // Data that overtakes the echoes shows that they have become slower.
+    if (statedNs - STAMP_GAP_NS > sentByNs) {
+      sentByNs = Long.MAX_VALUE;
+      quickestEchoNs = Long.MAX_VALUE;
+    }
     long sentNs = believe(statedNs);
     long nowNs = context.environment().nowNs();
     testAtNs = nowNs + QUIET_NS;
@@ -159,9 +165,17 @@ final class DataConnection extends Connection implements MarketData.TickSink {
   }
 
   private void onEcho(String stamp) {
-    if (STAMP.matcher(stamp).matches()) {
-      sentByNs = Long.parseLong(stamp) * MILLISECOND_NS + STAMP_GAP_NS + roundTripNs;
+    if (stampAtNs != Long.MAX_VALUE && STAMP.matcher(stamp).matches()) {
+      long stampNs = Long.parseLong(stamp) * MILLISECOND_NS;
+      quickestEchoNs = Math.min(quickestEchoNs, context.clock().timeNs() - stampNs);
+      sentByNs = stampNs + STAMP_GAP_NS + quickestEchoNs;
     }
+  }
+
+  /** Echoes date nothing at a venue that refuses them. */
+  private void stopStamping() {
+    stampAtNs = Long.MAX_VALUE;
+    sentByNs = Long.MAX_VALUE;
   }
 
   private void keepPace(long sentNs, long nowNs) {
@@ -198,7 +212,9 @@ final class DataConnection extends Connection implements MarketData.TickSink {
       case MsgTypes.RESEND_REQUEST, MsgTypes.SEQUENCE_RESET ->
           end(Cause.BROKEN, "the venue has lost track of the numbers");
       case MsgTypes.REJECT, MsgTypes.BUSINESS_REJECT -> {
-        if (!mapping.survives(message.message(), behind ? NOBODY : this)) {
+        if (sentSecondNs >= 0 && message.text(Tags.REF_MSG_TYPE).equals(MsgTypes.TEST_REQUEST)) {
+          stopStamping();
+        } else if (!mapping.survives(message.message(), behind ? NOBODY : this)) {
           end(Cause.REFUSED, "the venue refused a request for data: " + message.remark());
         }
       }

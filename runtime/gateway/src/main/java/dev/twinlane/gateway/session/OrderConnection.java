@@ -379,7 +379,9 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
       respond(type, message);
     } else if (!message.flag(Tags.POSS_DUP_FLAG)) {
       end(
-          loggedOn() ? Cause.BROKEN : Cause.NEEDS_OPERATOR,
+          (loggedOn() || context.schedule().excusesNewNumbers())
+              ? Cause.BROKEN
+              : Cause.NEEDS_OPERATOR,
           "the venue has lost its numbers: it sent " + number + " where " + expected + " was next");
     }
     // Heartbeats that come in turn are no sign that a takeover gets anywhere.

@@ -138,7 +138,8 @@ final class ReportMapping {
   }
 
   private Execution.Facts factsOf(FixFields in, boolean traded, boolean hasNewTerms) {
-    String ticker = in.text(Tags.SYMBOL);
+    // With a suffix, Symbol is only a part of the ticker, and proves nothing.
+    String ticker = in.text(Tags.SYMBOL_SFX).isEmpty() ? in.text(Tags.SYMBOL) : "";
     int priceTag = traded ? Tags.LAST_PX : Tags.PRICE;
     return new Execution.Facts(
         switch (in.text(Tags.ORD_STATUS)) {

@@ -49,6 +49,8 @@ public final class Schedule {
   private long proposeAtNs;
   private long askVenueAtNs = Long.MAX_VALUE;
   private boolean asksVenue;
+  private long earlyResetNs;
+  private int closedDay;
   private long closeAloneAtNs;
   private Input.@Nullable CloseVenue closedAlone;
 
@@ -107,11 +109,12 @@ public final class Schedule {
     // Sessions that overlap around the clock leave no night. The day then turns after an auction.
     long turnNs = allClosedNs + (inSession && openedNs < allClosedNs ? GatewayState.AUCTION_NS : 0);
     if (feed.isOpen() && dayIsOver && clock.timeNs() >= turnNs) {
+      closedDay = feed.today();
       propose(new Input.CloseDay(feed.today(), true), nowNs);
     } else if (!feed.isOpen()
         && inSession
         && hasWoundUp(state)
-        && (feed.today() == 0
+        && (feed.today() == closedDay
             || feed.day(feed.today()).closeNs() < openedNs
             || (dayIsOver && feed.day(feed.today()).closeNs() >= turnNs))) {
       propose(new Input.OpenDay(feed.today() + 1), nowNs);
@@ -176,16 +179,33 @@ public final class Schedule {
     if (Math.min(timeNs - now.reset().lastNs(), now.reset().nextNs() - timeNs) < RESET_MARGIN_NS) {
       return false;
     }
-    long logoutNs = now.close().lastNs() + calendar.logins().afterNs();
-    long lastChanceNs = now.reset().nextNs() - RESET_MARGIN_NS;
-    boolean lastCall =
-        now.close().lastNs() > now.reset().lastNs()
-            && lastChanceNs - logoutNs > LOGON_NS
-            && lastChanceNs - timeNs < LAST_CALL_NS;
-    return inUse
-        || lastCall
-        || now.inSession()
-        || now.open().nextNs() - timeNs <= calendar.logins().beforeNs()
-        || timeNs < logoutNs;
+    return inUse || isInLoginHours() || (isLastCall() && now.reset().nextNs() != earlyResetNs);
+  }
+
+  private boolean isInLoginHours() {
+    return phase().inSession()
+        || phase().open().nextNs() - clock.timeNs() <= calendar.logins().beforeNs()
+        || clock.timeNs() < logoutNs();
+  }
+
+  private long logoutNs() {
+    return phase().close().lastNs() + calendar.logins().afterNs();
+  }
+
+  private boolean isLastCall() {
+    long lastChanceNs = phase().reset().nextNs() - RESET_MARGIN_NS;
+    return phase().close().lastNs() > phase().reset().lastNs()
+        && lastChanceNs - logoutNs() > LOGON_NS
+        && lastChanceNs - clock.timeNs() < LAST_CALL_NS;
+  }
+
+  /**
+   * Returns whether a Logon with a low number only shows that the venue has reset before the last
+   * call. That call is then off.
+   */
+  boolean excusesNewNumbers() {
+    boolean early = isLastCall() && !isInLoginHours();
+    earlyResetNs = early ? phase().reset().nextNs() : earlyResetNs;
+    return early;
   }
 }

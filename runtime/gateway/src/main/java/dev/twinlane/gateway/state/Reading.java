@@ -171,6 +171,10 @@ final class Reading {
     } else if (named != null) {
       order.presumedEnded = lives || news.facts().duplicate();
       transitions.reject(order, named, news.occasion());
+    } else if (!lives && order.asked) {
+      // It may refuse only the question. A cancel ends the order either way.
+      order.asked = false;
+      order.doomed = true;
     } else if (!lives && ofTheOrder && !news.facts().duplicate()) {
       end(order, news, null);
     } else if (!lives) {
@@ -252,7 +256,11 @@ final class Reading {
     if (news.filledQuantity() > order.filledQuantity) {
       totals.onPromised(order, news.resent() ? 0 : news.filledQuantity());
     } else if (news.kind() == Execution.Kind.FOUND_CANCELLED) {
-      end(order, news, named);
+      // Some venues call an ID cancelled once a replace has taken its place.
+      String id = news.clientOrderId();
+      if (id.equals(order.acceptedId()) || !order.ids.contains(id)) {
+        end(order, news, named);
+      }
     } else if (news.kind() == Execution.Kind.FOUND_RESTING) {
       transitions.acceptIfNew(order, news.occasion());
       boolean current =

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,8 @@ public final class FakeFixSession {
 
   /** Whether its SendingTime has no fraction, which FIX allows. */
   public boolean wholeSeconds;
+
+  public Consumer<FakeFixMessage> onTestRequest = test -> send("0", "112=" + test.get(112) + "|");
 
   public long expected = 1;
   public long next = 1;
@@ -169,7 +172,7 @@ public final class FakeFixSession {
 
   private void consume(Line line, FakeFixMessage message) {
     switch (message.type()) {
-      case "1" -> send("0", "112=" + message.get(112) + "|");
+      case "1" -> onTestRequest.accept(message);
       case "5" -> {
         woundUpNs = environment.nowNs() + windingUpNs;
         close(line);
