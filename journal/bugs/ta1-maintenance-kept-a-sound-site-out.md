@@ -11,3 +11,8 @@ Found by a model testing the core.
 **Test.** `MaintenanceScriptsTest.logNodeInMaintenanceLeadsWhileTheOtherCannot`.
 
 **Cost.** A node in maintenance may lead until a second after the other site has recovered. Stopping it then costs an election.
+
+**At a FIX venue** the gateway's log had the same mistake, and got the same fix (`gatewayInMaintenanceLeadsWhileTheOtherIsLowOnDisk`).
+
+**Left.** In the simulator, a small disk that stays nearly full of its own log still costs orders at a FIX venue. With the sound site in maintenance, nothing was sent 3 s in, though it led every log.
+The cause is not known. `FullDiskAtAFixVenueTest` shows both, marked as expected to fail.

@@ -84,7 +84,8 @@ public final class Gateway implements Agent {
   @Override
   public long poll(long nowNs) {
     replica.log().setPeerGoneThrough(reports.otherSiteGone() ? replica.state().position() : 0);
-    inServiceNs = reports.inMaintenance().contains(site) ? inServiceNs : nowNs;
+    boolean aside = reports.inMaintenance().contains(site) && !replica.log().peerIsUnfit();
+    inServiceNs = aside ? inServiceNs : nowNs;
     replica.log().setFit(nowNs - inServiceNs < LoginHolder.MOVE_GAP_NS);
     long deadlineNs = replica.poll(nowNs);
     clock.onReached(replica.state().timeNs());

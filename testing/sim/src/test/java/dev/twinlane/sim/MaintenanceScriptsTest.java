@@ -43,6 +43,19 @@ class MaintenanceScriptsTest {
   }
 
   @Test
+  void gatewayInMaintenanceLeadsWhileTheOtherIsLowOnDisk() {
+    Script atFix = new Script(Setting.longDay(1, true));
+    atFix.command(new Entry.Maintenance(Site.SOUTH, 0, true, "ann"));
+    atFix.runMs(2000);
+    FakeVolume disk = atFix.node(NORTH_LOG).data();
+    disk.setCapacityBytes(256 << 20);
+    disk.setForeignBytes(243 << 20);
+    atFix.runMs(2500);
+
+    assertThat(SmallDisks.ordersIn(atFix, 500)).isPositive();
+  }
+
+  @Test
   void splitLeavesAHandedOverSiteOutThoughItLeads() {
     script.command(new Entry.Handover(Site.SOUTH, 0, true, "ann"));
     script.runMs(200);
