@@ -19,6 +19,16 @@ version 4 each login keeps that time itself. At version 3 without a licence, new
 
 ## The cost
 
-An order waits for one more commit of the gateway's log. With the reference links that is 1.1 ms at the site that leads
-it, and 2.1 ms at the other. With a site down it is the witness's round trip. The goal of a p50 within 1.3 ms of the
-direct path is lost.
+An order waits for one more commit of the gateway's log. These are medians of 201 orders from outbox to venue, in the
+gateway's simulated rig. The round trips were 2 ms between the sites, 10 ms to the witness and 1 ms to the venue. About
+1 ms of each is the stand-in worker's polling.
+
+| Emitter | Early write, ms | Log, then send, ms |
+|---|---|---|
+| At the site that leads the gateway's log | 1.81 | 3.98 |
+| At the other site | 1.81 | 3.99 |
+| With the other site down | 1.79 | 12.01 |
+
+The goal of a p50 within 1.3 ms of the direct path is lost. The guess had been 1.1 ms more at the leading site. That
+needs its orders to use the other site's login, which would then bind them when that site fails. Real processes were
+not timed, since the machine was shared.

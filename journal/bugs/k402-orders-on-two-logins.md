@@ -6,9 +6,11 @@
 
 **Cause.** Replaces kept the old login in use, and each change of login waits for all answers.
 
-**Fix.** From version 4, a change on the login that a strategy has left is rejected once it holds up others, and the
-gateway cancels that quote. Until then nothing is cancelled, so a strategy that keeps up loses no order.
+**Fix.** From version 4, a change on the login that a strategy has left is rejected once it holds up others. A first
+version also cancelled the quote that was left behind. That was taken out, since a short reconnection then ended orders
+that nobody had asked to end.
 
 **Test.** `FallingBehindTest.aQuoteThatIsLeftOnAnotherLoginLetsNoOrderExpire`
 
-**Cost.** The quote loses its place in the venue's queue.
+**Cost.** Such a strategy stays up to 200 ms behind, and some of its replaces are rejected, until its orders on the old
+login end.

@@ -6,7 +6,7 @@
 
 **Cause.** A value past its limit counted as a passing fault, and the venue sent it again.
 
-**Fix.** Free text is shortened. A message that is still too long stops the login, which names its number.
+**Fix.** Free text is shortened. A message that is still too long, twice, stops the login, which names its number.
 
 **Test.** `SessionQuirksTest.longTextHoldsUpNoFill`
 

@@ -170,8 +170,8 @@ public final class GatewayClock {
     }
   }
 
-  /** What it reads on waking has waited in a socket, and shows no way to be open. */
-  private void onHeard() {
+  /** Notes that a way is open. What it reads on waking has waited in a socket, and shows none. */
+  public void onHeard() {
     long nowNs = environment.nowNs();
     if (nowNs - jumpedNs > SAMPLE_GAP_NS) {
       doubtEndsNs = Math.min(doubtEndsNs, nowNs + DOUBT_NS - SAMPLE_GAP_NS);

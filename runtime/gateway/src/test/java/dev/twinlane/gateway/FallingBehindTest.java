@@ -210,7 +210,7 @@ class FallingBehindTest {
     }
     two.await(() -> two.lane.strategy(0).outbox.isEmpty());
     assertThat(two.lane.outcomes).doesNotContainValue(Report.Type.CANCELLED_UNSENT);
-    assertThat(two.lane.strategy(0).leaves).doesNotContainKey(quote);
+    assertThat(two.lane.strategy(0).leaves).containsKey(quote);
   }
 
   @Test

@@ -350,8 +350,18 @@ class SessionTest {
     long number = venue.next;
     rig.send("A", "8", "37=" + "x".repeat(length) + "|");
     awaitStop(cause);
-    assertThat(rig.login("A").problem()).contains("message " + number + " cannot be read");
+    assertThat(rig.login("A").problem()).contains("message " + number + " on,");
     rig.command(new GatewayControl.Restart("A", 0, number + 1));
+    rig.awaitLogins();
+  }
+
+  @Test
+  void anOversizedMessageThatDoesNotComeAgainCostsOnlyItsConnection() {
+    rig.send("A", "0", "58=" + "x".repeat(300_000) + "|");
+    assertThat(rig.node(Site.SOUTH).alarms())
+        .singleElement()
+        .asString()
+        .contains("login A", "longer than");
     rig.awaitLogins();
   }
 

@@ -325,7 +325,9 @@ public final class GatewayReplica implements Agent, GatewayLog {
     pulsedNs = nowNs;
     appliedPulseNs = pulseSentNs;
     Tenure other = state.tenure(site.other());
-    if (other.present() && otherSilentNs > patienceNs / 2) {
+    if (!other.present()) {
+      member.clock().onHeard(); // A quiet venue may say nothing for long.
+    } else if (otherSilentNs > patienceNs / 2) {
       otherSilentNs = 0;
       proposer.propose(new Input.Evict(other.generation()));
     }

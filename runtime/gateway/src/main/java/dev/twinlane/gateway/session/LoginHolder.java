@@ -56,7 +56,7 @@ public final class LoginHolder {
               dialling,
               home,
               state -> state.holding(login),
-              last -> new OrderConnection(context, login)));
+              last -> new OrderConnection(context, login, last.problem())));
     }
     dataSlot =
         new LoginSlot(

@@ -41,6 +41,7 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
   /** By so much, the clock of a venue's matching may be ahead of its session's. */
   private static final long SKEW_NS = 5_000_000L;
 
+  private final String lastProblem;
   private final Transcript transcript;
   private final ArrayDeque<Outgoing> numbered = new ArrayDeque<>();
   private Arrivals<Arrival> arrivals = new Arrivals<>(1, this);
@@ -87,8 +88,9 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
    */
   record Arrival(long sentNs, Optional<Execution> execution, boolean isEcho, String flaw) {}
 
-  OrderConnection(SiteContext context, String login) {
+  OrderConnection(SiteContext context, String login, String lastProblem) {
     super(context, login);
+    this.lastProblem = lastProblem;
     transcript = new Transcript(context.passwords().of(login));
   }
 
@@ -112,16 +114,12 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
     return type.equals(MsgTypes.RESEND_REQUEST);
   }
 
-  /** The venue would send it again on every connection. */
+  /** It may have been garbled. If it comes again, it would on every connection. */
   @Override
   void onTooLong(String why) {
-    end(
-        Cause.NEEDS_OPERATOR,
-        "the venue's message "
-            + arrivals.expected()
-            + (arrivals.hasGap() ? ", or a later one," : "")
-            + " cannot be read: "
-            + why);
+    String problem =
+        "from the venue's message " + arrivals.expected() + " on, nothing can be read: " + why;
+    end(problem.equals(lastProblem) ? Cause.NEEDS_OPERATOR : Cause.BROKEN, problem);
   }
 
   @Override

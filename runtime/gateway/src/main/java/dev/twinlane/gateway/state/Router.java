@@ -280,7 +280,7 @@ final class Router {
     if (order != null && state.isAtLeast4()) {
       StuckChanges.Obstacle obstacle = stuck.toStepAsideFor(track, intent, order);
       if (obstacle != null) {
-        boolean ends = obstacle.ends(account, order, intent);
+        boolean ends = intent.kind == Order.Kind.CANCEL;
         if (ends && order.vanishedNs == 0) {
           doom(order);
         }

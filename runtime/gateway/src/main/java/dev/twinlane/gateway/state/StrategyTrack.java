@@ -2,6 +2,7 @@ package dev.twinlane.gateway.state;
 
 import dev.twinlane.api.Reason;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
@@ -76,11 +77,15 @@ final class StrategyTrack {
   }
 
   @Nullable Login loginOfNewestOrder() {
-    if (liveOrders > 0) {
-      for (LiveOrder order : account.orders.descendingMap().values()) {
-        if (order.login.venue() == venue) {
-          return order.login;
-        }
+    return loginOfNewestOrder(Integer.MAX_VALUE);
+  }
+
+  @Nullable Login loginOfNewestOrder(int mostSearched) {
+    Iterator<LiveOrder> newestFirst = account.orders.descendingMap().values().iterator();
+    for (int i = 0; liveOrders > 0 && i < mostSearched && newestFirst.hasNext(); i++) {
+      Login login = newestFirst.next().login;
+      if (login.venue() == venue) {
+        return login;
       }
     }
     return null;

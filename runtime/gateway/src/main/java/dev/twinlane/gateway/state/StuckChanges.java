@@ -1,6 +1,5 @@
 package dev.twinlane.gateway.state;
 
-import dev.twinlane.wire.CancelScope;
 import dev.twinlane.wire.Order;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +12,7 @@ final class StuckChanges {
   /** Longer than a login takes to move, and well within the usual age limit. */
   private static final long PATIENCE_NS = 200_000_000L;
 
-  /** Bounds the search of a long queue for a change that could go. */
+  /** Bounds the search of a long queue, and of a strategy's orders at other venues. */
   private static final int MOST_SEARCHED = 64;
 
   /** After so many refusals, only the gateway's own cancel goes on, which backs off. */
@@ -31,12 +30,6 @@ final class StuckChanges {
 
     Obstacle(String words) {
       this.words = words;
-    }
-
-    /** A quote that cannot be moved is pulled, as cancel on disconnect would do. */
-    boolean ends(Account account, LiveOrder order, Order change) {
-      return change.kind == Order.Kind.CANCEL
-          || (this != PENDING && account.isTaken(order, CancelScope.QUOTES, 0));
     }
 
     String words(boolean ends) {
@@ -78,8 +71,9 @@ final class StuckChanges {
                   || waitedNs > PATIENCE_NS;
           case LOGIN_DOWN -> harms(track, waitedNs);
           case LOGIN_LEFT ->
-              harms(track, waitedNs)
-                  || (order.login.delayNs(timeNs) > PATIENCE_NS
+              (track.login() != null && track.login() != order.login && harms(track, waitedNs))
+                  || (change.kind == Order.Kind.CANCEL
+                      && order.login.delayNs(timeNs) > PATIENCE_NS
                       && state.isWorthLeaving(order.login));
         };
     return due ? obstacle : null;
@@ -91,7 +85,7 @@ final class StuckChanges {
     } else if (!track.reaches(order.login, state.timeNs())) {
       return Obstacle.LOGIN_DOWN;
     }
-    Login newest = track.loginOfNewestOrder();
+    Login newest = track.loginOfNewestOrder(MOST_SEARCHED);
     boolean left = newest != null && newest != order.login && track.reaches(newest, state.timeNs());
     return left ? Obstacle.LOGIN_LEFT : null;
   }

@@ -2,10 +2,17 @@ package dev.twinlane.gateway.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.gateway.serve.WorkerLinks;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.Sequences;
+import java.io.File;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.util.function.LongSupplier;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PaperDayTest {
   @ParameterizedTest
@@ -24,5 +31,31 @@ class PaperDayTest {
         .isGreaterThanOrEqualTo(8 * (2 + 2 + 5 * 3));
     // Each site hears 64 refreshes of three ticks.
     assertThat(day.state.feed().ticks()).isGreaterThanOrEqualTo(2 * 64 * 3);
+  }
+
+  @Test
+  @ExpectedToFail("K406: the warm-up leaves part of an order's path cold")
+  void theWarmupLoadsTheCodeThatTakesAWorkersOrders() throws Exception {
+    try (FreshClasses fresh = new FreshClasses()) {
+      LongSupplier clock = System::nanoTime;
+      fresh
+          .loadClass(Warmup.class.getName())
+          .getMethod("run", LongSupplier.class)
+          .invoke(null, clock);
+      assertThat(fresh.hasLoaded(WorkerLinks.class)).isTrue();
+    }
+  }
+
+  private static final class FreshClasses extends URLClassLoader {
+    FreshClasses() throws Exception {
+      super(new URL[0], getPlatformClassLoader());
+      for (String entry : System.getProperty("java.class.path").split(File.pathSeparator, -1)) {
+        addURL(new File(entry).toURI().toURL());
+      }
+    }
+
+    boolean hasLoaded(Class<?> namesake) {
+      return findLoadedClass(namesake.getName()) != null;
+    }
   }
 }
