@@ -45,6 +45,28 @@ class WithdrawalTest {
     assertThat(rig.market().consumed).extracting(order -> order.get(11)).contains(fresh);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aBacklogAtItsAgeLimitCostsOnlyItsOldestOrders(boolean heldByTheWorker) {
+    rig.market().answering = true;
+    rig.grant(0, Site.NORTH);
+    rig.world.network().delay("north.log", "south.log", 12 * MS, 0);
+    rig.world.network().delay("north.log", Names.WITNESS, 12 * MS, 0);
+    rig.world.network().delay("south.log", Names.WITNESS, 12 * MS, 0);
+    rig.world.runFor(SECOND);
+    if (heldByTheWorker) {
+      rig.world.node(Names.worker(Site.NORTH, 1)).pauseFor(300 * MS);
+    } else {
+      rig.node(Site.SOUTH).pauseFor(300 * MS);
+    }
+    for (int sent = 0; sent < 1000; sent++) {
+      save(0, 200 * MS);
+      rig.world.runFor(2 * MS);
+    }
+    assertThat(rig.market().consumed.size()).isGreaterThan(850);
+    assertThat(rig.session("A").heard("0").size()).as("wasted numbers").isLessThan(400);
+  }
+
   @Test
   void moreThanTheSocketCanQueueIsWrittenOnOneConnection() {
     Profile bulky = new Profile(List.of("*"), 0, "A".repeat(4000), List.of());

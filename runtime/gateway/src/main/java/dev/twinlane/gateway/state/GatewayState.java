@@ -469,7 +469,7 @@ public final class GatewayState {
     boolean anyUnheard = logins.values().stream().anyMatch(login -> login.isUnheard(timeNs));
     for (Login login : logins.values()) {
       if (isAtLeast4() && login.holding().isAt(site)) {
-        login.pulseDueNs = Math.max(timeNs, pulse.nextDueNs());
+        login.onHoldersPulse(timeNs, pulse.nextDueNs());
       }
       answers.query(login);
       login.onTime(timeNs, feed.isOpen(), anyUnheard);

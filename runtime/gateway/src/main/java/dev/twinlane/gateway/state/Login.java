@@ -90,7 +90,10 @@ public final class Login {
   private boolean unused;
 
   /** By when its holder's next pulse should be logged, or 0 before the first. */
-  long pulseDueNs;
+  private long pulseDueNs;
+
+  /** How far ahead that lay, which is about two of its commits. */
+  private long pulseLeadNs;
 
   record Saved(
       int venue,
@@ -114,7 +117,8 @@ public final class Login {
       boolean unused,
       Throttle.Saved throttle,
       Optional<EarlyWriteLicence> licence,
-      @Since(2) long pulseDueNs) {}
+      @Since(2) long pulseDueNs,
+      @Since(2) long pulseLeadNs) {}
 
   Login(int venue, String name, Effects effects, BooleanSupplier questionsWait) {
     this.questionsWait = questionsWait;
@@ -147,6 +151,7 @@ public final class Login {
     reportedNs = saved.reportedNs;
     unused = saved.unused;
     pulseDueNs = saved.pulseDueNs;
+    pulseLeadNs = saved.pulseLeadNs;
     licence = saved.licence.orElse(null);
     throttle = new Throttle(saved.throttle);
   }
@@ -174,7 +179,8 @@ public final class Login {
         unused,
         throttle.saved(),
         Optional.ofNullable(licence),
-        pulseDueNs);
+        pulseDueNs,
+        pulseLeadNs);
   }
 
   public String name() {
@@ -208,6 +214,16 @@ public final class Login {
   /** Returns whether its rate holds ordinary orders back. */
   public boolean isThrottled() {
     return !throttle.hasRoom(false);
+  }
+
+  void onHoldersPulse(long timeNs, long nextDueNs) {
+    pulseDueNs = Math.max(timeNs, nextDueNs);
+    pulseLeadNs = pulseDueNs - timeNs;
+  }
+
+  /** Returns within how long a request that gets a number now should be written. */
+  long writeDelayNs() {
+    return pulseLeadNs;
   }
 
   /** Returns whether a request that gets a number now is likely to be written. */

@@ -175,6 +175,13 @@ final class Router {
     } else {
       refuse(track, first, new Objection(Reason.NONE, why.refusal()));
     }
+    long delayNs = state.timeNs() - first.sinceNs();
+    for (IntentQueue.Queued one : track.queue.newestFirst().toList()) {
+      if (wouldBeTooOld(OrderBytes.read(one.intent()), 2 * delayNs)) {
+        track.queue.remove(one);
+        onLate(track.account, one.id());
+      }
+    }
     dead.forEach(one -> onSettled(one.order()));
   }
 
@@ -301,6 +308,9 @@ final class Router {
     Login login = loginFor(track, intent, order);
     if (login == null) {
       return false;
+    } else if (wouldBeTooOld(intent, login.writeDelayNs())) {
+      onLate(account, intent.id);
+      return true;
     } else if (track.queue.stale && needsItsEmittersWord(track, intent)) {
       revoke(account);
       return false;
@@ -314,6 +324,12 @@ final class Router {
     send(order, id, intent, head.intent(), account.epoch);
     track.turn = ++turns;
     return true;
+  }
+
+  /** A withdrawal delays all that follows, and so brings on the next. This keeps clear of one. */
+  private boolean wouldBeTooOld(Order intent, long delayNs) {
+    long ageNs = state.timeNs() - intent.causeTimeNs + Math.min(delayNs, intent.maxAgeNs / 3);
+    return !intent.linked && Order.tooOldToSend(ageNs, intent.maxAgeNs);
   }
 
   /** Neither a halt nor a lease takes a cancel, so that would only come back. */
