@@ -48,8 +48,8 @@ public record Row(
     @Nullable Double shortValue,
     @Nullable Double dayPnl,
     @Nullable Double pnl,
-    int unpriced,
-    boolean reportsLate) {
+    boolean reportsLate,
+    int unpriced) {
   static final List<String> COLUMNS =
       Arrays.stream(Row.class.getRecordComponents()).map(RecordComponent::getName).toList();
 
@@ -86,7 +86,7 @@ public record Row(
         value == null ? null : value.shortValue() / Prices.UNIT,
         value == null ? null : value.dayPnl() / Prices.UNIT,
         value == null ? null : (value.realizedPnl() + value.unrealizedPnl()) / Prices.UNIT,
-        value == null ? 0 : value.unpriced(),
-        aged != null && aged.isOld(settings));
+        aged != null && aged.isOld(settings),
+        value == null ? 0 : value.unpriced());
   }
 }
