@@ -6,8 +6,8 @@
 
 **Cause.** It sent the word `now` again at each attempt.
 
-**Fix.** It exits with 1 if it breaks before it has a cursor. Starting from the command's own time was the other way, but that machine's clock need not agree with the venue's, so rows could still be missed.
+**Fix.** After a failed first attempt it asks for the log's time, takes off how long it has waited, and reads all since then. Its own time of day would not do, since that need not agree with the venue's. The first fix only exited with 1, which lost nothing silently, but gave up on a stream that could be had.
 
 **Test.** `FollowFromNowTest`.
 
-**Cost.** A script that starts during an outage must start the command again.
+**Cost.** It may give a few rows from just before its start. The simulated exchange's clock jumps over each night, so there a wait that spans an open still starts too late.

@@ -293,16 +293,8 @@ final class TrailCommands {
                 note -> err.println("twinlane: " + note))
             .follow(
                 api,
-                extend(
-                    "/api/stream?",
-                    "what",
-                    what,
-                    "strategy",
-                    strategies,
-                    "outcome",
-                    outcome,
-                    "since",
-                    since));
+                extend("/api/stream?", "what", what, "strategy", strategies, "outcome", outcome),
+                since);
         return 0;
       }
       Object[] query = {

@@ -5,11 +5,13 @@ import dev.twinlane.admin.audit.Filter;
 import dev.twinlane.admin.audit.OrderStream;
 import dev.twinlane.admin.audit.Selection;
 import dev.twinlane.admin.audit.SymbolHistory;
+import dev.twinlane.admin.client.Survey;
 import dev.twinlane.desk.http.Request;
 import dev.twinlane.desk.http.Response;
 import dev.twinlane.desk.http.Route;
 import dev.twinlane.host.Failures;
 import dev.twinlane.io.BadInputException;
+import dev.twinlane.node.admin.StatusMessage.LaneStatus;
 import dev.twinlane.wire.Topology;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -27,13 +29,19 @@ public record StreamRoutes(Desk desk) {
   /** The query key that asks for splits and renames, and the event that tells of them. */
   private static final String SYMBOLS = "symbols";
 
+  public static final String TIME = "/api/stream/time";
+
   private static final long ALIVE_EVERY_NS = 500_000_000;
 
   /** Why a stream ended, and whether it is worth resuming, best at the other desk. */
   public record Stop(String error, boolean retry) {}
 
+  /** The log's time, which a reader's own clock need not agree with. */
+  public record Time(long timeNs) {}
+
   List<Route> routes() {
     return List.of(
+        Route.get(TIME, request -> Response.json(time())),
         Route.get(
                 "/api/stream",
                 this::stream,
@@ -44,6 +52,15 @@ public record StreamRoutes(Desk desk) {
                 "since",
                 SYMBOLS)
             .asStream());
+  }
+
+  private Time time() throws IOException {
+    Survey survey = desk.survey();
+    if (!survey.isLed(desk.config().topology().lanes())) {
+      throw new IOException("some lane has no leader in reach");
+    }
+    return new Time(
+        survey.lanes().values().stream().mapToLong(LaneStatus::timeNs).max().orElseThrow());
   }
 
   private Response stream(Request request) throws IOException {

@@ -3,6 +3,7 @@ package dev.twinlane.desk.client;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import dev.twinlane.admin.audit.Cursor;
+import dev.twinlane.admin.audit.Filter;
 import dev.twinlane.admin.audit.Table;
 import dev.twinlane.desk.StreamRoutes;
 import dev.twinlane.host.Failures;
@@ -16,6 +17,7 @@ import java.io.UncheckedIOException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
@@ -47,33 +49,51 @@ public final class Follower {
     table.columns().forEach(column -> columns.put(column, columns.size()));
   }
 
-  /**
-   * Goes on until it is interrupted, the output fails, the request is refused for good, or no desk
-   * can say where now is.
-   */
-  public void follow(ApiClients ways, String target) throws IOException {
+  /** Goes on until it is interrupted, the output fails, or the request is refused for good. */
+  public void follow(ApiClients ways, String target, String givenSince) throws IOException {
     csv.write(Stream.concat(table.columns().stream(), Stream.of("cursor")).toArray());
-    while (!Thread.currentThread().isInterrupted()) {
-      String after =
-          cursor.isEmpty() ? "" : "&after=" + URLEncoder.encode(cursor, StandardCharsets.UTF_8);
+    long startNs = System.nanoTime();
+    String since = givenSince;
+    for (boolean first = true; !Thread.currentThread().isInterrupted(); first = false) {
       try {
-        ways.best().ask(target + after, null, SILENCE).body().writeTo(new Events());
+        ApiClient desk = ways.best();
+        if (cursor.equals(Cursor.NOW) && !first) {
+          // The word would mean a later moment by now, and leave out the rows between.
+          since = later(since, logTimeAt(startNs, desk));
+          cursor = "";
+          notes.accept("the stream starts at " + since + ", about when this command began");
+        }
+        desk.ask(target + query("after", cursor) + query("since", since), null, SILENCE)
+            .body()
+            .writeTo(new Events());
       } catch (UncheckedIOException output) {
         throw new IOException(Failures.reason(output), output);
       } catch (IOException broken) {
-        if (cursor.equals(Cursor.NOW)) {
-          // A later attempt would mean a later now, and leave out the rows between.
-          throw new IOException(
-              "the stream could not start from now, so nothing was read: "
-                  + Failures.reason(broken),
-              broken);
-        } else if (!Failures.reason(broken).equals(trouble)) {
+        if (!Failures.reason(broken).equals(trouble)) {
           trouble = Failures.reason(broken);
           notes.accept("the stream broke off, and will be resumed: " + trouble);
         }
       }
       LockSupport.parkNanos(RETRY_NS);
     }
+  }
+
+  /** It errs towards the past, by as long as the answer takes. */
+  private static long logTimeAt(long ownNs, ApiClient desk) throws IOException {
+    long logNs =
+        desk.read(desk.ask(StreamRoutes.TIME, null, SILENCE), StreamRoutes.Time.class).timeNs();
+    return Math.max(0, logNs - (System.nanoTime() - ownNs));
+  }
+
+  private String later(String since, long timeNs) {
+    long sinceNs = Filter.parse(table.label(), "", "", "", "", "").since(since).fromNs();
+    return Instant.EPOCH.plusNanos(Math.max(sinceNs, timeNs)).toString();
+  }
+
+  private static String query(String key, String value) {
+    return value.isEmpty()
+        ? ""
+        : "&" + key + "=" + URLEncoder.encode(value, StandardCharsets.UTF_8);
   }
 
   /** Takes the bytes of one answer. An event counts only once it is whole. */
