@@ -33,7 +33,7 @@ final class Tightening {
             .sorted()
             .toList(),
         next.selfTrade(),
-        next.lossStop());
+        (next.lossStop().stopped() ? next : whose).lossStop());
   }
 
   private static long stricter(long one, long other) {

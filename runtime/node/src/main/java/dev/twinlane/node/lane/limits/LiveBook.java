@@ -1,5 +1,6 @@
 package dev.twinlane.node.lane.limits;
 
+import dev.twinlane.api.Reason;
 import dev.twinlane.api.Side;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.LimitEntry;
@@ -25,8 +26,13 @@ final class LiveBook {
   private @Nullable Deployment terms;
   private LimitEntry.@Nullable Usage usage;
 
+  /**
+   * A bust or a late fill may be in the shares of an earlier day, so only its replica can value it.
+   */
   void onTrade(long position, Report report) {
-    fills.add(new Fill(position, report.order.symbol, report.bought(), report.fillPrice));
+    boolean todays = report.type == Report.Type.FILL && report.reason == Reason.NONE;
+    fills.add(
+        new Fill(position, report.order.symbol, todays ? report.bought() : 0, report.fillPrice));
   }
 
   void onUsage(LimitEntry.Usage next) {

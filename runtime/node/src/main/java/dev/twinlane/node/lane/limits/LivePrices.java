@@ -9,7 +9,11 @@ final class LivePrices {
   private static final int LAST = 0;
   private static final int BID = 1;
   private static final int ASK = 2;
-  private static final int WIDTH = 3;
+
+  /** The last price, of any day, that did not come from a book with one side. */
+  private static final int SOUND = 3;
+
+  private static final int WIDTH = 4;
 
   private long[] rows = {};
 
@@ -23,11 +27,15 @@ final class LivePrices {
     if (quote) {
       rows[row + (kind == TickKind.BID ? BID : ASK)] = price;
     }
-    long kept = MarketPrices.amidStubs(rows[row + LAST], rows[row + BID], rows[row + ASK]);
+    long earlier = rows[row + SOUND] != 0 ? rows[row + SOUND] : rows[row + LAST];
+    long kept = MarketPrices.amidStubs(earlier, rows[row + BID], rows[row + ASK]);
     if (quote && kept != 0) {
       rows[row + LAST] = kept;
     } else if (price != 0) {
       rows[row + LAST] = price;
+    }
+    if (price != 0 && (!quote || (rows[row + BID] != 0 && rows[row + ASK] != 0))) {
+      rows[row + SOUND] = rows[row + LAST];
     }
   }
 
@@ -36,7 +44,10 @@ final class LivePrices {
     return symbolId * WIDTH < rows.length ? rows[symbolId * WIDTH + LAST] : 0;
   }
 
+  /** Begins a day. */
   void clear() {
-    Arrays.fill(rows, 0);
+    for (int row = 0; row < rows.length; row += WIDTH) {
+      Arrays.fill(rows, row, row + SOUND, 0);
+    }
   }
 }

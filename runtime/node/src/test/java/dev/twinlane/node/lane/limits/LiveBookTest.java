@@ -45,6 +45,19 @@ class LiveBookTest {
     assertThat(book.rise(TERMS, symbol -> 90)).isEqualTo(Map.of(Measures.net(Side.BUY), 10_000L));
   }
 
+  @Test
+  void aBustFromBeforeASplitIsNotValuedAtTodaysPrice() {
+    book.onUsage(usage(10, 7, -1000));
+    Report bust = new Report();
+    bust.type = Report.Type.BUSTED;
+    bust.order.side = Side.SELL;
+    bust.fillQuantity = 200;
+    bust.fillPrice = 400;
+    book.onTrade(20, bust);
+
+    assertThat(book.dayPnl(TERMS, symbol -> 100)).isEqualTo(7);
+  }
+
   private static LimitEntry.Usage usage(long position, long dayPnl, long shares) {
     return new LimitEntry.Usage(
         0,

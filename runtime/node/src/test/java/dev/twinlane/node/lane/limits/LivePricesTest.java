@@ -19,6 +19,16 @@ class LivePricesTest {
     assertThat(after(TickKind.BID, 0)).isEqualTo(5);
   }
 
+  @Test
+  void aStubThatCameAloneIsNoPriceOnceTheOtherSideShowsIt() {
+    after(TickKind.TRADE, 100);
+    prices.clear();
+    assertThat(prices.of(7)).isZero();
+    after(TickKind.BID, 1);
+
+    assertThat(after(TickKind.ASK, 101)).isEqualTo(100);
+  }
+
   private long after(TickKind kind, long price) {
     prices.note(7, kind, price);
     return prices.of(7);
