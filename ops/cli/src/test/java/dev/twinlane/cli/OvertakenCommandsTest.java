@@ -139,6 +139,12 @@ class OvertakenCommandsTest {
         post("/api/resume", Map.of("strategy", "b", "seen", seen, "restraints", List.of())),
         "latched off as a runaway meanwhile");
 
+    refused(
+        post(
+            "/api/resume",
+            Map.of("strategy", "b", "seen", seen, "restraints", List.of("runaway", "a:runaway"))),
+        "latched off as a runaway meanwhile");
+
     cluster.await("show d", "FAULTED");
     refused(post("/api/resume", resumeD), "d was faulted meanwhile");
     cluster.await("strategies d", "also faulted");

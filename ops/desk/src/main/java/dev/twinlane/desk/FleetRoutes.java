@@ -185,11 +185,7 @@ public record FleetRoutes(Desk desk) {
   }
 
   private Reply restraints(Request request) throws IOException {
-    List<String> all =
-        roster(0).select(request.text("strategy")).stream()
-            .flatMap(one -> one.risk().restraints().stream())
-            .distinct()
-            .toList();
+    List<String> all = Steering.restraintsOf(roster(0).select(request.text("strategy")));
     return new Reply(new Restraints(all), () -> all, true);
   }
 

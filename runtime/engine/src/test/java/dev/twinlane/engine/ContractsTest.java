@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Multipliers, negative prices, splits and hours, as one replica books them. */
 class ContractsTest {
@@ -344,6 +345,18 @@ class ContractsTest {
     assertThat(books()).isEqualTo(new Holding(Rig.SYMBOL_IDS[1], 0, 0, 0));
     assertThat(rig.heard).containsOnlyOnce("bust NEW 200 leaves=0 tag=0");
     assertThat(rig.replica.contradiction()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      "K419: a split that comes only with the open faults a strategy with a waiting order")
+  void theOpenBooksASplitThoughAnOrderWaits() {
+    holdOvernight(100);
+    assertThat(buy(1, Prices.of(30))).isEqualTo(Denial.NONE);
+
+    openAfterSplit(4);
+
+    assertThat(books().quantity()).isEqualTo(400);
   }
 
   private void limitShares(long quantity, long position) {

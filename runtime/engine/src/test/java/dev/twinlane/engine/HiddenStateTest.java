@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No state lies outside the snapshot, or is shared between strategies. */
 class HiddenStateTest extends CompiledStrategies {
@@ -239,5 +240,16 @@ class HiddenStateTest extends CompiledStrategies {
     Replica replica = afterOneTick(code.admit("Mine"), 2);
     assertThat(replica.fault()).isEmpty();
     assertThat(replica.hiddenState()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("W37: the check cannot tell which row a computed index means")
+  void aWriteThroughAComputedIndexIsNotAdmitted() throws IOException {
+    StrategyCode code =
+        code(
+            "final long[][] all = {{0}, {0}};",
+            "long[][] rows = all.clone(); rows[0] = rows[0].clone(); rows[all.length - 1][0]++;");
+
+    assertThatThrownBy(() -> code.admit("Mine")).hasMessageContaining("keep what changes in state");
   }
 }

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Both sites' audit trails count a strategy's denied orders by cause. */
 class DenialRecordTest {
@@ -75,6 +76,27 @@ class DenialRecordTest {
                 .mapToLong(Long::longValue)
                 .sum())
         .isEqualTo(denied);
+  }
+
+  @Test
+  @ExpectedToFail("Z11: twins that die together lose the causes of their last denials")
+  void denialsOutlastTheDeathOfBothTwins() throws IOException {
+    Setting setting = Setting.northTrades(1);
+    setting.archiveRetentionMs = 500;
+    Script script = new Script(setting);
+    script.command(new Entry.ReduceOnly(Entry.Halt.ALL, true, false, "kim"));
+    script.runMs(3000);
+    script.command(new Entry.ReduceOnly(Entry.Halt.ALL, false, false, "kim"));
+    long denied = script.worker(Script.NORTH_WORKER).replicas().get(0).denials().count();
+
+    script.powerOff(100, Script.NORTH_WORKER, Script.SOUTH_WORKER);
+    script.runMs(30_000);
+
+    assertThat(
+            countsIn(script.firstLane(Script.NORTH_LOG)).values().stream()
+                .mapToLong(Long::longValue)
+                .sum())
+        .isGreaterThanOrEqualTo(denied);
   }
 
   /** Adds up the last word of each of North's replicas of strategy 0. */

@@ -12,6 +12,8 @@ import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.BooksMessage;
 import dev.twinlane.wire.Settings;
 import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A lane knows how late the exchange's reports are, though its feed and its log time keep up. */
 class LateReportsTest {
@@ -70,6 +72,16 @@ class LateReportsTest {
 
   @Seeds
   void workerThatStartsInACutOffSiteKnowsThatItsBooksAreOld(long seed) {
+    restartInACutOffSite(seed, 0);
+  }
+
+  @Test
+  @ExpectedToFail("K208: a worker that has never heard the venue goes by its wall clock")
+  void soDoesOneWhoseWallClockIsBehind() {
+    restartInACutOffSite(1, -60_000);
+  }
+
+  private static void restartInACutOffSite(long seed, long wallClockAheadMs) {
     Script script = new Script(Setting.northTrades(seed));
     for (String inside : List.of(Script.SOUTH_LOG, Script.SOUTH_WORKER)) {
       for (String outside :
@@ -79,6 +91,7 @@ class LateReportsTest {
     }
     script.runMs(2000);
     script.powerOff(100, Script.SOUTH_WORKER);
+    script.node(Script.SOUTH_WORKER).jumpWallClock(wallClockAheadMs);
     script.runMs(3000);
 
     long laneTimeNs = script.lane(Script.SOUTH_LOG).timeNs();

@@ -123,7 +123,7 @@ final class Matcher {
     RestingOrder placed = account.resting.get(order.rootId);
     if (placed != null) {
       if (queues != null && !keepsPlace) {
-        queues.join(placed);
+        queues.join(placed, isTaken(Ledger.slot(order.symbol, order.side)));
       }
       onPlaced(placed);
       if (placed.leavesQuantity > 1 && surprises.hits(intent.report)) {
@@ -173,7 +173,7 @@ final class Matcher {
         }
         tops.setQuote(slot, price, size);
         if (queues != null) {
-          queues.onQuote(symbol, side, price, size);
+          queues.onQuote(symbol, side, price, size, isTaken(slot));
         }
       }
       onFollowed(first, size, timeNs, kind == TickKind.TRADE && tops.trade(symbol, price));
@@ -366,6 +366,10 @@ final class Matcher {
     if (kind != TickKind.TRADE) {
       take(facing, size - left);
     }
+  }
+
+  private boolean isTaken(int slot) {
+    return listed != null && takenSizes[slot] > 0;
   }
 
   private void take(int slot, long quantity) {

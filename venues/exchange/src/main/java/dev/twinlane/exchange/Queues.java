@@ -16,23 +16,23 @@ final class Queues {
     this.ledger = ledger;
   }
 
-  /** Puts an order behind all that its side's quote shows. */
-  void join(RestingOrder order) {
+  /** Puts an order behind all that its side's quote shows, of which some may be {@code taken}. */
+  void join(RestingOrder order, boolean taken) {
     int slot = Ledger.slot(order.root.symbol, order.root.side);
     order.ahead = UNKNOWN;
-    limit(order, ledger.tops.quotePrice(slot), ledger.tops.quoteSize(slot));
+    limit(order, ledger.tops.quotePrice(slot), ledger.tops.quoteSize(slot), taken);
   }
 
-  void onQuote(int symbol, Side side, long price, long size) {
+  void onQuote(int symbol, Side side, long price, long size, boolean taken) {
     RestingOrder order = ledger.best(symbol, side);
     for (; order != null && order.accepts(price); order = order.worse) {
-      limit(order, price, size);
+      limit(order, price, size, taken);
     }
   }
 
-  /** An empty side tells nothing, since a halt or a new day empties it too. */
-  private static void limit(RestingOrder order, long quotePrice, long quoteSize) {
-    if (quoteSize > 0 && order.accepts(quotePrice)) {
+  /** An empty side tells nothing unless orders have taken it, since a halt empties it too. */
+  private static void limit(RestingOrder order, long quotePrice, long quoteSize, boolean taken) {
+    if ((quoteSize > 0 || taken) && order.accepts(quotePrice)) {
       order.ahead = order.price == quotePrice ? Math.min(order.ahead, quoteSize) : 0;
     }
   }

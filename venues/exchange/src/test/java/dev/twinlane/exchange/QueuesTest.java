@@ -28,6 +28,7 @@ class QueuesTest {
           a worse price waits to be seen | bid 100 5, new 99 30, trade 99 70, bid 99 40, trade 99 41 | 1
           a level that goes is empty   | bid 99 50, new 99 30, bid 98 9, bid 99 70, trade 99 8      | 8
           a halt moves nobody up       | bid 99 50, new 99 30, bid 0 0, bid 99 50, trade 99 51      | 1
+          a quote that was used up is empty | bid 99 50, take 99 50, new 99 30, trade 99 8         | 50 8
           a trade beyond it fills      | bid 99 50, new 99 30, trade 98 7                           | 7
           an opposite quote fills      | bid 99 50, new 99 30, ask 99 7                             | 7
           with no quotes, only beyond  | new 99 30, trade 99 500, trade 98 7                        | 7
@@ -57,14 +58,14 @@ class QueuesTest {
             });
     exchange.keepQueues();
     Order order = new Order();
-    order.side = side;
     for (String step : story.split(", ", -1)) {
       String[] words = step.toUpperCase(Locale.ROOT).split(" ", -1);
       long written = Long.parseLong(words[1]);
       long price = side == Side.BUY || written == 0 ? written : 200 - written;
       long size = Long.parseLong(words[2]);
-      if (words[0].matches("NEW|REPLACE")) {
-        order.kind = Order.Kind.valueOf(words[0]);
+      if (words[0].matches("NEW|REPLACE|TAKE")) {
+        order.kind = words[0].equals("REPLACE") ? Order.Kind.REPLACE : Order.Kind.NEW;
+        order.side = words[0].equals("TAKE") ? side.opposite() : side;
         order.id++;
         order.rootId = order.kind == Order.Kind.NEW ? order.id : order.rootId;
         order.price = price;

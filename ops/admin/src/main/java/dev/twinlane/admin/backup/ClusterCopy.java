@@ -140,7 +140,13 @@ public final class ClusterCopy {
     LoggedRestraints restraints = new LoggedRestraints();
     for (Path directory : files.directories) {
       if (Files.isRegularFile(directory.resolve(PendingHalts.FILE))) {
-        restraints.addLatched(PendingHalts.storedOn(new ReadOnlyDisk(directory)));
+        PendingHalts.storedOn(new ReadOnlyDisk(directory))
+            .ifPresentOrElse(
+                restraints::addLatched,
+                () ->
+                    notes.accept(
+                        "A halt that was not yet logged may be lost, since this is damaged: "
+                            + directory.resolve(PendingHalts.FILE)));
       }
     }
     try {

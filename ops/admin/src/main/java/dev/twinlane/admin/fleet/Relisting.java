@@ -9,8 +9,10 @@ import dev.twinlane.admin.toml.Listings;
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.host.Failures;
 import dev.twinlane.io.BadInputException;
+import dev.twinlane.io.Names;
 import dev.twinlane.node.admin.DeployMessage;
 import dev.twinlane.node.admin.LaneChangeMessage;
+import dev.twinlane.server.Telemetry;
 import dev.twinlane.server.Venue;
 import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Deployment;
@@ -283,9 +285,25 @@ public record Relisting(Roster roster, Venue venue, int closedDay, String who) {
                 other ->
                     other.getKey() != symbol
                         && other.getValue().lineage().formerNames().contains(before.name()));
-    return reused && Releases.versionOf(roster.operator, 0, roster.timeout) >= Lineage.REUSE_SINCE
+    return reused && keepsReusedNames()
         ? after.with(after.lineage().withReused(before.name(), table.revision() + 1))
         : after;
+  }
+
+  /** The simulated exchange keeps the table, and may be left on the former release. */
+  private boolean keepsReusedNames() throws IOException {
+    Operator operator = roster.operator;
+    boolean exchangeIsOld =
+        operator.config().endpoints().containsKey(Names.EXCHANGE)
+            && operator.ask(
+                    Names.EXCHANGE,
+                    Telemetry.SERVICE,
+                    Telemetry.CODEC,
+                    new Telemetry.Ask(0, 0),
+                    roster.timeout)
+                instanceof Telemetry.Reading reading
+            && reading.versions().newest() < Lineage.REUSE_SINCE;
+    return !exchangeIsOld && Releases.versionOf(operator, 0, roster.timeout) >= Lineage.REUSE_SINCE;
   }
 
   private String listedWith(Instrument one) {

@@ -4,6 +4,7 @@ import dev.twinlane.admin.client.LogSeen;
 import dev.twinlane.admin.client.Parallel;
 import dev.twinlane.admin.client.StrategyClient;
 import dev.twinlane.admin.health.Health;
+import dev.twinlane.admin.health.StrategyState;
 import dev.twinlane.host.Failures;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.node.admin.DeployMessage;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Stops strategies and starts them again. One that cannot be dealt with does not hold up the rest.
@@ -58,7 +60,7 @@ public record Steering(Roster roster, LogSeen seen, String who) {
         false,
         one -> {
           StrategyClient client = roster.client(one);
-          DeployMessage.Description now = client.resume(seen, shown, who);
+          DeployMessage.Description now = client.resume(seen, shownFor(one, shown), who);
           String suspended = roster.suspensions.reason(one.number());
           String runs =
               now.halt().isEmpty() ? "is running" : "waits only for its halt to be lifted,";
@@ -66,6 +68,36 @@ public record Steering(Roster roster, LogSeen seen, String who) {
                   client, now, client.hasFailed(now), suspended.isEmpty() ? runs : "is not paused")
               .suspendedFor(suspended);
         });
+  }
+
+  /**
+   * Returns what a resume must have been shown. Among several, each also comes with its strategy.
+   */
+  public static List<String> restraintsOf(List<Health.StrategyHealth> chosen) {
+    Stream<String> named =
+        chosen.stream()
+            .filter(any -> chosen.size() > 1)
+            .flatMap(
+                one ->
+                    one.risk().restraints().stream()
+                        .filter(
+                            label ->
+                                label.equals(StrategyState.RUNAWAY.label())
+                                    || label.equals(StrategyState.FAULTED.label()))
+                        .map(label -> one.name() + ":" + label));
+    return Stream.concat(
+            chosen.stream().flatMap(one -> one.risk().restraints().stream()).distinct(), named)
+        .toList();
+  }
+
+  private static List<String> shownFor(Health.StrategyHealth one, List<String> shown) {
+    String prefix = one.name() + ":";
+    return shown.stream().noneMatch(label -> label.contains(":"))
+        ? shown
+        : shown.stream()
+            .filter(label -> label.startsWith(prefix))
+            .map(label -> label.substring(prefix.length()))
+            .toList();
   }
 
   public Outcome retire(String selection, boolean keepPositions) throws IOException {

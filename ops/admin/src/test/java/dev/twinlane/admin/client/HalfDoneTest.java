@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Lane 1 passes a command's trial, and then refuses it, as after another operator's came first. */
 class HalfDoneTest extends ScriptedNodes {
@@ -50,6 +51,15 @@ class HalfDoneTest extends ScriptedNodes {
 
     assertThatThrownBy(() -> operator.command(both, SEEN, Duration.ofSeconds(2)))
         .hasMessageContaining("LOGGED, of the lanes: 0. NOT KNOWN, of the lanes: 1");
+  }
+
+  @Test
+  @ExpectedToFail("NX10: a refused handover stays in some lanes if part of it stood before")
+  void aHandoverOverAnEarlierOneIsRefusedWholeToo() throws Exception {
+    serveLanes(new Answer("nowhere to go", false));
+
+    assertThatThrownBy(() -> operator.handOver(HANDOVER, SEEN, false, PATIENCE))
+        .isInstanceOf(BadInputException.class);
   }
 
   private void serveLanes(Answer ofLane1) throws InterruptedException {

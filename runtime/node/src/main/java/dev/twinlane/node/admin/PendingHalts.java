@@ -50,11 +50,12 @@ public final class PendingHalts {
     }
   }
 
-  /** Returns the halts that a lane of a node had latched, by a copy of its directory. */
-  public static List<Halt> storedOn(Disk disk) throws IOException {
-    return SmallFiles.read(disk, FILE)
-        .map(bytes -> CODEC.fromBytes(bytes).halts())
-        .orElse(List.of());
+  /**
+   * Returns the halts that a lane of a node had latched, by a copy of its directory, or nothing if
+   * the file is damaged.
+   */
+  public static Optional<List<Halt>> storedOn(Disk disk) throws IOException {
+    return SmallFiles.read(disk, FILE).map(bytes -> CODEC.fromBytes(bytes).halts());
   }
 
   /** Throws {@link BadInputException} unless a halt's texts are fit for the log. */

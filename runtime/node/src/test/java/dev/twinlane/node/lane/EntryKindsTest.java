@@ -10,6 +10,7 @@ import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.lane.command.Commands;
+import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.EntryKinds;
 import dev.twinlane.wire.Handling;
@@ -19,6 +20,7 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each kind of entry has a row in the table, and code wherever that row says. */
 class EntryKindsTest {
@@ -90,6 +92,12 @@ class EntryKindsTest {
 
     assertThat(refusal == null ? Handling.Origin.WORKER : EntryKinds.of(entry).from())
         .isEqualTo(EntryKinds.of(entry).from());
+  }
+
+  @Test
+  @ExpectedToFail("K113: nothing in the audit trail tells of an intent that only a standby had")
+  void theEntryThatCancelsAStandbysLastIntentsIsAudited() {
+    assertThat(EntryKinds.of(new ChangeEntry.WoundUp(0, 1)).audited()).isTrue();
   }
 
   /** A blank may well be refused for its values, but not for its kind. */

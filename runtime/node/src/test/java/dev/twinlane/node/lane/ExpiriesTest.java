@@ -29,6 +29,20 @@ class ExpiriesTest {
     assertThat(isExpiring()).as("once it has made none for a while").isFalse();
   }
 
+  @Test
+  void strategyThatSendsRarelyIsToldOnceThreeInARowHaveExpired() {
+    log.commit(SoloLog.deploy(0));
+    epoch = log.commit(new Entry.Grant(0, Site.NORTH, 1));
+    cancelsAt(1000);
+    cancelsAt(6000);
+
+    assertThat(cancelsAt(11_000)).isTrue();
+    log.commit(new Entry.Clock(16_000_000_000L, 0, 0));
+    assertThat(isExpiring()).isTrue();
+    log.commit(new Entry.Clock(22_000_000_000L, 0, 0));
+    assertThat(isExpiring()).as("once its next is long overdue").isFalse();
+  }
+
   private boolean cancelsAt(long ms) {
     Report report = new Report();
     report.type = Report.Type.CANCELLED_UNSENT;

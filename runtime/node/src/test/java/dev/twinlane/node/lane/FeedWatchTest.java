@@ -4,6 +4,7 @@ import static dev.twinlane.fakes.World.MILLISECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FeedWatchTest {
   private final FeedWatch watch = new FeedWatch(100 * MILLISECOND_NS);
@@ -18,6 +19,18 @@ class FeedWatchTest {
       look(ms + 1, ms + 1);
     }
     assertThat(ms).isEqualTo(500);
+  }
+
+  @Test
+  @ExpectedToFail("K417: a feed that trickles late, with short gaps, never counts as silent")
+  void aFeedThatFallsSecondsBehindCountsAsSilent() {
+    boolean stood = false;
+    for (long ms = 0; ms < 4000; ms += 10) {
+      watch.look(1 + ms / 400, ms * MILLISECOND_NS, ms * MILLISECOND_NS);
+      stood |= watch.feedStands();
+    }
+
+    assertThat(stood).isTrue();
   }
 
   private void look(long venueMs, long nowMs) {

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Draft;
 import dev.twinlane.wire.Entry;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A strategy is upgraded from jar a to b, and then to c, which fails. */
 class ChangeHistoryTest {
@@ -44,6 +46,23 @@ class ChangeHistoryTest {
   @Test
   void aFailedUpgradeLeavesWhatARollbackReturnsTo() {
     assertThat(replayed(3).formerCode()).contains(A.code());
+  }
+
+  @Test
+  @ExpectedToFail("LD11: a retirement over a pending change loses its outcome")
+  void aChangeThatFailsJustBeforeARetirementIsKnownToHaveFailed() {
+    Deployment retired = B.with(Draft::retire);
+    ChangeHistory history =
+        ChangeHistory.none(1, "kim")
+            .with(TO_B, 10, A, Entry.Rules.LATEST)
+            .with(
+                new Entry.Change(Entry.Change.Action.REVISE, retired, 2, "kim"),
+                20,
+                B,
+                Entry.Rules.LATEST)
+            .with(new ChangeEntry.Outcome(1, 10, 1, Optional.of(A)), retired);
+
+    assertThat(history.failedAt()).isEqualTo(10);
   }
 
   private static ChangeHistory replayed(int version) {
