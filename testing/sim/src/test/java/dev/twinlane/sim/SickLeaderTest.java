@@ -58,6 +58,16 @@ class SickLeaderTest {
     assertSouthTakesOverInTime(script);
   }
 
+  @Test
+  @ExpectedToFail("SR10: a takeover takes three round trips to the witness")
+  void noIntentExpiresWhenASiteIsLostAndTheWitnessIsVeryFar() {
+    Script script = northLeads(250);
+
+    script.powerOff(10_000, NORTH_LOG, NORTH_WORKER);
+
+    assertSouthTakesOverInTime(script);
+  }
+
   private static Script northLeads(long witnessMs) {
     Setting setting = new Setting(1);
     setting.timeoutMs = 40;

@@ -4,18 +4,30 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.wire.Report;
 import java.io.IOException;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class VenueTimeTest extends AuditFixture {
-  @Test
-  void aLateFillKeepsTheTimeAtWhichItTraded() throws IOException {
+  @BeforeEach
+  void bookALateFill() throws IOException {
     trade(1);
     Report late = report(Report.Type.FILL, order(lane.ticks(1), 0));
     late.details =
         new Report.Details("E1", "", "", "", "", "", "", "35=8|60=19700101-00:00:00.123|");
     lane.report(late);
     lane.settle();
+  }
 
+  @Test
+  @ExpectedToFail("TB6: a row's time and day are those of its booking")
+  void aLateFillIsDatedByItsTrade() throws IOException {
+    assertThat(export(Filter.parse("fills", "", "", "", "", ""), data, archive).get(1).get("time"))
+        .startsWith("1970-01-01T00:00:00.123");
+  }
+
+  @Test
+  void aLateFillKeepsTheTimeAtWhichItTraded() throws IOException {
     assertThat(export(Filter.parse("fills", "", "", "", "", ""), data, archive))
         .map(row -> row.get("venue_fields"))
         .satisfiesExactly(
