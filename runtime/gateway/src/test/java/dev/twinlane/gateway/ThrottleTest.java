@@ -144,6 +144,37 @@ class ThrottleTest {
   }
 
   @Test
+  void aHedgeDoesNotWaitForAPendingCancelOnTheLoginThatABurstHasLeft() {
+    Rig rig = limited("A", "B");
+    String first = rig.place(Order.Kind.NEW, "", 100);
+    save(rig, 0, RATE, SECOND);
+    rig.world.runFor(2 * SECOND);
+    rig.market().answering = false;
+    rig.place(Order.Kind.CANCEL, first, 0);
+    String hedge = rig.save(Order.Kind.NEW, "", 100);
+    rig.world.runFor(300 * MS);
+    assertThat(rig.market().consumed).extracting(one -> one.get(11)).endsWith(hedge);
+  }
+
+  @Test
+  void aReplaceThatOnlyTheRateHasDelayedIsSent() {
+    Rig rig = limited("A", "B");
+    long first = OrderIds.parse(rig.place(Order.Kind.NEW, "", 100)).id();
+    for (int i = 0; i < RATE + 6; i++) {
+      rig.lane.save(
+          0,
+          i == RATE + 4 ? Order.Kind.REPLACE : Order.Kind.NEW,
+          first,
+          50,
+          rig.timeNs(),
+          5 * SECOND);
+    }
+    rig.world.network().slowOneWay(Rig.VENUE, "north.log", 250 * MS);
+    rig.await(() -> rig.lane.strategy(0).outbox.isEmpty());
+    assertThat(rig.lane.outcomes.values()).containsOnly(Report.Type.ACCEPTED);
+  }
+
+  @Test
   void theVenuesOwnThrottleRejectsOneOrderAndPausesItsLogin() {
     Rig rig = Rig.scripted("A");
     String id = rig.place(Order.Kind.NEW, "", 100);

@@ -423,7 +423,8 @@ final class Router {
     Login newest = track.loginOfNewestOrder();
     if (newest != null && newest != login) {
       // With orders on two logins it waits at each change between them, so the older must drain.
-      return newest == state.loginForNewOrders(track.venue, preference(track), urgent);
+      return newest == state.loginForNewOrders(track.venue, preference(track), urgent)
+          && !(state.isAtLeast4() && stuck.staysPending(track, login));
     }
     // One that keeps replacing its orders would have to come back, and wait again each time.
     return state.timeNs() - track.replacedNs > LONGEST_WAIT_NS && state.isWorthLeaving(login);

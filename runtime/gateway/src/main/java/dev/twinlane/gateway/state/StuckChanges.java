@@ -71,12 +71,29 @@ final class StuckChanges {
                   || waitedNs > PATIENCE_NS;
           case LOGIN_DOWN -> harms(track, waitedNs);
           case LOGIN_LEFT ->
-              (track.login() != null && track.login() != order.login && harms(track, waitedNs))
+              (track.login() != null
+                      && track.login() != order.login
+                      && (waitedNs > Router.LONGEST_WAIT_NS + Throttle.WINDOW_NS
+                          || !isNearItsRate(track.venue))
+                      && harms(track, waitedNs))
                   || (change.kind == Order.Kind.CANCEL
                       && order.login.delayNs(timeNs) > PATIENCE_NS
                       && state.isWorthLeaving(order.login));
         };
     return due ? obstacle : null;
+  }
+
+  /** Returns whether the venue takes its time over a track's request, on a login that is sound. */
+  boolean staysPending(StrategyTrack track, Login login) {
+    return !state.isWorthLeaving(login)
+        && login
+            .unansweredBefore(state.timeNs() - PATIENCE_NS)
+            .anyMatch(one -> one.order().root.strategy == track.account.strategy);
+  }
+
+  /** Returns whether a rate may be why a strategy waits, and uses two logins. */
+  private boolean isNearItsRate(int venue) {
+    return state.loginsAt(venue).stream().anyMatch(login -> !login.throttle.isHalfFree());
   }
 
   private @Nullable Obstacle obstacle(StrategyTrack track, LiveOrder order) {
