@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ValuationTest {
   private final Rig rig = new Rig();
@@ -105,6 +106,18 @@ class ValuationTest {
     rig.market(TickKind.BID, 1, 1, 300);
     rig.apply(rig.log.entry(new Entry.Session(Sequences.first(2), 2, true)));
     rig.priceSecond(2_000);
+
+    assertThat(Valuation.of(rig.replica).dayPnl()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("TG1: a replica marks at the last tick, and keeps no sound price but a trade's")
+  void aStubQuoteThatEndsADayWithNoTradeIsNoLossOnTheNext() {
+    rig.market(TickKind.ASK, 1, 2_000, 300);
+    trade(Side.SELL, 1, 10, 2_000);
+    rig.market(TickKind.BID, 1, 1, 300);
+    rig.apply(rig.log.entry(new Entry.Session(Sequences.first(2), 2, true)));
+    rig.market(TickKind.ASK, 1, 2_000, 300);
 
     assertThat(Valuation.of(rig.replica).dayPnl()).isZero();
   }

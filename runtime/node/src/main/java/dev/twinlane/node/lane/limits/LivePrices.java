@@ -2,7 +2,11 @@ package dev.twinlane.node.lane.limits;
 
 import dev.twinlane.api.TickKind;
 import dev.twinlane.engine.orders.MarketPrices;
+import dev.twinlane.wire.LimitEntry;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntToLongFunction;
 
 /** The day's last price of each symbol, by feed number. See {@link MarketPrices#amidStubs}. */
 final class LivePrices {
@@ -42,6 +46,20 @@ final class LivePrices {
   /** Returns 0 for a symbol that has had no price. */
   long of(int symbolId) {
     return symbolId * WIDTH < rows.length ? rows[symbolId * WIDTH + LAST] : 0;
+  }
+
+  /**
+   * Returns the prices of those positions that are still marked at a quote, and so were not split.
+   */
+  IntToLongFunction fitting(List<LimitEntry.Position> positions) {
+    BitSet symbols = new BitSet();
+    for (LimitEntry.Position held : positions) {
+      int row = held.symbolId() * WIDTH;
+      symbols.set(
+          held.symbolId(),
+          row < rows.length && (held.mark() == rows[row + BID] || held.mark() == rows[row + ASK]));
+    }
+    return symbolId -> symbols.get(symbolId) ? of(symbolId) : 0;
   }
 
   /** Begins a day. */

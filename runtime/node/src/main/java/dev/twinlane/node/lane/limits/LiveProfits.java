@@ -157,8 +157,10 @@ final class LiveProfits {
   /** A change after the close may have split its shares, which the day's prices then do not fit. */
   private IntToLongFunction pricesFor(StrategyRecord strategy) {
     long changedAt = Math.max(strategy.changes.position(), strategy.changes.pendingAt());
-    boolean fit = Math.max(strategy.deployedAt, changedAt) < closedAt;
-    return symbolId -> fit ? prices.of(symbolId) : 0;
+    if (Math.max(strategy.deployedAt, changedAt) < closedAt) {
+      return prices::of;
+    }
+    return prices.fitting(book(strategy.number()).positions());
   }
 
   private void readTicks(DirectBuffer buffer, int run, int count) {

@@ -3,6 +3,8 @@ package dev.twinlane.node.lane.limits;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.api.TickKind;
+import dev.twinlane.wire.LimitEntry;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class LivePricesTest {
@@ -27,6 +29,18 @@ class LivePricesTest {
     after(TickKind.BID, 1);
 
     assertThat(after(TickKind.ASK, 101)).isEqualTo(100);
+  }
+
+  @Test
+  void aPositionThatIsStillMarkedAtAStubKeepsTheDaysPriceAndOneThatWasSplitDoesNot() {
+    after(TickKind.ASK, 101);
+    after(TickKind.BID, 100);
+    after(TickKind.BID, 8);
+
+    assertThat(prices.fitting(List.of(new LimitEntry.Position(7, 10, 8, 1))).applyAsLong(7))
+        .isEqualTo(100);
+    assertThat(prices.fitting(List.of(new LimitEntry.Position(7, 40, 2, 1))).applyAsLong(7))
+        .isZero();
   }
 
   private long after(TickKind kind, long price) {
