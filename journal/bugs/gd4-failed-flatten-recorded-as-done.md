@@ -6,7 +6,7 @@
 
 **Cause.** Any answer that was no exception counted as done.
 
-**Fix.** An answer that is bad news is recorded as `failed`, for every action.
+**Fix.** Bad news of a flatten, an order or a cancel is recorded as `failed`. The first fix did so for every action. The audit caught that: a halt that is latched but not logged has taken effect.
 
 **Test.** `ActionLogTest.badNewsIsRecordedAsFailed`.
 

@@ -18,6 +18,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -48,6 +49,12 @@ public final class ActionLog {
 
   /** How long a desk's disk may be silent before it counts as failed. */
   static final Duration DISK_PATIENCE = Duration.ofSeconds(5);
+
+  /**
+   * Bad news of these means that they did not do their job. Any other action has then taken effect,
+   * with something left to see to.
+   */
+  private static final Set<String> TRADES = Set.of("flatten", "order", "cancel");
 
   private static final int MAX_DETAIL_CHARS = 1000;
 
@@ -155,11 +162,9 @@ public final class ActionLog {
     }
     try {
       T result = deed.run();
-      end(
-          started,
-          asked.ended(
-              result instanceof Response answer && !answer.good() ? "failed" : "done",
-              detail.apply(result)));
+      boolean failed =
+          result instanceof Response answer && !answer.good() && TRADES.contains(wish.action);
+      end(started, asked.ended(failed ? "failed" : "done", detail.apply(result)));
       return result;
     } catch (IOException | RuntimeException e) {
       boolean refused = e instanceof BadInputException || e instanceof Refusal;

@@ -28,6 +28,11 @@ class ActionLogTest {
         new ActionLog.Wish("ann", "flatten", "{}", false), () -> notFlat, Response::text);
 
     assertThat(actions.last(1).get(0).outcome()).isEqualTo("failed");
+
+    actions.record(new ActionLog.Wish("ann", "halt", "{}", false), () -> notFlat, Response::text);
+    assertThat(actions.last(1).get(0).outcome())
+        .as("a halt that is latched in part")
+        .isEqualTo("done");
   }
 
   @Test
