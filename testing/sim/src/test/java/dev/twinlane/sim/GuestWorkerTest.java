@@ -67,6 +67,19 @@ class GuestWorkerTest {
     assertThat(script.count("cancelled")).isZero();
   }
 
+  @Test
+  void givesWayAtAHandoverOnceItsTwinIsBack() {
+    script.powerOff(10_000, SOUTH_LOG);
+    script.runMs(500);
+    script.powerOff(1000, NORTH_WORKER);
+    script.runMs(4000);
+    script.command(new Entry.Handover(Site.SOUTH, 0, true));
+
+    assertThat(script.count(GUEST_ORDER)).isPositive();
+    assertThat(laterOrders()).extracting(seen -> seen.site()).containsOnly(Site.NORTH);
+    assertThat(script.count("cancelled")).isZero();
+  }
+
   /** Only the first lane has a strategy on the dead worker. The other must follow it. */
   @Test
   void guestsTakeEveryStrategyIfTheirHostLacksAWorker() {

@@ -57,7 +57,10 @@ final class SoleSite {
       WorkerHealth.Vitals twin = health.at(here.other(), strategy.worker());
       hasGuests |= twin.guest() && twin.fresh(nowNs);
       if (!state.barsEmitter(strategy)) {
-        own += runs(strategy, host, nowNs) && fails(strategy, twin, nowNs) ? 1 : 0;
+        boolean handedHere =
+            state.drained(here.other(), strategy.worker())
+                && !state.drained(here, strategy.worker());
+        own += runs(strategy, host, nowNs) && (handedHere || fails(strategy, twin, nowNs)) ? 1 : 0;
         guests +=
             twin.guest() && runs(strategy, twin, nowNs) && fails(strategy, host, nowNs) ? 1 : 0;
       }
