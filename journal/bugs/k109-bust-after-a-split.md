@@ -10,4 +10,4 @@
 
 **Test.** Three cases in `ContractsTest`.
 
-**Cost.** About 6 KB in a usual replica, and a new section in the luggage, from cluster version 4. A group's limit in shares is converted by lane 0's leader, as it logs the split. That limit keeps no fraction, so a correction starts from the rounded one.
+**Cost.** About 6 KB in a usual replica, and a new section in the luggage, from cluster version 4. A group's limit in shares is converted by lane 0's leader, as it logs the split.

@@ -89,7 +89,7 @@ class ApplyOrderTest {
   private static void convertsAGroupsLimitAtASplit(LocalCluster cluster) throws Exception {
     cluster.run("set-group stayer --max-position S0=1000").succeeded();
     cluster.run("close-market").succeeded();
-    for (String ratio : List.of("4:1", "1:10", "1:10")) {
+    for (String ratio : List.of("4:1", "1:7000", "1:10", "1:10")) {
       cluster.await("symbol split S0 " + ratio, "is split");
     }
     cluster.run("symbol set S0 --lot-size 2").succeeded();

@@ -7,6 +7,7 @@ import dev.twinlane.wire.LimitEntry;
 import dev.twinlane.wire.Lineage;
 import dev.twinlane.wire.RiskGroup;
 import dev.twinlane.wire.Sequences;
+import java.math.BigInteger;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,50 +20,38 @@ final class GroupSplits {
 
   /** Returns the policy that must follow a command's entries, if they change it. */
   static Optional<LimitEntry.Policy> after(List<Entry> entries, LaneState state) {
-    Map<Integer, Double> factors = new HashMap<>();
+    Map<Integer, Lineage.Split> splits = new HashMap<>();
     for (Entry entry : entries) {
       if (entry instanceof ChangeEntry.Relisted news) {
         news.changes()
             .instruments()
-            .forEach(
-                (symbol, terms) ->
-                    factors.put(symbol, factor(symbol, terms.lineage().split(), state)));
+            .forEach((symbol, terms) -> splits.put(symbol, terms.lineage().split()));
       }
     }
+    // One of an earlier night is from before the lane logged any, and was the operator's job.
+    splits.values().removeIf(split -> split.day() < lastNight(state));
     LimitEntry.Policy before = state.stakes.policy;
     List<RiskGroup> groups =
-        factors.isEmpty()
+        splits.isEmpty()
             ? before.groups()
-            : before.groups().stream().map(group -> split(group, factors)).toList();
+            : before.groups().stream().map(group -> split(group, splits, state)).toList();
     return groups.equals(before.groups())
         ? Optional.empty()
         : Optional.of(new LimitEntry.Policy(before.number() + 1, groups, "a split"));
   }
 
-  /** A split of an earlier night is from before the lane logged any, and was the operator's job. */
-  private static double factor(int symbol, Lineage.Split split, LaneState state) {
+  private static int lastNight(LaneState state) {
     Entry.Session session = state.session;
-    int lastNight =
-        session == null ? 0 : Sequences.day(session.feedSequence()) - (session.open() ? 1 : 0);
-    Lineage.Split known = state.symbols.getOrDefault(symbol, Lineage.NONE).split();
-    return split.day() < lastNight
-        ? 1
-        : ratio(split) / (known.day() == split.day() ? ratio(known) : 1);
+    return session == null ? 0 : Sequences.day(session.feedSequence()) - (session.open() ? 1 : 0);
   }
 
-  private static double ratio(Lineage.Split split) {
-    return (double) split.newShares() / (double) split.oldShares();
-  }
-
-  private static RiskGroup split(RiskGroup group, Map<Integer, Double> factors) {
+  private static RiskGroup split(
+      RiskGroup group, Map<Integer, Lineage.Split> splits, LaneState state) {
     Map<Integer, Long> positions = new TreeMap<>(group.maxPosition());
-    positions.replaceAll(
-        (symbol, most) ->
-            Math.max(
-                1,
-                Math.min(
-                    RiskGroup.MOST,
-                    Math.round((double) most * factors.getOrDefault(symbol, 1.0)))));
+    splits.forEach(
+        (symbol, split) ->
+            positions.computeIfPresent(
+                symbol, (any, most) -> limit(group.name(), symbol, most, split, state)));
     return new RiskGroup(
         group.name(),
         group.strategies(),
@@ -73,5 +62,25 @@ final class GroupSplits {
         group.restricted(),
         group.selfTrade(),
         group.lossStop());
+  }
+
+  /** A correction starts from the limit before the first split, unless one was set since. */
+  private static long limit(
+      String group, int symbol, long most, Lineage.Split split, LaneState state) {
+    Lineage.Split known = state.symbols.getOrDefault(symbol, Lineage.NONE).split();
+    Lineage.Split undone = known.day() == split.day() ? known : Lineage.Split.NONE;
+    Long first = state.unsplitLimits.getOrDefault(symbol, Map.of()).get(group);
+    return first != null && most == scale(first, undone.newShares(), undone.oldShares())
+        ? scale(first, split.newShares(), split.oldShares())
+        : scale(
+            most, split.newShares() * undone.oldShares(), split.oldShares() * undone.newShares());
+  }
+
+  private static long scale(long most, long newShares, long oldShares) {
+    BigInteger whole =
+        BigInteger.valueOf(most)
+            .multiply(BigInteger.valueOf(newShares))
+            .divide(BigInteger.valueOf(oldShares));
+    return Math.max(1, whole.min(BigInteger.valueOf(RiskGroup.MOST)).longValue());
   }
 }

@@ -23,14 +23,12 @@ import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.SignalEntry;
 import dev.twinlane.wire.Ticks;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
@@ -94,7 +92,8 @@ public final class LaneState {
       @Since(4) GroupStakes.Saved stakes,
       @Since(4) SignalSources.Saved signals,
       @Since(4) List<ManualEntry.Key> manualKeys,
-      @Since(6) Map<Integer, Lineage> symbols) {}
+      @Since(6) Map<Integer, Lineage> symbols,
+      @Since(6) Map<Integer, Map<String, Long>> unsplitLimits) {}
 
   private final Listener listener;
   private final StrategyEntries strategyEntries;
@@ -117,6 +116,9 @@ public final class LaneState {
 
   /** By symbol, what its last {@link ChangeEntry.Relisted} says. */
   public final Map<Integer, Lineage> symbols = new TreeMap<>();
+
+  /** By symbol and group, the limit in shares before that symbol's latest night of splits. */
+  public final Map<Integer, Map<String, Long>> unsplitLimits = new TreeMap<>();
 
   /** The entry that raised the cluster version last. */
   private Entry.Rules rules = new Entry.Rules(0, 0, "");
@@ -191,6 +193,7 @@ public final class LaneState {
       saved.manualKeys().forEach(manualKeys::add);
       retired.addAll(saved.retired());
       symbols.putAll(saved.symbols());
+      unsplitLimits.putAll(saved.unsplitLimits());
       changedJars.addAll(saved.changedJars());
       saved.claims().forEach(this::apply);
       saved.strategies().forEach(strategy -> add(new StrategyRecord(strategy)));
@@ -240,7 +243,8 @@ public final class LaneState {
             stakes.save(),
             signals.save(),
             manualKeys.save(),
-            new TreeMap<>(symbols));
+            new TreeMap<>(symbols),
+            new TreeMap<>(unsplitLimits));
     return () -> CODEC.toBytes(summary);
   }
 
@@ -472,14 +476,7 @@ public final class LaneState {
     } else if (entry instanceof Entry.HistoryLost order) {
       stopLane(order.reason());
     } else if (entry instanceof ChangeEntry.Relisted news) {
-      news.changes()
-          .instruments()
-          .forEach(
-              (symbol, terms) ->
-                  symbols.merge(
-                      symbol,
-                      terms.lineage(),
-                      BinaryOperator.maxBy(Comparator.comparingLong(Lineage::revision))));
+      news.changes().instruments().forEach((symbol, terms) -> relist(symbol, terms.lineage()));
     } else if (entry instanceof Entry.Claim claim) {
       claims.put(claim.name(), claim);
     } else if (entry instanceof Entry.Deploy deploy) {
@@ -514,6 +511,24 @@ public final class LaneState {
       listener.onPassing(entry);
     } else {
       strategyEntries.apply(entry);
+    }
+  }
+
+  private void relist(int symbol, Lineage next) {
+    Lineage known = symbols.getOrDefault(symbol, Lineage.NONE);
+    if (next.revision() <= known.revision()) {
+      return;
+    }
+    symbols.put(symbol, next);
+    if (next.split().day() != known.split().day() || known.split().equals(Lineage.Split.NONE)) {
+      Map<String, Long> limits = new TreeMap<>();
+      stakes
+          .policy
+          .groups()
+          .forEach(
+              group ->
+                  limits.compute(group.name(), (name, any) -> group.maxPosition().get(symbol)));
+      unsplitLimits.put(symbol, limits);
     }
   }
 
