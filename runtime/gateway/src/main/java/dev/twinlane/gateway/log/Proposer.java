@@ -19,6 +19,10 @@ public final class Proposer {
   private final Site site;
   private final Consumer<DirectBuffer> toLeader;
   private final ArrayDeque<Pending> pending = new ArrayDeque<>();
+
+  /** The last of those, which a repeat has left out. The leader takes none behind a gap. */
+  private final ArrayDeque<Pending> unsent = new ArrayDeque<>();
+
   private long life;
   private long next;
   private long pendingBytes;
@@ -67,7 +71,11 @@ public final class Proposer {
     progressNs = pending.isEmpty() ? nowNs : progressNs;
     pending.add(new Pending(proposal, outcome));
     pendingBytes += proposal.capacity();
-    toLeader.accept(proposal);
+    if (unsent.isEmpty()) {
+      toLeader.accept(proposal);
+    } else {
+      unsent.add(pending.getLast());
+    }
   }
 
   long life() {
@@ -91,6 +99,7 @@ public final class Proposer {
   void end() {
     life = 0;
     pendingBytes = 0;
+    unsent.clear();
     while (!pending.isEmpty()) {
       pending.remove().outcome.onLost();
     }
@@ -100,6 +109,10 @@ public final class Proposer {
     Pending done = pending.remove();
     pendingBytes -= done.proposal.capacity();
     progressNs = nowNs;
+    // Two for one, so that it catches up.
+    for (int i = 0; i < 2 && !unsent.isEmpty(); i++) {
+      toLeader.accept(unsent.remove().proposal);
+    }
     done.outcome.onApplied(refusal);
   }
 
@@ -107,6 +120,8 @@ public final class Proposer {
   void repeatAfter(long patienceNs) {
     if (!pending.isEmpty() && nowNs - Math.max(progressNs, repeatedNs) >= patienceNs) {
       repeatedNs = nowNs;
+      unsent.clear();
+      pending.stream().skip(MOST_REPEATED).forEach(unsent::add);
       pending.stream().limit(MOST_REPEATED).forEach(one -> toLeader.accept(one.proposal));
     }
   }
