@@ -3,6 +3,7 @@ package dev.twinlane.node.lane.limits;
 import dev.twinlane.api.TickKind;
 import dev.twinlane.engine.orders.MarketPrices;
 import dev.twinlane.wire.LimitEntry;
+import dev.twinlane.wire.Lineage;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -60,6 +61,14 @@ final class LivePrices {
           row < rows.length && (held.mark() == rows[row + BID] || held.mark() == rows[row + ASK]));
     }
     return symbolId -> symbols.get(symbolId) ? of(symbolId) : 0;
+  }
+
+  /** Converts the price that an earlier day has left. */
+  void split(int symbolId, Lineage.Split split) {
+    int at = symbolId * WIDTH + SOUND;
+    if (at < rows.length) {
+      rows[at] = Math.round((double) rows[at] * split.oldShares() / split.newShares());
+    }
   }
 
   /** Begins a day. */

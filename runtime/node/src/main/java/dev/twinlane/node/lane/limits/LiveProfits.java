@@ -191,6 +191,7 @@ final class LiveProfits {
     if (Sequences.day(session.feedSequence()) > day) {
       day = Sequences.day(session.feedSequence());
       prices.clear();
+      session.splits().forEach(prices::split);
     }
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.api.TickKind;
 import dev.twinlane.wire.LimitEntry;
+import dev.twinlane.wire.Lineage;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -41,6 +42,16 @@ class LivePricesTest {
         .isEqualTo(100);
     assertThat(prices.fitting(List.of(new LimitEntry.Position(7, 40, 2, 1))).applyAsLong(7))
         .isZero();
+  }
+
+  @Test
+  void aStubAfterASplitLeavesYesterdaysPriceInNewShares() {
+    after(TickKind.TRADE, 100);
+    prices.clear();
+    prices.split(7, new Lineage.Split(1, 4, 1));
+    after(TickKind.BID, 25);
+
+    assertThat(after(TickKind.ASK, 999)).isEqualTo(25);
   }
 
   private long after(TickKind kind, long price) {
