@@ -56,6 +56,27 @@ class RestoredIdentityTest {
   }
 
   @Test
+  void aSplitThatOnlyTheTrailHasCountsOnceBesideAnotherStrategy() throws Exception {
+    String restore = restore("one,S0,200,43\n");
+    try (LocalCluster cluster = start(old)) {
+      deploy(cluster, "one", "S0");
+      cluster.run("snapshot north").succeeded();
+      cluster.await(restore + " --dry-run", "one: state of");
+      cluster.stop("north.worker1");
+      cluster.run("symbol split S0 2:1").succeeded();
+      cluster.await(restore + " --dry-run", "first 1 symbols");
+    }
+
+    try (LocalCluster cluster = start(fresh)) {
+      deploy(cluster, "other", "S5");
+      cluster.run(restore).succeeded();
+      cluster.run("symbol split S0 2:1").succeeded();
+
+      assertThat(cluster.run("positions").out()).containsPattern("S0 +200 ");
+    }
+  }
+
+  @Test
   void aStrategyThatWasFaultedAfterItsSnapshotComesBackPaused() throws Exception {
     String restore = restore("");
     try (LocalCluster cluster = start(old)) {

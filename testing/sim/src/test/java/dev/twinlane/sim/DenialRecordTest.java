@@ -46,7 +46,9 @@ class DenialRecordTest {
 
   @Test
   void aRestraintIsInTheTrailsFilesWithinAMoment() throws IOException {
-    Script script = new Script(Setting.northTrades(1));
+    Setting setting = Setting.northTrades(1);
+    setting.segmentBytes = 4 << 20; // Small volumes would fill, and so be written, at once.
+    Script script = new Script(setting);
     for (int i = 0; i < 4; i++) {
       Entry order = new Entry.ReduceOnly(Entry.Halt.ALL, true, false, "kim" + i);
       script.command(order);

@@ -166,7 +166,9 @@ public final class ClusterCopy {
     Map<Integer, Instrument> all = new TreeMap<>(logged.symbolsOfGroups());
     SymbolTable held = SymbolTable.EMPTY;
     for (Deployment saved : deployments()) {
-      held = held.plus(new SymbolTable(saved.instrumentsBySymbol()).after(0));
+      Map<Integer, Instrument> own = new TreeMap<>(saved.instrumentsBySymbol());
+      own.replaceAll(logged::withLatestSplit);
+      held = held.plus(new SymbolTable(own).after(0));
       Arrays.stream(saved.symbols()).forEach(all::remove);
     }
     all.putAll(held.instruments());

@@ -8,6 +8,7 @@ import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.LimitEntry;
+import dev.twinlane.wire.Lineage;
 import dev.twinlane.wire.RiskGroup;
 import dev.twinlane.wire.SymbolTable;
 import java.io.IOException;
@@ -51,6 +52,14 @@ public final class LoggedRestraints {
     Map<Integer, Instrument> found = new TreeMap<>(symbols.instruments());
     found.keySet().retainAll(limited);
     return found;
+  }
+
+  /** Returns a symbol as a snapshot has it, but with any split that the trail has of it since. */
+  Instrument withLatestSplit(int symbol, Instrument saved) {
+    Lineage latest = saved.unlessOlder(symbols.instruments().getOrDefault(symbol, saved)).lineage();
+    return latest.split().equals(saved.lineage().split())
+        ? saved
+        : saved.with(saved.lineage().at(latest.revision()).with(latest.split()));
   }
 
   public LimitEntry.Policy policy() {

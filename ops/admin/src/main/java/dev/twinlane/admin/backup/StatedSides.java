@@ -62,7 +62,15 @@ final class StatedSides {
   /** The columns that have other words too, so that an S there means something else. */
   private final Set<Integer> mixed = new HashSet<>();
 
+  /** The columns that have a word for long. With one for short, they hold sides in any case. */
+  private final Set<Integer> withLongs = new HashSet<>();
+
   private boolean underShortCaption;
+
+  /** A file that has a negative quantity shows by that how it writes its shorts. */
+  private boolean hasSigns;
+
+  private String unsignedDoubt = "";
 
   /** {@code read} names the columns that have another meaning. */
   StatedSides(Set<String> read) {
@@ -81,23 +89,26 @@ final class StatedSides {
     if (columns.isEmpty()) {
       columns = row.columns().stream().map(this::kind).toList();
     }
+    hasSigns |= quantity.signum() < 0;
     int side = quantity.signum() == 0 ? 1 : side(row, Math.min(0, quantity.signum()));
     if (side == 0 && underShortCaption) {
-      throw new BadInputException(
+      doubtUnlessSigned(
+          row,
           "a title above it speaks of shorts, but its quantity has no sign; write shorts as negative, or add a column side");
     }
     for (int i = 0; i < Math.min(columns.size(), row.cells().size()); i++) {
       String word = word(row, i);
       boolean other = columns.get(i) == Column.OTHER || columns.get(i) == Column.POSITION;
-      if (side == 0
-          && (other
-              ? word.equals("short") || word.startsWith("short position")
-              : columns.get(i) == Column.SHORTS && !NOTHING.matcher(word).matches())) {
+      if (side == 0 && other && (word.equals("short") || word.startsWith("short position"))) {
         throw new BadInputException(doubt(row, i));
+      } else if (side == 0 && columns.get(i) == Column.SHORTS && !NOTHING.matcher(word).matches()) {
+        doubtUnlessSigned(row, doubt(row, i));
       } else if (other && side == 0 && SHORT.contains(word)) {
         doubts.computeIfAbsent(i, column -> row.line + ": " + doubt(row, column));
       } else if (quantity.signum() != 0 && !word.isEmpty() && sign(word) == 0) {
         mixed.add(i);
+      } else if (sign(word) > 0) {
+        withLongs.add(i);
       }
     }
     return side < 0 ? quantity.abs().negate() : quantity;
@@ -107,12 +118,21 @@ final class StatedSides {
    * Throws {@link BadInputException} if a column of another name has turned out to hold only sides.
    */
   void finish(String file) {
+    if (!hasSigns && !unsignedDoubt.isEmpty()) {
+      throw new BadInputException(file + ":" + unsignedDoubt);
+    }
     doubts.forEach(
         (column, doubt) -> {
-          if (!mixed.contains(column)) {
+          if (!mixed.contains(column) || withLongs.contains(column)) {
             throw new BadInputException(file + ":" + doubt);
           }
         });
+  }
+
+  private void doubtUnlessSigned(VenueFile.Row row, String doubt) {
+    if (unsignedDoubt.isEmpty()) {
+      unsignedDoubt = row.line + ": " + doubt;
+    }
   }
 
   /** Returns -1 for a short, 1 for a long, or 0 if neither the sign nor a column says. */

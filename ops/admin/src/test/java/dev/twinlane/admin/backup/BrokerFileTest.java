@@ -73,6 +73,18 @@ class BrokerFileTest {
   }
 
   @Test
+  void aFileWithSignsIsNotDoubtedForItsTitleOrItsGrossShorts() {
+    assertThat(held("Positions (- = short)\nsymbol,long,short,net\nA,150,50,100\nB,0,5,-5"))
+        .containsExactly("A 100", "B -5");
+  }
+
+  @Test
+  void oneOtherWordDoesNotHideAColumnOfSides() {
+    assertThatThrownBy(() -> read("symbol,qty,type\nA,5,S\nB,1,L\nUSD,9,CASH"))
+        .hasMessageContainingAll("f:2", "may mean a short");
+  }
+
+  @Test
   void rowsThatDoNotAddUpOrLieInsideACellAreRefused() {
     assertThatThrownBy(() -> read("level,symbol,qty\nSummary,A,300\nLot,A,100"))
         .hasMessageContaining("other rows make 100");

@@ -208,9 +208,12 @@ public final class RestoreCommand extends RolloutCommand {
    * The venue's positions hold any split already, so none may reach a strategy that is deployed.
    */
   private void restoreSymbols(ApiClient desk, ApiClients desks) throws IOException {
-    boolean empty = view(desk, "/api/strategies").path("strategies").isEmpty();
-    for (Map.Entry<Integer, Instrument> one :
-        symbols.changes(empty ? lastDay : Long.MAX_VALUE).entrySet()) {
+    Set<String> inUse = new HashSet<>(view(desk, "/api/positions").findValuesAsText("symbol"));
+    fleet(desk).forEach(spec -> inUse.addAll(spec.symbols()));
+    Map<Integer, Instrument> changes = symbols.changes(lastDay);
+    changes.values().removeIf(one -> inUse.contains(one.name()));
+    symbols.changes(Long.MAX_VALUE).forEach(changes::putIfAbsent);
+    for (Map.Entry<Integer, Instrument> one : changes.entrySet()) {
       require(
           act(
               desks,
