@@ -21,10 +21,10 @@ under two groups. The new build was `f74b4232`. In the mixed states, commands of
 | Venue | What was done | Result |
 |---|---|---|
 | Simulated, left on 0.4.0 | Upgrade, a log node killed while mixed, finalize, a split and a change of lanes | Of 13,024 requests none was lost, repeated or reordered. Positions were the exchange's, and both builds replayed to the same hashes. |
-| FIX, with over 21,000 fills | Upgrade, each log node killed while mixed, splits, changes of lanes, busts of old fills, and every node back to 0.4.0 | Every command and bust did what it should. |
-| FIX, with an ITCH feed | Upgrade, and a log node killed while mixed | The cluster traded on. |
+| FIX, with over 21,000 fills | Upgrade, each log node killed while mixed, splits, changes of lanes, busts of old fills, every node back to 0.4.0, a second upgrade, and finalize | Of 14,016 requests none was lost, repeated or reordered, and positions were the venue's. |
+| FIX, with an ITCH feed | Upgrade, a log node killed while mixed, and finalize | The same for 3,790 requests. The run counts as failed, since one `groups` found no leader in lane 0. That was not traced. |
 
-The last two runs had not reached their comparison with the venue's record when this was written.
+The FIX runs had the later builds `c2ea4a32` and `c389fce8`. A first try of each was cut off before its verdict.
 
 Both builds also applied the same gateway logs offline: the kept one, and that of the second run, with 12,341 early writes
 and 5,415 forgotten fills. They numbered the same messages, gave the same answers, and made the same summaries wherever
