@@ -157,6 +157,21 @@ class ThrottleTest {
   }
 
   @Test
+  void norForACancelOnTheOtherLoginThatWaitsBehindThat() {
+    Rig rig = limited("A", "B");
+    String first = rig.place(Order.Kind.NEW, "", 100);
+    save(rig, 0, RATE, SECOND);
+    rig.world.runFor(2 * SECOND);
+    String newest = rig.place(Order.Kind.NEW, "", 100);
+    rig.market().answering = false;
+    rig.place(Order.Kind.CANCEL, first, 0);
+    rig.save(Order.Kind.CANCEL, newest, 0);
+    String hedge = rig.save(Order.Kind.NEW, "", 100);
+    rig.world.runFor(400 * MS);
+    assertThat(rig.market().consumed).extracting(one -> one.get(11)).contains(hedge);
+  }
+
+  @Test
   void aReplaceThatOnlyTheRateHasDelayedIsSent() {
     Rig rig = limited("A", "B");
     long first = OrderIds.parse(rig.place(Order.Kind.NEW, "", 100)).id();

@@ -23,6 +23,7 @@ final class StuckChanges {
   enum Obstacle {
     PENDING("an earlier request for the order is unanswered"),
     REFUSED("the venue keeps refusing to cancel the order"),
+    PENDING_ELSEWHERE("an earlier request on another login is unanswered"),
     LOGIN_DOWN("the order's login is down"),
     LOGIN_LEFT("its strategy has left the order's login");
 
@@ -69,7 +70,7 @@ final class StuckChanges {
               (!order.doomed && order.vanishedNs == 0)
                   || track.queue.hasNewOrders()
                   || waitedNs > PATIENCE_NS;
-          case LOGIN_DOWN -> harms(track, waitedNs);
+          case LOGIN_DOWN, PENDING_ELSEWHERE -> harms(track, waitedNs);
           case LOGIN_LEFT ->
               (track.login() != null
                       && track.login() != order.login
@@ -104,7 +105,12 @@ final class StuckChanges {
     }
     Login newest = track.loginOfNewestOrder(MOST_SEARCHED);
     boolean left = newest != null && newest != order.login && track.reaches(newest, state.timeNs());
-    return left ? Obstacle.LOGIN_LEFT : null;
+    if (left) {
+      return Obstacle.LOGIN_LEFT;
+    }
+    Login bound = track.login();
+    boolean held = bound != null && bound != order.login && staysPending(track, bound);
+    return held ? Obstacle.PENDING_ELSEWHERE : null;
   }
 
   /** Returns whether the wait is long, or has used half of an intent's time, and one could go. */
