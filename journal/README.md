@@ -61,6 +61,7 @@ so it may name classes and figures that have since changed. [The manual](../READ
 - [Letting orders and reports gain fields](fields-of-orders-and-reports.md)
 - [Upgrading the runtime while it trades](cluster-version.md)
 - [Changing a running cluster's settings and lanes](growing-a-cluster.md)
+- [Upgrading from 0.4.0](upgrading-from-0.4.0.md)
 
 ## A real venue
 
@@ -77,6 +78,8 @@ so it may name classes and figures that have since changed. [The manual](../READ
 - [The gateway's warm-up](gateway-warm-up.md)
 - [Cancelling an unlogged order with no emitter](unlogged-orders-at-a-halt.md)
 - [Moving a login, a first leadership, and silent links](moving-a-login.md)
+- [Log, then send](log-then-send.md)
+- [Reading a venue's reports](reading-a-venues-reports.md)
 
 ## Speed
 
@@ -135,6 +138,9 @@ so it may name classes and figures that have since changed. [The manual](../READ
 - [Manual control](manual-control.md)
 - [Signals](signals.md)
 - [Instruments: a multiplier, a scale, and changes with no restart](instruments.md)
+- [Judging a group's loss](judging-a-groups-loss.md)
+- [Sharing a desk between its users](sharing-a-desk.md)
+- [What follows a strategy to another lane, or through a split](what-follows-a-move-or-a-split.md)
 
 ## Authors, and the simulated exchange
 
@@ -177,6 +183,7 @@ so it may name classes and figures that have since changed. [The manual](../READ
 - [Names, and the review's five worst](names.md)
 - [The check of an earlier build](checking-an-earlier-build.md)
 - [Each promise's verdict](checking-every-promise.md)
+- [Testing release 0.4.0, and its fixes](testing-0.4.0-and-its-fixes.md)
 
 ## Bugs
 
