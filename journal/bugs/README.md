@@ -459,6 +459,7 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [TD1: A resumed group kept a leaver's loss as room](td1-resumed-group-keeps-leavers-loss.md)
 - [TD2: Restore freed strategies whose restraints lay in a damaged file](td2-restore-skips-a-damaged-trail.md)
 - [TD3: `apply --prune` freed the strategy that it was to retire](td3-prune-frees-a-stopped-strategy.md)
+- [TD5: the day turns in another venue's session (open)](td5-the-day-turns-in-mid-session.md)
 - [TD6: Two nodes that cover each other went into maintenance](td6-two-maintenances-at-once.md)
 - [TD7: A stored data set could not be used in another lane](td7-data-set-only-in-its-lane.md)
 - [TD8: A desk with an old `cluster.json` left out the new lanes](td8-stale-desk-omits-lanes.md)
@@ -471,6 +472,7 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [TE3: A shallower book kept a dead bid](te3-shallower-book-keeps-a-dead-bid.md)
 - [TE4: one late message silenced a quiet feed](te4-one-late-message-silenced-a-quiet-feed.md)
 - [TE5: A bust under an order's last IDs was lost](te5-bust-under-the-last-ids.md)
+- [TE6: the bust of an old fill waited for two minutes](te6-an-old-bust-waited-for-a-replace.md)
 - [TE7: The last Logon of a day met an early reset](te7-last-call-meets-an-early-reset.md)
 - [TE8: Slow echoes made punctual ticks look late](te8-slow-echoes-drop-ticks.md)
 - [TF1: Each withdrawal brought on the next](tf1-withdrawals-feed-each-other.md)
