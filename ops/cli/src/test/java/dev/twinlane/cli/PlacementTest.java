@@ -165,7 +165,8 @@ class PlacementTest {
       LaneMover real = new LaneMover(operator, Duration.ofMinutes(1));
       InvocationHandler cut =
           (self, method, arguments) -> {
-            if (Stream.of(arguments).anyMatch(LaneChange.Vacate.class::isInstance)) {
+            if (arguments != null
+                && Stream.of(arguments).anyMatch(LaneChange.Vacate.class::isInstance)) {
               throw new IOException("cut off");
             }
             return method.invoke(real, arguments);
