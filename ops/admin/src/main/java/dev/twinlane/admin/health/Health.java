@@ -183,6 +183,7 @@ public record Health(
     survey.workers().forEach((endpoint, worker) -> workers.put(endpoint, worker(worker, ended)));
     boolean ready =
         allLanesKnown
+            && survey.lanes().values().stream().allMatch(lane -> lane.goneSite().isEmpty())
             && !live.isEmpty()
             && live.stream()
                 .allMatch(s -> s.state.sound() && s.standbyReady && s.waiting.isEmpty());

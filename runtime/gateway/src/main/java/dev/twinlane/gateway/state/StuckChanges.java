@@ -86,7 +86,8 @@ final class StuckChanges {
 
   /** Returns whether the venue takes its time over a track's request, on a login that is sound. */
   boolean staysPending(StrategyTrack track, Login login) {
-    return !state.isWorthLeaving(login)
+    return login.holding().isOpen()
+        && !state.isWorthLeaving(login)
         && login
             .unansweredBefore(state.timeNs() - PATIENCE_NS)
             .anyMatch(one -> one.order().root.strategy == track.account.strategy);

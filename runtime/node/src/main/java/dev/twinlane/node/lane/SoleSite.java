@@ -68,15 +68,20 @@ final class SoleSite {
     side.report(lane, new TradingSide.Claims(own, guests));
   }
 
-  /** After a stall of this node, one worker's renewal is read just before the other's. */
+  /**
+   * After a stall of this node or the feed, one worker's renewal is read just before the other's.
+   */
   private boolean runs(StrategyRecord strategy, WorkerHealth.Vitals worker, long nowNs) {
-    return !fails(strategy, worker, nowNs) && worker.heardTwiceSince(nowNs - settings.readyLagNs());
+    return !fails(strategy, worker, nowNs)
+        && worker.inTimeFor(strategy)
+        && worker.heardTwiceSince(nowNs - settings.readyLagNs());
   }
 
+  /** Jitter alone can pass a tight age limit, and must not move every emitter. */
   private boolean fails(StrategyRecord strategy, WorkerHealth.Vitals worker, long nowNs) {
     return worker.holder() == 0
         || nowNs - worker.heardNs() >= 2 * settings.readyLagNs()
         || !worker.latest().ready(strategy.number())
-        || worker.tooLateFor(strategy);
+        || (worker.tooLateFor(strategy) && !worker.ready(strategy.number(), nowNs));
   }
 }

@@ -264,6 +264,13 @@ final class WorkerHealth {
       return Order.tooOldToSend(delayNs, strategy.current().limits().maxAgeNs());
     }
 
+    /** Returns whether neither of its last two renewals says so. */
+    boolean inTimeFor(StrategyRecord strategy) {
+      long delayNs =
+          Math.max(latest.delayNs(strategy.number()), previous.delayNs(strategy.number()));
+      return !Order.tooOldToSend(delayNs, strategy.current().limits().maxAgeNs());
+    }
+
     /** Returns whether it could take over all that another worker emits, and do better. */
     boolean outdoes(Vitals other, long nowNs) {
       return fresh(nowNs)
