@@ -521,3 +521,31 @@ A new strategy [starts once it can send orders](../docs/fleet.md), as C7 require
 Its 3 s now leave out a time of over a second in which, during a fault, the venue got no order of any strategy. A planted late start is still caught with no fault, or with a venue that gets orders. The same record passes.
 
 A second model read the change, and found it as strict as I1 and C7. The whole silence is left out, also its part after the fault, so only the checks of availability bound that.
+
+## The fixes of 0.5.0
+
+From the diffs since `98c6137b`, by a model that wrote none of them. It ran only what the rows say.
+
+| Change | Old test wrong? | New one as strict? |
+|---|---|---|
+| The simulator lets the gateway reject a cancel or a replace as stuck | No. The gateway did not do that, and the guarantees now allow it. | **No.** It took the gateway's word, even for a hedge's or a leg's replace, which must wait. Those two fail a seed again, and `--fix` seeds 1 to 20 hold. Nothing checks that the obstacle was real or lasted 200 ms. `StuckCancelCheck` requires that the gateway lists its duty to cancel, by count, and sets it no deadline. |
+| The simulated operator settles no unsent order, and does not know which disk has stalled | No | Stricter. An excuse is gone. |
+| A change of an order whose ID may stand for two is not held to its terms | Yes. It bears the symbol and side of the order that was sent. | A little looser: none of its terms is compared, where two would have done. It takes a replica that has strayed. |
+| `EmitterCheck` counts a guest's orders in a split, and wants a lease that was received | Yes | Stricter |
+| `FakeFixMarket` says that a resting order rests | Yes. It called every order unknown. | Yes, for an honest venue. No seed now has a venue that denies an order which it has. |
+| `EarlyWritesTest` became `LostHolderTest` and stories against the state | No. The early writer is gone, but an upgrade still follows one. | **No.** Six stories were dropped. Five are told again, and pass. None passes through a connection or the FIX reader now, and none halts an unlogged replace. |
+| The marked tests of SETTLE and ST2 are deleted and unmarked | No | Yes, for this release's own orders. ST2's passes because nothing is written unlogged. **No test shows either bug for what a 0.4 node writes during an upgrade.** |
+| `FixClusterTest` waits for the lanes to acknowledge their reports | Yes. A handover's fence was on its way at that instant. | It allowed 20 s. It now allows 100 ms, and all 14 cases pass. |
+| `LogLeftToOneSiteTest` wants trading where it wanted a pause, and then makes room in the archive | Yes, about the pause | Stricter about trading. **Weaker about healing:** the rebuild alone used to mend the cluster. Without the added room the test now fails, so the known issue SE14 covers one more case. |
+| `LaneChangeScriptsTest` trades on until a profit is realized, for up to 10 s | Yes. That premise had held by chance. | Yes. Seeds and assertions are the same, and the faults begin afterwards. |
+| `FixMarketDataTest` shows a refill before a level falls off | No. A venue of fixed depth sends just those messages. So does one that shows its whole book, which was read wrongly. | **No.** The old story passed and is now marked as failing: the known issue DEPTH. One wrong book was traded for another. |
+| `HangGuard` and the mutants' runner limit CPU time, not wall time | Yes. They failed for want of a core. | Nearly. A wait inside a system call, and any mutant that blocks, now fail only at the job's limit of an hour. No hang passes. |
+| `TakeoverTest` runs at version 4; `OrdersTest`, `FallingBehindTest` and `WithdrawalTest` grant no new epoch | No. A withdrawal now keeps the epoch. | Stricter at version 4. These no longer tell of a withdrawal at version 3. |
+| `CancelScopeTest` spares a later leg | Yes | Yes. The old assertion is back for version 3. |
+| `SessionTest` splits the oversized message in two; `TradesTest` wipes an archive first | No | Yes. Each tells of the new behaviour as exactly. |
+| `HarnessTest` keeps the limit on value beside `maxPosition`; `AfterthoughtTest` runs its bust under the former rules | Yes. Both asserted a bug. | Stricter |
+| `BodyRoomTest` is in `RoomTest`; `KeptFormatsTest`, `StreamReaders`, `DenialRecordTest` and `LateStrategyTest` share their helpers | No | Yes. The assertions are the same. |
+| The mutant `LEG_BEHIND_ANY` is gone, `ADMIT_BEFORE_OPEN` drops a second guard, and others follow new text | No | Yes. `REPORT_TWICE` now breaks only the reading of version 4. |
+
+Two guarantees are weaker. A lost login holds a strategy that made a request within about 30 ms of the loss, where it was 5 ms, and F14 still says "a few milliseconds".
+Strategies may also wait when a log node is down and each site has lost a different worker, which before took a split. S18 does not name that exception.

@@ -15,6 +15,13 @@ class CancelScopeTest {
     assertThat(isQuote(order -> order.cause = Order.Cause.MANUAL)).isFalse();
   }
 
+  @Test
+  void belowVersion4AGatewayTakesALaterLegForAQuote() {
+    Order leg = new Order();
+    leg.linked = true;
+    assertThat(CancelScope.QUOTES.covers(leg)).isTrue();
+  }
+
   private static boolean isQuote(Consumer<Order> terms) {
     Order order = new Order();
     terms.accept(order);

@@ -458,7 +458,10 @@ class FixClusterTest {
             .isEqualTo(new Books(held.strategy, positionsAtVenue(held.strategy), 0, 0));
       }
       assertThat(market.restingOrders()).isZero();
-      await("every lane has acknowledged its reports", () -> status().keptReports() == 0);
+      if (status().keptReports() > 0) {
+        world.runFor(100 * MILLISECOND_NS); // A handover's fence may be on its way.
+      }
+      assertThat(status().keptReports()).as("reports that some lane has not acknowledged").isZero();
     }
 
     private Map<Integer, Long> positionsAtVenue(int strategy) {

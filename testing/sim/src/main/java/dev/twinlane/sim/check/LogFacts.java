@@ -243,7 +243,11 @@ public final class LogFacts {
     Order order = report.order;
     List<Long> root = List.of((long) order.strategy, order.rootId);
     if (report.type == Report.Type.REJECTED) {
-      boolean stuck = report.details.reason().startsWith("the gateway did not send it, since");
+      boolean mustWait =
+          order.kind != Order.Kind.CANCEL
+              && (order.linked || order.maxAgeNs == Order.NEVER_EXPIRES);
+      boolean stuck =
+          !mustWait && report.details.reason().startsWith("the gateway did not send it, since");
       events.count("change that stepped aside at the gateway", stuck ? 1 : 0);
       if (stuck && order.kind == Order.Kind.CANCEL) {
         stuckCancels.onRejected(order.strategy, order.rootId, report.sequence);
@@ -257,7 +261,6 @@ public final class LogFacts {
     }
   }
 
-  /** The operator has ended an intent that the venue never got. */
   /**
    * Returns whether the log showed a change's order as resting when it rejected that change, and
    * not for being stuck in the gateway's queue.
