@@ -18,6 +18,7 @@ final class SoleSite {
   private boolean apart;
   private boolean hasGuests;
   private long countAtNs;
+  private long oneLateSinceNs = Long.MAX_VALUE;
 
   SoleSite(TradingSide side, Site here, int lane, WorkerHealth health) {
     this.side = side;
@@ -42,6 +43,7 @@ final class SoleSite {
       side.withdraw(lane);
       hasGuests = false;
       countAtNs = 0;
+      oneLateSinceNs = Long.MAX_VALUE;
     } else if (apart && nowNs >= countAtNs) {
       long restNs = SlicedPass.restAfterNs(state.strategies().size());
       countAtNs = nowNs + Math.max(settings.renewalNs() / 2, restNs);
@@ -52,11 +54,16 @@ final class SoleSite {
   private void count(LaneState state, long nowNs) {
     int own = 0;
     int guests = 0;
+    boolean oneIsLate = false;
     for (StrategyRecord strategy : state.strategies()) {
       WorkerHealth.Vitals host = health.at(here, strategy.worker());
       WorkerHealth.Vitals twin = health.at(here.other(), strategy.worker());
       hasGuests |= twin.guest() && twin.fresh(nowNs);
       if (!state.barsEmitter(strategy)) {
+        oneIsLate |=
+            host.fresh(nowNs)
+                && twin.fresh(nowNs)
+                && isLate(strategy, host, nowNs) != isLate(strategy, twin, nowNs);
         boolean handedHere =
             state.drained(here.other(), strategy.worker())
                 && !state.drained(here, strategy.worker());
@@ -65,6 +72,7 @@ final class SoleSite {
             twin.guest() && runs(strategy, twin, nowNs) && fails(strategy, host, nowNs) ? 1 : 0;
       }
     }
+    oneLateSinceNs = oneIsLate ? Math.min(oneLateSinceNs, nowNs) : Long.MAX_VALUE;
     side.report(lane, new TradingSide.Claims(own, guests));
   }
 
@@ -77,11 +85,16 @@ final class SoleSite {
         && worker.heardTwiceSince(nowNs - settings.readyLagNs());
   }
 
-  /** Jitter alone can pass a tight age limit, and must not move every emitter. */
+  /** Lateness must last, since twins do not recover from a common stall at the same moment. */
   private boolean fails(StrategyRecord strategy, WorkerHealth.Vitals worker, long nowNs) {
     return worker.holder() == 0
         || nowNs - worker.heardNs() >= 2 * settings.readyLagNs()
         || !worker.latest().ready(strategy.number())
-        || (worker.tooLateFor(strategy) && !worker.ready(strategy.number(), nowNs));
+        || (isLate(strategy, worker, nowNs) && oneLateSinceNs <= nowNs - settings.readyLagNs());
+  }
+
+  /** Jitter alone can pass a tight age limit, and must not move every emitter. */
+  private static boolean isLate(StrategyRecord strategy, WorkerHealth.Vitals worker, long nowNs) {
+    return worker.tooLateFor(strategy) && !worker.ready(strategy.number(), nowNs);
   }
 }
