@@ -549,3 +549,5 @@ From the diffs since `98c6137b`, by a model that wrote none of them. It ran only
 
 Two guarantees are weaker. A lost login holds a strategy that made a request within about 30 ms of the loss, where it was 5 ms, and F14 still says "a few milliseconds".
 Strategies may also wait when a log node is down and each site has lost a different worker, which before took a split. S18 does not name that exception.
+
+One later change had no review: `PlacementTest`'s proxy passes on a call with no arguments, where it threw. No assertion changed.

@@ -500,4 +500,5 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [WB9: An old filter hid cancelled intents](wb9-old-filter-hides-rows.md)
 - [WB10: Parts of the dashboard could not be seen](wb10-parts-out-of-sight.md)
 - [WB11: The dashboard refused plain input, and did not say why](wb11-forms-refuse-plain-input.md)
+- [What CI found in the fixes of guests and of queues](what-ci-found-in-the-fixes-of-guests.md)
 - [Z15: A poller of exports missed intents that were cancelled unsent](z15-poller-misses-cancelled-intents.md)
