@@ -22,7 +22,7 @@ under two groups. The new build was `f74b4232`. In the mixed states, commands of
 |---|---|---|
 | Simulated, left on 0.4.0 | Upgrade, a log node killed while mixed, finalize, a split and a change of lanes | Of 13,024 requests none was lost, repeated or reordered. Positions were the exchange's, and both builds replayed to the same hashes. |
 | FIX, with over 21,000 fills | Upgrade, each log node killed while mixed, splits, changes of lanes, busts of old fills, every node back to 0.4.0, a second upgrade, and finalize | Of 14,016 requests none was lost, repeated or reordered, and positions were the venue's. |
-| FIX, with an ITCH feed | Upgrade, a log node killed while mixed, and finalize | The same for 3,790 requests. The run counts as failed, since one `groups` found no leader in lane 0. That was not traced. |
+| FIX, with an ITCH feed | Upgrade, a log node killed while mixed, and finalize | The same for 3,790 requests. The run counts as failed, since one `groups` found no leader in lane 0. That was probably [a handover](bugs/groups-met-a-handover.md). |
 
 The FIX runs had the later builds `c2ea4a32` and `c389fce8`. A first try of each was cut off before its verdict.
 

@@ -331,6 +331,7 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [GD5: a backtest lost quotes that were repeated all night](gd5-a-backtest-lost-unchanged-quotes.md)
 - [GD6: with negative prices, a stub quote moved the mark](gd6-negative-prices-marked-a-stub-quote.md)
 - [GD7: An error printed a secret](gd7-secret-in-an-error.md)
+- [`groups` failed now and then in a sound cluster](groups-met-a-handover.md)
 - [GW1: A replace opened a filled order again, unseen](gw1-replace-reopens-filled-order.md)
 - [GW2: A replace that ended its order had no outcome](gw2-replace-answered-by-cancel.md)
 - [GW3: Cancels met a throttle that no setting names](gw3-own-cancel-refused-once.md)

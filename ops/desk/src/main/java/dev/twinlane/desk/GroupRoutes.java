@@ -24,11 +24,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Limits over groups of strategies: how much of each is used, and the actions on one group. */
 public record GroupRoutes(Desk desk) {
+  private static final Duration HANDOVER_WAIT = Duration.ofSeconds(1);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_BODY_BYTES = 1 << 20;
 
@@ -73,6 +75,17 @@ public record GroupRoutes(Desk desk) {
   }
 
   private GroupStanding standing() throws IOException {
+    GroupStanding standing = readOnce();
+    // A lane may have changed leaders between the survey and the question.
+    long endNs = System.nanoTime() + HANDOVER_WAIT.toNanos();
+    while (!standing.isLed() && System.nanoTime() < endNs) {
+      LockSupport.parkNanos(HANDOVER_WAIT.toNanos() / 20);
+      standing = readOnce();
+    }
+    return standing;
+  }
+
+  private GroupStanding readOnce() throws IOException {
     return GroupStanding.read(desk.operator(), desk.survey(), READ_TIMEOUT);
   }
 

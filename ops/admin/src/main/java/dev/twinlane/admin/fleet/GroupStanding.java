@@ -124,6 +124,10 @@ public final class GroupStanding {
     PolicyCheck.requireSeen(policy, deciding().policyAt() <= seen.position(LimitEntry.Policy.LANE));
   }
 
+  public boolean isLed() {
+    return lanes.stream().allMatch(LimitMessage.View::leads);
+  }
+
   /** Says where the figures may be out of date. */
   public List<String> gaps() {
     return Stream.concat(
