@@ -273,6 +273,7 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 
 ## Bugs of release 0.4.0, and of their fixes
 
+- [A command printed a stack trace as it exited](a-trace-as-a-command-exits.md)
 - [BK1: A stopped group could not close its hedged books](bk1-stopped-group-cannot-close.md)
 - [BK2: A repeated flatten said "is flat" with shares held](bk2-repeated-flatten-says-flat.md)
 - [BK3: A flatten under a cancel's key said "is flat"](bk3-flatten-with-a-cancels-key.md)

@@ -132,8 +132,15 @@ public final class Watchdog {
     Thread thread =
         new Thread(
             () -> {
-              OwnCores.leave();
-              Affinity.wakeThisThreadGently();
+              try {
+                OwnCores.leave();
+                Affinity.wakeThisThreadGently();
+              } catch (ExceptionInInitializerError e) {
+                // JNA cannot load while a short command is already exiting.
+                if (!(e.getCause() instanceof IllegalStateException)) {
+                  throw e;
+                }
+              }
               work.run();
             },
             "watched calls");
