@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.twinlane.api.LongMap;
 import dev.twinlane.api.Ring;
 import dev.twinlane.api.StateShape;
+import dev.twinlane.fakes.KnownBug;
 import dev.twinlane.state.Memory;
 import java.math.BigInteger;
 import java.util.List;
@@ -136,9 +137,12 @@ class ResizeTest {
   }
 
   @Test
-  @ExpectedToFail("COPY: a smaller capacity for a large map stops both twins")
+  @ExpectedToFail(
+      value = "COPY: a smaller capacity for a large map stops both twins",
+      withExceptions = KnownBug.class)
   void smallerMapIsNotWaitedFor() {
-    assertNotWaitedFor(map(5_000, 3_000), 4_000);
+    KnownBug.shows(
+        "the hash of what the change wrote", () -> assertNotWaitedFor(map(5_000, 3_000), 4_000));
   }
 
   @Test
@@ -154,8 +158,9 @@ class ResizeTest {
     Piece place = Piece.of(old.state.shape().kind(), capacity, Memory.padded(1));
     Memory resized = old.resizedLike(place).memory;
     try {
-      assertThat(resized.hashOfWrites()).as("the hash of what the change wrote").isZero();
+      long written = resized.hashOfWrites();
       assertThat(resized.hash()).isNotZero();
+      assertThat(written).as("the hash of what the change wrote").isZero();
     } finally {
       List.of(resized, place.memory, old.memory).forEach(Memory::free);
     }

@@ -44,10 +44,12 @@ final class FakeBackground implements Background {
       return;
     }
     long syncsBefore = node.syncs();
+    long spentBeforeNs = world.spentNs();
     node.execute(run);
     long syncs = node.syncs() - syncsBefore;
     long typicalNs = stepNs() + node.syncNs() * syncs;
-    world.after(world.vary(typicalNs) + node.syncExtraNs() * syncs, finish);
+    long extraNs = node.syncExtraNs() * syncs + world.spentNs() - spentBeforeNs;
+    world.after(world.vary(typicalNs) + extraNs, finish);
   }
 
   private long stepNs() {

@@ -137,7 +137,7 @@ public final class World {
     }
   }
 
-  /** Says that the code now running would take so long. A job on a pool's thread then does. */
+  /** Says that the code now running would take so long. A job on another thread then does. */
   public void spend(long durationNs) {
     spentNs += durationNs;
   }

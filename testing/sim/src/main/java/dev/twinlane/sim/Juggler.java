@@ -42,6 +42,7 @@ public final class Juggler implements Strategy {
   private String bug = "";
   private boolean hasty;
   private Runnable machine = () -> {};
+  private Runnable conversion = () -> {};
   private Consumer<String> listener = id -> {};
 
   /** Tells the simulator of each signal that it has heard to the end. */
@@ -53,6 +54,12 @@ public final class Juggler implements Strategy {
   /** Lets the simulator strike in the middle of a callback. */
   public Juggler afterEachOrder(Runnable blow) {
     machine = blow;
+    return this;
+  }
+
+  /** Lets the simulator make an upgrade take time. */
+  public Juggler inEachUpgrade(Runnable work) {
+    conversion = work;
     return this;
   }
 
@@ -71,6 +78,7 @@ public final class Juggler implements Strategy {
   @Override
   public void onUpgrade(Context context, OldState old) {
     draw(context.openOrderCount(), 1);
+    conversion.run();
     fail("upgrade");
     onOpen(context);
   }

@@ -17,6 +17,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.twinlane.admin.health.WitnessRoom;
 import dev.twinlane.fakes.FakeDisk;
 import dev.twinlane.fakes.FakeVolume;
+import dev.twinlane.fakes.KnownBug;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.StatusMessage;
@@ -156,7 +157,9 @@ class ArchiveRoomScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("SE14: a site with no room for its backlog or for copies waits for an operator")
+  @ExpectedToFail(
+      value = "SE14: a site with no room for its backlog or for copies waits for an operator",
+      withExceptions = KnownBug.class)
   void siteWithNoRoomForCopiesCatchesUpByItself() {
     Script script = onSmallDisks(setting(1));
     script.node(SOUTH_LOG).data().setCapacityBytes(1L << 30);
@@ -166,11 +169,14 @@ class ArchiveRoomScriptsTest {
     script.network.cut(Script.NORTH_WORKER, SOUTH_LOG);
     script.runMs(15_000 + 20_000);
 
-    assertNorthIsLevel(script);
+    assertThat(ordersIn(script, 2000)).isGreaterThan(100);
+    assertThat(script.lane(NORTH_LOG).retention().unrestorable()).isEmpty();
+    KnownBug.shows("North's last position", () -> assertNorthIsLevel(script));
   }
 
   private static void assertNorthIsLevel(Script script) {
     assertThat(script.lane(NORTH_LOG).member().lastPosition())
+        .as("North's last position")
         .isGreaterThan(script.lane(SOUTH_LOG).member().lastPosition() - 1000);
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.twinlane.engine.artifact.ArtifactFinder;
 import dev.twinlane.engine.sandbox.StrategyCode;
 import dev.twinlane.fakes.FakeNode;
+import dev.twinlane.fakes.KnownBug;
 import dev.twinlane.fakes.World;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
@@ -89,18 +90,22 @@ class ChangeScriptsTest {
     assertThat(script.count("cancelled")).isZero();
   }
 
-  /** Holding the background threads for a second stands in for code that converts a large state. */
   @Test
-  @ExpectedToFail("COPY: a long onUpgrade stops both twins")
+  @ExpectedToFail(
+      value = "COPY: a long onUpgrade stops both twins",
+      withExceptions = KnownBug.class)
   void changeThatTakesLongToMakeCancelsNothing() {
     Script script = new Script(Setting.northTrades(1));
-    WORKERS.forEach(worker -> script.node(worker).stallDisk(true));
-    script.command(script.change(draft -> draft.stateBytes += 4096));
-    script.runMs(1000);
-    WORKERS.forEach(worker -> script.node(worker).stallDisk(false));
-    script.runMs(1000);
+    script.stage.checks.replicas().slowUpgrades(World.SECOND_NS);
+    byte[] jar = {2};
+    script.submit(
+        script.change(draft -> draft.jarHash = StrategyCode.hash(jar)),
+        new Operator.Files(List.of(jar), List.of()));
+    script.runMs(2000);
+    script.finish();
 
-    assertThat(script.count("cancelled")).isZero();
+    assertThat(script.count("slow upgrade")).as("at both sites").isGreaterThanOrEqualTo(2);
+    KnownBug.costs("expired intents", script.count("cancelled"), 60);
   }
 
   @Seeds

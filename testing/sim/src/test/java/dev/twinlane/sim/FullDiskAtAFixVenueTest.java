@@ -4,6 +4,7 @@ import static dev.twinlane.fakes.World.MILLISECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.fakes.FakeVolume;
+import dev.twinlane.fakes.KnownBug;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.Entry;
 import org.junit.jupiter.api.Test;
@@ -12,18 +13,28 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** North's small data disk stays nearly full of its own log. */
 class FullDiskAtAFixVenueTest {
   @Test
-  @ExpectedToFail("intents expire while one site's data disk fills")
+  @ExpectedToFail(
+      value = "FULL: intents expire while one site's data disk fills",
+      withExceptions = KnownBug.class)
   void soundSiteTradesOn() {
-    tradesOn(false);
+    Script script = fillNorthsDisk(false);
+    assertTrading(script);
+    KnownBug.costs("expired intents", script.count("cancelled"), 70);
   }
 
   @Test
-  @ExpectedToFail("trading stops for seconds while one site's data disk fills")
+  @ExpectedToFail(
+      value = "FULL: trading stops for seconds while one site's data disk fills",
+      withExceptions = KnownBug.class)
   void soundSiteTradesOnThoughItIsInMaintenance() {
-    tradesOn(true);
+    Script script = fillNorthsDisk(true);
+    script.node(Script.NORTH_LOG).data().setCapacityBytes(1L << 30);
+    script.runMs(3000);
+    assertTrading(script);
+    KnownBug.costs("expired intents", script.count("cancelled"), 150);
   }
 
-  private static void tradesOn(boolean inMaintenance) {
+  private static Script fillNorthsDisk(boolean inMaintenance) {
     Script script = new Script(Setting.longDay(1, true));
     if (inMaintenance) {
       script.command(new Entry.Maintenance(Site.SOUTH, 0, true, "ann"));
@@ -34,8 +45,10 @@ class FullDiskAtAFixVenueTest {
       disk.setCapacityBytes(disk.usedBytes() * 21 / 20);
       script.runMs(50);
     }
+    return script;
+  }
 
+  private static void assertTrading(Script script) {
     assertThat(script.tap.sentSince(script.nowNs() - 500 * MILLISECOND_NS)).isNotEmpty();
-    assertThat(script.count("cancelled")).isZero();
   }
 }

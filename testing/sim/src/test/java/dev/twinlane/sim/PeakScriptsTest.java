@@ -12,6 +12,7 @@ import dev.twinlane.admin.health.Alert;
 import dev.twinlane.admin.health.AlertKind;
 import dev.twinlane.admin.health.Health;
 import dev.twinlane.admin.health.StrategyState;
+import dev.twinlane.fakes.KnownBug;
 import dev.twinlane.io.Names;
 import dev.twinlane.market.MarketConfig;
 import dev.twinlane.wire.Order;
@@ -80,12 +81,14 @@ class PeakScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("EM24: a lane that is late with no peak tries its other site again every 8 s")
+  @ExpectedToFail(
+      value = "EM24: a lane that is late with no peak tries its other site again every 8 s",
+      withExceptions = KnownBug.class)
   void laneThatMakesEitherLeaderLateStaysWhereItIs() {
     Script script = overloaded(1);
     long term = term(script);
     delayOnlyTheLeadersFeed(script, 10_000);
-    assertThat(term(script)).isEqualTo(term);
+    KnownBug.costs("handovers", term(script) - term, 2);
   }
 
   /** With no peak to explain it, only a trial at South shows whether North alone is late. */

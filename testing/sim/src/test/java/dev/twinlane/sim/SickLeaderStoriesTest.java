@@ -6,6 +6,7 @@ import static dev.twinlane.sim.Script.NORTH_LOG;
 import static dev.twinlane.sim.Script.SOUTH_LOG;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.fakes.KnownBug;
 import dev.twinlane.io.Names;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,7 +18,11 @@ class SickLeaderStoriesTest {
   @ParameterizedTest
   @CsvSource({"1, 40", "2, 40", "3, 40"})
   void noIntentExpiresWhenEachSitesDiskStallsInASplit(long seed, long timeoutMs) {
-    Script script = script(seed, timeoutMs);
+    assertThat(expiredBehindEachSitesDiskInASplit(script(seed, timeoutMs))).isZero();
+  }
+
+  private static int expiredBehindEachSitesDiskInASplit(Script script) {
+    int total = 0;
     script.network.cut(NORTH_LOG, SOUTH_LOG);
     for (int stall = 0; stall < 2; stall++) {
       script.runMs(4000);
@@ -28,14 +33,17 @@ class SickLeaderStoriesTest {
       script.node(chosen).stallDisk(false);
       script.runMs(1500);
 
-      assertThat(expired(script) - expired).as("expired behind %s", chosen).isZero();
+      total += expired(script) - expired;
     }
+    return total;
   }
 
   @Test
-  @ExpectedToFail("FAR: the witness waits three timeouts, and the next leader one more")
+  @ExpectedToFail(
+      value = "FAR: the witness waits three timeouts, and the next leader one more",
+      withExceptions = KnownBug.class)
   void noIntentExpiresWhenADiskStallsInASplitWithALongTimeout() {
-    noIntentExpiresWhenEachSitesDiskStallsInASplit(1, 200);
+    KnownBug.costs("expired intents", expiredBehindEachSitesDiskInASplit(script(1, 200)), 280);
   }
 
   @ParameterizedTest

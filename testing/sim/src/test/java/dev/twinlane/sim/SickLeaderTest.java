@@ -6,6 +6,7 @@ import static dev.twinlane.sim.Script.NORTH_WORKER;
 import static dev.twinlane.sim.Script.SOUTH_LOG;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.fakes.KnownBug;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import java.util.List;
@@ -19,19 +20,25 @@ class SickLeaderTest {
   @ParameterizedTest
   @ValueSource(longs = {2, 20})
   void noIntentExpiresWhenTheChosenSitesDiskStalls(long witnessMs) {
+    assertThat(expiredBehindTheChosenSitesDisk(witnessMs)).isZero();
+  }
+
+  private static int expiredBehindTheChosenSitesDisk(long witnessMs) {
     Script script = northLeads(witnessMs);
     script.network.cut(NORTH_LOG, SOUTH_LOG);
     script.runMs(1000);
 
     script.node(NORTH_LOG).stallDisk(true);
 
-    assertSouthTakesOverInTime(script);
+    return expiredInSouthsTakeover(script);
   }
 
   @Test
-  @ExpectedToFail("FAR: the witness's patience and five round trips to it outlast the age limit")
+  @ExpectedToFail(
+      value = "FAR: the witness's patience and five round trips to it outlast the age limit",
+      withExceptions = KnownBug.class)
   void noIntentExpiresWhenTheChosenSitesDiskStallsAndTheWitnessIsFar() {
-    noIntentExpiresWhenTheChosenSitesDiskStalls(50);
+    KnownBug.costs("expired intents", expiredBehindTheChosenSitesDisk(50), 30);
   }
 
   @ParameterizedTest
@@ -42,7 +49,7 @@ class SickLeaderTest {
     script.network.cutOneWay(SOUTH_LOG, NORTH_LOG);
     script.network.cutOneWay(Names.WITNESS, NORTH_LOG);
 
-    assertSouthTakesOverInTime(script);
+    assertThat(expiredInSouthsTakeover(script)).isZero();
   }
 
   @ParameterizedTest
@@ -55,17 +62,19 @@ class SickLeaderTest {
       script.network.cutOneWay(from, NORTH_WORKER);
     }
 
-    assertSouthTakesOverInTime(script);
+    assertThat(expiredInSouthsTakeover(script)).isZero();
   }
 
   @Test
-  @ExpectedToFail("SR10: a takeover takes three round trips to the witness")
+  @ExpectedToFail(
+      value = "SR10: a takeover takes three round trips to the witness",
+      withExceptions = KnownBug.class)
   void noIntentExpiresWhenASiteIsLostAndTheWitnessIsVeryFar() {
     Script script = northLeads(250);
 
     script.powerOff(10_000, NORTH_LOG, NORTH_WORKER);
 
-    assertSouthTakesOverInTime(script);
+    KnownBug.costs("expired intents", expiredInSouthsTakeover(script), 150);
   }
 
   private static Script northLeads(long witnessMs) {
@@ -81,9 +90,9 @@ class SickLeaderTest {
     return script;
   }
 
-  private static void assertSouthTakesOverInTime(Script script) {
+  private static int expiredInSouthsTakeover(Script script) {
     script.runMs(1500);
     script.awaitTradingFrom(Site.SOUTH);
-    assertThat(script.stage.checks.orders().waits().cancelled()).isZero();
+    return script.stage.checks.orders().waits().cancelled();
   }
 }

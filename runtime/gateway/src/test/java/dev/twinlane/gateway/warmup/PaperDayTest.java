@@ -2,7 +2,9 @@ package dev.twinlane.gateway.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.fakes.KnownBug;
 import dev.twinlane.gateway.serve.WorkerLinks;
+import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.Sequences;
 import java.io.File;
@@ -34,7 +36,9 @@ class PaperDayTest {
   }
 
   @Test
-  @ExpectedToFail("K406: the warm-up leaves part of an order's path cold")
+  @ExpectedToFail(
+      value = "K406: the warm-up leaves part of an order's path cold",
+      withExceptions = KnownBug.class)
   void theWarmupLoadsTheCodeThatTakesAWorkersOrders() throws Exception {
     try (FreshClasses fresh = new FreshClasses()) {
       LongSupplier clock = System::nanoTime;
@@ -42,7 +46,9 @@ class PaperDayTest {
           .loadClass(Warmup.class.getName())
           .getMethod("run", LongSupplier.class)
           .invoke(null, clock);
-      assertThat(fresh.hasLoaded(WorkerLinks.class)).isTrue();
+      assertThat(fresh.hasLoaded(GatewayState.class)).isTrue();
+      KnownBug.shows(
+          "true but was false", () -> assertThat(fresh.hasLoaded(WorkerLinks.class)).isTrue());
     }
   }
 

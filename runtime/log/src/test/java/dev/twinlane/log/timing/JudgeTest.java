@@ -2,6 +2,7 @@ package dev.twinlane.log.timing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.fakes.KnownBug;
 import dev.twinlane.io.MoveReason;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -111,10 +112,18 @@ class JudgeTest {
   }
 
   @Test
-  @ExpectedToFail("PR8: in a peak, a site that turns late by itself keeps a lane that has bounced")
+  @ExpectedToFail(
+      value = "PR8: in a peak, a site that turns late by itself keeps a lane that has bounced",
+      withExceptions = KnownBug.class)
   void laneThatHasBouncedInAPeakLeavesASiteThatAloneIsLateFromThenOn() {
     swollen = true;
-    laneThatHasBouncedTwiceLeavesASiteThatAloneIsLateFromThenOn();
+    assertThat(overload(400, 4000)).as("bounces").isEqualTo(3);
+    run(800, USUAL_MS, 500);
+    boolean leftInThePeak = moved;
+    swollen = false;
+    run(800, USUAL_MS, 8100);
+    assertThat(moved).as("after the peak").isTrue();
+    KnownBug.shows("true but was false", () -> assertThat(leftInThePeak).isTrue());
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.twinlane.engine.Ledger;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.engine.ReplicaFields;
+import dev.twinlane.fakes.KnownBug;
 import dev.twinlane.fakes.Observer;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Names;
@@ -140,14 +141,16 @@ class WrongStateTest {
   /** Both runs read the same wrong value, as they would of a parameter or a tick in a queue. */
   @Test
   @ExpectedToFail(
-      "ST1: a flip that stays on the heap strikes both runs, so a wrong order can leave")
+      value = "ST1: a flip that stays on the heap strikes both runs, so a wrong order can leave",
+      withExceptions = KnownBug.class)
   void lastingFlipInAStrategysFieldSendsNoWrongOrder() {
     beginUnderTheLatestRules();
     rig.quantity = () -> 100;
     rig.tick(1, 0);
     rig.quantity = () -> 100 ^ 1024;
     rig.tick(1, 0);
-    assertThat(rig.sentQuantities).containsOnly(100L);
+    KnownBug.shows(
+        "[100L, 1124L] to contain only", () -> assertThat(rig.sentQuantities).containsOnly(100L));
   }
 
   @ParameterizedTest

@@ -72,6 +72,8 @@ public final class ReplicaCheck {
   /** The workers' lanes in which the next callback finds the heap full. */
   private final Set<String> heapsToFill = new HashSet<>();
 
+  private long upgradeNs;
+
   ReplicaCheck(World world, Events events, OrderCheck orders, LogFacts facts) {
     this.world = world;
     this.facts = facts;
@@ -101,6 +103,11 @@ public final class ReplicaCheck {
   /** Makes each of a replica's entries take so long. Zero restores its speed. */
   public void slow(Site site, int strategy, long entryNs) {
     slowings.compute(List.of(site, strategy), (key, former) -> entryNs == 0 ? null : entryNs);
+  }
+
+  /** Makes each juggler's {@code onUpgrade} take so long. */
+  public void slowUpgrades(long durationNs) {
+    upgradeNs = durationNs;
   }
 
   /** Has a site's workers lack the memory to load or change a replica, or have it again. */
@@ -235,6 +242,11 @@ public final class ReplicaCheck {
     return code instanceof Juggler juggler
         ? juggler
             .afterEachSignal(facts.signals()::onHeard)
+            .inEachUpgrade(
+                () -> {
+                  events.count("slow upgrade", Long.signum(upgradeNs));
+                  world.spend(upgradeNs);
+                })
             .afterEachOrder(
                 () -> {
                   if (heapsToFill.remove(endpoint)) {
