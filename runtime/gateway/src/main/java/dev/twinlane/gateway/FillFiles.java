@@ -17,9 +17,8 @@ import java.util.zip.CRC32C;
 
 /** The files of {@link OldFills}. Its calls block, so only jobs use it. */
 final class FillFiles {
-  private static final String PREFIX = "old-fills-";
+
   private static final long FILE_BYTES = 64 << 20;
-  private static final long MOST_BYTES = 32 * FILE_BYTES;
 
   /** A chunk starts with its length and its checksum. */
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
@@ -27,6 +26,7 @@ final class FillFiles {
   private static final Codec<Chunk> CODEC = Codec.of(Chunk.class);
 
   private final Disk disk;
+  private final Kind kind;
 
   /** Each life starts a file of its own, so none writes behind a torn chunk. */
   private String current = "";
@@ -40,13 +40,32 @@ final class FillFiles {
    */
   record Chunk(List<BookedFill> fills, @Since(2) Optional<FillSearch.Place> start) {}
 
-  FillFiles(Disk disk) {
+  /** Orders far outnumber fills, and must not displace them. */
+  enum Kind {
+    FILLS("old-fills-", 32),
+    ORDERS("old-orders-", 16);
+
+    private final String prefix;
+    private final int mostFiles;
+
+    Kind(String prefix, int mostFiles) {
+      this.prefix = prefix;
+      this.mostFiles = mostFiles;
+    }
+
+    boolean has(String id) {
+      return BookedFill.namesAnOrder(id) == (this == ORDERS);
+    }
+  }
+
+  FillFiles(Disk disk, Kind kind) {
+    this.kind = kind;
     this.disk = disk;
   }
 
   List<String> newestFirst() throws IOException {
     return disk.list().stream()
-        .filter(name -> name.matches(PREFIX + "\\d{9}"))
+        .filter(name -> name.matches(kind.prefix + "\\d{9}"))
         .sorted(Comparator.reverseOrder())
         .toList();
   }
@@ -79,12 +98,12 @@ final class FillFiles {
       try (DiskFile file = disk.open(name)) {
         bytes += file.size();
       }
-      if (bytes > MOST_BYTES) {
+      if (bytes > kind.mostFiles * FILE_BYTES) {
         disk.delete(name);
       }
     }
-    int last = names.isEmpty() ? 0 : Integer.parseInt(names.get(0).substring(PREFIX.length()));
-    current = String.format(Locale.ROOT, "%s%09d", PREFIX, last + 1);
+    int last = names.isEmpty() ? 0 : Integer.parseInt(names.get(0).substring(kind.prefix.length()));
+    current = String.format(Locale.ROOT, "%s%09d", kind.prefix, last + 1);
     writtenBytes = 0;
   }
 

@@ -40,6 +40,7 @@ public final class Gateway implements Agent {
   private final List<Schedule> schedules;
   private final List<LoginHolder> holders = new ArrayList<>();
   private final OldFills oldFills;
+  private final OldFills oldOrders;
   private final WorkerLinks workers;
   private final FeedServer feed;
   private final ReportServer reports;
@@ -66,7 +67,8 @@ public final class Gateway implements Agent {
               environment, venue, passwords, replica::state, clock, schedule, replica.proposer());
       holders.add(new LoginHolder(context, site, usualLeader));
     }
-    oldFills = new OldFills(environment, replica.proposer());
+    oldFills = new OldFills(environment, replica.proposer(), FillFiles.Kind.FILLS);
+    oldOrders = new OldFills(environment, replica.proposer(), FillFiles.Kind.ORDERS);
     workers = new WorkerLinks(replica, clock, venues);
     feed = new FeedServer(replica, topology, clock);
     reports = new ReportServer(replica, topology);
@@ -98,6 +100,7 @@ public final class Gateway implements Agent {
     }
     deadlineNs = Math.min(deadlineNs, Math.min(feed.poll(nowNs), reports.poll(nowNs)));
     oldFills.poll(replica.state(), nowNs);
+    oldOrders.poll(replica.state(), nowNs);
     return Math.min(deadlineNs, replica.flush(nowNs));
   }
 
@@ -128,10 +131,12 @@ public final class Gateway implements Agent {
     @Override
     public void onForgotten(BookedFill fill, Optional<FillSearch.Place> place) {
       oldFills.add(fill, place);
+      oldOrders.add(fill, place);
     }
 
     @Override
     public BooleanSupplier keepForgottenFills() {
+      oldOrders.flush(); // No position depends on these, so no summary waits for them.
       return oldFills.flush();
     }
 

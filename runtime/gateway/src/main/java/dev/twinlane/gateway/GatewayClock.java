@@ -47,6 +47,11 @@ public final class GatewayClock {
   /** A pulse names a time up to this far ahead of its site's clock. */
   private static final long PULSE_LEAD_NS = 25_000_000L;
 
+  /** A reading that may have waited for longer shows nothing. */
+  private static final long OLDEST_READING_NS = 3_000_000_000L;
+
+  private static final long LONGEST_SUSPENSION_NS = 86_400_000_000_000L;
+
   private final Environment environment;
 
   // Each is added to the monotonic clock. The steady one leaves out jumps and pulls.
@@ -62,6 +67,12 @@ public final class GatewayClock {
   private long suspectedOffsetNs;
   private long doubtEndsNs = Long.MIN_VALUE;
   private long jumpedNs;
+
+  /** The highest offset that this clock has had of late. */
+  private long highestOffsetNs;
+
+  /** Whether the doubt is that another's time has leapt ahead, and the wall clock has not. */
+  private boolean overtaken;
 
   // The highest offsets that the venue's times have shown, in the present span and the one before.
   private long venueOffsetNs = Long.MAX_VALUE;
@@ -103,6 +114,15 @@ public final class GatewayClock {
     return nowNs < doubtEndsNs ? Math.max(0, suspectedOffsetNs - offsetNs) : 0;
   }
 
+  /** Like {@link #doubtNs}, and counts a suspension that may have stopped the wall clock too. */
+  public long mostSlowNs() {
+    return doubtNs() + (overtaken && environment.nowNs() < doubtEndsNs ? LONGEST_SUSPENSION_NS : 0);
+  }
+
+  public boolean hasHeardNobodyInDoubt() {
+    return environment.nowNs() + DOUBT_NS < doubtEndsNs;
+  }
+
   /** Returns whether others may go by it. */
   public boolean isSure() {
     return isSet() && doubtNs() <= 2 * JUMP_NS;
@@ -121,16 +141,17 @@ public final class GatewayClock {
   /**
    * Hears what another clock has just read.
    *
+   * @param ageNs how long ago that may have been, as when this process was paused
    * @param decisive whether that is the venue's, or one that is set, and so outweighs the wall
    *     clock
    */
-  public void onReading(long theirNs, boolean decisive) {
-    if (source == Source.WALL_CLOCK) {
+  public void onReading(long theirNs, long ageNs, boolean decisive) {
+    if (source == Source.WALL_CLOCK || ageNs > OLDEST_READING_NS) {
       return;
     }
     long wallNs = environment.wallClockNs();
     long aheadNs = wallNs - theirNs;
-    if (Math.abs(aheadNs) <= AGREEMENT_NS) {
+    if (aheadNs >= -AGREEMENT_NS && aheadNs <= Math.max(AGREEMENT_NS, ageNs)) {
       set(wallNs, Source.WALL_CLOCK);
     } else if (source == Source.NONE && decisive) {
       set(theirNs, Source.ANOTHER_CLOCK);
@@ -143,8 +164,9 @@ public final class GatewayClock {
   }
 
   private void set(long presentNs, Source by) {
-    source = by;
+    highestOffsetNs = presentNs - environment.nowNs();
     onReached(presentNs);
+    source = by;
     steadyOffsetNs = presentNs - environment.nowNs();
   }
 
@@ -153,7 +175,21 @@ public final class GatewayClock {
     if (reachedNs > timeNs()) {
       lastNs = reachedNs;
       offsetNs = reachedNs - environment.nowNs();
+      if (isSet()
+          && offsetNs > highestOffsetNs + SLACK_NS
+          && reachedNs > environment.wallClockNs() + SLACK_NS) {
+        doubt(environment.nowNs(), 0);
+        overtaken = true;
+      }
+      highestOffsetNs = Math.max(highestOffsetNs, offsetNs);
     }
+  }
+
+  private void doubt(long nowNs, long jumpNs) {
+    overtaken &= nowNs < doubtEndsNs;
+    suspectedOffsetNs = (nowNs < doubtEndsNs ? suspectedOffsetNs : offsetNs) + jumpNs;
+    doubtEndsNs = nowNs + LONGEST_DOUBT_NS;
+    jumpedNs = nowNs;
   }
 
   /**
@@ -164,10 +200,15 @@ public final class GatewayClock {
    */
   public void onPulse(long notBeyondNs, long madeAfterNs) {
     onHeard();
-    if (Math.abs(notBeyondNs - timeNs()) < Math.min(doubtNs() / 2, PULSE_LEAD_NS)
+    if (Math.abs(notBeyondNs - timeNs()) < Math.min(mostSlowNs() / 2, PULSE_LEAD_NS)
         && madeAfterNs >= jumpedNs) {
       doubtEndsNs = Long.MIN_VALUE;
     }
+  }
+
+  /** The venue has told its time in answer to a question, which settles any doubt before that. */
+  public void onAnswer(long askedNs) {
+    doubtEndsNs = askedNs >= jumpedNs ? Long.MIN_VALUE : doubtEndsNs;
   }
 
   /** Notes that a way is open. What it reads on waking has waited in a socket, and shows none. */
@@ -226,9 +267,7 @@ public final class GatewayClock {
       environment.note(
           "the wall clock jumped by " + movedNs / 1_000_000 + " ms, which the gateway ignores");
       if (movedNs > 0) {
-        suspectedOffsetNs = (nowNs < doubtEndsNs ? suspectedOffsetNs : offsetNs) + movedNs;
-        doubtEndsNs = nowNs + LONGEST_DOUBT_NS;
-        jumpedNs = nowNs;
+        doubt(nowNs, movedNs);
       }
     }
     if (Math.abs(measuredNs - offsetNs) <= AGREEMENT_NS) {
@@ -236,6 +275,7 @@ public final class GatewayClock {
       steadyOffsetNs = Math.max(steadyOffsetNs, Math.min(offsetNs, measuredNs));
     }
     wallOffsetNs = measuredNs;
+    highestOffsetNs = Math.max(offsetNs, highestOffsetNs - elapsedNs / DECAY);
     sampledNs = nowNs;
     offsetNs -= Math.max(0, Math.min(offsetNs - steadyOffsetNs, elapsedNs / DECAY));
     if (isSet() && nowNs < spanEndsNs + SUPPORT_NS) {

@@ -61,9 +61,15 @@ public sealed interface GatewayControl {
    * with its status, it writes none of that.
    *
    * @param cancels which resting orders it cancels too, though no worker may be left to ask
+   * @param asOfNs see {@link dev.twinlane.wire.VenueMessage.CancelAll#asOfNs}
    */
   @Tag(25)
-  record Recall(String strategy, CancelScope cancels) implements GatewayControl {}
+  record Recall(String strategy, CancelScope cancels, @Since(2) long asOfNs)
+      implements GatewayControl {
+    public Recall(String strategy, CancelScope cancels) {
+      this(strategy, cancels, 0);
+    }
+  }
 
   /**
    * The request had no effect, unless {@code mayRetry}: then ask again, here or at the other site.

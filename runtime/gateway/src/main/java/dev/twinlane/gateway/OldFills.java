@@ -21,7 +21,8 @@ import java.util.function.BooleanSupplier;
 /**
  * Keeps on this site's archive disk the fills that the state has forgotten, since a venue may bust
  * or repeat one hours later, and searches them for the state. Until they are durable only the log
- * has them, so a summary waits for that.
+ * has them, so a summary waits for that. A second one keeps the IDs of forgotten orders, for late
+ * fills.
  */
 final class OldFills {
   private static final int CHUNK_FILLS = 512;
@@ -33,6 +34,7 @@ final class OldFills {
 
   private final Environment environment;
   private final Proposer proposer;
+  private final FillFiles.Kind kind;
   private final FillFiles files;
   private final Background background;
 
@@ -58,15 +60,16 @@ final class OldFills {
 
   private record Outcome(boolean written, List<Input> answers, String failure) {}
 
-  OldFills(Environment environment, Proposer proposer) {
+  OldFills(Environment environment, Proposer proposer, FillFiles.Kind kind) {
+    this.kind = kind;
     this.environment = environment;
     this.proposer = proposer;
-    files = new FillFiles(environment.archive());
+    files = new FillFiles(environment.archive(), kind);
     background = environment.bulkBackground("old-fills");
   }
 
   void add(BookedFill fill, Optional<Place> place) {
-    if (taken - durable >= MOST_UNWRITTEN) {
+    if (!kind.has(fill.id()) || taken - durable >= MOST_UNWRITTEN) {
       return;
     }
     long number = place.map(Place::number).orElse(-1L);
@@ -120,7 +123,7 @@ final class OldFills {
     for (FillSearch search : wanted) {
       Step step = new Step(search.sought(), search.searched(), search.begun());
       searched.add(step);
-      if (!search.begun() || !before.contains(step)) {
+      if (kind.has(step.sought.id()) && (!search.begun() || !before.contains(step))) {
         unsearched.add(search);
       }
     }
@@ -132,7 +135,7 @@ final class OldFills {
       searchedKeys.clear();
       return sought;
     }
-    return sought.stream().filter(searchedKeys::add).toList();
+    return sought.stream().filter(key -> kind.has(key.id()) && searchedKeys.add(key)).toList();
   }
 
   private void onDone(Outcome outcome, long upTo) {
@@ -144,7 +147,10 @@ final class OldFills {
     }
     if (!failing && !outcome.failure.isEmpty()) {
       environment.alarm(
-          "this site cannot keep old fills for the venue's busts: " + outcome.failure);
+          (kind == FillFiles.Kind.FILLS
+                  ? "this site cannot keep old fills for the venue's busts: "
+                  : "this site cannot keep old orders for the venue's late fills: ")
+              + outcome.failure);
     }
     failing = !outcome.failure.isEmpty();
     if (failing) {

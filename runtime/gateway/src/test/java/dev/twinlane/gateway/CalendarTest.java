@@ -9,6 +9,7 @@ import dev.twinlane.fakes.fix.FakeFixSession;
 import dev.twinlane.gateway.GatewayControl.LoginStage;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.Order;
+import dev.twinlane.wire.Report;
 import java.time.DayOfWeek;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -20,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CalendarTest {
   private static final List<DayOfWeek> ALL_DAYS = List.of(DayOfWeek.values());
@@ -236,7 +236,6 @@ class CalendarTest {
   }
 
   @Test
-  @ExpectedToFail("a day ends at all venues at once")
   void anOrderOutlastsTheTurnOfTheDayWhileItsVenueIsInSession() {
     FixSettings brief =
         VenuesTest.FAR_VENUE.with(
@@ -247,8 +246,31 @@ class CalendarTest {
     rig.market().quoteRatio = 0;
     runTo(rig, 6);
     trade(rig, 1);
+    runTo(rig, 67);
+    long decidedNs = rig.timeNs();
     runTo(rig, 70);
     assertThat(rig.market().restingOrders()).isOne();
+    assertThat(rig.status(Site.NORTH).day()).isEqualTo(2);
+    rig.lane.save(0, Order.Kind.NEW, 0, 100, decidedNs, Order.NEVER_EXPIRES);
+    rig.await(() -> rig.market().restingOrders() == 2);
+    rig.command(new GatewayControl.Close(2));
+    rig.await(() -> rig.market().restingOrders() == 0);
+  }
+
+  @Test
+  void aHedgeThatMissedItsVenuesSessionIsNotKeptForTheNext() {
+    FixSettings later =
+        VenuesTest.FAR_VENUE.with(
+            new SessionRules(0, List.of(), List.of(), hours(2, 200, 900), false));
+    SessionRules earlier = new SessionRules(0, List.of(), List.of(), hours(2, 5, 900), false);
+    Rig rig = new Rig(1, OrderSettings.STANDARD, earlier, List.of(later), "A");
+    rig.others.get(0).agent().market.quoteRatio = 0;
+    trade(rig, 1);
+    long decidedNs = rig.timeNs();
+    runTo(rig, 10);
+    Order hedge = rig.lane.save(0, Order.Kind.NEW, 0, 100, decidedNs, Order.NEVER_EXPIRES);
+    runTo(rig, 70);
+    assertThat(rig.lane.outcomes).containsEntry(FakeLane.text(hedge), Report.Type.REJECTED);
   }
 
   @Test

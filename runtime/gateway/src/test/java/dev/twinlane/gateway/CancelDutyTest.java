@@ -126,4 +126,34 @@ class CancelDutyTest extends ScriptedOrder {
     rig.await(() -> story.size() == 3);
     assertThat(story).endsWith("REJECTED CANCEL, leaves 100", "CANCELLED NEW, leaves 0");
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "150=0|39=0|14=0|151=100|",
+        "150=I|39=0|14=0|151=100|",
+        "17=E1|150=F|39=1|32=30|31=99|14=30|151=70|"
+      })
+  void anOrderThatTurnsUpJustAfterItsCancelMissedItIsCancelledAgain(String news) {
+    report("150=A|39=A|14=0|151=100|");
+    rig.await(() -> !story.isEmpty());
+    String missed = rig.place(Order.Kind.CANCEL, id, 0);
+    refuse(last(), "39=8|102=1|");
+    report(news);
+    rig.world.runFor(3 * SECOND);
+    assertThat(story).noneMatch(line -> line.startsWith("CANCELLED"));
+    assertThat(last().get(11)).isNotEqualTo(missed);
+    assertThatItIsCancelled(id);
+  }
+
+  @Test
+  void aReplaceThatFindsTheOrderDoesNotUndoTheCancelThatMissedIt() {
+    accept();
+    rig.command(new GatewayControl.Close(1));
+    rig.await(() -> last().type().equals("F"));
+    refuse(last(), "39=8|102=1|");
+    String replace = rig.place(Order.Kind.REPLACE, id, 50);
+    report(replace, "150=5|39=0|14=0|151=50|");
+    assertThatItIsCancelled(replace);
+  }
 }

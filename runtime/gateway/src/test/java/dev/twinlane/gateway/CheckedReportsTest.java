@@ -2,6 +2,7 @@ package dev.twinlane.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.gateway.fix.FixValues;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.Lineage;
@@ -12,7 +13,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each report is booked, is shown to be a repeat, or stops its login. */
 class CheckedReportsTest extends ScriptedOrder {
@@ -175,7 +175,6 @@ class CheckedReportsTest extends ScriptedOrder {
   }
 
   @Test
-  @ExpectedToFail("no disk keeps the IDs of a forgotten order")
   void aLateFillUnderTheIdOfAReplaceIsBookedToItsForgottenOrder() {
     String replace = rig.place(Order.Kind.REPLACE, id, 100);
     report(replace, "150=5|39=0|14=0|151=100|");
@@ -249,5 +248,71 @@ class CheckedReportsTest extends ScriptedOrder {
   void oneReportMayFillAPartAndCancelTheRest(int leaves) {
     report("17=E1|150=F|39=4|32=30|31=99|14=30|151=" + leaves + "|");
     assertThat(story).endsWith("FILL 30, leaves 70", "CANCELLED NEW, leaves 0");
+  }
+
+  @Test
+  void aLateFillUnderTheIdOfTheClosesCancelFindsItsOrderAfterARestart() {
+    rig.command(new GatewayControl.Close(1));
+    rig.await(() -> last().type().equals("F"));
+    String cancel = last().get(11);
+    report(cancel, "150=4|39=4|14=0|151=0|");
+    rig.command(new GatewayControl.Open(2));
+    forgetEndedOrders();
+    rig.world.runFor(11 * Rig.SECOND);
+    for (Site site : Site.values()) {
+      rig.restart(site, OrderSettings.STANDARD);
+    }
+    rig.awaitLogins();
+    for (int copy = 0; copy < 2; copy++) {
+      report(cancel, "37=V1|17=E1|150=F|39=4|32=30|31=99|14=30|151=0|");
+    }
+    assertThatTheLoginsGoOn();
+    assertThat(filled(id)).isEqualTo(30);
+  }
+
+  @Test
+  void aLateFillOfAForgottenOrderBearsItsTag() {
+    Order tagged = rig.lane.save(0, Order.Kind.NEW, 0, 100, rig.timeNs(), Order.NEVER_EXPIRES);
+    tagged.tag = 77;
+    rig.world.runFor(50 * Rig.MS);
+    report(FakeLane.text(tagged), "150=4|39=4|14=0|151=0|");
+    forgetEndedOrders();
+    report(FakeLane.text(tagged), "17=E1|150=F|39=4|32=30|31=99|14=30|151=0|");
+    assertThat(story).endsWith("FILL 30, leaves 0");
+    assertThat(rig.lane.reports.get(story.size() - 1).order.tag).isEqualTo(77);
+  }
+
+  @Test
+  void aLateFillIsBookedThoughNoDiskHasItsOrder() {
+    report("150=4|39=4|14=0|151=0|");
+    forgetEndedOrders();
+    rig.world.runFor(11 * Rig.SECOND);
+    for (Site site : Site.values()) {
+      rig.node(site).crash();
+      rig.node(site).archive().wipe();
+      rig.node(site).restart();
+      rig.world.runFor(2 * Rig.SECOND);
+    }
+    rig.awaitLogins();
+    report("17=E1|150=F|39=4|32=30|31=99|14=30|151=0|");
+    assertThatTheLoginsGoOn();
+    assertThat(filled(id)).isEqualTo(30);
+  }
+
+  @Test
+  void aLateAnswerAboutAForgottenOrderRaisesNoAlarm() {
+    report("150=4|39=4|14=0|151=0|");
+    forgetEndedOrders();
+    report("150=I|39=4|14=0|151=0|");
+    assertThat(rig.node(Site.NORTH).alarms()).noneMatch(alarm -> alarm.contains(id));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"17=B1|19=E1|150=H|39=0|14=0|151=100|", "150=I|39=1|14=30|151=70|"})
+  void aReportThatBearsAnEarlierEventsTimeHoldsNoBooksBack(String fields) {
+    report(FIRST);
+    report(fields + "60=" + FixValues.timestampText(rig.timeNs() - 60 * Rig.SECOND) + "|");
+    rig.world.runFor(3 * Rig.SECOND);
+    assertThat(rig.timeNs() - rig.lane.reportedUpToNs).isLessThan(Rig.SECOND);
   }
 }

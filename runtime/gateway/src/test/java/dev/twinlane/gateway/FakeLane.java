@@ -40,6 +40,7 @@ final class FakeLane {
   long nextTick;
   long ticks;
   long lastTicksNs;
+  long reportedUpToNs;
 
   private final Map<Integer, Strategy> strategies = new TreeMap<>();
   private final Map<Long, byte[]> seen = new HashMap<>();

@@ -100,6 +100,8 @@ final class FakeLogLane implements Agent, ReplicatedLog.Owner {
       } else if (message instanceof StreamMessage.Session session && session.sequence() == next()) {
         lane.feedNews.add(session);
         moveTo(next() + 1);
+      } else if (message instanceof StreamMessage.Heartbeat beat && this != feed) {
+        lane.reportedUpToNs = Math.max(lane.reportedUpToNs, beat.timeNs());
       } else if (message instanceof StreamMessage.DayEnd end) {
         moveTo(end.next() == next() ? Sequences.first(Sequences.day(next()) + 1) : next());
         onOpen(link);

@@ -21,7 +21,7 @@ class GatewayClockTest {
   private final long startNs = clock.readingNs();
 
   GatewayClockTest() {
-    clock.onReading(startNs, false);
+    clock.onReading(startNs, 0, false);
   }
 
   private record Reader(GatewayClock clock) implements Agent {
@@ -133,5 +133,28 @@ class GatewayClockTest {
       clock.onReached(clock.believe(startNs + 3600 * SECOND));
     }
     assertThat(clock.timeNs()).isEqualTo(startNs + SECOND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {SECOND, 5 * SECOND})
+  void aReadingThatWaitedOutAPauseDoesNotOutvoteTheWallClock(long ageNs) {
+    GatewayClock woken =
+        world.start("south.log", env -> new Reader(new GatewayClock(env))).agent().clock;
+    woken.onReading(startNs - ageNs, ageNs, true);
+    assertThat(woken.readingNs()).isEqualTo(startNs);
+  }
+
+  @Test
+  void messagesThatAreOnlyDelayedTakeNoLeadBack() {
+    Rig rig = Rig.scripted("A");
+    rig.world.node(Rig.VENUE).jumpWallClock(600);
+    rig.world.runFor(3 * SECOND);
+    for (Site site : Site.values()) {
+      rig.world.network().slowOneWay(Rig.VENUE, site.label() + ".log", 300 * MS);
+    }
+    for (int step = 0; step < 40; step++) {
+      rig.world.runFor(100 * MS);
+      assertThat(rig.status(Site.NORTH).timeNs() - rig.timeNs()).isGreaterThan(550 * MS);
+    }
   }
 }

@@ -111,4 +111,15 @@ class RecallTest {
     rig.place(Order.Kind.NEW, "", 100);
     assertThat(rig.lane.strategy(0).released).isFalse();
   }
+
+  @Test
+  void aRecallThatComesLateSparesWhatWasDecidedSince() {
+    String before = rig.resting();
+    long haltedNs = rig.timeNs();
+    rig.world.runFor(SECOND);
+    rig.resting();
+    rig.command(new GatewayControl.Recall("maker-0", CancelScope.ALL, haltedNs));
+    rig.world.runFor(SECOND);
+    assertThat(rig.session("A").heard("F")).extracting(one -> one.get(41)).containsExactly(before);
+  }
 }

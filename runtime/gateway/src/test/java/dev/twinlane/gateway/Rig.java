@@ -41,6 +41,7 @@ final class Rig {
   static final long SECOND = World.SECOND_NS;
   static final String VENUE = "venue";
   static final String PASSWORD = "hunter2";
+  static final String SPARE_PASSWORD = "swordfish";
   static final Topology TOPOLOGY =
       new Topology(7, 1, List.of(Site.SOUTH), Settings.DEFAULTS).withGateway();
 
@@ -105,7 +106,7 @@ final class Rig {
     venues = Stream.concat(Stream.of(settings.with(rules)), more.stream()).toList();
     world.start(Names.WITNESS, env -> new Witness(env, config));
     for (Site site : Site.values()) {
-      Passwords passwords = login -> Optional.of(PASSWORD);
+      Passwords passwords = login -> Optional.of(login.equals("DATA2") ? SPARE_PASSWORD : PASSWORD);
       gateways.put(
           site,
           world.start(

@@ -11,7 +11,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** South holds the login, and its monotonic clock stands still while its machine is suspended. */
 class SuspensionTest {
@@ -34,7 +33,6 @@ class SuspensionTest {
   }
 
   @Test
-  @ExpectedToFail("K106: nothing on a machine shows a suspension that stops its wall clock too")
   void norDoesOneWhoseWallClockStoodStillToo() {
     requireNotWrittenAfterADeafWaking(-300);
   }
@@ -82,5 +80,23 @@ class SuspensionTest {
     rig.node(Site.SOUTH).jumpWallClock(-86_400_000);
     rig.world.runFor(3 * SECOND);
     assertThat(rig.timeNs() - rig.status(Site.SOUTH).timeNs()).isLessThan(50 * MS);
+  }
+
+  @Test
+  void aLoneHolderAsksAQuietVenueForTheTime() {
+    rig.node(Site.NORTH).crash();
+    rig.world.runFor(3 * SECOND);
+    rig.node(Site.SOUTH).suspendFor(300 * MS);
+    rig.lane.save(0, Order.Kind.NEW, 0, 100, rig.timeNs(), 250 * MS);
+    rig.world.network().hiccup(Rig.VENUE, "south.log", 500 * MS);
+    rig.world.runFor(2 * SECOND);
+    assertThat(rig.session("A").heard("D")).isEmpty();
+  }
+
+  @Test
+  void aJumpCostsALoneHolderNoOrder() {
+    rig.node(Site.NORTH).crash();
+    rig.world.runFor(2 * SECOND);
+    requireSentAfterAJump(200 * MS);
   }
 }

@@ -202,4 +202,20 @@ class ThrottleTest {
     rig.world.runFor(200 * MS);
     assertThat(rig.market().consumed).hasSize(2);
   }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void theSessionsOwnMessagesLeaveATinyRateRoomForOrders(int rate) {
+    Rig rig =
+        Rig.scripted(
+            new SessionRules(rate, List.of(), List.of(), TradingCalendar.NONE, false), "A");
+    rig.market().answering = true;
+    rig.market().fillRatio = 0;
+    for (int order = 1; order <= 5; order++) {
+      rig.world.runFor(3100 * MS);
+      save(rig, 0, 1, SECOND);
+      rig.world.runFor(SECOND);
+      assertThat(senders(rig)).hasSize(order);
+    }
+  }
 }

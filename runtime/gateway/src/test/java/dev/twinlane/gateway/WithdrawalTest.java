@@ -10,6 +10,7 @@ import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.Order;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -91,5 +92,34 @@ class WithdrawalTest {
 
   private Order save(int strategy, long maxAgeNs) {
     return rig.lane.save(strategy, Order.Kind.NEW, 0, 100, rig.timeNs(), maxAgeNs);
+  }
+
+  @Test
+  void ordersThatTheSocketHasNotTakenStillExpire() {
+    Rig narrow = new Rig(1, "A");
+    narrow.world.network().setSocketBytes(4096);
+    Rig.scripted(narrow);
+    narrow.world.network().hiccup("south.log", Rig.VENUE, 300 * MS);
+    for (int i = 0; i < 1000; i++) {
+      narrow.lane.save(0, Order.Kind.NEW, 0, 100, narrow.timeNs(), 200 * MS);
+    }
+    narrow.world.runFor(2 * SECOND);
+    assertThat(narrow.market().consumed).hasSizeBetween(1, 100);
+  }
+
+  /** South holds the login and follows, and its link takes only a part of a burst of reports. */
+  @Test
+  void aBurstOfReportsMakesNoOrderLate() {
+    Rig two = Rig.scripted("A", "B");
+    two.grant(0, Site.SOUTH);
+    String id = two.resting();
+    two.world.network().setSocketBytes(4096);
+    String body = "11=" + id + "|150=I|39=0|14=0|151=100|58=" + "x".repeat(200) + "|";
+    two.venue.call(
+        venue -> IntStream.range(0, 3000).forEach(i -> venue.session("A").send("8", body)));
+    two.world.runFor(20 * MS);
+    two.lane.save(0, Order.Kind.NEW, 0, 100, two.timeNs(), 400 * MS);
+    two.world.runFor(SECOND);
+    assertThat(two.market().consumed).hasSize(2);
   }
 }

@@ -36,12 +36,26 @@ final class Forwarder {
     Peer other = member.peers[0];
     Peer witness = member.peers[1];
     send(other, frame, 0, HEADER_BYTES + length);
+    if (detours(other, witness)) {
+      send(witness, frame, 0, HEADER_BYTES + length);
+    }
+  }
+
+  boolean hasRoom() {
+    return hasRoom(member.peers[0])
+        || (detours(member.peers[0], member.peers[1]) && hasRoom(member.peers[1]));
+  }
+
+  private boolean hasRoom(Peer peer) {
+    Link link = peer.session.link();
+    return link != null && link.backlogBytes() < member.limits.windowBytes;
+  }
+
+  private boolean detours(Peer other, Peer witness) {
     if (!other.inTouch() || other.roundTripNs() > witness.roundTripNs()) {
       detourUntilNs = member.nowNs + Limits.HEDGE_HOLD_NS;
     }
-    if (member.nowNs < detourUntilNs && witness.has(Flags.HEARS_THIRD)) {
-      send(witness, frame, 0, HEADER_BYTES + length);
-    }
+    return member.nowNs < detourUntilNs && witness.has(Flags.HEARS_THIRD);
   }
 
   void onFrame(Peer from, DirectBuffer buffer, int offset, int length) {
@@ -67,7 +81,7 @@ final class Forwarder {
 
   private void send(Peer peer, DirectBuffer buffer, int offset, int length) {
     Link link = peer.session.link();
-    if (link != null && link.backlogBytes() < member.limits.windowBytes) {
+    if (link != null && hasRoom(peer)) {
       link.send(buffer, offset, length);
     }
   }

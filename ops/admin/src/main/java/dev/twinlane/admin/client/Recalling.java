@@ -4,13 +4,17 @@ import dev.twinlane.gateway.GatewayControl;
 import dev.twinlane.gateway.state.Uncancelled;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
+import dev.twinlane.wire.CancelScope;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Topology;
+import dev.twinlane.wire.VenueMessage;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
@@ -19,6 +23,9 @@ import java.util.function.Predicate;
  * handed over before they stopped.
  */
 final class Recalling {
+  /** A current member's time is at most about this old. */
+  private static final long STATUS_AGE_NS = 250_000_000L;
+
   private final Calls calls;
   private final Topology topology;
   private final Predicate<String> inReach;
@@ -40,11 +47,16 @@ final class Recalling {
 
   /** Returns, by node, why its member may still write an order of the strategy. */
   Map<String, String> run(GatewayControl.Recall recall) {
+    Set<Site> undated = EnumSet.noneOf(Site.class);
     long endNs = System.nanoTime() + patience.toNanos();
     for (Site site : Site.values()) {
       if (inReach.test(node(site))) {
         doubt(site, "no answer in time");
-        ask(site, recall);
+        // A recall that outlasts its halt must not cancel later orders, so it needs a date.
+        if (recall.cancels() != CancelScope.NONE) {
+          undated.add(site);
+        }
+        ask(site, undated.contains(site) ? new GatewayControl.GetStatus() : recall);
       } else {
         doubt(site, "not asked");
       }
@@ -54,7 +66,11 @@ final class Recalling {
         Calls.Call call = asked.get(site);
         if (call != null && call.done()) {
           asked.remove(site);
-          take(site, call);
+          if (undated.remove(site)) {
+            askDated(site, recall, call);
+          } else {
+            take(site, call);
+          }
         }
       }
     }
@@ -84,6 +100,22 @@ final class Recalling {
         .filter(one -> Entry.names(strategy, one.strategy()))
         .map(Uncancelled::describe)
         .toList();
+  }
+
+  private void askDated(Site site, GatewayControl.Recall recall, Calls.Call question) {
+    try {
+      long asOfNs =
+          question.await(GatewayControl.CODEC) instanceof GatewayControl.Status status
+                  && status.current()
+                  && status.version() >= VenueMessage.DATES_SINCE
+              ? status.timeNs() + STATUS_AGE_NS
+              : 0;
+      ask(site, new GatewayControl.Recall(recall.strategy(), recall.cancels(), asOfNs));
+    } catch (IOException silent) {
+      if (unconfirmed.containsKey(node(site))) {
+        doubt(site, String.valueOf(silent.getMessage()));
+      }
+    }
   }
 
   private void take(Site site, Calls.Call call) {

@@ -68,6 +68,10 @@ final class OrderKeys {
         key,
         "each of tags is a number and a value, as in \"100=XNAS\"");
     String[] parts = text.split("=", 2);
+    table.require(
+        !List.of("38", "44", "54", "55").contains(parts[0]),
+        key,
+        "each order has its own quantity, price, side and symbol, so no tag may set " + parts[0]);
     try {
       return new FixRequest("", "", 0)
           .add(Integer.parseInt(parts[0]), value(table, key, parts[1]))

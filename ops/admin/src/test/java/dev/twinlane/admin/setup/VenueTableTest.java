@@ -271,6 +271,7 @@ class VenueTableTest {
           , "ORDERS2"|''|11: logins cannot change once a cluster is made
           "VENUE"|"OTHER"|10: target cannot change once a cluster is made
           listings|tags = ["554=secret"]\\nlistings|15: only the gateway writes the field 554
+          listings|tags = ["54=1"]\\nlistings|15: each order has its own quantity, price, side and symbol
           listings|tags = ["SMART"]\\nlistings|15: each of tags is a number and a value
           listings|profiles = [{ number = 64 }]\\nlistings|15: number must be from 1 to 63
           listings|dialect = "ib"\\nlistings|15: no dialect is named ib; there are example-broker, standard

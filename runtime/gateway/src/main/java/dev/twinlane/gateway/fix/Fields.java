@@ -3,6 +3,7 @@ package dev.twinlane.gateway.fix;
 import com.paritytrading.philadelphia.FIXMessage;
 import com.paritytrading.philadelphia.FIXValue;
 import dev.twinlane.io.MalformedException;
+import java.nio.charset.StandardCharsets;
 
 /**
  * Reads the fields of a message. One that is needed and absent draws a {@link MalformedException}.
@@ -11,7 +12,17 @@ public record Fields(FIXMessage message) {
   /** Returns a field's text, or empty. */
   public String text(int tag) {
     FIXValue value = message.valueOf(tag);
-    return value == null ? "" : value.toString();
+    return value == null ? "" : tag == Tags.TEXT ? letters(value) : value.toString();
+  }
+
+  /** FIX names no encoding for Text. What is not valid UTF-8 is read as Latin-1. */
+  private static String letters(FIXValue value) {
+    byte[] bytes = new byte[value.length()];
+    for (int i = 0; i < bytes.length; i++) {
+      bytes[i] = (byte) value.charAt(i);
+    }
+    String text = new String(bytes, StandardCharsets.UTF_8);
+    return text.indexOf(0xfffd) < 0 ? text : new String(bytes, StandardCharsets.ISO_8859_1);
   }
 
   public boolean is(int tag, String text) {
@@ -59,7 +70,7 @@ public record Fields(FIXMessage message) {
 
   /** Returns the venue's own words, made safe for a line of a log. */
   public String words() {
-    return text(Tags.TEXT).replaceAll("\\p{Cntrl}", " ");
+    return text(Tags.TEXT).replaceAll("\\p{Cc}", " ");
   }
 
   /** Like {@link #words}, but never empty. */

@@ -229,13 +229,16 @@ public final class GatewayReplica implements Agent, GatewayLog {
       state.join(from, life, join);
     } else if (state.admit(from, life, Proposal.number(buffer, offset))) {
       String refusal = state.apply(from, input);
-      if (input instanceof Input.Timed timed) {
-        member.clock().onVenueTime(timed.sentNs());
+      if (input instanceof Input.Timed timed && timed.sentNs() != 0) {
+        // A time that was only long on its way refutes no lead.
+        member.clock().onVenueTime(timed.sentNs() + state.leastDelayNs());
       }
       if (from == site && life == proposer.life()) {
         proposer.onApplied(refusal);
       } else if (from != site && proposer.joined() && input instanceof Input.Reading reading) {
-        member.clock().onReading(reading.timeNs(), reading.isSet());
+        long ageNs =
+            otherPulsesAfterNs == 0 ? Long.MAX_VALUE : environment.nowNs() - otherPulsesAfterNs;
+        member.clock().onReading(reading.timeNs(), ageNs, reading.isSet());
       } else if (from != site && input instanceof Input.Pulse pulse) {
         member.clock().onPulse(pulse.nextDueNs(), otherPulsesAfterNs);
         otherPulsesAfterNs = appliedPulseNs;
@@ -268,10 +271,15 @@ public final class GatewayReplica implements Agent, GatewayLog {
     proposer.repeatAfter(changed ? 0 : settings.failureTimeoutNs() / 2);
   }
 
-  private void toLeader(DirectBuffer proposal) {
-    if (!offer(proposal, 0, proposal.capacity())) {
+  private boolean toLeader(DirectBuffer proposal) {
+    if (offer(proposal, 0, proposal.capacity())) {
+      return true;
+    }
+    boolean hasRoom = log.hasRoomToForward();
+    if (hasRoom) {
       log.forward(proposal, 0, proposal.capacity());
     }
+    return hasRoom;
   }
 
   private boolean offer(DirectBuffer buffer, int offset, int length) {
@@ -325,9 +333,9 @@ public final class GatewayReplica implements Agent, GatewayLog {
     pulsedNs = nowNs;
     appliedPulseNs = pulseSentNs;
     Tenure other = state.tenure(site.other());
-    if (!other.present()) {
-      member.clock().onHeard(); // A quiet venue may say nothing for long.
-    } else if (otherSilentNs > patienceNs / 2) {
+    if (!other.present() && state.logins().stream().noneMatch(login -> login.holding().isOpen())) {
+      member.clock().onHeard(); // Nobody can be asked, and a Logon will tell the time.
+    } else if (other.present() && otherSilentNs > patienceNs / 2) {
       otherSilentNs = 0;
       proposer.propose(new Input.Evict(other.generation()));
     }

@@ -3,7 +3,7 @@ package dev.twinlane.gateway.log;
 import dev.twinlane.gateway.state.Input;
 import dev.twinlane.io.Site;
 import java.util.ArrayDeque;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.agrona.DirectBuffer;
 
 /**
@@ -17,11 +17,17 @@ public final class Proposer {
   private static final int MOST_REPEATED = 2048;
 
   private final Site site;
-  private final Consumer<DirectBuffer> toLeader;
+
+  /** Sends a proposal, or returns false if the way has no room for it. */
+  private final Predicate<DirectBuffer> toLeader;
+
   private final ArrayDeque<Pending> pending = new ArrayDeque<>();
 
-  /** The last of those, which a repeat has left out. The leader takes none behind a gap. */
+  /** The last of those, which wait for room. The leader takes none behind a gap. */
   private final ArrayDeque<Pending> unsent = new ArrayDeque<>();
+
+  /** How many of those may go now. */
+  private int allowed;
 
   private long life;
   private long next;
@@ -43,7 +49,7 @@ public final class Proposer {
 
   private record Pending(DirectBuffer proposal, Outcome outcome) {}
 
-  Proposer(Site site, Consumer<DirectBuffer> toLeader) {
+  Proposer(Site site, Predicate<DirectBuffer> toLeader) {
     this.site = site;
     this.toLeader = toLeader;
   }
@@ -71,11 +77,9 @@ public final class Proposer {
     progressNs = pending.isEmpty() ? nowNs : progressNs;
     pending.add(new Pending(proposal, outcome));
     pendingBytes += proposal.capacity();
-    if (unsent.isEmpty()) {
-      toLeader.accept(proposal);
-    } else {
-      unsent.add(pending.getLast());
-    }
+    allowed = unsent.isEmpty() ? MOST_REPEATED : allowed;
+    unsent.add(pending.getLast());
+    sendWhatFits();
   }
 
   long life() {
@@ -110,9 +114,8 @@ public final class Proposer {
     pendingBytes -= done.proposal.capacity();
     progressNs = nowNs;
     // Two for one, so that it catches up.
-    for (int i = 0; i < 2 && !unsent.isEmpty(); i++) {
-      toLeader.accept(unsent.remove().proposal);
-    }
+    allowed += 2;
+    sendWhatFits();
     done.outcome.onApplied(refusal);
   }
 
@@ -121,8 +124,17 @@ public final class Proposer {
     if (!pending.isEmpty() && nowNs - Math.max(progressNs, repeatedNs) >= patienceNs) {
       repeatedNs = nowNs;
       unsent.clear();
-      pending.stream().skip(MOST_REPEATED).forEach(unsent::add);
-      pending.stream().limit(MOST_REPEATED).forEach(one -> toLeader.accept(one.proposal));
+      unsent.addAll(pending);
+      allowed = MOST_REPEATED;
+    }
+    sendWhatFits();
+  }
+
+  private void sendWhatFits() {
+    for (;
+        allowed > 0 && !unsent.isEmpty() && toLeader.test(unsent.element().proposal);
+        allowed--) {
+      unsent.remove();
     }
   }
 }

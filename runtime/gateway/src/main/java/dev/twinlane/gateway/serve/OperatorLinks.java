@@ -88,7 +88,7 @@ public final class OperatorLinks implements LinkHandler {
       command(
           link, new Input.Restart(restart.login(), restart.nextOutgoing(), restart.nextIncoming()));
     } else if (request instanceof GatewayControl.Recall recall) {
-      command(link, new Input.Recall(recall.strategy(), recall.cancels()));
+      command(link, new Input.Recall(recall.strategy(), recall.cancels(), recall.asOfNs()));
     } else {
       throw new MalformedException("only the gateway sends an answer");
     }

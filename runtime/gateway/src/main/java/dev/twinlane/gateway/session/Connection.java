@@ -25,13 +25,18 @@ import org.jspecify.annotations.Nullable;
 abstract class Connection implements ByteStream.Handler {
   static final long SECOND_NS = 1_000_000_000L;
 
-  /** How long the venue may take over one step of logging on. */
+  /** How long the venue may take over one step of logging on, unless it has needed longer. */
   static final long STEP_LIMIT_NS = 3 * SECOND_NS;
 
   final SiteContext context;
   final String login;
   private final String compId;
   final long id;
+  long stepLimitNs = STEP_LIMIT_NS;
+
+  /** Whether it ended because the venue took longer than that. */
+  boolean timedOut;
+
   private final ByteStream stream;
   private final long heartbeatNs;
   private final FixWriter header = MsgTypes.begin(MsgTypes.HEARTBEAT);
@@ -45,6 +50,8 @@ abstract class Connection implements ByteStream.Handler {
   private long heardNs;
   private long spokenNs;
   private boolean tested;
+  private boolean askedTime;
+  private long askedTimeNs;
 
   /** Why a connection ended, which decides how soon the next is tried. */
   enum Cause {
@@ -139,11 +146,10 @@ abstract class Connection implements ByteStream.Handler {
     long silentNs = nowNs - heardNs;
     if (!loggedOn) {
       // While the claim is on its way to the log, the tenure's own limit applies.
-      if (silentNs > STEP_LIMIT_NS && claiming == claimed) {
-        end(
-            Cause.UNREACHABLE,
-            context.venue().address()
-                + (claimed ? " did not answer the Logon" : " did not answer"));
+      if (claimed && silentNs > stepLimitNs) {
+        giveUp(Cause.UNREACHABLE, context.venue().address() + " did not answer the Logon");
+      } else if (!claiming && silentNs > STEP_LIMIT_NS) {
+        end(Cause.UNREACHABLE, context.venue().address() + " did not answer");
       }
     } else if (silentNs > heartbeatNs * 3) {
       end(Cause.UNREACHABLE, "the venue was silent for " + silentNs / SECOND_NS + " s");
@@ -154,6 +160,17 @@ abstract class Connection implements ByteStream.Handler {
       spokenNs = nowNs;
       say(Outgoing.Word.HEARTBEAT, "");
     }
+    boolean needsTime = loggedOn && context.clock().hasHeardNobodyInDoubt();
+    if (needsTime && !askedTime) {
+      askedTimeNs = context.environment().nowNs();
+      say(Outgoing.Word.TEST_REQUEST, "time-" + askedTimeNs);
+    }
+    askedTime = needsTime;
+  }
+
+  final void giveUp(Cause cause, String problem) {
+    timedOut = true;
+    end(cause, problem);
   }
 
   @Override
@@ -207,11 +224,18 @@ abstract class Connection implements ByteStream.Handler {
     if (!loggedOn) {
       context
           .clock()
-          .onReading(fields.timeNs(Tags.SENDING_TIME, context.clock().readingNs()), true);
+          .onReading(
+              fields.timeNs(Tags.SENDING_TIME, context.clock().readingNs()),
+              heardNs - spokenNs,
+              true);
     }
     if (loggedOn || fields.type().equals(MsgTypes.LOGON)) {
       onMessage(fields);
       loggedOn = true;
+      if (askedTimeNs != 0 && fields.is(Tags.TEST_REQ_ID, "time-" + askedTimeNs)) {
+        context.clock().onAnswer(askedTimeNs);
+        askedTimeNs = 0;
+      }
     } else if (takesBeforeLogon(fields.type())) {
       onMessage(fields);
     } else {
@@ -243,7 +267,7 @@ abstract class Connection implements ByteStream.Handler {
 
   /** A venue may quote our Logon. */
   final String withoutPassword(String text) {
-    return context.passwords().of(login).map(secret -> text.replace(secret, "***")).orElse(text);
+    return Transcript.without(context.secrets(), text);
   }
 
   /** Returns whether it only waits for the venue to confirm its Logout, and to close. */

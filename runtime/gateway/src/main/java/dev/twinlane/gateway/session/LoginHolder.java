@@ -72,7 +72,7 @@ public final class LoginHolder {
   private Connection dialData(Holding last) {
     List<String> logins = context.venue().dataLogins();
     String login = logins.get((logins.indexOf(last.login()) + 1) % logins.size());
-    Transcript transcript = new Transcript(context.passwords().of(login));
+    Transcript transcript = new Transcript(context.secrets());
     return new DataConnection(
         context,
         login,

@@ -30,6 +30,7 @@ final class LoginSlot {
   /** Venues lock a login that is refused too often. */
   private static final long LONGEST_RETRY_NS = 30 * Connection.SECOND_NS;
 
+  private static final int MOST_TIMEOUTS = 5;
   private static final long FAILURE_REMEMBERED_NS = 10 * Connection.SECOND_NS;
 
   /** A site that is slow or in maintenance waits until a login has not been open for this long. */
@@ -53,6 +54,9 @@ final class LoginSlot {
   private long dialAheadAtNs;
   private long retryNs = RETRY_NS;
   private int refusals;
+
+  /** How often the venue has been too slow since the login was last open. */
+  private int timeouts;
 
   /** What a site's slots at one venue share. */
   static final class Dialling {
@@ -89,6 +93,7 @@ final class LoginSlot {
       yielded &= holding.isAt(site);
       problem = "";
       refusals = 0;
+      timeouts = 0;
       retryNs = RETRY_NS;
     }
     retryNs = isOnOffer(holding) ? SETTLE_NS : retryNs;
@@ -148,6 +153,8 @@ final class LoginSlot {
       present.end(Connection.Cause.RELEASED, "");
     }
     if (!present.ended()) {
+      // A way that has just failed looks the same, so the limit grows only after two.
+      present.stepLimitNs = Connection.STEP_LIMIT_NS << Math.max(0, timeouts - 1);
       present.poll(nowNs);
     }
     Connection.Ending ending = present.ending();
@@ -156,6 +163,7 @@ final class LoginSlot {
       return;
     }
     connection = null;
+    timeouts = Math.min(MOST_TIMEOUTS, timeouts + (present.timedOut ? 1 : 0));
     if (present.isHeldBack()) {
       // A venue need not take a second socket, so this says nothing of the way to it.
       dialAheadAtNs = nowNs + LAST_RESORT_NS;

@@ -36,7 +36,7 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
   private static final long CLOSE_LIMIT_NS = 10_000_000L;
 
   /** What the socket has no room for waits here, where its age is still checked. */
-  private static final long MOST_BACKLOG_BYTES = 256 << 10;
+  private static final long MOST_BACKLOG_BYTES = 8 << 10;
 
   /** By so much, the clock of a venue's matching may be ahead of its session's. */
   private static final long SKEW_NS = 5_000_000L;
@@ -91,7 +91,7 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
   OrderConnection(SiteContext context, String login, String lastProblem) {
     super(context, login);
     this.lastProblem = lastProblem;
-    transcript = new Transcript(context.passwords().of(login));
+    transcript = new Transcript(context.secrets());
   }
 
   @Override
@@ -169,7 +169,7 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
     while (withdrawing == 0
         && !ended()
         && !numbered.isEmpty()
-        && backlogBytes() < MOST_BACKLOG_BYTES
+        && socketHasRoom()
         && mayWrite(numbered.element())) {
       write(numbered.remove());
     }
@@ -177,17 +177,25 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
     flush();
     if (nowNs >= closeAtNs) {
       end(Cause.LEFT, "");
-    } else if (!loggedOn() || nowNs - progressNs <= STEP_LIMIT_NS) {
+    } else if (!loggedOn() || nowNs - progressNs <= stepLimitNs) {
       return;
     } else if (hasLoggedOut()) {
       end(Cause.LEFT, "");
     } else if (arrivals.hasGap()) {
-      end(Cause.BROKEN, "the venue did not send its message " + arrivals.expected() + " again");
+      giveUp(Cause.BROKEN, "the venue did not send its message " + arrivals.expected() + " again");
     } else if (stage == Stage.AWAITING_CUT) {
-      end(Cause.BROKEN, "the venue did not answer a Logon that was too high with a ResendRequest");
+      giveUp(
+          Cause.BROKEN, "the venue did not answer a Logon that was too high with a ResendRequest");
     } else if (stage == Stage.AWAITING_ECHO) {
-      end(Cause.BROKEN, "the venue did not answer a TestRequest");
+      giveUp(Cause.BROKEN, "the venue did not answer a TestRequest");
     }
+  }
+
+  private boolean socketHasRoom() {
+    if (backlogBytes() >= MOST_BACKLOG_BYTES) {
+      flush();
+    }
+    return backlogBytes() < MOST_BACKLOG_BYTES;
   }
 
   /** An order that is no longer wanted must first be declared dead in the log. */
@@ -249,6 +257,10 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
     }
     try {
       FixWriter encoded = encode(message);
+      if (message instanceof Outgoing.Request request && mayBeTooOld(request.intent())) {
+        numbered.addFirst(message); // A dialect, or a pause, has taken its time.
+        return;
+      }
       byte[] bytes = write(encoded, message.number());
       if (message instanceof Outgoing.Request request) {
         requestTimesNs.addLong(context.environment().nowNs());
@@ -279,7 +291,7 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
     List<Written> requests = new ArrayList<>();
     for (long number : resend.requests()) {
       Written request = written.get(number);
-      if (request == null || isUnwanted(request.intent(), number, context.clock().doubtNs())) {
+      if (request == null || isUnwanted(request.intent(), number, context.clock().mostSlowNs())) {
         end(Cause.BROKEN, "the venue asked too late for our message " + number + " again");
         return;
       }
@@ -334,7 +346,7 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
   }
 
   private boolean mayBeTooOld(Order intent) {
-    return isTooOld(intent, context.clock().doubtNs());
+    return isTooOld(intent, context.clock().mostSlowNs());
   }
 
   private boolean isTooOld(Order intent, long waitNs) {

@@ -27,6 +27,7 @@ final class OrderMapping {
   private static final Instrument NO_SYMBOL = Instrument.named("[N/A]");
 
   private static final String POST_ONLY = "6";
+  private static final String DAY = "0";
 
   private final Tickers tickers;
   private final OrderSettings settings;
@@ -58,12 +59,16 @@ final class OrderMapping {
       addTerms(body, intent, request.order().root());
     }
     return write(
-        body, request.id(), intent.kind == Order.Kind.NEW ? "" : request.order().acceptedId());
+        body,
+        request.order(),
+        request.id(),
+        intent.kind == Order.Kind.NEW ? "" : request.order().acceptedId());
   }
 
   /** Likewise. */
   FixWriter encode(Outgoing.StatusRequest request) {
-    return write(name(MsgTypes.ORDER_STATUS_REQUEST, request.order()), request.id(), "");
+    return write(
+        name(MsgTypes.ORDER_STATUS_REQUEST, request.order()), request.order(), request.id(), "");
   }
 
   private FixRequest name(String type, Outgoing.Subject order) {
@@ -90,19 +95,22 @@ final class OrderMapping {
     if (root.postOnly) {
       body.add(Tags.EXEC_INST, POST_ONLY);
     }
-    body.add(
-        Tags.TIME_IN_FORCE,
+    String timeInForce =
         switch (root.auction) {
           case OPEN -> "2";
           case CLOSE -> "7";
-          case NONE -> root.fillOrKill ? "4" : root.immediate ? "3" : "0";
-        });
+          case NONE -> root.fillOrKill ? "4" : root.immediate ? "3" : DAY;
+        };
+    body.add(Tags.TIME_IN_FORCE, timeInForce);
     if (root.selfTradeGroup != 0 && settings.selfTradeTag() != 0) {
       body.add(settings.selfTradeTag(), settings.selfTradeId(root.selfTradeGroup));
     }
     for (Profile profile : profilesOf(body.strategy(), body.profile())) {
       profile.tags().forEach(field -> body.remove(field.tag()));
       profile.tags().forEach(field -> body.add(field.tag(), field.value()));
+    }
+    if (!timeInForce.equals(DAY) && !timeInForce.equals(body.text(Tags.TIME_IN_FORCE))) {
+      body.set(Tags.TIME_IN_FORCE, timeInForce);
     }
     if (root.postOnly) {
       keepPostOnly(body);
@@ -142,7 +150,7 @@ final class OrderMapping {
         sender -> settings.profilesOf(sender.strategy, sender.profile));
   }
 
-  private FixWriter write(FixRequest body, String id, String originalId) {
+  private FixWriter write(FixRequest body, Outgoing.Subject order, String id, String originalId) {
     try {
       dialect.encode(body);
     } catch (Throwable e) {
@@ -152,7 +160,16 @@ final class OrderMapping {
     if (!originalId.isEmpty()) {
       out.add(Tags.ORIG_CL_ORD_ID, originalId);
     }
-    body.fields().forEach(field -> out.add(field.tag(), field.value()));
+    for (FixField field : body.fields()) {
+      // The settings or the symbol's name may have changed since the order was sent.
+      String kept =
+          switch (field.tag()) {
+            case Tags.ACCOUNT -> order.account();
+            case Tags.SYMBOL -> order.ticker();
+            default -> "";
+          };
+      out.add(field.tag(), kept.isEmpty() ? field.value() : kept);
+    }
     return out;
   }
 }

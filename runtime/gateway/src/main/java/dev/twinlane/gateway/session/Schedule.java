@@ -110,7 +110,7 @@ public final class Schedule {
     long turnNs = allClosedNs + (inSession && openedNs < allClosedNs ? GatewayState.AUCTION_NS : 0);
     if (feed.isOpen() && dayIsOver && clock.timeNs() >= turnNs) {
       closedDay = feed.today();
-      propose(new Input.CloseDay(feed.today(), true), nowNs);
+      propose(new Input.CloseDay(feed.today(), true, goingOn(state, allClosedNs)), nowNs);
     } else if (!feed.isOpen()
         && inSession
         && hasWoundUp(state)
@@ -121,18 +121,39 @@ public final class Schedule {
     }
   }
 
+  /** Returns the sessions that were under way at the last close, unless the day had a night. */
+  private List<Input.CloseDay.Session> goingOn(GatewayState state, long closedNs) {
+    long openedNs = state.feed().day(state.feed().today()).openNs();
+    boolean hadNight =
+        all.stream()
+            .mapToLong(one -> one.phase().close().lastNs())
+            .anyMatch(
+                atNs ->
+                    atNs > openedNs
+                        && all.stream().noneMatch(one -> one.calendar.phaseAt(atNs).inSession()));
+    return hadNight || state.version() < Execution.CHECKED_FROM
+        ? List.of()
+        : all.stream()
+            .filter(one -> one.phase().inSession() && one.phase().open().lastNs() < closedNs)
+            .map(one -> new Input.CloseDay.Session(one.venue, one.phase().close().lastNs()))
+            .toList();
+  }
+
   /** A session may begin as the last one ends, whose cancels then get a while to be confirmed. */
   private boolean hasWoundUp(GatewayState state) {
     Feed feed = state.feed();
     return feed.today() == 0
         || state.timeNs() - feed.day(feed.today()).closeNs() > WIND_UP_NS
-        || state.isIdle();
+        || state.isIdle()
+        || (all.stream().anyMatch(one -> feed.isOpenAt(one.venue))
+            && state.uncancelled().isEmpty());
   }
 
   /** Ends this venue's orders at its own close, when another's session keeps the market open. */
   private void closeAlone(GatewayState state, long nowNs) {
-    if (!state.feed().isOpen()
+    if (!state.feed().isOpenAt(venue)
         || trades(state.feed())
+        || phase().inSession()
         || !clock.isSet()
         || nowNs < closeAloneAtNs
         || state.version() < Execution.CHECKED_FROM) {

@@ -7,8 +7,11 @@ import dev.twinlane.gateway.Passwords;
 import dev.twinlane.gateway.log.Proposer;
 import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.io.Environment;
+import java.util.Comparator;
+import java.util.List;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** What all of a site's connections share. */
 public record SiteContext(
@@ -43,5 +46,14 @@ public record SiteContext(
         schedule,
         proposer,
         () -> state.get().version());
+  }
+
+  /** Returns the passwords of all of the venue's logins. One that holds another comes first. */
+  List<String> secrets() {
+    return Stream.concat(venue.logins().stream(), venue.dataLogins().stream())
+        .flatMap(login -> passwords.of(login).stream())
+        .distinct()
+        .sorted(Comparator.comparingInt(String::length).reversed())
+        .toList();
   }
 }

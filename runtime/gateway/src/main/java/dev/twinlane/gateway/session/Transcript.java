@@ -2,21 +2,29 @@ package dev.twinlane.gateway.session;
 
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /** One connection's messages as the audit trail shows them. A request is kept for its answer. */
 final class Transcript {
   private static final int MOST_KEPT = 10_000;
   private static final char SEPARATOR = 1;
 
-  private final Optional<String> password;
+  private final List<String> secrets;
   private final Map<String, Sent> sent = new LinkedHashMap<>();
 
   private record Sent(String id, long number, byte[] message) {}
 
-  Transcript(Optional<String> password) {
-    this.password = password;
+  Transcript(List<String> secrets) {
+    this.secrets = secrets;
+  }
+
+  static String without(List<String> secrets, String raw) {
+    String text = raw;
+    for (String secret : secrets) {
+      text = text.replace(secret, "***");
+    }
+    return text;
   }
 
   void onSent(String id, long number, byte[] message) {
@@ -47,10 +55,10 @@ final class Transcript {
   }
 
   /**
-   * Makes it safe for a line of a log. A venue may quote our Logon, so the password is taken out.
+   * Makes it safe for a line of a log. A venue may quote our Logon, so the passwords are taken out.
    */
   String text(String raw) {
-    char[] text = password.map(secret -> raw.replace(secret, "***")).orElse(raw).toCharArray();
+    char[] text = without(secrets, raw).toCharArray();
     for (int i = 0; i < text.length; i++) {
       text[i] = text[i] == SEPARATOR ? '|' : Character.isISOControl(text[i]) ? ' ' : text[i];
     }

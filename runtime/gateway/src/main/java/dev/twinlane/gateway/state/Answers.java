@@ -54,7 +54,8 @@ final class Answers {
     } else if (order == null
         && !news.resent()
         && !news.isTrade()
-        && news.kind() != Execution.Kind.INCONCLUSIVE) {
+        && news.kind() != Execution.Kind.INCONCLUSIVE
+        && !isALateAnswer(news)) {
       effects.onAlarm(
           "%s got %s for %s, which is no order known here"
               .formatted(login.name(), news.kind(), news.clientOrderId()));
@@ -63,6 +64,14 @@ final class Answers {
         refused != null
             ? refused.request()
             : order == null ? null : order.awaited(news.clientOrderId());
+    if (order != null
+        && order.vanishedNs != 0
+        && news.showsItResting()
+        && !transitions.isFormer()) {
+      // A cancel has missed it, so it gets another.
+      book.stopWaitingFor(order);
+      order.doomed = true;
+    }
     if (transitions.isFormer()) {
       order = former.read(login, news, order, named);
     } else if (!Reading.admits(login, order, news)) {
@@ -79,6 +88,12 @@ final class Answers {
     if (order != null) {
       router.onSettled(order);
     }
+  }
+
+  private boolean isALateAnswer(Execution news) {
+    return !transitions.isFormer()
+        && news.kind() == Execution.Kind.FOUND_CANCELLED
+        && book.hasUsed(news.clientOrderId());
   }
 
   private @Nullable LiveOrder find(Login login, Execution news) {

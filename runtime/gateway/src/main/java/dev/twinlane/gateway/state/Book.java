@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,8 @@ final class Book {
   /** So many finished orders are remembered, to tell a fill that is repeated from a late one. */
   private static final int FINISHED_KEPT = 1024;
 
+  private final Effects effects;
+  private final BooleanSupplier keepsOldIds;
   private final TreeMap<Integer, Account> accounts = new TreeMap<>();
   private final Map<String, LiveOrder> byId = new HashMap<>();
   private final ArrayDeque<LiveOrder> finished = new ArrayDeque<>();
@@ -50,7 +53,9 @@ final class Book {
     static final Saved EMPTY = new Saved(List.of(), List.of(), Executions.Saved.EMPTY, Map.of());
   }
 
-  Book(Saved saved, Map<String, Login> logins, Effects effects) {
+  Book(Saved saved, Map<String, Login> logins, Effects effects, BooleanSupplier keepsOldIds) {
+    this.effects = effects;
+    this.keepsOldIds = keepsOldIds;
     executions = new Executions(saved.executions, effects);
     surveyedNs.putAll(saved.surveyedNs);
     saved.accounts.forEach(account -> accounts.put(account.strategy(), new Account(account)));
@@ -166,6 +171,11 @@ final class Book {
   /** Returns the ID in some news that a strategy has sent through this gateway, if any. */
   Optional<OrderIds.Parts> sentId(Execution news) {
     return sentId(news.clientOrderId()).or(() -> sentId(news.originalId()));
+  }
+
+  /** Returns whether a strategy's request, or one of the gateway's own, may have borne an ID. */
+  boolean hasUsed(String id) {
+    return sentId(id).isPresent() || FillFinder.OWN_ID.matcher(id).matches();
   }
 
   private Optional<OrderIds.Parts> sentId(String text) {
@@ -287,7 +297,14 @@ final class Book {
   /** Makes an ID that the venue has accepted the one that later changes refer to. */
   void moveChain(LiveOrder order, String id) {
     byId.put(id, order);
-    order.moveTo(id).ifPresent(byId::remove);
+    order.moveTo(id).ifPresent(old -> leaveToTheDisks(order, old));
+  }
+
+  private void leaveToTheDisks(LiveOrder order, String id) {
+    byId.remove(id, order);
+    if (keepsOldIds.getAsBoolean() && !order.recalled) {
+      effects.onForgotten(BookedFill.naming(order, id), Optional.empty());
+    }
   }
 
   void retireIfFinished(LiveOrder order) {
@@ -297,7 +314,9 @@ final class Book {
       ArrayDeque<LiveOrder> kept = order.presumedEnded ? presumedEnded : finished;
       kept.add(order);
       if (kept.size() > FINISHED_KEPT) {
-        forget(kept.remove());
+        LiveOrder oldest = kept.remove();
+        oldest.ids.forEach(id -> leaveToTheDisks(oldest, id));
+        forget(oldest);
       }
     }
   }

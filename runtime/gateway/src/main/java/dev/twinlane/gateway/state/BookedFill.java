@@ -7,7 +7,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.zip.CRC32C;
 
 /**
- * A fill or a restatement that has been reported.
+ * A fill or a restatement that has been reported. The disks also keep the {@linkplain #naming IDs
+ * of forgotten orders} in this form, so that one search serves both.
  *
  * @param id the venue's execution ID
  * @param root its order's first intent
@@ -27,6 +28,9 @@ public record BookedFill(
     String successor,
     @Since(2) int clientMark,
     @Since(2) int venueMark) {
+  /** FIX ends each field with this, so no execution ID has it. */
+  private static final String OF_AN_ORDER = "\u0001";
+
   /** Some venues give both sides of a trade one ID, or count for each symbol. */
   public record Key(String login, int symbol, Side side, String id) {
     Key(String login, Order order, String id) {
@@ -46,6 +50,29 @@ public record BookedFill(
         "",
         mark(news.clientOrderId()),
         mark(news.details().venueOrderId()));
+  }
+
+  /** Returns the record that a ClOrdID was one of an order's. */
+  static BookedFill naming(LiveOrder order, String clientId) {
+    return new BookedFill(
+        order.login.name(),
+        idOfOrder(clientId),
+        OrderBytes.of(order.root),
+        0,
+        0,
+        0,
+        true,
+        "",
+        0,
+        0);
+  }
+
+  static String idOfOrder(String clientId) {
+    return OF_AN_ORDER + clientId;
+  }
+
+  public static boolean namesAnOrder(String id) {
+    return id.startsWith(OF_AN_ORDER);
   }
 
   /** Returns a short stand-in for a name, or 0 for none, since millions of fills are kept. */

@@ -106,6 +106,21 @@ public record Execution(
     return facts.status == Status.ENDED ? 0 : leavesQuantity;
   }
 
+  boolean showsItResting() {
+    return switch (kind) {
+      case ACCEPTED, FILL, RESTATED, FOUND_RESTING -> resting() != 0;
+      default -> false;
+    };
+  }
+
+  /** Returns whether its time may be that of an event which an earlier message told of. */
+  boolean looksBack() {
+    return switch (kind) {
+      case BUSTED, CORRECTED, FOUND_RESTING, FOUND_CANCELLED, INCONCLUSIVE -> true;
+      default -> resent;
+    };
+  }
+
   boolean isTrade() {
     return kind == Kind.FILL || kind == Kind.BUSTED || kind == Kind.CORRECTED;
   }

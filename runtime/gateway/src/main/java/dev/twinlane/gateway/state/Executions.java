@@ -62,6 +62,13 @@ final class Executions {
       return new Waiting(sought, news, sinceNs, orderUpdated);
     }
 
+    /** The wait for its order starts anew, since the search for a repeat may have been long. */
+    Waiting awaitingOrder(String id, long nowNs) {
+      return id.equals(fill.id())
+          ? this
+          : new Waiting(fill, news, nowNs, orderUpdated).awaiting(id);
+    }
+
     Waiting withOrderUpdated() {
       return new Waiting(fill, news, sinceNs, true);
     }

@@ -1,11 +1,14 @@
 package dev.twinlane.gateway.state;
 
+import dev.twinlane.io.Since;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.FeedSilence;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.Ticks;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -22,6 +25,7 @@ public final class Feed {
   private final Effects effects;
   private final List<Day> days = new ArrayList<>();
   private final List<Line> lines = new ArrayList<>();
+  private final Map<Integer, Hours> hours = new TreeMap<>();
   private long next;
   private long ticks;
 
@@ -35,20 +39,36 @@ public final class Feed {
    */
   record Line(Holding holding, long heardNs, boolean inGap) {}
 
-  record Saved(List<Day> days, List<Line> lines, long next, long ticks) {
-    static final Saved EMPTY = new Saved(List.of(), List.of(), 0, 0);
+  /**
+   * Where a venue's own sessions differ from the days.
+   *
+   * @param closedNs nothing that was decided before this may trade there any more
+   * @param goesOn whether its session has outlasted the last day's close
+   */
+  record Hours(long closedNs, boolean goesOn) {
+    static final Hours NONE = new Hours(0, false);
+  }
+
+  record Saved(
+      List<Day> days,
+      List<Line> lines,
+      long next,
+      long ticks,
+      @Since(2) Map<Integer, Hours> hours) {
+    static final Saved EMPTY = new Saved(List.of(), List.of(), 0, 0, Map.of());
   }
 
   Feed(Saved saved, Effects effects) {
     this.effects = effects;
     days.addAll(saved.days);
     lines.addAll(saved.lines);
+    hours.putAll(saved.hours);
     next = saved.next;
     ticks = saved.ticks;
   }
 
   Saved saved() {
-    return new Saved(List.copyOf(days), List.copyOf(lines), next, ticks);
+    return new Saved(List.copyOf(days), List.copyOf(lines), next, ticks, new TreeMap<>(hours));
   }
 
   /** Returns the data login that is in use at a venue, or was last. */
@@ -77,9 +97,37 @@ public final class Feed {
     return today() > 0 && day(today()).closeSequence == Long.MAX_VALUE;
   }
 
-  /** Returns when the last trading day gave way to the present one, or 0 on the first. */
+  /** Returns the time before which no decision may trade at any venue, or 0 on the first day. */
   public long dayEndedNs() {
+    return hours.keySet().stream().mapToLong(this::dayEndedNs).reduce(turnedNs(), Math::min);
+  }
+
+  long dayEndedNs(int venue) {
+    return Math.max(hours(venue).closedNs, hours(venue).goesOn ? 0 : turnedNs());
+  }
+
+  private long turnedNs() {
     return today() > 1 ? day(today()).openNs : 0;
+  }
+
+  private Hours hours(int venue) {
+    return hours.getOrDefault(venue, Hours.NONE);
+  }
+
+  /** Returns whether the market is open, or a venue's session goes on between two days. */
+  public boolean isOpenAt(int venue) {
+    return isOpen() || hours(venue).goesOn;
+  }
+
+  boolean outlastsTheDay(LiveOrder order) {
+    Hours own = hours(order.login.venue());
+    return own.goesOn && order.root.causeTimeNs > own.closedNs;
+  }
+
+  void onSessionOver(int venue, long closedNs) {
+    if (closedNs > hours(venue).closedNs) {
+      hours.put(venue, new Hours(closedNs, false));
+    }
   }
 
   /**
@@ -124,7 +172,9 @@ public final class Feed {
     next = Sequences.first(today()) + 1;
   }
 
-  void close(long timeNs) {
+  void close(long timeNs, List<Input.CloseDay.Session> goingOn) {
+    hours.replaceAll((venue, old) -> new Hours(old.closedNs, false));
+    goingOn.forEach(one -> hours.put(one.venue(), new Hours(one.closedNs(), true)));
     lines.replaceAll(line -> new Line(line.holding.ended("", false), line.heardNs, false));
     days.set(today() - 1, new Day(day(today()).openNs, timeNs, next++));
   }

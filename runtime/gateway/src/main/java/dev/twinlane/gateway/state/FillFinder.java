@@ -17,7 +17,7 @@ final class FillFinder {
   private static final long SLACK_NS = 1_000_000_000L;
 
   /** See {@link Router#nextOwnId}. */
-  private static final Pattern OWN_ID = Pattern.compile("X([0-9a-z]{8})[0-9a-z]{1,10}");
+  static final Pattern OWN_ID = Pattern.compile("X([0-9a-z]{8})[0-9a-z]{1,10}");
 
   private final GatewayState state;
   private final Book book;

@@ -25,7 +25,7 @@ public record FillSearch(Sought sought, Place searched, boolean begun, List<Book
     boolean covers(BookedFill fill) {
       Order order = fill.order();
       return fill.id().equals(id)
-          && fill.quantity() > 0
+          && (fill.quantity() > 0 || BookedFill.namesAnOrder(id))
           && (strategy < 0 || (order.strategy == strategy && order.id <= lastOrderId));
     }
   }

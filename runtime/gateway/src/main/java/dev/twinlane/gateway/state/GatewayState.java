@@ -149,8 +149,8 @@ public final class GatewayState {
     venues.addAll(saved.venues);
     sortLogins();
     feed = new Feed(saved.feed, effects);
-    reports = new ReportStream(saved.reports);
-    book = new Book(saved.book, logins, effects);
+    reports = new ReportStream(saved.reports, this::isAtLeast4);
+    book = new Book(saved.book, logins, effects, this::isAtLeast4);
     router = new Router(this, book, saved.ownCancels, effects);
     answers = new Answers(this, book, router, effects);
     earlyWrites = new EarlyWrites(this, book, router);
@@ -429,6 +429,9 @@ public final class GatewayState {
       answers.onSearched(searched);
     } else if (input instanceof Input.CloseVenue close) {
       book.endedBy(close).forEach(router::doom);
+      if (close.auctionToo()) {
+        feed.onSessionOver(close.venue(), close.closedNs());
+      }
     } else if (input instanceof Input.Evict evict) {
       evict(site.other(), evict.generation());
     } else if (input instanceof Input.Connect connect) {
@@ -493,7 +496,7 @@ public final class GatewayState {
     if (input instanceof Input.OpenDay open) {
       return openDay(open.day());
     } else if (input instanceof Input.CloseDay close) {
-      return closeDay(close.day(), close.byCalendar());
+      return closeDay(close);
     } else if (input instanceof Input.Settle settle) {
       return settle(settle.clientOrderId(), settle.accepted());
     } else if (input instanceof Input.Restart restart) {
@@ -541,6 +544,9 @@ public final class GatewayState {
         && login.holding().isOpen()
         && (restart.nextOutgoing() > 0 || renumbered)) {
       return login.name() + " is open, so the venue agrees with its numbers. They stay as they are";
+    } else if (isAtLeast4() && login.wouldGoBackBy(restart, timeNs)) {
+      return login.name()
+          + " was given these numbers before, and has gone on from them. To give them again, first restart it with none";
     } else if (restart.nextOutgoing() > 0) {
       counts.onLost(login);
       counts.onRenumbered(login);
@@ -571,14 +577,16 @@ public final class GatewayState {
     return "";
   }
 
-  private String closeDay(int day, boolean byCalendar) {
+  private String closeDay(Input.CloseDay close) {
+    int day = close.day();
     if (day > feed.today()) {
       return "day " + day + " has not opened";
     } else if (day == feed.today() && feed.isOpen()) {
-      feed.close(timeNs);
-      awaitsAuction = byCalendar;
+      feed.close(timeNs, close.goingOn());
+      awaitsAuction = close.byCalendar();
       book.unfinished()
-          .filter(order -> !byCalendar || order.root.auction != Order.Auction.CLOSE)
+          .filter(order -> !feed.outlastsTheDay(order))
+          .filter(order -> !awaitsAuction || order.root.auction != Order.Auction.CLOSE)
           .forEach(router::doom);
       effects.onNote("day " + day + " has closed");
     }
@@ -588,7 +596,7 @@ public final class GatewayState {
   private void endAuction() {
     awaitsAuction = false;
     book.unfinished()
-        .filter(order -> order.root.auction == Order.Auction.CLOSE)
+        .filter(order -> order.root.auction == Order.Auction.CLOSE && !feed.outlastsTheDay(order))
         .forEach(router::doom);
   }
 
@@ -680,9 +688,12 @@ public final class GatewayState {
     }
     timeNs = Math.max(timeNs, received.sentNs());
     if (received.execution().isPresent()) {
-      timeNs = Math.max(timeNs, received.execution().get().timeNs());
-      login.onReport(received.execution().get().timeNs(), received.sentNs());
-      counts.apply(login, received.execution().get());
+      Execution news = received.execution().get();
+      timeNs = Math.max(timeNs, news.timeNs());
+      if (!isAtLeast4() || !news.looksBack()) {
+        login.onReport(news.timeNs(), received.sentNs());
+      }
+      counts.apply(login, news);
     }
     login.onReadUpTo(received.sentNs());
   }
@@ -690,6 +701,15 @@ public final class GatewayState {
   private void noteOpen(Holding holding) {
     effects.onNote(
         "the login " + holding.login() + " is open at " + holding.holder().orElseThrow().label());
+  }
+
+  /** Returns how long the quickest open login's way to its venue and back seems to take, or 0. */
+  public long leastDelayNs() {
+    return logins.values().stream()
+        .filter(login -> login.holding().isOpen())
+        .mapToLong(login -> login.delayNs(timeNs))
+        .min()
+        .orElse(0);
   }
 
   /** Returns whether a venue has just answered a site in good time. */

@@ -216,9 +216,18 @@ public sealed interface Input {
 
   /**
    * Closes the market, and cancels what rests. At the venue's own close, its auction is awaited.
+   *
+   * @param goingOn the sessions whose orders and intents last into the next day
    */
   @Tag(41)
-  record CloseDay(int day, boolean byCalendar) implements Input {}
+  record CloseDay(int day, boolean byCalendar, @Since(2) List<Session> goingOn) implements Input {
+    public CloseDay(int day, boolean byCalendar) {
+      this(day, byCalendar, List.of());
+    }
+
+    /** A venue's time since its last close. */
+    public record Session(int venue, long closedNs) {}
+  }
 
   /** An operator's word on a request that the venue has not answered. */
   @Tag(42)
@@ -228,9 +237,17 @@ public sealed interface Input {
   @Tag(43)
   record Restart(String login, long nextOutgoing, long nextIncoming) implements Input {}
 
-  /** Revokes a strategy, or all, and has the holders withdraw what has a number. */
+  /**
+   * Revokes a strategy, or all, and has the holders withdraw what has a number.
+   *
+   * @param asOfNs see {@link Halt}
+   */
   @Tag(44)
-  record Recall(String strategy, CancelScope cancels) implements Input {}
+  record Recall(String strategy, CancelScope cancels, @Since(2) long asOfNs) implements Input {
+    public Recall(String strategy, CancelScope cancels) {
+      this(strategy, cancels, 0);
+    }
+  }
 
   /** Lists a symbol, or changes it. See {@link SymbolTable#refusal}. */
   @Tag(46)

@@ -85,6 +85,11 @@ final class LiveOrder {
   /** How many of its strategy's cancels have a number and are not dead. */
   int cancelsSent;
 
+  /** Its Account and its Symbol, if the venue has confirmed them as they were written; or empty. */
+  String account = "";
+
+  String ticker = "";
+
   /** See {@link Agenda}. */
   final Map<Agenda.Task, Long> dueNs = new EnumMap<>(Agenda.Task.class);
 
@@ -135,7 +140,9 @@ final class LiveOrder {
       @Since(2) boolean asked,
       @Since(2) int refusals,
       @Since(2) List<Agenda.Due> agenda,
-      @Since(2) int cancelsSent) {}
+      @Since(2) int cancelsSent,
+      @Since(2) String account,
+      @Since(2) String ticker) {}
 
   LiveOrder(Order root, String id, String strategy, Login login) {
     this.strategy = strategy;
@@ -172,6 +179,8 @@ final class LiveOrder {
     asked = saved.asked;
     refusals = saved.refusals;
     cancelsSent = saved.cancelsSent;
+    account = saved.account;
+    ticker = saved.ticker;
   }
 
   Saved saved() {
@@ -201,7 +210,9 @@ final class LiveOrder {
         asked,
         refusals,
         dueNs.entrySet().stream().map(due -> new Agenda.Due(due.getKey(), due.getValue())).toList(),
-        cancelsSent);
+        cancelsSent,
+        account,
+        ticker);
   }
 
   boolean rests() {
@@ -221,6 +232,14 @@ final class LiveOrder {
 
   boolean lacksFills() {
     return owedQuantity > 0 || promisedQuantity > filledQuantity;
+  }
+
+  /** Hears the answer to its first request, which holds that request as it was written. */
+  void onFirstAnswer(Execution news) {
+    String sent = news.details().sent();
+    account =
+        sent.contains("|1=" + news.details().account() + "|") ? news.details().account() : account;
+    ticker = sent.contains("|55=" + news.facts().ticker() + "|") ? news.facts().ticker() : ticker;
   }
 
   /** Returns the ID of its chain that the venue has accepted last. */
@@ -283,6 +302,6 @@ final class LiveOrder {
   }
 
   Outgoing.Subject subject() {
-    return new Outgoing.Subject(lastId(), venueId, strategy, root);
+    return new Outgoing.Subject(lastId(), venueId, strategy, root, account, ticker);
   }
 }

@@ -25,6 +25,12 @@ public final class Login {
   private static final long ECHO_LOST_NS = 2_000_000_000L;
   private static final long DELAY_REMEMBERED_NS = 10_000_000_000L;
 
+  /** At a tiny rate it asks for an echo only this often, which still keeps the books current. */
+  private static final long SPARING_PROBE_GAP_NS = 1_500_000_000L;
+
+  /** No venue resets its numbers this often, and no request is repeated this late. */
+  private static final long REPEAT_NS = 3_600_000_000_000L;
+
   /** Less than any failover takes, so that a lost site's strategies do not return to its login. */
   static final long PULSE_GRACE_NS = 25_000_000L;
 
@@ -41,7 +47,7 @@ public final class Login {
   final Throttle throttle;
   private final int venue;
   private final Effects effects;
-  private final BooleanSupplier questionsWait;
+  private final BooleanSupplier isAtLeast4;
   private Holding holding;
   @Nullable EarlyWriteLicence licence;
 
@@ -95,6 +101,9 @@ public final class Login {
   /** How far ahead that lay, which is about two of its commits. */
   private long pulseLeadNs;
 
+  /** What an operator last gave as its next outgoing number, or 0. */
+  private long givenOutgoing;
+
   record Saved(
       int venue,
       Holding holding,
@@ -118,18 +127,19 @@ public final class Login {
       Throttle.Saved throttle,
       Optional<EarlyWriteLicence> licence,
       @Since(2) long pulseDueNs,
-      @Since(2) long pulseLeadNs) {}
+      @Since(2) long pulseLeadNs,
+      @Since(2) long givenOutgoing) {}
 
-  Login(int venue, String name, Effects effects, BooleanSupplier questionsWait) {
-    this.questionsWait = questionsWait;
+  Login(int venue, String name, Effects effects, BooleanSupplier isAtLeast4) {
+    this.isAtLeast4 = isAtLeast4;
     this.venue = venue;
     this.effects = effects;
     holding = Holding.free(name);
     throttle = new Throttle();
   }
 
-  Login(Saved saved, Effects effects, BooleanSupplier questionsWait) {
-    this.questionsWait = questionsWait;
+  Login(Saved saved, Effects effects, BooleanSupplier isAtLeast4) {
+    this.isAtLeast4 = isAtLeast4;
     this.effects = effects;
     venue = saved.venue;
     holding = saved.holding;
@@ -152,6 +162,7 @@ public final class Login {
     unused = saved.unused;
     pulseDueNs = saved.pulseDueNs;
     pulseLeadNs = saved.pulseLeadNs;
+    givenOutgoing = saved.givenOutgoing;
     licence = saved.licence.orElse(null);
     throttle = new Throttle(saved.throttle);
   }
@@ -180,7 +191,8 @@ public final class Login {
         throttle.saved(),
         Optional.ofNullable(licence),
         pulseDueNs,
-        pulseLeadNs);
+        pulseLeadNs,
+        givenOutgoing);
   }
 
   public String name() {
@@ -269,7 +281,7 @@ public final class Login {
 
   /** Questions leave half of the rate to orders, but a busy login still asks after its oldest. */
   private boolean hasRoomToAsk(LiveOrder.Request request) {
-    return !questionsWait.getAsBoolean()
+    return !isAtLeast4.getAsBoolean()
         || (throttle.hasRoom(false)
             && (throttle.isHalfFree() || request.number() == unanswered.firstKey()));
   }
@@ -525,8 +537,13 @@ public final class Login {
             || (marketOpen && timeNs - lastAnswerNs() > QUIET_NS)
             || Math.max(silentNs(timeNs), probe.roundTripNs()) > DOUBT_NS
             || unansweredBefore(timeNs - DOUBT_NS).findAny().isPresent();
+    boolean spares =
+        isAtLeast4.getAsBoolean()
+            && throttle.isScarce()
+            && timeNs - probe.sentNs() < SPARING_PROBE_GAP_NS;
     if (holding.isOpen()
         && doubtful
+        && !spares
         && timeNs - probe.sentNs() > (probe.awaited() ? ECHO_LOST_NS : QUIET_NS)) {
       probe = probe.sent(timeNs);
       onAsked(timeNs);
@@ -567,7 +584,17 @@ public final class Login {
     return "";
   }
 
+  /** Returns whether a restart looks like a repeat of the last, whose numbers are in use. */
+  boolean wouldGoBackBy(Input.Restart restart, long timeNs) {
+    return givenOutgoing > 0
+        && restart.nextOutgoing() == givenOutgoing
+        && nextOutgoing > givenOutgoing
+        && timeNs - restartedNs < REPEAT_NS
+        && holding.stage() != Holding.Stage.STOPPED;
+  }
+
   void restart(long newOutgoing, long newIncoming, long timeNs) {
+    givenOutgoing = isAtLeast4.getAsBoolean() ? newOutgoing : 0;
     if (newOutgoing > 0) {
       countFrom(newOutgoing, nextIncoming);
       numberedNs = timeNs;

@@ -64,6 +64,17 @@ public sealed interface Outgoing {
    *
    * @param acceptedId the last ID of its chain that the venue has not refused
    * @param venueId the venue's own name for it, or empty
+   * @param account under which it rests, or empty if the settings must say. Likewise {@code ticker}
    */
-  record Subject(String acceptedId, String venueId, String strategy, Order root) {}
+  record Subject(
+      String acceptedId,
+      String venueId,
+      String strategy,
+      Order root,
+      String account,
+      String ticker) {
+    public Subject(String acceptedId, String venueId, String strategy, Order root) {
+      this(acceptedId, venueId, strategy, root, "", "");
+    }
+  }
 }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The reports of all strategies, numbered without holes. Each is kept until every lane has it. */
@@ -20,6 +21,7 @@ public final class ReportStream {
   /** For each day that is over, the number after its last report. */
   private final List<Long> dayEnds = new ArrayList<>();
 
+  private final BooleanSupplier showsControls;
   private long next;
   private long completeUpToNs;
 
@@ -27,7 +29,8 @@ public final class ReportStream {
     static final Saved EMPTY = new Saved(0, 0, List.of(), Map.of());
   }
 
-  ReportStream(Saved saved) {
+  ReportStream(Saved saved, BooleanSupplier showsControls) {
+    this.showsControls = showsControls;
     next = saved.next;
     completeUpToNs = saved.completeUpToNs;
     dayEnds.addAll(saved.dayEnds);
@@ -101,8 +104,30 @@ public final class ReportStream {
     report.sequence = next;
     report.timeNs = Math.max(occasion.timeNs, completeUpToNs);
     report.reason = occasion.reason;
-    report.details = occasion.details;
+    report.details = showsControls.getAsBoolean() ? printable(occasion.details) : occasion.details;
     kept.put(next++, report.toBytes());
+  }
+
+  /** The books keep the venue's names as they came. Its other texts are printable already. */
+  private static Report.Details printable(Report.Details raw) {
+    return new Report.Details(
+        printable(raw.executionId()),
+        raw.reason(),
+        printable(raw.account()),
+        printable(raw.venueOrderId()),
+        printable(raw.refersTo()),
+        raw.fields(),
+        raw.sent(),
+        raw.received());
+  }
+
+  /** Each control character becomes its picture in Unicode, so that names stay distinct. */
+  private static String printable(String name) {
+    char[] text = name.toCharArray();
+    for (int i = 0; i < text.length; i++) {
+      text[i] = text[i] < ' ' ? (char) ('␀' + text[i]) : text[i];
+    }
+    return new String(text);
   }
 
   void onCompleteUpTo(long timeNs) {

@@ -123,7 +123,7 @@ final class Router {
       if (Entry.names(recall.strategy(), account.name)) {
         revoke(account);
         state.logins().forEach(login -> login.recall(account.strategy));
-        halt(new Input.Halt(account.strategy, recall.cancels()));
+        halt(new Input.Halt(account.strategy, recall.cancels(), recall.asOfNs()));
       }
     }
   }
@@ -272,7 +272,7 @@ final class Router {
   private boolean handle(StrategyTrack track, IntentQueue.Queued head) {
     Account account = track.account;
     Order intent = OrderBytes.read(head.intent());
-    boolean bygone = intent.causeTimeNs < state.feed().dayEndedNs();
+    boolean bygone = intent.causeTimeNs < state.feed().dayEndedNs(track.venue);
     // The head of a long queue is nearly too old, and would waste its number on a withdrawal.
     long marginNs = Math.min(track.queue.waitedNs(state.timeNs()), intent.maxAgeNs) / 5;
     long ageNs = state.timeNs() - intent.causeTimeNs + marginNs;
@@ -349,7 +349,9 @@ final class Router {
   private @Nullable Objection objection(
       StrategyTrack track, Order intent, @Nullable LiveOrder order) {
     Account account = track.account;
-    if (intent.causeTimeNs < state.feed().dayEndedNs()) {
+    if (intent.kind == Order.Kind.CANCEL && order != null && state.isAtLeast4()) {
+      return null;
+    } else if (intent.causeTimeNs < state.feed().dayEndedNs(track.venue)) {
       return new Objection(Reason.NONE, "the gateway found its day over");
     } else if ((intent.kind == Order.Kind.NEW) != (order == null)) {
       return new Objection(Reason.NONE, "the gateway knows no such resting order");
@@ -358,7 +360,7 @@ final class Router {
     } else if (!account.hasProfile(track.venue, intent.profile)) {
       String words = "the venue's settings give " + account.name + " no profile " + intent.profile;
       return new Objection(Reason.NONE, words);
-    } else if (intent.auction == Order.Auction.CLOSE && !state.feed().isOpen()) {
+    } else if (intent.auction == Order.Auction.CLOSE && !state.feed().isOpenAt(track.venue)) {
       return new Objection(Reason.AUCTION_OVER, "the market has closed");
     }
     return null;
@@ -366,7 +368,7 @@ final class Router {
 
   private LiveOrder open(Order intent, String id, Login login) {
     LiveOrder order = new LiveOrder(intent, id, book.account(intent.strategy).name, login);
-    order.doomed = !state.feed().isOpen();
+    order.doomed = !state.feed().isOpenAt(login.venue());
     book.add(order);
     return order;
   }

@@ -50,6 +50,11 @@ final class Throttle {
     return !pausing && (rate == 0 || count < (urgent ? rate : rate - rate / RESERVE));
   }
 
+  /** Returns whether the rate is too low for a reserve, and one more message would use it up. */
+  boolean isScarce() {
+    return rate > 0 && rate < RESERVE && count + 1 >= rate;
+  }
+
   boolean isHalfFree() {
     return rate == 0 || 2 * count < rate;
   }

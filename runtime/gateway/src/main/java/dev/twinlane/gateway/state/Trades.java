@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * and so does each later report that shares an execution ID with it.
  */
 final class Trades {
+  /** A fill whose ID names its strategy waits this long for the disks to name its order too. */
+  private static final long ORDER_SEARCH_NS = 3_000_000_000L;
+
   private final GatewayState state;
   private final Book book;
   private final Executions executions;
@@ -108,7 +111,9 @@ final class Trades {
   /** Gives up the searches that take too long, and begins those that a lower version has left. */
   void onTime() {
     if (!executions.waiting.isEmpty()
-        && (executions.waiting.get(0).isOverdue(state.timeNs()) || !executions.hasSearches())) {
+        && (executions.waiting.get(0).isOverdue(state.timeNs())
+            || !executions.hasSearches()
+            || executions.waiting.stream().anyMatch(this::goesWithoutItsOrder))) {
       tryAgain(
           executions.waiting.stream()
               .map(trade -> trade.fill().id())
@@ -152,13 +157,12 @@ final class Trades {
     if (news.kind() != Execution.Kind.FILL) {
       return decideBust(login, trade, finder);
     }
-    return decidesFill(login, order, news, finder)
-        ? null
-        : trade.awaiting(news.details().executionId());
+    return decideFill(login, order, trade, finder);
   }
 
-  private boolean decidesFill(
-      Login login, @Nullable LiveOrder order, Execution news, FillFinder finder) {
+  private @Nullable Waiting decideFill(
+      Login login, @Nullable LiveOrder order, Waiting trade, FillFinder finder) {
+    Execution news = trade.news();
     String id = news.details().executionId();
     if (order != null && !order.recounted && news.filledQuantity() > order.filledQuantity) {
       fill(order, news);
@@ -171,14 +175,14 @@ final class Trades {
     } else {
       Finding earlier = finder.mayBeForgotten() ? finder.olderRepeat() : new Finding(null, true);
       if (!earlier.isSure()) {
-        return false;
+        return trade.awaiting(id);
       } else if (earlier.fill() == null && order != null) {
         fill(order, news);
       } else if (earlier.fill() == null) {
-        fillForgottenOrder(login, news);
+        return fillForgottenOrder(login, trade);
       }
     }
-    return true;
+    return null;
   }
 
   /** Decides on a fill whose ID is not in memory, and whose total is no news. */
@@ -233,7 +237,38 @@ final class Trades {
     settled.accept(order);
   }
 
-  private void fillForgottenOrder(Login login, Execution news) {
+  private @Nullable Waiting fillForgottenOrder(Login login, Waiting trade) {
+    Execution news = trade.news();
+    String clientId = book.hasUsed(news.clientOrderId()) ? news.clientOrderId() : news.originalId();
+    if (book.hasUsed(clientId)) {
+      String id = BookedFill.idOfOrder(clientId);
+      for (BookedFill named : executions.search(new FillSearch.Sought(id, -1, 0)).found()) {
+        if (state.login(named.login()).venue() == login.venue()) {
+          LiveOrder order = recall(state.login(named.login()), named.order(), news);
+          if (Reading.admits(login, order, news)) {
+            fill(order, news);
+          } else {
+            settled.accept(order);
+          }
+          return null;
+        }
+      }
+      if (!goesWithoutItsOrder(trade)) {
+        return trade.awaitingOrder(id, state.timeNs());
+      }
+    }
+    fillGuessedOrder(login, news);
+    return null;
+  }
+
+  private boolean goesWithoutItsOrder(Waiting trade) {
+    return BookedFill.namesAnOrder(trade.fill().id())
+        && state.timeNs() - trade.sinceNs() > ORDER_SEARCH_NS
+        && book.sentId(trade.news()).isPresent();
+  }
+
+  /** The position comes out right, though the ID may be a change's, and the tag is lost. */
+  private void fillGuessedOrder(Login login, Execution news) {
     OrderIds.Parts id = book.sentId(news).orElse(null);
     if (id == null || news.symbol() < 0 || news.facts().bearers().size() > 1) {
       login.stop(

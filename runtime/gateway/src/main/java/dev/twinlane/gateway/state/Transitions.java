@@ -40,6 +40,9 @@ final class Transitions {
     order.venueId = taken && current && !venueId.isEmpty() ? venueId : order.venueId;
     if (named != null) {
       order.login.onConsumed(named.number());
+      if (!isFormer() && named.id().equals(order.ids.get(0))) {
+        order.onFirstAnswer(news);
+      }
     }
   }
 

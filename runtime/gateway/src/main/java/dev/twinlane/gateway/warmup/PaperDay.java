@@ -66,7 +66,7 @@ final class PaperDay implements Effects {
   private Member join(Site site) {
     GatewayLog atSite = log.join(site, Input.Join.of(0, List.of(VENUE)));
     GatewayClock clock = new GatewayClock(world);
-    clock.onReading(world.wallClockNs(), true);
+    clock.onReading(world.wallClockNs(), 0, true);
     Schedule schedule = Schedule.of(List.of(VENUE), clock, atSite.proposer()).get(0);
     SiteContext context =
         SiteContext.of(

@@ -13,7 +13,6 @@ import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.SymbolTable;
 import java.util.List;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** Whatever a dialect throws is a flaw of one message, which stops no more than its login. */
@@ -46,8 +45,7 @@ class FailingDialectTest {
   @Test
   void inAReport() {
     ReportMapping mapping = new ReportMapping(venue, tickers, dialect, () -> 4);
-    assertThatThrownBy(
-            () -> mapping.decode(tag -> "", new byte[0], 0, new Transcript(Optional.empty())))
+    assertThatThrownBy(() -> mapping.decode(tag -> "", new byte[0], 0, new Transcript(List.of())))
         .isInstanceOf(MalformedException.class)
         .hasMessageContaining("StackOverflowError");
   }
