@@ -6,7 +6,7 @@
 
 **Cause.** The deepest position seen so far was taken for a fixed depth.
 
-**Fix.** An entry stays until it is deleted. Entries fall off only once the venue has refilled the place of one. Before its first refill, a venue of a fixed depth can leave a level standing that it dropped out of sight; no message tells the two apart.
+**Fix.** An entry stays until it is deleted. Entries fall off only once the venue has refilled the place of one. Before that, [a snapshot decides](depth-a-dead-level-stood.md).
 
 **Test.** `ReferenceBookTest`.
 

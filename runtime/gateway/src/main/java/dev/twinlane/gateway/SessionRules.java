@@ -12,13 +12,15 @@ import java.util.Set;
  * @param logonTags added to each Logon
  * @param headerTags added to the header of every message
  * @param resetFlag whether the first Logon after a reset must carry ResetSeqNumFlag
+ * @param fullBook whether market data is asked for in full depth, and not as the top of the book
  */
 public record SessionRules(
     int rate,
     List<Field> logonTags,
     List<Field> headerTags,
     TradingCalendar calendar,
-    boolean resetFlag) {
+    boolean resetFlag,
+    boolean fullBook) {
   public static final int MAX_RATE = 1_000_000;
   public static final SessionRules NONE =
       new SessionRules(0, List.of(), List.of(), TradingCalendar.NONE, false);
@@ -70,5 +72,14 @@ public record SessionRules(
     if (rate < 0 || rate > MAX_RATE) {
       throw new BadInputException("a venue's rate is at most " + MAX_RATE + " messages a second");
     }
+  }
+
+  public SessionRules(
+      int rate,
+      List<Field> logonTags,
+      List<Field> headerTags,
+      TradingCalendar calendar,
+      boolean resetFlag) {
+    this(rate, logonTags, headerTags, calendar, resetFlag, false);
   }
 }

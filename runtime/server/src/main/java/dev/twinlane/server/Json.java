@@ -27,6 +27,7 @@ import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import dev.twinlane.feed.FeedSettings;
 import dev.twinlane.gateway.FixSettings;
+import dev.twinlane.gateway.SessionRules;
 import dev.twinlane.host.Failures;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.wire.Instrument;
@@ -57,6 +58,7 @@ public final class Json {
 
   private static final String USUAL_PRICING = "usual pricing";
   private static final String NO_LINEAGE = "no lineage";
+  private static final String TOP_OF_BOOK = "top of book";
   private static final String NO_GATEWAY = "no gateway";
   private static final String NO_FEED_HANDLER = "no feed handler";
 
@@ -70,10 +72,12 @@ public final class Json {
           .addMixIn(Topology.class, AddedTopology.class)
           .addMixIn(ClusterConfig.class, AddedConfig.class)
           .addMixIn(Instrument.class, AddedInstrument.class)
+          .addMixIn(SessionRules.class, AddedSessionRules.class)
           .injectableValues(
               new InjectableValues.Std()
                   .addValue(WHOLE_DISK, Settings.WHOLE_DISK)
                   .addValue(NO_GATEWAY, false)
+                  .addValue(TOP_OF_BOOK, false)
                   .addValue(NO_FEED_HANDLER, false)
                   .addValue(USUAL_PRICING, Pricing.USUAL)
                   .addValue(NO_LINEAGE, Lineage.NONE)
@@ -133,6 +137,13 @@ public final class Json {
     @JacksonInject(value = NO_LINEAGE, useInput = OptBoolean.TRUE)
     @JsonInclude(value = JsonInclude.Include.CUSTOM, valueFilter = Usual.class)
     Lineage lineage();
+  }
+
+  /** Likewise. */
+  interface AddedSessionRules {
+    @JacksonInject(value = TOP_OF_BOOK, useInput = OptBoolean.TRUE)
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    boolean fullBook();
   }
 
   /** Jackson leaves out the values that a filter claims to equal. */

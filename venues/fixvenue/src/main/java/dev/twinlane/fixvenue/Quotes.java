@@ -70,8 +70,10 @@ final class Quotes {
         session.send(reject);
         continue;
       }
-      subscribers.computeIfAbsent(session, any -> new Subscriber(names.size())).wants[symbol] =
-          type == SubscriptionRequestType.SNAPSHOT_UPDATES;
+      if (type != SubscriptionRequestType.SNAPSHOT) {
+        subscribers.computeIfAbsent(session, any -> new Subscriber(names.size())).wants[symbol] =
+            type == SubscriptionRequestType.SNAPSHOT_UPDATES;
+      }
       if (type != SubscriptionRequestType.DISABLE_PREVIOUS_SNAPSHOT_UPDATE_REQUEST) {
         session.send(snapshot(id, symbol));
       }

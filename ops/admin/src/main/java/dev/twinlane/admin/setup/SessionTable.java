@@ -13,7 +13,7 @@ import java.util.function.Function;
 
 /** Reads the keys of {@code [venues.NAME]} that concern its sessions, and its calendar. */
 final class SessionTable {
-  static final String KEYS = "messages_per_second,logon_tags,header_tags,calendar";
+  static final String KEYS = "messages_per_second,logon_tags,header_tags,calendar,full_book";
 
   private static final String CALENDAR_KEYS =
       "zone,days,open,close,holidays,early_closes,until,logon_before,logout_after,reset,reset_days,reset_flag";
@@ -30,7 +30,8 @@ final class SessionTable {
         fields(venue.table("logon_tags")),
         fields(venue.table("header_tags")),
         venue.has("calendar") ? calendar(calendar) : TradingCalendar.NONE,
-        calendar.flag("reset_flag", false));
+        calendar.flag("reset_flag", false),
+        venue.flag("full_book", false));
   }
 
   private static List<SessionRules.Field> fields(Section tags) {

@@ -1,244 +1,200 @@
 package dev.twinlane.gateway.data;
 
 import dev.twinlane.api.TickKind;
-import dev.twinlane.io.MalformedException;
-import dev.twinlane.wire.Pricing;
-import dev.twinlane.wire.Ticks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** One symbol's bids or offers, as far as the venue shows them, and the quote last told of them. */
+/**
+ * One symbol's bids or offers. Until it is known whether the venue sends only the top, each entry
+ * is read both ways. A quote on which the readings differ is <em>in doubt</em>, and so is one that
+ * rests on an entry which may have fallen off a fixed depth. It waits for a snapshot to decide.
+ */
 final class BookSide {
-  private static final int MAX_ENTRIES = 10_000;
+  /** A price that only improves raises no doubt, and must not fill the side. */
+  private static final int MOST_UNDECIDED_ENTRIES = 100;
 
-  private final int symbol;
-  private final Pricing pricing;
+  private final Book book;
   private final TickKind kind;
+  private final Habits habits;
+  private final Teller teller;
 
   /** Shared by all sides, since a change or a deletion may name nothing but its ID. */
   private final Map<String, BookSide> sideById;
 
-  private final Habits habits;
-  private final List<Shown> entries = new ArrayList<>(1);
-  private long deepestPosition;
-  private long toldPrice = DataEntry.ABSENT;
-  private long toldSize;
+  private final Entries top;
+  private final Entries all;
 
-  /** What is kept of an entry. */
-  private static final class Shown {
-    String id = "";
-    long price;
-    long size;
-    boolean inactive;
+  /** Whether {@link #all} has been given up, because the venue seemed to send only the top. */
+  private boolean abridged;
 
-    /** The deepest position to which others have pushed it. */
-    long pushedTo;
-  }
+  private final List<Doubt> doubts = new ArrayList<>(0);
+  private final Teller.Quote told;
 
-  BookSide(
-      int symbol, Pricing pricing, TickKind kind, Map<String, BookSide> sideById, Habits habits) {
-    this.habits = habits;
-    this.symbol = symbol;
-    this.pricing = pricing;
+  /** A tick that waits, and what it becomes if the entries in doubt turn out to stand. */
+  private record Doubt(Teller.Tick tick, long price, long size, Entries.@Nullable Shown restsOn) {}
+
+  BookSide(Book book, TickKind kind, Map<String, BookSide> sideById, Habits habits, Teller teller) {
+    this.book = book;
     this.kind = kind;
     this.sideById = sideById;
+    this.habits = habits;
+    this.teller = teller;
+    top = new Entries(book.instrument.pricing(), kind, habits, false, this::onIdGone);
+    all = new Entries(book.instrument.pricing(), kind, habits, true, this::onIdGone);
+    told = new Teller.Quote(kind, book.number);
   }
 
-  /** Returns whether entries add to each other here. If not, each quote replaces the last. */
-  boolean isInDepth(DataEntry next) {
-    habits.showsDepth |= next.position() > 1;
-    boolean addressed = !next.knownId().isEmpty() || next.position() > 0;
-    boolean deletesByPrice =
-        next.action == DataEntry.DELETE && next.price(pricing) != DataEntry.ABSENT;
-    if (!habits.showsDepth) {
-      return habits.showsOrders && (addressed || deletesByPrice);
-    } else if (addressed || next.action == DataEntry.NEW) {
-      return true;
-    }
-    // What names no entry that the book has can only mean the side.
-    return next.action == DataEntry.DELETE ? deletesByPrice : indexOf(next) >= 0 || hasTwoPrices();
+  /** Returns an empty list for this side's entries of a snapshot. */
+  Entries newSnapshot() {
+    return new Entries(book.instrument.pricing(), kind, habits, true, id -> {});
   }
 
-  private boolean hasTwoPrices() {
-    return entries.size() > 1 && entries.get(0).price != entries.get(entries.size() - 1).price;
+  /** Returns the reading that holds if no snapshot says otherwise. */
+  private Entries presumed() {
+    return habits.showsDepth && !abridged && !book.keepsToTheTop() ? all : top;
   }
 
   boolean isEmpty() {
-    return entries.isEmpty();
+    return presumed().size() == 0;
+  }
+
+  /** Returns 0 if the side is empty. */
+  long bestPrice() {
+    presumed().findBest();
+    return presumed().bestPrice;
   }
 
   boolean holds(String id) {
-    return !id.isEmpty() && entries.stream().anyMatch(entry -> entry.id.equals(id));
+    return top.holds(id) || all.holds(id);
+  }
+
+  private void onId(String id) {
+    if (!id.isEmpty()) {
+      sideById.put(id, this);
+    }
+  }
+
+  private void onIdGone(String id) {
+    if (!holds(id)) {
+      sideById.remove(id, this);
+    }
   }
 
   void clear() {
-    while (!entries.isEmpty()) {
-      remove(entries.size() - 1);
+    top.clear();
+    all.clear();
+  }
+
+  void replace(Entries snapshot) {
+    clear();
+    abridged = book.keepsToTheTop();
+    if (!book.showsDepth) {
+      top.become(snapshot, this::onId);
+    }
+    if (!abridged) {
+      all.become(snapshot, this::onId);
     }
   }
 
-  /** Adds an entry of a snapshot. */
-  void add(DataEntry entry) {
-    replace(-1, entry);
-    habits.showsOrders |= entries.size() > 1;
-    habits.showsDepth |= hasTwoPrices();
-  }
-
-  /** Applies an entry of a venue that shows only the top, where each quote replaces the last. */
-  void applyToTop(DataEntry entry) {
-    boolean emptiesAnEntry =
-        entry.action != DataEntry.NEW && !entry.id.isEmpty() && entry.size() == 0;
-    if (entry.action != DataEntry.DELETE && !emptiesAnEntry) {
-      while (entries.size() > 1) {
-        remove(1);
-      }
-      replace(entries.isEmpty() ? -1 : 0, entry);
-    } else if (!entries.isEmpty() && !namesAnother(entry, entries.get(0))) {
-      clear();
+  /** Applies an entry of a refresh, and returns whether it was taken for the side's only one. */
+  boolean apply(DataEntry entry) {
+    book.mayBeEmptied = false;
+    if (entry.position() > 1) {
+      book.onDepth();
     }
-  }
-
-  /** Applies an entry of a venue that shows more, by ID, else by position, else by price. */
-  void applyInDepth(DataEntry entry) {
-    int index = indexOf(entry);
-    if (entry.action != DataEntry.DELETE) {
-      replace(index, entry);
-      if (entry.position() > 0) {
-        dropWhatFellOff(entry.position());
-      }
-    } else if (index >= 0) {
-      remove(index);
+    if (book.keepsToTheTop()) {
+      abridged = true;
+      all.clear();
+    } else if (abridged) {
+      abridged = false;
+      all.become(top, this::onId);
+      teller.ask(book);
     }
-  }
-
-  /**
-   * FIX has a venue delete each entry, but one of a fixed depth may let the last fall off. That
-   * shows when it fills the place of such an entry with one that is no better.
-   */
-  private void dropWhatFellOff(long position) {
-    if (position < entries.size()) {
-      Shown added = entries.get((int) position - 1);
-      Shown next = entries.get((int) position);
-      if (next.pushedTo > deepestPosition
-          && !isBetter(added.price, next.price)
-          && (added.id.isEmpty() || added.price != next.price)) {
-        habits.fixedDepths.add(deepestPosition);
-      }
+    if (book.showsDepth) {
+      top.clear();
     }
-    for (int i = entries.size() - 1; i >= 0; i--) {
-      Shown shown = entries.get(i);
-      shown.pushedTo = Math.max(shown.pushedTo, i + 1L);
-      if (shown.pushedTo > deepestPosition && habits.fixedDepths.contains(deepestPosition)) {
-        remove(i);
-      }
+    boolean aloneAtTop = !book.showsDepth && top.apply(entry);
+    boolean aloneInAll = !abridged && all.apply(entry);
+    if (holds(entry.id)) {
+      onId(entry.id);
     }
-  }
-
-  private boolean isBetter(long price, long other) {
-    return kind == TickKind.BID ? price > other : price < other;
+    return presumed().equals(all) ? aloneInAll : aloneAtTop;
   }
 
   /** Tells the best price with all the size there, if it has changed or {@code always}. */
-  void tell(long timeNs, boolean always, MarketData.TickSink ticks) {
-    long price = 0;
-    long size = 0;
-    for (int i = 0; i < entries.size(); i++) {
-      Shown entry = entries.get(i);
-      if (entry.price <= 0 || entry.size == 0 || entry.inactive) {
-        continue;
-      } else if (size == 0 || isBetter(entry.price, price)) {
-        price = entry.price;
-        size = 0;
-      }
-      if (entry.price == price) {
-        // A quote that names no size sets no limit.
-        size = entry.size < 0 ? Ticks.MAX_SIZE : Math.min(Ticks.MAX_SIZE, size + entry.size);
-      }
-    }
-    if (always || price != toldPrice || size != toldSize) {
-      toldPrice = price;
-      toldSize = size;
-      ticks.onTick(timeNs, kind, symbol, price, size);
+  void tell(long timeNs, boolean always) {
+    Entries presumed = presumed();
+    boolean undecided = !book.showsDepth && !abridged && !book.keepsToTheTop();
+    presumed.findBest();
+    if (undecided && (!top.hasTheBestOf(all) || all.size() > MOST_UNDECIDED_ENTRIES)) {
+      doubt(teller.hold(told, timeNs, top.bestPrice, top.bestSize, always), all.doubtful);
+    } else if (presumed.doubtful != null) {
+      doubt(teller.hold(told, timeNs, 0, 0, always), presumed.doubtful);
+    } else {
+      teller.tell(told, timeNs, presumed.bestPrice, presumed.bestSize, always);
     }
   }
 
-  /** Returns whether it has an entry that reaches the quote last told of the other side. */
-  boolean crosses(BookSide other) {
-    for (int i = 0; i < entries.size() && other.toldSize > 0; i++) {
-      if (!isBetter(other.toldPrice, entries.get(i).price)) {
-        return true;
-      }
-    }
-    return false;
+  private void doubt(Teller.Tick tick, Entries.@Nullable Shown restsOn) {
+    doubts.add(new Doubt(tick, widest().bestPrice, widest().bestSize, restsOn));
+    teller.onDoubt(book);
+  }
+
+  private Entries widest() {
+    return abridged ? top : all;
   }
 
   /** Tells its quote again, if it ever had one to tell. */
-  void retell(long timeNs, MarketData.TickSink ticks) {
-    if (toldPrice != DataEntry.ABSENT) {
-      tell(timeNs, true, ticks);
+  void retell(long timeNs) {
+    if (told.wasTold()) {
+      tell(timeNs, true);
     }
   }
 
-  /** A venue may add the new top before it deletes the old. */
-  private boolean namesAnother(DataEntry deletion, Shown top) {
-    long price = deletion.price(pricing);
-    return (deletion.id.isEmpty() || top.id.isEmpty())
-        ? (price > 0 && price != top.price)
-        : !deletion.knownId().equals(top.id);
+  /** Returns whether it has entries that a venue which sends only the top no longer has. */
+  boolean hasMoreThanTheTop() {
+    return !book.showsDepth && !abridged && (all.size() > top.size() || !all.hasTheBestOf(top));
   }
 
-  /** A snapshot need not give IDs, so a change under an unknown one may mean an entry without. */
-  private int indexOf(DataEntry entry) {
-    String id = entry.knownId();
-    for (int i = 0; i < entries.size() && !id.isEmpty(); i++) {
-      if (entries.get(i).id.equals(id)) {
-        return i;
+  boolean dropsSilently() {
+    return all.dropsSilently;
+  }
+
+  boolean hasDoubts() {
+    return !doubts.isEmpty();
+  }
+
+  /** Returns whether a snapshot lacks entries that the venue has never deleted. */
+  boolean hasMoreThan(Entries snapshot) {
+    return hasMoreThanTheTop() && (all.size() > snapshot.size() || !snapshot.hasTheBestOf(all));
+  }
+
+  /** Returns whether a snapshot lacks some entries, and yet its best is not the latest of them. */
+  boolean isContradictedBy(Entries snapshot) {
+    return hasMoreThan(snapshot) && snapshot.hasTheBestOf(all) && !snapshot.hasTheBestOf(top);
+  }
+
+  boolean hasTheBestOf(Entries snapshot) {
+    return snapshot.hasTheBestOf(widest()) && (book.showsDepth || snapshot.hasTheBestOf(top));
+  }
+
+  void confirm(Entries snapshot) {
+    widest().confirm(snapshot);
+  }
+
+  /** Lets its waiting ticks go, as all its entries give them or else as the latest does. */
+  void decide(boolean entriesAddUp) {
+    for (Doubt doubt : doubts) {
+      if (!entriesAddUp) {
+        doubt.tick.release();
+      } else if (doubt.restsOn != null && widest().mayHaveFallenOff(doubt.restsOn)) {
+        doubt.tick.releaseAs(0, 0);
+      } else {
+        doubt.tick.releaseAs(doubt.price, doubt.size);
       }
     }
-    long position = entry.position();
-    if (entry.action == DataEntry.NEW && (position > 0 || !id.isEmpty())) {
-      return -1;
-    }
-    long price = entry.price(pricing);
-    for (int i = 0; i < entries.size(); i++) {
-      Shown shown = entries.get(i);
-      if ((id.isEmpty() || shown.id.isEmpty())
-          && (position > 0 ? i + 1 == position : shown.price == price)) {
-        return i;
-      }
-    }
-    return -1;
-  }
-
-  /** A change keeps what it does not name. An index of -1 adds the entry. */
-  private void replace(int index, DataEntry entry) {
-    Shown shown = index >= 0 ? remove(index) : new Shown();
-    boolean changes = index >= 0 && entry.action != DataEntry.NEW;
-    long price = entry.price(pricing);
-    shown.price = changes && price == DataEntry.ABSENT ? shown.price : price;
-    shown.size = changes && entry.size() == DataEntry.ABSENT ? shown.size : entry.size();
-    shown.id = entry.id;
-    shown.pushedTo = 0;
-    shown.inactive =
-        (changes && price == DataEntry.ABSENT && !entry.hasCondition)
-            ? shown.inactive
-            : entry.inactive;
-    MalformedException.check(entries.size() < MAX_ENTRIES, "a book has over 10,000 entries a side");
-    boolean placed = entry.position() > 0;
-    entries.add(
-        placed ? (int) Math.min(entry.position() - 1, entries.size()) : entries.size(), shown);
-    if (!entry.id.isEmpty()) {
-      sideById.put(entry.id, this);
-    }
-    deepestPosition = Math.max(deepestPosition, entry.position());
-  }
-
-  private Shown remove(int index) {
-    Shown entry = entries.remove(index);
-    if (!entry.id.isEmpty()) {
-      sideById.remove(entry.id, this);
-    }
-    return entry;
+    doubts.clear();
   }
 }

@@ -33,9 +33,11 @@ final class DataEntry {
   private static final int SIZE = 271;
   private static final int DATE = 272;
   private static final int TIME = 273;
+  private static final int MARKET = 275;
   private static final int QUOTE_CONDITION = 276;
   private static final int ID = 278;
   private static final int FORMER_ID = 280;
+  private static final int ORIGINATOR = 282;
   private static final int POSITION = 290;
   private static final int PRICE_LEVEL = 1023;
 
@@ -47,11 +49,18 @@ final class DataEntry {
   CharSequence symbol = "";
   String id = "";
   String formerId = "";
+
+  /** The exchange and the market maker whose quote it is. */
+  String maker = "";
+
   CharSequence date = "";
   CharSequence time = "";
 
   /** It can be read only once its instrument is known. */
   private @Nullable CharSequence price;
+
+  private @Nullable Pricing pricedBy;
+  private long storedPrice;
 
   // Nor are these read before they are needed, since an entry of another type may hold anything.
   private @Nullable CharSequence size;
@@ -67,6 +76,8 @@ final class DataEntry {
     symbol = "";
     id = "";
     formerId = "";
+    maker = "";
+    pricedBy = null;
     date = "";
     time = "";
     price = null;
@@ -92,6 +103,7 @@ final class DataEntry {
       case SYMBOL -> symbol = value;
       case ID -> id = value.toString();
       case FORMER_ID -> formerId = value.toString();
+      case MARKET, ORIGINATOR -> maker += value + " ";
       case DATE -> date = value;
       case TIME -> time = value;
       case POSITION, PRICE_LEVEL -> position = value;
@@ -110,8 +122,12 @@ final class DataEntry {
     if (price == null) {
       return ABSENT;
     }
-    long given = FixValues.price(price, pricing);
-    return given > Ticks.MAX_PRICE ? 0 : Math.max(0, given);
+    if (!pricing.equals(pricedBy)) {
+      long given = FixValues.price(price, pricing);
+      storedPrice = given > Ticks.MAX_PRICE ? 0 : Math.max(0, given);
+      pricedBy = pricing;
+    }
+    return storedPrice;
   }
 
   /** A fraction of a share is dropped. */

@@ -2,7 +2,6 @@ package dev.twinlane.gateway.data;
 
 import com.paritytrading.philadelphia.FIXMessage;
 import com.paritytrading.philadelphia.FIXValue;
-import dev.twinlane.api.TickKind;
 import dev.twinlane.gateway.data.LastTrades.Trade;
 import dev.twinlane.gateway.fix.Fields;
 import dev.twinlane.gateway.fix.FixValues;
@@ -25,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * FIX 4.4 market data. It asks for each symbol's top of book and trades, and reads snapshots and
- * incremental refreshes in any mix. A venue is taken to show only the top until it shows more.
+ * incremental refreshes in any mix. Where those can be read in two ways, it asks for a snapshot.
  */
 public final class FixMarketData implements MarketData {
   private static final int NO_RELATED_SYM = 146;
@@ -36,9 +35,13 @@ public final class FixMarketData implements MarketData {
   private static final int NO_ENTRY_TYPES = 267;
   private static final int NO_ENTRIES = 268;
   private static final int REJECT_REASON = 281;
+  private static final char SNAPSHOT = '0';
   private static final char SNAPSHOT_AND_UPDATES = '1';
   private static final char UNSUBSCRIBE = '2';
   private static final char INCREMENTAL = '1';
+
+  /** The ID of a request for a snapshot alone begins so. */
+  private static final String QUESTION = "SNAP";
 
   private final Consumer<String> alarms;
   private final Map<Integer, Book> bookByNumber = new TreeMap<>();
@@ -50,6 +53,7 @@ public final class FixMarketData implements MarketData {
   private final DataEntry entry = new DataEntry();
   private final List<BookSide> untold = new ArrayList<>();
   private final Habits habits = new Habits();
+  private final Teller teller = new Teller(this::canAsk);
 
   /** By ticker, the request under which the venue serves it. */
   private final Map<String, String> subscriptions = new HashMap<>();
@@ -57,27 +61,13 @@ public final class FixMarketData implements MarketData {
   private final Set<String> endedRequests = new HashSet<>();
   private final Map<Long, String> requestByNumber = new HashMap<>();
   private String lastRequest = "";
+  private boolean fullBooks;
 
-  private static final class Book {
-    final int number;
-    final BookSide bids;
-    final BookSide offers;
-    Instrument instrument;
+  /** The requests for a snapshot alone that have had no answer. */
+  private final Map<String, Book> bookByQuestion = new HashMap<>();
 
-    final LastTrades trades = new LastTrades();
-    boolean awaitsSnapshot = true;
-
-    Book(int number, Instrument instrument, Map<String, BookSide> sideById, Habits habits) {
-      this.instrument = instrument;
-      this.number = number;
-      bids = new BookSide(number, instrument.pricing(), TickKind.BID, sideById, habits);
-      offers = new BookSide(number, instrument.pricing(), TickKind.ASK, sideById, habits);
-    }
-
-    @Nullable BookSide side(char type) {
-      return type == DataEntry.BID ? bids : type == DataEntry.OFFER ? offers : null;
-    }
-  }
+  private final Map<Long, String> questionByNumber = new HashMap<>();
+  private long questions;
 
   /** {@code alarms} hears of the refusals that do not end the connection. */
   public FixMarketData(List<Instrument> symbols, Consumer<String> alarms) {
@@ -90,7 +80,8 @@ public final class FixMarketData implements MarketData {
   @Override
   public void list(int symbol, Instrument instrument) {
     Book book =
-        bookByNumber.computeIfAbsent(symbol, any -> new Book(symbol, instrument, sideById, habits));
+        bookByNumber.computeIfAbsent(
+            symbol, any -> new Book(symbol, instrument, sideById, habits, teller));
     boolean followed =
         books.remove(sought.set(book.instrument.name()), book)
             && book.instrument.name().equals(instrument.name());
@@ -107,17 +98,38 @@ public final class FixMarketData implements MarketData {
     }
   }
 
+  @Override
+  public void askForFullBooks() {
+    fullBooks = true;
+  }
+
+  private boolean isFollowed(Book book) {
+    return book.equals(books.get(sought.set(book.instrument.name())));
+  }
+
+  private boolean canAsk(Book book) {
+    return habits.sendsSnapshots && subscriptions.containsKey(book.instrument.name());
+  }
+
   /** Each symbol has a request of its own, as many venues demand, and so a refusal names it. */
   @Override
   public Iterator<FixWriter> requests() {
     return new Iterator<>() {
       @Override
       public boolean hasNext() {
-        return !unasked.isEmpty();
+        return !unasked.isEmpty() || !teller.toAsk().isEmpty();
       }
 
       @Override
       public FixWriter next() {
+        Book doubted = teller.toAsk().poll();
+        if (doubted != null) {
+          forgetQuestion(doubted.question);
+          String id = QUESTION + ++questions;
+          doubted.question = id;
+          bookByQuestion.put(id, doubted);
+          return request(id, SNAPSHOT, doubted.instrument.name());
+        }
         Book book = unasked.iterator().next();
         String ticker = book.instrument.name();
         // A ticker that is listed again would otherwise be served twice.
@@ -128,8 +140,10 @@ public final class FixMarketData implements MarketData {
         }
         unasked.remove(book);
         book.awaitsSnapshot = true;
-        book.bids.clear();
-        book.offers.clear();
+        book.clear();
+        if (fullBooks) {
+          book.onDepth();
+        }
         subscriptions.put(ticker, requestId(book));
         return request(requestId(book), SNAPSHOT_AND_UPDATES, ticker);
       }
@@ -138,39 +152,76 @@ public final class FixMarketData implements MarketData {
 
   @Override
   public void onRequestSent(long number) {
-    requestByNumber.put(number, lastRequest);
+    (lastRequest.startsWith(QUESTION) ? questionByNumber : requestByNumber)
+        .put(number, lastRequest);
   }
 
   @Override
   public boolean survives(FIXMessage reject, TickSink ticks) {
     String number = text(reject, Tags.REF_SEQ_NUM);
-    String byNumber = number.isEmpty() ? null : requestByNumber.get(FixValues.whole(number));
-    return survives(
-        reject, byNumber != null ? byNumber : text(reject, Tags.BUSINESS_REJECT_REF_ID), ticks);
+    long refused = number.isEmpty() ? 0 : FixValues.whole(number);
+    String byNumber = requestByNumber.getOrDefault(refused, questionByNumber.get(refused));
+    teller.begin(ticks);
+    boolean survives =
+        survives(reject, byNumber != null ? byNumber : text(reject, Tags.BUSINESS_REJECT_REF_ID));
+    teller.end();
+    return survives;
+  }
+
+  @Override
+  public boolean holdsTicks() {
+    return teller.holdsTicks();
+  }
+
+  @Override
+  public void onTime(long nowNs, long patienceNs, TickSink ticks) {
+    teller.begin(ticks);
+    teller.onTime(nowNs, patienceNs);
+    teller.end();
   }
 
   @Override
   public void retell(long timeNs, TickSink ticks) {
+    teller.begin(ticks);
     for (Book book : bookByNumber.values()) {
-      book.bids.retell(timeNs, ticks);
-      book.offers.retell(timeNs, ticks);
+      if (isFollowed(book)) {
+        book.bids.retell(timeNs);
+        book.offers.retell(timeNs);
+      }
     }
+    teller.end();
   }
 
   @Override
   public void decode(FIXMessage message, TickSink ticks) {
     Fields fields = new Fields(message);
-    if (!endedRequests.isEmpty() && endedRequests.contains(text(message, REQUEST_ID))) {
+    String request = questions > 0 || !endedRequests.isEmpty() ? text(message, REQUEST_ID) : "";
+    if (endedRequests.contains(request)) {
       return;
     }
-    if (fields.is(Tags.MSG_TYPE, "X")) {
-      onRefresh(message, FixValues.timestampNs(fields.value(Tags.SENDING_TIME)), ticks);
+    teller.begin(ticks);
+    if (request.startsWith(QUESTION) && !fields.is(Tags.MSG_TYPE, "Y")) {
+      Book book = fields.is(Tags.MSG_TYPE, "W") ? forgetQuestion(request) : null;
+      if (book != null && isFollowed(book) && teller.onSnapshot(book)) {
+        onAnswer(book, message, sentNs(fields));
+      }
+    } else if (fields.is(Tags.MSG_TYPE, "X")) {
+      onRefresh(message, sentNs(fields));
     } else if (fields.is(Tags.MSG_TYPE, "W")) {
-      onSnapshot(message, FixValues.timestampNs(fields.value(Tags.SENDING_TIME)), ticks);
-    } else if (fields.is(Tags.MSG_TYPE, "Y")
-        && !survives(message, text(message, REQUEST_ID), ticks)) {
+      onSnapshot(message, sentNs(fields));
+    } else if (fields.is(Tags.MSG_TYPE, "Y") && !survives(message, text(message, REQUEST_ID))) {
       throw new MalformedException(refusal(message, bookByRequest.get(text(message, REQUEST_ID))));
     }
+    teller.end();
+  }
+
+  private static long sentNs(Fields message) {
+    return FixValues.timestampNs(message.value(Tags.SENDING_TIME));
+  }
+
+  private @Nullable Book forgetQuestion(String id) {
+    questionByNumber.values().remove(id);
+    return bookByQuestion.remove(id);
   }
 
   private static String requestId(Book book) {
@@ -183,7 +234,7 @@ public final class FixMarketData implements MarketData {
     return new FixWriter('V')
         .add(REQUEST_ID, id)
         .add(SUBSCRIPTION_TYPE, type)
-        .add(MARKET_DEPTH, 1)
+        .add(MARKET_DEPTH, fullBooks ? 0 : 1)
         .add(UPDATE_TYPE, INCREMENTAL)
         .add(NO_ENTRY_TYPES, 3)
         .add(DataEntry.TYPE, DataEntry.BID)
@@ -194,7 +245,12 @@ public final class FixMarketData implements MarketData {
   }
 
   /** An operator's slip, or a contract that has expired, must not cost the others their prices. */
-  private boolean survives(FIXMessage refusal, String request, TickSink ticks) {
+  private boolean survives(FIXMessage refusal, String request) {
+    if (request.startsWith(QUESTION)) {
+      forgetQuestion(request);
+      teller.giveUp();
+      return true;
+    }
     Book book = bookByRequest.get(request);
     if (book == null || book.instrument.lineage().revision() == 0) {
       return false;
@@ -204,7 +260,7 @@ public final class FixMarketData implements MarketData {
       long sentNs = FixValues.timestampNs(text(refusal, Tags.SENDING_TIME));
       for (BookSide side : List.of(book.bids, book.offers)) {
         side.clear();
-        side.retell(sentNs, ticks);
+        side.retell(sentNs);
       }
     }
     return true;
@@ -220,7 +276,7 @@ public final class FixMarketData implements MarketData {
   }
 
   /** Its quotes hold now, however long ago they were made, so they bear the message's time. */
-  private void onSnapshot(FIXMessage message, long sentNs, TickSink ticks) {
+  private void onSnapshot(FIXMessage message, long sentNs) {
     Book book = bookOf(message);
     if (book == null) {
       return;
@@ -243,18 +299,19 @@ public final class FixMarketData implements MarketData {
             .noneMatch(one -> book.trades.isRepeated(one, !habits.sendsTradesAlone))) {
       habits.sendsTradesAlone = true;
       trades.forEach(book.trades::add);
+      askIfEmptied(book);
     } else {
-      replaceQuotes(book, message, first);
-      if (book.bids.crosses(book.offers)) {
-        book.offers.tell(sentNs, false, ticks);
-      }
-      book.bids.tell(sentNs, false, ticks);
-      book.offers.tell(sentNs, false, ticks);
+      habits.showsLastTrade |= !onlyTrades && !trades.isEmpty();
+      teller.onSnapshot(book);
+      book.replace(
+          entriesOf(book.bids, DataEntry.BID, message),
+          entriesOf(book.offers, DataEntry.OFFER, message),
+          sentNs);
       trades = book.trades.onSnapshot(trades);
     }
     // The first snapshot's trades are history.
     if (!book.awaitsSnapshot) {
-      trades.forEach(trade -> tellTrade(book, trade, sentNs, ticks));
+      trades.forEach(trade -> tellTrade(book, trade, sentNs));
     }
     book.awaitsSnapshot = false;
   }
@@ -264,20 +321,42 @@ public final class FixMarketData implements MarketData {
     return new Trade(entry.id, entry.time.toString(), price, entry.size());
   }
 
-  private void replaceQuotes(Book book, FIXMessage message, int first) {
-    book.bids.clear();
-    book.offers.clear();
-    for (int at = first; at < message.getFieldCount(); ) {
-      at = entry.read(message, at);
-      BookSide side = book.side(entry.type);
-      if (side != null) {
-        side.add(entry);
-      }
+  /** Others show their last trade in each snapshot, and so alone once no quote is left. */
+  private void askIfEmptied(Book book) {
+    int sides = (book.bids.isEmpty() ? 0 : 1) + (book.offers.isEmpty() ? 0 : 1);
+    if (!habits.quotesOutlastTrades && (sides == 1 || (sides == 2 && habits.showsLastTrade))) {
+      book.mayBeEmptied = true;
+      teller.ask(book);
     }
   }
 
+  /** Its trades are passed over, since the subscription gives them. */
+  private void onAnswer(Book book, FIXMessage message, long sentNs) {
+    if (!book.onAnswer(
+        entriesOf(book.bids, DataEntry.BID, message),
+        entriesOf(book.offers, DataEntry.OFFER, message),
+        sentNs)) {
+      alarms.accept(
+          "the venue's snapshot of "
+              + book.instrument.name()
+              + " differs from its refreshes. If those hold more than the top of the book, set"
+              + " full_book = true");
+    }
+  }
+
+  private Entries entriesOf(BookSide side, char type, FIXMessage snapshot) {
+    Entries entries = side.newSnapshot();
+    for (int at = firstEntry(snapshot); at < snapshot.getFieldCount(); ) {
+      at = entry.read(snapshot, at);
+      if (entry.type == type) {
+        entries.add(entry);
+      }
+    }
+    return entries;
+  }
+
   /** A quote that is deleted and replaced within one message is never shown as empty. */
-  private void onRefresh(FIXMessage message, long sentNs, TickSink ticks) {
+  private void onRefresh(FIXMessage message, long sentNs) {
     long timeNs = sentNs;
     untold.clear();
     // An entry that names no symbol is of the one before it.
@@ -287,28 +366,23 @@ public final class FixMarketData implements MarketData {
       book = entry.symbol.isEmpty() ? book : books.get(sought.set(entry.symbol));
       BookSide side = sideOf(book);
       timeNs = side == null ? timeNs : entry.quoteTimeNs(sentNs);
-      if (side != null && side.isInDepth(entry)) {
-        side.applyInDepth(entry);
-        untold.add(side);
-      } else if (side != null) {
-        side.applyToTop(entry);
-        if (entry.action == DataEntry.DELETE) {
-          untold.add(side);
+      if (side != null) {
+        if (side.apply(entry) && entry.action != DataEntry.DELETE) {
+          side.tell(timeNs, true);
         } else {
-          side.tell(timeNs, true, ticks);
+          untold.add(side);
         }
       } else if (book != null && entry.type == DataEntry.EMPTY_BOOK) {
-        book.bids.clear();
-        book.offers.clear();
+        book.clear();
         untold.addAll(List.of(book.bids, book.offers));
       } else if (book != null && entry.type == DataEntry.TRADE && entry.action == DataEntry.NEW) {
         Trade trade = tradeOf(book);
         book.trades.add(trade);
-        tellTrade(book, trade, entry.timeNs(sentNs), ticks);
+        tellTrade(book, trade, entry.timeNs(sentNs));
       }
     }
     for (BookSide side : untold) {
-      side.tell(timeNs, false, ticks);
+      side.tell(timeNs, false);
     }
   }
 
@@ -338,9 +412,9 @@ public final class FixMarketData implements MarketData {
         : books.get(sought.set(symbol));
   }
 
-  private static void tellTrade(Book book, Trade trade, long timeNs, TickSink ticks) {
+  private void tellTrade(Book book, Trade trade, long timeNs) {
     if (trade.price() > 0 && trade.size() > 0) {
-      ticks.onTick(timeNs, TickKind.TRADE, book.number, trade.price(), trade.size());
+      teller.tell(book.lastTrade, timeNs, trade.price(), trade.size(), true);
     }
   }
 

@@ -1,11 +1,11 @@
 package dev.twinlane.gateway.data;
 
-import org.agrona.collections.LongHashSet;
-
 /** What a venue has shown on one connection of how it keeps its books. */
 final class Habits {
-  /** The positions beyond which it has dropped entries without a word. */
-  final LongHashSet fixedDepths = new LongHashSet();
+  boolean sendsSnapshots;
+
+  /** Whether a snapshot has confirmed that a new quote replaces the last, as was asked. */
+  boolean keepsToTheTop;
 
   /** Whether it has shown more than the best price of some symbol. */
   boolean showsDepth;
@@ -13,6 +13,15 @@ final class Habits {
   /** Whether it has shown several entries on a side, if only at one price. */
   boolean showsOrders;
 
+  /** Whether it has shown several entries of one market maker or exchange on a side. */
+  boolean makersHaveLevels;
+
+  /** Whether it has shown a trade in a snapshot with quotes. */
+  boolean showsLastTrade;
+
   /** Whether it has reported a new trade in a snapshot without quotes. */
   boolean sendsTradesAlone;
+
+  /** Whether it has confirmed that the quotes still stood then. */
+  boolean quotesOutlastTrades;
 }

@@ -8,10 +8,7 @@ import java.util.Iterator;
 
 /** Asks for market data on one connection, and turns it into ticks. The next gets a new one. */
 public interface MarketData {
-  /**
-   * Returns the requests to send once the venue has answered the Logon. It has more after {@link
-   * #list}.
-   */
+  /** Returns the requests to send once the venue has answered the Logon. It may have more later. */
   Iterator<FixWriter> requests();
 
   /** Notes the sequence number of the request that it gave last. */
@@ -22,6 +19,15 @@ public interface MarketData {
 
   /** Takes up a symbol that an operator has listed or changed, by its number at its venue. */
   void list(int symbol, Instrument instrument);
+
+  /** Asks for whole books in place of their tops. Call it before any other method. */
+  void askForFullBooks();
+
+  /** Returns whether ticks of messages that it has read still wait for a snapshot. */
+  boolean holdsTicks();
+
+  /** Lets ticks go that have waited for longer than {@code patienceNs}. */
+  void onTime(long nowNs, long patienceNs, TickSink ticks);
 
   /** Tells every quote as it stands, for those who have missed ticks. */
   void retell(long timeNs, TickSink ticks);
@@ -34,6 +40,8 @@ public interface MarketData {
 
   /** Takes ticks that are within the limits of {@link dev.twinlane.wire.Ticks}. */
   interface TickSink {
+    TickSink NOBODY = (timeNs, kind, symbol, price, size) -> {};
+
     /** {@code timeNs} is the venue's time of the event, since 1970. An empty quote has size 0. */
     void onTick(long timeNs, TickKind kind, int symbol, long price, long size);
   }

@@ -15,6 +15,9 @@ final class FreeText {
   private static final Set<String> TAGS =
       Set.of("58=", "96=", "147=", "148=", "213=", "354=", "355=", "357=", "359=");
 
+  /** News and Email, of which no field is read. */
+  private static final Set<String> NOTICES = Set.of("35=B", "35=C");
+
   private FreeText() {}
 
   /** Keeps only the start of the first of each. Nothing is left of a garbled message. */
@@ -29,7 +32,7 @@ final class FreeText {
     StringBuilder body = new StringBuilder();
     for (int i = 2; i < fields.length - 1; i++) {
       String tag = fields[i].substring(0, fields[i].indexOf('=') + 1);
-      if (!TAGS.contains(tag)) {
+      if (!TAGS.contains(tag) && !NOTICES.contains(fields[2])) {
         body.append(fields[i]).append(SEPARATOR);
       } else if (seen.add(tag)) {
         body.append(fields[i], 0, Math.min(fields[i].length(), tag.length() + maxValueBytes))

@@ -43,7 +43,8 @@ final class DataConnection extends Connection implements MarketData.TickSink {
   /** Orders share the thread, so thousands of symbols are asked for in many rounds. */
   private static final int REQUESTS_A_ROUND = 64;
 
-  private static final MarketData.TickSink NOBODY = (timeNs, kind, symbol, price, size) -> {};
+  /** How long ticks wait for a snapshot, beyond the Logon's time. */
+  private static final long SNAPSHOT_WAIT_NS = 100_000_000L;
 
   private final MarketData mapping;
   private final ExpandableArrayBuffer run = new ExpandableArrayBuffer();
@@ -77,6 +78,9 @@ final class DataConnection extends Connection implements MarketData.TickSink {
     super(context, login);
     this.lateness = lateness;
     this.mapping = mapping;
+    if (context.venue().session().fullBook()) {
+      mapping.askForFullBooks();
+    }
   }
 
   @Override
@@ -102,6 +106,7 @@ final class DataConnection extends Connection implements MarketData.TickSink {
 
   @Override
   void work(long nowNs) {
+    mapping.onTime(nowNs, SNAPSHOT_WAIT_NS + roundTripNs, hearer());
     proposeRun();
     if (context.tickers().revision() > listedRevision) {
       takeUpListings();
@@ -157,7 +162,7 @@ final class DataConnection extends Connection implements MarketData.TickSink {
     testAtNs = nowNs + QUIET_NS;
     keepPace(sentNs, nowNs);
     act(message, nowNs);
-    if (nowNs >= tellAtNs && !ended() && !behind) {
+    if (nowNs >= tellAtNs && !ended() && !behind && !mapping.holdsTicks()) {
       tellAtNs = nowNs + TELLING_GAP_NS;
       proposeRun();
       context.proposer().propose(new Input.Heard(id, sentNs));
@@ -214,12 +219,16 @@ final class DataConnection extends Connection implements MarketData.TickSink {
       case MsgTypes.REJECT, MsgTypes.BUSINESS_REJECT -> {
         if (sentSecondNs >= 0 && message.text(Tags.REF_MSG_TYPE).equals(MsgTypes.TEST_REQUEST)) {
           stopStamping();
-        } else if (!mapping.survives(message.message(), behind ? NOBODY : this)) {
+        } else if (!mapping.survives(message.message(), hearer())) {
           end(Cause.REFUSED, "the venue refused a request for data: " + message.remark());
         }
       }
-      default -> mapping.decode(message.message(), behind ? NOBODY : this);
+      default -> mapping.decode(message.message(), hearer());
     }
+  }
+
+  private MarketData.TickSink hearer() {
+    return behind ? NOBODY : this;
   }
 
   @Override

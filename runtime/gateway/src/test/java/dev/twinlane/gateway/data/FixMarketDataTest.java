@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.paritytrading.philadelphia.FIXMessage;
+import dev.twinlane.fakes.KnownBug;
 import dev.twinlane.gateway.fix.FixValues;
 import dev.twinlane.gateway.fix.FixWriter;
 import dev.twinlane.io.MalformedException;
@@ -271,16 +272,17 @@ class FixMarketDataTest {
   }
 
   @Test
-  @ExpectedToFail("a venue that shows only the top sends the same messages when its bid falls")
   void depthWithoutPositionsIsSeenAfterAnEmptySnapshot() {
+    subscribe();
     read("35=W 55=AAA 268=0");
     read("35=X 268=1 279=0 269=0 55=AAA 270=10 271=1");
     assertThat(read("35=X 268=1 279=0 269=0 55=AAA 270=9 271=1")).isEmpty();
+    assertThat(subscribe()).singleElement().asString().contains("262=SNAP1 263=0 264=1");
+    assertThat(read("35=W 262=SNAP1 55=AAA 268=2 269=0 270=10 271=1 269=0 270=9 271=1")).isEmpty();
+    assertThat(read("35=X 268=1 279=2 269=0 55=AAA 270=10")).isEqualTo("BID 0 9 1");
   }
 
   @Test
-  @ExpectedToFail(
-      "a venue that shows its whole book sends the same messages, and still has the level")
   void aLevelThatFellOffIsGoneEvenBeforeTheVenuesFirstRefill() {
     read("35=W 55=AAA 268=2 269=0 270=10 271=1 290=1 269=0 270=9 271=2 290=2");
     read("35=X 268=1 279=0 269=0 55=AAA 270=11 271=3 290=1");
@@ -292,6 +294,92 @@ class FixMarketDataTest {
   void aDelistedSymbolIsNotAskedFor() {
     data.list(0, Instrument.named("AAA").with(Lineage.NONE.at(1).withDelisted(true)));
     assertThat(data.requests()).toIterable().hasSize(1);
+  }
+
+  @Test
+  void aLevelThatWasOnlyPushedDownComesBackWithNoEmptyQuote() {
+    String book = "55=AAA 268=2 269=0 270=10 271=1 290=1 269=0 270=9 271=2 290=2";
+    subscribe();
+    read("35=W " + book);
+    read("35=X 268=2 279=0 269=0 55=AAA 270=11 271=3 290=1 279=0 269=0 270=12 271=3 290=1");
+    assertThat(read("35=X 268=2 279=2 269=0 55=AAA 290=1 279=2 269=0 290=1")).isEmpty();
+    subscribe();
+    assertThat(read("35=W 262=SNAP1 " + book)).isEqualTo("BID 0 10 1");
+  }
+
+  @Test
+  void aSnapshotThatContradictsTheRefreshesRaisesAnAlarm() {
+    subscribe();
+    read(TOP);
+    read("35=X 268=1 279=0 269=0 55=AAA 270=9 271=1");
+    subscribe();
+    assertThat(read(TOP.replace("35=W", "35=W 262=SNAP1"))).isEqualTo("BID 0 9 1");
+    assertThat(alarms).singleElement().asString().contains("AAA", "full_book");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K206: with no snapshot, a deeper bid cannot be told from a top that falls",
+      withExceptions = KnownBug.class)
+  void depthIsSeenAtAVenueThatRefusesSnapshots() {
+    subscribe();
+    read(TOP);
+    read("35=X 268=1 279=0 269=0 55=AAA 270=9 271=1");
+    subscribe();
+    String ticks = read("35=Y 262=SNAP1");
+    KnownBug.shows("BID 0 9 1", () -> assertThat(ticks).isEmpty());
+  }
+
+  @Test
+  void fullBooksAreAskedForAndReadAsSuch() {
+    data.askForFullBooks();
+    assertThat(subscribe()).hasSize(2).allMatch(request -> request.contains("263=1 264=0"));
+    read(TOP);
+    assertThat(read("35=X 268=1 279=0 269=0 55=AAA 270=9 271=1")).isEmpty();
+    assertThat(read("35=X 268=1 279=2 269=0 55=AAA 270=10")).isEqualTo("BID 0 9 1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"275", "282"})
+  void aMarketMakersQuoteReplacesItsLast(int tag) {
+    read("35=W 55=AAA 268=2 269=0 270=10 271=1 %d=A 269=0 270=9 271=2 %d=B".formatted(tag, tag));
+    assertThat(read("35=X 268=1 279=0 269=0 55=AAA 270=9 271=4 " + tag + "=A"))
+        .isEqualTo("BID 0 9 6");
+    assertThat(read("35=X 268=1 279=2 269=0 55=AAA " + tag + "=B")).isEqualTo("BID 0 9 4");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"268=1, BID 0 0 0", "268=2 269=0 270=10 271=5, ''"})
+  void aSnapshotSaysWhetherATradeAloneLeftAQuote(String answer, String ticks) {
+    subscribe();
+    read("35=W 55=AAA 268=1 269=0 270=10 271=5");
+    assertThat(read("35=W 55=AAA 268=1 269=2 270=10 271=5")).isEqualTo("TRADE 0 10 5");
+    subscribe();
+    assertThat(read("35=W 262=SNAP1 55=AAA " + answer + " 269=2 270=10 271=5")).isEqualTo(ticks);
+    read("35=W 55=AAA 268=1 269=2 270=10 271=6");
+    assertThat(subscribe()).isEmpty();
+  }
+
+  @Test
+  void aDelistedSymbolsQuotesAreNotToldAgain() {
+    read(TOP);
+    read(TOP.replace("AAA", "BBB"));
+    data.list(0, Instrument.named("AAA").with(Lineage.NONE.at(1).withDelisted(true)));
+    List<Integer> told = new ArrayList<>();
+    data.retell(0, (timeNs, kind, symbol, price, size) -> told.add(symbol));
+    assertThat(told).containsExactly(1, 1);
+  }
+
+  /** Takes the requests that are due. */
+  private List<String> subscribe() {
+    List<String> requests = new ArrayList<>();
+    data.requests()
+        .forEachRemaining(
+            one ->
+                requests.add(
+                    new String(one.frame("US", "VENUE", 1, 0), StandardCharsets.US_ASCII)
+                        .replace('\1', ' ')));
+    return requests;
   }
 
   private String read(String fields) {
