@@ -332,4 +332,18 @@ class CalendarTest {
     rig.command(new GatewayControl.Open(2));
     rig.await(() -> rig.session("A").heard("F").size() == 2);
   }
+
+  @Test
+  void anOrderDoesNotRestAtAVenueThatHasClosed() {
+    FixSettings later =
+        VenuesTest.FAR_VENUE.with(
+            new SessionRules(0, List.of(), List.of(), hours(2, 200, 900), false));
+    SessionRules earlier = new SessionRules(0, List.of(), List.of(), hours(2, 5, 900), false);
+    Rig rig = new Rig(1, OrderSettings.STANDARD, earlier, List.of(later), "A");
+    rig.market().fillRatio = 0;
+    runTo(rig, 6);
+    trade(rig, 1);
+    runTo(rig, 9);
+    assertThat(rig.market().restingOrders()).isZero();
+  }
 }

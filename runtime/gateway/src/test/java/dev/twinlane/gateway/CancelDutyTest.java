@@ -156,4 +156,25 @@ class CancelDutyTest extends ScriptedOrder {
     report(replace, "150=5|39=0|14=0|151=50|");
     assertThatItIsCancelled(replace);
   }
+
+  @Test
+  void aCancelOfAPartLeavesTheRestInTheBooks() {
+    accept();
+    report("17=E1|150=4|39=0|14=0|151=60|");
+    report("97=Y|17=E1|150=4|39=0|14=0|151=60|");
+    assertThat(story).containsExactly("ACCEPTED NEW, leaves 100", "RESTATED NEW, leaves 60");
+    report(rig.place(Order.Kind.CANCEL, id, 0), "17=E2|150=4|39=0|14=0|151=10|");
+    assertThatItIsCancelled(id);
+  }
+
+  @Test
+  void aPendingOrderThatWasAskedAfterMayStillBeRejected() {
+    report("150=A|39=A|14=0|151=100|");
+    rig.await(() -> !story.isEmpty());
+    rig.venue.call(venue -> venue.session(login).disconnect());
+    rig.await(() -> !rig.session(login).heard("H").isEmpty());
+    report("150=I|39=A|14=0|151=100|");
+    report("150=8|39=8|103=0|14=0|151=0|");
+    assertThat(story).endsWith("CANCELLED NEW, leaves 0");
+  }
 }

@@ -315,4 +315,31 @@ class CheckedReportsTest extends ScriptedOrder {
     rig.world.runFor(3 * Rig.SECOND);
     assertThat(rig.timeNs() - rig.lane.reportedUpToNs).isLessThan(Rig.SECOND);
   }
+
+  @Test
+  void aVenueThatCountsAnewIsAskedOnlyForWhatIsToRest() {
+    report(FIRST);
+    report(rig.place(Order.Kind.REPLACE, id, 70), "150=5|39=0|14=0|151=100|");
+    assertThat(last().get(38)).as("the trim").isEqualTo("70");
+    String trim = last().get(11);
+    report(trim, "150=5|39=0|14=0|151=70|");
+    report(trim, "17=E2|150=F|39=1|32=20|31=99|14=20|151=50|");
+    rig.place(Order.Kind.REPLACE, id, 50);
+    assertThat(last().get(38)).isEqualTo("50");
+    assertThat(filled(id)).isEqualTo(50);
+  }
+
+  @Test
+  void whatIsDecidedOnYesterdaysFillBelongsToToday() {
+    rig.session(login).refusal = "down";
+    rig.venue.call(venue -> venue.session(login).disconnect());
+    report(FIRST);
+    rig.world.runFor(Rig.SECOND);
+    rig.command(new GatewayControl.Close(1));
+    rig.command(new GatewayControl.Open(2));
+    rig.session(login).refusal = "";
+    rig.await(() -> filled(id) == 30);
+    assertThat(rig.lane.reports.get(1).timeNs)
+        .isGreaterThanOrEqualTo(rig.status(Site.NORTH).openTimeNs());
+  }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.fakes.fix.FakeFixMessage;
 import dev.twinlane.io.Site;
+import dev.twinlane.wire.CancelScope;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Report;
@@ -217,5 +218,22 @@ class ThrottleTest {
       rig.world.runFor(SECOND);
       assertThat(senders(rig)).hasSize(order);
     }
+  }
+
+  @Test
+  void aHaltsCancelsLeaveHalfOfTheRateToThoseWhoTradeOn() {
+    Rig rig = limited("A");
+    for (int second = 0; second < 10; second++) {
+      save(rig, 0, RATE / 2, SECOND);
+      rig.world.runFor(SECOND);
+    }
+    save(rig, 1, 1, 300 * MS);
+    rig.command(new GatewayControl.Recall("maker-0", CancelScope.ALL));
+    for (int step = 0; step < 24; step++) {
+      save(rig, 1, 1, 300 * MS);
+      rig.world.runFor(400 * MS);
+    }
+    assertThat(rig.lane.outcomes).doesNotContainValue(Report.Type.CANCELLED_UNSENT);
+    assertThat(rig.market().restingOrders()).isEqualTo(25);
   }
 }

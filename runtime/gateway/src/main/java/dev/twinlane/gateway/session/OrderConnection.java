@@ -405,7 +405,7 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
     long next = message.count(Tags.NEW_SEQ_NO);
     if (message.flag(Tags.GAP_FILL_FLAG)) {
       arrivals.fillGap(number, next);
-    } else if (next != arrivals.expected()) {
+    } else if (next > arrivals.expected()) {
       end(
           Cause.NEEDS_OPERATOR,
           "the venue reset its numbers from "
@@ -519,7 +519,8 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
               && message.text(Tags.TEST_REQ_ID).equals(echoId());
       return new Arrival(sentNs, execution, isEcho, "");
     } catch (MalformedException e) {
-      return new Arrival(0, Optional.empty(), false, String.valueOf(e.getMessage()));
+      boolean matters = ReportMapping.concernsOrders(message.type());
+      return new Arrival(0, Optional.empty(), false, matters ? String.valueOf(e.getMessage()) : "");
     }
   }
 

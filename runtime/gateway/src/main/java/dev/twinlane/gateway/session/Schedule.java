@@ -10,7 +10,6 @@ import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.gateway.state.Input;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Follows a venue's calendar. The market is open while any venue's is in session. Both sites
@@ -52,7 +51,7 @@ public final class Schedule {
   private long earlyResetNs;
   private int closedDay;
   private long closeAloneAtNs;
-  private Input.@Nullable CloseVenue closedAlone;
+  private long closedAloneNs;
 
   /** Returns one for each venue. */
   public static List<Schedule> of(List<FixSettings> venues, GatewayClock clock, Proposer proposer) {
@@ -160,12 +159,20 @@ public final class Schedule {
       return;
     }
     long closedNs = phase().close().lastNs();
-    Input.CloseVenue close =
-        new Input.CloseVenue(venue, closedNs, clock.timeNs() - closedNs > GatewayState.AUCTION_NS);
+    long timeNs = clock.timeNs();
+    // Later orders may be meant for the next session's opening auction.
+    boolean night =
+        phase().open().nextNs() - timeNs > calendar.logins().beforeNs()
+            || phase().reset().nextNs() < phase().open().nextNs();
+    boolean auctionToo = timeNs - closedNs > GatewayState.AUCTION_NS;
     // Orders that were decided before the close may still come, until the auction's minute is over.
-    if (!close.auctionToo() || !close.equals(closedAlone)) {
+    if (closedNs != closedAloneNs
+        || (night
+            && state.logins().stream().anyMatch(one -> one.venue() == venue && one.hasOrders()))) {
       closeAloneAtNs = nowNs + Connection.SECOND_NS;
-      proposer.propose(close, refusal -> closedAlone = close);
+      proposer.propose(
+          new Input.CloseVenue(venue, closedNs, auctionToo, night ? timeNs : 0),
+          refusal -> closedAloneNs = auctionToo ? closedNs : closedAloneNs);
     }
   }
 

@@ -251,7 +251,9 @@ final class Account {
 
   /** Returns whether it waits for something that time, an answer or a login may bring. */
   boolean waits() {
-    return right == Right.FENCING || hasQueued();
+    return right == Right.FENCING
+        || hasQueued()
+        || tracks.stream().anyMatch(track -> !track.refusals.isEmpty());
   }
 
   String clientOrderId(Order intent) {

@@ -104,7 +104,7 @@ final class Book {
   Stream<LiveOrder> endedBy(Input.CloseVenue close) {
     return unfinished()
         .filter(order -> order.login.venue() == close.venue())
-        .filter(order -> order.root.causeTimeNs <= close.closedNs())
+        .filter(order -> order.root.causeTimeNs <= Math.max(close.closedNs(), close.nightUntilNs()))
         .filter(order -> close.auctionToo() || order.root.auction != Order.Auction.CLOSE);
   }
 

@@ -106,7 +106,7 @@ public final class Feed {
     return Math.max(hours(venue).closedNs, hours(venue).goesOn ? 0 : turnedNs());
   }
 
-  private long turnedNs() {
+  long turnedNs() {
     return today() > 1 ? day(today()).openNs : 0;
   }
 

@@ -149,7 +149,7 @@ public final class GatewayState {
     venues.addAll(saved.venues);
     sortLogins();
     feed = new Feed(saved.feed, effects);
-    reports = new ReportStream(saved.reports, this::isAtLeast4);
+    reports = new ReportStream(saved.reports, feed, this::isAtLeast4);
     book = new Book(saved.book, logins, effects, this::isAtLeast4);
     router = new Router(this, book, saved.ownCancels, effects);
     answers = new Answers(this, book, router, effects);

@@ -101,9 +101,14 @@ public sealed interface Input {
   @Tag(50)
   record Searched(List<FillSearch.Result> results) implements Input {}
 
-  /** Cancels what rests of a venue's session that ended at a time, while the market stays open. */
+  /**
+   * Cancels what rests of a venue's session that ended at a time, while the market stays open.
+   *
+   * @param nightUntilNs orders that were decided from the close until then end too; or 0
+   */
   @Tag(51)
-  record CloseVenue(int venue, long closedNs, boolean auctionToo) implements Input {}
+  record CloseVenue(int venue, long closedNs, boolean auctionToo, @Since(2) long nightUntilNs)
+      implements Input {}
 
   /**
    * Claims a free order login, which leaves a hole and numbers the Logon.

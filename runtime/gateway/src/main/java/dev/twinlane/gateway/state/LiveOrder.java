@@ -298,7 +298,8 @@ final class LiveOrder {
 
   Outgoing.Request request(long number, String id, Order intent) {
     long toRest = intent.kind == Order.Kind.CANCEL ? leavesQuantity : intent.quantity;
-    return new Outgoing.Request(number, id, subject(), intent, filledQuantity + toRest);
+    long counted = intent.kind == Order.Kind.REPLACE && login.countsAnew ? 0 : filledQuantity;
+    return new Outgoing.Request(number, id, subject(), intent, counted + toRest);
   }
 
   Outgoing.Subject subject() {

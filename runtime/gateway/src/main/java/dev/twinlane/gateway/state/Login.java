@@ -2,6 +2,7 @@ package dev.twinlane.gateway.state;
 
 import dev.twinlane.io.Since;
 import dev.twinlane.io.Site;
+import dev.twinlane.wire.Order;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -45,6 +46,7 @@ public final class Login {
       new TreeSet<>(Comparator.comparing(order -> order.ids.get(0)));
 
   final Throttle throttle;
+  final OwnShare ownShare;
   private final int venue;
   private final Effects effects;
   private final BooleanSupplier isAtLeast4;
@@ -57,11 +59,17 @@ public final class Login {
   /** How many of its orders are not finished. */
   int liveOrders;
 
+  /** Whether the venue has shown that it takes a replace's quantity as what is to rest. */
+  boolean countsAnew;
+
   private long nextOutgoing = 1;
   private long nextIncoming = 1;
 
   /** Every number below this is known to be consumed or skipped. */
   private long consumedBelow = 1;
+
+  /** How much of that has become known since its present connection began. */
+  private long consumedSinceConnect;
 
   /** The first number left unused since the login was last open. */
   private long hole = NONE;
@@ -128,7 +136,10 @@ public final class Login {
       Optional<EarlyWriteLicence> licence,
       @Since(2) long pulseDueNs,
       @Since(2) long pulseLeadNs,
-      @Since(2) long givenOutgoing) {}
+      @Since(2) long givenOutgoing,
+      @Since(2) boolean countsAnew,
+      @Since(2) long consumedSinceConnect,
+      @Since(2) Optional<OwnShare.Saved> ownShare) {}
 
   Login(int venue, String name, Effects effects, BooleanSupplier isAtLeast4) {
     this.isAtLeast4 = isAtLeast4;
@@ -136,6 +147,7 @@ public final class Login {
     this.effects = effects;
     holding = Holding.free(name);
     throttle = new Throttle();
+    ownShare = new OwnShare(Optional.empty());
   }
 
   Login(Saved saved, Effects effects, BooleanSupplier isAtLeast4) {
@@ -163,6 +175,9 @@ public final class Login {
     pulseDueNs = saved.pulseDueNs;
     pulseLeadNs = saved.pulseLeadNs;
     givenOutgoing = saved.givenOutgoing;
+    countsAnew = saved.countsAnew;
+    consumedSinceConnect = saved.consumedSinceConnect;
+    ownShare = new OwnShare(saved.ownShare);
     licence = saved.licence.orElse(null);
     throttle = new Throttle(saved.throttle);
   }
@@ -192,7 +207,10 @@ public final class Login {
         Optional.ofNullable(licence),
         pulseDueNs,
         pulseLeadNs,
-        givenOutgoing);
+        givenOutgoing,
+        countsAnew,
+        consumedSinceConnect,
+        ownShare.saved());
   }
 
   public String name() {
@@ -259,6 +277,22 @@ public final class Login {
   boolean mayLoseOneBefore(long number, int strategy) {
     return unanswered.subMap(Math.min(consumedBelow, number), number).values().stream()
         .anyMatch(one -> one.order().root.strategy == strategy && !one.request().isOwn());
+  }
+
+  /** Likewise, of those before an intent that has no number. */
+  boolean mayLoseOneBefore(Order intent) {
+    return unanswered.tailMap(consumedBelow).values().stream()
+        .anyMatch(
+            one ->
+                one.order().root.strategy == intent.strategy
+                    && !one.request().isOwn()
+                    && one.request().intentId() < intent.id);
+  }
+
+  /** Returns whether the venue has answered or echoed anything from a request on. */
+  boolean hasReached(LiveOrder.Request request) {
+    return request.number() < consumedBelow
+        || probe.echoedNs() - probe.roundTripNs() > request.sentNs();
   }
 
   public int unansweredCount() {
@@ -338,6 +372,7 @@ public final class Login {
   void connect(Site site, long connection, boolean resetFlag) {
     holding = holding.claimed(name(), site, connection);
     pulseDueNs = 0;
+    consumedSinceConnect = 0;
     if (unused && resetFlag) {
       countFrom(1, 1);
     } else {
@@ -355,7 +390,11 @@ public final class Login {
     if (holding.stage() != Holding.Stage.LOGGING_ON) {
       return;
     }
-    if (firstUnconsumed < consumedBelow) {
+    if (firstUnconsumed < consumedBelow
+        && firstUnconsumed >= consumedBelow - consumedSinceConnect) {
+      disconnect("the venue has consumed more of the last connection since it answered the Logon");
+      return;
+    } else if (firstUnconsumed < consumedBelow) {
       stop(
           "the venue has lost its numbers: it asks for our message "
               + firstUnconsumed
@@ -528,6 +567,7 @@ public final class Login {
    */
   void onTime(long timeNs, boolean marketOpen, boolean anyUnheard) {
     throttle.onTime(timeNs);
+    ownShare.onTime(timeNs);
     if (liveOrders == 0) {
       onReadUpTo(timeNs);
     }
@@ -558,6 +598,7 @@ public final class Login {
   /** The venue has shown that it has one of our messages. */
   void onConsumed(long number) {
     onAnswered();
+    consumedSinceConnect += isAtLeast4.getAsBoolean() ? Math.max(0, number + 1 - consumedBelow) : 0;
     consumedBelow = Math.max(consumedBelow, number + 1);
   }
 

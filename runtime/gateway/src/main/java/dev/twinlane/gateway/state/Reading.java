@@ -80,6 +80,7 @@ final class Reading {
           order.pendingNew |= named.kind() == Order.Kind.NEW;
           order.shownId = named.kind() == Order.Kind.CANCEL ? named.id() : "";
         } else {
+          order.asked = false;
           reviveIfPresumed(order, news);
         }
       }
@@ -90,7 +91,7 @@ final class Reading {
         }
       }
       case RESTATED -> onRestated(order, news, copy);
-      case CANCELLED -> end(order, news, named);
+      case CANCELLED -> onCancelled(order, news, named, copy);
       case FOUND_RESTING, FOUND_CANCELLED, INCONCLUSIVE -> onStatus(order, news, named);
       case OTHER -> {
         totals.onPromised(order, copy ? 0 : news.filledQuantity());
@@ -108,6 +109,14 @@ final class Reading {
     transitions.acceptIfNew(order, at);
     if (named.kind() == Order.Kind.REPLACE) {
       long asked = OrderBytes.read(named.intent()).quantity;
+      if (order.filledQuantity > 0 && (news.filledQuantity() > 0 || news.resting() > asked)) {
+        state
+            .loginsAt(order.login.venue())
+            .forEach(one -> one.countsAnew = news.filledQuantity() == 0);
+      }
+      if (order.login.countsAnew && news.filledQuantity() < order.filledQuantity) {
+        totals.recount(order, 0);
+      }
       totals.onReported(order, news.filledQuantity());
       transitions.accept(
           order, named, news.resting() == Execution.UNSTATED ? asked : news.resting(), at);
@@ -225,6 +234,27 @@ final class Reading {
     totals.onReported(order, news.filledQuantity());
     order.recounted |= news.filledQuantity() < order.filledQuantity;
     transitions.restate(order, news.resting(), news.priceFor(order.root), news.occasion());
+  }
+
+  /** A venue may cancel only a part, and then says by the order's status that the rest stays. */
+  private void onCancelled(LiveOrder order, Execution news, @Nullable Request named, boolean copy) {
+    Status status = news.facts().status();
+    boolean smaller = news.resting() < order.leavesQuantity;
+    boolean answers = named != null && named.kind() != Order.Kind.NEW;
+    boolean stays =
+        (status == Status.RESTING && (smaller || !answers))
+            || (status == Status.PENDING && smaller);
+    if (!stays || news.resting() <= 0) {
+      end(order, news, named);
+      return;
+    }
+    onRestated(order, news, copy);
+    if (named != null && answers) {
+      order.doomed |= named.kind() == Order.Kind.CANCEL;
+      transitions.reject(order, named, news.occasion().implied());
+    } else if (!smaller && !copy) {
+      ask(order);
+    }
   }
 
   /** The end also answers the change that it names, and a cancel that the venue called pending. */

@@ -21,7 +21,8 @@ public final class ReportStream {
   /** For each day that is over, the number after its last report. */
   private final List<Long> dayEnds = new ArrayList<>();
 
-  private final BooleanSupplier showsControls;
+  private final BooleanSupplier isAtLeast4;
+  private final Feed feed;
   private long next;
   private long completeUpToNs;
 
@@ -29,8 +30,9 @@ public final class ReportStream {
     static final Saved EMPTY = new Saved(0, 0, List.of(), Map.of());
   }
 
-  ReportStream(Saved saved, BooleanSupplier showsControls) {
-    this.showsControls = showsControls;
+  ReportStream(Saved saved, Feed feed, BooleanSupplier isAtLeast4) {
+    this.feed = feed;
+    this.isAtLeast4 = isAtLeast4;
     next = saved.next;
     completeUpToNs = saved.completeUpToNs;
     dayEnds.addAll(saved.dayEnds);
@@ -102,9 +104,13 @@ public final class ReportStream {
 
   void add(Report report, Occasion occasion) {
     report.sequence = next;
-    report.timeNs = Math.max(occasion.timeNs, completeUpToNs);
+    // What a strategy decides on a report bears its time, and would count as of an earlier day.
+    report.timeNs =
+        Math.max(
+            occasion.timeNs,
+            Math.max(completeUpToNs, isAtLeast4.getAsBoolean() ? feed.turnedNs() : 0));
     report.reason = occasion.reason;
-    report.details = showsControls.getAsBoolean() ? printable(occasion.details) : occasion.details;
+    report.details = isAtLeast4.getAsBoolean() ? printable(occasion.details) : occasion.details;
     kept.put(next++, report.toBytes());
   }
 

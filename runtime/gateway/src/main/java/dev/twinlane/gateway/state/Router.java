@@ -9,6 +9,7 @@ import dev.twinlane.wire.Report;
 import dev.twinlane.wire.VenueMessage;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.TreeSet;
@@ -92,6 +93,11 @@ final class Router {
     if (intent.linked && state.isAtLeast4()) {
       account.onLaterLeg(intent);
     }
+    if (intent.kind != Order.Kind.CANCEL && state.isAtLeast4()) {
+      state
+          .loginsAt(account.trackOf(intent).venue)
+          .forEach(login -> login.ownShare.onWanted(intent.strategy, state.timeNs()));
+    }
     account.enqueue(intent, submit.order(), state.timeNs());
     advance(account);
   }
@@ -103,6 +109,7 @@ final class Router {
   void halt(Input.Halt halt) {
     Account account = book.account(halt.strategy());
     account.inherited.onCancel(halt.cancels());
+    state.logins().forEach(login -> login.ownShare.onHalted(halt.strategy()));
     long untilNs = halt.untilNs(state.timeNs());
     boolean queued = untilNs == 0 ? account.hasQueued() : account.hasQueuedCausedBy(untilNs);
     if (queued && halt.cancels() != CancelScope.QUOTES) {
@@ -429,7 +436,9 @@ final class Router {
           && !(state.isAtLeast4() && stuck.staysPending(track, login));
     }
     // One that keeps replacing its orders would have to come back, and wait again each time.
-    return state.timeNs() - track.replacedNs > LONGEST_WAIT_NS && state.isWorthLeaving(login);
+    return state.timeNs() - track.replacedNs > LONGEST_WAIT_NS
+        && state.isWorthLeaving(login)
+        && !(state.isAtLeast4() && stuck.staysPending(track, login));
   }
 
   /**
@@ -462,8 +471,7 @@ final class Router {
 
   /** A refusal counts as taken. An earlier request that then died would be sent behind it. */
   private void reportRefusals(StrategyTrack track) {
-    while (!track.refusals.isEmpty()
-        && track.unanswered.lowerKey(track.refusals.element().id()) == null) {
+    while (!track.refusals.isEmpty() && !mayLoseOneBefore(track, track.refusals.element())) {
       StrategyTrack.Refusal refusal = track.refusals.remove();
       Order intent = OrderBytes.read(refusal.intent());
       LiveOrder order = track.account.orders.get(intent.rootId);
@@ -480,6 +488,13 @@ final class Router {
     }
   }
 
+  private boolean mayLoseOneBefore(StrategyTrack track, StrategyTrack.Refusal refusal) {
+    Map.Entry<Long, Login> last = track.unanswered.lowerEntry(refusal.id());
+    return last != null
+        && (state.mayLackWrites()
+            || last.getValue().mayLoseOneBefore(OrderBytes.read(refusal.intent())));
+  }
+
   private void askIfDue(LiveOrder order) {
     if (order.needsOwnRequest()) {
       order.login.ownRequestsDue.add(order);
@@ -491,6 +506,7 @@ final class Router {
     while (!login.ownRequestsDue.isEmpty()
         && login.holding().isOpen()
         && login.throttle.hasRoom(true)
+        && !(state.feed().isOpen() && login.ownShare.isUsedUp(login.throttle.rate()))
         && !(state.isAtLeast4() && login.isCrowded(state.timeNs()))) {
       LiveOrder order = Objects.requireNonNull(login.ownRequestsDue.pollFirst());
       if (order.needsOwnRequest()) {
@@ -500,6 +516,9 @@ final class Router {
   }
 
   private void cancelOrTrim(LiveOrder order) {
+    if (state.isAtLeast4()) {
+      order.login.ownShare.onSent();
+    }
     Order own = new Order();
     own.strategy = order.root.strategy;
     own.kind = order.allowedLeaves() == 0 ? Order.Kind.CANCEL : Order.Kind.REPLACE;

@@ -81,16 +81,31 @@ final class StuckChanges {
                       && order.login.delayNs(timeNs) > PATIENCE_NS
                       && state.isWorthLeaving(order.login));
         };
-    return due ? obstacle : null;
+    return due || waitsForAnotherLogin(track, change, order) ? obstacle : null;
   }
 
-  /** Returns whether the venue takes its time over a track's request, on a login that is sound. */
+  /** The gateway's own cancel could go now, so the order need not rest for that answer. */
+  private boolean waitsForAnotherLogin(StrategyTrack track, Order change, LiveOrder order) {
+    Login bound = track.login();
+    return change.kind == Order.Kind.CANCEL
+        && order.requests.isEmpty()
+        && bound != null
+        && bound != order.login
+        && track.queue.waitedNs(state.timeNs()) > PATIENCE_NS
+        && track.reaches(order.login, state.timeNs())
+        && (!bound.holding().isOpen() || staysPending(track, bound));
+  }
+
+  /** Returns whether the venue takes its time over a track's request, and the way is not why. */
   boolean staysPending(StrategyTrack track, Login login) {
+    boolean slow = login.holding().isOpen() && state.isWorthLeaving(login);
     return login.holding().isOpen()
-        && !state.isWorthLeaving(login)
         && login
             .unansweredBefore(state.timeNs() - PATIENCE_NS)
-            .anyMatch(one -> one.order().root.strategy == track.account.strategy);
+            .anyMatch(
+                one ->
+                    one.order().root.strategy == track.account.strategy
+                        && (!slow || login.hasReached(one.request())));
   }
 
   /** Returns whether a rate may be why a strategy waits, and uses two logins. */
@@ -110,7 +125,10 @@ final class StuckChanges {
       return Obstacle.LOGIN_LEFT;
     }
     Login bound = track.login();
-    boolean held = bound != null && bound != order.login && staysPending(track, bound);
+    boolean held =
+        bound != null
+            && bound != order.login
+            && (!bound.holding().isOpen() || staysPending(track, bound));
     return held ? Obstacle.PENDING_ELSEWHERE : null;
   }
 

@@ -46,6 +46,14 @@ final class Throttle {
     rate = newRate;
   }
 
+  int rate() {
+    return rate;
+  }
+
+  int count() {
+    return count;
+  }
+
   boolean hasRoom(boolean urgent) {
     return !pausing && (rate == 0 || count < (urgent ? rate : rate - rate / RESERVE));
   }

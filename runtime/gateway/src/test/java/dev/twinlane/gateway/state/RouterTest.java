@@ -138,4 +138,16 @@ class RouterTest extends StateStories {
     order.linked = true;
     return order;
   }
+
+  @Test
+  void aCutThatACopyOnAnotherLoginHasOvertakenStopsNothing() {
+    apply(new Input.Connect("B", B, 0, false), new Input.Cut(B, 1), test(B), new Input.Opened(B));
+    submit(1, 1);
+    reconnect();
+    apply(new Input.Received(B, 1, 2, 0, Optional.of(acceptance(1))), new Input.Cut(connection, 4));
+    assertThat(state.holding("A").isFree()).isTrue();
+
+    apply(new Input.Connect("A", ++connection, 0, false), new Input.Cut(connection, 4));
+    assertThat(state.holding("A").stage()).isEqualTo(Holding.Stage.STOPPED);
+  }
 }

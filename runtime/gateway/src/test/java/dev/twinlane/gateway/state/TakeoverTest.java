@@ -113,11 +113,12 @@ class TakeoverTest extends StateStories {
     submit(1, 1);
     submit(1, 2);
     accept(2);
-    apply(cancel(4, 3));
+    submit(1, 3);
+    apply(cancel(5, 4));
     fence(2);
     assertThat(reports()).endsWith(Report.Type.ACCEPTED, Report.Type.FENCED);
-    assertThat(inherited.getLast().unanswered()).as("inherited intents").containsExactly(1, 4);
-    assertThat(inherited.getLast().lastTaken()).containsExactly(4);
+    assertThat(inherited.getLast().unanswered()).as("inherited intents").containsExactly(1, 3, 5);
+    assertThat(inherited.getLast().lastTaken()).containsExactly(5);
   }
 
   @Test
