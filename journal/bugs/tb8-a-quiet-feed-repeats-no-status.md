@@ -1,9 +1,13 @@
-# TB8: a quiet ITCH feed repeats no status (open)
+# TB8: a quiet ITCH feed repeated no status
 
-**Found by** a model testing the connectors. The feed sent only heartbeats after the open, and a halted symbol's status was still `UNKNOWN` after 10 s.
+**Found by** a model testing the connectors.
 
-**Cause.** Statuses and levels are repeated as messages move time, so that both sites number them alike. Heartbeats have no time or number of their own.
+**Seen.** The feed sent only heartbeats after the open, and a halted symbol's status was still `UNKNOWN` after 10 s.
 
-**No fix was tried.** The open could restate them, as it does [the quotes](cl3-yesterdays-quotes-stood.md), but a deployment would still wait for a message.
+**Cause.** Statuses and levels were repeated only as messages moved time, so that both sites number them alike. Heartbeats have no time or number of their own.
 
-**Test.** `feed.SessionsTest.aFeedOfHeartbeatsAloneRepeatsTheStatus`, which is expected to fail.
+**Fix.** A quiet handler repeats them every 1.5 s without numbers. From cluster version 4, a leader logs them if it stands exactly where they hold. Numbering them was rejected: the sites cannot agree on how long a quiet has lasted.
+
+**Test.** `feed.SessionsTest.aFeedOfHeartbeatsAloneRepeatsTheStatus`, `SequencerTest.whatAQuietFeedRepeatsIsLoggedOnlyAtItsPlaceAndTakesNoNumber`.
+
+**Cost.** A quiet feed fills the log about as fast with repeats as a busy one, and their batches travel unpacked.

@@ -10,6 +10,11 @@ final class FeedClock {
 
   private final VenueDays days;
   private long lateNs;
+
+  /** The lesser lateness of the last two packets, since one alone may be an accident. */
+  private long lastingLateNs;
+
+  private long packetLateNs;
   private long heardNs;
   private long provenNs;
   private long presumedNs;
@@ -36,18 +41,29 @@ final class FeedClock {
   /** Notes the time of a message that came straight from a line. */
   void onLiveMessage(long messageNs) {
     lateNs = Math.max(0, days.timeNs() - messageNs);
+    lastingLateNs = Math.min(lateNs, packetLateNs);
+    packetLateNs = lateNs;
+  }
+
+  /** Notes a heartbeat, which a source with a backlog would not send. */
+  void onIdle() {
+    lastingLateNs = 0;
+    packetLateNs = 0;
   }
 
   /** Notes that a line has just shown that no message is missing. */
   void onUpToDate() {
-    heardNs = punctualNs();
-    provenNs = Math.max(provenNs, heardNs - lateNs);
+    heardNs = Math.max(heardNs, punctualNs() - lastingLateNs);
+    provenNs = Math.max(provenNs, punctualNs() - lateNs);
   }
 
-  /** {@code complete} says that the feed lives, and that nothing is known to be missing. */
-  void update(boolean complete, long messageNs) {
+  /**
+   * @param complete whether the feed lives, and nothing is known to be missing
+   * @param inSession whether a session stands behind the quotes that lanes have
+   */
+  void update(boolean complete, boolean inSession, long messageNs) {
     provenNs = Math.max(provenNs, messageNs);
     long quietNs = complete ? Math.min(punctualNs(), heardNs + HEARTBEAT_DUE_NS) : 0;
-    presumedNs = Math.max(presumedNs, Math.max(provenNs, quietNs));
+    presumedNs = Math.max(presumedNs, inSession ? Math.max(provenNs, quietNs) : messageNs);
   }
 }

@@ -30,6 +30,7 @@ public final class FeedHandler implements Agent {
   private final VenueDays days;
   private final FeedClock clock;
   private final TickServer server;
+  private final QuietRepeats quietRepeats;
 
   public FeedHandler(Environment environment, Topology topology, Site site, FeedSettings settings) {
     this(environment, topology, site, settings, KEPT_MESSAGES);
@@ -51,11 +52,13 @@ public final class FeedHandler implements Agent {
             environment,
             topology.feedEndpoint(site.other()),
             settings.fingerprint(),
+            lines,
             receiver,
             numberer);
     twinService = new TwinService(settings.fingerprint(), receiver, numberer);
     repairs = new Repairs(environment, lines, receiver, numberer, twin);
     server = new TickServer(topology.settings(), settings.symbols().size(), tape, days, clock);
+    quietRepeats = new QuietRepeats(numberer, server, settings.symbols().size());
     environment.network().listen(StreamMessage.FEED, Names::isLogNode, server);
     environment.network().listen(TwinMessage.SERVICE, Names::isLogNode, twinService);
     environment
@@ -79,14 +82,18 @@ public final class FeedHandler implements Agent {
     if (complete && receiver.hasEnded()) {
       clock.onUpToDate();
     }
-    clock.update(complete, numberer.timeNs());
-    server.update(alive, alive && !isBehind(nowNs) && !twin.hasJustGivenBooks(nowNs));
+    clock.update(complete, isInSession(), numberer.timeNs());
+    server.update(
+        alive,
+        alive && !isBehind(nowNs) && !twin.hasJustGivenBooks(nowNs),
+        numberer.hasWholeBooks());
     long stranded = server.strandedAt();
     if (stranded != 0 && complete) {
       environment.note("a lane is past this handler's numbers, so they leap");
       numberer.leapPast(stranded, 0);
     }
     dueNs = Math.min(dueNs, Math.min(server.poll(nowNs), days.poll(nowNs)));
+    quietRepeats.poll(complete && days.isOpen() && !receiver.hasEnded(), nowNs);
     return Math.min(dueNs, Math.min(twin.poll(nowNs), twinService.poll(nowNs)));
   }
 
@@ -98,13 +105,21 @@ public final class FeedHandler implements Agent {
         receiver.next(),
         receiver.missing(),
         isBehind(environment.nowNs()),
-        numberer.state().booksFrom() == 1,
+        numberer.hasWholeBooks(),
         repairs.requests(),
         repairs.lost(),
         numberer.malformed(),
         lines.strayPackets(),
         numberer.timeErrorNs(),
         lines.status(environment.nowNs()));
+  }
+
+  /** The open restates all quotes, and otherwise only a new session's first message does. */
+  private boolean isInSession() {
+    StreamMessage.Hours today = days.today();
+    boolean oldQuotesStand =
+        numberer.owesLeap() && today != null && numberer.timeNs() >= today.openNs();
+    return !receiver.hasEnded() && !oldQuotesStand;
   }
 
   private boolean isBehind(long nowNs) {

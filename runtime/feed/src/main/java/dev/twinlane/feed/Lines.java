@@ -7,6 +7,7 @@ import dev.twinlane.io.Datagrams;
 import dev.twinlane.io.Environment;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -23,6 +24,9 @@ final class Lines implements Agent {
 
   /** The longest message of ITCH 5.0, with its length. */
   private static final int MOST_MESSAGE_BYTES = 52;
+
+  /** No packet overtakes another on one line by more. */
+  private static final long DISORDER_NS = 100_000_000;
 
   private static final long REOPEN_NS = 1_000_000_000;
   private static final Datagrams.Place ANY_PORT = new Datagrams.Place("0.0.0.0", 0);
@@ -41,7 +45,11 @@ final class Lines implements Agent {
   private long heardNs;
   private int server;
   private long strayPackets;
+
+  /** The time and the number of the packet that showed a fresh start. */
   private long restartedNs;
+
+  private long restartedAt;
 
   Lines(
       Environment environment,
@@ -72,6 +80,11 @@ final class Lines implements Agent {
       }
     }
     return true;
+  }
+
+  /** Returns whether two packets in a row have shown that the feed has come as far as a message. */
+  boolean confirm(long message) {
+    return lines.stream().anyMatch(line -> line.confirmed() >= message);
   }
 
   /** Returns how many messages are sure to fit one answer of a re-request server. */
@@ -131,6 +144,7 @@ final class Lines implements Agent {
       numberer.onNewSession(!whole);
     }
     receiver.begin(session);
+    restartedNs = 0;
     lines.forEach(line -> line.outdated = false);
     return true;
   }
@@ -157,6 +171,11 @@ final class Lines implements Agent {
     private boolean outdated;
     private long packets;
     private long lastNumber;
+    private long lastEnd;
+    private long confirmed;
+    private int beginning;
+    private long highestNumber;
+    private long highestAtNs;
     private int longestBytes = USUAL_PACKET_BYTES;
 
     Line(Datagrams.Place place, boolean live) {
@@ -166,6 +185,10 @@ final class Lines implements Agent {
 
     boolean isHeard(long nowNs) {
       return heardNs != 0 && nowNs - heardNs < SILENT_NS;
+    }
+
+    long confirmed() {
+      return beginning == receiver.beginnings() ? confirmed : 0;
     }
 
     void open() {
@@ -184,7 +207,8 @@ final class Lines implements Agent {
 
     @Override
     public void onDatagram(DirectBuffer buffer, int offset, int length) {
-      if (live && !mayBeCurrent(buffer, offset, length)) {
+      if (length < MoldPacket.HEADER_BYTES
+          || !(live ? mayBeCurrent(buffer, offset, length) : wasAskedFor(buffer, offset))) {
         strayPackets++;
         return;
       }
@@ -202,8 +226,8 @@ final class Lines implements Agent {
         longestBytes = Math.max(longestBytes, length);
       } else {
         packets++;
-        lastNumber = receiver.offeredNumber();
         heardNs = environment.nowNs();
+        onNumber(receiver.offeredNumber());
         Lines.this.heardNs = heardNs;
         // A slower line's copy says nothing of the present.
         if (receiver.missing() == 0 && (receiver.next() != wanted || lastNumber == wanted)) {
@@ -212,24 +236,56 @@ final class Lines implements Agent {
       }
     }
 
+    private void onNumber(long number) {
+      long end = number + receiver.offeredCount();
+      confirmed = number == lastEnd ? end : Math.min(end, lastEnd);
+      lastEnd = end;
+      beginning = receiver.beginnings();
+      lastNumber = number;
+      boolean refutes = number < highestNumber && heardNs - highestAtNs > DISORDER_NS;
+      if (refutes && highestNumber > receiver.next()) {
+        receiver.retract(highestNumber);
+        receiver.onPublished(number);
+      }
+      if (refutes || number >= highestNumber) {
+        highestNumber = number;
+        highestAtNs = heardNs;
+      }
+    }
+
+    private boolean wasAskedFor(DirectBuffer answer, int offset) {
+      return numberOf(answer, offset) < receiver.next() + receiver.missing();
+    }
+
+    private static long numberOf(DirectBuffer packet, int offset) {
+      return packet.getLong(offset + MoldPacket.NUMBER_AT, ByteOrder.BIG_ENDIAN);
+    }
+
     private boolean mayBeCurrent(DirectBuffer buffer, int offset, int length) {
-      if (length < MoldPacket.HEADER_BYTES || !receiver.isOfThisSession(buffer, offset)) {
+      if (!receiver.isOfThisSession(buffer, offset)) {
         return true;
       }
       if (order.startsAnew(receiver.session(), buffer, offset, length)
           && !outdated
-          && order.number() < receiver.next()
+          && order.number() < Math.max(receiver.next(), confirmed())
           && numberer.isNew(order.timeNs())) {
         restart();
         restartedNs = order.timeNs();
+        restartedAt = order.number();
       }
       outdated = outdated && order.timeNs() < restartedNs;
-      return !outdated;
+      boolean overtaken =
+          order.number() == numberOf(buffer, offset)
+              && order.number() > restartedAt
+              && order.timeNs() < restartedNs;
+      return !outdated && !overtaken;
     }
 
     private void onLatestPacket(boolean hadMessages, boolean movedTime) {
       if (hadMessages) {
         numberer.onLiveMessage();
+      } else {
+        clock.onIdle();
       }
       if (movedTime) {
         clock.onLiveMessage(numberer.timeNs());

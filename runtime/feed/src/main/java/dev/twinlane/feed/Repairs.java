@@ -15,6 +15,16 @@ final class Repairs implements Agent {
   /** With one request at a time, a busy feed would run away from the repair of a long gap. */
   private static final int REQUESTS_UNDER_WAY = 64;
 
+  /** It asks for as much as came in the last period, up to this. */
+  private static final int MOST_UNDER_WAY = 2048;
+
+  private static final long PERIOD_NS = 250_000_000;
+
+  /** A repair that has lost ground at so many looks in a row will not catch up. */
+  private static final int HOPELESS_LOOKS = 6;
+
+  private static final long LOOK_NS = 5_000_000_000L;
+
   /** Attempts are counted, and not time, so that a pause of this process gives nothing up. */
   private static final int MOST_ATTEMPTS = 100;
 
@@ -27,6 +37,16 @@ final class Repairs implements Agent {
   private long stuckAt;
   private int attempts;
   private long askedUntil;
+
+  /** How many messages came in the last period of a repair, and where the present one began. */
+  private long pace;
+
+  private long periodFrom;
+  private long periodEndNs;
+
+  private long lookAtNs;
+  private long lackingAtLook;
+  private int losingLooks;
 
   /** Since {@link #behindSinceNs} it has known of the messages below this. */
   private long owed;
@@ -67,12 +87,14 @@ final class Repairs implements Agent {
       owed = 0;
       stuckAt = 0;
       askedUntil = 0;
+      losingLooks = 0;
       return Long.MAX_VALUE;
     }
     if (receiver.next() >= owed) {
       owed = receiver.next() + receiver.missing();
       behindSinceNs = nowNs;
     }
+    watchProgress(nowNs);
     boolean overtaken = receiver.gapEnd() < askedUntil;
     if (receiver.next() != stuckAt || overtaken) {
       stuckAt = receiver.next();
@@ -83,7 +105,10 @@ final class Repairs implements Agent {
     }
     if (nowNs < askAtNs && (attempts > 0 || !lines.havePassed(stuckAt, nowNs))) {
       return askAtNs;
-    } else if (attempts >= MOST_ATTEMPTS && !twin.isAhead(nowNs) && lines.areAlive(nowNs)) {
+    } else if ((attempts >= MOST_ATTEMPTS || losingLooks >= HOPELESS_LOOKS)
+        && !twin.isAhead(nowNs)
+        && lines.areAlive(nowNs)
+        && lines.confirm(receiver.gapEnd())) {
       // If each gap had a wait of its own, steady loss would put it ever further behind.
       giveUp(receiver.lastGapEnd());
       return nowNs;
@@ -94,11 +119,27 @@ final class Repairs implements Agent {
     return askAtNs;
   }
 
+  private void watchProgress(long nowNs) {
+    if (stuckAt == 0 || nowNs >= periodEndNs) {
+      pace = stuckAt == 0 ? 0 : receiver.next() - periodFrom;
+      periodFrom = receiver.next();
+      periodEndNs = nowNs + PERIOD_NS;
+    }
+    if (nowNs >= lookAtNs) {
+      long lacking = receiver.lacking();
+      losingLooks =
+          lacking < lackingAtLook ? 0 : losingLooks + (behindNs(nowNs) >= LOOK_NS ? 1 : 0);
+      lackingAtLook = lacking;
+      lookAtNs = nowNs + LOOK_NS;
+    }
+  }
+
   private void ask(long nowNs) {
     long end = receiver.gapEnd();
     int stride = lines.leastInAnswer();
     boolean again = attempts > 0;
-    long until = Math.min(end, stuckAt + (long) stride * (again ? 1 : REQUESTS_UNDER_WAY));
+    long underWay = Math.min(MOST_UNDER_WAY, Math.max(REQUESTS_UNDER_WAY, pace / stride));
+    long until = Math.min(end, stuckAt + stride * (again ? 1 : underWay));
     askedUntil = again ? stuckAt : Math.max(stuckAt, askedUntil);
     for (; askedUntil < until; askedUntil = Math.min(end, askedUntil + stride)) {
       // Asking for more than is sure to fit shows whether the server has longer packets.
@@ -114,6 +155,7 @@ final class Repairs implements Agent {
     environment.alarm(
         "messages %d to %d of the feed are lost, so the books start empty"
             .formatted(stuckAt, end - 1));
+    losingLooks = 0;
     lost += end - stuckAt;
     numberer.onLoss(end);
     receiver.moveTo(receiver.session(), end);

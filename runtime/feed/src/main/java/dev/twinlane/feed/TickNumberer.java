@@ -44,7 +44,8 @@ final class TickNumberer implements MoldReceiver.Listener, TickSink {
   /** So many packets in a row are no accident. */
   private static final int MISTIMED_PACKETS = 3;
 
-  private static final int UNKNOWN_STATUS_SINCE = 4;
+  /** The cluster version from which books allow for what a loss has left unknown. */
+  private static final int UNKNOWNS_SINCE = 4;
 
   /** Why the numbers are to leap at the next message. */
   enum Leap {
@@ -88,6 +89,7 @@ final class TickNumberer implements MoldReceiver.Listener, TickSink {
   private long malformed;
   private long aheadNs;
   private int mistimedPackets;
+  private boolean twinIsOlder;
 
   TickNumberer(Environment environment, FeedSettings settings, Tape tape, VenueDays days) {
     this.days = days;
@@ -105,6 +107,10 @@ final class TickNumberer implements MoldReceiver.Listener, TickSink {
 
   long timeNs() {
     return timeNs;
+  }
+
+  boolean hasWholeBooks() {
+    return booksFrom == 1;
   }
 
   long malformed() {
@@ -130,9 +136,28 @@ final class TickNumberer implements MoldReceiver.Listener, TickSink {
   /** Returns the books as a handler can read them that knows no later cluster version. */
   byte[] saveBooks(int version) {
     byte[] saved = books.save(numbers.size(), true);
-    return version >= UNKNOWN_STATUS_SINCE
-        ? saved
-        : Books.markStatuses(numbers.size(), saved, true);
+    return version >= UNKNOWNS_SINCE ? saved : Books.markStatuses(numbers.size(), saved, true);
+  }
+
+  /** Beside a handler of an earlier release, it must give that one's ticks. */
+  void onTwinsVersion(int version) {
+    twinIsOlder = version < UNKNOWNS_SINCE;
+    muted = true;
+    boolean changed = twinIsOlder && books.takeForWhole();
+    muted = false;
+    if (changed && due == Leap.NONE) {
+      leapPast(tape.next(), 0);
+    }
+  }
+
+  /** Returns whether lanes may still have quotes from other books than these. */
+  boolean owesLeap() {
+    return due != Leap.NONE;
+  }
+
+  /** Gives a symbol's status and levels, with no tick. */
+  void repeat(int symbol, TickSink to) {
+    books.repeat(symbol, to);
   }
 
   void restore(State state, byte[] savedBooks) {
@@ -179,7 +204,8 @@ final class TickNumberer implements MoldReceiver.Listener, TickSink {
    * Forgets all orders, since one whose end was lost would show as a price for the rest of the day.
    */
   void onLoss(long nextMessage) {
-    replaceBooks(withoutStatuses(books.save(numbers.size(), false)));
+    byte[] halts = withoutStatuses(books.save(numbers.size(), false));
+    replaceBooks(twinIsOlder ? halts : Books.markPartial(numbers.size(), halts));
     booksFrom = nextMessage;
     due = Leap.LOSS;
     tape.voidQuotes();
@@ -187,8 +213,7 @@ final class TickNumberer implements MoldReceiver.Listener, TickSink {
 
   /** Keeps the books, but goes on above a numbering that has got so far by a time. */
   void leapPast(long number, long atNs) {
-    timeNs = Math.max(timeNs, atNs);
-    leap(Math.max(number + 1, timeNs / NS_PER_NUMBER), timeNs);
+    leap(Math.max(number + 1, Math.max(timeNs, atNs) / NS_PER_NUMBER), timeNs);
   }
 
   @Override
@@ -274,6 +299,11 @@ final class TickNumberer implements MoldReceiver.Listener, TickSink {
       dayNs += ItchDecoder.DAY_NS;
     }
     aheadNs = days.aheadNs(dayNs + sinceMidnightNs);
+    if (aheadNs < CLOCK_ERROR_NS - ItchDecoder.DAY_NS) {
+      // The session has paused over a night.
+      dayNs = Math.max(dayNs, midnightBefore(sinceMidnightNs));
+      aheadNs = days.aheadNs(dayNs + sinceMidnightNs);
+    }
     if (aheadNs > MOST_AHEAD_NS) {
       setDisbelieved(true);
       return timeNs;
@@ -334,7 +364,12 @@ final class TickNumberer implements MoldReceiver.Listener, TickSink {
     books.advanceTo(timeNs);
     muted = false;
     if (hasPast) {
-      tape.leapTo(lineage, lostUntilNs);
+      // The statuses go just below that range, where earlier releases have no tick.
+      boolean room = lineage - numbers.size() > tape.next();
+      tape.leapTo(room ? lineage - numbers.size() : lineage, lostUntilNs);
+      if (room) {
+        books.tellStatuses();
+      }
       books.startOver();
     }
     tape.leapTo(lineage + (long) Books.TICKS_TO_START_OVER * numbers.size() + 1, 0);

@@ -5,6 +5,10 @@ import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.StreamMessage;
 import dev.twinlane.wire.StreamService;
+import dev.twinlane.wire.Ticks;
+import java.util.HashMap;
+import java.util.Map;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +27,12 @@ final class TickServer extends StreamService {
   /** A lane that the other site led is never this far ahead, in the same numbering. */
   private static final long STRANDED_AFTER_NS = 500_000_000;
 
+  /** The venue's time is heard less often than ticks come. */
+  private static final long CLOCK_SLACK_NS = 50_000_000;
+
+  private static final int MOST_STRANGE_NUMBERS = 1024;
+
+  private final Map<Long, Long> askedNs = new HashMap<>();
   private final Tape tape;
   private final VenueDays days;
   private final FeedClock clock;
@@ -32,6 +42,7 @@ final class TickServer extends StreamService {
 
   private boolean alive;
   private boolean healthy;
+  private boolean wholeBooks;
   private @Nullable Opening opening;
 
   /** The venue's time when a lane was first seen ahead of the tape, or 0. */
@@ -47,7 +58,8 @@ final class TickServer extends StreamService {
     openingTicks = Quotes.PER_SYMBOL * symbols;
   }
 
-  void update(boolean nowAlive, boolean nowHealthy) {
+  void update(boolean nowAlive, boolean nowHealthy, boolean nowWholeBooks) {
+    wholeBooks = nowWholeBooks;
     alive = nowAlive;
     healthy = nowHealthy;
   }
@@ -69,6 +81,14 @@ final class TickServer extends StreamService {
     }
     aheadSinceNs = aheadSinceNs == 0 ? Math.max(days.timeNs(), clock.provenNs()) : aheadSinceNs;
     return clock.provenNs() - aheadSinceNs < STRANDED_AFTER_NS ? 0 : wanted - shift(today);
+  }
+
+  /** Sends a run that holds behind the last tick, once it has written the header. */
+  void repeat(byte[] run) {
+    if (isCurrent()) {
+      Ticks.putHeader(new UnsafeBuffer(run), 0, 0, published(), 0);
+      tellAll(new StreamMessage.Repeated(run), StreamMessage.Repeated.SINCE);
+    }
   }
 
   /** No feed is expected while the market is closed. */
@@ -132,15 +152,22 @@ final class TickServer extends StreamService {
       return sendOpeningQuotes(link, sequence, day);
     }
     long number = sequence - shift(day);
-    Tape.Onward onward = tape.find(number, day.openNs());
+    // A lane that has had ticks which this tape never had may lack those that followed them, or
+    // have had them under other numbers. So it goes on from the time at which it first asked.
+    boolean unknown = Sequences.number(sequence) > 1 + openingTicks && !tape.hasBeenAt(number);
+    long fromNs = Math.max(day.openNs(), unknown ? firstAskedNs(sequence) : 0);
+    Tape.Onward onward = tape.find(number, fromNs);
     if (onward.number() > number) {
-      // A lane that has had ticks which this tape never had may lack those that followed them.
-      boolean unknown = Sequences.number(sequence) > 1 + openingTicks && !tape.hasBeenAt(number);
+      if (unknown && clock.provenNs() < fromNs && day.closeNs() == StreamMessage.Hours.OPEN) {
+        return sequence;
+      }
+      // A loss before the open costs ticks after it, of the orders that the books lack.
+      boolean beginsInPart = !wholeBooks && Sequences.number(sequence) <= 1 + openingTicks;
       return pass(
           link,
           sequence,
           Math.min(close, onward.number() + shift(day)),
-          unknown || onward.lostUntilNs() >= day.openNs());
+          unknown || beginsInPart || onward.lostUntilNs() >= day.openNs());
     }
     int sent = tape.encode(number, sequence, day.closeNs());
     if (sent > 0) {
@@ -148,9 +175,17 @@ final class TickServer extends StreamService {
     }
     boolean whole = clock.provenNs() >= day.closeNs();
     if (sent == 0 && (whole || days.timeNs() - CLOSE_WAIT_NS >= day.closeNs())) {
-      return pass(link, sequence, close, !whole);
+      return pass(link, sequence, close, !whole || unknown);
     }
     return sequence + sent;
+  }
+
+  private long firstAskedNs(long sequence) {
+    if (askedNs.size() > MOST_STRANGE_NUMBERS) {
+      askedNs.clear();
+    }
+    return askedNs.computeIfAbsent(
+        sequence, any -> Math.max(days.timeNs(), clock.provenNs()) + CLOCK_SLACK_NS);
   }
 
   /** Before the first day, no lane has a quote to replace. */
@@ -167,12 +202,15 @@ final class TickServer extends StreamService {
     return sequence + sent;
   }
 
-  /** Nobody knows how many ticks a loss holds, so it is told as a gap of one. */
+  /**
+   * Nobody knows how many ticks a loss holds, so it is told as a gap of one. That goes first, since
+   * the lane's lead may move between the two messages.
+   */
   private static long pass(Link link, long from, long to, boolean lost) {
-    StreamMessage.CODEC.send(link, new StreamMessage.Skip(from, lost ? to - 1 : to));
     if (lost) {
-      StreamMessage.CODEC.send(link, new StreamMessage.Gap(to - 1, to));
+      StreamMessage.CODEC.send(link, new StreamMessage.Gap(from, from + 1));
     }
+    StreamMessage.CODEC.send(link, new StreamMessage.Skip(lost ? from + 1 : from, to));
     return to;
   }
 

@@ -23,13 +23,18 @@ final class Twin implements LinkHandler, Agent {
   /** Both leap at the same message, but not at the same moment. */
   private static final int STANDINGS_TO_DISAGREE = 40;
 
+  /** No line is so late at the turn of a session. */
+  private static final int STANDINGS_TO_ALARM = 1000;
+
   private final Environment environment;
   private final int fingerprint;
+  private final Lines lines;
   private final MoldReceiver receiver;
   private final TickNumberer numberer;
   private final Dialer dialer;
   private TwinMessage.@Nullable Standing standing;
   private int disagreements;
+  private long standingsApart;
   private boolean differsInSettings;
   private boolean asking;
   private boolean fetching;
@@ -40,17 +45,21 @@ final class Twin implements LinkHandler, Agent {
       Environment environment,
       String endpoint,
       int fingerprint,
+      Lines lines,
       MoldReceiver receiver,
       TickNumberer numberer) {
     this.environment = environment;
     this.fingerprint = fingerprint;
+    this.lines = lines;
     this.receiver = receiver;
     this.numberer = numberer;
     dialer = new Dialer(environment, endpoint, TwinMessage.SERVICE, this);
   }
 
   boolean isHeard(long nowNs) {
-    return standing != null && nowNs - dialer.heardNs() < SILENT_NS;
+    return standing != null
+        && !numberer.hasLeft(standing.numberer())
+        && nowNs - dialer.heardNs() < SILENT_NS;
   }
 
   /** Returns whether it has got past the message that this handler lacks. */
@@ -97,7 +106,9 @@ final class Twin implements LinkHandler, Agent {
       asking = false;
       MalformedException.check(
           repeated.packet().length <= Datagrams.MAX_BYTES, "a packet is too long");
-      receiver.take(new UnsafeBuffer(repeated.packet()), 0, repeated.packet().length);
+      if (isHeard(environment.nowNs())) {
+        receiver.take(new UnsafeBuffer(repeated.packet()), 0, repeated.packet().length);
+      }
     } else if (message instanceof TwinMessage.BooksPart part) {
       take(part);
     }
@@ -120,9 +131,17 @@ final class Twin implements LinkHandler, Agent {
     if (sameSession) {
       receiver.onPublished(twin.next());
     }
+    // A session that this site's lines still bring is not given up for another.
+    boolean apart = !sameSession && !receiver.hasEnded() && lines.areAlive(environment.nowNs());
+    standingsApart = apart && !twin.session().isEmpty() ? standingsApart + 1 : 0;
+    if (standingsApart == STANDINGS_TO_ALARM) {
+      environment.alarm(
+          "the other site's lines carry another feed, of the session "
+              + FeedControl.printable(twin.session()));
+    }
     TickNumberer.State ours = numberer.state();
     TickNumberer.State theirs = twin.numberer();
-    disagreements = theirs.lineage() > ours.lineage() ? disagreements + 1 : 0;
+    disagreements = !apart && theirs.lineage() > ours.lineage() ? disagreements + 1 : 0;
     boolean outOfReach = sameSession && twin.oldest() > receiver.next();
     if (fetching) {
       return;

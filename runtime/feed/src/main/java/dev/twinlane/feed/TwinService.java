@@ -45,6 +45,7 @@ final class TwinService implements LinkHandler, Agent {
       twin.close();
     }
     twin = link;
+    numberer.onTwinsVersion(link.dialersVersion());
     copy = null;
   }
 

@@ -391,7 +391,11 @@ class FeedHandlerTest {
       startSession("AGAIN     ");
       rig.perStep = 0;
     }
-    rig.flow.writer.tradingAction("AAA", 'T').add(1 << 30, 'S', 7, "AAA", 490_000);
+    rig.flow
+        .writer
+        .tradingAction("AAA", 'T')
+        .add(1 << 30, 'S', 8, "AAA", 490_000)
+        .execute(1 << 30, 1);
     rig.run(100);
 
     Map<String, Long> sizes = new TreeMap<>();

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** Reads a handler as a lane's leader does, and keeps what it gets. */
 final class Lane implements Agent, LinkHandler {
@@ -26,20 +27,30 @@ final class Lane implements Agent, LinkHandler {
 
   record News(int symbol, BookNews kind, long price, long size) {}
 
+  /** A tick, news or the name of an event. */
+  record Heard(long timeNs, Object what) {}
+
+  final List<Heard> story = new ArrayList<>();
+  final List<News> repeated = new ArrayList<>();
   final TreeMap<Long, News> news = new TreeMap<>();
   final TreeMap<Long, Tick> ticks = new TreeMap<>();
   final Map<Integer, Lineage.Split> splits = new TreeMap<>();
   final List<String> events = new ArrayList<>();
-  final Dialer dialer;
+  final List<String> handlers;
+  Dialer dialer;
   long timeNs;
   long latestNs;
   private final Environment environment;
   private long next;
+  private int moves;
+  private long moveAtNs;
   private boolean echoed;
 
-  Lane(Environment environment, String handler) {
+  /** With several handlers, it reads them in turns. */
+  Lane(Environment environment, List<String> handlers) {
+    this.handlers = handlers;
     this.environment = environment;
-    dialer = new Dialer(environment, handler, StreamMessage.FEED, this);
+    dialer = new Dialer(environment, handlers.get(0), StreamMessage.FEED, this);
   }
 
   Map.Entry<Long, Tick> lastBefore(long endNs) {
@@ -61,6 +72,14 @@ final class Lane implements Agent, LinkHandler {
 
   @Override
   public long poll(long nowNs) {
+    Link link = dialer.link();
+    if (handlers.size() > 1 && nowNs >= moveAtNs && link != null) {
+      moveAtNs = nowNs + environment.random().nextLong(500 * Rig.MS);
+      link.close();
+      dialer =
+          new Dialer(
+              environment, handlers.get(++moves % handlers.size()), StreamMessage.FEED, this);
+    }
     return dialer.poll(nowNs);
   }
 
@@ -76,21 +95,21 @@ final class Lane implements Agent, LinkHandler {
       for (int i = 0; i < Ticks.count(length); i++) {
         long first = buffer.getLong(Ticks.at(offset, i));
         long second = buffer.getLong(Ticks.at(offset, i) + Long.BYTES);
+        long tickNs = Ticks.baseTimeNs(buffer, offset) + Ticks.timeOffsetNs(second);
         if (BookNews.is(first)) {
-          news.put(
-              next++,
-              new News(
-                  Ticks.symbol(first), BookNews.of(first), Ticks.price(first), Ticks.size(second)));
-          continue;
+          news.put(next++, news(first, second));
+          story.add(new Heard(tickNs, news(first, second)));
+        } else {
+          Tick tick =
+              new Tick(
+                  tickNs,
+                  Ticks.symbol(first),
+                  Ticks.kind(first),
+                  Ticks.price(first),
+                  Ticks.size(second));
+          ticks.put(next++, tick);
+          story.add(new Heard(tickNs, tick));
         }
-        ticks.put(
-            next++,
-            new Tick(
-                Ticks.baseTimeNs(buffer, offset) + Ticks.timeOffsetNs(second),
-                Ticks.symbol(first),
-                Ticks.kind(first),
-                Ticks.price(first),
-                Ticks.size(second)));
       }
       return;
     }
@@ -100,19 +119,31 @@ final class Lane implements Agent, LinkHandler {
       latestNs = Math.max(latestNs, timeNs);
     } else if (message instanceof StreamMessage.Ping) {
       echoed = true;
+    } else if (message instanceof StreamMessage.Repeated again) {
+      DirectBuffer run = new UnsafeBuffer(again.run());
+      for (int i = 0; i < Ticks.count(run.capacity()) && Ticks.firstSequence(run, 0) == next; i++) {
+        repeated.add(news(run.getLong(Ticks.at(0, i)), run.getLong(Ticks.at(0, i) + Long.BYTES)));
+      }
     } else if (message instanceof StreamMessage.Skip skip) {
       next = skip.to();
     } else if (message instanceof StreamMessage.Gap gap) {
       next = gap.to();
       events.add("gap");
+      story.add(new Heard(0, "gap"));
     } else if (message instanceof StreamMessage.Session session) {
       assertThat(session.sequence()).isEqualTo(next++);
       events.add(session.open() ? "open" : "close");
+      story.add(new Heard(session.timeNs(), events.get(events.size() - 1)));
       splits.putAll(session.splits());
     } else if (message instanceof StreamMessage.DayEnd end) {
       assertThat(end.next()).isEqualTo(next);
       next = Sequences.first(Sequences.day(next) + 1);
       onOpen(link);
     }
+  }
+
+  private static News news(long first, long second) {
+    return new News(
+        Ticks.symbol(first), BookNews.of(first), Ticks.price(first), Ticks.size(second));
   }
 }

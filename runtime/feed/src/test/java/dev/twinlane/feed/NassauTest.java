@@ -120,7 +120,7 @@ class NassauTest {
         var handler =
             start(
                 HANDLER, own -> new FeedHandler(own, Rig.TOPOLOGY, Site.NORTH, settings, 1 << 14));
-        var lane = start("north.log/0", own -> new Lane(own, HANDLER))) {
+        var lane = start("north.log/0", own -> new Lane(own, List.of(HANDLER)))) {
       publish(ByteBuffer.wrap(file), access, requests, handler);
       await(() -> lane.ask(Lane::hasEcho));
       return lane.ask(reader -> List.copyOf(reader.ticks.values()));

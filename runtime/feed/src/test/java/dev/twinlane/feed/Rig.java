@@ -3,6 +3,7 @@ package dev.twinlane.feed;
 import dev.twinlane.fakes.FakeEndpoint;
 import dev.twinlane.fakes.World;
 import dev.twinlane.feed.book.ItchDecoder;
+import dev.twinlane.feed.book.ItchWriter;
 import dev.twinlane.feed.mold.MoldPacket;
 import dev.twinlane.feed.mold.RecentMessages;
 import dev.twinlane.io.Agent;
@@ -20,12 +21,16 @@ import dev.twinlane.wire.Topology;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -47,7 +52,17 @@ final class Rig {
   RecentMessages messages = new RecentMessages(1 << 17);
   List<Datagrams.Place> lines = ACCESS.lines();
   boolean repeats = true;
-  int perStep = 4;
+  int perStep;
+  long lineBLateNs;
+
+  /** Hears the time of each step, and may write its messages. */
+  LongConsumer onStep = nowNs -> {};
+
+  long answerAfterNs;
+
+  /** The re-request server answers no more often. */
+  long answerEveryNs;
+
   long stepNs = 2 * MS;
   long timeErrorNs;
   private final Map<Site, FakeEndpoint<FeedHandler>> handlers = new TreeMap<>();
@@ -56,6 +71,11 @@ final class Rig {
   private final Venue venue;
 
   Rig(long seed) {
+    this(seed, 4);
+  }
+
+  Rig(long seed, int perStep) {
+    this.perStep = perStep;
     world = new World(seed);
     flow = new OrderFlow(seed, List.of("AAA", "OTHER", "BBB"), 60);
     FeedSettings settings =
@@ -68,7 +88,8 @@ final class Rig {
       // On a node of its own, so that it outlives its handler.
       lanes.put(
           site,
-          world.start(Names.endpoint(Names.logNode(site, 2), 0), own -> new Lane(own, endpoint)));
+          world.start(
+              Names.endpoint(Names.logNode(site, 2), 0), own -> new Lane(own, List.of(endpoint))));
     }
     world.runFor(MS);
     venue = exchange.agent();
@@ -77,6 +98,15 @@ final class Rig {
 
   Lane lane(Site site) {
     return Objects.requireNonNull(lanes.get(site)).agent();
+  }
+
+  /** Starts a lane whose lead keeps changing sites. */
+  Lane startRoamingLane() {
+    List<String> both = Stream.of(Site.values()).map(TOPOLOGY::feedEndpoint).toList();
+    FakeEndpoint<Lane> lane =
+        world.start(Names.endpoint(Names.logNode(Site.NORTH, 3), 0), own -> new Lane(own, both));
+    run(1);
+    return lane.agent();
   }
 
   FeedControl.Status status(Site site) {
@@ -89,6 +119,39 @@ final class Rig {
 
   long timeNs() {
     return venue.environment.wallClockNs();
+  }
+
+  /** Moves every wall clock on. */
+  void skip(Duration time) {
+    world.nodes().forEach(node -> node.jumpWallClock(time.toMillis()));
+    run(100);
+  }
+
+  /** Has one log node's line A bring a trade of another session every 10 ms. */
+  void startOtherFeed(String node) {
+    world.network().cut(Names.WITNESS, node.equals("north.log") ? "south.log" : "north.log");
+    world.start(
+        Names.WITNESS,
+        own -> {
+          Datagrams socket =
+              own.openDatagrams(
+                  new Datagrams.Place("192.0.2.9", 9), "", (buffer, at, length) -> {});
+          AtomicLong number = new AtomicLong();
+          long startNs = own.nowNs();
+          return (Agent)
+              nowNs -> {
+                if (nowNs >= startNs + number.get() * 10 * MS) {
+                  ItchWriter writer = new ItchWriter();
+                  writer.timeNs = own.wallClockNs() % ItchDecoder.DAY_NS;
+                  ByteBuffer packet =
+                      MoldPacket.start(
+                              ByteBuffer.allocate(100), "OTHER     ", number.incrementAndGet(), 1)
+                          .put(writer.hiddenTrade(1, "BBB", 100).bytes());
+                  socket.send(A, new UnsafeBuffer(packet), 0, packet.position());
+                }
+                return startNs + number.get() * 10 * MS;
+              };
+        });
   }
 
   void setVenueBack(long byNs) {
@@ -121,6 +184,7 @@ final class Rig {
     private final Datagrams socket;
     private final Calendar calendar;
     private long stepAtNs;
+    private long answerAtNs;
 
     Venue(Environment environment) throws IOException {
       this.environment = environment;
@@ -137,15 +201,19 @@ final class Rig {
         for (int i = 0; i < perStep; i++) {
           flow.writeOne();
         }
+        onStep.accept(environment.wallClockNs() + timeErrorNs);
         flow.writer.drainTo(messages);
-        lines.forEach(line -> send(line, packet(first, 100)));
+        lines.forEach(
+            line -> sendAfter(line.equals(B) ? lineBLateNs : 0, line, packet(first, 100)));
       }
       return Math.min(stepAtNs, calendar.poll(nowNs));
     }
 
     private void onRequest(DirectBuffer buffer, int offset, int length) {
-      if (repeats && length == MoldPacket.HEADER_BYTES) {
-        send(
+      if (repeats && length == MoldPacket.HEADER_BYTES && environment.nowNs() >= answerAtNs) {
+        answerAtNs = environment.nowNs() + answerEveryNs;
+        sendAfter(
+            answerAfterNs,
             ASKERS,
             packet(
                 buffer.getLong(offset + MoldPacket.NUMBER_AT, ByteOrder.BIG_ENDIAN),
@@ -156,6 +224,14 @@ final class Rig {
     private ByteBuffer packet(long from, int most) {
       ByteBuffer packet = MoldPacket.start(ByteBuffer.allocate(1400), session, from, 0);
       return packet.putShort(MoldPacket.COUNT_AT, (short) messages.copy(packet, from, most));
+    }
+
+    private void sendAfter(long delayNs, Datagrams.Place to, ByteBuffer packet) {
+      if (delayNs == 0) {
+        send(to, packet);
+      } else {
+        world.after(delayNs, () -> send(to, packet));
+      }
     }
 
     private void send(Datagrams.Place to, ByteBuffer packet) {

@@ -12,7 +12,7 @@ import dev.twinlane.feed.mold.RecentMessages;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.BookNews;
-import dev.twinlane.wire.Sequences;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What lanes hear as sessions, days and handlers begin and end. A trade's size is its serial. */
 class SessionsTest {
@@ -241,14 +240,99 @@ class SessionsTest {
   }
 
   @Test
-  @ExpectedToFail("TB8: only a message makes the handler repeat a status")
   void aFeedOfHeartbeatsAloneRepeatsTheStatus() {
     rig.flow.writer.tradingAction("AAA", 'H');
     rig.close();
     rig.open();
     rig.run(2500);
 
-    assertThat(rig.lane(NORTH).news.tailMap(Sequences.first(2))).isNotEmpty();
+    assertThat(rig.lane(NORTH).repeated)
+        .contains(
+            new Lane.News(0, BookNews.STATUS, TradingStatus.HALTED.ordinal(), 0),
+            new Lane.News(0, BookNews.LEVELS_END, 0, 0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void timeStandsOnceNoSessionIsBehindTheQuotes(boolean nextHasBegun) {
+    trade(10, 10);
+    long endNs = rig.timeNs();
+    rig.sendHeader(rig.session, rig.messages.next(), MoldPacket.END_OF_SESSION);
+    if (nextHasBegun) {
+      turnSession();
+    }
+    rig.run(2000);
+
+    assertThat(rig.lane(NORTH).latestNs).isLessThanOrEqualTo(endNs);
+  }
+
+  @Test
+  void timeFallsBehindWithAFeedThatDoes() {
+    for (int step = 0; step < 80; step++) {
+      rig.stepNs = 100 * Rig.MS;
+      rig.timeErrorNs -= 50 * Rig.MS;
+      trade(1, 100);
+    }
+
+    assertThat(rig.timeNs() - rig.lane(NORTH).timeNs).isGreaterThan(2500 * Rig.MS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 1100})
+  void oneHeartbeatWithAFalseNumberCostsNothing(int stepMs) {
+    rig.stepNs = stepMs * Rig.MS;
+    trade(1, 10);
+    rig.sendHeader(rig.session, 1L << 40, 0);
+    trade(4, 1100);
+
+    expectEachTradeOnce("open");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {17, 25, 65})
+  void aSessionMayPauseOverANight(int hours) {
+    rig.skip(Duration.ofHours(15));
+    trade(5, 10);
+    rig.close();
+    rig.skip(Duration.ofHours(hours));
+    rig.open();
+    rig.run(10);
+    trade(5, 100);
+
+    expectEachTradeOnce("open", "close", "open");
+  }
+
+  @Test
+  void aSiteKeepsItsFeedThoughTheOtherHearsAnother() {
+    rig.world.network().cut(Names.EXCHANGE, "south.log");
+    rig.startOtherFeed("south.log");
+    trade(100, 100);
+
+    assertThat(rig.status(SOUTH).session()).isEqualTo("OTHER");
+    expectEachTradeOnce(NORTH, "open");
+    assertThat(rig.world.node("north.log").alarms()).anyMatch(one -> one.contains("another feed"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"80, 0, 20, true", "0, 15, 50, false"})
+  void handlersThatRestartInABusySessionServeAgain(
+      int farMs, int everyMs, int withinS, boolean whole) {
+    rig.answerAfterNs = farMs * Rig.MS;
+    rig.answerEveryNs = everyMs * Rig.MS;
+    turnSession();
+    rig.messages = new RecentMessages(1 << 21);
+    rig.perStep = 36;
+    rig.stepNs = Rig.MS;
+    rig.run(whole ? 15_000 : 5000);
+    List<FakeNode> nodes = Stream.of("north.log", "south.log").map(rig.world::node).toList();
+    nodes.forEach(FakeNode::crash);
+    nodes.forEach(FakeNode::restart);
+    rig.run(withinS * 1000L);
+
+    for (Site site : Site.values()) {
+      assertThat(rig.status(site).missing()).isLessThan(100);
+      assertThat(rig.status(site).wholeBooks()).isEqualTo(whole);
+    }
   }
 
   private void quoteAndClose() {

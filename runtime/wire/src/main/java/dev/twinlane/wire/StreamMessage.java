@@ -128,6 +128,17 @@ public sealed interface StreamMessage {
   @Tag(115)
   record Skip(long from, long to) implements StreamMessage {}
 
+  /**
+   * Statuses and levels that a quiet feed repeats, as a run of {@link Ticks} that covers no number.
+   * They hold for a reader whose next item is the run's first number.
+   */
+  @Tag(118)
+  @SuppressWarnings("ArrayRecordComponent")
+  record Repeated(byte[] run) implements StreamMessage {
+    /** The cluster version from which it is sent and logged. */
+    public static final int SINCE = 4;
+  }
+
   /** A feed handler asks the venue's feed for the {@link Hours} of a day that has opened. */
   @Tag(116)
   record AskHours(int day) implements StreamMessage {}

@@ -54,6 +54,18 @@ public abstract class StreamService implements LinkHandler, Agent {
     Objects.requireNonNull(subscribers.get(link)).selection.send(run, count);
   }
 
+  /** Sends a message to each subscriber that knows a cluster version and is not backed up. */
+  protected final void tellAll(StreamMessage message, int version) {
+    subscribers.forEach(
+        (link, subscriber) -> {
+          if (subscriber.greeted
+              && link.dialersVersion() >= version
+              && link.backlogBytes() < BACKED_UP_BYTES) {
+            StreamMessage.CODEC.send(link, message);
+          }
+        });
+  }
+
   /** Hears what only one of the streams takes. */
   protected void onOther(Link link, StreamMessage message) {
     throw new MalformedException("a subscriber may only subscribe, give credit and ping");

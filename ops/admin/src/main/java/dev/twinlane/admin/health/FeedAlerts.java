@@ -47,7 +47,7 @@ final class FeedAlerts {
                 Alert.of(
                     AlertKind.FEED_BOOKS_PARTIAL,
                     node,
-                    "messages were lost, so its quotes leave out all orders from before that"));
+                    "messages were lost, so it gives no depth, and only quotes that trades have proved"));
           }
         });
     return alerts;

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Rebuilds each symbol's order book from its events, and turns changes at the top to ticks. */
 public final class Books {
@@ -21,6 +22,9 @@ public final class Books {
 
   /** The bit beside a symbol's saved halts that says that its status is unknown. */
   private static final byte STATUS_UNKNOWN = 1 << 6;
+
+  /** The bit that says that the books lack the orders from before a loss, and allow for that. */
+  private static final byte PARTIAL = 1 << 5;
 
   private static final int THROUGH_TOP = Integer.MIN_VALUE;
   private static final long REPEAT_NS = 2_000_000_000;
@@ -63,6 +67,10 @@ public final class Books {
 
   private final List<Book> listed = new ArrayList<>();
   private final LiveOrders orders = new LiveOrders();
+
+  /** Null while the books are whole. */
+  private @Nullable Unseen unseen;
+
   private long timeNs;
   private long nextTurnNs = Long.MAX_VALUE;
 
@@ -96,10 +104,15 @@ public final class Books {
       long turnNs = REPEAT_NS / listed.size();
       long last = timeNs / turnNs;
       for (long turn = Math.max(formerNs / turnNs, last - listed.size()); turn < last; turn++) {
-        repeat(listed.get((int) (turn % listed.size())));
+        repeat(listed.get((int) (turn % listed.size())), sink);
       }
       nextTurnNs = (last + 1) * turnNs;
     }
+  }
+
+  /** Gives one tick for each symbol. */
+  public void tellStatuses() {
+    listed.forEach(book -> book.top.tellStatus(timeNs, sink));
   }
 
   /** Replaces whatever a reader has from other books. */
@@ -121,14 +134,19 @@ public final class Books {
     }
   }
 
-  private void repeat(Book book) {
-    if (book.bids.shown != null && book.asks.shown != null) {
-      sink.onNews(timeNs, book.symbol(), BookNews.LEVELS_BEGIN, 0, 0);
-      book.bids.shown.repeat(timeNs);
-      book.asks.shown.repeat(timeNs);
-      sink.onNews(timeNs, book.symbol(), BookNews.LEVELS_END, 0, 0);
+  /** Gives a symbol's status and levels to another sink. */
+  public void repeat(int symbol, TickSink to) {
+    repeat(listed.get(symbol), to);
+  }
+
+  private void repeat(Book book, TickSink to) {
+    if (book.bids.shown != null && book.asks.shown != null && unseen == null) {
+      to.onNews(timeNs, book.symbol(), BookNews.LEVELS_BEGIN, 0, 0);
+      book.bids.shown.repeat(timeNs, to);
+      book.asks.shown.repeat(timeNs, to);
+      to.onNews(timeNs, book.symbol(), BookNews.LEVELS_END, 0, 0);
     }
-    book.top.tellStatus(timeNs);
+    book.top.tellStatus(timeNs, to);
   }
 
   public Book book(String symbol) {
@@ -145,7 +163,7 @@ public final class Books {
     tops.add(top);
     if (symbol != TickSink.UNLISTED) {
       listed.add(book);
-      repeat(book);
+      repeat(book, sink);
     }
     return book;
   }
@@ -174,7 +192,7 @@ public final class Books {
    * lines for each. Its top may then be reached only by {@link #top}.
    */
   void bypassTop(int book) {
-    if (tops.get(book).halts == 0 && ladders.get(2 * book).shown == null) {
+    if (tops.get(book).halts == 0 && ladders.get(2 * book).shown == null && unseen == null) {
       bypassing[book] = tops.get(book).symbol;
     }
   }
@@ -210,6 +228,8 @@ public final class Books {
     int slot = orders.find(id);
     if (slot != LiveOrders.NONE) {
       cancel(id, slot, size);
+    } else {
+      reduceStray(id, size);
     }
   }
 
@@ -217,6 +237,8 @@ public final class Books {
     int slot = orders.find(id);
     if (slot != LiveOrders.NONE) {
       cancel(id, slot, orders.size(slot));
+    } else {
+      reduceStray(id, Long.MAX_VALUE);
     }
   }
 
@@ -239,18 +261,102 @@ public final class Books {
     }
   }
 
+  /** Likewise, for a message that bears its symbol's locate code. */
+  void replace(int locate, long id, long newId, long price, long size) {
+    if (unseen == null || orders.find(id) != LiveOrders.NONE) {
+      replace(id, newId, price, size);
+      return;
+    }
+    int book = unseen.book(locate);
+    if (book == Unseen.AMBIGUOUS) {
+      unseen.remove(id);
+      unseen.forgetHorizons().forEach(ladder -> publish(ladder, true));
+    } else if (book >= 0) {
+      MalformedException.check(price > 0 && size > 0, "an order has no price or no size");
+      unseen.remove(id);
+      unseen.add(new Unseen.Stray(newId, book, price, size));
+      // Only a book that is trading cannot be crossed.
+      if (unseen.hasHorizon(2 * book) && tops.get(book).halts == 0) {
+        long ask = ladders.bestPrice(2 * book + 1);
+        placeStrays(unseen, book, ladders.bestPrice(2 * book), ask == 0 ? Long.MAX_VALUE : ask);
+      }
+      publishBoth(book);
+    }
+  }
+
+  /** Notes which book a locate code stands for. */
+  void onLocate(int locate, int book) {
+    if (unseen != null) {
+      unseen.onLocate(locate, symbol(book) == TickSink.UNLISTED ? TickSink.UNLISTED : book);
+    }
+  }
+
+  private void placeStrays(Unseen lacking, int book, long bidsUpTo, long asksFrom) {
+    for (Unseen.Stray stray : lacking.straysOf(book)) {
+      if ((stray.price() <= bidsUpTo || stray.price() >= asksFrom)
+          && orders.find(stray.id()) == LiveOrders.NONE) {
+        lacking.remove(stray.id());
+        enter(
+            stray.id(),
+            2 * book + (stray.price() <= bidsUpTo ? 0 : 1),
+            stray.price(),
+            stray.size());
+      }
+    }
+  }
+
+  private void reduceStray(long id, long size) {
+    Unseen.Stray stray = takeFromStray(id, size);
+    if (stray != null) {
+      publishBoth(stray.book());
+    }
+  }
+
+  private Unseen.@Nullable Stray takeFromStray(long id, long size) {
+    if (unseen == null) {
+      return null;
+    }
+    Unseen.Stray stray = unseen.remove(id);
+    if (stray != null && stray.size() > size) {
+      unseen.add(new Unseen.Stray(id, stray.book(), stray.price(), stray.size() - size));
+    }
+    return stray;
+  }
+
   /** Trades shares of an order at {@code price}, or at its own price if that is 0. */
   public void execute(long id, long price, long size) {
     int slot = orders.find(id);
     if (slot != LiveOrders.NONE) {
-      trade(symbol(orders.ladder(slot) / 2), price == 0 ? orders.price(slot) : price, size);
+      int ladder = orders.ladder(slot);
+      long ownPrice = orders.price(slot);
+      trade(symbol(ladder / 2), price == 0 ? ownPrice : price, size);
       cancel(id, slot, size);
+      if (unseen != null && price == 0) {
+        unseen.prove(ladder, ownPrice);
+        onMatch(ladder / 2, ownPrice);
+      }
+      return;
+    }
+    Unseen.Stray stray = size == 0 ? null : takeFromStray(id, size);
+    if (stray != null) {
+      trade(symbol(stray.book()), price == 0 ? stray.price() : price, size);
+      publishBoth(stray.book());
     }
   }
 
   public void trade(int symbol, long price, long size) {
     MalformedException.check(price > 0 && size > 0, "a trade has no price or no size");
     sink.onTick(timeNs, symbol, TickKind.TRADE, price, (double) size);
+  }
+
+  /** Notes a trade of continuous matching, which any better bid or ask would have had first. */
+  void onMatch(int book, long price) {
+    if (unseen != null && symbol(book) != TickSink.UNLISTED) {
+      unseen.prove(2 * book, price + 1);
+      unseen.prove(2 * book + 1, price - 1);
+      placeStrays(unseen, book, price - 1, price + 1);
+      publishBoth(book);
+    }
   }
 
   /**
@@ -296,15 +402,40 @@ public final class Books {
    * Returns the halts of the first {@code symbols} books, which hold all orders, and the orders.
    */
   public byte[] save(int symbols, boolean withOrders) {
-    ByteBuffer out =
-        ByteBuffer.allocate(symbols + (withOrders ? orders.count() * LiveOrders.SAVED_BYTES : 0));
+    int orderBytes =
+        orders.count() * LiveOrders.SAVED_BYTES + (unseen == null ? 0 : unseen.savedBytes());
+    ByteBuffer out = ByteBuffer.allocate(symbols + (withOrders ? orderBytes : 0));
     for (int i = 0; i < symbols; i++) {
-      out.put((byte) (tops.get(i).halts | (tops.get(i).statusUnknown ? STATUS_UNKNOWN : 0)));
+      int flags = (tops.get(i).statusUnknown ? STATUS_UNKNOWN : 0) | (unseen == null ? 0 : PARTIAL);
+      out.put((byte) (tops.get(i).halts | flags));
     }
     if (withOrders) {
       orders.save(out);
+      if (unseen != null) {
+        unseen.save(out);
+      }
     }
     return out.array();
+  }
+
+  /** Marks saved books as ones that show only what they can prove, and returns those. */
+  public static byte[] markPartial(int symbols, byte[] saved) {
+    for (int i = 0; i < symbols; i++) {
+      saved[i] |= PARTIAL;
+    }
+    return saved;
+  }
+
+  /**
+   * Returns whether they showed only what they could prove. From now on they show all they have.
+   */
+  public boolean takeForWhole() {
+    boolean partial = unseen != null;
+    unseen = null;
+    if (partial) {
+      listed.forEach(book -> publishBoth(book.number()));
+    }
+    return partial;
   }
 
   /** Marks every status in saved books as known or not, and returns those. */
@@ -320,16 +451,27 @@ public final class Books {
     ByteBuffer in = ByteBuffer.wrap(saved);
     for (int i = 0; i < symbols; i++) {
       int flags = in.get();
-      tops.get(i).halts = flags & ~STATUS_UNKNOWN;
+      tops.get(i).halts = flags & ~(STATUS_UNKNOWN | PARTIAL);
       tops.get(i).statusUnknown = (flags & STATUS_UNKNOWN) != 0;
     }
+    unseen = symbols > 0 && (saved[0] & PARTIAL) != 0 ? new Unseen(symbols) : null;
     while (in.hasRemaining()) {
-      add(
-          in.getLong(),
-          in.getInt(),
-          Integer.toUnsignedLong(in.getInt()),
-          Integer.toUnsignedLong(in.getInt()));
+      long id = in.getLong();
+      int ladder = in.getInt();
+      long price = Integer.toUnsignedLong(in.getInt());
+      long size = Integer.toUnsignedLong(in.getInt());
+      if (unseen != null && ladder < 0) {
+        unseen.restore(id, ladder, price, size);
+      } else {
+        add(id, ladder, price, size);
+      }
     }
+    listed.forEach(book -> publishBoth(book.number()));
+  }
+
+  private void publishBoth(int book) {
+    publishThroughTop(ladders.get(2 * book));
+    publishThroughTop(ladders.get(2 * book + 1));
   }
 
   private void cancel(long id, int slot, long size) {
@@ -362,7 +504,9 @@ public final class Books {
   private void publishThroughTop(Ladder ladder) {
     long price = ladders.bestPrice(ladder.number);
     long size = ladders.bestSize(ladder.number);
-    if (ladder.shown != null) {
+    if (unseen != null) {
+      size = size > 0 && unseen.isExact(ladder.number, price) ? size : 0;
+    } else if (ladder.shown != null) {
       ladder.shown.update(timeNs, price, size);
     }
     tops.get(ladder.number / 2).set(timeNs, ladder.kind, price, (double) size);

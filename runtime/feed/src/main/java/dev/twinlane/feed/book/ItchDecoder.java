@@ -98,13 +98,13 @@ public final class ItchDecoder {
     books.advanceTo(timeNs);
     long id = longAt(11);
     switch (type) {
-      case 'A', 'F' -> books.add(id, 2 * book(24) + side(19), number(32), number(20));
+      case 'A', 'F' -> books.add(id, 2 * locatedBook() + side(19), number(32), number(20));
       case 'E' -> books.execute(id, 0, number(19));
       case 'C' -> onExecutionAtPrice(id);
       case 'X' -> books.cancel(id, number(19));
       case 'D' -> books.delete(id);
-      case 'U' -> books.replace(id, longAt(19), number(31), number(27));
-      case 'P' -> books.trade(books.symbol(book(24)), number(32), number(20));
+      case 'U' -> books.replace(locate(), id, longAt(19), number(31), number(27));
+      case 'P' -> onHiddenExecution();
       case 'H' -> onTradingAction(timeNs);
       case 'h' -> onOperationalHalt(timeNs);
       default -> onCross();
@@ -127,6 +127,22 @@ public final class ItchDecoder {
       case 'P' -> 44;
       default -> 0;
     };
+  }
+
+  private int locate() {
+    return (int) (number(1) >>> Short.SIZE);
+  }
+
+  private int locatedBook() {
+    int book = book(24);
+    books.onLocate(locate(), book);
+    return book;
+  }
+
+  private void onHiddenExecution() {
+    int book = locatedBook();
+    books.trade(books.symbol(book), number(32), number(20));
+    books.onMatch(book, number(32));
   }
 
   private void onExecutionAtPrice(long id) {

@@ -16,6 +16,7 @@ public final class ItchWriter {
   private final ByteBuffer message = ByteBuffer.allocate(300);
   private int length;
   public long timeNs = 1000;
+  public int locate = 13;
 
   public ItchWriter add(long id, char side, int shares, String symbol, int price) {
     start('A').putLong(id).put((byte) side).putInt(shares).put(pad(symbol)).putInt(price);
@@ -91,7 +92,7 @@ public final class ItchWriter {
   }
 
   private ByteBuffer start(char type) {
-    message.clear().put((byte) type).putShort((short) 13).putShort((short) 7);
+    message.clear().put((byte) type).putShort((short) locate).putShort((short) 7);
     return message.putShort((short) (timeNs >>> 32)).putInt((int) timeNs);
   }
 

@@ -46,9 +46,9 @@ final class ShownLevels {
     next = spare;
   }
 
-  void repeat(long timeNs) {
+  void repeat(long timeNs, TickSink to) {
     for (int at = 0; at < shown.length && shown[at] != 0; at += 2) {
-      sink.onNews(timeNs, ladder.symbol, kind, shown[at], shown[at + 1]);
+      to.onNews(timeNs, ladder.symbol, kind, shown[at], shown[at + 1]);
     }
   }
 

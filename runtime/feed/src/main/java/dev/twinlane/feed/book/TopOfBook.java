@@ -73,12 +73,12 @@ public final class TopOfBook {
 
   private void setHalts(long timeNs, int causes) {
     halts = causes;
-    tellStatus(timeNs);
+    tellStatus(timeNs, sink);
     show(timeNs, bid);
     show(timeNs, ask);
   }
 
-  void tellStatus(long timeNs) {
+  void tellStatus(long timeNs, TickSink to) {
     TradingStatus status = TradingStatus.HALTED;
     if (statusUnknown) {
       status = TradingStatus.UNKNOWN;
@@ -89,7 +89,7 @@ public final class TopOfBook {
     } else if (halts == bit(Halt.AUCTION)) {
       status = TradingStatus.QUOTATION_ONLY;
     }
-    sink.onNews(timeNs, symbol, BookNews.STATUS, status.ordinal(), 0);
+    to.onNews(timeNs, symbol, BookNews.STATUS, status.ordinal(), 0);
   }
 
   /** Gives both sides again, even if they are empty. */

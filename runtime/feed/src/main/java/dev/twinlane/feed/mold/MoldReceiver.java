@@ -42,6 +42,7 @@ public final class MoldReceiver {
   private byte[] sessionBytes = new byte[0];
   private long published = 1;
   private boolean ended;
+  private int beginnings;
 
   public MoldReceiver(int keptMessages, Listener listener) {
     this.listener = listener;
@@ -51,6 +52,11 @@ public final class MoldReceiver {
   /** Returns the session's name with its padding, or an empty text before the first. */
   public String session() {
     return session;
+  }
+
+  /** Returns how many sessions it has begun. */
+  public int beginnings() {
+    return beginnings;
   }
 
   public long next() {
@@ -66,12 +72,21 @@ public final class MoldReceiver {
     return published - next();
   }
 
+  /** Returns about how many of the missing messages are in no packet that waits. */
+  public long lacking() {
+    return missing()
+        - waiting.values().stream()
+            .mapToLong(one -> MoldPacket.messages(ByteBuffer.wrap(one)))
+            .sum();
+  }
+
   public boolean hasEnded() {
     return ended;
   }
 
   /** Starts at the first message of a session, which may have the present one's name. */
   public void begin(String newSession) {
+    beginnings++;
     session = newSession;
     sessionBytes = newSession.getBytes(StandardCharsets.ISO_8859_1);
     waiting.clear();
@@ -94,6 +109,18 @@ public final class MoldReceiver {
   /** Notes that all messages below a number exist. */
   public void onPublished(long number) {
     published = Math.max(published, number);
+  }
+
+  /** Takes back a packet whose number has turned out to be false. */
+  public void retract(long number) {
+    ended = false;
+    byte[] bytes = waiting.remove(number);
+    waitingBytes -= bytes == null ? 0 : bytes.length + PACKET_OVERHEAD_BYTES;
+    Map.Entry<Long, byte[]> last = waiting.lastEntry();
+    published =
+        last == null
+            ? next()
+            : last.getKey() + MoldPacket.messages(ByteBuffer.wrap(last.getValue()));
   }
 
   /** Returns the number at which the present gap ends. */
@@ -137,7 +164,11 @@ public final class MoldReceiver {
     } else if (!ours) {
       return Verdict.OF_ANOTHER_SESSION;
     }
-    ended |= MoldPacket.endsSession(packet);
+    // The end of a session of the same name may come after the next has begun.
+    ended =
+        MoldPacket.endsSession(packet)
+            ? ended || number >= next()
+            : ended && number + count <= published;
     onPublished(number + count);
     if (number <= next()) {
       deliver();
@@ -160,6 +191,11 @@ public final class MoldReceiver {
   /** Returns whether the packet that was just taken ends its session. */
   public boolean offeredEnd() {
     return MoldPacket.endsSession(packet);
+  }
+
+  /** Returns how many messages the packet has that was just taken. */
+  public int offeredCount() {
+    return MoldPacket.messages(packet);
   }
 
   /** Returns the number of the packet that was just taken. */

@@ -7,6 +7,7 @@ import dev.twinlane.node.lane.state.GrantState;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.SlicedPass;
 import dev.twinlane.node.lane.state.StrategyRecord;
+import dev.twinlane.wire.FeedSilence;
 import dev.twinlane.wire.Settings;
 import java.util.List;
 import java.util.function.Supplier;
@@ -43,6 +44,8 @@ final class EmitterChoice {
   private final Long2LongHashMap awaitsHomeSinceNs = new Long2LongHashMap(Long.MIN_VALUE);
 
   private long loadingUntilNs = Long.MIN_VALUE;
+  private long ticks;
+  private long tickedNs;
 
   EmitterChoice(Supplier<LaneState> state, WorkerHealth health, SoleSite soleSite) {
     this.state = state;
@@ -54,6 +57,8 @@ final class EmitterChoice {
 
   /** Renewals wake the lane often enough, so this needs no deadline. */
   void weigh(long nowNs) {
+    tickedNs = state.get().ticks == ticks ? tickedNs : nowNs;
+    ticks = state.get().ticks;
     List<StrategyRecord> strategies = state.get().strategies();
     int count = pass.advance(strategies.size(), nowNs);
     for (int i = 0; i < count; i++) {
@@ -79,6 +84,11 @@ final class EmitterChoice {
   /** Those stalls delay no order, and if remembered would keep emitters from home at the open. */
   private boolean loadsBeforeTheOpen(long nowNs) {
     return nowNs < loadingUntilNs && !marketIsOpen();
+  }
+
+  /** Log time runs ahead of ticks that come ever later, so no worker's lag shows that peak. */
+  private boolean ticksTrail(long nowNs) {
+    return state.get().feedSilentSinceNs != 0 && nowNs - tickedNs < FeedSilence.AFTER_NS / 2;
   }
 
   private boolean marketIsOpen() {
@@ -221,7 +231,9 @@ final class EmitterChoice {
     // With the other site's log node down, a twin that speaks and is no guest is of this site.
     boolean siteLost = leases.peerIsDown() && twin.speaking(nowNs) && !twin.guest();
     long hiccupNs = siteLost ? 0 : Math.max(twin.hiccupNs(nowNs), judge(strategy, nowNs).noiseNs());
-    long bothBehindNs = Math.min(twin.lagNs(number) / 2, holder.lagNs(number));
+    long bothBehindNs =
+        Math.min(twin.lagNs(number) / 2, holder.lagNs(number))
+            + (ticksTrail(nowNs) && !siteLost ? FeedSilence.AFTER_NS : 0);
     if (!twin.able(number, nowNs)
         || silentNs < Math.max(hiccupNs, Math.min(bothBehindNs, LONGEST_WAIT_NS))) {
       return false;

@@ -3,7 +3,8 @@ package dev.twinlane.node.lane;
 import dev.twinlane.wire.FeedSilence;
 
 /**
- * Notices a feed that stands while the venue's clock runs, and says what time it is without it.
+ * Notices a feed that stands or falls behind while the venue's clock runs, and says what time it is
+ * without it.
  *
  * <p>It goes only by times that the venue has told some node. So log time never passes the venue's
  * clock, whatever this machine's does. If no node hears the venue, no cancel could reach it either.
@@ -30,6 +31,13 @@ final class FeedWatch {
 
   private long stoodHereNs;
 
+  /** How far it has fallen behind by each clock, since it last kept up or counted as standing. */
+  private long behindVenueNs;
+
+  private long behindHereNs;
+  private long lookedNs;
+  private boolean trickles;
+
   /** When the feed first moved in this term, or since it last faltered. */
   private long flowingSinceNs;
 
@@ -42,11 +50,17 @@ final class FeedWatch {
    * Takes one look. A leap of the venue's clock hardly counts: it ends a pause of this node or of
    * the venue, and the feed's backlog is yet to come.
    *
-   * @param newProgress changes whenever the feed moves
+   * @param newProgress changes whenever the feed moves, and rises by at least the feed's time
    */
   void look(long newProgress, long newVenueNs, long nowNs) {
+    long gainedNs = Math.max(0, newProgress - progress);
+    behindVenueNs = Math.max(0, behindVenueNs + stepNs(venueNs, newVenueNs) - gainedNs);
+    behindHereNs = Math.max(0, behindHereNs + stepNs(lookedNs, nowNs) - gainedNs);
+    lookedNs = nowNs;
     if (newProgress != progress) {
-      if (stoodNs() >= FALTERS_AFTER_NS || (flowingSinceNs == 0 && progress != 0)) {
+      // A plain standstill has its own count.
+      trickles = Math.min(behindVenueNs, behindHereNs) >= FeedSilence.AFTER_NS;
+      if (trickles || stoodNs() >= FALTERS_AFTER_NS || (flowingSinceNs == 0 && progress != 0)) {
         flowingSinceNs = nowNs;
       }
       progress = newProgress;
@@ -61,6 +75,10 @@ final class FeedWatch {
     venueNs = Math.max(venueNs, newVenueNs);
   }
 
+  private long stepNs(long fromNs, long toNs) {
+    return fromNs == 0 ? 0 : Math.max(0, Math.min(toNs - fromNs, longestStepNs));
+  }
+
   /** The lead often moves when both sites lose the feed, which must not restart the count. */
   void inherit(long standstillNs) {
     stoodAtVenueNs = Math.max(stoodAtVenueNs, standstillNs);
@@ -72,7 +90,7 @@ final class FeedWatch {
   }
 
   boolean feedStands() {
-    return stoodNs() >= FeedSilence.AFTER_NS;
+    return stoodNs() >= FeedSilence.AFTER_NS || trickles;
   }
 
   boolean feedFlowsSteadily() {
@@ -84,6 +102,11 @@ final class FeedWatch {
   /** Notes how far the feed had come when a clock entry was logged. */
   void onClock(long newFeedNs) {
     feedNs = newFeedNs;
+    if (feedStands()) {
+      behindVenueNs = 0;
+      behindHereNs = 0;
+      trickles = false;
+    }
   }
 
   /**

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -411,6 +412,8 @@ final class Sequencer {
         take(gap);
       } else if (message instanceof StreamMessage.Skip skip) {
         next = skip.from() <= next ? Math.max(next, skip.to()) : next;
+      } else if (message instanceof StreamMessage.Repeated repeated) {
+        takeRepeated(new UnsafeBuffer(repeated.run()));
       } else if (message instanceof StreamMessage.Session news && news.sequence() == next) {
         endSilenceAt(news.timeNs());
         if (news.timeNs() - clockNs > CLOCK_INTERVAL_NS) {
@@ -433,6 +436,29 @@ final class Sequencer {
     void onGap(long to, int venues) {
       appender.add(new Entry.FeedGap(next, to, venues));
       next = to;
+    }
+
+    /** One that is passed over will soon come again. */
+    private void takeRepeated(MutableDirectBuffer run) {
+      int count = Ticks.count(run.capacity());
+      MalformedException.check(count > 0, "a repeated run has no tick");
+      if (version < StreamMessage.Repeated.SINCE
+          || Ticks.firstSequence(run, 0) != next
+          || !isOpen()
+          || appender.roomForTicks() == 0) {
+        return;
+      }
+      Ticks.putHeader(run, 0, timeNs, next, count);
+      Ticks.checkFeedRun(run, 0, run.capacity());
+      tellLateness(timeNs);
+      MutableDirectBuffer batch = appender.buffer();
+      Ticks.putHeader(batch, appender.body(), timeNs, next, count);
+      int kept =
+          TickFilter.pick(inputs.share.symbols(), run, 0, count, next, batch, appender.body(), 0);
+      if (kept > 0) {
+        Ticks.putHeader(batch, appender.body(), timeNs, next, 0);
+        appender.finish(Ticks.at(0, kept), kept);
+      }
     }
 
     private void takeTicks(DirectBuffer buffer, int run, int length) {

@@ -4,7 +4,6 @@ import static dev.twinlane.fakes.World.MILLISECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FeedWatchTest {
   private final FeedWatch watch = new FeedWatch(100 * MILLISECOND_NS);
@@ -22,7 +21,6 @@ class FeedWatchTest {
   }
 
   @Test
-  @ExpectedToFail("K417: a feed that trickles late, with short gaps, never counts as silent")
   void aFeedThatFallsSecondsBehindCountsAsSilent() {
     boolean stood = false;
     for (long ms = 0; ms < 4000; ms += 10) {

@@ -8,6 +8,7 @@ import dev.twinlane.gateway.TradingCalendar;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.venue.Source;
+import dev.twinlane.wire.BookNews;
 import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
@@ -347,6 +348,37 @@ class SequencerTest {
       assertThat(log.state.timeNs).isGreaterThanOrEqualTo((3000 + (ms - 3000) / 2 - 10) * MS);
     }
     assertThat(log.state.feedSilentSinceNs).isZero();
+  }
+
+  @Test
+  void aFeedThatKeepsFallingBehindIsSilentAndTimeGoesOn() {
+    heartbeat(1000 * MS, 0);
+    for (long ms = 1000; ms < 6000; ms += 10) {
+      Objects.requireNonNull(feed.consumer).onHeartbeat(TODAY, (750 + ms / 4) * MS, 0);
+      hearOnlyReports(ms, ms);
+      assertThat(log.state.timeNs).isGreaterThan((ms - 650) * MS);
+    }
+    assertThat(log.entries(FeedSilence.class)).hasSize(1);
+
+    heartbeat(6000 * MS, 0);
+    assertThat(log.state.feedSilentSinceNs).isZero();
+  }
+
+  @Test
+  void whatAQuietFeedRepeatsIsLoggedOnlyAtItsPlaceAndTakesNoNumber() {
+    feed.give(
+        new UnsafeBuffer(StreamMessage.CODEC.toBytes(new StreamMessage.Session(0, MS, true))));
+    for (long place = 0; place < 3; place++) {
+      UnsafeBuffer run = ticks(place, 1, 2);
+      run.putLong(Ticks.at(0, 0), BookNews.STATUS.firstWord(1, 2));
+      feed.give(
+          new UnsafeBuffer(
+              StreamMessage.CODEC.toBytes(new StreamMessage.Repeated(run.byteArray()))));
+    }
+    log.commit();
+
+    assertThat(log.state.ticks).isOne();
+    assertThat(log.state.cursors.next(Input.FEED)).isOne();
   }
 
   @Test

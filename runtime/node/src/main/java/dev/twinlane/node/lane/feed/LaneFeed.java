@@ -1,5 +1,6 @@
 package dev.twinlane.node.lane.feed;
 
+import dev.twinlane.io.Codec;
 import dev.twinlane.io.Environment;
 import dev.twinlane.node.lane.feed.RecentFeed.Cover;
 import dev.twinlane.node.venue.LinkedSource;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 public final class LaneFeed implements Source {
   /** What one poll takes from the ring, so that a backlog holds up nothing for long. */
   private static final int SLICE_BYTES = 256 << 10;
+
+  private static final int REPEATED_TAG = StreamMessage.CODEC.tagOf(StreamMessage.Repeated.class);
 
   private final LinkedSource own;
   private final Source.Consumer ownItems = new OwnItems();
@@ -204,7 +207,8 @@ public final class LaneFeed implements Source {
   private final class OwnItems implements Source.Consumer {
     @Override
     public void onItem(DirectBuffer buffer, int offset, int length) {
-      if (consumer != null && fetched == share.symbols()) {
+      if (consumer != null
+          && (fetched == share.symbols() || Codec.tag(buffer, offset) == REPEATED_TAG)) {
         consumer.onItem(buffer, offset, length);
       }
     }

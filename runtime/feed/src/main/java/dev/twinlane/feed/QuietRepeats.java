@@ -1,0 +1,70 @@
+package dev.twinlane.feed;
+
+import dev.twinlane.api.Depth;
+import dev.twinlane.api.TickKind;
+import dev.twinlane.feed.book.TickSink;
+import dev.twinlane.wire.BookNews;
+import dev.twinlane.wire.Ticks;
+import java.util.Arrays;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * Repeats statuses and levels while no message does. The sites cannot agree on when that is, so
+ * these ticks take no numbers. They change nothing for a strategy that knows them already.
+ */
+final class QuietRepeats implements TickSink {
+  private static final long QUIET_NS = 500_000_000;
+  private static final long EVERY_NS = 1_500_000_000;
+  private static final int MOST_OF_A_SYMBOL = 2 * Depth.LEVELS + 3;
+
+  private final TickNumberer numberer;
+  private final TickServer server;
+  private final int symbols;
+  private final UnsafeBuffer run = new UnsafeBuffer(new byte[Ticks.at(0, Ticks.MAX_COUNT)]);
+  private int count;
+  private long messageNs;
+  private long dueNs;
+
+  QuietRepeats(TickNumberer numberer, TickServer server, int symbols) {
+    this.numberer = numberer;
+    this.server = server;
+    this.symbols = symbols;
+  }
+
+  /** The server's heartbeats wake the agent often enough, so it needs no deadline. */
+  void poll(boolean booksAreCurrent, long nowNs) {
+    if (numberer.timeNs() != messageNs || !booksAreCurrent || numberer.owesLeap()) {
+      messageNs = numberer.timeNs();
+      dueNs = Math.max(dueNs, nowNs + QUIET_NS);
+    } else if (nowNs >= dueNs) {
+      dueNs = nowNs + EVERY_NS;
+      for (int symbol = 0; symbol < symbols; symbol++) {
+        numberer.repeat(symbol, this);
+        // A lane may pass over any run, so none parts a symbol's levels.
+        if (symbol == symbols - 1 || count + MOST_OF_A_SYMBOL > Ticks.MAX_COUNT) {
+          server.repeat(Arrays.copyOf(run.byteArray(), Ticks.at(0, count)));
+          count = 0;
+        }
+      }
+    }
+  }
+
+  @Override
+  public void onNews(long timeNs, int symbol, BookNews kind, long price, long size) {
+    run.putLong(Ticks.at(0, count), kind.firstWord(symbol, price));
+    run.putLong(
+        Ticks.at(0, count) + Long.BYTES,
+        Ticks.secondWord(Math.min(size, Ticks.MAX_SIZE), 0, count));
+    count++;
+  }
+
+  @Override
+  public int number(String symbol) {
+    return numberer.number(symbol);
+  }
+
+  @Override
+  public void onTick(long timeNs, int symbol, TickKind kind, long price, double size) {
+    throw new IllegalStateException("only statuses and levels are repeated");
+  }
+}
