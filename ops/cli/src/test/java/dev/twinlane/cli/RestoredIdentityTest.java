@@ -18,6 +18,7 @@ class RestoredIdentityTest {
       import dev.twinlane.api.*;
       public class Touchy implements Strategy {
         public void onSignal(Context context, Signal signal) { context.position(9); }
+        public void onSplit(Context context, int symbol, long now, long old) { context.log("split", now); }
       }
       """;
 
@@ -32,7 +33,9 @@ class RestoredIdentityTest {
           .forEach(ticker -> cluster.run("symbol add " + ticker).succeeded());
       deploy(cluster, "spread", "ESH7,ESM7,S0");
       cluster.run("set-positions spread S0=100@86").succeeded();
-      cluster.run("set-group firm --strategies * --max-position ESH7=400").succeeded();
+      cluster
+          .run("set-group firm --strategies * --max-position ESH7=400 --max-position S0=700")
+          .succeeded();
       cluster.run("restrict firm NEWCO").succeeded();
       cluster.run("symbol split S0 2:1").succeeded();
       cluster.run("adjust spread ESH7=+7 --price 1 --reason mark").succeeded();
@@ -51,7 +54,9 @@ class RestoredIdentityTest {
           .containsPattern("ESH7 +300 ")
           .containsPattern("ESM7 +-200 ")
           .containsPattern("S0 +200 ");
-      assertThat(cluster.run("groups").out()).contains("ESH7 long", "restricts NEWCO.");
+      assertThat(cluster.run("groups").out())
+          .contains("ESH7 long", "restricts NEWCO.")
+          .containsPattern("S0 long .* 1,?400 ");
     }
   }
 
@@ -59,20 +64,26 @@ class RestoredIdentityTest {
   void aSplitThatOnlyTheTrailHasCountsOnceBesideAnotherStrategy() throws Exception {
     String restore = restore("one,S0,200,43\n");
     try (LocalCluster cluster = start(old)) {
-      deploy(cluster, "one", "S0");
+      deploy(cluster, "one", "S0,S1");
       cluster.run("snapshot north").succeeded();
       cluster.await(restore + " --dry-run", "one: state of");
       cluster.stop("north.worker1");
       cluster.run("symbol split S0 2:1").succeeded();
-      cluster.await(restore + " --dry-run", "first 1 symbols");
+      cluster.run("symbol set S1 --multiplier 50").succeeded();
+      cluster.await(restore + " --dry-run", "first 2 symbols");
     }
 
     try (LocalCluster cluster = start(fresh)) {
-      deploy(cluster, "other", "S5");
+      deploy(cluster, "other", "S0");
+      cluster.run("set-positions other S0=30@43").succeeded();
       cluster.run(restore).succeeded();
       cluster.run("symbol split S0 2:1").succeeded();
 
-      assertThat(cluster.run("positions").out()).containsPattern("S0 +200 ");
+      assertThat(cluster.run("positions").out())
+          .containsPattern("S0 +200 ")
+          .containsPattern("S0 +30 ");
+      assertThat(cluster.run("symbols S1").out()).containsPattern(" 50\\b");
+      assertThat(cluster.run("logs one").out()).containsOnlyOnce("split");
     }
   }
 

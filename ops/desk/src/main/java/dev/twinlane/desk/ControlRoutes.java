@@ -15,7 +15,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The actions on a whole site, or on one of its workers. */
@@ -46,13 +48,12 @@ public record ControlRoutes(Desk desk) {
       return Reply.message(undone(body.target, workers));
     }
     LogSeen seen = SeenParameter.orNow(desk, body.seen);
-    boolean isNew =
+    Set<Integer> earlier =
         desk.views().fresh().health().handedOver().stream()
-            .noneMatch(
-                one ->
-                    Names.siteOf(one).orElseThrow() == workers.site()
-                        && workers.include(Names.workerOf(one)));
-    desk.operator().handOver(order, seen, isNew, timeout);
+            .filter(one -> Names.siteOf(one).orElseThrow() == workers.site())
+            .map(Names::workerOf)
+            .collect(Collectors.toSet());
+    desk.operator().handOver(order, seen, earlier, timeout);
     long startNs = System.nanoTime();
     for (String left = left(workers); !left.isEmpty(); left = left(workers)) {
       if (System.nanoTime() - startNs > timeout.toNanos()

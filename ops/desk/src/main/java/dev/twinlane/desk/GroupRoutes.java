@@ -24,7 +24,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -75,18 +74,15 @@ public record GroupRoutes(Desk desk) {
   }
 
   private GroupStanding standing() throws IOException {
-    GroupStanding standing = readOnce();
-    // A lane may have changed leaders between the survey and the question.
-    long endNs = System.nanoTime() + HANDOVER_WAIT.toNanos();
-    while (!standing.isLed() && System.nanoTime() < endNs) {
-      LockSupport.parkNanos(HANDOVER_WAIT.toNanos() / 20);
-      standing = readOnce();
+    GroupStanding standing = GroupStanding.read(desk.operator(), desk.survey(), READ_TIMEOUT);
+    try {
+      // A lane may have changed leaders between the survey and the question.
+      return standing.isLed()
+          ? standing
+          : GroupStanding.read(desk.operator(), desk.surveyWhenLed(HANDOVER_WAIT), READ_TIMEOUT);
+    } catch (IOException leaderless) {
+      return standing;
     }
-    return standing;
-  }
-
-  private GroupStanding readOnce() throws IOException {
-    return GroupStanding.read(desk.operator(), desk.survey(), READ_TIMEOUT);
   }
 
   private Reply limits(GroupStanding standing) {

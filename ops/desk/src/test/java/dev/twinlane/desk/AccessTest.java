@@ -107,6 +107,20 @@ class AccessTest {
   }
 
   @Test
+  @Timeout(60)
+  void anActionThatARoleForbidsIsRecordedOnceForItsRepeats() throws Exception {
+    for (int i = 0; i < 3; i++) {
+      assertThat(send(vic, "POST", "/api/halt", "{}").statusCode()).isEqualTo(403);
+    }
+
+    String recorded = "";
+    for (; !recorded.contains("vic"); Thread.sleep(20)) {
+      recorded = send(ann, "GET", "/api/actions", "").body();
+    }
+    assertThat(recorded).containsOnlyOnce("refused");
+  }
+
+  @Test
   void aViewerMayReadEveryRouteAndTakeNoAction() throws Exception {
     // These come first: after the long wait below, a connection may be closing as it is used again.
     for (Route route : desk.routes()) {

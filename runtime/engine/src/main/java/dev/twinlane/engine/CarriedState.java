@@ -17,8 +17,8 @@ import java.util.List;
  * SavedState#DATA_SET}. It holds no order ID, epoch or position of the log.
  *
  * <p>It is little-endian words: a head, the timers, untold manual trades, a row of books for each
- * symbol, the linked groups, what it keeps of splits, and the strategy's own state. Zeros at the
- * end may be left out.
+ * symbol, the linked groups, what it keeps of splits and accounts, and the strategy's own state.
+ * Zeros at the end may be left out.
  */
 public final class CarriedState {
   private static final long FORMAT = 0x31_4755_4c4c_54L; // "TLLUG1"
@@ -56,6 +56,7 @@ public final class CarriedState {
   private final Region state;
   private final long groupsAt;
   private final long splitsAt;
+  private final long accountsAt;
   private final long stateAt;
 
   public CarriedState(Replica replica) {
@@ -65,7 +66,10 @@ public final class CarriedState {
     groupsAt = place(ledger.subscription.symbolCount(), Column.HELD);
     splitsAt = groupsAt + ledger.groupTable.portableWords();
     long splitWords = Splitter.words(replica.deployment());
-    stateAt = splitsAt + (ledger.fields.follows(Rule.SPLITS_CONVERT_ALL) ? splitWords : 0);
+    accountsAt = splitsAt + (ledger.fields.follows(Rule.SPLITS_CONVERT_ALL) ? splitWords : 0);
+    stateAt =
+        accountsAt
+            + (ledger.fields.follows(Rule.ACCOUNTS_KEPT) ? ledger.accounts.slots.length() : 0);
   }
 
   /** Returns the position at which the replica was frozen, or 0. */
@@ -109,6 +113,8 @@ public final class CarriedState {
   private long word(long index) {
     if (index >= stateAt) {
       return state.get(index - stateAt);
+    } else if (index >= accountsAt) {
+      return ledger.accounts.slots.get(index - accountsAt);
     } else if (index >= splitsAt) {
       return ledger.splits.portableWord(index - splitsAt);
     } else if (index >= groupsAt) {
@@ -185,7 +191,11 @@ public final class CarriedState {
     }
     ledger.manual.takeOver(index -> word(saved, MANUAL + index));
     ledger.groupTable.takeOver(index -> word(saved, groupsAt + index));
-    ledger.splits.takeOver(index -> splitsAt + index < stateAt ? word(saved, splitsAt + index) : 0);
+    ledger.splits.takeOver(
+        index -> splitsAt + index < accountsAt ? word(saved, splitsAt + index) : 0);
+    for (long i = accountsAt; i < stateAt; i++) {
+      ledger.accounts.slots.update(i - accountsAt, word(saved, i));
+    }
     for (long i = stateAt; i < saved.bytes() / Long.BYTES; i++) {
       state.update(i - stateAt, saved.longAt(i));
     }

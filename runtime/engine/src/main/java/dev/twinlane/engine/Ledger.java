@@ -1,6 +1,7 @@
 package dev.twinlane.engine;
 
 import dev.twinlane.engine.former.GuessedGroups;
+import dev.twinlane.engine.orders.Accounts;
 import dev.twinlane.engine.orders.DenialTally;
 import dev.twinlane.engine.orders.ExactBooks;
 import dev.twinlane.engine.orders.GroupTable;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -62,6 +64,7 @@ public final class Ledger {
   public final Splitter splits;
   public final SignalTally signals;
   public final ManualBooks manual;
+  public final Accounts accounts;
 
   private final List<Region> regions = new ArrayList<>();
   private final Groups formerGroups;
@@ -77,6 +80,11 @@ public final class Ledger {
     headAt += DeploymentRecord.words(deployment) * Long.BYTES;
     timers = new Timers(take(Timers.WORDS));
     int symbols = deployment.symbols().length;
+    // These lie last in the tail, but the books need them first.
+    long end = tailOffset(deployment) + tailBytes(deployment);
+    Region marks = regionBefore(end, symbols);
+    Region corrections =
+        regionBefore(end - marks.length() * Long.BYTES, Positions.correctionWords(symbols));
     Region positionsTail = takeFromTail(Positions.tailWords(symbols));
     Region quotes = takeFromTail(MarketPrices.tailWords(symbols));
     Region legs = takeFromTail(GroupTable.words(limits.openOrders()));
@@ -84,9 +92,10 @@ public final class Ledger {
     Region priceTimes = takeFromTail(symbols);
     missed = new MissedReports(takeFromTail(MissedReports.words(limits)), subscription.values);
     recentFills = new RecentFills(takeFromTail(RecentFills.words(limits.openOrders())));
-    positions = new Positions(take(Positions.words(symbols)), positionsTail, exact, fields);
+    positions =
+        new Positions(take(Positions.words(symbols)), positionsTail, corrections, exact, fields);
     formerGroups = new GuessedGroups(legs, positions, symbols, fields);
-    prices = new MarketPrices(take(symbols), quotes, priceTimes, positions, fields);
+    prices = new MarketPrices(take(symbols), quotes, priceTimes, marks, positions, fields);
     intents =
         new Intents(take(Intents.words(limits.outboxIntents())), deployment.strategy(), fields);
     orders =
@@ -109,6 +118,7 @@ public final class Ledger {
             takeFromTail(HeldTicks.rowWords(symbols)), takeFromTail(HeldTicks.markWords(symbols)));
     hours = new SessionHours(takeFromTail(SessionHours.WORDS));
     splits = new Splitter(this, deployment, this::takeFromTail);
+    accounts = new Accounts(this, symbols, this::takeFromTail);
     usageReporter = new UsageReporter(this);
     subscription.parameterUse.refuseLateReadsWhile(() -> fields.follows(Rule.EXACT_PARAMETERS));
   }
@@ -145,6 +155,9 @@ public final class Ledger {
             + HeldTicks.markWords(symbols)
             + SessionHours.WORDS
             + Splitter.words(deployment)
+            + Accounts.words(symbols)
+            + Positions.correctionWords(symbols)
+            + symbols
             + SignalTally.COUNT_WORDS
             + SignalTally.RUN_WORDS
             + ManualBooks.words(symbols, deployment.limits().openOrders()));
@@ -205,6 +218,13 @@ public final class Ledger {
       // them.
       prices.forgetTimes();
     }
+    if (!fields.follows(Rule.STUBS_MARK_NOTHING) && version >= Rule.STUBS_MARK_NOTHING.since()) {
+      prices.forgetMarks();
+      // Under earlier rules, no price was logged for a symbol that was dropped.
+      IntStream.range(0, subscription.symbolCount())
+          .filter(symbol -> !subscription.isSubscribed(symbol))
+          .forEach(prices::leaveBehind);
+    }
     if (!fields.follows(Rule.GROUPS_KEEP_FACTS) && version >= Rule.GROUPS_KEEP_FACTS.since()) {
       groupTable.startFrom(formerGroups.list());
     }
@@ -229,9 +249,19 @@ public final class Ledger {
       if (fields.follows(Rule.MISSED_TICKS_SPOIL_PRICES) && !other.isSubscribed(symbol)) {
         prices.noteMissedTicks(symbol);
       }
+      if (!other.isSubscribed(symbol) && fields.get(ReplicaFields.Field.MARKET_OPEN) == 0) {
+        leavePriceBehind(symbol);
+      }
       if (!other.isSubscribed(symbol) || !subscription.isSubscribed(symbol)) {
         books.forget(symbol);
       }
+    }
+  }
+
+  /** A dropped symbol's price is logged only for a strategy that a group limits. */
+  private void leavePriceBehind(int symbol) {
+    if (!shares.isLimited() && fields.follows(Rule.STUBS_MARK_NOTHING)) {
+      prices.leaveBehind(symbol);
     }
   }
 
@@ -254,6 +284,9 @@ public final class Ledger {
     }
     for (int symbol = 0; symbol < subscription.symbolCount(); symbol++) {
       positions.beginDay(symbol, prices.last(symbol));
+      if (!subscription.isSubscribed(symbol)) {
+        leavePriceBehind(symbol);
+      }
       books.forget(symbol);
     }
     fields.set(ReplicaFields.Field.DAYS_FILLS_UNKNOWN, 0);
@@ -283,11 +316,13 @@ public final class Ledger {
         positions.foldFills(symbol, prices.last(symbol));
       }
       long before = positions.held(symbol);
+      positions.undoCorrections(symbol);
       if (action == Entry.Change.Action.SPLIT_POSITIONS) {
         bookSplit(symbol, held, open);
       } else {
         positions.setStartOfDay(symbol, held.quantity(), held.price());
       }
+      accounts.onPositionSet(symbol);
       added[symbol] = positions.held(symbol) - before;
       if (added[symbol] != 0 || !fields.follows(Rule.SPLITS_CONVERT_ALL)) {
         splits.forgetFraction(symbol);
@@ -313,6 +348,7 @@ public final class Ledger {
       throw new IllegalArgumentException(
           "no split turns " + before + " shares into " + held.quantity());
     }
+    accounts.split(symbol, old -> (double) old * held.quantity() / before);
     if (mark == 0 || before == held.quantity()) {
       positions.setStartOfDay(symbol, held.quantity(), held.price());
       return;

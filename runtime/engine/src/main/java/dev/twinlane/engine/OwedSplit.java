@@ -15,7 +15,9 @@ import java.util.Optional;
 record OwedSplit(int symbol, long newShares, long oldShares, boolean corrects) {
   /** Returns nothing once a later day has opened, since that open has brought the split. */
   static Optional<OwedSplit> of(int symbol, Lineage.Split known, Lineage.Split split, long day) {
-    if (split.equals(known) || split.day() < Math.max(day, known.day())) {
+    if (split.equals(known)
+        || split.reach() == Lineage.Reach.NOTHING
+        || split.day() < Math.max(day, known.day())) {
       return Optional.empty();
     }
     Lineage.Split undone = known.day() == split.day() ? known : Lineage.Split.NONE;
@@ -37,6 +39,10 @@ record OwedSplit(int symbol, long newShares, long oldShares, boolean corrects) {
 
   /** Books and tells it with no change around it. If either fails, the strategy faults. */
   void catchUp(Runner runner, Ledger ledger) {
+    if (ledger.fields.follows(Rule.TERMS_ALWAYS_BOOKED)) {
+      // What is still open is of the day before, and counts in its shares.
+      runner.cancelOrders();
+    }
     if (runner.prepareOrFault("the open", (code, context) -> bookOrName(runner, ledger))
         && ledger.fields.get(ReplicaFields.Field.STARTED) != 0) {
       runner.prepareOrFault("onSplit", this::tell);

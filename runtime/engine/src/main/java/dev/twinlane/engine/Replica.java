@@ -153,7 +153,7 @@ public final class Replica implements Stateful {
           if (CarriedState.isOne(saved)) {
             CarriedState.unpack(saved, this);
           } else {
-            SavedState.load(saved, this);
+            SavedState.load(saved, this).forEach(missed -> missed.tell(strategy, context));
           }
           strategy.onRestore(context);
         });

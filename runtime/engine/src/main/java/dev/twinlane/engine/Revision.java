@@ -8,6 +8,7 @@ import dev.twinlane.io.BadInputException;
 import dev.twinlane.state.Memory;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.Order;
 import java.util.HashMap;
 import java.util.List;
@@ -42,6 +43,11 @@ final class Revision {
   private String step = "declare";
   private Optional<Throwable> bug = Optional.empty();
 
+  /** How a hook failed at news of a symbol, which the books then take without the code. */
+  private Optional<Failure> unheard = Optional.empty();
+
+  private record Failure(String hook, Throwable thrown) {}
+
   /**
    * Does all the work but the last writes. Slow. If the machine lacks memory, it throws and leaves
    * no trace.
@@ -64,8 +70,13 @@ final class Revision {
     upgrade = !next.hasSameCode(old.deployment());
     former = new FormerState(started ? old.state() : List.of());
     try {
-      if (!started || !tryInPlace()) {
-        tryOnCopy();
+      attempt();
+      if (bug.isPresent() && !booking && onlyChangesTerms()) {
+        unheard = Optional.of(new Failure(step, bug.get()));
+        release();
+        made = old;
+        step = "declare";
+        attempt();
       }
     } catch (BadInputException unusable) {
       // Its message may differ between JVMs, and a fault's text is hashed.
@@ -76,6 +87,22 @@ final class Revision {
       throw e;
     }
     made.subscription().parameterUse.stopWatching();
+  }
+
+  private void attempt() {
+    if (!started || !tryInPlace()) {
+      tryOnCopy();
+    }
+  }
+
+  private boolean onlyChangesTerms() {
+    Map<Integer, Instrument> terms = next.instrumentsBySymbol();
+    return started
+        && action == Entry.Change.Action.REVISE
+        && old.ledger().fields.follows(Rule.TERMS_ALWAYS_BOOKED)
+        && next.isSameAs(
+            old.deployment()
+                .with(draft -> draft.describeSymbols(id -> Optional.ofNullable(terms.get(id)))));
   }
 
   /**
@@ -149,7 +176,7 @@ final class Revision {
             code.onStart(context);
           } else if (upgrade) {
             code.onUpgrade(context, former);
-          } else if (setsPositions() || !isSameToTheCode()) {
+          } else if (unheard.isEmpty() && (setsPositions() || !isSameToTheCode())) {
             code.onReconfigure(context);
           }
         });
@@ -177,7 +204,7 @@ final class Revision {
                 owed.book(made.runner(), ledger);
                 booking = false;
                 step = "onSplit";
-                if (started) {
+                if (started && unheard.isEmpty()) {
                   owed.tell(code, context);
                 }
               });
@@ -229,13 +256,25 @@ final class Revision {
   Replica.Rehearsal discard() {
     Replica.Rehearsal outcome =
         new Replica.Rehearsal(
-            bug.map(this::describe).orElseGet(this::unusedParameters),
+            bug.map(this::describe).or(this::newFault).orElseGet(this::unusedParameters),
             former.fate(made.state()),
             setsPositions() ? made.holdings() : List.of(),
             !sharesMemory(),
             erased());
     release();
     return outcome;
+  }
+
+  /** A strategy that does not trade anyway holds up no change of a symbol. */
+  private Optional<String> newFault() {
+    return unheard
+        .filter(
+            any ->
+                old.fault().isEmpty() && old.ledger().fields.get(ReplicaFields.Field.PAUSED) == 0)
+        .map(
+            failure ->
+                "%s %s; pause it, and the symbol changes although that faults it"
+                    .formatted(failure.hook, Runner.describe(failure.thrown)));
   }
 
   /**
@@ -303,6 +342,7 @@ final class Revision {
     if (resumes || upgrade || mends || !started) {
       made.runner().clearFault();
     }
+    unheard.ifPresent(failure -> made.runner().fault(failure.hook, failure.thrown));
     if (resumes && !old.fault().isEmpty() && !upgrade) {
       ledger.missed.giveUpStubborn();
     }

@@ -101,6 +101,14 @@ public enum Rule {
   FILLS_FIND_THEIR_GROUPS(4),
   /** Its worker logs when a strategy becomes a runaway or is faulted. */
   STOPS_LOGGED(4),
+  /** Positions are valued at a mark that no stub quote moves. */
+  STUBS_MARK_NOTHING(4),
+  /** Fills are also added up by profile, so that a flatten can close each account. */
+  ACCOUNTS_KEPT(4),
+  /** Setting a position takes the place of the day's adjustments that named no price. */
+  SETTING_REPLACES_CORRECTIONS(4),
+  /** Neither an open order nor a hook that fails keeps a symbol's new terms from the books. */
+  TERMS_ALWAYS_BOOKED(4),
   ;
 
   private final int since;

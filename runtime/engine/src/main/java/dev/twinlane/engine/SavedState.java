@@ -3,12 +3,15 @@ package dev.twinlane.engine;
 import dev.twinlane.api.DataSet;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Instrument;
+import dev.twinlane.wire.SymbolTable;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -16,17 +19,22 @@ import org.agrona.concurrent.UnsafeBuffer;
  * runtime's books are left out, since their order IDs and epochs mean nothing there.
  *
  * <p>It is little-endian words: the format, a mark of the code and sizes, up to when it has heard
- * the open of a day that it believes open, the timers, and the state without its trailing zeros.
+ * the open of a day that it believes open, the ratio of a split that it has missed in each symbol,
+ * its accounts, the timers, and the state without its trailing zeros.
  */
 public final class SavedState {
   /** A strategy that is deployed with a data set of this name starts from it. */
   public static final String DATA_SET = "twinlane-saved-state";
 
-  private static final long FORMAT = 0x32_5641_534c_54L; // "TLSAV2"
+  private static final long FORMAT = 0x33_5641_534c_54L; // "TLSAV3"
 
-  /** It lacks the word for the open. Logs of earlier releases name such data sets. */
+  /** It lacks the splits and the accounts. Logs of earlier releases name such data sets. */
+  private static final long SECOND_FORMAT = 0x32_5641_534c_54L;
+
+  /** It also lacks the word for the open. */
   private static final long FIRST_FORMAT = 0x31_5641_534c_54L;
 
+  private static final int SPLITS_AT = 3;
   private static final int PIECE_WORDS = 2048;
 
   private SavedState() {}
@@ -36,7 +44,11 @@ public final class SavedState {
     return replica.ledger().fields.get(ReplicaFields.Field.STARTED) != 0;
   }
 
-  public static void write(Replica replica, OutputStream to) throws IOException {
+  /**
+   * {@code latest} has the symbols as the backup last knew them, which may be after the snapshot.
+   */
+  public static void write(Replica replica, SymbolTable latest, OutputStream to)
+      throws IOException {
     DataOutputStream out = new DataOutputStream(new BufferedOutputStream(to, 1 << 20));
     Region timers = replica.ledger().timers.words();
     Region state = stateOf(replica);
@@ -44,11 +56,54 @@ public final class SavedState {
     out.writeLong(Long.reverseBytes(FORMAT));
     out.writeLong(Long.reverseBytes(markWithSizes(replica.deployment())));
     out.writeLong(Long.reverseBytes(heardOpenNs(replica)));
+    writeSplitsAndAccounts(replica.ledger(), latest, out);
     for (long i = 0; i < Timers.WORDS + used; i++) {
       long word = i < Timers.WORDS ? timers.get(i) : state.get(i - Timers.WORDS);
       out.writeLong(Long.reverseBytes(word));
     }
     out.flush();
+  }
+
+  private static void writeSplitsAndAccounts(
+      Ledger ledger, SymbolTable latest, DataOutputStream out) throws IOException {
+    SubscribedSymbols symbols = ledger.subscription;
+    for (int symbol = 0; symbol < symbols.symbolCount(); symbol++) {
+      Instrument now =
+          latest.instruments().getOrDefault(symbols.symbolId(symbol), symbols.instrument(symbol));
+      Optional<OwedSplit> owed =
+          OwedSplit.of(
+              symbol,
+              symbols.split(symbol),
+              now.lineage().split(),
+              ledger.fields.get(ReplicaFields.Field.DAY));
+      out.writeLong(Long.reverseBytes(owed.map(OwedSplit::newShares).orElse(1L)));
+      out.writeLong(Long.reverseBytes(owed.map(OwedSplit::oldShares).orElse(1L)));
+    }
+    for (long i = 0; i < ledger.accounts.slots.length(); i++) {
+      out.writeLong(Long.reverseBytes(ledger.accounts.slots.get(i)));
+    }
+  }
+
+  private static List<OwedSplit> loadSplitsAndAccounts(DataSet saved, Ledger ledger) {
+    int symbols = ledger.subscription.symbolCount();
+    for (long i = 0; i < ledger.accounts.slots.length(); i++) {
+      ledger.accounts.slots.update(i, saved.longAt(splitAt(symbols) + i));
+    }
+    List<OwedSplit> missed = new ArrayList<>();
+    for (int symbol = 0; symbol < symbols; symbol++) {
+      long newShares = saved.longAt(splitAt(symbol));
+      long oldShares = saved.longAt(splitAt(symbol) + 1);
+      if (newShares != oldShares) {
+        ledger.accounts.split(symbol, shares -> (double) shares * newShares / oldShares);
+        missed.add(new OwedSplit(symbol, newShares, oldShares, false));
+      }
+      ledger.accounts.onPositionSet(symbol);
+    }
+    return missed;
+  }
+
+  private static long splitAt(int symbol) {
+    return SPLITS_AT + 2L * symbol;
   }
 
   /** Most of a state is often unused, so zeros are passed over in whole pieces first. */
@@ -69,16 +124,24 @@ public final class SavedState {
     return used;
   }
 
-  /** Fills a blank replica. Throws {@link IllegalStateException} if the state is another's. */
-  static void load(DataSet saved, Replica replica) {
+  /**
+   * Fills a blank replica, and returns the splits that its code has yet to hear of. Throws {@link
+   * IllegalStateException} if the state is another's.
+   */
+  static List<OwedSplit> load(DataSet saved, Replica replica) {
     Region timers = replica.ledger().timers.words();
     Region state = stateOf(replica);
-    boolean first = saved.bytes() >= Long.BYTES && saved.longAt(0) == FIRST_FORMAT;
-    int headerWords = first ? 2 : 3;
+    Ledger ledger = replica.ledger();
+    long format = saved.bytes() >= Long.BYTES ? saved.longAt(0) : 0;
+    boolean first = format == FIRST_FORMAT;
+    long headerWords =
+        format == FORMAT
+            ? splitAt(ledger.subscription.symbolCount()) + ledger.accounts.slots.length()
+            : first ? 2 : SPLITS_AT;
     long words = saved.bytes() / Long.BYTES - headerWords - Timers.WORDS;
     if (words < 0
         || words > state.length()
-        || (!first && saved.longAt(0) != FORMAT)
+        || (!first && format != SECOND_FORMAT && format != FORMAT)
         || saved.longAt(1)
             != (first ? mark(replica.deployment()) : markWithSizes(replica.deployment()))) {
       throw new IllegalStateException(
@@ -93,6 +156,7 @@ public final class SavedState {
     for (long i = 0; i < words; i++) {
       state.update(i, saved.longAt(headerWords + Timers.WORDS + i));
     }
+    return format == FORMAT ? loadSplitsAndAccounts(saved, ledger) : List.of();
   }
 
   /** Returns 0 if it believes the market closed, and 1 if it was faulted before the present day. */

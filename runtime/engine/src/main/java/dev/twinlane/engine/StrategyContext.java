@@ -82,7 +82,7 @@ final class StrategyContext extends Configured implements Context {
 
   @Override
   public long lastPrice(int symbol) {
-    return values.shown(symbol, ledger.prices.last(Objects.checkIndex(symbol, symbolCount())));
+    return values.shown(symbol, ledger.prices.lastTick(Objects.checkIndex(symbol, symbolCount())));
   }
 
   @Override

@@ -24,8 +24,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Multipliers, negative prices, splits and hours, as one replica books them. */
 class ContractsTest {
@@ -188,13 +188,33 @@ class ContractsTest {
   }
 
   @Test
-  void aStrategyFaultsIfTheOpenCannotBookItsSplit() {
+  void aStrategyThatThrowsAtASplitHoldsItUpOnlyUntilItIsPaused() {
     holdOvernight(100);
-    assertThat(buy(1, Prices.of(30))).isEqualTo(Denial.NONE);
+    rig.onSplit = context -> context.position(99);
+    Instrument split = SHARE.with(Lineage.NONE.at(1).with(new Lineage.Split(1, 4, 1)));
+    Deployment next = rig.replica.deployment().with(describing(split));
+    assertThat(rig.rehearse(next).problem()).contains("onSplit threw", "pause it");
+    rig.apply(rig.log.entry(new Entry.Change(Entry.Change.Action.PAUSE, next, 1, "kim")));
+    assertThat(rig.rehearse(next).problem()).isEmpty();
 
+    revise(split);
+
+    assertThat(rig.replica.fault()).startsWith("onSplit");
+    assertThat(rig.replica.deployment().isSameAs(next)).isTrue();
     openAfterSplit(4);
-    assertThat(rig.replica.fault()).contains("the split of FB is not booked", "then resume");
-    assertThat(rig.replica.holdings().get(1).quantity()).isEqualTo(100);
+    assertThat(books().quantity()).isEqualTo(400);
+  }
+
+  @Test
+  void aSplitFromABackupIsInThePositionAlreadyButCanBeCorrected() {
+    holdOvernight(100);
+    describe(
+        SHARE.with(
+            Lineage.NONE.at(1).with(new Lineage.Split(1, 2, 1).with(Lineage.Reach.NOTHING))));
+    assertThat(books().quantity()).isEqualTo(100);
+
+    split(2, 1, 3, 1);
+    assertThat(books().quantity()).isEqualTo(150);
   }
 
   @Test
@@ -348,15 +368,20 @@ class ContractsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "K419: a split that comes only with the open faults a strategy with a waiting order")
   void theOpenBooksASplitThoughAnOrderWaits() {
     holdOvernight(100);
-    assertThat(buy(1, Prices.of(30))).isEqualTo(Denial.NONE);
+    assertThat(buy(3, Prices.of(30))).isEqualTo(Denial.NONE);
+    Order waiting = rig.last();
 
     openAfterSplit(4);
 
+    assertThat(rig.replica.fault()).isEmpty();
     assertThat(books().quantity()).isEqualTo(400);
+    rig.report(Report.Type.ACCEPTED, waiting);
+    rig.fill(waiting, 1, 2);
+    assertThat(books()).isEqualTo(new Holding(Rig.SYMBOL_IDS[1], 404, Prices.of(3030), 0));
+    rig.clock(rig.replica.timeNs() + 1);
+    assertThat(rig.last().kind).isEqualTo(Order.Kind.CANCEL);
   }
 
   private void limitShares(long quantity, long position) {
@@ -402,11 +427,13 @@ class ContractsTest {
   }
 
   private void revise(Instrument second) {
-    rig.change(
-        Entry.Change.Action.REVISE,
-        draft ->
-            draft.describeSymbols(
-                symbol -> Optional.of(second).filter(any -> symbol == Rig.SYMBOL_IDS[1])));
+    rig.change(Entry.Change.Action.REVISE, describing(second));
+  }
+
+  private static Consumer<Draft> describing(Instrument second) {
+    return draft ->
+        draft.describeSymbols(
+            symbol -> Optional.of(second).filter(any -> symbol == Rig.SYMBOL_IDS[1]));
   }
 
   private Denial buy(long quantity, long price) {

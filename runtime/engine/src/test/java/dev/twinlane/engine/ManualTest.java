@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ManualTest {
   private static final long PRICE = 1_000_000;
@@ -71,16 +70,55 @@ class ManualTest {
   }
 
   @Test
-  @ExpectedToFail("TB5: the books know no accounts, so a flatten names no profile")
   void aFlattenClosesAPositionUnderTheProfileThatOpenedIt() {
-    rig.tick(context -> context.order(Side.BUY, 1, 100, PRICE).profile(1).send());
-    Order opening = rig.last();
-    rig.report(Report.Type.ACCEPTED, opening);
-    rig.fill(opening, 100, 0);
+    trade(Side.BUY, 100, 1);
 
-    flatten();
+    assertThat(flattenAccounts()).containsExactly("SELL 100 under 1");
+  }
 
-    assertThat(List.<Object>of(rig.last().side, rig.last().profile)).containsExactly(Side.SELL, 1);
+  @Test
+  void accountsThatOffsetEachOtherAreClosedLastAlsoInAnotherLane() {
+    trade(Side.BUY, 100, 1);
+    trade(Side.BUY, 20, 2);
+    trade(Side.SELL, 50, 0);
+    rig.changeLanes();
+    open(rig);
+
+    assertThat(flattenAccounts())
+        .containsExactly("SELL 70 under 1", "BUY 50 under 0", "SELL 50 under 1");
+  }
+
+  @Test
+  void profilesThatOnlyRouteAreOneAccount() {
+    trade(Side.BUY, 900, 3);
+    trade(Side.SELL, 890, 4);
+
+    assertThat(flattenAccounts()).containsExactly("SELL 10 under 0");
+  }
+
+  @Test
+  void sharesThatNoFillExplainsLieWhereTheyLeaveTheLeastToClose() {
+    adjust(20, 100);
+    trade(Side.SELL, 130, 1);
+
+    assertThat(flattenAccounts()).containsExactly("BUY 30 under 1");
+  }
+
+  @Test
+  void aPositionThatIsSetEndsOffsetsAndReplacesCorrectionsButNoTrade() {
+    trade(Side.BUY, 7, 1);
+    trade(Side.SELL, 7, 0);
+    adjust(20, 100);
+    give(new ManualEntry.Adjust(request(), 20, 30, PRICE));
+    rig.market(TickKind.TRADE, 1, PRICE + 5, 100);
+
+    rig.change(
+        Entry.Change.Action.SET_POSITIONS,
+        draft -> draft.carry(List.of(new Deployment.Carried(20, 500, PRICE))));
+
+    assertThat(held()).isEqualTo(530);
+    assertThat(rig.<Long>ask(context -> context.dayPnl(1, PRICE + 5))).isEqualTo(5 * 530);
+    assertThat(flattenAccounts()).containsExactly("SELL 523 under 0", "SELL 7 under 1");
   }
 
   @Test
@@ -280,6 +318,29 @@ class ManualTest {
     assertThat(result().left())
         .map(left -> left.quantity() + " " + left.why().fate())
         .containsExactly("-50 " + inSymbol);
+  }
+
+  private void trade(Side side, long quantity, int profile) {
+    rig.tick(
+        context -> {
+          var ticket = context.order(side, 1, quantity, PRICE);
+          (profile == 0 ? ticket : ticket.profile(profile)).send();
+        });
+    rig.report(Report.Type.ACCEPTED, rig.last());
+    rig.fill(rig.last(), quantity, 0);
+  }
+
+  /** Returns the orders of a flatten, for which the profiles 1 and 2 share an account. */
+  private List<String> flattenAccounts() {
+    int before = rig.intents.size();
+    var accounts = List.of(new ManualEntry.Account(0, 1, 1), new ManualEntry.Account(0, 2, 1));
+    give(new ManualEntry.Flatten(request(), 30, 500, accounts));
+    fillAll();
+    assertThat(fate()).isEqualTo(Fate.FLAT);
+    return rig.intents.stream()
+        .skip(before)
+        .map(one -> one.side + " " + one.quantity + " under " + one.profile)
+        .toList();
   }
 
   /** Fills each order of a flatten until that ends. */

@@ -7,6 +7,7 @@ import dev.twinlane.api.Strategy;
 import dev.twinlane.engine.artifact.LoadedData;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Sequences;
+import dev.twinlane.wire.SymbolTable;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -70,7 +71,7 @@ class RestoredDayTest {
 
   private void restore(Entry... entries) throws IOException {
     ByteArrayOutputStream saved = new ByteArrayOutputStream();
-    SavedState.write(old.replica, saved);
+    SavedState.write(old.replica, SymbolTable.EMPTY, saved);
     Strategy code =
         new Strategy() {
           @Override

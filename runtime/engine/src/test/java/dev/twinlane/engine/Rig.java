@@ -42,6 +42,7 @@ final class Rig implements Replayer.Listener {
   LongArray state;
   Consumer<Context> afterEvent = context -> {};
   Consumer<Context> onOpen = context -> {};
+  Consumer<Context> onSplit = context -> {};
   BiConsumer<Context, Integer> onTimer = (context, timer) -> {};
 
   private Consumer<Context> onTick = context -> {};
@@ -119,6 +120,11 @@ final class Rig implements Replayer.Listener {
     replayer = new Replayer(List.of(replica), this);
   }
 
+  Replica.Rehearsal rehearse(Deployment next) {
+    return replica.rehearse(
+        Entry.Change.Action.REVISE, next, new Artifacts(Scripted::new, Map.of()));
+  }
+
   /** Goes on with a replica that starts from this one's luggage. */
   void changeLanes() {
     CarriedState luggage = new CarriedState(replica);
@@ -190,6 +196,11 @@ final class Rig implements Replayer.Listener {
     public void onOpen(Context context) {
       heard.add("open " + context.isMarketOpen());
       onOpen.accept(context);
+    }
+
+    @Override
+    public void onSplit(Context context, int symbol, long newShares, long oldShares) {
+      onSplit.accept(context);
     }
 
     @Override

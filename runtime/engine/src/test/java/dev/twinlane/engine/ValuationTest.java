@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.twinlane.api.Side;
 import dev.twinlane.api.TickKind;
 import dev.twinlane.engine.orders.Valuation;
+import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Draft;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Guards;
 import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.LimitEntry;
 import dev.twinlane.wire.Lineage;
@@ -17,10 +19,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ValuationTest {
-  private final Rig rig = new Rig();
+  private Rig rig = new Rig();
 
   @Test
   void longAndShortPositionsAreValuedAtTheirMarks() {
@@ -104,14 +105,15 @@ class ValuationTest {
     trade(Side.SELL, 1, 10, 2_000);
     rig.market(TickKind.ASK, 1, 2_001, 300);
     rig.market(TickKind.BID, 1, 1, 300);
+    assertThat(Valuation.of(rig.replica).dayPnl()).isEqualTo(-10);
+
     rig.apply(rig.log.entry(new Entry.Session(Sequences.first(2), 2, true)));
-    rig.priceSecond(2_000);
+    rig.priceSecond(2_001);
 
     assertThat(Valuation.of(rig.replica).dayPnl()).isZero();
   }
 
   @Test
-  @ExpectedToFail("TG1: a replica marks at the last tick, and keeps no sound price but a trade's")
   void aStubQuoteThatEndsADayWithNoTradeIsNoLossOnTheNext() {
     rig.market(TickKind.ASK, 1, 2_000, 300);
     trade(Side.SELL, 1, 10, 2_000);
@@ -120,6 +122,63 @@ class ValuationTest {
     rig.market(TickKind.ASK, 1, 2_000, 300);
 
     assertThat(Valuation.of(rig.replica).dayPnl()).isZero();
+  }
+
+  @Test
+  void aStubWithNoOtherSideIsNoLossButALowOfferIs() {
+    rig.priceSecond(2_000);
+    trade(Side.BUY, 1, 10, 2_000);
+    rig.market(TickKind.BID, 1, 1, 300);
+    assertThat(rig.<Long>ask(context -> context.lastPrice(1))).isOne();
+    assertThat(Valuation.of(rig.replica).dayPnl()).isZero();
+    rig.change(Entry.Change.Action.REVISE, draft -> draft.maxPositionValue = 7);
+    rig.changeLanes();
+    assertThat(Valuation.of(rig.replica).dayPnl()).isZero();
+
+    rig.market(TickKind.ASK, 1, 500, 300);
+    assertThat(Valuation.of(rig.replica).dayPnl()).isEqualTo(-15_000);
+  }
+
+  @Test
+  void aDayDoesNotCountFromAStubThatWasTheFirstTickOfAll() {
+    rig.change(
+        Entry.Change.Action.SET_POSITIONS,
+        draft -> draft.carry(List.of(new Deployment.Carried(Rig.SYMBOL_IDS[1], -10, 2_000))));
+    rig.market(TickKind.BID, 1, 1, 300);
+    rig.priceSecond(2_000);
+
+    assertThat(Valuation.of(rig.replica).dayPnl()).isZero();
+  }
+
+  @Test
+  void whatASymbolLostWhileItWasDroppedIsNoLossOfTheDayThatAddsItAgain() {
+    rig.apply(rig.log.entry(new Entry.Session(0, 1, true)));
+    rig.priceSecond(2_000);
+    trade(Side.BUY, 1, 10, 2_000);
+    rig.change(Entry.Change.Action.REVISE, draft -> draft.unsubscribe(Rig.SYMBOL_IDS[1]));
+    rig.log.timeNs += 1_000_000;
+    rig.apply(rig.log.entry(new Entry.Session(Sequences.first(2), rig.log.timeNs, true)));
+    rig.change(Entry.Change.Action.REVISE, draft -> draft.subscribe(Rig.SYMBOL_IDS[1]));
+    rig.priceSecond(1_500);
+    rig.priceSecond(1_499);
+
+    assertThat(Valuation.of(rig.replica).dayPnl()).isEqualTo(-10);
+    assertThat(Valuation.of(rig.replica).unrealizedPnl()).isEqualTo(-5_010);
+  }
+
+  @Test
+  void whatARetiredStrategyLostUnderEarlierRulesIsNoLossOfTheDayThatEndsThem() {
+    rig = new Rig(Deployment.Limits.DEFAULTS, Guards.DEFAULTS, Rig.SYMBOL_IDS, 3);
+    rig.apply(rig.log.entry(new Entry.Session(0, 1, true)));
+    trade(Side.BUY, 0, 10, 100);
+    rig.change(Entry.Change.Action.REVISE, Draft::retire);
+    rig.apply(rig.log.entry(new Entry.Session(Sequences.first(2), ++rig.log.timeNs, true)));
+    rig.apply(rig.log.entry(new Entry.Rules(Entry.Rules.LATEST, rig.log.timeNs)));
+
+    mark(2, 70);
+    mark(2, 69);
+
+    assertThat(Valuation.of(rig.replica).dayPnl()).isEqualTo(-10);
   }
 
   private void mark(int day, long price) {

@@ -2,9 +2,11 @@ package dev.twinlane.server;
 
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Event;
+import dev.twinlane.io.Since;
 import dev.twinlane.io.Tag;
 import dev.twinlane.io.Versions;
 import java.util.List;
+import java.util.Map;
 
 /**
  * What a monitor asks of any real endpoint beside its status. Counts start with the process, so any
@@ -29,6 +31,7 @@ public sealed interface Telemetry {
    * @param certificateEndMs when its certificate or the authority's runs out
    * @param desks those that have asked it in the last 5 s
    * @param versions what its release speaks
+   * @param deskVersions the highest cluster version that each of those desks knows
    */
   @Tag(2)
   record Reading(
@@ -40,6 +43,10 @@ public sealed interface Telemetry {
       long diskBytes,
       long certificateEndMs,
       List<String> desks,
-      Versions versions)
-      implements Telemetry {}
+      Versions versions,
+      @Since(6) Map<String, Integer> deskVersions)
+      implements Telemetry {
+    /** An asker that knows only earlier cluster versions gets no {@code deskVersions}. */
+    static final int DESK_VERSIONS_SINCE = 4;
+  }
 }

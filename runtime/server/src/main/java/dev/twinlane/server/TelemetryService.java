@@ -28,6 +28,7 @@ final class TelemetryService implements LinkHandler {
   private final long certificateEndMs;
   private final long life;
   private final Map<String, Long> deskHeardNs = new HashMap<>();
+  private final Map<String, Integer> deskVersions = new HashMap<>();
   private int pending;
 
   private TelemetryService(HostEnvironment environment, Path data, long certificateEndMs) {
@@ -59,9 +60,15 @@ final class TelemetryService implements LinkHandler {
     long nowNs = environment.nowNs();
     if (Names.isDesk(link.peer())) {
       deskHeardNs.put(link.peer(), nowNs);
+      deskVersions.put(link.peer(), link.dialersVersion());
     }
     deskHeardNs.values().removeIf(heardNs -> nowNs - heardNs > DESK_SILENCE_NS);
     List<String> desks = List.copyOf(deskHeardNs.keySet());
+    deskVersions.keySet().retainAll(deskHeardNs.keySet());
+    Map<String, Integer> versions =
+        link.dialersVersion() < Telemetry.Reading.DESK_VERSIONS_SINCE
+            ? Map.of()
+            : Map.copyOf(deskVersions);
     long count = environment.events().count();
     List<Event> events = environment.events().after(ask.life() == life ? ask.events() : 0);
     byte[] latency = environment.tickToOrderUs();
@@ -76,7 +83,8 @@ final class TelemetryService implements LinkHandler {
                 data.getTotalSpace(),
                 certificateEndMs,
                 desks,
-                Versions.OWN),
+                Versions.OWN,
+                versions),
         reading -> {
           pending--;
           Telemetry.CODEC.send(link, reading);

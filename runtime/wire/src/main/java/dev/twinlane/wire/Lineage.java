@@ -26,13 +26,22 @@ public record Lineage(
     Split split,
     boolean delisted,
     @Since(6) Map<String, Long> reusedNames) {
-  /** The cluster version that brought {@code reusedNames}. */
+  /** The cluster version that brought {@code reusedNames}, and the reach of a split. */
   public static final int REUSE_SINCE = 4;
 
   public static final Lineage NONE = new Lineage(0, List.of(), Split.NONE, false);
 
+  /** What a split has yet to convert. It is stored by its place, so a new constant goes last. */
+  public enum Reach {
+    /** Before {@link #REUSE_SINCE}, it was for the operator to convert the groups' limits. */
+    STRATEGIES,
+    GROUPS_TOO,
+    /** It comes from a backup, and all that the cluster is told holds it already. */
+    NOTHING
+  }
+
   /** In the night after a trading day, each {@code oldShares} became {@code newShares}. */
-  public record Split(int day, long newShares, long oldShares) {
+  public record Split(int day, long newShares, long oldShares, @Since(6) Reach reach) {
     public static final Split NONE = new Split(0, 1, 1);
     private static final long MOST_SHARES = 100_000;
 
@@ -40,6 +49,14 @@ public record Lineage(
       if (Math.min(newShares, oldShares) < 1 || Math.max(newShares, oldShares) > MOST_SHARES) {
         throw new BadInputException("both numbers of a split are from 1 to " + MOST_SHARES);
       }
+    }
+
+    public Split(int day, long newShares, long oldShares) {
+      this(day, newShares, oldShares, Reach.STRATEGIES);
+    }
+
+    public Split with(Reach other) {
+      return new Split(day, newShares, oldShares, other);
     }
   }
 

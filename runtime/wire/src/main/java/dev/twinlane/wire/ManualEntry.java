@@ -4,9 +4,11 @@ import static dev.twinlane.wire.Handling.Origin.OPERATOR;
 import static dev.twinlane.wire.Handling.Replicas.ONE;
 
 import dev.twinlane.api.Side;
+import dev.twinlane.api.Ticket;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Since;
 import dev.twinlane.io.Tag;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** What an operator does by hand in a strategy's books. Symbols are feed numbers. */
@@ -118,10 +120,19 @@ public sealed interface ManualEntry extends Entry, Entry.Addressed {
    *
    * @param seconds how long it goes on trying
    * @param slippageBps how far from each symbol's price at its start it may trade
+   * @param accounts the profiles that do not trade in the usual account
    */
   @Tag(109)
   @Handling(from = OPERATOR, replicas = ONE, laneState = true, audited = true)
-  record Flatten(Request request, int seconds, int slippageBps) implements ManualEntry {
+  record Flatten(Request request, int seconds, int slippageBps, @Since(6) List<Account> accounts)
+      implements ManualEntry {
+    /** The cluster version that brought {@code accounts}. */
+    public static final int ACCOUNTS_SINCE = 4;
+
+    public Flatten(Request request, int seconds, int slippageBps) {
+      this(request, seconds, slippageBps, List.of());
+    }
+
     @Override
     public long lastsNs() {
       return Math.max(MAX_AGE_NS, TimeUnit.SECONDS.toNanos(seconds));
@@ -135,6 +146,18 @@ public sealed interface ManualEntry extends Entry, Entry.Addressed {
       require(
           slippageBps >= 0 && slippageBps <= MAX_SLIPPAGE_BPS,
           "the slippage must be from 0 to " + MAX_SLIPPAGE_BPS + " basis points");
+      accounts.forEach(Account::check);
+    }
+  }
+
+  /** What was traded under a profile at a venue is closed under one that has the same account. */
+  record Account(int venue, int profile, int closedUnder) {
+    private void check() {
+      require(
+          Math.min(venue, Math.min(profile, closedUnder)) >= 0
+              && venue < VenueSymbols.MAX_VENUES
+              && Math.max(profile, closedUnder) <= Ticket.MAX_PROFILE,
+          "there is no such venue or profile");
     }
   }
 

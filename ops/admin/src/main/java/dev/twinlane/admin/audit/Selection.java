@@ -127,7 +127,7 @@ public final class Selection {
   private void writeDenials(CsvWriter csv) throws IOException {
     for (LaneReader lane : chosen()) {
       Trail.Query times = query(lane, List.of(), false);
-      long endNs = partial ? times.toNs() : Math.min(times.toNs(), untilNs);
+      long endNs = isUncut() ? times.toNs() : Math.min(times.toNs(), untilNs);
       DenialCounts counts = new DenialCounts();
       lane.read(
           LaneReader.REGISTERS,
@@ -227,7 +227,7 @@ public final class Selection {
       long position = Records.position(buffer, record);
       Report report = report(buffer, record);
       if (repeats.admits(position, report, lane.index.history(report.order.strategy))
-          && (partial || report.timeNs < untilNs)) {
+          && (isUncut() || report.timeNs < untilNs)) {
         rows.take(new Row(lane.index, position, report));
       }
     };
@@ -237,6 +237,11 @@ public final class Selection {
     Report report = new Report();
     report.readWithDetails(buffer, Records.body(record), Records.bodyLength(buffer, record));
     return report;
+  }
+
+  /** A reader that goes on from {@link #until} would get later rows twice. */
+  private boolean isUncut() {
+    return partial && !filter.byOwnTime();
   }
 
   private void requireWhole() throws IOException {

@@ -167,7 +167,7 @@ public final class ClusterCopy {
     SymbolTable held = SymbolTable.EMPTY;
     for (Deployment saved : deployments()) {
       Map<Integer, Instrument> own = new TreeMap<>(saved.instrumentsBySymbol());
-      own.replaceAll(logged::withLatestSplit);
+      own.replaceAll(logged::latest);
       held = held.plus(new SymbolTable(own).after(0));
       Arrays.stream(saved.symbols()).forEach(all::remove);
     }

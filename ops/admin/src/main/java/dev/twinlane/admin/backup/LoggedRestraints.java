@@ -8,7 +8,6 @@ import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.LimitEntry;
-import dev.twinlane.wire.Lineage;
 import dev.twinlane.wire.RiskGroup;
 import dev.twinlane.wire.SymbolTable;
 import java.io.IOException;
@@ -54,12 +53,9 @@ public final class LoggedRestraints {
     return found;
   }
 
-  /** Returns a symbol as a snapshot has it, but with any split that the trail has of it since. */
-  Instrument withLatestSplit(int symbol, Instrument saved) {
-    Lineage latest = saved.unlessOlder(symbols.instruments().getOrDefault(symbol, saved)).lineage();
-    return latest.split().equals(saved.lineage().split())
-        ? saved
-        : saved.with(saved.lineage().at(latest.revision()).with(latest.split()));
+  /** Returns a symbol as a snapshot has it, unless the trail has changed it since. */
+  Instrument latest(int symbol, Instrument saved) {
+    return saved.unlessOlder(symbols.instruments().getOrDefault(symbol, saved));
   }
 
   public LimitEntry.Policy policy() {

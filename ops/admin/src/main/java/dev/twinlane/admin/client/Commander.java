@@ -11,10 +11,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * Sends one command's entries to the lanes' leaders. They log it once, and refuse it if it would
@@ -72,12 +74,24 @@ public record Commander(Operator operator, Duration timeout, long idInAllLanes) 
 
   /**
    * Logs an order in some lanes, the lowest first, so that of two conflicting orders one is
-   * refused. If a later lane refuses, the earlier ones get {@code undo}, unless that is empty.
+   * refused. If a later lane refuses, the earlier ones get {@code undo}.
    */
   void logInTurn(Map<Integer, List<Entry>> byLane, LogSeen seen, List<Entry> undo)
       throws IOException {
     tryOut(byLane, seen);
     Effects.excuse(() -> sendInTurn(new TreeMap<>(byLane), seen, undo)).requireWhole();
+  }
+
+  /** Returns what takes a handover back, but leaves the {@code earlier} workers handed over. */
+  static List<Entry> undoing(Entry.Handover order, int workers, Set<Integer> earlier) {
+    IntStream scopes =
+        order.worker() != 0 || earlier.isEmpty()
+            ? IntStream.of(order.worker())
+            : IntStream.rangeClosed(1, workers);
+    return scopes
+        .filter(one -> !earlier.contains(one))
+        .<Entry>mapToObj(one -> new Entry.Handover(order.site(), one, false, order.operator()))
+        .toList();
   }
 
   private Progress<Integer> sendInTurn(
@@ -89,7 +103,7 @@ public record Commander(Operator operator, Duration timeout, long idInAllLanes) 
             progress.attempt(List.of(lane), () -> send(lane, entries, seen.position(lane), false));
           }
         });
-    if (!undo.isEmpty() && progress.wasRefused()) {
+    if (progress.wasRefused()) {
       for (int lane : progress.done()) {
         if (progress.attempt(List.of(lane), () -> send(lane, undo, Long.MAX_VALUE, false))) {
           progress.undone(List.of(lane));

@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
@@ -242,14 +243,13 @@ public final class Operator implements AutoCloseable {
   }
 
   /**
-   * Commits a handover in every lane. {@code mayUndo} says that none of its workers was handed over
-   * before, so that it can be taken back if some lane refuses.
+   * Commits a handover in every lane. If some lane refuses, it is taken back for all but the {@code
+   * earlier} workers, which were handed over before.
    */
-  public void handOver(Entry.Handover order, LogSeen seen, boolean mayUndo, Duration timeout)
+  public void handOver(Entry.Handover order, LogSeen seen, Set<Integer> earlier, Duration timeout)
       throws IOException {
-    Entry undo = new Entry.Handover(order.site(), order.worker(), false, order.operator());
-    new Commander(this, timeout)
-        .logInTurn(inEveryLane(order), seen, mayUndo ? List.of(undo) : List.of());
+    List<Entry> undo = Commander.undoing(order, config().topology().workersPerSite(), earlier);
+    new Commander(this, timeout).logInTurn(inEveryLane(order), seen, undo);
     requireNoFurtherLanes();
   }
 

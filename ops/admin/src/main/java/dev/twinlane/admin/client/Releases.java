@@ -42,7 +42,13 @@ public record Releases(List<Integer> logVersions, Map<String, Versions> nodes, S
     Map<String, Versions> nodes = new TreeMap<>(Map.of(desk, Versions.OWN));
     operator
         .readTelemetry(endpoint -> new Telemetry.Ask(0, 0), PATIENCE_WITH_A_NODE)
-        .forEach((endpoint, reading) -> nodes.put(Names.nodeOf(endpoint), reading.versions()));
+        .forEach(
+            (endpoint, reading) -> {
+              nodes.put(Names.nodeOf(endpoint), reading.versions());
+              reading
+                  .deskVersions()
+                  .forEach((name, newest) -> nodes.putIfAbsent(name, ofDesk(newest)));
+            });
     Set<String> silent = new TreeSet<>();
     operator.config().endpoints().keySet().forEach(endpoint -> silent.add(Names.nodeOf(endpoint)));
     silent.removeAll(nodes.keySet());
@@ -58,6 +64,11 @@ public record Releases(List<Integer> logVersions, Map<String, Versions> nodes, S
       logs.add(gateway.get().status(operator::ask, timeout).version());
     }
     return new Releases(logs, nodes, silent);
+  }
+
+  /** A desk may listen only on its own machine, so the nodes tell what it said as it dialled. */
+  private static Versions ofDesk(int newest) {
+    return newest == Versions.OWN.newest() ? Versions.OWN : new Versions("another", newest, newest);
   }
 
   /** Asks a lane's leader for its cluster version. */

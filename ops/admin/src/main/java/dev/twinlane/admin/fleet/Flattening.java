@@ -1,6 +1,7 @@
 package dev.twinlane.admin.fleet;
 
 import dev.twinlane.admin.client.Parallel;
+import dev.twinlane.admin.client.Releases;
 import dev.twinlane.admin.client.StrategyClient;
 import dev.twinlane.admin.health.Health.StrategyHealth;
 import dev.twinlane.engine.orders.ManualResult;
@@ -112,7 +113,8 @@ public final class Flattening {
     try {
       List<Entry> entries = new ArrayList<>();
       for (StrategyHealth one : some) {
-        entries.add(control.entry(one, terms(slippageBps)));
+        entries.add(
+            withAccounts(one, (ManualEntry.Flatten) control.entry(one, terms(slippageBps))));
       }
       roster.operator.command(some.get(0).lane(), entries, roster.timeout);
     } catch (BadInputException refused) {
@@ -125,6 +127,20 @@ public final class Flattening {
       return false;
     }
     return true;
+  }
+
+  /** The accounts are no part of the terms, so a repeat counts once although they have changed. */
+  private ManualEntry withAccounts(StrategyHealth one, ManualEntry.Flatten order)
+      throws IOException {
+    List<ManualEntry.Account> accounts =
+        roster.operator.config().venues().stream()
+            .flatMap(at -> new OwnAccounts(at.number(), at.orders(), one.name()).list().stream())
+            .toList();
+    return accounts.isEmpty()
+            || Releases.versionOf(roster.operator, one.lane(), roster.timeout)
+                < ManualEntry.Flatten.ACCOUNTS_SINCE
+        ? order
+        : new ManualEntry.Flatten(order.request(), order.seconds(), order.slippageBps(), accounts);
   }
 
   private Function<ManualEntry.Request, ManualEntry> terms(int slippageBps) {
@@ -171,7 +187,7 @@ public final class Flattening {
             .collect(Collectors.toMap(ManualResult.Left::symbolId, ManualResult.Left::why));
     List<ManualResult.Left> left =
         books.holdings().stream()
-            .filter(held -> held.quantity() != 0)
+            .filter(held -> held.quantity() != 0 || causes.containsKey(held.symbolId()))
             .map(
                 held ->
                     new ManualResult.Left(

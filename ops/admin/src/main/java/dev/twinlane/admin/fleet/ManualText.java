@@ -57,10 +57,14 @@ final class ManualText {
       lines.add("  It holds nothing now, but is free to trade.");
     }
     for (ManualResult.Left left : result.left()) {
-      boolean untried = left.why().fate() == Fate.CLOSING;
+      // What stood in the way of this flatten says nothing of shares that came later.
+      boolean untried =
+          left.why().fate() == Fate.CLOSING || fate == Fate.FLAT || fate == Fate.RESUMED;
       lines.add(
           "  It holds "
-              + left.quantity()
+              + (left.quantity() == 0
+                  ? "as much long in one account as short in another, of"
+                  : left.quantity())
               + " "
               + symbols.name(left.symbolId())
               + (untried ? "" : ": " + obstacle(left.why()))

@@ -104,7 +104,8 @@ public record Relisting(Roster roster, Venue venue, int closedDay, String who) {
   public Outcome split(String name, long newShares, long oldShares) throws IOException {
     int symbol = roster.symbols.number("symbol", name);
     Instrument before = instrument(symbol);
-    Lineage.Split split = new Lineage.Split(closedDay, newShares, oldShares);
+    Lineage.Split split =
+        inPlaceOf(before.lineage().split(), new Lineage.Split(closedDay, newShares, oldShares));
     require(!before.pricing().signed(), "a symbol whose prices can be negative cannot be split");
     require(
         closedDay != SymbolTable.MARKET_OPEN,
@@ -117,6 +118,18 @@ public record Relisting(Roster roster, Venue venue, int closedDay, String who) {
                 .formatted(one.name(), newShares, oldShares, closedDay));
   }
 
+  /** A repeat changes nothing, and no correction converts limits that the first split left. */
+  private Lineage.Split inPlaceOf(Lineage.Split known, Lineage.Split asked) throws IOException {
+    if (known.equals(asked.with(known.reach()))) {
+      return known;
+    }
+    boolean leftGroups =
+        known.day() == asked.day()
+            && known.reach() == Lineage.Reach.STRATEGIES
+            && known.newShares() != known.oldShares();
+    return leftGroups || !keepsWholeLineage() ? asked : asked.with(Lineage.Reach.GROUPS_TOO);
+  }
+
   /**
    * Takes over a symbol of a backup. While the market is closed, its split counts as this night's.
    */
@@ -125,7 +138,11 @@ public record Relisting(Roster roster, Venue venue, int closedDay, String who) {
     Lineage.Split tonight =
         closedDay == SymbolTable.MARKET_OPEN || split.newShares() == split.oldShares()
             ? Lineage.Split.NONE
-            : new Lineage.Split(closedDay, split.newShares(), split.oldShares());
+            : new Lineage.Split(closedDay, split.newShares(), split.oldShares())
+                .with(Lineage.Reach.NOTHING);
+    require(
+        tonight.equals(Lineage.Split.NONE) || keepsWholeLineage(),
+        "restoring a split needs the cluster's new version; run cluster finalize first");
     roster.symbols.instrument(symbol).ifPresent(saved::checkFollows);
     return change(symbol, saved.with(saved.lineage().with(tonight)), this::listedWith);
   }
@@ -285,13 +302,13 @@ public record Relisting(Roster roster, Venue venue, int closedDay, String who) {
                 other ->
                     other.getKey() != symbol
                         && other.getValue().lineage().formerNames().contains(before.name()));
-    return reused && keepsReusedNames()
+    return reused && keepsWholeLineage()
         ? after.with(after.lineage().withReused(before.name(), table.revision() + 1))
         : after;
   }
 
   /** The simulated exchange keeps the table, and may be left on the former release. */
-  private boolean keepsReusedNames() throws IOException {
+  private boolean keepsWholeLineage() throws IOException {
     Operator operator = roster.operator;
     boolean exchangeIsOld =
         operator.config().endpoints().containsKey(Names.EXCHANGE)

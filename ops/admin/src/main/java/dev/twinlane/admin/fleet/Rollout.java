@@ -175,7 +175,7 @@ final class Rollout {
                   Outcome.of(
                       flat
                           ? "That leaves no position."
-                          : "With today's fills and adjustments, that gives:")))
+                          : "With today's fills and adjustments at a price, that gives:")))
           .followedBy(rehearsal.holdings(), roster.symbols)
           .lacking(client.gaps(tried, step.name()));
     } catch (BadInputException refused) {

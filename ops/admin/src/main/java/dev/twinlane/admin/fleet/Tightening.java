@@ -13,21 +13,27 @@ final class Tightening {
 
   /**
    * The limit on the loss goes with the members, since a mixture could stop the group for nothing.
+   * If some join and others leave, it binds them all, and they may lose what both sets may.
    */
   static RiskGroup between(RiskGroup old, RiskGroup next) {
     boolean onlyLosesMembers =
         old.strategies().containsAll(next.strategies())
-            && stricter(old.maxDayLoss(), next.maxDayLoss()) == old.maxDayLoss();
+            && (stricter(old.maxDayLoss(), next.maxDayLoss()) == old.maxDayLoss()
+                || !next.strategies().containsAll(old.strategies()));
     RiskGroup whose = onlyLosesMembers ? old : next;
+    boolean swaps = !whose.strategies().containsAll(old.strategies());
+    boolean bothLimitLoss = old.maxDayLoss() != 0 && next.maxDayLoss() != 0;
+    long lossOfBoth =
+        bothLimitLoss ? Math.min(RiskGroup.MOST, old.maxDayLoss() + next.maxDayLoss()) : 0;
     Map<Integer, Long> positions = new TreeMap<>(old.maxPosition());
     next.maxPosition().forEach((symbol, most) -> positions.merge(symbol, most, Math::min));
     return new RiskGroup(
         next.name(),
-        whose.strategies(),
+        Stream.concat(whose.strategies().stream(), old.strategies().stream()).distinct().toList(),
         stricter(old.maxGross(), next.maxGross()),
         stricter(old.maxNet(), next.maxNet()),
         positions,
-        whose.maxDayLoss(),
+        swaps ? lossOfBoth : whose.maxDayLoss(),
         Stream.concat(next.restricted().stream(), old.restricted().stream())
             .distinct()
             .sorted()

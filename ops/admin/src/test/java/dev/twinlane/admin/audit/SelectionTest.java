@@ -44,6 +44,9 @@ class SelectionTest extends AuditFixture {
     List<Row> all = new ArrayList<>();
     uneven.select(FILLS, true).read(all::add);
     assertThat(all).as("a partial export").hasSize(10);
+    all.clear();
+    uneven.select(FILLS.since(Spelling.time(1)), true).read(all::add);
+    assertThat(all).as("a partial poll").hasSize(4);
   }
 
   @Test

@@ -8,13 +8,12 @@ import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.AdminMessage.Answer;
 import dev.twinlane.wire.Entry;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Lane 1 passes a command's trial, and then refuses it, as after another operator's came first. */
 class HalfDoneTest extends ScriptedNodes {
@@ -27,21 +26,11 @@ class HalfDoneTest extends ScriptedNodes {
   void aHandoverIsTakenBackAndRefusedWhole() throws Exception {
     serveLanes(new Answer("nowhere to go", false));
 
-    assertThatThrownBy(() -> operator.handOver(HANDOVER, SEEN, true, PATIENCE))
+    assertThatThrownBy(() -> operator.handOver(HANDOVER, SEEN, Set.of(), PATIENCE))
         .isInstanceOf(BadInputException.class)
         .hasMessageEndingWith("nowhere to go");
     assertThat(loggedInLane0)
         .containsExactly(HANDOVER, new Entry.Handover(Site.SOUTH, 0, false, "kim"));
-  }
-
-  @Test
-  void aHandoverOverAnEarlierOneStaysAndNamesItsLanes() throws Exception {
-    serveLanes(new Answer("nowhere to go", false));
-
-    assertThatThrownBy(() -> operator.handOver(HANDOVER, SEEN, false, PATIENCE))
-        .isInstanceOf(IOException.class)
-        .hasMessageContaining("LOGGED, of the lanes: 0. NOT LOGGED, of the lanes: 1");
-    assertThat(loggedInLane0).containsExactly(HANDOVER);
   }
 
   @Test
@@ -54,12 +43,14 @@ class HalfDoneTest extends ScriptedNodes {
   }
 
   @Test
-  @ExpectedToFail("NX10: a refused handover stays in some lanes if part of it stood before")
   void aHandoverOverAnEarlierOneIsRefusedWholeToo() throws Exception {
     serveLanes(new Answer("nowhere to go", false));
 
-    assertThatThrownBy(() -> operator.handOver(HANDOVER, SEEN, false, PATIENCE))
+    assertThatThrownBy(() -> operator.handOver(HANDOVER, SEEN, Set.of(1), PATIENCE))
         .isInstanceOf(BadInputException.class);
+    assertThat(loggedInLane0).as("the only worker stays handed over").containsExactly(HANDOVER);
+    assertThat(Commander.undoing(HANDOVER, 2, Set.of(1)))
+        .containsExactly(new Entry.Handover(Site.SOUTH, 2, false, "kim"));
   }
 
   private void serveLanes(Answer ofLane1) throws InterruptedException {

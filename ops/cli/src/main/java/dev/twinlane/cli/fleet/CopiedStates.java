@@ -8,6 +8,7 @@ import dev.twinlane.engine.artifact.LoadedData;
 import dev.twinlane.engine.sandbox.StrategyCode;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.SymbolTable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -21,9 +22,11 @@ import java.util.TreeMap;
 /** Turns a backup's snapshots into the data sets that strategies start from in a new cluster. */
 final class CopiedStates {
   private final ClusterCopy copy;
+  private final SymbolTable latest;
   private final Map<String, StrategyCode> codes = new HashMap<>();
 
-  CopiedStates(ClusterCopy copy) {
+  CopiedStates(ClusterCopy copy, SymbolTable latest) {
+    this.latest = latest;
     this.copy = copy;
   }
 
@@ -46,7 +49,7 @@ final class CopiedStates {
   private boolean save(Deployment deployment, Path file) throws IOException {
     Replica replica = copy.open(deployment.name());
     try (OutputStream to = Files.newOutputStream(file)) {
-      SavedState.write(replica, to);
+      SavedState.write(replica, latest, to);
       return SavedState.exists(replica);
     } finally {
       replica.memory().free();

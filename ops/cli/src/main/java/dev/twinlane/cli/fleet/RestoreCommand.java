@@ -131,7 +131,7 @@ public final class RestoreCommand extends RolloutCommand {
     for (String name : copy.names()) {
       all.add(review(copy, venue, restraints, name));
     }
-    new CopiedStates(copy).tryStarts(all);
+    new CopiedStates(copy, relisted).tryStarts(all);
     List<Deployment> holders = reviewRetired(copy, venue);
 
     ApiClient desk = desks.best();
@@ -147,7 +147,7 @@ public final class RestoreCommand extends RolloutCommand {
             all.size(), relisted.instruments().size());
         return 0;
       }
-      restoreSymbols(desk, desks);
+      restoreSymbols(desks);
     }
     List<Spec> specs =
         all.stream().map(each -> Spec.restoring(each, each.data(), symbols::number)).toList();
@@ -204,16 +204,8 @@ public final class RestoreCommand extends RolloutCommand {
     return 0;
   }
 
-  /**
-   * The venue's positions hold any split already, so none may reach a strategy that is deployed.
-   */
-  private void restoreSymbols(ApiClient desk, ApiClients desks) throws IOException {
-    Set<String> inUse = new HashSet<>(view(desk, "/api/positions").findValuesAsText("symbol"));
-    fleet(desk).forEach(spec -> inUse.addAll(spec.symbols()));
-    Map<Integer, Instrument> changes = symbols.changes(lastDay);
-    changes.values().removeIf(one -> inUse.contains(one.name()));
-    symbols.changes(Long.MAX_VALUE).forEach(changes::putIfAbsent);
-    for (Map.Entry<Integer, Instrument> one : changes.entrySet()) {
+  private void restoreSymbols(ApiClients desks) throws IOException {
+    for (Map.Entry<Integer, Instrument> one : symbols.changes(lastDay).entrySet()) {
       require(
           act(
               desks,
@@ -376,7 +368,8 @@ public final class RestoreCommand extends RolloutCommand {
     try {
       Uploads uploads = new Uploads();
       List<Spec> specs = new ArrayList<>();
-      List<Optional<Path>> states = new CopiedStates(copy).save(batch, directory);
+      List<Optional<Path>> states =
+          new CopiedStates(copy, symbols.names().table()).save(batch, directory);
       for (Deployment deployment : batch) {
         Path jar = directory.resolve(deployment.jarHash() + ".jar");
         if (Files.notExists(jar)) {

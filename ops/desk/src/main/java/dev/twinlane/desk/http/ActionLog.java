@@ -18,9 +18,9 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -51,10 +51,13 @@ public final class ActionLog {
   static final Duration DISK_PATIENCE = Duration.ofSeconds(5);
 
   /**
-   * Bad news of these means that they did not do their job. Any other action has then taken effect,
-   * with something left to see to.
+   * What bad news of an action means. Any other has then taken effect, with something left to see
+   * to.
    */
-  private static final Set<String> TRADES = Set.of("flatten", "order", "cancel");
+  private static final Map<String, String> AT_BAD_NEWS =
+      Map.of("flatten", "failed", "order", "failed", "cancel", "failed", "halt", "unconfirmed");
+
+  private static final long REFUSAL_GAP_NS = 60_000_000_000L;
 
   private static final int MAX_DETAIL_CHARS = 1000;
 
@@ -63,7 +66,8 @@ public final class ActionLog {
    *
    * @param time when it was asked for, in UTC by the desk's clock
    * @param request the body, as it was sent
-   * @param outcome "started" (not ended, or cut short), "done", "refused" or "failed"
+   * @param outcome "started" (not ended, or cut short), "done", "unconfirmed", "refused" or
+   *     "failed"
    * @param detail the answer, or why there was none
    */
   public record Action(
@@ -102,6 +106,7 @@ public final class ActionLog {
   private final Watchdog watchdog;
   private final String desk;
   private final Consumer<String> alarm;
+  private final Map<Wish, Long> refusedNs = new ConcurrentHashMap<>();
 
   public ActionLog(Path directory, String desk, Consumer<String> alarm) {
     this.directory = directory;
@@ -139,17 +144,7 @@ public final class ActionLog {
    * done.
    */
   public <T> T record(Wish wish, Deed<T> deed, Function<T, String> detail) throws IOException {
-    String now = TextTable.time(System.currentTimeMillis());
-    Action asked =
-        new Action(
-            UUID.randomUUID().toString(),
-            now,
-            desk,
-            wish.user,
-            wish.action,
-            wish.request,
-            STARTED,
-            "");
+    Action asked = begin(wish);
     CompletableFuture<Void> started = CompletableFuture.completedFuture(null);
     if (wish.urgent) {
       started = CompletableFuture.runAsync(() -> appendOrAlarm(asked), ActionLog::spawn);
@@ -162,15 +157,35 @@ public final class ActionLog {
     }
     try {
       T result = deed.run();
-      boolean failed =
-          result instanceof Response answer && !answer.good() && TRADES.contains(wish.action);
-      end(started, asked.ended(failed ? "failed" : "done", detail.apply(result)));
+      boolean bad = result instanceof Response answer && !answer.good();
+      String outcome = bad ? AT_BAD_NEWS.getOrDefault(wish.action, "done") : "done";
+      end(started, asked.ended(outcome, detail.apply(result)));
       return result;
     } catch (IOException | RuntimeException e) {
       boolean refused = e instanceof BadInputException || e instanceof Refusal;
       end(started, asked.ended(refused ? "refused" : "failed", String.valueOf(e.getMessage())));
       throw e;
     }
+  }
+
+  /**
+   * Records that a user may not do an action, and does not wait for that. Repeats within a minute
+   * are left out, so that nobody can fill the disk with them.
+   */
+  void recordRefusal(String user, String action, String why) {
+    Wish wish = new Wish(user, action, "", false);
+    long nowNs = System.nanoTime();
+    refusedNs.values().removeIf(thenNs -> nowNs - thenNs > REFUSAL_GAP_NS);
+    if (refusedNs.putIfAbsent(wish, nowNs) == null) {
+      Action refused = begin(wish).ended("refused", why);
+      spawn(() -> appendOrAlarm(refused));
+    }
+  }
+
+  private Action begin(Wish wish) {
+    String now = TextTable.time(System.currentTimeMillis());
+    return new Action(
+        UUID.randomUUID().toString(), now, desk, wish.user, wish.action, wish.request, STARTED, "");
   }
 
   private void end(CompletableFuture<Void> started, Action ended) {

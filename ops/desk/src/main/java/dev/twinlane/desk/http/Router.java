@@ -71,7 +71,7 @@ public final class Router {
           || route.kind() == Route.Kind.SIGNAL) {
         return route.handler().handle(request);
       }
-      String action = path.replaceFirst("^/api/", "").replace('/', ' ');
+      String action = actionAt(path);
       String asked = new String(body, StandardCharsets.UTF_8);
       return actions.record(
           new ActionLog.Wish(request.author(), action, asked, route.kind() == Route.Kind.URGENT),
@@ -108,6 +108,23 @@ public final class Router {
             .filter(route -> route.method().equals(method))
             .findFirst()
             .orElseThrow(() -> new Refusal(405, path + " takes " + here.get(0).method()));
+    try {
+      checkRole(user, method, path);
+    } catch (Refusal refusal) {
+      if (!method.equals(Route.GET)) {
+        actions.recordRefusal(
+            user.name(), actionAt(found.path()), String.valueOf(refusal.getMessage()));
+      }
+      throw refusal;
+    }
+    return found;
+  }
+
+  private static String actionAt(String path) {
+    return path.replaceFirst("^/api/", "").replace('/', ' ');
+  }
+
+  private static void checkRole(Users.User user, String method, String path) {
     if (user.role() == Users.Role.PUBLISHER && !PUBLISHER_PATHS.contains(path)) {
       throw new Refusal(403, user.name() + " is a publisher, and can only send signals");
     } else if (!method.equals(Route.GET) && user.role() == Users.Role.VIEWER) {
@@ -120,7 +137,6 @@ public final class Router {
           user.name()
               + " has the risk role, which can only change groups, halt, pause, cancel, flatten and reconcile");
     }
-    return found;
   }
 
   private static Map<String, String> query(Route route, @Nullable String query) {

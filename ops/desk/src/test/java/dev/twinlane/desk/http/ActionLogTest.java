@@ -32,7 +32,7 @@ class ActionLogTest {
     actions.record(new ActionLog.Wish("ann", "halt", "{}", false), () -> notFlat, Response::text);
     assertThat(actions.last(1).get(0).outcome())
         .as("a halt that is latched in part")
-        .isEqualTo("done");
+        .isEqualTo("unconfirmed");
   }
 
   @Test

@@ -163,7 +163,8 @@ class MonitorTest {
                 100,
                 certificateEndMs,
                 desks,
-                Versions.OWN)),
+                Versions.OWN,
+                Map.of())),
         0);
   }
 }

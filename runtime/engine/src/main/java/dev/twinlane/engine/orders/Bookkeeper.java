@@ -250,8 +250,11 @@ public final class Bookkeeper {
     update.reason = report.reason;
     boolean open = findRoot(update);
     if (report.type.isTrade() && update.symbol >= 0) {
-      Report booked = open ? report : ledger.splits.inTodaysShares(report, update.symbol);
+      Report booked = ledger.splits.inTodaysShares(report, update.symbol);
       if (booked.fillQuantity == 0 && report.fillQuantity != 0) {
+        if (open) {
+          endWithoutShares(update, report.leavesQuantity);
+        }
         return;
       }
       trade(booked, update.symbol, open);
@@ -281,6 +284,14 @@ public final class Bookkeeper {
           default -> Callback.CANCELLED;
         },
         update);
+  }
+
+  /** If a fill of no whole share ends an order, the strategy hears that as a cancellation. */
+  private void endWithoutShares(OrderUpdate update, long leaves) {
+    setLeaves(update, leaves);
+    if (leaves == 0) {
+      tell(Callback.CANCELLED, update);
+    }
   }
 
   private static boolean mayFollowTheEnd(Report report) {
@@ -313,6 +324,10 @@ public final class Bookkeeper {
     }
     if (!positions.fill(symbol, shares, report.fillPrice)) {
       runner.fault("booking a fill", new IllegalStateException("a cost or profit is out of range"));
+    }
+    // A gateway may have forgotten the profile of an order that ended long ago.
+    if ((open || report.order.profile != 0) && fields.follows(Rule.ACCOUNTS_KEPT)) {
+      ledger.accounts.onFill(symbol, report.order.profile, shares);
     }
     if (trueCost.isPresent()) {
       positions.setCost(symbol, trueCost.getAsLong());

@@ -117,7 +117,7 @@ final class FlattenState {
 
   List<ManualResult.Left> left() {
     return IntStream.range(0, ledger.subscription.symbolCount())
-        .filter(symbol -> ledger.positions.held(symbol) != 0)
+        .filter(symbol -> ledger.accounts.next(symbol).shares() != 0)
         .mapToObj(
             symbol ->
                 new ManualResult.Left(

@@ -11,8 +11,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Closes a paused strategy's positions, in rounds. It sends an order only in a symbol in which
- * nothing is open or unanswered, and for no more than is held. So no fill can overshoot, not even
- * one that races a cancel.
+ * nothing is open or unanswered, and for no more than an account holds. So no fill can overshoot,
+ * not even one that races a cancel.
  */
 final class Flattener {
   /** The book needs a moment to fill up again, and a venue's patience with misses has an end. */
@@ -46,6 +46,7 @@ final class Flattener {
     }
     state.begin(
         id, order.slippageBps(), runner.timeNs() + TimeUnit.SECONDS.toNanos(order.seconds()));
+    ledger.accounts.setClosers(order.accounts());
     runner.cancelOrders();
     desk.cancelBelow(id);
   }
@@ -100,7 +101,7 @@ final class Flattener {
   }
 
   private boolean isWanted(int symbol) {
-    return ledger.positions.held(symbol) != 0 && !state.hasGivenUp(symbol);
+    return ledger.accounts.next(symbol).shares() != 0 && !state.hasGivenUp(symbol);
   }
 
   private boolean isWorking(int symbol) {
@@ -119,7 +120,8 @@ final class Flattener {
   }
 
   private Verdict close(int symbol) {
-    long held = ledger.positions.held(symbol);
+    Accounts.Lot next = ledger.accounts.next(symbol);
+    long held = next.shares();
     Side side = held > 0 ? Side.SELL : Side.BUY;
     long facing = ledger.prices.facing(symbol, side);
     long market = facing != 0 ? facing : ledger.prices.last(symbol);
@@ -141,7 +143,8 @@ final class Flattener {
     while (true) {
       long lot = ledger.subscription.lotSize(symbol);
       long quantity = most < lot ? most : most / lot * lot;
-      Denial denial = desk.sendByHand(symbol, side, quantity, price, ownSide == 0, false);
+      Denial denial =
+          desk.sendByHand(symbol, side, quantity, price, ownSide == 0, false, next.profile());
       // Closing one side of a hedged book raises its net value, so the sides go down in turns.
       if (denial != Denial.GROUP_NET || quantity <= lot) {
         return Verdict.of(denial);

@@ -3,6 +3,7 @@ package dev.twinlane.engine.orders;
 import dev.twinlane.api.Denial;
 import dev.twinlane.engine.Ledger;
 import dev.twinlane.engine.ReplicaFields;
+import dev.twinlane.engine.Rule;
 import dev.twinlane.engine.Runner;
 import dev.twinlane.engine.orders.Verdict.Fate;
 import dev.twinlane.wire.ManualEntry;
@@ -116,7 +117,8 @@ public final class ManualDesk {
                 order.quantity(),
                 order.price(),
                 order.immediate(),
-                order.shortSale()));
+                order.shortSale(),
+                0));
   }
 
   private Verdict adjust(long id, ManualEntry.Adjust order) {
@@ -130,6 +132,9 @@ public final class ManualDesk {
       return Verdict.of(Denial.NO_MARKET_PRICE);
     } else if (!positions.adjust(symbol, order.shares(), price)) {
       return Verdict.of(Denial.COST);
+    }
+    if (order.price() == 0 && ledger.fields.follows(Rule.SETTING_REPLACES_CORRECTIONS)) {
+      positions.noteCorrection(symbol, order.shares(), price);
     }
     ledger.shareCheck.forgetSums();
     ledger.hedgeCheck.renewAllowance();

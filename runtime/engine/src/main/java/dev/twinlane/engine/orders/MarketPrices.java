@@ -16,15 +16,23 @@ import java.util.function.LongToDoubleFunction;
 public final class MarketPrices {
   // A row starts with a price for each kind of tick. That of an empty side is 0, and those of an
   // earlier day are negated. The last price follows, and is negated once ticks have been missed.
-  // Then comes its time.
+  // Then come the Mark, and the last price's time.
   private static final int KINDS = TickKind.values().length;
   private static final int LAST = KINDS;
-  private static final int PRICED_NS = KINDS + 1;
-  private static final int WIDTH = KINDS + 2;
+  private static final int MARK = KINDS + 1;
+  private static final int PRICED_NS = KINDS + 2;
+  private static final int WIDTH = KINDS + 3;
+  private static final int BID = TickKind.BID.ordinal();
+  private static final int ASK = TickKind.ASK.ordinal();
+  private static final int TRADE = TickKind.TRADE.ordinal();
 
   private final Region savedLast;
   private final Region savedQuotes;
   private final Region savedTimes;
+
+  /** How far each mark is from the last price. That is mostly 0, which needs no write. */
+  private final Region savedMarks;
+
   private final Positions positions;
   private final ReplicaFields fields;
   private final long[] rows;
@@ -42,18 +50,21 @@ public final class MarketPrices {
       Region savedLast,
       Region savedQuotes,
       Region savedTimes,
+      Region savedMarks,
       Positions positions,
       ReplicaFields fields) {
     this.positions = positions;
     this.savedLast = savedLast;
     this.savedQuotes = savedQuotes;
     this.savedTimes = savedTimes;
+    this.savedMarks = savedMarks;
     this.fields = fields;
     changed = new long[(int) savedLast.length() / Long.SIZE + 1];
     ticking = new long[changed.length];
     rows = new long[WIDTH * (int) savedLast.length()];
     for (int symbol = 0; symbol < savedLast.length(); symbol++) {
       rows[symbol * WIDTH + LAST] = savedLast.get(symbol);
+      rows[symbol * WIDTH + MARK] = lastTick(symbol) + savedMarks.get(symbol);
       rows[symbol * WIDTH + PRICED_NS] = savedTimes.get(symbol);
       for (int kind = 0; kind < KINDS; kind++) {
         rows[symbol * WIDTH + kind] = savedQuotes.get((long) symbol * KINDS + kind);
@@ -65,14 +76,6 @@ public final class MarketPrices {
     return (long) symbols * KINDS;
   }
 
-  /**
-   * In a book whose offer is over twice its bid, a quote is no price. Returns an earlier price
-   * brought inside such a book, and 0 for any other book.
-   */
-  public static long amidStubs(long price, long bid, long ask) {
-    return price > 0 && bid > 0 && ask > 2 * bid ? Math.max(bid, Math.min(price, ask)) : 0;
-  }
-
   /** Notes a tick, whose words are as {@link Ticks} has them. */
   public void note(int symbol, long firstWord, long secondWord, long timeNs) {
     long price = Ticks.size(secondWord) == 0 ? 0 : Ticks.price(firstWord);
@@ -80,10 +83,25 @@ public final class MarketPrices {
     if ((ticking[symbol >>> 6] & (1L << symbol)) == 0) {
       noteFirst(symbol, price);
     }
-    rows[row + Ticks.kindOrdinal(firstWord)] = price;
+    int kind = Ticks.kindOrdinal(firstWord);
+    rows[row + kind] = price;
     if (price != 0) {
+      long before = rows[row + MARK];
+      long mark = Mark.after(before, kind == TRADE, price, rows[row + BID], rows[row + ASK]);
       rows[row + LAST] = price;
+      rows[row + MARK] = mark;
       rows[row + PRICED_NS] = timeNs;
+      if (before < 0 && mark > 0) {
+        noteFirstSound(symbol, -before, mark);
+      }
+    }
+  }
+
+  /** If the quote from which the day has counted turns out a stub, it counts from this price. */
+  private void noteFirstSound(int symbol, long doubted, long price) {
+    if (Math.max(doubted, price) > 2 * Math.min(doubted, price)
+        && fields.follows(Rule.STUBS_MARK_NOTHING)) {
+      positions.markOpenAgain(symbol, price);
     }
   }
 
@@ -94,9 +112,25 @@ public final class MarketPrices {
     }
     if (price != 0 && last(symbol) == 0) {
       positions.onFirstPrice(symbol, price);
+    } else if (price != 0 && wasLeftBehind(symbol)) {
+      positions.markOpenAgain(symbol, price);
+      rows[symbol * WIDTH + MARK] = 0;
     }
     markChanged(symbol);
     ticking[symbol >>> 6] |= price == 0 ? 0 : 1L << symbol;
+  }
+
+  /** Notes that a symbol's price is not followed, so that no later day may count from it. */
+  public void leaveBehind(int symbol) {
+    noteMissedTicks(symbol);
+    rows[symbol * WIDTH + MARK] = -last(symbol);
+  }
+
+  private boolean wasLeftBehind(int symbol) {
+    return isOld(symbol)
+        && rows[symbol * WIDTH + MARK] < 0
+        && fields.follows(Rule.STUBS_MARK_NOTHING)
+        && pricedNs(symbol) < fields.get(ReplicaFields.Field.OPENED_NS);
   }
 
   private void markChanged(int symbol) {
@@ -105,8 +139,20 @@ public final class MarketPrices {
   }
 
   /** Returns the price of the last tick of any kind that had one, or 0. */
-  public long last(int symbol) {
+  public long lastTick(int symbol) {
     return Math.abs(rows[symbol * WIDTH + LAST]);
+  }
+
+  /** Returns the last price that was no stub quote, or 0. See {@link Mark}. */
+  public long last(int symbol) {
+    return fields.follows(Rule.STUBS_MARK_NOTHING)
+        ? Math.abs(rows[symbol * WIDTH + MARK])
+        : lastTick(symbol);
+  }
+
+  /** Likewise, but 0 while that is in doubt. */
+  long soundLast(int symbol) {
+    return Math.max(0, rows[symbol * WIDTH + MARK]);
   }
 
   /** Returns the time of the last price, or 0 if that is unknown. */
@@ -121,8 +167,8 @@ public final class MarketPrices {
 
   /** Returns the quote that an order on this side would meet, or else the last trade, or else 0. */
   long facing(int symbol, Side side) {
-    long quote = rows[symbol * WIDTH + (side == Side.BUY ? TickKind.ASK : TickKind.BID).ordinal()];
-    return Math.abs(quote != 0 ? quote : rows[symbol * WIDTH + TickKind.TRADE.ordinal()]);
+    long quote = rows[symbol * WIDTH + (side == Side.BUY ? ASK : BID)];
+    return Math.abs(quote != 0 ? quote : rows[symbol * WIDTH + TRADE]);
   }
 
   /** Returns whether every symbol has a price that is not old. */
@@ -137,12 +183,13 @@ public final class MarketPrices {
 
   /** Returns the last price as {@link #takeOver} takes it: negated if it is old. */
   public long portableLast(int symbol) {
-    return rows[symbol * WIDTH + LAST];
+    return isOld(symbol) ? -last(symbol) : last(symbol);
   }
 
   /** Takes a last price that was noted in another lane. */
   public void takeOver(int symbol, long lastPrice, long pricedNs) {
     rows[symbol * WIDTH + LAST] = lastPrice;
+    rows[symbol * WIDTH + MARK] = Math.abs(lastPrice);
     rows[symbol * WIDTH + PRICED_NS] = pricedNs;
     markChanged(symbol);
   }
@@ -165,6 +212,13 @@ public final class MarketPrices {
     }
   }
 
+  /** Marks each symbol at its last tick. */
+  public void forgetMarks() {
+    for (int row = 0; row < rows.length; row += WIDTH) {
+      rows[row + MARK] = Math.abs(rows[row + LAST]);
+    }
+  }
+
   /** Forgets when the last prices came. */
   public void forgetTimes() {
     for (int row = 0; row < rows.length; row += WIDTH) {
@@ -174,16 +228,6 @@ public final class MarketPrices {
 
   /** Begins a day. Each symbol keeps its quotes and its last trade only until its next tick. */
   public void ageQuotes() {
-    for (int row = 0;
-        row < rows.length && fields.follows(Rule.GROUPS_VALUE_BOTH_SIDES);
-        row += WIDTH) {
-      long price =
-          amidStubs(
-              rows[row + TickKind.TRADE.ordinal()],
-              rows[row + TickKind.BID.ordinal()],
-              rows[row + TickKind.ASK.ordinal()]);
-      rows[row + LAST] = price == 0 ? rows[row + LAST] : price;
-    }
     for (int at = 0; at < rows.length; at++) {
       rows[at] = at % WIDTH >= LAST ? rows[at] : -Math.abs(rows[at]);
       markChanged(at / WIDTH);
@@ -192,7 +236,7 @@ public final class MarketPrices {
 
   /** Multiplies all prices of one symbol. */
   public void split(int symbol, LongToDoubleFunction scale) {
-    for (int at = symbol * WIDTH; at <= symbol * WIDTH + LAST; at++) {
+    for (int at = symbol * WIDTH; at <= symbol * WIDTH + MARK; at++) {
       long price = Math.round(scale.applyAsDouble(Math.abs(rows[at])));
       rows[at] = Long.signum(rows[at]) * Math.max(1, Math.min(price, Ticks.MAX_PRICE));
     }
@@ -207,7 +251,7 @@ public final class MarketPrices {
 
   /** Forgets all but the last price of one symbol, and takes that for old. */
   public void noteMissedTicks(int symbol) {
-    rows[symbol * WIDTH + LAST] = -last(symbol);
+    rows[symbol * WIDTH + LAST] = -lastTick(symbol);
     Arrays.fill(rows, symbol * WIDTH, symbol * WIDTH + KINDS, 0);
     markChanged(symbol);
   }
@@ -225,10 +269,14 @@ public final class MarketPrices {
 
   private void flush(int first, long symbols) {
     int kinds = fields.follows(Rule.QUOTES_KEPT) ? KINDS : 0;
+    boolean marked = fields.follows(Rule.STUBS_MARK_NOTHING);
     boolean timed = fields.follows(Rule.PRICE_TIMES);
     for (long rest = symbols; rest != 0; rest &= rest - 1) {
       int symbol = first + Long.numberOfTrailingZeros(rest);
       savedLast.update(symbol, rows[symbol * WIDTH + LAST]);
+      if (marked) {
+        savedMarks.update(symbol, rows[symbol * WIDTH + MARK] - lastTick(symbol));
+      }
       if (timed) {
         savedTimes.update(symbol, pricedNs(symbol));
       }

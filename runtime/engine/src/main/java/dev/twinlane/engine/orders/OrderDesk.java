@@ -165,7 +165,13 @@ public final class OrderDesk implements Receipt {
 
   /** Saves an operator's order, if the limits allow it. A price of 0 stands for the market's. */
   Denial sendByHand(
-      int symbol, Side side, long quantity, long price, boolean atOnce, boolean shortSale) {
+      int symbol,
+      Side side,
+      long quantity,
+      long price,
+      boolean atOnce,
+      boolean shortSale,
+      int profile) {
     Denial verdict =
         either(
             risk.roomForManualOrder(),
@@ -181,6 +187,7 @@ public final class OrderDesk implements Receipt {
       describe(Order.Kind.NEW, nextId(), symbol, side);
       intent.immediate = atOnce || price == 0;
       intent.shortSale = shortSale;
+      intent.profile = profile;
       intent.selfTradeGroup = ledger.shares.selfTradeGroup();
       intent.failedChanges = (int) ledger.fields.get(ReplicaFields.Field.FAILED_CHANGES);
       save(quantity, price, Order.Cause.MANUAL, ManualEntry.MAX_AGE_NS);

@@ -32,13 +32,20 @@ public final class Positions {
   private static final int MARK_AT_OPEN = 6;
   private static final int TAIL_ROW_WORDS = 7;
 
+  // A row of corrections has the shares that today's have added, and what they were booked at.
+  private static final int CORRECTION_COST = 1;
+  private static final int CORRECTION_WORDS = 2;
+
   private final Region words;
   private final Region tail;
+  private final Region corrections;
   private final ExactBooks exact;
   private final ReplicaFields fields;
   private final CostBasis basis = new CostBasis();
 
-  public Positions(Region words, Region tail, ExactBooks exact, ReplicaFields fields) {
+  public Positions(
+      Region words, Region tail, Region corrections, ExactBooks exact, ReplicaFields fields) {
+    this.corrections = corrections;
     this.exact = exact;
     this.words = words;
     this.tail = tail;
@@ -47,6 +54,10 @@ public final class Positions {
 
   public static long tailWords(int symbols) {
     return (long) symbols * TAIL_ROW_WORDS;
+  }
+
+  public static long correctionWords(int symbols) {
+    return (long) symbols * CORRECTION_WORDS;
   }
 
   public static long words(int symbols) {
@@ -113,6 +124,36 @@ public final class Positions {
     tail.update(tailRow(symbol) + START_RELEASED, 0);
     tail.update(tailRow(symbol) + MARK_AT_OPEN, markPrice);
     exact.forget(symbol, false);
+    forgetCorrections(symbol);
+  }
+
+  /** Notes that an adjustment was no trade, but a correction of the quantity. */
+  void noteCorrection(int symbol, long shares, long price) {
+    corrections.add(correctionWords(symbol), shares);
+    corrections.add(correctionWords(symbol) + CORRECTION_COST, shares * price);
+  }
+
+  /** Takes today's corrections back, with all that they have gained or lost. */
+  public void undoCorrections(int symbol) {
+    long shares = corrections.get(correctionWords(symbol));
+    long cost = corrections.get(correctionWords(symbol) + CORRECTION_COST);
+    long price = shares == 0 ? 0 : Math.max(1, cost / shares);
+    if (shares != 0 && !adjust(symbol, -shares, price)) {
+      throw new IllegalArgumentException("a position's cost would be out of range");
+    }
+    long rest = cost - shares * price;
+    words.update(row(symbol) + REALIZED, realized(symbol) + rest);
+    long today = tailRow(symbol) + TODAY_REALIZED;
+    tail.update(today, tail.get(today) + rest);
+    if (rest != 0) {
+      exact.forget(symbol, true);
+    }
+    forgetCorrections(symbol);
+  }
+
+  private void forgetCorrections(int symbol) {
+    corrections.update(correctionWords(symbol), 0);
+    corrections.update(correctionWords(symbol) + CORRECTION_COST, 0);
   }
 
   /** With no earlier price, what the day's first position has gained so far is not today's. */
@@ -138,6 +179,14 @@ public final class Positions {
     long at = tailRow(symbol);
     leaveOutOfToday(symbol, tail.get(at + START_COST) - startShares(symbol) * markAtOpen(symbol));
     tail.update(at + MARK_AT_OPEN, 0);
+  }
+
+  /** Lets the day's profit count from another price. */
+  void markOpenAgain(int symbol, long price) {
+    if (markAtOpen(symbol) != 0) {
+      forgetMarkAtOpen(symbol);
+    }
+    onFirstPrice(symbol, price);
   }
 
   private void leaveOutOfToday(int symbol, long gain) {

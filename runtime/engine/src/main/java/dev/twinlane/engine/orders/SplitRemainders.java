@@ -14,7 +14,8 @@ final class SplitRemainders {
     PRICES,
     LEGS,
     MISSED_SHARES,
-    MISSED_PRICES
+    MISSED_PRICES,
+    ACCOUNTS
   }
 
   private static final int MOST_KEPT = 1024;

@@ -94,7 +94,8 @@ public final class Splitter {
       int symbol, long newShares, long oldShares, boolean corrects, long position, long timeNs) {
     Positions books = ledger.positions;
     if (ledger.fields.get(ReplicaFields.Field.MARKET_OPEN) != 0
-        || books.working(symbol, Side.BUY) + books.working(symbol, Side.SELL) != 0) {
+        || (books.working(symbol, Side.BUY) + books.working(symbol, Side.SELL) != 0
+            && !ledger.fields.follows(Rule.TERMS_ALWAYS_BOOKED))) {
       throw new IllegalStateException("its orders of the day have yet to end; try again shortly");
     }
     if (!corrects) {
@@ -112,6 +113,7 @@ public final class Splitter {
       }
       past.multiply(symbol, newShares, oldShares, ledger.prices.last(symbol));
       limits.split(symbol, factor);
+      ledger.accounts.split(symbol, scale(symbol, Part.ACCOUNTS, factor));
       ledger.excuseWrites(ledger.missed.rows.size() * MissedReports.WRITES_TO_SPLIT);
       ledger.missed.split(
           symbol,
@@ -126,8 +128,8 @@ public final class Splitter {
   }
 
   /**
-   * Returns a trade of an order that has ended, in today's shares, of which there may be none. The
-   * money that their price leaves out is booked here.
+   * Returns a trade in today's shares, of which there may be none. The money that their price
+   * leaves out is booked here.
    */
   Report inTodaysShares(Report report, int symbol) {
     PastSplits.Trade trade = past.convert(report, symbol);

@@ -149,7 +149,7 @@ public final class UsageReporter {
             new LimitEntry.Position(
                 ledger.subscription.symbolId(symbol),
                 ledger.positions.held(symbol),
-                ledger.prices.last(symbol),
+                ledger.prices.soundLast(symbol),
                 ledger.subscription.values.stepWorth(symbol)));
       }
     }

@@ -28,8 +28,11 @@ final class GroupSplits {
             .forEach((symbol, terms) -> splits.put(symbol, terms.lineage().split()));
       }
     }
-    // One of an earlier night is from before the lane logged any, and was the operator's job.
-    splits.values().removeIf(split -> split.day() < lastNight(state));
+    // After a later night, the limit may have been set anew.
+    splits
+        .values()
+        .removeIf(
+            split -> split.reach() != Lineage.Reach.GROUPS_TOO || split.day() < lastNight(state));
     LimitEntry.Policy before = state.stakes.policy;
     List<RiskGroup> groups =
         splits.isEmpty()

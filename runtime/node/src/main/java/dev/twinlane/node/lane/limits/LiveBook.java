@@ -11,11 +11,15 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One strategy's last logged usage, and the fills that the log has had since. */
 final class LiveBook {
+  /** Gives a symbol's present price, or 0, to one who knows an earlier price, or 0. */
+  interface Pricer {
+    long price(int symbolId, long earlier);
+  }
+
   private record Fill(long position, int symbolId, long bought, long price) {}
 
   private final ArrayDeque<Fill> fills = new ArrayDeque<>();
@@ -64,16 +68,16 @@ final class LiveBook {
   }
 
   /** Returns the day's profit at some prices. Where one is 0, the usage's own stands. */
-  long dayPnl(Deployment deployment, IntToLongFunction prices) {
+  long dayPnl(Deployment deployment, Pricer prices) {
     double gain = 0;
     for (LimitEntry.Position held : positions()) {
-      long price = prices.applyAsLong(held.symbolId());
+      long price = prices.price(held.symbolId(), held.mark());
       if (price != 0 && held.mark() != 0) {
         gain += (double) held.shares() * (double) (price - held.mark()) * held.stepWorth();
       }
     }
     for (Fill fill : fills) {
-      long price = prices.applyAsLong(fill.symbolId);
+      long price = prices.price(fill.symbolId, fill.price);
       if (price != 0) {
         gain +=
             (double) fill.bought
@@ -85,11 +89,11 @@ final class LiveBook {
   }
 
   /** Returns the measures of value that some prices put above the usage's, and by how much. */
-  Map<Integer, Long> rise(Deployment deployment, IntToLongFunction prices) {
+  Map<Integer, Long> rise(Deployment deployment, Pricer prices) {
     double gross = 0;
     double net = 0;
     for (LimitEntry.Position held : positions()) {
-      long price = prices.applyAsLong(held.symbolId());
+      long price = prices.price(held.symbolId(), held.mark());
       if (price != 0 && held.mark() != 0 && price != held.mark()) {
         long zero = pricing(deployment, held.symbolId()).zero();
         double each =

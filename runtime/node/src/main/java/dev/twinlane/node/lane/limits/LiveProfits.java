@@ -16,7 +16,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.IntToLongFunction;
 import java.util.function.LongConsumer;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -121,7 +120,7 @@ final class LiveProfits {
     Arrays.stream(deployment.dropped()).forEach(dropped::set);
     Map<Integer, Long> missed = new TreeMap<>();
     for (LimitEntry.Position held : book(strategy.number()).positions()) {
-      long price = pricesFor(strategy).applyAsLong(held.symbolId());
+      long price = pricesFor(strategy).price(held.symbolId(), held.mark());
       if ((deployment.retired() || dropped.get(held.symbolId()))
           && price != 0
           && price != held.mark()) {
@@ -155,12 +154,9 @@ final class LiveProfits {
   }
 
   /** A change after the close may have split its shares, which the day's prices then do not fit. */
-  private IntToLongFunction pricesFor(StrategyRecord strategy) {
+  private LiveBook.Pricer pricesFor(StrategyRecord strategy) {
     long changedAt = Math.max(strategy.changes.position(), strategy.changes.pendingAt());
-    if (Math.max(strategy.deployedAt, changedAt) < closedAt) {
-      return prices::of;
-    }
-    return prices.fitting(book(strategy.number()).positions());
+    return Math.max(strategy.deployedAt, changedAt) < closedAt ? prices : (symbol, earlier) -> 0;
   }
 
   private void readTicks(DirectBuffer buffer, int run, int count) {
@@ -191,7 +187,6 @@ final class LiveProfits {
     if (Sequences.day(session.feedSequence()) > day) {
       day = Sequences.day(session.feedSequence());
       prices.clear();
-      session.splits().forEach(prices::split);
     }
   }
 }

@@ -21,7 +21,7 @@ class LiveBookTest {
   @Test
   void aPositionLosesWithThePriceOnlyAsFarAsItWasNotSoldSinceTheUsage() {
     book.onUsage(usage(10, 7, 1000));
-    assertThat(book.dayPnl(TERMS, symbol -> 50)).isEqualTo(7 - 50_000);
+    assertThat(book.dayPnl(TERMS, (symbol, earlier) -> 50)).isEqualTo(7 - 50_000);
 
     Report sale = new Report();
     sale.type = Report.Type.FILL;
@@ -29,20 +29,21 @@ class LiveBookTest {
     sale.fillQuantity = 900;
     sale.fillPrice = 99;
     book.onTrade(20, sale);
-    assertThat(book.dayPnl(TERMS, symbol -> 50)).isEqualTo(7 - 900 - 5000);
+    assertThat(book.dayPnl(TERMS, (symbol, earlier) -> 50)).isEqualTo(7 - 900 - 5000);
     book.onUsage(usage(15, 7, 1000));
-    assertThat(book.dayPnl(TERMS, symbol -> 50)).isEqualTo(7 - 900 - 5000);
+    assertThat(book.dayPnl(TERMS, (symbol, earlier) -> 50)).isEqualTo(7 - 900 - 5000);
     book.onUsage(usage(25, 7 - 900, 100));
-    assertThat(book.dayPnl(TERMS, symbol -> 50)).isEqualTo(7 - 900 - 5000);
+    assertThat(book.dayPnl(TERMS, (symbol, earlier) -> 50)).isEqualTo(7 - 900 - 5000);
   }
 
   @Test
   void onlyTheValuesThatAPriceHasRaisedRise() {
     book.onUsage(usage(10, 0, -1000));
 
-    assertThat(book.rise(TERMS, symbol -> 150))
+    assertThat(book.rise(TERMS, (symbol, earlier) -> 150))
         .isEqualTo(Map.of(Measures.GROSS, 50_000L, Measures.net(Side.SELL), 50_000L));
-    assertThat(book.rise(TERMS, symbol -> 90)).isEqualTo(Map.of(Measures.net(Side.BUY), 10_000L));
+    assertThat(book.rise(TERMS, (symbol, earlier) -> 90))
+        .isEqualTo(Map.of(Measures.net(Side.BUY), 10_000L));
   }
 
   @Test
@@ -55,7 +56,7 @@ class LiveBookTest {
     bust.fillPrice = 400;
     book.onTrade(20, bust);
 
-    assertThat(book.dayPnl(TERMS, symbol -> 100)).isEqualTo(7);
+    assertThat(book.dayPnl(TERMS, (symbol, earlier) -> 100)).isEqualTo(7);
   }
 
   private static LimitEntry.Usage usage(long position, long dayPnl, long shares) {

@@ -1,0 +1,35 @@
+package dev.twinlane.admin.fleet;
+
+import dev.twinlane.api.Ticket;
+import dev.twinlane.gateway.OrderSettings;
+import dev.twinlane.wire.ManualEntry;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Which of a strategy's profiles trade in another account than its usual one, at one venue. */
+record OwnAccounts(int venue, OrderSettings settings, String strategy) {
+  /** Each is closed under its account's profile with the fewest tags, since those may route it. */
+  List<ManualEntry.Account> list() {
+    return IntStream.rangeClosed(1, Ticket.MAX_PROFILE)
+        .boxed()
+        .filter(number -> !account(number).equals(account(0)))
+        .sorted(Comparator.comparingInt(this::tags))
+        .collect(Collectors.groupingBy(this::account))
+        .values()
+        .stream()
+        .flatMap(same -> same.stream().map(one -> new ManualEntry.Account(venue, one, same.get(0))))
+        .toList();
+  }
+
+  private String account(int number) {
+    return settings.profilesOf(strategy, number).stream()
+        .map(OrderSettings.Profile::account)
+        .reduce("", (earlier, later) -> later.isEmpty() ? earlier : later);
+  }
+
+  private int tags(int number) {
+    return settings.profilesOf(strategy, number).stream().mapToInt(one -> one.tags().size()).sum();
+  }
+}
