@@ -7,6 +7,6 @@ was not mentioned at all.
 Undoing is possible for a handover, but not for a deployment or a change, which may have traded already.
 
 **Decision.** `Progress` notes each part as logged, not logged or not known, and the answer lists them. A refusal with nothing logged stays a refusal. A handover is tried in all lanes first, in place of the desk's own look at the status,
-and is taken back if a lane still refuses it. It stays if one of its workers was handed over before, since the undoing would end that too.
+and is taken back if a lane still refuses it. Workers that were handed over before stay so.
 
 **Tests.** `HalfDoneTest`, with scripted leaders that pass the trial and refuse the command, `RolloutTest` likewise for `apply`, and `RefusedHandoverTest` on real processes.

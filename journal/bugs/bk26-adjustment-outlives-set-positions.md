@@ -1,13 +1,13 @@
-# An answer blamed fills for an adjustment
+# A correction outlived set-positions
 
 **Found by** a model testing the firm's book.
 
-**How it showed.** `adjust AAA=+100` and then `set-positions AAA=500` gave 600, "with today's fills", though nothing had filled.
+**Seen.** `adjust AAA=+100` and then `set-positions AAA=500` gave 600, though nothing had filled.
 
-**Cause.** An adjustment books a trade of today, and `set-positions` sets where the day began. Neither the answer nor the manual said so.
+**Cause.** Every adjustment was booked among today's fills.
 
-**Fix.** Both say so. The books are unchanged: dropping adjustments would lose a trade by phone whenever the start of the day was corrected.
+**Fix.** An adjustment with no price corrects a quantity, so `set-positions` takes it back, with its profit. One with a price is a trade, and still adds: dropping that would lose a trade by phone whenever the start of the day was corrected.
 
-**Test.** `RepeatedRequestsTest.settingPositionsSaysThatAdjustmentsAdd`.
+**Test.** `ManualTest.aPositionThatIsSetEndsOffsetsAndReplacesCorrectionsButNoTrade`.
 
-**Cost.** Nothing.
+**Cost.** Two words a symbol, from cluster version 4.

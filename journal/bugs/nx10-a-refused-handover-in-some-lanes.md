@@ -9,5 +9,6 @@ had logged it. Their emitters moved to North and stayed there.
 
 **Test.** `RefusedHandoverTest`, on real processes, which failed before the fix.
 
-**Cost.** One survey. A maintenance that begins between that look and the last lane's entry, or that only a lane out of reach knows of, can still leave a
-handover in some lanes. The answer then says so, and `handover --undo` ends it.
+**Later.** A handover that a lane refuses after all is taken back in the others. That was left out if one of its workers had been handed over before. It is now taken back worker by worker (`HalfDoneTest`).
+
+**Cost.** One survey. A race can still stop `apply` halfway, since a change that may have traded cannot be taken back. A repeat finishes it.

@@ -1,15 +1,13 @@
-# A closing stub stopped a group when a member was changed at night
+# A stub quote counted as a loss
 
-**Found by.** A model testing the new fixes of groups.
+**Found by** a model testing the fixes of groups.
 
-**How it showed.** The day had ended on a bid of 1.00, which had stopped nothing.
+**Seen.** A day ended on a bid of 1.00. A change of a member at night then stopped its group.
 
-**Cause.** After any change at night the log node left the position at the replica's own mark, since the change might
-have been a split.
+**Cause.** Only the log node told stubs from prices, and only while the book had two sides. A replica marked at its last tick, and its mark counted after a change, a split or a restart of the log node.
 
-**Fix.** A position whose mark is still a side of the closing book was not split, and keeps the log node's price.
+**Fix.** Replicas keep a `Mark` by the same rule as the log node, which now covers a quote that stands alone. All values and profits use it, and strategies still get the last tick. Until a day has had a sound price, the log node judges quotes by the replica's mark. So it needs no price of the day before, and two special cases for the night are gone.
 
-**Test.** `LivePricesTest.aPositionThatIsStillMarkedAtAStubKeepsTheDaysPriceAndOneThatWasSplitDoesNot`.
+**Test.** `ValuationTest`, `LivePricesTest` and `BooksOverDaysTest`.
 
-**Cost.** None. The replica's own mark is still the stub, so a split, a change of lanes or a restart of the log node in
-such a night can count it.
+**Cost.** A tick now reads its symbol's row of prices, where it only wrote. That was not timed. A feed of bids alone, with no trades, would never show a fall of over half in one tick.

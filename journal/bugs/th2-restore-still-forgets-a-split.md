@@ -2,12 +2,12 @@
 
 **Found by** a model testing the fixes.
 
-**How it showed.** A repeated split doubled a restored position if it had followed the last snapshot, or if any strategy was deployed before the restore.
+**Seen.** A repeated split doubled a restored position if it had followed the last snapshot, or if a strategy with that symbol was deployed before the restore.
 
-**Cause.** The first fix took splits only from snapshots, and only into an empty cluster.
+**Cause.** Splits came only from snapshots. And the table could not hold a split without booking it for whoever had the symbol, so `restore` left it out.
 
-**Fix.** It takes them from the trail too. It leaves one out only if a deployed strategy has that very symbol, whose position it would otherwise split.
+**Fix.** It takes them from the trail too. A split says what it has yet to convert, and a restored one converts nothing, but can be repeated or corrected. A strategy whose snapshot is older hears `onSplit` before `onRestore`.
 
-**Test.** `RestoredIdentityTest.aSplitThatOnlyTheTrailHasCountsOnceBesideAnotherStrategy`.
+**Test.** `RestoredIdentityTest.aSplitThatOnlyTheTrailHasCountsOnceBesideAnotherStrategy`, and `ContractsTest`.
 
-**Cost.** A strategy whose snapshot is from before the split does not hear `onSplit`.
+**Cost.** A new field of a split from cluster version 4, and a new format of saved state.

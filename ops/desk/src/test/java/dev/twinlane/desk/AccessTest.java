@@ -107,17 +107,21 @@ class AccessTest {
   }
 
   @Test
-  @Timeout(60)
   void anActionThatARoleForbidsIsRecordedOnceForItsRepeats() throws Exception {
     for (int i = 0; i < 3; i++) {
       assertThat(send(vic, "POST", "/api/halt", "{}").statusCode()).isEqualTo(403);
     }
 
-    String recorded = "";
-    for (; !recorded.contains("vic"); Thread.sleep(20)) {
-      recorded = send(ann, "GET", "/api/actions", "").body();
+    assertThat(awaitActions())
+        .map(one -> one.user() + " " + one.action() + " " + one.outcome())
+        .containsExactly("vic halt refused");
+  }
+
+  private List<ActionLog.Action> awaitActions() throws Exception {
+    for (int looks = 0; actions().isEmpty() && looks < 1000; looks++) {
+      Thread.sleep(30);
     }
-    assertThat(recorded).containsOnlyOnce("refused");
+    return actions();
   }
 
   @Test
@@ -143,7 +147,7 @@ class AccessTest {
         assertThat(status).as(route.path()).isEqualTo(403);
       }
     }
-    assertThat(actions()).isEmpty();
+    assertThat(awaitActions()).map(ActionLog.Action::outcome).containsOnly("refused");
   }
 
   @Test

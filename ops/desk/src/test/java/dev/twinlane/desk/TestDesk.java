@@ -134,5 +134,11 @@ final class TestDesk implements AutoCloseable {
   public void close() {
     CloseHelper.closeAll(server, console);
     CloseHelper.closeAll(held);
+    // A refusal is recorded after its answer, and must not be while its directory is deleted.
+    for (Thread thread : Thread.getAllStackTraces().keySet()) {
+      if (thread.getName().equals("actions")) {
+        CloseHelper.close(() -> thread.join(10_000));
+      }
+    }
   }
 }

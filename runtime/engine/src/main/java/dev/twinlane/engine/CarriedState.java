@@ -208,6 +208,10 @@ public final class CarriedState {
     for (int symbol = 0; symbol < ledger.subscription.symbolCount(); symbol++) {
       ledger.positions.takeOver(
           symbol, new Holding(ledger.subscription.symbolId(symbol), 0, 0, 0), 0, 0);
+      ledger.accounts.onPositionSet(symbol);
+      if (ledger.fields.follows(Rule.SPLITS_CONVERT_ALL)) {
+        ledger.splits.forgetFraction(symbol);
+      }
     }
     ledger.groups().forgetEnded();
     ledger.shareCheck.forgetSums();

@@ -36,7 +36,7 @@ class ContractsTest {
   private static final Instrument SHARE = new Instrument("FB", 100, 1);
   private static final long ES_PRICE = Prices.of(4900);
 
-  private final Rig rig = new Rig(Deployment.Limits.DEFAULTS, Guards.DEFAULTS);
+  private Rig rig = new Rig(Deployment.Limits.DEFAULTS, Guards.DEFAULTS);
 
   @Test
   void theMultiplierCountsInAStrategysLimits() {
@@ -344,6 +344,34 @@ class ContractsTest {
     split(2, 1, 10, 1);
 
     assertThat(books()).isEqualTo(new Holding(Rig.SYMBOL_IDS[1], 1050, Prices.of(3150), 0));
+  }
+
+  @Test
+  void aStrategyThatHasLeftItsLaneGetsNoFractionBack() {
+    holdOvernight(140);
+    split(1, 1, 1, 50);
+    rig.apply(rig.log.entry(new LaneChange.Left(Rig.STRATEGY, 1, 9, "ann")));
+    rig.change(Entry.Change.Action.REVISE, Draft::retire);
+
+    openAfterSplit(50);
+
+    assertThat(books()).isEqualTo(new Holding(Rig.SYMBOL_IDS[1], 0, 0, 0));
+  }
+
+  @Test
+  void undoingASplitThatConvertedNoLimitConvertsNone() {
+    rig = new Rig(Deployment.Limits.DEFAULTS, Guards.DEFAULTS, Rig.SYMBOL_IDS, 3);
+    holdOvernight(100);
+    limitShares(200, 300);
+    split(1, 1, 1, 10);
+    rig.apply(rig.log.entry(new Entry.Rules(Entry.Rules.LATEST, 0)));
+
+    split(2, 1, 1, 5);
+    split(3, 1, 1, 1);
+
+    session(2, true);
+    assertThat(buy(201, Prices.of(30))).isEqualTo(Denial.QUANTITY);
+    assertThat(buy(200, Prices.of(30))).isEqualTo(Denial.NONE);
   }
 
   @Test

@@ -154,7 +154,8 @@ public sealed interface ManualEntry extends Entry, Entry.Addressed {
   record Account(int venue, int profile, int closedUnder) {
     private void check() {
       require(
-          Math.min(venue, Math.min(profile, closedUnder)) >= 0
+          Math.min(profile, closedUnder) > 0
+              && venue >= 0
               && venue < VenueSymbols.MAX_VENUES
               && Math.max(profile, closedUnder) <= Ticket.MAX_PROFILE,
           "there is no such venue or profile");

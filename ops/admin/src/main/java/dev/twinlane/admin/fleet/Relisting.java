@@ -114,8 +114,15 @@ public record Relisting(Roster roster, Venue venue, int closedDay, String who) {
         symbol,
         before.with(before.lineage().with(split)),
         one ->
-            "%s is split %d:%d after trading day %d."
-                .formatted(one.name(), newShares, oldShares, closedDay));
+            "%s is split %d:%d after trading day %d.%s"
+                .formatted(
+                    one.name(),
+                    newShares,
+                    oldShares,
+                    closedDay,
+                    split.reach() == Lineage.Reach.STRATEGIES
+                        ? " No group's max_position is converted, since this split predates the end of an upgrade."
+                        : ""));
   }
 
   /** A repeat changes nothing, and no correction converts limits that the first split left. */

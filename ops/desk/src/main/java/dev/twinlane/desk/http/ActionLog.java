@@ -106,7 +106,7 @@ public final class ActionLog {
   private final Watchdog watchdog;
   private final String desk;
   private final Consumer<String> alarm;
-  private final Map<Wish, Long> refusedNs = new ConcurrentHashMap<>();
+  private final Map<String, Long> refusedNs = new ConcurrentHashMap<>();
 
   public ActionLog(Path directory, String desk, Consumer<String> alarm) {
     this.directory = directory;
@@ -169,14 +169,14 @@ public final class ActionLog {
   }
 
   /**
-   * Records that a user may not do an action, and does not wait for that. Repeats within a minute
-   * are left out, so that nobody can fill the disk with them.
+   * Records that a user may not do an action, and does not wait for that. That user's further
+   * refusals within a minute are left out, so that they cannot crowd out the rest.
    */
   void recordRefusal(String user, String action, String why) {
     Wish wish = new Wish(user, action, "", false);
     long nowNs = System.nanoTime();
     refusedNs.values().removeIf(thenNs -> nowNs - thenNs > REFUSAL_GAP_NS);
-    if (refusedNs.putIfAbsent(wish, nowNs) == null) {
+    if (refusedNs.putIfAbsent(user, nowNs) == null) {
       Action refused = begin(wish).ended("refused", why);
       spawn(() -> appendOrAlarm(refused));
     }

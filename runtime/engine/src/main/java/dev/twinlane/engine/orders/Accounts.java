@@ -24,7 +24,7 @@ public final class Accounts {
   private static final int PROFILE_BITS = Integer.bitCount(Ticket.MAX_PROFILE);
 
   private static final int PROFILE_MASK = (1 << PROFILE_BITS) - 1;
-  private static final int PROFILES = Ticket.MAX_PROFILE + 1;
+  private static final int PROFILES = Ticket.MAX_PROFILE;
   private static final int PER_WORD = Long.SIZE / PROFILE_BITS;
   private static final int CLOSER_WORDS = VenueSymbols.MAX_VENUES * PROFILES / PER_WORD + 1;
 
@@ -129,6 +129,9 @@ public final class Accounts {
   }
 
   private int closer(int symbol, int profile) {
+    if (profile == 0) {
+      return 0;
+    }
     int at = VenueSymbols.venueOf(ledger.subscription.symbolId(symbol)) * PROFILES + profile;
     return (int) (closers.get(at / PER_WORD) >>> (at % PER_WORD * PROFILE_BITS)) & PROFILE_MASK;
   }

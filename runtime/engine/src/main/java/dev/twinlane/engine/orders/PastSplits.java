@@ -16,7 +16,11 @@ final class PastSplits {
   private static final int OLD_SHARES = 4;
   private static final int HELD_BEFORE = 5;
   private static final int PRICE_AFTER = 6;
-  private static final int WIDTH = 7;
+
+  /** 1 if it corrects a split that rules booked which converted no limits. */
+  private static final int LEAVES_LIMITS = 7;
+
+  private static final int WIDTH = 8;
   private static final int MOST_KEPT = 256;
 
   /**
@@ -38,7 +42,7 @@ final class PastSplits {
   }
 
   /** Notes a split whose ratio {@link #multiply} will give. */
-  void begin(int symbol, long firstId, long timeNs, long held) {
+  void begin(int symbol, long firstId, long timeNs, long held, boolean leavesLimits) {
     if (rows.isFull()) {
       rows.remove(0);
     }
@@ -48,6 +52,11 @@ final class PastSplits {
     rows.set(row, NEW_SHARES, 1);
     rows.set(row, OLD_SHARES, 1);
     rows.set(row, HELD_BEFORE, held);
+    rows.set(row, LEAVES_LIMITS, leavesLimits ? 1 : 0);
+  }
+
+  boolean leavesLimits(int symbol) {
+    return rows.get(latest(symbol), LEAVES_LIMITS) != 0;
   }
 
   boolean has(int symbol) {

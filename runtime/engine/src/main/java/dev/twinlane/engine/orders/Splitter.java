@@ -109,10 +109,12 @@ public final class Splitter {
     if (ledger.fields.follows(Rule.SPLITS_CONVERT_ALL)) {
       price = (double) ledger.prices.last(symbol);
       if (!corrects || !past.has(symbol)) {
-        past.begin(symbol, ledger.fields.firstIdAt(position), timeNs, books.held(symbol));
+        past.begin(symbol, ledger.fields.firstIdAt(position), timeNs, books.held(symbol), corrects);
       }
       past.multiply(symbol, newShares, oldShares, ledger.prices.last(symbol));
-      limits.split(symbol, factor);
+      if (!past.leavesLimits(symbol)) {
+        limits.split(symbol, factor);
+      }
       ledger.accounts.split(symbol, scale(symbol, Part.ACCOUNTS, factor));
       ledger.excuseWrites(ledger.missed.rows.size() * MissedReports.WRITES_TO_SPLIT);
       ledger.missed.split(

@@ -1,0 +1,42 @@
+package dev.twinlane.node.lane.command;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.node.lane.state.LaneState;
+import dev.twinlane.wire.ChangeEntry;
+import dev.twinlane.wire.Instrument;
+import dev.twinlane.wire.LimitEntry;
+import dev.twinlane.wire.Lineage;
+import dev.twinlane.wire.RiskGroup;
+import dev.twinlane.wire.SymbolTable;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class GroupSplitsTest {
+  @ParameterizedTest
+  @CsvSource({"GROUPS_TOO, 4000", "STRATEGIES, 1000", "NOTHING, 1000"})
+  void aSplitFromABackupOrAnEarlierReleaseLeavesTheLimits(Lineage.Reach reach, long limit) {
+    LaneState state = new LaneState(new byte[0], new LaneState.Listener() {});
+    var group =
+        new RiskGroup(
+            "firm",
+            List.of("*"),
+            0,
+            0,
+            Map.of(7, 1000L),
+            0,
+            List.of(),
+            RiskGroup.SelfTrade.DENY,
+            RiskGroup.LossStop.NONE);
+    state.stakes.policy = new LimitEntry.Policy(1, List.of(group), "kim");
+    Lineage lineage = Lineage.NONE.at(1).with(new Lineage.Split(1, 4, 1, reach));
+    var news =
+        new ChangeEntry.Relisted(SymbolTable.EMPTY.plus(7, Instrument.named("AAA").with(lineage)));
+
+    LimitEntry.Policy after = GroupSplits.after(List.of(news), state).orElse(state.stakes.policy);
+
+    assertThat(after.groups().get(0).maxPosition()).containsEntry(7, limit);
+  }
+}
