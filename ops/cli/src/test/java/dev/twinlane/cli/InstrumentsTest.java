@@ -207,7 +207,8 @@ class InstrumentsTest extends DashboardRig {
       Venue venue = Venue.of(operator.config()).orElseThrow();
       SymbolTable.News news = venue.symbolsAfter(0, operator::ask, timeout);
       Instrument before = news.changes().instruments().get(symbol);
-      Lineage.Split split = new Lineage.Split(news.closedDay(), newShares, 1);
+      Lineage.Split split =
+          new Lineage.Split(news.closedDay(), newShares, 1, Lineage.Reach.GROUPS_TOO);
       Lineage next = before.lineage().at(news.changes().revision() + 1).with(split);
       venue.relist(symbol, before.with(next), operator::ask, timeout);
       if (opens) {

@@ -83,7 +83,7 @@ class RestoredIdentityTest {
           .containsPattern("S0 +200 ")
           .containsPattern("S0 +30 ");
       assertThat(cluster.run("symbols S1").out()).containsPattern(" 50\\b");
-      assertThat(cluster.run("logs one").out()).containsOnlyOnce("split");
+      assertThat(cluster.run("inspect one log").out()).containsOnlyOnce("split");
     }
   }
 

@@ -109,6 +109,8 @@ public enum Rule {
   SETTING_REPLACES_CORRECTIONS(4),
   /** Neither an open order nor a hook that fails keeps a symbol's new terms from the books. */
   TERMS_ALWAYS_BOOKED(4),
+  /** The runtime's cancel of a manual order has a command as its cause. */
+  CHORES_ARE_NOT_MANUAL(4),
   ;
 
   private final int since;

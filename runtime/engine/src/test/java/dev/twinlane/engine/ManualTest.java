@@ -59,6 +59,19 @@ class ManualTest {
   }
 
   @Test
+  void theRuntimesCancelOfAManualOrderIsNotItsGivers() {
+    Order sent = order(Side.BUY, 100, PRICE);
+    rig.report(Report.Type.ACCEPTED, sent);
+    give(new Entry.Change(Entry.Change.Action.CANCEL_ORDERS, rig.replica.deployment(), 1, "bob"));
+    round();
+    assertThat(rig.last().cause).isEqualTo(Order.Cause.COMMAND);
+
+    rig.fill(sent, 100, 0);
+    rig.report(Report.Type.REJECTED, rig.last());
+    assertThat(rig.heard).noneMatch(event -> event.startsWith("rejected"));
+  }
+
+  @Test
   void anOrdersSharesFollowABustAfterItsEnd() {
     Order sent = order(Side.BUY, 100, PRICE);
     rig.report(Report.Type.ACCEPTED, sent);

@@ -358,7 +358,10 @@ public final class Bookkeeper {
     if (row < 0) {
       row = ledger.manual.orders.find(update.order.rootId);
       root = manualRoot;
-      update.manual = row >= 0 || update.order.cause == Order.Cause.MANUAL;
+      update.manual =
+          row >= 0
+              || update.order.cause == Order.Cause.MANUAL
+              || ledger.manual.wasAskedFor(update.order.rootId);
     }
     boolean open = row >= 0;
     update.symbol = ledger.subscription.symbol(update.order.symbol);

@@ -79,6 +79,11 @@ public final class ManualBooks {
     }
   }
 
+  /** Returns whether an order is known as a manual one by its ID, whatever its cancel's cause. */
+  boolean wasAskedFor(long orderId) {
+    return ledger.fields.follows(Rule.CHORES_ARE_NOT_MANUAL) && requests.has(orderId);
+  }
+
   long cancelledBelowId() {
     return words.get(CANCEL_BELOW_ID);
   }

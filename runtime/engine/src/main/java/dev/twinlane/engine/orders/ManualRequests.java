@@ -48,8 +48,12 @@ final class ManualRequests {
     return has(id, Verdict.Fate.SAVED) || has(id, Verdict.Fate.RESTING);
   }
 
+  boolean has(long id) {
+    return rows.find(id) >= 0;
+  }
+
   boolean has(long id, Verdict.Fate fate) {
-    return rows.find(id) >= 0 && verdict(id).fate() == fate;
+    return has(id) && verdict(id).fate() == fate;
   }
 
   Verdict verdict(long id) {

@@ -205,6 +205,10 @@ public final class OrderDesk implements Receipt {
   }
 
   Denial cancelByHand(long rootId) {
+    return cancelAny(rootId, Order.Cause.MANUAL);
+  }
+
+  private Denial cancelAny(long rootId, Order.Cause cause) {
     int own = ledger.orders.find(rootId);
     int manual = ledger.manual.orders.find(rootId);
     if (own < 0 && manual < 0) {
@@ -213,7 +217,7 @@ public final class OrderDesk implements Receipt {
     OpenOrders.Row order = own >= 0 ? target.at(own) : manualTarget.at(manual);
     Denial verdict = roomToAmend(Order.Kind.CANCEL, order);
     if (verdict == Denial.NONE) {
-      saveCancel(order, Order.Cause.MANUAL);
+      saveCancel(order, cause);
     }
     return verdict;
   }
@@ -386,7 +390,9 @@ public final class OrderDesk implements Receipt {
       long manualId = manualTarget.at(row).orderId();
       if (manualId < ledger.manual.cancelledBelowId()
           || manualId < ledger.shares.restrictedFromId(manualTarget.symbol())) {
-        cancelByHand(manualId);
+        boolean chore =
+            manualId > ledger.manual.flatten.id() && ledger.manual.wasAskedFor(manualId);
+        cancelAny(manualId, chore ? Order.Cause.COMMAND : Order.Cause.MANUAL);
         any = true;
       }
     }

@@ -17,10 +17,11 @@ final class PastSplits {
   private static final int HELD_BEFORE = 5;
   private static final int PRICE_AFTER = 6;
 
-  /** 1 if it corrects a split that rules booked which converted no limits. */
-  private static final int LEAVES_LIMITS = 7;
+  private static final int WIDTH = 7;
 
-  private static final int WIDTH = 8;
+  /** In the word of the symbol: it corrects a split that converted no limits. */
+  private static final long LEAVES_LIMITS = 1L << 32;
+
   private static final int MOST_KEPT = 256;
 
   /**
@@ -47,16 +48,15 @@ final class PastSplits {
       rows.remove(0);
     }
     int row = rows.append(firstId);
-    rows.set(row, SYMBOL, symbol);
+    rows.set(row, SYMBOL, symbol | (leavesLimits ? LEAVES_LIMITS : 0));
     rows.set(row, TIME_NS, timeNs);
     rows.set(row, NEW_SHARES, 1);
     rows.set(row, OLD_SHARES, 1);
     rows.set(row, HELD_BEFORE, held);
-    rows.set(row, LEAVES_LIMITS, leavesLimits ? 1 : 0);
   }
 
   boolean leavesLimits(int symbol) {
-    return rows.get(latest(symbol), LEAVES_LIMITS) != 0;
+    return (rows.get(latest(symbol), SYMBOL) & LEAVES_LIMITS) != 0;
   }
 
   boolean has(int symbol) {
@@ -90,7 +90,7 @@ final class PastSplits {
     double cash = (double) -shares * price;
     Trade trade = null;
     for (int row = 0; row < rows.size(); row++) {
-      if (rows.get(row, SYMBOL) == symbol && follows(row, report.order)) {
+      if ((int) rows.get(row, SYMBOL) == symbol && follows(row, report.order)) {
         long newShares = rows.get(row, NEW_SHARES);
         long oldShares = rows.get(row, OLD_SHARES);
         long before = rows.get(row, HELD_BEFORE) * newShares;
@@ -117,7 +117,7 @@ final class PastSplits {
 
   private int latest(int symbol) {
     int row = rows.size() - 1;
-    while (row >= 0 && rows.get(row, SYMBOL) != symbol) {
+    while (row >= 0 && (int) rows.get(row, SYMBOL) != symbol) {
       row--;
     }
     return row;

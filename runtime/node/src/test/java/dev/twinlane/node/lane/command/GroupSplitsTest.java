@@ -9,6 +9,7 @@ import dev.twinlane.wire.LimitEntry;
 import dev.twinlane.wire.Lineage;
 import dev.twinlane.wire.RiskGroup;
 import dev.twinlane.wire.SymbolTable;
+import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,7 +19,10 @@ class GroupSplitsTest {
   @ParameterizedTest
   @CsvSource({"GROUPS_TOO, 4000", "STRATEGIES, 1000", "NOTHING, 1000"})
   void aSplitFromABackupOrAnEarlierReleaseLeavesTheLimits(Lineage.Reach reach, long limit) {
-    LaneState state = new LaneState(new byte[0], new LaneState.Listener() {});
+    Class<?>[] listener = {LaneState.Listener.class};
+    Object deaf =
+        Proxy.newProxyInstance(getClass().getClassLoader(), listener, (self, method, all) -> null);
+    LaneState state = new LaneState(new byte[0], (LaneState.Listener) deaf);
     var group =
         new RiskGroup(
             "firm",
