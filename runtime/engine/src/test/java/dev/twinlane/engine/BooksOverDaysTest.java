@@ -54,7 +54,7 @@ class BooksOverDaysTest {
   private int lateReports;
 
   static LongStream seeds() {
-    return LongStream.range(0, Long.getLong("twinlane.seeds", 100));
+    return LongStream.range(0, Long.getLong("twinlane.seeds", 400));
   }
 
   @ParameterizedTest

@@ -29,8 +29,9 @@ final class PastSplits {
    *
    * @param fraction what it adds to the fraction of a share that the last split has closed
    * @param profit the money that it moves beside the price of its whole shares
+   * @param closedAt the price at which the last split closed its fraction
    */
-  record Trade(long shares, long price, double fraction, long profit) {}
+  record Trade(long shares, long price, double fraction, long profit, long closedAt) {}
 
   final SortedRows rows;
 
@@ -103,7 +104,13 @@ final class PastSplits {
         long closedAt = rows.get(row, PRICE_AFTER);
         cash += fraction * (closedAt == 0 ? price : (double) closedAt);
         long rounded = Math.max(1, Math.min(Math.round(price), Ticks.MAX_PRICE));
-        trade = new Trade(shares, rounded, fraction, Math.round(cash + (double) shares * rounded));
+        trade =
+            new Trade(
+                shares,
+                rounded,
+                fraction,
+                Math.round(cash + (double) shares * rounded),
+                closedAt == 0 ? rounded : closedAt);
       }
     }
     return trade;

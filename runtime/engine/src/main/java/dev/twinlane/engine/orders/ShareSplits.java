@@ -53,19 +53,20 @@ final class ShareSplits {
     remember(symbol, fraction, released, profit);
   }
 
-  /** Books that the split has closed another fraction, which was traded at {@code price}. */
-  void amend(int symbol, double fraction, long price, long profit) {
+  /** Books that splits have closed other fractions. A correction reopens only the last one's. */
+  void amend(int symbol, PastSplits.Trade trade) {
     long row = words(symbol);
     positions.replace(
         symbol,
         positions.held(symbol),
         positions.cost(symbol),
-        positions.realized(symbol) + profit);
+        positions.realized(symbol) + trade.profit());
     remember(
         symbol,
-        closed.getDouble(row) + fraction,
-        closed.get(row + COST) + Math.round(fraction * (double) price),
-        closed.get(row + PROFIT) + profit);
+        closed.getDouble(row) + trade.fraction(),
+        closed.get(row + COST) + Math.round(trade.fraction() * (double) trade.price()),
+        closed.get(row + PROFIT)
+            + Math.round(trade.fraction() * (double) (trade.closedAt() - trade.price())));
   }
 
   /** Returns the whole shares in a position. */

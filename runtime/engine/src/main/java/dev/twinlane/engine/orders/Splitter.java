@@ -138,7 +138,7 @@ public final class Splitter {
     if (trade == null) {
       return report;
     }
-    positions.amend(symbol, trade.fraction(), trade.price(), trade.profit());
+    positions.amend(symbol, trade);
     Report converted = Report.fromBytes(report.toBytes());
     converted.fillQuantity = Math.abs(trade.shares());
     converted.fillPrice = trade.price();
