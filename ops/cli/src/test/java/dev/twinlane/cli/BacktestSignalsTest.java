@@ -30,6 +30,8 @@ class BacktestSignalsTest {
         .contains("WARNING '1,200' under 'XYZ'");
     assertThat(backtest("time,xyz\n", "2024-01-31 14:30:12,70\n").succeeded())
         .contains("Keys    xyz", "WARNING the heading 'xyz' names none");
+    assertThat(backtest("time;XYZ\n", "2024-01-31 14:30:12;1.200\n").succeeded())
+        .contains("WARNING '1.200' under 'XYZ' reaches the strategy as 1.2");
     backtest("14:30:12,70\n").refused("give both files dates or neither");
   }
 

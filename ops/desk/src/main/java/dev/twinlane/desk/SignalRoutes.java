@@ -23,10 +23,17 @@ import java.util.List;
 import java.util.Map;
 
 /** Takes publishers' signals to the log, and lists each strategy's latest. */
-public record SignalRoutes(Desk desk) {
+public final class SignalRoutes {
   private static final int MAX_BODY_BYTES = 1 << 20;
   private static final int USUAL_TIMEOUT_SECONDS = 5;
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(2);
+
+  private final Desk desk;
+  private final SignalWaits waits = new SignalWaits();
+
+  SignalRoutes(Desk desk) {
+    this.desk = desk;
+  }
 
   /** A {@link SignalBatch} as its publisher gives it. */
   public record Batch(
@@ -59,9 +66,19 @@ public record SignalRoutes(Desk desk) {
           user + " may send signals only to " + String.join(", ", request.user().strategies()));
     }
     new SignalBatch(0, user, given.source, given.sequence, given.signals).check();
-    Duration timeout = Timeouts.of(given.timeoutSeconds, USUAL_TIMEOUT_SECONDS);
+    Duration timeout =
+        waits.begin(given.strategy, Timeouts.of(given.timeoutSeconds, USUAL_TIMEOUT_SECONDS));
+    try {
+      return deliver(request, given, timeout);
+    } finally {
+      waits.end(given.strategy);
+    }
+  }
+
+  private Response deliver(Request request, Batch given, Duration timeout) throws IOException {
     long startNs = System.nanoTime();
-    SignalDelivery.Logged logged = new SignalDelivery(desk, timeout).publish(given, user);
+    SignalDelivery.Logged logged =
+        new SignalDelivery(desk, timeout).publish(given, request.user().name());
     Health.StrategyHealth strategy = logged.strategy();
     long last = logged.last();
     long first = last - given.signals.size() + 1;

@@ -24,12 +24,15 @@ final class BookWatch {
           (code, context, tick) ->
               code.onStatus(context, tick.symbol, BookNews.status(tick.firstTickWord)));
 
+  /** Set beside a status that the strategy has yet to be told. */
+  private static final long UNTOLD = 1 << 8;
+
   private record Statuses(LongArray words) implements TradingStatuses {
     private static final TradingStatus[] ALL = TradingStatus.values();
 
     @Override
     public TradingStatus of(int symbol) {
-      return ALL[(int) words.get(symbol)];
+      return ALL[(int) (words.get(symbol) & ~UNTOLD)];
     }
   }
 
@@ -78,7 +81,11 @@ final class BookWatch {
       return false;
     }
     statuses.words.set(tick.symbol, status);
-    return tell(STATUS, tick, runner);
+    boolean told = tell(STATUS, tick, runner);
+    if (!told && runner.follows(Rule.MISSED_STATUS_TOLD)) {
+      statuses.words.set(tick.symbol, status | UNTOLD);
+    }
+    return told;
   }
 
   private static boolean changes(PriceLevels levels, BookNews kind, ReplayCursor tick) {

@@ -111,6 +111,8 @@ public enum Rule {
   TERMS_ALWAYS_BOOKED(4),
   /** The runtime's cancel of a manual order has a command as its cause. */
   CHORES_ARE_NOT_MANUAL(4),
+  /** A trading status that a strategy could not hear is told when the feed repeats it. */
+  MISSED_STATUS_TOLD(4),
   ;
 
   private final int since;

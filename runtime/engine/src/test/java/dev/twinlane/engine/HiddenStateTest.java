@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.twinlane.engine.sandbox.StrategyCode;
+import dev.twinlane.fakes.KnownBug;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Order;
 import java.io.IOException;
@@ -243,13 +244,19 @@ class HiddenStateTest extends CompiledStrategies {
   }
 
   @Test
-  @ExpectedToFail("W37: the check cannot tell which row a computed index means")
+  @ExpectedToFail(
+      value = "W37: the check cannot tell which row a computed index means",
+      withExceptions = KnownBug.class)
   void aWriteThroughAComputedIndexIsNotAdmitted() throws IOException {
     StrategyCode code =
         code(
             "final long[][] all = {{0}, {0}};",
             "long[][] rows = all.clone(); rows[0] = rows[0].clone(); rows[all.length - 1][0]++;");
 
-    assertThatThrownBy(() -> code.admit("Mine")).hasMessageContaining("keep what changes in state");
+    KnownBug.shows(
+        "Expecting code to raise a throwable",
+        () ->
+            assertThatThrownBy(() -> code.admit("Mine"))
+                .hasMessageContaining("keep what changes in state"));
   }
 }

@@ -28,6 +28,9 @@ class QueuesTest {
           a worse price waits to be seen | bid 100 5, new 99 30, trade 99 70, bid 99 40, trade 99 41 | 1
           a level that goes is empty   | bid 99 50, new 99 30, bid 98 9, bid 99 70, trade 99 8      | 8
           a halt moves nobody up       | bid 99 50, new 99 30, bid 0 0, bid 99 50, trade 99 51      | 1
+          nor does one of both sides | ask 101 5, bid 99 50, new 99 30, bid 0 0, ask 0 0, ask 101 5, bid 99 50, trade 99 51 | 1
+          a side that empties alone is empty | ask 101 5, bid 99 50, new 99 30, bid 0 0, trade 99 8 | 8
+          and what comes then is behind | ask 101 5, bid 99 50, new 99 30, bid 0 0, bid 99 70, trade 99 8 | 8
           a quote that was used up is empty | bid 99 50, take 99 50, new 99 30, trade 99 8         | 50 8
           a trade beyond it fills      | bid 99 50, new 99 30, trade 98 7                           | 7
           an opposite quote fills      | bid 99 50, new 99 30, ask 99 7                             | 7

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SignalFileTest {
   @TempDir Path directory;
@@ -33,6 +35,24 @@ class SignalFileTest {
         .hasMessageContaining("line 2: the time is 'soon'");
     assertThatThrownBy(() -> read("time,A\n09:30:00,1,000\n"))
         .hasMessageContaining("needs a heading");
+  }
+
+  @Test
+  void theDateMayHaveAColumnOfItsOwn() throws IOException {
+    assertThat(read("Date;Time;A\n2024-01-31;14:30:12;7\n"))
+        .isEqualTo(read("time,A\n2024-01-31 14:30:12,7\n"));
+    assertThat(read("time,date\n2024-01-31 14:30:12,2024-03-15\n").get(0).values())
+        .containsOnlyKeys("date");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"NaN, NaN, true", "n/a, n/a, true", "7, pending, true", "buy, NA, false"})
+  void textInPlaceOfANumberIsDoubted(String first, String second, boolean doubted)
+      throws IOException {
+    assertThat(
+            SignalFile.doubt(read("time;A\n00:00:01;" + first + "\n00:00:02;" + second))
+                .isPresent())
+        .isEqualTo(doubted);
   }
 
   private List<SignalFile.Timed> read(String text) throws IOException {

@@ -25,13 +25,20 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** The quotes and trades that one strategy was given, as a file that a backtest reads. */
+/** The quotes and trades of one strategy's symbols, as a file that a backtest reads. */
 public final class LoggedTicks {
   public static final String LABEL = "ticks";
+
+  private static final int CLOCK_TAG = Entry.CODEC.tagOf(Entry.Clock.class);
+  private static final int SESSION_TAG = Entry.CODEC.tagOf(Entry.Session.class);
+
+  /** The files of a running log node are never older. */
+  private static final long CURRENT_NS = TimeUnit.SECONDS.toNanos(30);
 
   /** The strategy's time in one lane. */
   private record Stay(int lane, NavigableMap<Long, Deployment> deployments, Span days) {}
@@ -119,13 +126,24 @@ public final class LoggedTicks {
       List<Disk> logs = directories.ofLogNodes(stay.lane);
       long logStart = History.unbrokenFrom(logs, last);
       if (logStart > first) {
-        gaps.add("lane " + stay.lane + " lacks positions " + first + " to " + (logStart - 1));
-        if (!partial) {
-          throw new IOException(
-              "INCOMPLETE: " + gaps.get(0) + "; ask for a later day, or give --partial");
-        }
+        lack(
+            "lane " + stay.lane + " lacks positions " + first + " to " + (logStart - 1),
+            "ask for a later day",
+            partial);
       }
-      write(stay, History.readCommitted(logs, Math.max(first, logStart)), first, last, csv);
+      long endNs =
+          write(stay, History.readCommitted(logs, Math.max(first, logStart)), first, last, csv);
+      long nowNs = TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis());
+      if (endNs < Math.min(filter.toNs(), nowNs - CURRENT_NS)) {
+        lack(
+            "lane "
+                + stay.lane
+                + "'s log here ends at "
+                + Spelling.time(endNs)
+                + ", with the market open",
+            "use the other site's files",
+            partial);
+      }
     }
     if (count == 0) {
       throw new BadInputException(
@@ -134,11 +152,21 @@ public final class LoggedTicks {
     csv.flush();
   }
 
-  private void write(Stay stay, Iterable<Batch> log, long first, long last, CsvWriter csv)
+  private void lack(String gap, String cure, boolean partial) throws IOException {
+    gaps.add(gap);
+    if (!partial) {
+      throw new IOException("INCOMPLETE: " + gap + "; " + cure + ", or give --partial");
+    }
+  }
+
+  /** Returns the time at which the log breaks off in an open market, or else the latest of all. */
+  private long write(Stay stay, Iterable<Batch> log, long first, long last, CsvWriter csv)
       throws IOException {
     // Two lanes may both have logged the ticks around a move.
     long fromNs = count == 0 ? filter.fromNs() : lastNs + 1;
     long deployedAt = 0;
+    long reachedNs = 0;
+    boolean open = true;
     Int2ObjectHashMap<Instrument> subscribed = new Int2ObjectHashMap<>();
     for (Batch batch : log) {
       DirectBuffer records = batch.buffer();
@@ -146,7 +174,11 @@ public final class LoggedTicks {
       for (int at = batch.offset(); at < end; at += Records.length(records, at)) {
         long position = Records.position(records, at);
         if (position > last) {
-          return;
+          return Long.MAX_VALUE;
+        } else if (Records.tag(records, at) == CLOCK_TAG) {
+          reachedNs = ((Entry.Clock) Records.entry(records, at)).timeNs();
+        } else if (Records.tag(records, at) == SESSION_TAG) {
+          open = ((Entry.Session) Records.entry(records, at)).open();
         } else if (position >= first && Records.tag(records, at) == Ticks.TAG) {
           Map.Entry<Long, Deployment> inForce = stay.deployments.floorEntry(position);
           if (inForce.getKey() != deployedAt) {
@@ -157,6 +189,7 @@ public final class LoggedTicks {
         }
       }
     }
+    return open && count > 0 ? Math.max(reachedNs, lastNs) : Long.MAX_VALUE;
   }
 
   private Int2ObjectHashMap<Instrument> subscribed(Deployment deployment) {

@@ -168,6 +168,12 @@ final class VenueTable {
   }
 
   private static List<Instrument> instruments(Section table, String venue, List<String> symbols) {
+    for (String name : symbols) {
+      table.require(
+          !name.contains(","),
+          "symbols",
+          Section.quote(name) + " has a comma; give each name its own quotes");
+    }
     Map<String, String> known =
         symbols.stream()
             .collect(Collectors.toMap(name -> FixSettings.plain(venue, name), name -> name));

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.twinlane.fakes.FakeDisk;
 import dev.twinlane.fakes.World;
 import dev.twinlane.io.Disk;
+import dev.twinlane.io.DiskFile;
 import dev.twinlane.io.Site;
 import dev.twinlane.trail.Trail;
 import dev.twinlane.wire.Deployment;
@@ -18,7 +19,10 @@ import dev.twinlane.wire.Report;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.StringReader;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -146,5 +150,18 @@ abstract class AuditFixture {
     audit.select(filter, false).writeCsv(csv);
     CSVFormat format = CSVFormat.DEFAULT.builder().setHeader().get();
     return format.parse(new StringReader(csv.toString(StandardCharsets.UTF_8))).getRecords();
+  }
+
+  static void copy(FakeDisk disk, Path directory, String lost) throws IOException {
+    Path target = Files.createDirectories(directory);
+    for (String name : disk.list()) {
+      if (!name.matches(lost)) {
+        try (DiskFile file = disk.open(name)) {
+          ByteBuffer bytes = ByteBuffer.allocate((int) file.size());
+          file.read(0, bytes);
+          Files.write(target.resolve(name), bytes.array());
+        }
+      }
+    }
   }
 }

@@ -2,13 +2,10 @@ package dev.twinlane.admin.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.twinlane.fakes.FakeDisk;
 import dev.twinlane.host.DirectoryDisk;
-import dev.twinlane.io.DiskFile;
 import dev.twinlane.io.SmallFiles;
 import dev.twinlane.log.store.Inspection;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -80,8 +77,8 @@ class VerificationTest extends AuditFixture {
   @ParameterizedTest
   @CsvSource({"data, archive", "archive, data"})
   void aLanesLostDirectoryIsMissed(String lost, String kept) throws IOException {
-    copy(data, "data/lane0", "");
-    copy(archive, "archive/lane0", "");
+    copy(data, copy.resolve("data/lane0"), "");
+    copy(archive, copy.resolve("archive/lane0"), "");
     for (String directory : List.of(lost, kept)) {
       byte[] mark =
           ("north.log of cluster " + ScriptedLane.CLUSTER).getBytes(StandardCharsets.UTF_8);
@@ -121,20 +118,7 @@ class VerificationTest extends AuditFixture {
   }
 
   private void copyAllBut(String lost) throws IOException {
-    copy(data, "data", lost);
-    copy(archive, "archive", lost);
-  }
-
-  private void copy(FakeDisk disk, String directory, String lost) throws IOException {
-    Path target = Files.createDirectories(copy.resolve(directory));
-    for (String name : disk.list()) {
-      if (!name.matches(lost)) {
-        try (DiskFile file = disk.open(name)) {
-          ByteBuffer bytes = ByteBuffer.allocate((int) file.size());
-          file.read(0, bytes);
-          Files.write(target.resolve(name), bytes.array());
-        }
-      }
-    }
+    copy(data, copy.resolve("data"), lost);
+    copy(archive, copy.resolve("archive"), lost);
   }
 }

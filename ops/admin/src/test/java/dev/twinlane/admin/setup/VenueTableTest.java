@@ -256,6 +256,7 @@ class VenueTableTest {
           8013|554|17: tag 554 is secret
           8013|141|17: tag 141 is the gateway's to set
           "fix"|"ouch"|7: kind cannot be "ouch"; choose from fix
+          "AAA"|"AAA,BBB"|14: "AAA,BBB" has a comma; give each name its own quotes
           port =|prot =|9: unknown key "prot"
           7900|79000|9: port must be from 1 to 65535
           "DATA1"|"ORDERS2"|12: ORDERS2 is listed twice

@@ -347,7 +347,9 @@ public final class BacktestCommand implements Callable<Integer> {
     }
     List<SignalFile.Timed> all =
         SignalFile.read(
-            signalFile, new FileOptions(Map.of(), timeFormat, timeZone, "", 0, 0, List.of()));
+            signalFile,
+            new FileOptions(Map.of(), timeFormat, timeZone, "", 0, 0, List.of()),
+            doubt -> out.println("WARNING " + doubt));
     long firstNs = market.openTimeNs();
     long lastNs = firstNs + market.timeNs(market.tickCount() - 1);
     List<SignalFile.Timed> played = all.stream().filter(one -> one.timeNs() <= lastNs).toList();
