@@ -1,0 +1,356 @@
+package dev.twinlane.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.twinlane.admin.client.Operator;
+import dev.twinlane.cli.FirmModel.Book;
+import dev.twinlane.cli.FirmModel.Symbol;
+import dev.twinlane.wire.LaneChange;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Gives a real cluster an operator's commands in a random order, over days and through a restore,
+ * and compares it with a {@link FirmModel} after each. Every command is repeated, and some are
+ * first cut off.
+ */
+@Timeout(900)
+class FirmOverDaysTest {
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+  private static final int[][] RATIOS = {{1, 1}, {2, 1}, {3, 1}, {3, 2}, {1, 50}};
+  private static final String IDLE = "public class Idle implements dev.twinlane.api.Strategy {}";
+
+  private interface Step {
+    void take() throws Exception;
+  }
+
+  @TempDir Path root;
+  private final FirmModel model = new FirmModel();
+  private final List<String> story = new ArrayList<>();
+  private final Map<Symbol, String> splitsOfTheNight = new LinkedHashMap<>();
+  private Random random;
+  private Path directory;
+  private LocalCluster cluster;
+
+  static LongStream seeds() {
+    long first = Long.getLong("twinlane.firstSeed", 1);
+    return LongStream.range(first, first + Long.getLong("twinlane.seeds", 2));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void theClusterAgreesWithAPlainModelAfterEveryCommand(long seed) throws Exception {
+    random = new Random(seed * 7919);
+    try {
+      start("old");
+      String jar = cluster.jar("idle", "Idle", IDLE);
+      for (String name : FirmModel.STRATEGIES) {
+        give("deploy --class Idle --home north --symbols S0,S1 --name " + name + jar);
+      }
+      for (Symbol symbol : model.symbols) {
+        multiply(symbol);
+      }
+      dayAndNight();
+      retire();
+      dayAndNight();
+      restore();
+      dayAndNight();
+    } finally {
+      cluster.close();
+    }
+  }
+
+  private void dayAndNight() throws Exception {
+    splitsOfTheNight.clear();
+    give("open-market");
+    shuffled(
+        this::trade,
+        this::trade,
+        this::trade,
+        this::trade,
+        this::restrain,
+        this::rename,
+        this::drain);
+    give("close-market");
+    model.symbols.forEach(Symbol::close);
+    shuffled(
+        this::split,
+        this::split,
+        this::split,
+        this::changeLanes,
+        this::changeLanes,
+        this::restrain,
+        () -> multiply(any(model.symbols)));
+  }
+
+  private void shuffled(Step... steps) throws Exception {
+    List<Step> order = new ArrayList<>(List.of(steps));
+    Collections.shuffle(order, random);
+    for (Step step : order) {
+      step.take();
+      eventually(this::compare);
+    }
+  }
+
+  private void trade() throws Exception {
+    String strategy = any(model.live());
+    if (!Set.of("paused").containsAll(model.restraints(strategy))) {
+      return;
+    }
+    Symbol symbol = any(model.symbols);
+    int sign = random.nextBoolean() ? 1 : -1;
+    String line =
+        "order %s %s %d %s --market --json --key k%d"
+            .formatted(
+                strategy,
+                sign > 0 ? "buy" : "sell",
+                10 + 10 * random.nextInt(9),
+                symbol.name,
+                story.size());
+    story.add(line);
+    cluster.run(line);
+    JsonNode answer =
+        eventually(
+            () -> {
+              String printed = cluster.run(line).out();
+              assertThat(printed)
+                  .containsPattern(
+                      "\"(filled|cancelled|cancelled-unsent|rejected|denied|market-closed|too-late)\"");
+              return new ObjectMapper().readTree(printed);
+            });
+    if (answer.get("shares").asLong() != 0) {
+      String id = answer.get("orderId").asText();
+      model.fills.put(
+          id,
+          String.join(
+              " ", strategy, symbol.name, "" + symbol.multiplier, answer.get("shares").asText()));
+      for (Map<String, String> row : eventually(this::checkedFills)) {
+        if (row.get("order_id").equals(id)) {
+          Book fill =
+              Book.bought(
+                  sign * Long.parseLong(row.get("quantity")), new BigDecimal(row.get("price")));
+          symbol.books.merge(strategy, fill, Book::plus);
+        }
+      }
+    }
+  }
+
+  private void restrain() throws Exception {
+    String strategy = any(model.live());
+    List<String> words =
+        any(
+            List.of(
+                List.of("halted", "halt", "lift"),
+                List.of("paused", "pause", "resume"),
+                List.of("reduce-only", "reduce-only", "reduce-only --undo")));
+    boolean ends = model.restraints(strategy).remove(words.get(0));
+    if (!ends) {
+      model.restraints(strategy).add(words.get(0));
+    }
+    give(words.get(ends ? 2 : 1) + " " + strategy);
+  }
+
+  private void rename() throws Exception {
+    Symbol symbol = any(model.symbols);
+    String name = "N" + story.size();
+    give("symbol rename " + symbol.name + " " + name);
+    symbol.name = name;
+  }
+
+  private void multiply(Symbol symbol) throws Exception {
+    symbol.multiplier = 2 + random.nextInt(4);
+    give("symbol set " + symbol.name + " --multiplier " + symbol.multiplier);
+  }
+
+  private void drain() throws Exception {
+    String line = "drain " + (1 + random.nextInt(2));
+    give(line);
+    give(line + " --undo");
+  }
+
+  private void split() throws Exception {
+    Symbol symbol = any(model.symbols);
+    int[] ratio = RATIOS[random.nextInt(RATIOS.length)];
+    if (ratio[1] == 1 && random.nextBoolean()) {
+      story.add("(cut off)");
+      InstrumentsTest.splitAtTheVenueAlone(directory, symbol.number, ratio[0], false);
+    }
+    splitsOfTheNight.put(symbol, ratio[0] + ":" + ratio[1]);
+    give("symbol split " + symbol.name + " " + splitsOfTheNight.get(symbol));
+    symbol.split(ratio[0], ratio[1]);
+  }
+
+  private void changeLanes() throws Exception {
+    String strategy = any(model.live());
+    JsonNode now =
+        eventually(
+            () -> {
+              List<JsonNode> found =
+                  new ObjectMapper()
+                          .readTree(cluster.run("status --json").out())
+                          .findParents("standbyReady")
+                          .stream()
+                          .filter(one -> one.get("name").asText().equals(strategy))
+                          .toList();
+              assertThat(found).hasSize(1);
+              return found.get(0);
+            });
+    int lane = now.get("lane").asInt();
+    int target = lane == 0 ? 1 : 0;
+    if (random.nextBoolean()) {
+      story.add("(cut off)");
+      try (Operator operator = new Operator(directory)) {
+        operator.command(
+            lane,
+            List.of(new LaneChange.Leave(now.get("number").asInt(), target, "ann")),
+            PATIENCE);
+      }
+    }
+    give("move " + strategy + " --lane " + target);
+  }
+
+  private void retire() throws Exception {
+    String strategy = any(model.live());
+    give("retire " + strategy + " --keep-positions");
+    model.restraints(strategy).add("retired");
+    eventually(this::compare);
+  }
+
+  /** The last changes are only in the audit trail. */
+  private void restore() throws Exception {
+    Path positions =
+        Files.writeString(root.resolve("positions.csv"), "strategy,symbol,quantity,price");
+    Files.writeString(root.resolve("open.csv"), "strategy,order_id\n");
+    String restore =
+        "restore --unchecked --from %1$s/old/data --from %1$s/old/archive --positions %2$s --open-orders %1$s/open.csv"
+            .formatted(root, positions);
+    give("snapshot north");
+    for (String name : FirmModel.STRATEGIES) {
+      Files.writeString(positions, "strategy,symbol,quantity,price\n" + name + ",S0,1,1");
+      cluster.await(
+          restore + " --dry-run",
+          name + (model.live().contains(name) ? ": state of" : ": retired"));
+    }
+    shuffled(this::split, this::rename, () -> multiply(any(model.symbols)));
+    give("set-group last --strategies * --max-gross 1000000000");
+    cluster.await(restore + " --dry-run", "Group last comes back.\nTo restore");
+    cluster.close();
+
+    Files.writeString(positions, model.restore());
+    start("new");
+    List<String> said = give(restore).lines().toList();
+    give(said.get(said.size() - 1).replace("  twinlane ", ""));
+    for (Map.Entry<Symbol, String> split : splitsOfTheNight.entrySet()) {
+      give("symbol split " + split.getKey().name + " " + split.getValue());
+    }
+    eventually(this::compare);
+  }
+
+  private Void compare() throws Exception {
+    Map<String, JsonNode> rows = new TreeMap<>();
+    for (JsonNode row :
+        new ObjectMapper()
+            .readTree(cluster.run("positions --json").out())
+            .findParents("realizedPnl")) {
+      rows.put(row.get("strategy").asText() + " " + row.get("symbol").asText(), row);
+    }
+    for (Symbol symbol : model.symbols) {
+      symbol.books.forEach(
+          (strategy, book) -> compare(book, symbol, rows.remove(strategy + " " + symbol.name)));
+    }
+    assertThat(rows).isEmpty();
+    for (String strategy : model.live()) {
+      String state = cluster.run("show " + strategy).out().lines().findFirst().orElse("");
+      Set<String> expected = model.restraints(strategy);
+      assertThat(state.replace(strategy, "").strip().split(", ", -1))
+          .containsExactlyInAnyOrderElementsOf(expected.isEmpty() ? Set.of("active") : expected);
+    }
+    checkedFills();
+    return null;
+  }
+
+  /** The profit at any price is the cash, and the shares at that price. */
+  private static void compare(Book book, Symbol symbol, JsonNode listed) {
+    JsonNode row = listed == null ? new ObjectMapper().createObjectNode() : listed;
+    assertThat(row.path("quantity").asLong()).as("%s", row).isEqualTo(book.shares());
+    double cash = row.path("realizedPnl").asDouble() - row.path("cost").asDouble();
+    if (book.exact()) {
+      assertThat(cash - book.cash().doubleValue() * symbol.multiplier)
+          .as("%s %s", row, book)
+          .isBetween(-0.01, 0.01);
+    }
+  }
+
+  private List<Map<String, String>> checkedFills() {
+    List<String[]> lines =
+        cluster.run("export fills").succeeded().lines().map(line -> line.split(",", -1)).toList();
+    List<Map<String, String>> rows = new ArrayList<>();
+    Map<String, Long> shares = new TreeMap<>();
+    Map<String, String> fills = new TreeMap<>();
+    for (String[] cells : lines.subList(1, lines.size())) {
+      Map<String, String> row = new TreeMap<>();
+      for (int i = 0; i < cells.length; i++) {
+        row.put(lines.get(0)[i], cells[i]);
+      }
+      long filled = shares.merge(row.get("order_id"), Long.valueOf(row.get("quantity")), Long::sum);
+      fills.put(
+          row.get("order_id"),
+          String.join(
+              " ", row.get("strategy"), row.get("symbol"), row.get("multiplier"), "" + filled));
+      rows.add(row);
+    }
+    assertThat(fills).isEqualTo(model.fills);
+    return rows;
+  }
+
+  /** Gives a command until it succeeds, and then again. Returns the first answer. */
+  private String give(String line) throws Exception {
+    story.add(line);
+    String answer = eventually(() -> cluster.run(line).succeeded());
+    cluster.run(line);
+    return answer;
+  }
+
+  private <T> T eventually(Callable<T> check) throws Exception {
+    for (long startNs = System.nanoTime(); ; Thread.sleep(200)) {
+      try {
+        return check.call();
+      } catch (AssertionError notYet) {
+        if (System.nanoTime() - startNs > PATIENCE.toNanos()) {
+          throw new AssertionError(String.join("\n", story) + "\n" + notYet.getMessage(), notYet);
+        }
+      }
+    }
+  }
+
+  private void start(String name) throws Exception {
+    directory = Files.createDirectory(root.resolve(name));
+    cluster = new LocalCluster(directory);
+    String toml = LocalCluster.toml(directory).replace("workers = [", "workers = [\"127.0.0.1\", ");
+    cluster.configure(toml + "market = '" + Outcome.ROOT + "/scenarios/demo.toml'").succeeded();
+    cluster.startAll("node --print-command");
+    cluster.awaitStatus("no strategy is deployed");
+  }
+
+  private <T> T any(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+}
