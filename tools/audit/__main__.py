@@ -12,11 +12,13 @@ from dataclasses import replace
 from pathlib import Path
 
 from . import runner
+from .checker import OWED_AFTER, OWED_DURING
 from .drawn import drawn
 from .operated import across, grouped, maintained, operated, rebuilt, with_probes, with_skippers
 from .operated import with_subscriptions
 from .scenario import Scenario
 from .stories import guests, heavy_storm, late_reports, sick_leaders, storm, surge, takeovers
+from .stories import venue_storm
 from .sweep import swept, untimed
 from .systematic import systematic
 
@@ -38,7 +40,7 @@ QUICK_SET = ("kill-north", "pause-south.log", "isolate-south", "delay-north.log-
 QUICK_OPERATED = range(3, 7)
 # A short set that exercised less than this has proved too little.
 SHORT_LEAST = {
-    "intents with a healthy way": 20_000, "takeovers": 50, "whole listings amid faults": 100,
+    OWED_DURING: 5_000, OWED_AFTER: 50_000, "takeovers": 50, "whole listings amid faults": 100,
     "listings that admitted a gap": 20, "commands confirmed": 10, "changes logged": 3, "halts": 2,
     "takeovers of the login": 1, "signals confirmed": 2_000, "tallies of signals": 500,
     "tallies of known ticks": 500, "runs with an ITCH feed": 1, "orders by hand": 10,
@@ -47,6 +49,12 @@ QUICK_LEAST = {
     "commands confirmed": 60, "changes logged": 20, "halts": 8,
     "runs with the default failure timeout": len(QUICK_SET) + len(QUICK_OPERATED),
 }  # fmt: skip
+# In each run with one fault that leaves a way open, P9 is demanded of at least so many intents.
+LEAST_OF_A_RUN = {OWED_DURING: 200, OWED_AFTER: 1_000}
+# With --release, the seeds that have failed before, and the first few of each other set.
+HEAVY_STORMS = range(999041, 999047)
+FAILED_OPERATED, FAILED_ITCH_STORM, FAILED_ITCH_SEED = 9017, 990003, 990073
+RELEASE_SEEDS = range(1, 4)
 # On 2 cores it takes about 4 s just to start three log members at once.
 SHORT_GRACE_S = 8
 # Twice what the scenarios with the long timeout need.
@@ -73,6 +81,7 @@ def _parser() -> argparse.ArgumentParser:
     add = run.add_argument
     add("--out", type=Path, required=True, help="where results and failed runs are kept")
     add("--short", action="store_true", help="the fixed set that CI runs")
+    add("--release", action="store_true", help="the longer fixed set, which a release must pass")
     add("--systematic", action="store_true", help="each single fault on each target")
     add("--sweep", action="store_true", help="each link, disk and process from 5 ms to 1 s slow")
     add("--seeds", type=lambda text: _pair("..", text), metavar="A..B", help="random scenarios")
@@ -116,7 +125,7 @@ def _short() -> list[Scenario]:
     slow, quick = {"failure_timeout": "500ms"}, {"failure_timeout": "40ms"}
     ticks = SHORT_TICKS_PER_SECOND
     scenarios = [operated(seed, slow, ticks) for seed in SHORT_OPERATED]
-    scenarios += [s for s in systematic(slow, ticks) if s.name in SHORT_SET]
+    scenarios += [_demanding(s) for s in systematic(slow, ticks) if s.name in SHORT_SET]
     scenarios = [with_skippers(s, 0) if s.name == "overload" else s for s in scenarios]
     *plain, fed = (drawn(seed, slow, ticks) for seed in SHORT_SEEDS)
     scenarios += [*plain, with_probes(fed).by_itch()]
@@ -126,9 +135,33 @@ def _short() -> list[Scenario]:
     scenarios = [replace(s, cores=SHORT_CORES) for s in scenarios]
     if _has_cores():
         more = [operated(seed, quick, ticks) for seed in QUICK_OPERATED]
-        more += [s for s in systematic(quick, ticks) if s.name in QUICK_SET]
+        more += [_demanding(s) for s in systematic(quick, ticks) if s.name in QUICK_SET]
+        more.insert(0, venue_storm(slow, STORM_TICKS_PER_SECOND))
         scenarios += [replace(s, grace=SHORT_GRACE_S) for s in more]
     return scenarios
+
+
+def _demanding(scenario: Scenario) -> Scenario:
+    fault, *others = scenario.faults
+    return scenario if others or fault.hits("exchange") else replace(scenario, least=LEAST_OF_A_RUN)
+
+
+def _release() -> list[Scenario]:
+    quick, fix = {"failure_timeout": "40ms"}, {"failure_timeout": "200ms"}
+    ticks, few = SHORT_TICKS_PER_SECOND, STORM_TICKS_PER_SECOND
+    fed = storm(FAILED_ITCH_STORM, fix, few), drawn(FAILED_ITCH_SEED, {}, PEAK_TICKS_PER_SECOND)
+    return [
+        *(heavy_storm(seed, fix, few) for seed in HEAVY_STORMS),
+        operated(FAILED_OPERATED, {}, ticks),
+        *(with_subscriptions(scenario).by_itch() for scenario in fed),
+        *(storm(seed, fix, few).with_surprises() for seed in RELEASE_SEEDS),
+        *(grouped(seed, few) for seed in RELEASE_SEEDS),
+        *(surge(seed, ticks) for seed in RELEASE_SEEDS),
+        *takeovers(fix, few),
+        *maintained(quick, ticks),
+        *guests(quick, ticks),
+        *sick_leaders(),
+    ]
 
 
 def _least(options: argparse.Namespace) -> dict[str, int]:
@@ -141,6 +174,8 @@ def _chosen(options: argparse.Namespace) -> list[Scenario]:
     scenarios: list[Scenario] = []
     if options.short:
         scenarios += _short()
+    if options.release:
+        scenarios += _release()
     if options.sweep:
         scenarios += swept({"failure_timeout": "40ms"}, SWEEP_TICKS_PER_SECOND)
     if options.systematic:
@@ -216,7 +251,9 @@ def main() -> int:
                 parser.error("no scenario: name a set, such as --short, --systematic or --seeds")
             results = runner.run_all(scenarios, options.out, options.jobs, options.keep)
             print(runner.summary(results))
-            if shortfalls := runner.shortfalls(results, _least(options)):
+            shortfalls = runner.shortfalls(results, least := _least(options))
+            shortfalls += runner.self_starved(results) if least and _has_cores() else []
+            if shortfalls:
                 print("\n".join(shortfalls))
                 return 1
         elif options.command == "check":

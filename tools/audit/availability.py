@@ -9,17 +9,18 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
 from . import changes, days, halts, logins
-from .faults import ALLOWANCE_S, DISK_BLOCKS, SITES, Fault, phases
+from .faults import ALLOWANCE_S, DISK_BLOCKS, KILLS, SITES, Fault, Phase, merged, phases
 from .record import Record, Row, once, seconds
+from .recovery import catch_up, recovered
 from .starvation import Starvation
+from .watcher import Look
 
 # A way that takes longer is not "in good time".
 GOOD_TIME_S = 0.25
 # A strategy whose intents wait this long does not trade, and the operator must be told by then.
 OUTAGE_S = 2.0
-# A part that was sick counts as healthy once the cluster has had no fault for this long.
-RECOVERY_S = 7.0
-TIMEOUTS_PER_FAILOVER = 4
+# A run is not judged if waits for a core excuse more than this share of the intents that were owed.
+MOST_STARVED = 0.01
 # How the names of the stories begin in which a sound site is always ready to take over.
 SICK_LEADER = "sick-leader"
 # The alerts that say that some strategy's orders do not go out.
@@ -27,6 +28,8 @@ STOP_ALERTS = frozenset({
     "StrategyNotTrading", "StrategyNotStarted", "StrategySuspended", "StrategyFaulted",
     "StrategyHalted", "LaneWithoutLeader", "LaneHalted",
 })  # fmt: skip
+# The subject of an alert that stands for more than ten.
+MANY = "many"
 
 
 @dataclass(frozen=True)
@@ -38,12 +41,16 @@ class Way:
     partner: str
     idle: float
 
+    @property
+    def nodes(self) -> tuple[str, ...]:
+        return self.log, self.partner, "exchange", *self.workers
+
     def takes(self, faults: Sequence[Fault]) -> float:
         """The most time from a tick to its order that these faults explain."""
         return self.idle + sum(map(self._added, faults))
 
     def _added(self, fault: Fault) -> float:
-        nodes = (self.log, self.partner, "exchange", *self.workers)
+        nodes = self.nodes
         if fault.do in ("slow", "handover"):
             return math.inf if any(map(fault.hits, self.workers)) else 0
         if fault.do in DISK_BLOCKS or any(map(fault.stops, nodes)):
@@ -60,11 +67,14 @@ class Way:
         return there + sum(max(fault.adds(b, a) for a, b in leg) for leg in legs)
 
 
+def _workers(record: Record, strategy: str) -> list[str]:
+    held = (worker for (name, _), worker in record.holders.items() if name == strategy)
+    return sorted({record.workers[strategy], *held})
+
+
 def ways(record: Record, strategy: str) -> list[Way]:
     log = record.logs[record.lanes.get(strategy, 0)]
-    held = (worker for (name, _), worker in record.holders.items() if name == strategy)
-    numbers = sorted({record.workers[strategy], *held})
-    trip = record.round_trips
+    numbers, trip = _workers(record, strategy), record.round_trips
     return [
         Way(
             f"{site}.{log}",
@@ -77,41 +87,70 @@ def ways(record: Record, strategy: str) -> list[Way]:
     ]
 
 
+@once
+def _upheavals(record: Record) -> set[Phase]:
+    """The site that loses a tie-break falls behind, and no fault's record says which.
+
+    So any other fault may strike the chosen site, until the loser has caught up.
+    """
+    every = list(phases(record.faults))
+    splits = merged([(p.start, p.end) for p in every if any(f.parts_the_sites() for f in p.faults)])
+    return {
+        phase
+        for phase in every
+        if not all(fault.parts_the_sites() for fault in phase.faults)
+        and any(since <= phase.start < until + catch_up(until - since) for since, until in splits)
+    }
+
+
+def _closed(record: Record, way: Way) -> list[tuple[float, float]]:
+    """The spans in which a way was sick, each with the time that its own parts get to recover."""
+    spans: list[tuple[float, float]] = []
+    upheavals, outage, due, needs_all = _upheavals(record), 0.0, -math.inf, False
+    for phase in phases(record.faults):
+        if phase.start >= due:
+            outage, needs_all = 0, False
+        kills = [f for f in phase.faults if f.do in KILLS and any(map(f.hits, way.nodes))]
+        # A node that cannot trust its disk must hear the others, so their faults hold it up.
+        needs_all = needs_all or any(kill.do != "kill" for kill in kills)
+        if way.takes(phase.faults) > GOOD_TIME_S or phase in upheavals or (needs_all and phase.faults):  # fmt: skip
+            started = (recovered(record)[kill] for kill in kills)
+            # Trouble with the exchange keeps no node from following the log.
+            inner = [f for f in phase.faults if "exchange" not in (f.target, f.peer)]
+            if way.takes(inner) > GOOD_TIME_S or phase in upheavals:
+                outage += phase.end - phase.start
+            due = max(due, record.failover + max([phase.end + catch_up(outage), *started]))
+            spans.append((phase.start, due))
+        else:
+            outage = max(0, outage - (phase.end - phase.start))
+    return merged(spans)
+
+
 class BestWay:
     """How long a strategy's quickest healthy way took, at each time."""
 
     def __init__(self, record: Record, strategy: str) -> None:
-        self._starts: list[float] = []
-        self._takes: list[list[float]] = []
-        options = ways(record, strategy)
-        sick: set[Way] = set()
-        recent: set[Fault] = set()
-        for phase in phases(record.faults):
-            recent |= set(phase.faults)
-            takes = [way.takes(phase.faults) for way in options]
-            sick |= {way for way, time in zip(options, takes) if time > GOOD_TIME_S}
-            # The site that loses a tie-break falls behind, and no fault's record says which.
-            between_sites = {f.parts_the_sites() for f in recent}
-            sick |= set(options) if len(between_sites) > 1 else set()
-            self._starts.append(phase.start)
-            self._takes.append([math.inf if w in sick else t for w, t in zip(options, takes)])
-            recovered = phase.start + RECOVERY_S + record.grace
-            if not phase.faults and recent and recovered < phase.end:
-                sick, recent = set(), set()
-                self._starts.append(recovered)
-                self._takes.append(takes)
+        closed = {way: _closed(record, way) for way in ways(record, strategy)}
+        every = list(phases(record.faults))
+        self._upsets = [phase.start for phase in every]
+        self._starts = sorted({*self._upsets, *(end for own in closed.values() for _, end in own)})
+        self._takes = [
+            [
+                math.inf
+                if any(since <= time < until for since, until in spans)
+                else way.takes(every[bisect.bisect(self._upsets, time) - 1].faults)
+                for way, spans in closed.items()
+            ]
+            for time in self._starts
+        ]
 
     def during(self, start: float, end: float) -> float:
         """The time of the best way that stayed open throughout, or infinity."""
-        return min(map(max, zip(*self._steps(start, end))))
+        first, last = bisect.bisect(self._starts, start) - 1, bisect.bisect(self._starts, end)
+        return min(map(max, zip(*self._takes[first:last])))
 
     def is_steady(self, start: float, end: float) -> bool:
-        return len(self._steps(start, end)) == 1
-
-    def _steps(self, start: float, end: float) -> list[list[float]]:
-        return self._takes[
-            bisect.bisect(self._starts, start) - 1 : bisect.bisect(self._starts, end)
-        ]
+        return bisect.bisect(self._upsets, start) == bisect.bisect(self._upsets, end)
 
 
 @dataclass(frozen=True)
@@ -133,10 +172,6 @@ class Wait:
         return self.taken - self.known
 
 
-def _failover(record: Record) -> float:
-    return TIMEOUTS_PER_FAILOVER * record.failure_timeout + record.report_delay
-
-
 @once
 def waits(record: Record) -> list[Wait]:
     return list(_waits(record))
@@ -150,7 +185,7 @@ def _waits(record: Record) -> Iterator[Wait]:
         for strategy in record.workers
     }
     nights = days.nights(record)
-    failover = _failover(record)
+    failover = record.failover
     holdups, answered = logins.holdups(record), record.rejected_unsent()
     for intent in (intent for intent in record.intents if intent["order_id"] not in answered):
         strategy, cause = intent["strategy"], seconds(intent["cause_time_ns"])
@@ -161,7 +196,8 @@ def _waits(record: Record) -> Iterator[Wait]:
             continue
         way = best[strategy].during(cause, due)
         held = holdups[strategy]
-        free = max([known, *(until for since, until in held if since < due)])
+        begun = bisect.bisect(held, (due,))
+        free = max(known, held[begun - 1][1]) if begun else known
         steady = best[strategy].is_steady(cause - failover, due)
         needs = way + ALLOWANCE_S + (0 if steady else failover)
         taken = arrivals.get(intent["order_id"], math.inf)
@@ -174,23 +210,34 @@ def _waits(record: Record) -> Iterator[Wait]:
         yield Wait(intent, known, due, taken, way if owed else math.inf, steady)
 
 
-def healthy_way_is_used(record: Record) -> Iterator[str]:
+def owed(record: Record) -> list[Wait]:
+    return [wait for wait in waits(record) if wait.way <= GOOD_TIME_S]
+
+
+@once
+def _missed(record: Record) -> list[tuple[Wait, bool]]:
+    """The intents that were late beside a healthy way, and whether waits for a core explain each."""
     full = [look.time for look in record.looks if "WitnessFull" in look.alerts]
-    owed = [wait for wait in waits(record) if wait.way <= GOOD_TIME_S]
-    starvation, starved = Starvation(record), 0
-    for wait in (wait for wait in owed if wait.lasted > OUTAGE_S):
-        if any(abs(time - wait.known) < OUTAGE_S for time in full):
-            continue
-        if _starved(record, starvation, wait):
-            starved += 1
-            continue
+    late = (wait for wait in owed(record) if wait.lasted > OUTAGE_S)
+    late = (wait for wait in late if not any(abs(time - wait.known) < OUTAGE_S for time in full))
+    starvation = Starvation(record)
+    return [(wait, _starved(record, starvation, wait)) for wait in late]
+
+
+def starved_beyond(record: Record, share: float) -> str:
+    """Says how many intents needed the excuse of too few cores, if over a share of all did."""
+    starved, judged = sum(excused for _, excused in _missed(record)), len(owed(record))
+    return f"it had too few cores for {starved} of {judged} intents" * (starved > share * judged)
+
+
+def healthy_way_is_used(record: Record) -> Iterator[str]:
+    for wait in (wait for wait, excused in _missed(record) if not excused):
         fate = "expired" if wait.taken == math.inf else f"waited {wait.lasted:.2f} s"
         yield (
             f"an intent of {wait.intent['strategy']} from {wait.known:.2f} s {fate}, "
             f"beside a way of {wait.way * 1000:.0f} ms"
         )
-    if 2 * starved > len(owed):
-        yield f"this machine had too few cores for {starved} of {len(owed)} intents"
+    yield from filter(None, [starved_beyond(record, 0.5)])
 
 
 def sick_leader_costs_nothing(record: Record) -> Iterator[str]:
@@ -203,10 +250,10 @@ def sick_leader_costs_nothing(record: Record) -> Iterator[str]:
 def _starved(record: Record, starvation: Starvation, wait: Wait) -> bool:
     """Whether waits for a core used up the time of each way that no fault closed."""
     faults = [f for f in record.faults if f.start <= wait.due and wait.known < f.over]
-    failover = _failover(record)
+    failover = record.failover
 
     def is_late(way: Way) -> bool:
-        processes = ("shaper", "exchange", way.log, way.partner, *way.workers)
+        processes = ("shaper", *way.nodes)
         if not any(starvation.starves(process, wait.known, wait.due) for process in processes):
             return False
 
@@ -238,8 +285,15 @@ def outages_are_told(record: Record) -> Iterator[str]:
         said = f"{strategy} sent nothing from {start:.2f} s to {end:.2f} s, and after 2 s"
         if last and all(strategy in look.trading for look in seen):
             yield f"{said} the status showed it trading"
-        elif last and all(STOP_ALERTS.isdisjoint(look.alerts) for look in seen):
+        elif last and not any(_names(record, look, strategy) for look in seen):
             yield f"{said} there was no alert for it"
+
+
+def _names(record: Record, look: Look, strategy: str) -> bool:
+    """Whether an alert about stopped trading names a strategy, its worker or a log that it needs."""
+    own = {strategy, MANY, f"lane {record.lanes.get(strategy, 0)}", *["gateway"] * record.fix}
+    own |= {f"worker {number}" for number in _workers(record, strategy)}
+    return any(name in STOP_ALERTS and about in own for name, about in zip(look.alerts, look.subjects))
 
 
 def _outages(record: Record) -> Iterator[tuple[str, float, float]]:

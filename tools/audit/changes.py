@@ -170,8 +170,10 @@ def answers_are_true(record: Record) -> Iterator[str]:
 
 
 def deploys_are_true(record: Record) -> Iterator[str]:
+    # The nodes run on after the lab's last look, and the evidence ends there.
+    last_look = max((seconds(row["time_ns"]) for row in record.health), default=math.inf)
     for name in sorted({c.option("--name") for c in record.commands if c.words[0] == "deploy"}):
-        codes = {command.code for command in _deploys(record, name)}
+        codes = {c.code or int(c.end > last_look) for c in _deploys(record, name)}
         if 0 in codes and name not in record.workers:
             yield f"the deployment of {name} was confirmed, but is not in the log"
         if codes == {2} and name in record.workers:

@@ -5,14 +5,25 @@ from __future__ import annotations
 from collections import Counter
 from collections.abc import Callable, Iterator
 
-from . import availability, books, changes, days, fates, firm, halts, inputs, limits, logins
-from . import manual, overload, reductions, safety, stream, sweep, timing, trail
+from . import amendments, availability, books, changes, days, fates, firm, halts, inputs, limits
+from . import logins, manual, overload, reductions, safety, stream, sweep, timing, trail
 from .faults import SITES
 from .operators import READS
 from .record import Record, seconds
 
+OWED_DURING = "intents owed during a fault"
+OWED_AFTER = "intents owed after the last fault"
+
+# The promises that only a host that gives the nodes their cores can keep.
+PROGRESS = ("P9", "F6", "failover", "resume")
 CHECKS: dict[str, tuple[Callable[[Record], Iterator[str]], ...]] = {
-    "P1": (safety.nothing_lost, fates.cancellations_are_reported),
+    "P1": (
+        safety.nothing_lost,
+        fates.cancellations_are_reported,
+        amendments.rejected_cancels_are_made_up_for,
+        amendments.only_stuck_replaces_are_rejected,
+        amendments.replaces_name_the_exact_total,
+    ),
     "P2": (safety.nothing_twice,),
     "P3": (safety.in_log_order,),
     "P4": (safety.same_hashes, safety.hashes_are_the_replays),
@@ -22,6 +33,7 @@ CHECKS: dict[str, tuple[Callable[[Record], Iterator[str]], ...]] = {
         timing.stops_in_time,
         timing.silent_once_succeeded,
         timing.one_site_in_a_split,
+        timing.sites_take_turns_in_a_split,
     ),
     "P6": (safety.recovers_first, safety.one_leader, safety.commits_last),
     "P7": (timing.nothing_stale, timing.nothing_stale_is_written, timing.nothing_late_is_accepted),
@@ -126,6 +138,7 @@ def hazards(record: Record) -> dict[str, int]:
     seats = {(strategy, worker) for (strategy, _), worker in record.holders.items()}
     pressed = Counter(kind for _, kind, part in firm.uses(record) if part > 0.8)
     known = list(inputs.tallies(record, inputs.TICK_BANDS)) if record.ticks else []
+    owed = [wait.known for wait in availability.owed(record)]
     return {
         **{f"orders near a group's {kind} limit": count for kind, count in pressed.items()},
         "commands confirmed": given.count(0),
@@ -165,9 +178,10 @@ def hazards(record: Record) -> dict[str, int]:
         "faults": len(record.faults),
         "faults at a FIX venue": len(record.faults) if record.fix else 0,
         "requests that a FIX venue took": len(record.taken()) if record.fix else 0,
-        "intents with a healthy way": sum(
-            wait.way <= availability.GOOD_TIME_S for wait in availability.waits(record)
-        ),
+        "cancels that the gateway had to make up for": len(amendments.stuck_cancels(record)),
+        "intents with a healthy way": len(owed),
+        OWED_DURING: sum(any(f.start <= time < f.over for f in record.faults) for time in owed),
+        OWED_AFTER: sum(all(f.over <= time for f in record.faults) for time in owed),
         "runs in which a process waited 100 ms for a core": int(
             any(seconds(row.get("waited_ns") or 0) >= 0.1 for row in record.health)
         ),

@@ -13,6 +13,7 @@ DISK_LOSSES = frozenset({"wipe", "rollback", "corrupt"})
 KILLS = DISK_LOSSES | {"kill", "reboot"}
 STOPS = KILLS | {"pause", "pause-at-send"}
 DISK_BLOCKS = frozenset({"disk-full", "disk-stall"})
+SLOWNESSES = frozenset({"delay", "hiccup", "slow-disk", "stutter"})
 HALTS = frozenset({"halt", "halt-and-cancel"})
 # These stop no node and silence no link.
 HARMLESS = HALTS | {"snapshot", "clock-jump", "vouch"}
@@ -129,6 +130,12 @@ class Phase:
         """Whether each site runs one of these log nodes, and none can talk with the other's."""
         north, south = ([f"{s}.{log}" for log in logs if self.runs(f"{s}.{log}")] for s in SITES)
         return bool(north and south) and not any(self.talk(a, b) for a in north for b in south)
+
+    def parts_the_sites(self, logs: Sequence[str]) -> bool:
+        """The same, or no link between the sites carries anything, whichever nodes run."""
+        north, south = ([f"{site}.{node}" for node in (*logs, "worker1")] for site in SITES)
+        links = Phase(self.start, self.end, tuple(f for f in self.faults if f.do not in STOPS))
+        return self.parts_all(logs) or not any(links.talk(a, b) for a in north for b in south)
 
     def is_split(self, log: str) -> bool:
         """Whether the log nodes have lost each other, and no other link or node is affected."""

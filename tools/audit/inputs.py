@@ -6,15 +6,15 @@ import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
-from itertools import pairwise
+from itertools import pairwise, product
 
 from . import changes, days
-from .availability import RECOVERY_S
-from .faults import SITES
-from .operators import CLOCK_ERROR_S
+from .faults import KILLS, SITES
+from .operators import CLOCK_ERROR_S, Command
 from .publishers import Attempt
 from .record import Record, Row, seconds
 from .recording import KINDS, Tick
+from .recovery import RECOVERY_S, restarts
 
 # As in Probe.java. A tally's price has a band and a digest, and its quantity is its count plus 1.
 MODULUS, FACTOR = 999_983, 31
@@ -119,6 +119,8 @@ def no_tick_is_lost(record: Record) -> Iterator[str]:
         counts[tick.symbol, 1000 * tick.time_us] = len(market[tick.symbol])
     digests = {symbol: Digests(map(as_number, ticks)) for symbol, ticks in market.items()}
     stretches: dict[tuple[str, str, int], tuple[int, int, int]] = {}
+    # Each command explains one late start in a symbol.
+    used: set[tuple[str, str]] = set()
     for tally in tallies(record, TICK_BANDS) if record.ticks else ():
         strategy, symbol = tally.intent["strategy"], tally.intent["symbol"]
         said = f"at {tally.time:.3f} s, {strategy}"
@@ -134,32 +136,61 @@ def no_tick_is_lost(record: Record) -> Iterator[str]:
         if end <= reached or began != start < reached:
             yield f"{said} had heard a tick of {symbol} twice"
         elif tally.band != band:
-            yield from [f"{said} had been told of lost ticks"] * (not may_lose(record, tally))
+            heard = seconds(open_ns + 1000 * market[symbol][reached - 1].time_us) if reached else 0
+            yield from [f"{said} had been told of lost ticks"] * (not may_lose(record, tally, heard))
         elif start != began:
             missed = seconds(open_ns + 1000 * market[symbol][start - 1].time_us)
-            if missed >= seconds(logged_ns) and not _may_begin(record, tally, missed):
-                yield f"{said} had missed the tick of {symbol} at {missed:.3f} s, untold"
+            if missed >= seconds(logged_ns):
+                late = {(c.author, symbol) for c in _additions(record, tally, missed, not reached)}
+                if late <= used:
+                    yield f"{said} had missed the tick of {symbol} at {missed:.3f} s, untold"
+                used.update(sorted(late - used)[:1])
 
 
-def may_lose(record: Record, tally: Tally) -> bool:
-    """A feed handler that lives keeps the session's ticks, and so does the exchange."""
-    earlier = [fault for fault in record.faults if fault.start < tally.time]
-    return record.itch and all(any(f.stops(record.gateway(s)) for f in earlier) for s in SITES)
+def may_lose(record: Record, tally: Tally, since: float = -math.inf) -> bool:
+    """Whether both feed handlers were out at once. One that lives keeps the session's ticks."""
+    outages = (
+        [
+            # One that was killed must fetch them again first.
+            (f.start, restarts(record)[f] + RECOVERY_S if f.do in KILLS else f.end)
+            for f in record.faults
+            if f.stops(record.gateway(site))
+        ]
+        for site in SITES
+    )
+    return record.itch and any(
+        max(north[0], south[0], since) < min(north[1], south[1], tally.time)
+        for north, south in product(*outages)
+    )
 
 
-def _may_begin(record: Record, tally: Tally, missed: float) -> bool:
-    """Whether a command that adds symbols may have taken effect only after a tick's time."""
-    delays = {"deploy": changes.START_LIMIT_S, "subscribe": CLOCK_ERROR_S, "apply": CLOCK_ERROR_S}
-    own = (c for c in record.commands if tally.intent["strategy"] in c.words and c.code != 2)
-    number = tally.intent["symbol"].removeprefix("S")
-    own = (c for c in own if c.words[0] != "subscribe" or c.option("--add") == number)
-    own = (command for command in own if command.start < tally.time + RECOVERY_S)
-    for command in (c for c in own if c.words[0] in delays):
-        # A new strategy starts only once it can send orders.
-        held = _outages(record, command.end, missed) if command.words[0] == "deploy" else 0
-        if command.code or missed < command.end + delays[command.words[0]] + held:
-            return True
-    return False
+def _additions(record: Record, tally: Tally, missed: float, first: bool) -> Iterator[Command]:
+    """The commands that add a symbol, and may have taken effect only after a tick's time."""
+    strategy, number = tally.intent["strategy"], tally.intent["symbol"].removeprefix("S")
+    own = (c for c in record.commands if strategy in c.words and c.code != 2)
+    for command in (command for command in own if command.start < tally.time + RECOVERY_S):
+        verb = command.words[0]
+        if verb == "deploy" and first:
+            granted = (int(epoch) for name, epoch in record.grants if name == strategy)
+            end = _passed(record, strategy, min(granted, default=0)) if command.code else command.end
+            # A new strategy starts only once it can send orders.
+            end += changes.START_LIMIT_S + _outages(record, end, missed)
+        elif verb == "apply" or (verb == "subscribe" and command.option("--add") == number):
+            logged = (c.position for c in record.changes if c.author == command.author)
+            end = _passed(record, strategy, max(logged, default=0)) if command.code else command.end
+            end += CLOCK_ERROR_S
+        else:
+            continue
+        if missed < end:
+            yield command
+
+
+def _passed(record: Record, strategy: str, position: int) -> float:
+    """The time of the first tick that is known to lie past a position. 0 stands for no entry."""
+    lane = record.lanes.get(strategy, 0)
+    later = (i for i in record.intents if int(i["position"]) > position and i["cause"] == "tick")
+    times = (seconds(i["cause_time_ns"]) for i in later if record.lanes.get(i["strategy"], 0) == lane)
+    return min(times, default=math.inf) if position else -math.inf
 
 
 def _outages(record: Record, start: float, end: float) -> float:

@@ -6,7 +6,7 @@ import math
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from .faults import ALLOWANCE_S, DISK_BLOCKS, SITES, Fault, Phase, phases
+from .faults import ALLOWANCE_S, DISK_BLOCKS, KILLS, SITES, Fault, Phase, merged, phases
 from .record import Record, Row, once, seconds
 
 Span = tuple[float, float]
@@ -38,8 +38,12 @@ def closures(record: Record) -> Iterator[Span]:
     for fault in record.faults if record.fix else ():
         # A login that had no site to go to is taken once a fault ends.
         for time in (time for time in (fault.start, fault.end) if time < math.inf):
-            if not _holders(record, time) or fault.hits("exchange"):
-                yield time, time + RECONNECTION_S
+            if not _holders(record, time):
+                yield time, _reopened(record, time, RECONNECTION_S)
+        if fault.stops("exchange") and fault.end < math.inf:
+            limit = RECONNECTION_S if fault.do in KILLS else TAKEOVER_S
+            kept = fault.do not in KILLS and _keeps_its_sockets(record, fault.end)
+            yield fault.start, fault.end + REPLAY_S if kept else _reopened(record, fault.end, limit)
     every = [trouble for trouble in troubles(record) if trouble.added == math.inf]
     for trouble in every:
         now = [t for t in every if t.start <= trouble.start < t.end]
@@ -48,7 +52,26 @@ def closures(record: Record) -> Iterator[Span]:
             yield trouble.start, min(ends)
 
 
-def troubles(record: Record) -> Iterator[Trouble]:
+def _keeps_its_sockets(record: Record, time: float) -> bool:
+    """A venue that wakes sees at once which sockets were closed meanwhile."""
+    return not any(time - ALLOWANCE_S < seconds(r["time_ns"]) < time + REPLAY_S for r in record.logins)
+
+
+def _reopened(record: Record, time: float, limit: float) -> float:
+    """When the reports behind each order login's next Logon were in, or a limit had passed."""
+    logons: dict[str, float] = {}
+    for row in (r for r in record.logins if r["event"] == "logon" and not r["login"].startswith("DATA")):  # fmt: skip
+        at = seconds(row["time_ns"])
+        logons[row["login"]] = min(logons.get(row["login"], math.inf), at if at > time else math.inf)
+    return min(time + limit, max(logons.values()) + REPLAY_S)
+
+
+@once
+def troubles(record: Record) -> list[Trouble]:
+    return list(_troubles(record))
+
+
+def _troubles(record: Record) -> Iterator[Trouble]:
     for fault in record.faults if record.fix else ():
         for login, site in _holders(record, fault.start).items():
             added = _added(record, fault, site)
@@ -73,7 +96,7 @@ def holdups(record: Record) -> dict[str, list[Span]]:
             else:
                 own.append((cause, min(answered, trouble.end)))
     closed = list(closures(record))
-    return {strategy: own + closed for strategy, own in spans.items()}
+    return {strategy: merged(own + closed) for strategy, own in spans.items()}
 
 
 def lost_logins_return(record: Record) -> Iterator[str]:

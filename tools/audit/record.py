@@ -26,6 +26,7 @@ T = TypeVar("T")
 
 TAKEN = ("accepted", "rejected")
 PRICE_UNIT = 10_000
+TIMEOUTS_PER_FAILOVER = 4
 _NEVER_NS = 2**63 - 1
 _CHANGE = re.compile(r"(\S+): change (\d+) \((\w+)\) by (\S+)(?: via \S+)? at position (\d+)\n")
 _HOLD = re.compile(
@@ -148,6 +149,11 @@ class Record:
     ticks: list[recording.Tick] = field(default_factory=list)
     itch: bool = False
     tickets: list[Ticket] = field(default_factory=list)
+    # At a FIX venue, the order of each cancel and replace, and the gateway's own cancels and trims.
+    roots: dict[str, str] = field(default_factory=dict)
+    gateways_own: list[Row] = field(default_factory=list)
+    # When each process stood still for its JVM.
+    pauses: list[Row] = field(default_factory=list)
     # What `once` has worked out, or None for a record that may yet change, as those of tests do.
     derived: dict[object, Any] | None = None
 
@@ -159,6 +165,19 @@ class Record:
             by_order.setdefault(write.order_id, []).append(write)
         return by_order
 
+    @property
+    def failover(self) -> float:
+        """How long one may take. Its fence waits its turn among the exchange's reports."""
+        return TIMEOUTS_PER_FAILOVER * self.failure_timeout + self.report_delay
+
+    def root(self, request: str) -> str:
+        """The order of any request. The gateway's own name it only on the wire."""
+        while request not in self.roots and (writes := self.written.get(request)):
+            if not writes[-1].former_id:
+                break
+            request = writes[-1].former_id
+        return self.roots.get(request, request)
+
     def login(self, order_id: str) -> str:
         return self.written[order_id][-1].login if order_id in self.written else ""
 
@@ -169,7 +188,7 @@ class Record:
         return [row for row in self.orders() if row["result"] in TAKEN]
 
     def rejected_unsent(self) -> set[str]:
-        """The changes to finished orders, which the FIX gateway answers by itself."""
+        """The changes that the FIX gateway answered by itself. `amendments` judges those."""
         changes = (i for i in self.intents if self.fix and i["kind"] != "new")
         rejected = {intent["order_id"] for intent in changes if intent["outcome"] == "rejected"}
         return rejected - {order["order_id"] for order in self.orders()}
@@ -251,14 +270,14 @@ def read(directory: Path, grace: float) -> Record:
     printed = "\n".join(log.read_text("utf-8", "replace") for log in directory.glob("logs/*.log"))
     changes = _CHANGE.findall(printed) if commands else []
     holds = _HOLD.findall(printed)
-    intents, fix = rows("intents"), run.get("fix", False)
+    exchange, intents, fix = rows("exchange"), rows("intents"), run.get("fix", False)
     answers = [Answer(**json.loads(line)) for line in _lines(directory / ANSWERS)]
     stream, market = directory / STREAMED, recording.file_of(directory)
     return Record(
         seconds(run["duration_ns"]),
         faults,
         {row["strategy"]: row["worker"] for row in rows("strategies")},
-        [row for row in rows("exchange") if row["event"] != "cancel-all"],
+        [row for row in exchange if row["event"] != "cancel-all"],
         intents,
         rows("hashes"),
         rows("positions"),
@@ -298,6 +317,9 @@ def read(directory: Path, grace: float) -> Record:
         recording.read(market) if market.exists() else [],
         any(answer.body.get("feeds") for answer in answers),
         [Ticket(**json.loads(line)) for line in _lines(directory / TICKETS)],
+        {row["order_id"]: row["root_order_id"] for row in rows("roots")} if fix else {},
+        [row for row in exchange if row["event"] == "cancel-all"],
+        _pauses(directory / "disturbances.csv") if fix else [],
         derived={},
     )
 
@@ -306,6 +328,10 @@ def _writes(directory: Path) -> list[wire.Write]:
     # The shaper is killed, so the last line may be cut short.
     *lines, _ = (directory / wire.TAP).read_bytes().decode("latin-1").split("\n")
     return list(wire.writes(lines, int((directory / OPENED).read_text(encoding="utf-8"))))
+
+
+def _pauses(path: Path) -> list[Row]:
+    return [r for r in _rows(path) if r["kind"] in ("collection", "safepoint")] if path.exists() else []  # fmt: skip
 
 
 def _lines(path: Path) -> list[str]:

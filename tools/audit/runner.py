@@ -16,13 +16,16 @@ from pathlib import Path
 from statistics import median
 
 from .. import shares
-from . import checker, inquiry, operated, operators, publishers, record, recording, trader, watcher
+from . import availability, checker, host, inquiry, operated, operators, publishers, record
+from . import recording, trader, watcher
 from .operators import TWINLANE
 from .scenario import Scenario
 
 RESULTS = "results.jsonl"
 LAB_TIMEOUT_S = 600
 LAB_MARKER = ".twinlane-lab"
+# The name of a failure of the lab in which only P9 broke.
+LAB_P9 = "the lab's P9"
 
 
 @dataclass
@@ -32,11 +35,23 @@ class Result:
     breaches: dict[str, str] = field(default_factory=dict)
     times: dict[str, float] = field(default_factory=dict)
     hazards: dict[str, int] = field(default_factory=dict)
+    # Why it shows nothing about progress: its own load on too few cores, or what the host took.
+    starved: str = ""
+    withheld: str = ""
+
+    def leave_progress_unjudged(self, withheld: str) -> None:
+        """Its other promises hold on any host."""
+        missed = [name for name in self.breaches if name in checker.PROGRESS or name == LAB_P9]
+        if withheld and (missed or self.starved):
+            texts = (f"{name}: {self.breaches.pop(name)}" for name in missed)
+            self.withheld = "\n       ".join([withheld, *texts])
 
     def lines(self) -> str:
         times = "".join(f"  {name} {time:.3f} s" for name, time in self.times.items())
         causes = "".join(f"\n       {name}: {text}" for name, text in self.breaches.items())
-        return f"{'FAIL' if self.breaches else 'pass'} {self.name}{times}{causes}"
+        if why := self.withheld or self.starved:
+            causes += f"\n       Progress is not judged, since {why}"
+        return f"{'FAIL' if self.breaches else 'safe' if why else 'pass'} {self.name}{times}{causes}"
 
 
 def judge(directory: Path, grace: float = 0) -> Result:
@@ -46,6 +61,7 @@ def judge(directory: Path, grace: float = 0) -> Result:
         result.breaches = checker.breaches(run)
         result.times = checker.times(run)
         result.hazards = checker.hazards(run)
+        result.starved = availability.starved_beyond(run, availability.MOST_STARVED)
     except (OSError, KeyError, ValueError) as error:
         result.breaches["record"] = f"missing or malformed: {error}"
     return result
@@ -115,7 +131,8 @@ def play(scenario: Scenario, out: Path, cluster: Path | None = None) -> dict[str
         broken = (f"{a[:2]}: {b.strip()}" for a, b in itertools.pairwise(said) if "BROKEN" in a)
         unsettled = (line for line in said if line.startswith(("FAIL:", "The cluster did not")))
         reasons = [*broken, *unsettled] or said[-1:]
-        failures["lab"] = f"exit code {code}: {' '.join(reasons)}"
+        only_p9 = code == 1 and bool(reasons) and all(r.startswith("P9: ") for r in reasons)
+        failures[LAB_P9 if only_p9 else "lab"] = f"exit code {code}: {' '.join(reasons)}"
     ended = (directory / "intents.csv").exists()
     if asks and ended and (problem := inquiry.inquire(directory, cluster)):
         failures["inquiry"] = problem
@@ -132,11 +149,14 @@ def _run(scenario: Scenario, out: Path, keep: bool) -> Result:
     directory = out / scenario.name
     if (directory / LAB_MARKER).exists():
         shutil.rmtree(directory)
-    failures = play(scenario, out)
+    failures, withheld = host.watched(lambda: play(scenario, out))
     result = judge(directory, scenario.grace)
     result.breaches |= failures
+    if result.hazards and (few := shortfalls([result], scenario.least)):
+        result.breaches.setdefault("P9", " ".join(few))
+    result.leave_progress_unjudged(withheld)
     result.kind = _kind(scenario)
-    if not (result.breaches or keep):
+    if not (result.breaches or result.withheld or result.starved or keep):
         shutil.rmtree(directory)
         for suffix in ("toml", "txt", "csv"):
             (out / f"{scenario.name}.{suffix}").unlink(missing_ok=True)
@@ -179,6 +199,12 @@ def shortfalls(results: Sequence[Result], least: Mapping[str, int]) -> list[str]
     return [f"Too few {name}: {counts[name]} of at least {least[name]}." for name in short]
 
 
+def self_starved(results: Sequence[Result]) -> list[str]:
+    """A product that burns CPU starves its own labs, and must not hide behind that."""
+    count = sum(bool(result.starved) and not result.withheld for result in results)
+    return [f"{count} runs starved on cores that nothing else used."] * (2 * count > len(results))
+
+
 def summary(results: Sequence[Result]) -> str:
     lines = ["", "| Fault | Runs | Stop | During | After |", "|---|---|---|---|---|"]
     by_kind: dict[str, list[Result]] = defaultdict(list)
@@ -191,8 +217,10 @@ def summary(results: Sequence[Result]) -> str:
     counts = (f"{n:,} {name}" for name, n in totals(results).items() if n)
     lines.append(f"In all: {'; '.join(counts)}.")
     failed = [result for result in results if result.breaches]
-    lines += [result.lines() for result in failed]
-    lines.append(f"{len(results) - len(failed)} of {len(results)} runs passed.")
+    unjudged = [r for r in results if (r.starved or r.withheld) and not r.breaches]
+    lines += [result.lines() for result in (*unjudged, *failed)]
+    passed = f"{len(results) - len(failed) - len(unjudged)} of {len(results)} runs passed"
+    lines.append(passed + (f", and {len(unjudged)} more were safe but not judged on progress." if unjudged else "."))  # fmt: skip
     return "\n".join(lines)
 
 

@@ -7,7 +7,7 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
-from . import days, firm, halts
+from . import days, halts
 from .faults import SITES, members, phases
 from .record import TAKEN, Record, Row, seconds
 
@@ -42,25 +42,9 @@ def nothing_lost(record: Record) -> Iterator[str]:
 
 
 def _has_its_amounts(record: Record, order: Row, intent: Row) -> bool:
-    """In FIX, a cancel has none. A replace names a total, so a fill on its way leaves less."""
-    excess = int(order["quantity"]) - int(intent["quantity"])
-    priced = order["price"] == intent["price"]
-    if record.fix and intent["kind"] != "new":
-        return intent["kind"] == "cancel" or (priced and (excess <= 0 or _is_trimmed(record, order, excess)))
-    return priced and excess == 0
-
-
-def _is_trimmed(record: Record, replace: Row, excess: int) -> bool:
-    """Whether a bust explains why a replace left more resting, and the excess was then taken off."""
-    own = next((change for change, _, asked in firm.requests(record) if asked is replace), None)
-    sign = 1 if replace["side"] == "buy" else -1
-    # The record names no order for a replace that the venue rejected.
-    keys = ("order_id",) if own else ("strategy", "symbol")
-    changes = [c for c in record.book if all(c[key] == (own or replace)[key] for key in keys)]
-    earlier = [change for change in changes if int(change["time_ns"]) <= int(replace["time_ns"])]
-    busted = sum(max(0, -sign * int(change["bought"])) for change in earlier)
-    later = (int(change["leaves"]) for change in changes[len(earlier) :])
-    return excess <= busted and (not own or any(n + excess <= int(own["leaves"]) for n in later))
+    """In FIX, a cancel has none. A replace names a total, which `amendments` judges."""
+    amounts = {"cancel": (), "replace": ("price",)} if record.fix else {}
+    return all(order[a] == intent[a] for a in amounts.get(intent["kind"], ("price", "quantity")))
 
 
 def cut_short(record: Record, intent: Row) -> bool:

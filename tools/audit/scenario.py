@@ -6,7 +6,7 @@ import json
 import math
 import random
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from typing import Any
 
 from .faults import Fault
@@ -42,6 +42,8 @@ class Scenario:
     cores: int = 8
     recording: Recording | None = None
     trades_by_hand: bool = False
+    # How often it must have exercised something, by the names of `checker.hazards`.
+    least: Mapping[str, int] = field(default_factory=dict)
 
     def names(self) -> list[str]:
         labels = (g.get("kind") or g["class"] for g in self.strategies for _ in range(g["count"]))

@@ -61,6 +61,7 @@ def guests(cluster: Table, ticks: int) -> Iterator[Scenario]:
             "alone": both,
             "wiped": [replace(fault, do="wipe") for fault in both],
             "then-isolated": [*both, Fault("isolate", site, 9, 14, keep=("exchange",))],
+            "of-a-lone-log": [replace(both[0], do="isolate"), both[1]],
             "then-halted": [*both, Fault("halt", other, 9, 18)],
         }.items():
             title = f"{GUEST}-{site}-{name}"
@@ -112,13 +113,28 @@ def storm(seed: int, cluster: Table, ticks: int, length: float = STORM_S) -> Sce
 
 
 def heavy_storm(seed: int, cluster: Table, ticks: int) -> Scenario:
-    """A long storm with many orders. It keeps the steps of the rate that the seed has drawn."""
-    story = storm(seed, cluster, ticks, HEAVY_STORM_S)
+    """A long storm with many orders."""
+    story = _with_orders(storm(seed, cluster, ticks, HEAVY_STORM_S), HEAVY_ORDERS_PER_SECOND)
+    return replace(story, name=f"heavy-storm-{seed}")
+
+
+def venue_storm(cluster: Table, ticks: int) -> Scenario:
+    """Under load, the venue dies, a socket is slow, and the venue freezes for a moment."""
+    faults = [
+        Fault("kill", "exchange", 4, 6),
+        Fault("delay", "south.log", 16, 19, "exchange", amount=0.2),
+        Fault("pause", "exchange", 22, 22.3),
+    ]
+    story = under_load("venue-storm", 1, 26, 1, faults, cluster, ticks).at_a_fix_venue()
+    return _with_orders(story, HEAVY_ORDERS_PER_SECOND // 2).with_surprises()
+
+
+def _with_orders(story: Scenario, per_second: int) -> Scenario:
+    """It keeps the steps of the rate that the seed has drawn."""
     market = story.tables["market"]
-    factor = HEAVY_ORDERS_PER_SECOND / mean(r["orders_per_second"] for r in market["rates"])
+    factor = per_second / mean(r["orders_per_second"] for r in market["rates"])
     rates = [r | {"orders_per_second": round(r["orders_per_second"] * factor)} for r in market["rates"]]  # fmt: skip
-    tables = {**story.tables, "market": {**market, "rates": rates}}
-    return replace(story, name=f"heavy-storm-{seed}", tables=tables)
+    return replace(story, tables={**story.tables, "market": {**market, "rates": rates}})
 
 
 def surge(seed: int, ticks: int) -> Scenario:

@@ -152,7 +152,7 @@ def figures(record: Record) -> dict[str, float]:
         return {}
     onset = min(fault.start for fault in record.faults)
     end = max(fault.end for fault in record.faults if fault.end < math.inf)
-    owed = [w for w in availability.waits(record) if w.way <= availability.GOOD_TIME_S]
+    owed = availability.owed(record)
     owed = [w for w in owed if w.intent["cause"] == "tick" and w.known > WARM_S]
     best = {strategy: availability.BestWay(record, strategy) for strategy in record.workers}
 

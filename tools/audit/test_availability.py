@@ -7,7 +7,7 @@ import unittest
 from . import availability, sweep, timing
 from .faults import Fault
 from .record import Record
-from .test_checker import SECOND, expire, find, sound
+from .test_checker import SECOND, expire, find, member, sound
 from .watcher import Look
 
 NORTH_DOWN = Fault("kill", "north", 2, 19)
@@ -43,6 +43,10 @@ class AvailabilityTest(unittest.TestCase):
             (Fault("kill", "north", 8.1, 9),),
             (NORTH_DOWN, delay("south", "witness", 0.15)),
             (Fault("kill", "south", 0.1, 0.5), Fault("kill", "north", 7.9, 9)),
+            (Fault("kill", "south", 1, 2), Fault("kill", "north", 7, 9)),
+            (Fault("kill", "exchange", 1, 5),),
+            (Fault("pause", "south", 3, 4), NORTH_DOWN),
+            (Fault("cut", "north", 1, 2, "south"), Fault("kill", "north", 7.9, 9)),
         ):
             self.assertTrue(missed(*faults), faults)
 
@@ -51,10 +55,18 @@ class AvailabilityTest(unittest.TestCase):
             (NORTH_DOWN, Fault("pause", "witness", 8.4, 9)),
             (NORTH_DOWN, delay("south", "witness", 0.3)),
             (Fault("slow-disk", "exchange", 2, 19, amount=0.2),),
-            (Fault("kill", "south", 1, 2), Fault("kill", "north", 7, 9)),
+            (Fault("kill", "south", 1, 4), Fault("kill", "north", 7, 9)),
+            (Fault("wipe", "south", 1, 2), Fault("pause", "witness", 2, 6), Fault("kill", "north", 7, 9)),
             (Fault("cut", "north", 1, 9, "south"), Fault("kill", "north", 7.9, 9)),
         ):
             self.assertFalse(missed(*faults), faults)
+
+    def test_only_a_process_that_was_killed_gets_time_to_start(self) -> None:
+        for do, grace, breach in (("kill", 8, False), ("kill", 0, True), ("pause", 8, True)):
+            record = sound(NORTH_DOWN, Fault(do, "witness", 3, 4))
+            record.grace, record.status = grace, [member(9, "witness/0", "follower")]
+            expire(record, "a", 12, 12)
+            self.assertEqual(breach, any(availability.healthy_way_is_used(record)))
 
     def test_a_story_of_a_sick_leader_may_cost_no_intent_at_all(self) -> None:
         split, stall = Fault("cut", "north", 2, 9, "south"), Fault("disk-stall", "north.log", 4, 5)
@@ -86,7 +98,7 @@ class AvailabilityTest(unittest.TestCase):
             (6.1, ["b"], [], "no alert"),
         ):
             record.looks = [Look(6.2, "south.desk", ["a", "b"], [])]
-            record.looks.append(Look(told_at, "south.desk", trading, alerts))
+            record.looks.append(Look(told_at, "south.desk", trading, alerts, subjects=["lane 0"]))
             record.looks.sort(key=lambda look: look.time)
             found = " ".join(availability.outages_are_told(record))
             self.assertEqual(bool(breach), bool(found), found)

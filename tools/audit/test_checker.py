@@ -185,6 +185,23 @@ class CheckerTest(unittest.TestCase):
         self.assert_broken(sound(SPLIT), "P5")
         self.assert_broken(sound(Fault("cut", "south", 2, 9, "north", one_way=True)), "P5")
 
+    def test_p5_other_faults_give_a_split_no_time_anew(self) -> None:
+        others = [Fault("pause", "witness", start, start + 1.5) for start in (4, 7)]
+        self.assertTrue(any(timing.sites_take_turns_in_a_split(sound(SPLIT, *others))))
+
+    def test_p5_trading_may_pass_on_in_a_split_if_the_first_site_stops(self) -> None:
+        for stops, breach in ((7.5, False), (8.5, True)):
+            record = sound(SPLIT, Fault("disk-stall", "north.log", 5.8, 9), south_from=stops)
+            expire(record, "b", 2, 5.5)
+            self.assertEqual(breach, any(timing.sites_take_turns_in_a_split(record)))
+
+    def test_p5_a_guest_must_have_heard_from_its_host(self) -> None:
+        record = sound(Fault("kill", "north.log", 2, 9))
+        self.assertFalse(any(timing.stops_in_time(record)))
+        expire(record, "a", 2.5, 9)
+        find(record.exchange, "a4")["time_ns"] = str(6 * SECOND)
+        self.assertTrue(any(timing.stops_in_time(record)))
+
     def test_p5_both_sites_trade_in_a_split_that_leaves_no_lane_whole(self) -> None:
         losses = Fault("kill", "south.log", 1, 9), Fault("kill", "north.log2", 1, 9)
         for faults, broken in ((losses, ()), ((*losses, SPLIT), ("P5",))):

@@ -62,29 +62,29 @@ class FixTest(unittest.TestCase):
         find(record.intents, "a5")["outcome"] = "rejected"
         self.assertIn("P1", broken(record))
         find(record.intents, "a5")["kind"] = "cancel"
+        record.roots = {"a5": "one that never rested"}
         self.assertEqual([], broken(record))
 
-    def test_only_a_bust_lets_a_replace_rest_more_and_only_until_it_is_trimmed(self) -> None:
-        for bought, left, promises in ((-4, 1, []), (-3, 1, ["P1"]), (-4, 2, ["P1"])):
-            record = at_a_fix_venue()
-            find(record.intents, "a5")["kind"] = "replace"
-            find(record.exchange, "a5").update(kind="replace", quantity="5")
-            record.book = [
-                find(record.exchange, at) | {"order_id": "a1", "bought": str(n), "leaves": str(rest)}
-                for at, n, rest in (("a1", 0, 1), ("a4", bought, 1), ("a5", 0, 5), ("a6", 0, left))
-            ]
-            self.assertEqual(promises, broken(record))
+    def test_a_new_order_has_its_quantity(self) -> None:
+        record = at_a_fix_venue()
+        find(record.exchange, "a5").update(quantity="0")
+        self.assertEqual(["P1"], broken(record))
 
-    def test_only_a_replace_may_rest_less_and_nothing_more(self) -> None:
-        for kind, quantity, promises in (
-            ("new", "0", ["P1"]),
-            ("replace", "0", []),
-            ("replace", "2", ["P1"]),
-        ):
-            record = at_a_fix_venue()
-            find(record.intents, "a5")["kind"] = kind
-            find(record.exchange, "a5").update(kind=kind, quantity=quantity)
-            self.assertEqual(promises, broken(record))
+    def test_a_write_has_only_the_clocks_error_and_the_writers_own_pause(self) -> None:
+        record = at_a_fix_venue()
+        self.assertEqual([], broken(record, a5=3.005))
+        self.assertEqual(["P7"], broken(record, a5=3.05))
+        pause = {"from_ns": str(int(2.99 * SECOND)), "to_ns": str(int(3.05 * SECOND))}
+        for process, promises in (("north.log", []), ("south.log", ["P7"])):
+            record.pauses = [pause | {"process": process}]
+            self.assertEqual(promises, broken(record, a5=3.05))
+
+    def test_a_fault_of_the_venue_excuses_a_second_after_its_logins_are_back(self) -> None:
+        for do, logon, breach in (("pause", 99, True), ("kill", 4, True), ("kill", 5, False)):
+            record = at_a_fix_venue(Fault(do, "exchange", 2.1, 2.4))
+            record.logins.append(event(logon, "logon", "1", "north"))
+            expire(record, "a", 5.5, 5.5)
+            self.assertEqual(["P9"] * breach, broken(record), (do, logon))
 
     def test_a_paused_venue_excuses_a_late_arrival_and_no_late_write(self) -> None:
         record = at_a_fix_venue(Fault("pause", "exchange", 2.1, 6))

@@ -13,7 +13,7 @@ from . import inputs, recording
 from .faults import SITES, Fault
 from .operators import Command
 from .publishers import Attempt
-from .record import Record, Row
+from .record import Change, Record, Row
 from .recording import Recording, Tick
 from .test_checker import SECOND
 
@@ -67,6 +67,25 @@ class TickTest(unittest.TestCase):
         for faults, first, late in ((outage, 2, False), (outage, 0.5, True), ([], 2, True)):
             orders = [{"event": "order", "time_ns": str(int(t * SECOND))} for t in (first, first + 1)]
             self.assertEqual(late, self.breaks(replace(record, faults=faults, exchange=orders)))
+
+    def test_an_unconfirmed_command_excuses_one_late_start_up_to_its_place_in_the_log(self) -> None:
+        late = [tick for tick in self.market if tick.time_us > 2_000_000]
+        for heard, position, breach in (
+            (late, 1900, False), (late, 1000, True), (late, 0, True), (late[:20] + late[30:], 3900, True),
+        ):  # fmt: skip
+            record = self.hears(heard)
+            record.intents += [tally(ms * 10**6, "S0", 0, []) for ms in range(0, 4000, 100)]
+            for intent in record.intents:
+                intent.update(cause="tick", position=str(int(intent["cause_time_ns"]) // 10**6))
+            record.commands = [Command("op", ["apply", "Probe-0"], 0, 1, 1, "")]
+            record.changes = {Change("Probe-0", 1, "REVISE", "op", position)} if position else set()
+            self.assertEqual(breach, self.breaks(record), position)
+
+    def test_handlers_that_never_paused_at_once_lose_no_tick(self) -> None:
+        record = replace(self.hears(self.market[:50], self.market[90:]), itch=True)
+        for north, south, breach in ((1, 1.2, False), (0.6, 1.2, True), (0, 0, True)):
+            faults = [Fault("pause", s, t, t + 0.5) for s, t in zip(SITES, (north, south))]
+            self.assertEqual(breach, self.breaks(replace(record, faults=faults)))
 
     def test_a_told_gap_needs_the_loss_of_both_feed_handlers(self) -> None:
         record = replace(self.hears(self.market[:50], self.market[90:]), itch=True)

@@ -11,6 +11,7 @@ from . import changes, days, firm, halts, logins, reductions
 from .faults import ALLOWANCE_S, KILLS, SITES, STOP_ERROR_S, STOP_LIMIT_S
 from .faults import Fault, Phase, merged, phases
 from .record import Record, Row, seconds
+from .recovery import restarts
 from .starvation import Starvation
 from .wire import Write
 
@@ -22,6 +23,10 @@ RESUME_LIMIT_S = 7.0
 ORDER_GAP_S = 1.0
 # Cancels and hedges arrive however late, so an older order does not show that a strategy trades.
 FRESH_S = 0.5
+# Slow commits lengthen a lease up to this.
+LONGEST_LEASE_S = 1.35
+# The gateway's clock follows the venue's timestamps, and the lab's is read over a socket.
+CLOCKS_ERROR_S = 0.01
 # How the names of the stories begin in which a worker must read from the other site's log node.
 GUEST = "guest"
 
@@ -34,13 +39,21 @@ def stop_times(record: Record) -> Iterator[tuple[str, float]]:
     by_sender: dict[tuple[str, str], list[Row]] = defaultdict(list)
     for order in record.orders():
         by_sender[record.sender(order), record.log(order)].append(order)
+    fences = (row for row in reversed(record.exchange) if row["event"] == "fence")
+    fenced = {(row["strategy"], row["epoch"]): seconds(row["time_ns"]) for row in fences}
     for (worker, log), orders in by_sender.items():
-        cut_off = (
-            p
-            for p in phases(record.faults)
-            if not p.has_majority(worker, log) and not p.may_be_guest(worker, log)
-        )
-        for start, end in merged([(p.start, p.end) for p in cut_off]):
+        lost = [p for p in phases(record.faults) if not p.has_majority(worker, log)]
+        spans = merged([(p.start, p.end) for p in lost if not p.may_be_guest(worker, log)])
+        for start, end in merged([(p.start, p.end) for p in lost]):
+            # Only the other site's log node can have told it of a later event, or a later grant.
+            news = (
+                seconds(o["time_ns"])
+                for o in orders
+                if max(seconds(o["cause_time_ns"]), fenced.get((o["strategy"], o["epoch"]), 0))
+                > start + ALLOWANCE_S
+            )
+            spans.append((start, min([end, *news])))
+        for start, end in sorted(set(spans)):
             # An order that arrived after the span may have been sent after it.
             during = (o for o in orders if start < seconds(o["time_ns"]) < end)
             yield worker, max([start, *(record.earliest_send(o) for o in during)]) - start
@@ -98,6 +111,38 @@ def one_site_in_a_split(record: Record) -> Iterator[str]:
             yield f"neither site traded in the split that began at {phase.start:.2f} s"
 
 
+def sites_take_turns_in_a_split(record: Record) -> Iterator[str]:
+    """Each start or end of another fault may pass trading on once. The first site must then stop."""
+    every = list(phases(record.faults))
+    lease = max(LONGEST_LEASE_S, record.failure_timeout) + ALLOWANCE_S
+    for start, end in merged([(p.start, p.end) for p in every if p.parts_the_sites(record.logs)]):
+        upsets = [phase.start for phase in every if start < phase.start < end]
+        trading, since, last = "", -math.inf, dict.fromkeys(SITES, -math.inf)
+        for time, site in _sends(record, start + STOP_LIMIT_S, end - ALLOWANCE_S):
+            if not trading:
+                # Trading may be passing on just now.
+                trading, since = site, time if upsets and upsets[0] < time else -math.inf
+            elif site != trading:
+                if upsets and upsets[0] < time and last[site] < time - ORDER_GAP_S:
+                    trading, since, upsets = site, time, upsets[1:]
+                elif time > since + lease and last[trading] > since + lease:
+                    yield f"both sites traded at {time:.2f} s, in the split from {start:.2f} s"
+                    break
+                elif time > since + lease:
+                    trading = site
+            last[site] = time
+
+
+def _sends(record: Record, start: float, end: float) -> list[tuple[float, str]]:
+    """When each site sent within a span, but for the orders that a fault can have held."""
+    sends = []
+    for order in (o for o in record.orders() if start < seconds(o["time_ns"]) < end):
+        sent = record.earliest_send(order)
+        if start < sent and (record.fix or sent > seconds(order["time_ns"]) - ALLOWANCE_S):
+            sends.append((sent, order["site"]))
+    return sorted(sends)
+
+
 def nothing_stale(record: Record) -> Iterator[str]:
     """A link or an exchange that waits for a core holds orders up, as a fault does."""
     starvation = Starvation(record)
@@ -114,12 +159,22 @@ def nothing_stale(record: Record) -> Iterator[str]:
 
 def nothing_stale_is_written(record: Record) -> Iterator[str]:
     """F5, also for what the venue never read. Nothing that befalls the venue is an excuse."""
+    starvation = Starvation(record)
     for intent in (intent for intent in record.intents if intent["max_age_ns"]):
         cause = seconds(intent["cause_time_ns"])
-        deadline = cause + seconds(intent["max_age_ns"]) + ALLOWANCE_S
+        deadline = cause + seconds(intent["max_age_ns"]) + CLOCKS_ERROR_S
         for write in record.written.get(intent["order_id"], ()):
             if write.earliest > deadline and not cause <= _begun(record, write) <= deadline:
-                yield f"{write.order_id} was written {write.earliest - cause:.3f} s after its cause"
+                # The writer can lose its core, or stop for its JVM, just after it has checked.
+                stood = starvation.of(write.node, deadline, write.earliest)
+                stood += _paused(record, write.node, deadline - CLOCKS_ERROR_S, write.earliest)
+                if write.earliest > deadline + min(stood, ALLOWANCE_S):
+                    yield f"{write.order_id} was written {write.earliest - cause:.3f} s after its cause"  # fmt: skip
+
+
+def _paused(record: Record, node: str, start: float, end: float) -> float:
+    spans = ((seconds(p["from_ns"]), seconds(p["to_ns"])) for p in record.pauses if p["process"] == node)  # fmt: skip
+    return sum(until - since for since, until in spans if since < end and start < until)
 
 
 def _begun(record: Record, write: Write) -> float:
@@ -186,25 +241,12 @@ def trades_again(record: Record) -> Iterator[str]:
     if last.faults or record.duration - max(last.start, 0) < RESUME_LIMIT_S - ORDER_GAP_S:
         return
     start = max(last.start, 0)
-    running = min(max(start, _last_restart(record)), start + record.grace)
+    running = max([start, *restarts(record).values()])
     limit = min(running + RESUME_LIMIT_S, record.duration)
     for strategy in _idle(record, start, limit):
         yield f"{strategy} did not trade again after the faults ended at {start:.2f} s"
     for strategy in _idle(record, record.duration - 2 * ORDER_GAP_S, record.duration):
         yield f"{strategy} was not trading at the close"
-
-
-def _last_restart(record: Record) -> float:
-    """When the last node that was killed first answered again."""
-    answers: dict[tuple[Fault, str], float] = {}
-    for fault in (f for f in record.faults if f.do in KILLS):
-        for row in record.status:
-            node, time = row["endpoint"].partition("/")[0], seconds(row["time_ns"])
-            if fault.hits(node) and time > fault.end:
-                answers.setdefault((fault, node), time)
-    silent = (r for r in record.health if (r["finding"], r["subject"]) == ("behind", "exchange"))
-    killed = any(f.do in KILLS and f.hits("exchange") for f in record.faults)
-    return max([0, *answers.values(), *(seconds(row["time_ns"]) for row in silent if killed)])
 
 
 def _idle(record: Record, start: float, end: float) -> list[str]:

@@ -69,9 +69,15 @@ def fills_add_up(record: Record) -> Iterator[str]:
     yield from (f"the exported fills of {key} are off by {n}" for key, n in held.items() if n)
 
 
+def _booked(fill: Row) -> str:
+    """A fill that came late is dated by its trade, and a poll goes by its booking."""
+    _, late, time = fill.get("venue_fields", "").rpartition("booked=")
+    return time if late else fill["time"]
+
+
 def polls_miss_nothing(record: Record) -> Iterator[str]:
     """An answer that names its end has exactly the fills up to there, and never ends earlier."""
-    fills = [(record.trail.seconds(fill["time"]), fill) for fill in record.trail.fills]
+    fills = [(record.trail.seconds(_booked(fill)), fill) for fill in record.trail.fills]
     for poll in (a for a in record.answers if a.route == POLLED and record.trail.exports):
         said = f"{poll.desk}'s fills at {poll.start:.2f} s"
         if not poll.body["until"]:

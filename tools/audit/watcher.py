@@ -13,7 +13,7 @@ import math
 import random
 import subprocess
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict, dataclass
 from pathlib import Path
@@ -46,6 +46,8 @@ class Look:
     trading: list[str]
     alerts: list[str]
     ready: bool = False
+    # What each alert is about.
+    subjects: Sequence[str] = ()
 
 
 @dataclass(frozen=True)
@@ -87,9 +89,11 @@ def watch(lab: subprocess.Popen[bytes], directory: Path, books: bool) -> None:
             asked = time.monotonic() - opened
             with contextlib.suppress(*SILENCE):
                 status = get(desk, "/api/status")
-                alerts = [alert["name"] for alert in get(desk, "/api/alerts")["alerts"]]
+                raised = get(desk, "/api/alerts")["alerts"]
+                alerts = [alert["name"] for alert in raised]
+                subjects = [alert["subject"] for alert in raised]
                 trading = [s["name"] for s in status["strategies"] if s["trading"]]
-                looks.append(Look(asked, desk, trading, alerts, status["ready"]))
+                looks.append(Look(asked, desk, trading, alerts, status["ready"], subjects))
             time.sleep(EVERY_S)
         return looks
 

@@ -21,6 +21,9 @@ class Write:
     node: str
     login: str
     order_id: str
+    # The request that a cancel or a replace refers to, and its OrderQty.
+    former_id: str = ""
+    total: str = ""
 
 
 def split(stream: str) -> tuple[list[dict[str, str]], str]:
@@ -38,4 +41,5 @@ def writes(lines: Iterable[str], open_ns: int) -> Iterator[Write]:
         messages, rests[node, port] = split(rests[node, port] + text)
         for fields in messages:
             order_id = fields["11"] if fields["35"] in REQUESTS else ""
-            yield Write(earliest, latest, node, fields["49"], order_id)
+            former_id, total = fields.get("41", ""), fields.get("38", "")
+            yield Write(earliest, latest, node, fields["49"], order_id, former_id, total)

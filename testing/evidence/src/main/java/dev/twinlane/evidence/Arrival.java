@@ -25,6 +25,7 @@ public record Arrival(
    * @param intent the saved intent with its order ID, if there is one
    * @param writer the node that wrote it: a worker, or the log node that held the FIX login
    * @param writerLane a lane whose majority that node needs
+   * @param notBeforeNs its cause or its epoch's fence, whichever came later
    * @param sentNs its arrival, less the time for which faults can have held it
    */
   public record OfOrder(
@@ -34,6 +35,7 @@ public record Arrival(
       Replayed.@Nullable Intent intent,
       String writer,
       int writerLane,
+      long notBeforeNs,
       long sentNs) {
     public boolean taken() {
       return Words.taken(at.result);

@@ -15,6 +15,9 @@ public final class Arrivals {
     default void onFence(Arrival fence) {}
 
     default void onOrder(Arrival.OfOrder order) {}
+
+    /** The gateway cancels or trims what rests by itself, with IDs that no intent has. */
+    default void onGatewaysOwn(Row request) {}
   }
 
   private static final List<String> EVENTS = List.of("fence", "order", "cancel-all");
@@ -44,8 +47,8 @@ public final class Arrivals {
   private void onRow(Row row) {
     String event = row.choice("event", EVENTS);
     if (event.equals("cancel-all")) {
-      // The gateway cancels or trims what rests by itself, with IDs that no intent has.
       row.choice("kind", List.of(Words.CANCEL, "replace"));
+      listeners.forEach(listener -> listener.onGatewaysOwn(row));
       return;
     }
     Replayed.Deployed strategy = log.strategy(row);
@@ -75,7 +78,7 @@ public final class Arrivals {
     int lane = run.fix() ? run.gatewayLane() : strategy.lane();
     long sentNs = at.timeNs() - holds.heldNs(writer, notBeforeNs, at.timeNs());
     Arrival.OfOrder order =
-        new Arrival.OfOrder(at, key, Replayed.id(row), intent, writer, lane, sentNs);
+        new Arrival.OfOrder(at, key, Replayed.id(row), intent, writer, lane, notBeforeNs, sentNs);
     taken += order.taken() ? 1 : 0;
     listeners.forEach(listener -> listener.onOrder(order));
   }

@@ -2,6 +2,7 @@ package dev.twinlane.evidence;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.twinlane.evidence.check.Amendments;
 import dev.twinlane.evidence.check.AtMostOnceCheck;
 import dev.twinlane.evidence.check.CatchUpCheck;
 import dev.twinlane.evidence.check.Check;
@@ -14,6 +15,7 @@ import dev.twinlane.evidence.check.NothingLostCheck;
 import dev.twinlane.evidence.check.OneSiteCheck;
 import dev.twinlane.evidence.check.PositionsCheck;
 import dev.twinlane.evidence.check.Promise;
+import dev.twinlane.evidence.check.Reactions;
 import dev.twinlane.evidence.check.SameStateCheck;
 import dev.twinlane.evidence.check.Takeovers;
 import dev.twinlane.evidence.check.Verdict;
@@ -75,10 +77,13 @@ final class Checker {
         run.failureTimeoutNs() == 0 ? Optional.empty() : Optional.of(new HealthLog(directory));
     FreshnessCheck freshness = new FreshnessCheck(run, log.days, health);
     HaltCheck halts = new HaltCheck(run.faults(), reach);
+    VenueOrders orders = new VenueOrders(directory, run, log);
+    Takeovers takeovers = new Takeovers(directory, run, reach, orders);
+    Amendments amendments = new Amendments(log, orders, new Reactions(run, health, takeovers));
     List<Check> checks =
         new ArrayList<>(
             List.of(
-                new NothingLostCheck(log, run.fix(), new Busts(directory, run)),
+                new NothingLostCheck(log, run.fix(), amendments),
                 run.fix() ? new NoRepeatCheck() : new AtMostOnceCheck(),
                 new LogOrderCheck(log),
                 sameState,
@@ -86,7 +91,6 @@ final class Checker {
                 new CatchUpCheck(directory, run, log, replayHashes, sameState),
                 freshness,
                 new PositionsCheck(directory, log, reach)));
-    List<Span> takeovers = Takeovers.of(directory, run, reach);
     Optional<KeepsTradingCheck> keepsTrading =
         health.map(looks -> new KeepsTradingCheck(run, log, looks, takeovers));
     keepsTrading.ifPresent(checks::add);
@@ -97,7 +101,7 @@ final class Checker {
     List<Arrivals.Listener> listeners = new ArrayList<>(checks);
     Waits waits = new Waits(log);
     Emitters emitters = new Emitters();
-    listeners.addAll(List.of(measured, waits, emitters));
+    listeners.addAll(List.of(takeovers, measured, waits, emitters));
     new Arrivals(run, log, listeners).read(directory);
 
     WaitFigures waitFigures = new WaitFigures(run, log, waits);

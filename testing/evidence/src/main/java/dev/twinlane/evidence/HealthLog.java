@@ -33,7 +33,12 @@ public final class HealthLog {
     /** The subject is a strategy that needs more than a core at each of its workers. */
     SLOW_CODE,
     /** The subject is a process that the lab's machine kept waiting for a core. */
-    STARVED
+    STARVED,
+    /**
+     * The subject is a strategy that the status shows as trading, or that no alert of a stop
+     * covers. It comes only in a look that has such an alert.
+     */
+    UNTOLD
   }
 
   /** The process that carries every link. */
@@ -48,7 +53,7 @@ public final class HealthLog {
   private static final long NEAR_NS = 2_000_000_000;
 
   /** The alerts that say that some strategy's orders do not go out. */
-  private static final Set<String> STOP_ALERTS =
+  public static final Set<String> STOP_ALERTS =
       Set.of(
           "StrategyNotTrading",
           "StrategyNotStarted",
@@ -113,11 +118,12 @@ public final class HealthLog {
   }
 
   /** Returns whether one look within a span found a strategy not trading, and an alert for that. */
-  public boolean toldOfOutage(Span span) {
+  public boolean toldOfOutage(Replayed.Deployed strategy, Span span) {
     return within(span)
         .anyMatch(
             look ->
                 look.containsKey(Finding.NOT_TRADING)
+                    && !look.getOrDefault(Finding.UNTOLD, Set.of()).contains(strategy.name())
                     && !Collections.disjoint(
                         look.getOrDefault(Finding.ALERT, Set.of()), STOP_ALERTS));
   }

@@ -5,6 +5,7 @@ import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -71,6 +72,11 @@ public final class MajorityReach {
             .toList());
   }
 
+  /** Likewise, with the times in which a worker could have read from the other site's log node. */
+  public List<Span> spansWithoutItsLog(String node, int lane) {
+    return Span.union(steadySpans().filter(span -> cutOff(node, lane, span.fromNs())).toList());
+  }
+
   /** Returns whether a worker reaches the other site's log node, whose majority misses its own. */
   private boolean mayBeGuest(String node, int lane, long timeNs) {
     if (Names.workerOf(node) == 0) {
@@ -93,6 +99,24 @@ public final class MajorityReach {
             span ->
                 IntStream.range(0, logNodes.lanes()).anyMatch(lane -> apart(lane, span.fromNs())))
         .toList();
+  }
+
+  /**
+   * Returns the spans, with no change of faults within them, in which the sites were apart in all
+   * lanes, or no link between them carried anything.
+   */
+  public List<Span> wholeSplitSpans() {
+    return steadySpans()
+        .filter(span -> sitesApart(span.fromNs()) || severed(span.fromNs()))
+        .toList();
+  }
+
+  private boolean severed(long timeNs) {
+    Function<Site, Stream<String>> nodes =
+        site -> Stream.concat(logNodesAt(site), Stream.of(Names.worker(site, 1)));
+    return nodes
+        .apply(Site.NORTH)
+        .allMatch(north -> nodes.apply(Site.SOUTH).allMatch(n -> silenced(north, n, timeNs)));
   }
 
   /** Returns the first time from {@code fromNs} on at which no fault impairs a node or a link. */
@@ -182,10 +206,12 @@ public final class MajorityReach {
 
   // A lease needs a request and its answer, so silence either way parts two nodes.
   private boolean talk(String a, String b, long timeNs) {
-    return runs(a, timeNs)
-        && runs(b, timeNs)
-        && faults.stream()
-            .noneMatch(f -> f.activeAt(timeNs) && (f.silences(a, b) || f.silences(b, a)));
+    return runs(a, timeNs) && runs(b, timeNs) && !silenced(a, b, timeNs);
+  }
+
+  private boolean silenced(String a, String b, long timeNs) {
+    return faults.stream()
+        .anyMatch(f -> f.activeAt(timeNs) && (f.silences(a, b) || f.silences(b, a)));
   }
 
   private boolean runs(String node, long timeNs) {

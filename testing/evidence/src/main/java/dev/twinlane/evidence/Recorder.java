@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** Turns a finished run into evidence files. */
 final class Recorder {
@@ -85,12 +86,20 @@ final class Recorder {
   }
 
   private void writeHashes(ReplayTables names) throws IOException {
+    // The nodes run on after their last statuses, so a strategy may be deployed past the log's end.
+    long end = run.lanes().stream().mapToLong(Run.LaneLog::commitPosition).min().orElse(0);
+    Set<Integer> deployed =
+        names.deployments().stream().map(Deployment::strategy).collect(Collectors.toSet());
     try (TableWriter table = Table.HASHES.writerIn(directory)) {
       for (Site site : Site.values()) {
         HashLog.read(
             run.hashLogs(),
             site,
-            row -> table.row(names.name(row.strategy()), site.label(), row.position(), row.hash()));
+            row -> {
+              if (deployed.contains(row.strategy()) || row.position() <= end) {
+                table.row(names.name(row.strategy()), site.label(), row.position(), row.hash());
+              }
+            });
       }
     }
   }

@@ -15,6 +15,7 @@ public enum Table {
       "intents.csv",
       "strategy,order_id,position,ordinal,kind,symbol,side,quantity,price,cause,cause_time_ns,"
           + "max_age_ns,outcome"),
+  ROOTS("roots.csv", "order_id,root_order_id"),
   BOOK("book.csv", "time_ns,strategy,order_id,symbol,bought,leaves"),
   LOGINS("logins.csv", "time_ns,event,login,site"),
   HASHES("hashes.csv", "strategy,site,position,hash"),

@@ -28,7 +28,7 @@ class BadEvidenceTest {
   @EnumSource(
       value = Table.class,
       mode = EnumSource.Mode.EXCLUDE,
-      names = {"RATIONS", "GRANT_REASONS"})
+      names = {"RATIONS", "GRANT_REASONS", "ROOTS"})
   void aMissingOrEmptyFileFails(Table table) throws IOException {
     Sample halted = new Sample().fault("kill", "witness", 9000, 9500);
     halted.failureTimeoutMs = 40;

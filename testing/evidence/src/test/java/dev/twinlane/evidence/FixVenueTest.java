@@ -11,6 +11,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The record of a venue that has no epochs and takes a repeat. North holds the login. */
 class FixVenueTest {
@@ -66,24 +68,71 @@ class FixVenueTest {
     assertThat(broken()).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"900, ''", "2000, ''", "2200, P1", "19000, P1"})
+  void aCancelThatTheGatewayRejectsMustEndItsOrderWithinASecond(long endedMs, String broken)
+      throws IOException {
+    change("cancel", 1000, Sample.NEVER, "rejected");
+    s.trade("maker", 0, "north", 1100, 1102);
+    state(endedMs, 0, 0);
+
+    assertThat(String.join(" ", broken())).isEqualTo(broken);
+  }
+
   @Test
-  void aReplaceMayRestLessAndMoreOnlyByWhatWasBusted() throws IOException {
-    s.edit(Table.EXCHANGE, ",buy,100,", ",buy,60,");
+  void aCancelThatTheVenueRefusesMustComeAgain() throws IOException {
+    change("cancel", 1000, Sample.NEVER, "rejected");
+    s.trade("maker", 0, "north", 1100, 1102);
+    state(3000, 0, 0);
+    String refused = ",cancel-all,maker,0,north,X1,,,cancel,AAPL,buy,0,0,,,rejected";
+    s.add(Table.EXCHANGE, 1200 * MS + refused);
     assertThat(broken()).containsExactly("P1");
 
-    s.edit(Table.INTENTS, ",new,", ",replace,").edit(Table.EXCHANGE, ",new,", ",replace,");
+    s.add(Table.EXCHANGE, 1700 * MS + refused);
     assertThat(broken()).isEmpty();
+  }
 
-    s.edit(Table.EXCHANGE, ",buy,60,", ",buy,101,");
-    assertThat(broken()).containsExactly("P1");
+  @ParameterizedTest
+  @CsvSource({"500, 1200, ''", "500, 1010, P1", "-1, 1200, P1"})
+  void onlyAReplaceThatHeldUpOthersMayBeRejectedWhileItsOrderRests(
+      long maxAgeMs, long nextMs, String broken) throws IOException {
+    change("replace", 1000, maxAgeMs, "rejected");
+    s.trade("maker", 0, "north", 1001, nextMs);
 
-    for (String strategy : List.of("maker", "twap")) {
-      s.add(Table.BOOK, "0,%1$s,of-%1$s,AAPL,5,0".formatted(strategy));
-      s.add(Table.BOOK, "1,%1$s,of-%1$s,AAPL,-1,0".formatted(strategy));
-    }
-    assertThat(broken()).isEmpty();
+    assertThat(String.join(" ", broken())).isEqualTo(broken);
+  }
 
-    s.edit(Table.EXCHANGE, ",buy,101,", ",buy,102,");
+  @ParameterizedTest
+  @CsvSource({"4990, 100, ''", "4990, 60, ''", "4990, 61, P1", "4990, 101, P1", "3000, 60, P1"})
+  void aReplaceRestsLessByJustTheFillsOnItsWay(long filledMs, long rests, String broken)
+      throws IOException {
+    state(filledMs, 40, 60);
+    replace(5000, rests);
+
+    assertThat(String.join(" ", broken())).isEqualTo(broken);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5100, 0, 100, ''", "5100, 0, 101, P1", "6100, 0, 100, P1", "5100, 40, 100, P1"})
+  void whatABustAddsToAReplaceMustBeTrimmedWithinASecond(
+      long atMs, long bought, long leaves, String broken) throws IOException {
+    state(1000, 40, 60);
+    state(4990, -40, 60);
+    replace(5000, 140);
+    state(atMs, bought, leaves);
+
+    assertThat(String.join(" ", broken())).isEqualTo(broken);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ID0, 2000", "other, 4990"})
+  void anOldBustOrThatOfAnotherOrderExplainsNoExcess(String order, long bustedMs)
+      throws IOException {
+    s.add(Table.BOOK, "%d,maker,%s,AAPL,40,60".formatted(1000 * MS, order));
+    s.add(Table.BOOK, "%d,maker,%s,AAPL,-40,60".formatted(bustedMs * MS, order));
+    replace(5000, 140);
+    state(5100, 0, 100);
+
     assertThat(broken()).containsExactly("P1");
   }
 
@@ -136,6 +185,62 @@ class FixVenueTest {
 
     s.save(6100, "cancelled-unsent");
     assertThat(broken()).containsExactly("P9");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2900, ''", "3100, P9"})
+  void intentsMayExpireOnlyUntilASecondAfterTheLogon(long causeMs, String broken)
+      throws IOException {
+    s.failureTimeoutMs = 40;
+    s.fault("kill", "north", 1000, 9000).add(Table.LOGINS, 2000 * MS + ",logon,main,south");
+    s.save(causeMs, "cancelled-unsent");
+
+    assertThat(String.join(" ", broken())).isEqualTo(broken);
+  }
+
+  @Test
+  void aStrategyOnASoundLoginWaitsForNoTakeover() throws IOException {
+    s.failureTimeoutMs = 40;
+    s.add(Table.LOGINS, "1,logon,other,south").fault("kill", "south", 3000, 9000);
+    s.save(4000, "cancelled-unsent");
+    assertThat(broken()).containsExactly("P9");
+
+    s.trade("maker", 0, "south", 2990, 2992);
+    assertThat(broken()).isEmpty();
+  }
+
+  @Test
+  void neitherASmallDelayNorAShortPauseOfTheVenueExcusesALongStall() throws IOException {
+    s.failureTimeoutMs = 40;
+    s.delay("north.log", "exchange", 20, 1000, 9000).save(3000, "cancelled-unsent");
+    assertThat(broken()).containsExactly("P9");
+
+    s.fault("pause", "exchange", 1000, 1300);
+    assertThat(broken()).containsExactly("P9");
+
+    s.fault("kill", "exchange", 1400, 1500);
+    assertThat(broken()).isEmpty();
+  }
+
+  /** Saves a change of the order that rests from the start, with 100 shares. */
+  private Sample.Saved change(String kind, long causeMs, long maxAgeMs, String outcome) {
+    Sample.Saved saved = s.save("maker", "tick", causeMs, maxAgeMs, outcome);
+    String cells = saved.cells().replace(",new,", "," + kind + ",");
+    s.edit(Table.INTENTS, saved.cells(), cells);
+    s.add(Table.ROOTS, cells.substring(0, cells.indexOf(',')) + ",ID0");
+    return new Sample.Saved("maker", cells);
+  }
+
+  /** Has the venue accept a replace that asked for 100 shares to rest. */
+  private void replace(long atMs, long rests) {
+    String cells = change("replace", atMs - 2, 500, "accepted").cells();
+    Sample.Saved sent = new Sample.Saved("maker", cells.replace(",100,", "," + rests + ","));
+    s.send(sent, 0, "north", atMs, "accepted");
+    state(atMs, 0, rests);
+  }
+
+  private void state(long atMs, long bought, long leaves) {
+    s.add(Table.BOOK, "%d,maker,ID0,AAPL,%d,%d".formatted(atMs * MS, bought, leaves));
   }
 
   private List<String> broken() throws IOException {

@@ -54,6 +54,12 @@ class KeepsTradingTest {
             "a site that has caught up",
             s -> s.fault("kill", "south", 1000, 2000).fault("kill", "north", 7000, 9000)),
         named(
+            "a site that says for too long that it is behind",
+            s ->
+                s.fault("pause", "south", 1000, 2000)
+                    .found("behind", "south.worker1", 1000, 9000)
+                    .fault("kill", "north", 7000, 9000)),
+        named(
             "a long timeout, long after the fault",
             s -> s.fault("kill", "north", 4000, 9000).failureTimeoutMs = 500));
   }
@@ -187,8 +193,10 @@ class KeepsTradingTest {
     s.found("not-trading", "", 4200, 9000).found("alert", "LaneWithoutLeader", 6200, 9000);
     s.found("alert", "PartSlow", 4200, 9000).starved("exchange", 200, 4200, 9000);
     assertThat(broken()).contains("by 6.00 s");
-    s.found("alert", "LaneWithoutLeader", 6000, 6200);
+    s.found("alert", "LaneWithoutLeader", 6000, 6200).found("untold", "twap", 6000, 9000);
     assertThat(s.judge(directory).passed()).isTrue();
+    s.found("untold", "maker", 6000, 6200);
+    assertThat(broken()).contains("by 6.00 s");
   }
 
   @Test

@@ -117,6 +117,30 @@ class TimeBreachTest {
                     .north(4500, 4502)
                     .south(8000, 8002)),
         new Plant(
+            "both trade in a split in which other faults come and go",
+            "P5",
+            "into a split",
+            s -> {
+              s.cut("north", "south", false, 1000, 12_000);
+              s.fault("pause", "north.worker2", 3000, 5000)
+                  .fault("pause", "north.worker2", 7000, 9500);
+              for (long atMs = 1000; atMs < 12_000; atMs += 500) {
+                s.north(atMs, atMs + 2).south(atMs, atMs + 4);
+              }
+            }),
+        new Plant(
+            "a worker that could be a guest sends on a lapsed lease",
+            "P5",
+            "lost the majority",
+            s ->
+                s.fault("kill", "north.log", 1000, 9000)
+                    .send(
+                        s.save("maker", "report", 900, NEVER, "accepted"),
+                        10,
+                        "north",
+                        4200,
+                        "accepted")),
+        new Plant(
             "one epoch at both sites",
             "P5",
             "did not grant to that site",

@@ -1,6 +1,7 @@
 package dev.twinlane.lab;
 
 import dev.twinlane.admin.client.Operator;
+import dev.twinlane.admin.client.Survey;
 import dev.twinlane.evidence.Conditions;
 import dev.twinlane.evidence.Fault;
 import dev.twinlane.evidence.Run;
@@ -34,7 +35,15 @@ record Collector(
 
   /** Lets the cluster settle, and asks the nodes for their last states. */
   Ending settle(Monitor monitor) throws IOException, InterruptedException {
-    NavigableMap<Integer, Settling.Placed> placed = placed();
+    NavigableMap<Integer, Settling.Placed> placed = placed(operator.survey(PATIENCE));
+    Ending ending = settle(monitor, placed);
+    // A deployment that ended meanwhile is in the log, so its replicas are evidence too.
+    boolean grown = !placed.keySet().containsAll(placed(ending.last.survey()).keySet());
+    return grown && ending.unsettled.isEmpty() ? settle(monitor) : ending;
+  }
+
+  private Ending settle(Monitor monitor, NavigableMap<Integer, Settling.Placed> placed)
+      throws IOException, InterruptedException {
     Settling settling =
         new Settling(operator.config().topology(), List.copyOf(placed.values()), faults);
     String unsettled = monitor.settle(settling);
@@ -47,11 +56,10 @@ record Collector(
   }
 
   /** Returns the scenario's strategies by number, and those that an operator has added. */
-  private NavigableMap<Integer, Settling.Placed> placed() {
+  private NavigableMap<Integer, Settling.Placed> placed(Survey survey) {
     NavigableMap<Integer, Settling.Placed> placed = new TreeMap<>();
     workload.deployments().forEach(d -> placed.put(d.strategy(), Settling.Placed.of(d)));
-    operator
-        .survey(PATIENCE)
+    survey
         .lanes()
         .forEach(
             (endpoint, lane) -> {

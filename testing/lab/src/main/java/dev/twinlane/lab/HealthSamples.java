@@ -1,7 +1,9 @@
 package dev.twinlane.lab;
 
 import dev.twinlane.admin.client.Survey;
+import dev.twinlane.admin.health.Alert;
 import dev.twinlane.admin.health.Health;
+import dev.twinlane.evidence.HealthLog;
 import dev.twinlane.evidence.HealthLog.Finding;
 import dev.twinlane.evidence.Table;
 import dev.twinlane.io.Names;
@@ -14,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -44,6 +47,7 @@ final class HealthSamples implements Closeable {
         health.ready() ? Finding.READY : trading ? Finding.TRADING : Finding.NOT_TRADING;
     add(timeNs, state, Stream.of(""));
     add(timeNs, Finding.ALERT, health.alerts().stream().map(alert -> alert.name().label()));
+    add(timeNs, Finding.UNTOLD, untold(health));
     add(timeNs, Finding.BEHIND, behind(survey).map(Names::nodeOf));
     add(
         timeNs,
@@ -63,6 +67,24 @@ final class HealthSamples implements Closeable {
 
   private void add(long timeNs, Finding finding, Stream<String> subjects) {
     subjects.distinct().forEach(subject -> table.row(timeNs, Spelling.of(finding), subject, ""));
+  }
+
+  /** One strategy's alert must not pass for another's. */
+  private static Stream<String> untold(Health health) {
+    Set<String> named =
+        health.alerts().stream()
+            .filter(alert -> HealthLog.STOP_ALERTS.contains(alert.name().label()))
+            .flatMap(
+                alert -> Stream.concat(Stream.of(alert.subject()), alert.strategies().stream()))
+            .collect(Collectors.toSet());
+    return health.strategies().stream()
+        .filter(strategy -> !named.isEmpty())
+        .filter(
+            strategy ->
+                strategy.trading()
+                    || Stream.of(strategy.name(), "lane " + strategy.lane(), "gateway", Alert.MANY)
+                        .noneMatch(named::contains))
+        .map(Health.StrategyHealth::name);
   }
 
   private static Stream<String> behind(Survey survey) {

@@ -45,7 +45,7 @@ public final class KeepsTradingCheck extends Check {
   private final Conditions run;
   private final Replayed log;
   private final HealthLog health;
-  private final List<Span> takeovers;
+  private final Takeovers takeovers;
   private final long failoverNs;
   private final long[] takenNs;
   private final NavigableSet<Long> changesNs = new TreeSet<>();
@@ -59,17 +59,19 @@ public final class KeepsTradingCheck extends Check {
   private long expiredWithNoWay;
   private long expiredExcused;
 
-  public KeepsTradingCheck(Conditions run, Replayed log, HealthLog health, List<Span> takeovers) {
+  public KeepsTradingCheck(Conditions run, Replayed log, HealthLog health, Takeovers takeovers) {
     super(Promise.P9);
     this.run = run;
     this.log = log;
     this.health = health;
     this.takeovers = takeovers;
-    failoverNs = TIMEOUTS_PER_FAILOVER * run.failureTimeoutNs() + run.reportDelayNs();
+    failoverNs = failoverNs(run);
     takenNs = new long[log.intents.size()];
     Arrays.fill(takenNs, Fault.NEVER);
     run.faults().forEach(fault -> changesNs.addAll(List.of(fault.startNs(), fault.endNs())));
     Map<Place, List<WayToOrder>> ways = new HashMap<>();
+    long stateBytes = log.strategies.stream().mapToLong(Replayed.Deployed::stateBytes).sum();
+    Recovery recovery = new Recovery(health, stateBytes);
     Stranding stranding = new Stranding(run, log);
     waysByStrategy =
         log.strategies.stream()
@@ -77,8 +79,13 @@ public final class KeepsTradingCheck extends Check {
             .map(
                 place ->
                     ways.computeIfAbsent(
-                        place, s -> WayToOrder.of(run, health, stranding, s.lane, s.workers)))
+                        place, s -> WayToOrder.of(run, recovery, stranding, s.lane, s.workers)))
             .toList();
+  }
+
+  /** Returns how long one may take. Its fence waits its turn among the exchange's reports. */
+  static long failoverNs(Conditions run) {
+    return TIMEOUTS_PER_FAILOVER * run.failureTimeoutNs() + run.reportDelayNs();
   }
 
   @Override
@@ -196,7 +203,7 @@ public final class KeepsTradingCheck extends Check {
    */
   private Stream<WayToOrder> healthyWays(Replayed.Intent intent) {
     Span life = life(intent);
-    if (takeovers.stream().anyMatch(life::overlaps)) {
+    if (takeovers.hold(intent.strategy(), life)) {
       return Stream.empty();
     }
     long leftNs = leftNs(intent, false);
@@ -284,7 +291,7 @@ public final class KeepsTradingCheck extends Check {
     }
     outages++;
     Span due = new Span(outage.fromNs(), dueNs + 1);
-    if (!health.toldOfOutage(due)) {
+    if (!health.toldOfOutage(strategy, due)) {
       untold++;
       breach(
           Table.HEALTH.file,

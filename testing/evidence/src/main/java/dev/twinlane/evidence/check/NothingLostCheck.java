@@ -1,8 +1,8 @@
 package dev.twinlane.evidence.check;
 
 import dev.twinlane.evidence.Arrival;
-import dev.twinlane.evidence.Busts;
 import dev.twinlane.evidence.Replayed;
+import dev.twinlane.evidence.Row;
 import dev.twinlane.evidence.Table;
 import dev.twinlane.evidence.Words;
 import dev.twinlane.output.Spelling;
@@ -16,16 +16,16 @@ import java.util.TreeMap;
 public final class NothingLostCheck extends Check {
   private final Replayed log;
   private final boolean fix;
-  private final Busts busts;
+  private final Amendments amendments;
   private final BitSet taken = new BitSet();
 
   /** By strategy and index, how long each cancelled intent with no age limit had to last. */
   private final Map<Integer, TreeMap<Integer, Long>> lasting = new HashMap<>();
 
-  public NothingLostCheck(Replayed log, boolean fix, Busts busts) {
+  public NothingLostCheck(Replayed log, boolean fix, Amendments amendments) {
     super(Promise.P1);
     this.fix = fix;
-    this.busts = busts;
+    this.amendments = amendments;
     this.log = log;
     for (Replayed.Intent intent : log.intents) {
       if (intent.maxAgeNs() == Order.NEVER_EXPIRES
@@ -65,24 +65,27 @@ public final class NothingLostCheck extends Check {
     if (order.taken()) {
       taken.set(intent.index());
       checkPassedOver(at, intent);
+      if (fix) {
+        amendments.onTaken(order, intent);
+      }
     }
   }
 
-  /**
-   * In FIX, a cancel has neither. A replace names a total, so a fill on its way leaves less, and a
-   * bust more.
-   */
+  @Override
+  public void onGatewaysOwn(Row request) {
+    amendments.onRequest(request);
+  }
+
+  /** In FIX, a cancel has neither. A replace names a total, which {@link Amendments} judges. */
   private boolean hasItsQuantityAndPrice(Arrival at, Replayed.Intent intent) {
-    long excess = at.row().number("quantity") - intent.quantity();
     boolean priced = at.row().number("price") == intent.price();
     if (fix && !intent.kind().equals(Words.NEW)) {
-      return intent.kind().equals(Words.CANCEL)
-          || (priced && (excess <= 0 || busts.explain(at, excess)));
+      return priced || intent.kind().equals(Words.CANCEL);
     }
-    return priced && excess == 0;
+    return priced && at.row().number("quantity") == intent.quantity();
   }
 
-  /** The gateway itself rejects a change to an order that is finished. */
+  /** The gateway itself rejects some changes, which {@link Amendments} judges. */
   private boolean mayBeRejectedUnsent(Replayed.Intent intent) {
     return fix && intent.outcome().equals(Words.REJECTED) && !intent.kind().equals(Words.NEW);
   }
@@ -118,6 +121,7 @@ public final class NothingLostCheck extends Check {
                 : "is logged as " + intent.outcome() + ", but the exchange never took it");
       }
     }
+    long unjudged = fix ? amendments.judge(this::breach) : 0;
     return "Of "
         + Spelling.count(log.intents.size())
         + " saved intents, the exchange took "
@@ -125,7 +129,11 @@ public final class NothingLostCheck extends Check {
         + " with the same terms and outcome, and "
         + Spelling.count(cancelled)
         + " expired unsent"
-        + (fix ? "; the gateway rejected " + Spelling.count(rejectedUnsent) : "");
+        + (fix ? "; the gateway rejected " + Spelling.count(rejectedUnsent) : "")
+        + (unjudged == 0
+            ? ""
+            : "; %s names no order for %s changes, which are not judged"
+                .formatted(Table.ROOTS.file, Spelling.count(unjudged)));
   }
 
   private void breach(Replayed.Intent intent, String what) {

@@ -8,6 +8,7 @@ import dev.twinlane.evidence.Words;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.output.Spelling;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -25,6 +26,11 @@ public final class OneSiteCheck extends Check {
   private final boolean fix;
   private final Map<String, List<Span>> cutOffByWorker = new HashMap<>();
   private final Map<Span, Map<Site, Long>> lastSendInSplit = new LinkedHashMap<>();
+  private final Map<Span, SplitTurns> turnsInSplit = new LinkedHashMap<>();
+
+  /** By worker, the spans without its log node in which it has not yet shown that it is a guest. */
+  private final Map<String, List<Span>> unhosted = new HashMap<>();
+
   private final long[] lastEpochs;
   private long moves;
   private long timeToStopNs;
@@ -35,6 +41,12 @@ public final class OneSiteCheck extends Check {
     this.reach = reach;
     lastEpochs = new long[log.strategies.size()];
     reach.splitSpans().forEach(span -> lastSendInSplit.put(span, new EnumMap<>(Site.class)));
+    List<Span> parts = reach.wholeSplitSpans();
+    for (Span split : Span.union(parts)) {
+      List<Long> upsetsNs =
+          parts.stream().filter(split::overlaps).map(Span::fromNs).skip(1).toList();
+      turnsInSplit.put(split, new SplitTurns(upsetsNs));
+    }
     for (Replayed.Deployed strategy : log.strategies) {
       Stream.of(Site.values())
           .forEach(site -> cutOffSpans(strategy.workerAt(site), strategy.lane()));
@@ -61,7 +73,7 @@ public final class OneSiteCheck extends Check {
       checkEmitter(order);
     }
     String worker = order.writer();
-    for (Span span : cutOffSpans(worker, order.writerLane())) {
+    for (Span span : spansWithoutALease(order)) {
       if (arrivedDuring(span, at)) {
         long afterNs = order.sentNs() - span.fromNs();
         timeToStopNs = Math.max(timeToStopNs, afterNs);
@@ -69,10 +81,40 @@ public final class OneSiteCheck extends Check {
           breach(
               at,
               "sent an order " + Words.millis(afterNs) + " after " + worker + " lost the majority");
+          break;
         }
       }
     }
     lastSendInSplit.forEach((span, lastSends) -> checkSplit(order, span, lastSends));
+    turnsInSplit.forEach((split, turns) -> checkTurns(order, split, turns));
+  }
+
+  /** Only the other site's log node can tell a worker of a later event or grant. */
+  private List<Span> spansWithoutALease(Arrival.OfOrder order) {
+    List<Span> alone =
+        unhosted.computeIfAbsent(
+            Names.endpoint(order.writer(), order.writerLane()),
+            any -> new ArrayList<>(reach.spansWithoutItsLog(order.writer(), order.writerLane())));
+    alone.removeIf(span -> order.notBeforeNs() > span.fromNs() + Holds.ALLOWANCE_NS);
+    return Stream.concat(cutOffSpans(order.writer(), order.writerLane()).stream(), alone.stream())
+        .toList();
+  }
+
+  private void checkTurns(Arrival.OfOrder order, Span split, SplitTurns turns) {
+    Arrival at = order.at();
+    if (arrivedDuring(split, at)
+        && order.sentNs()
+            > Math.max(split.fromNs() + STOP_WITHIN_NS, at.timeNs() - Holds.ALLOWANCE_NS)
+        && !turns.allows(at.site(), order.sentNs())) {
+      breachInSplit(at, order.sentNs() - split.fromNs());
+    }
+  }
+
+  private void breachInSplit(Arrival at, long afterNs) {
+    breach(
+        at,
+        "sent from %s %s into a split in which the other site traded too"
+            .formatted(at.site().label(), Words.millis(afterNs)));
   }
 
   private void checkEmitter(Arrival.OfOrder order) {
@@ -105,13 +147,7 @@ public final class OneSiteCheck extends Check {
       lastSends.merge(at.site(), afterNs, Math::max);
       if (afterNs > STOP_WITHIN_NS
           && lastSends.getOrDefault(at.site().other(), 0L) > STOP_WITHIN_NS) {
-        breach(
-            at,
-            "sent from "
-                + at.site().label()
-                + " "
-                + Words.millis(afterNs)
-                + " into a split in which the other site traded too");
+        breachInSplit(at, afterNs);
       }
     }
   }

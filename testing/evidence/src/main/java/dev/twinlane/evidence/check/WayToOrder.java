@@ -23,9 +23,6 @@ final class WayToOrder {
   /** A way that takes longer than this is not "in good time". */
   static final long GOOD_TIME_NS = 250_000_000;
 
-  /** What a way gets, after its nodes say that they have caught up, before it must serve. */
-  private static final long SETTLE_NS = 1_000_000_000;
-
   private static final long CLOSED_NS = Long.MAX_VALUE;
 
   /** Links that carry side by side, so that the slowest counts. */
@@ -51,7 +48,7 @@ final class WayToOrder {
 
   private WayToOrder(
       Conditions run,
-      HealthLog health,
+      Recovery recovery,
       Stranding stranding,
       Site site,
       int lane,
@@ -82,13 +79,14 @@ final class WayToOrder {
                     stranding.stops(site, timeNs)
                         ? CLOSED_NS
                         : costNs(run.faults(), timeNs, idleNs)));
-    catchingUp = Span.union(catchingUp(run, health, log, run.logNodes().name(site.other(), lane)));
+    catchingUp =
+        Span.union(catchingUp(run, recovery, log, run.logNodes().name(site.other(), lane)));
   }
 
   /** Returns the four ways of a strategy that has been on these workers. */
   static List<WayToOrder> of(
       Conditions run,
-      HealthLog health,
+      Recovery recovery,
       Stranding stranding,
       int lane,
       Collection<Integer> workers) {
@@ -97,8 +95,14 @@ final class WayToOrder {
       List<String> names = workers.stream().map(number -> Names.worker(site, number)).toList();
       ways.add(
           new WayToOrder(
-              run, health, stranding, site, lane, names, run.logNodes().name(site.other(), lane)));
-      ways.add(new WayToOrder(run, health, stranding, site, lane, names, Names.WITNESS));
+              run,
+              recovery,
+              stranding,
+              site,
+              lane,
+              names,
+              run.logNodes().name(site.other(), lane)));
+      ways.add(new WayToOrder(run, recovery, stranding, site, lane, names, Names.WITNESS));
     }
     return ways;
   }
@@ -167,14 +171,16 @@ final class WayToOrder {
    * A way that opens again must first catch up. So must a site that the witness did not choose
    * while the sites were apart, if the next fault finds it behind.
    */
-  private List<Span> catchingUp(Conditions run, HealthLog health, String log, String otherLog) {
-    List<Long> fromNs = new ArrayList<>();
-    long beforeNs = 0;
+  private List<Span> catchingUp(Conditions run, Recovery recovery, String log, String otherLog) {
+    List<Span> spans = new ArrayList<>();
+    long sickNs = Fault.NEVER;
     for (Map.Entry<Long, Long> step : costFromNs.entrySet()) {
-      if (beforeNs > GOOD_TIME_NS && step.getValue() <= GOOD_TIME_NS) {
-        fromNs.add(step.getKey());
+      if (step.getValue() > GOOD_TIME_NS) {
+        sickNs = Math.min(sickNs, Math.max(0, step.getKey()));
+      } else if (sickNs != Fault.NEVER) {
+        spans.add(recovery.after(new Span(sickNs, step.getKey()), nodes, run.faults()));
+        sickNs = Fault.NEVER;
       }
-      beforeNs = step.getValue();
     }
     long apartNs =
         run.faults().stream()
@@ -183,15 +189,9 @@ final class WayToOrder {
             .reduce(Fault.NEVER, Math::min);
     run.faults().stream()
         .map(Fault::startNs)
-        .filter(startNs -> startNs > apartNs && health.wasBehind(nodes, startNs))
-        .forEach(fromNs::add);
-    return fromNs.stream()
-        .map(
-            startNs ->
-                new Span(
-                    startNs,
-                    Math.min(health.caughtUpNs(nodes, startNs), Fault.NEVER - SETTLE_NS)
-                        + SETTLE_NS))
-        .toList();
+        .filter(startNs -> startNs > apartNs && recovery.health().wasBehind(nodes, startNs))
+        .forEach(
+            startNs -> spans.add(recovery.after(new Span(apartNs, startNs), nodes, run.faults())));
+    return spans;
   }
 }

@@ -32,6 +32,7 @@ public final class ReplayTables implements Closeable {
   private final TableWriter strategies;
   private final TableWriter rations;
   private final TableWriter intents;
+  private final TableWriter roots;
   private final TableWriter hashes;
   private final Run run;
   private final Map<Integer, Deployment> deployments = new TreeMap<>();
@@ -47,6 +48,7 @@ public final class ReplayTables implements Closeable {
     rations = Table.RATIONS.writerIn(directory);
     strategies = Table.STRATEGIES.writerIn(directory);
     intents = Table.INTENTS.writerIn(directory);
+    roots = Table.ROOTS.writerIn(directory);
     hashes = Table.REPLAY_HASHES.writerIn(directory);
   }
 
@@ -103,13 +105,12 @@ public final class ReplayTables implements Closeable {
 
   private void intent(Deployment deployment, IntentLedger.Line line) {
     Order order = line.order;
+    if (order.kind != Order.Kind.NEW) {
+      roots.row(orderId(deployment, order.id), orderId(deployment, order.rootId));
+    }
     intents.row(
         deployment.name(),
-        OrderIds.text(
-            OrderIds.series(run.clusterId(), deployment.series()),
-            deployment.lane(),
-            deployment.strategy(),
-            order.id),
+        orderId(deployment, order.id),
         OrderIds.position(order.id),
         OrderIds.ordinal(order.id),
         Spelling.of(order.kind),
@@ -121,6 +122,14 @@ public final class ReplayTables implements Closeable {
         order.causeTimeNs - run.openNs(),
         line.maxAgeNs() == Order.NEVER_EXPIRES ? "" : (Object) line.maxAgeNs(),
         line.outcome());
+  }
+
+  private String orderId(Deployment deployment, long id) {
+    return OrderIds.text(
+        OrderIds.series(run.clusterId(), deployment.series()),
+        deployment.lane(),
+        deployment.strategy(),
+        id);
   }
 
   void strategy(Replica replica, long finalPosition) {
@@ -142,7 +151,7 @@ public final class ReplayTables implements Closeable {
   @Override
   public void close() throws IOException {
     for (TableWriter table :
-        List.of(lanes, days, halts, grants, reasons, strategies, rations, intents, hashes)) {
+        List.of(lanes, days, halts, grants, reasons, strategies, rations, intents, roots, hashes)) {
       table.close();
     }
   }
