@@ -93,6 +93,7 @@ class LaneChangeTest {
 
   private void aDeskFinishesAMove(LocalCluster cluster) throws Exception {
     Duration timeout = Duration.ofSeconds(60);
+    cluster.stop("north.desk");
     try (Operator operator = new Operator(directory)) {
       operator.command(1, List.of(new LaneChange.Leave(1, 0, "ann")), timeout);
       long leaveAt =
@@ -103,6 +104,9 @@ class LaneChangeTest {
               .leaveAt();
       operator.command(1, List.of(new LaneChange.Left(1, leaveAt, 2, "ann")), timeout);
     }
+    cluster.run("set mover --max-quantity 5").refused("between lanes");
+    cluster.run("adjust mover FIRST=+1 --reason why").refused("between lanes");
+    cluster.start(NODE, "north.desk");
     cluster.await("show mover", "north.desk");
   }
 

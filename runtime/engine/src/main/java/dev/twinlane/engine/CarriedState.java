@@ -17,8 +17,8 @@ import java.util.List;
  * SavedState#DATA_SET}. It holds no order ID, epoch or position of the log.
  *
  * <p>It is little-endian words: a head, the timers, untold manual trades, a row of books for each
- * symbol, the linked groups, what it keeps of splits and accounts, and the strategy's own state.
- * Zeros at the end may be left out.
+ * symbol, the linked groups, what it keeps of splits and accounts, its hedges' allowance, and the
+ * strategy's own state. Zeros at the end may be left out.
  */
 public final class CarriedState {
   private static final long FORMAT = 0x31_4755_4c4c_54L; // "TLLUG1"
@@ -69,7 +69,7 @@ public final class CarriedState {
     accountsAt = splitsAt + (ledger.fields.follows(Rule.SPLITS_CONVERT_ALL) ? splitWords : 0);
     stateAt =
         accountsAt
-            + (ledger.fields.follows(Rule.ACCOUNTS_KEPT) ? ledger.accounts.slots.length() : 0);
+            + (ledger.fields.follows(Rule.ACCOUNTS_KEPT) ? ledger.accounts.slots.length() + 1 : 0);
   }
 
   /** Returns the position at which the replica was frozen, or 0. */
@@ -114,7 +114,9 @@ public final class CarriedState {
     if (index >= stateAt) {
       return state.get(index - stateAt);
     } else if (index >= accountsAt) {
-      return ledger.accounts.slots.get(index - accountsAt);
+      return index == stateAt - 1
+          ? ledger.hedgeCheck.portableAllowance()
+          : ledger.accounts.slots.get(index - accountsAt);
     } else if (index >= splitsAt) {
       return ledger.splits.portableWord(index - splitsAt);
     } else if (index >= groupsAt) {
@@ -193,7 +195,10 @@ public final class CarriedState {
     ledger.groupTable.takeOver(index -> word(saved, groupsAt + index));
     ledger.splits.takeOver(
         index -> splitsAt + index < accountsAt ? word(saved, splitsAt + index) : 0);
-    for (long i = accountsAt; i < stateAt; i++) {
+    if (stateAt > accountsAt) {
+      ledger.fields.set(Field.HEDGE_ROOM, word(saved, stateAt - 1));
+    }
+    for (long i = accountsAt; i < stateAt - 1; i++) {
       ledger.accounts.slots.update(i - accountsAt, word(saved, i));
     }
     for (long i = stateAt; i < saved.bytes() / Long.BYTES; i++) {

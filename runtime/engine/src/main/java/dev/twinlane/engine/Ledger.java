@@ -279,6 +279,8 @@ public final class Ledger {
 
   void beginDay() {
     splits.beginDay();
+    // An allowance from another lane is void if reduce-only has not followed it.
+    fields.raise(ReplicaFields.Field.HEDGE_ROOM, 0);
     if (fields.follows(Rule.QUOTES_AGE_OVERNIGHT)) {
       prices.ageQuotes();
     }

@@ -10,9 +10,9 @@ import java.util.Optional;
  * else from the next open.
  *
  * @param symbol its index
- * @param corrects whether it takes the place of another split of the same night
+ * @param corrected the split of the same night whose place it takes, or none
  */
-record OwedSplit(int symbol, long newShares, long oldShares, boolean corrects) {
+record OwedSplit(int symbol, long newShares, long oldShares, Lineage.Split corrected) {
   /** Returns nothing once a later day has opened, since that open has brought the split. */
   static Optional<OwedSplit> of(int symbol, Lineage.Split known, Lineage.Split split, long day) {
     if (split.equals(known)
@@ -26,11 +26,12 @@ record OwedSplit(int symbol, long newShares, long oldShares, boolean corrects) {
             symbol,
             split.newShares() * undone.oldShares(),
             split.oldShares() * undone.newShares(),
-            !undone.equals(Lineage.Split.NONE)));
+            undone));
   }
 
   void book(Runner runner, Ledger ledger) {
-    ledger.splits.split(symbol, newShares, oldShares, corrects, runner.position(), runner.timeNs());
+    ledger.splits.split(
+        symbol, newShares, oldShares, corrected, runner.position(), runner.timeNs());
   }
 
   void tell(Strategy code, Context context) {

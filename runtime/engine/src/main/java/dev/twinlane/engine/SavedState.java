@@ -3,6 +3,7 @@ package dev.twinlane.engine;
 import dev.twinlane.api.DataSet;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Instrument;
+import dev.twinlane.wire.Lineage;
 import dev.twinlane.wire.SymbolTable;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
@@ -20,7 +21,8 @@ import org.agrona.concurrent.UnsafeBuffer;
  *
  * <p>It is little-endian words: the format, a mark of the code and sizes, up to when it has heard
  * the open of a day that it believes open, the ratio of a split that it has missed in each symbol,
- * its accounts, the timers, and the state without its trailing zeros.
+ * its accounts, its limits as splits have left them, the timers, and the state without its trailing
+ * zeros.
  */
 public final class SavedState {
   /** A strategy that is deployed with a data set of this name starts from it. */
@@ -28,7 +30,7 @@ public final class SavedState {
 
   private static final long FORMAT = 0x33_5641_534c_54L; // "TLSAV3"
 
-  /** It lacks the splits and the accounts. Logs of earlier releases name such data sets. */
+  /** It lacks all between the open and the timers. Logs of earlier releases name such data sets. */
   private static final long SECOND_FORMAT = 0x32_5641_534c_54L;
 
   /** It also lacks the word for the open. */
@@ -79,15 +81,20 @@ public final class SavedState {
       out.writeLong(Long.reverseBytes(owed.map(OwedSplit::newShares).orElse(1L)));
       out.writeLong(Long.reverseBytes(owed.map(OwedSplit::oldShares).orElse(1L)));
     }
-    for (long i = 0; i < ledger.accounts.slots.length(); i++) {
-      out.writeLong(Long.reverseBytes(ledger.accounts.slots.get(i)));
+    for (Region kept : keptOf(ledger)) {
+      for (long i = 0; i < kept.length(); i++) {
+        out.writeLong(Long.reverseBytes(kept.get(i)));
+      }
     }
   }
 
   private static List<OwedSplit> loadSplitsAndAccounts(DataSet saved, Ledger ledger) {
     int symbols = ledger.subscription.symbolCount();
-    for (long i = 0; i < ledger.accounts.slots.length(); i++) {
-      ledger.accounts.slots.update(i, saved.longAt(splitAt(symbols) + i));
+    long at = splitAt(symbols);
+    for (Region kept : keptOf(ledger)) {
+      for (long i = 0; i < kept.length(); i++) {
+        kept.update(i, saved.longAt(at++));
+      }
     }
     List<OwedSplit> missed = new ArrayList<>();
     for (int symbol = 0; symbol < symbols; symbol++) {
@@ -95,11 +102,16 @@ public final class SavedState {
       long oldShares = saved.longAt(splitAt(symbol) + 1);
       if (newShares != oldShares) {
         ledger.accounts.split(symbol, shares -> (double) shares * newShares / oldShares);
-        missed.add(new OwedSplit(symbol, newShares, oldShares, false));
+        ledger.splits.limits.split(symbol, (double) newShares / (double) oldShares);
+        missed.add(new OwedSplit(symbol, newShares, oldShares, Lineage.Split.NONE));
       }
       ledger.accounts.onPositionSet(symbol);
     }
     return missed;
+  }
+
+  private static List<Region> keptOf(Ledger ledger) {
+    return List.of(ledger.accounts.slots, ledger.splits.limits.converted);
   }
 
   private static long splitAt(int symbol) {
@@ -136,7 +148,8 @@ public final class SavedState {
     boolean first = format == FIRST_FORMAT;
     long headerWords =
         format == FORMAT
-            ? splitAt(ledger.subscription.symbolCount()) + ledger.accounts.slots.length()
+            ? splitAt(ledger.subscription.symbolCount())
+                + keptOf(ledger).stream().mapToLong(Region::length).sum()
             : first ? 2 : SPLITS_AT;
     long words = saved.bytes() / Long.BYTES - headerWords - Timers.WORDS;
     if (words < 0

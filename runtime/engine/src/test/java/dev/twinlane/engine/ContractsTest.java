@@ -20,6 +20,7 @@ import dev.twinlane.wire.Pricing;
 import dev.twinlane.wire.Records;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Sequences;
+import dev.twinlane.wire.SymbolTable;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -372,6 +373,21 @@ class ContractsTest {
     session(2, true);
     assertThat(buy(201, Prices.of(30))).isEqualTo(Denial.QUANTITY);
     assertThat(buy(200, Prices.of(30))).isEqualTo(Denial.NONE);
+  }
+
+  @Test
+  void aRestoreKeepsLimitsAsSplitsBeforeAndAfterItsSnapshotLeftThem() throws Exception {
+    holdOvernight(100);
+    limitShares(200, 300);
+    split(1, 1, 1, 2);
+    session(2, true);
+    Lineage later = Lineage.NONE.at(2).with(new Lineage.Split(2, 1, 5));
+
+    rig.restore(SymbolTable.EMPTY.plus(Rig.SYMBOL_IDS[1], SHARE.with(later)));
+
+    rig.priceSecond(Prices.of(300));
+    assertThat(buy(21, Prices.of(300))).isEqualTo(Denial.QUANTITY);
+    assertThat(buy(20, Prices.of(300))).isEqualTo(Denial.NONE);
   }
 
   @Test

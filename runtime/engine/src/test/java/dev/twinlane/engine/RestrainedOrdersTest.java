@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -77,13 +78,12 @@ class RestrainedOrdersTest {
     held[1] = random.nextInt(-25, 25);
     rig.change(
         Entry.Change.Action.SET_POSITIONS, draft -> draft.carry(List.of(carried(0), carried(1))));
-    double allowance = 0;
+    double allowance = 1.5 * (double) (gross(0) + gross(1));
     for (int day = 1; day <= 4; day++) {
       begin(day);
       if (!rig.replica.ledger().restraints.isReduceOnly()) {
         // A lane logs it again for a strategy that arrives.
         log(new Entry.ReduceOnly("*", true, false, "ann"));
-        allowance = 1.5 * (double) (gross(0) + gross(1));
       }
       for (int step = 0; step < 20; step++) {
         allowance -= (double) askUnderReduceOnly();
@@ -94,6 +94,23 @@ class RestrainedOrdersTest {
         allowance += (double) stir();
       }
     }
+  }
+
+  @Test
+  void aChangeOfLanesRefillsNoAllowance() {
+    held[0] = 100;
+    rig.change(Entry.Change.Action.SET_POSITIONS, draft -> draft.carry(List.of(carried(0))));
+    rig.tick(context -> {});
+    rig.priceSecond(prices[1]);
+    log(new Entry.ReduceOnly("*", true, false, "ann"));
+    assertThat(ask(Side.SELL, 1, 18, true)).isTrue();
+    rig.fill(rig.last(), 18, 0);
+
+    rig.changeLanes();
+    log(new Entry.ReduceOnly("*", true, false, "ann"));
+
+    assertThat(ask(Side.BUY, 0, 7, true)).isFalse();
+    assertThat(ask(Side.BUY, 0, 6, true)).isTrue();
   }
 
   /** Returns what the order would open, if it passes. */

@@ -19,6 +19,9 @@ import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Guards;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
+import dev.twinlane.wire.SymbolTable;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -128,7 +131,18 @@ final class Rig implements Replayer.Listener {
   /** Goes on with a replica that starts from this one's luggage. */
   void changeLanes() {
     CarriedState luggage = new CarriedState(replica);
-    DataSet saved = LoadedData.of(luggage.piece(0, (int) luggage.bytes()));
+    startFrom(LoadedData.of(luggage.piece(0, (int) luggage.bytes())));
+  }
+
+  /** Goes on with a replica that starts from this one's saved state, and holds nothing. */
+  void restore(SymbolTable latest) throws IOException {
+    ByteArrayOutputStream saved = new ByteArrayOutputStream();
+    SavedState.write(replica, latest, saved);
+    startFrom(LoadedData.of(saved.toByteArray()));
+    apply(log.entry(new Entry.Rules(Entry.Rules.LATEST, 0)));
+  }
+
+  private void startFrom(DataSet saved) {
     replica =
         Replica.start(
             replica.deployment(), log.position, new Scripted(), Map.of(SavedState.DATA_SET, saved));

@@ -12,6 +12,7 @@ import dev.twinlane.admin.placement.Layout;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.node.admin.DeployMessage;
 import dev.twinlane.node.admin.StatusMessage;
+import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.NamePatterns;
 import dev.twinlane.wire.OrderIds;
 import java.io.IOException;
@@ -26,6 +27,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** The deployed strategies as one request finds them, and the way to each. */
@@ -106,8 +108,7 @@ public final class Roster {
                       : one -> one.name().equals(wish))
               .toList();
       if (matching.isEmpty()) {
-        throw new BadInputException(
-            (pattern ? "no strategy matches " : "no strategy is named ") + wish);
+        throw new BadInputException(pattern ? "no strategy matches " + wish : whyNone(wish));
       }
       matching.forEach(one -> chosen.put(one.number(), one));
     }
@@ -116,21 +117,30 @@ public final class Roster {
 
   /** Returns the one strategy of a name. */
   Health.StrategyHealth named(String name) throws IOException {
-    return find(one -> one.name().equals(name), "no strategy is named " + name);
+    return find(one -> one.name().equals(name), () -> whyNone(name));
+  }
+
+  /** A strategy that has left one lane is listed under its name only once it is in the next. */
+  private String whyNone(String name) {
+    return known().stream()
+            .anyMatch(one -> isLive(one) && LaneChange.nameIn(one.name()).equals(name))
+        ? name + " is between lanes; try again shortly, or give its move again"
+        : "no strategy is named " + name;
   }
 
   Health.StrategyHealth ownerOf(OrderIds.Parts order) throws IOException {
     return find(
         one -> one.number() == order.strategy(),
-        "order "
-            + order.text()
-            + " is of another cluster, or ended before its strategy changed lanes");
+        () ->
+            "order "
+                + order.text()
+                + " is of another cluster, or ended before its strategy changed lanes");
   }
 
-  private Health.StrategyHealth find(Predicate<Health.StrategyHealth> wish, String refusal)
-      throws IOException {
+  private Health.StrategyHealth find(
+      Predicate<Health.StrategyHealth> wish, Supplier<String> refusal) throws IOException {
     return (known().stream().anyMatch(wish) ? known() : all())
-        .stream().filter(wish).findAny().orElseThrow(() -> new BadInputException(refusal));
+        .stream().filter(wish).findAny().orElseThrow(() -> new BadInputException(refusal.get()));
   }
 
   /** Returns a lane as its leader had it when this request first found one. */

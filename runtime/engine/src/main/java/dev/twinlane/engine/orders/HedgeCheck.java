@@ -118,8 +118,17 @@ public final class HedgeCheck {
     for (int row = 0; row < ledger.orders.size(); row++) {
       gross += worth(order.at(row).symbol(), order.leavesQuantity(), order.storedPrice());
     }
-    ledger.fields.set(Field.HEDGE_ROOM, (long) (MOST_RATIO * gross));
+    long brought = ledger.fields.get(Field.HEDGE_ROOM);
+    ledger.fields.set(Field.HEDGE_ROOM, brought < 0 ? ~brought : (long) (MOST_RATIO * gross));
     ledger.fields.set(Field.REDUCE_ONLY, ledger.fields.get(Field.LAST_SAVED_ID) + 1);
+  }
+
+  /**
+   * Returns what is left of the allowance, for a change of lanes, or 0 if there is none. It is
+   * complemented until the new lane has logged reduce-only again.
+   */
+  public long portableAllowance() {
+    return ledger.restraints.isReduceOnly() ? ~ledger.fields.get(Field.HEDGE_ROOM) : 0;
   }
 
   /** Notes a fill of a must-send order, before it is booked. */

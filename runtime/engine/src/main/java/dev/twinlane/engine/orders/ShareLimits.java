@@ -13,7 +13,7 @@ public final class ShareLimits {
   private static final int WIDTH = 2;
 
   /** Each exactly, or 0 while no split has converted it. */
-  private final Region converted;
+  public final Region converted;
 
   private final Deployment.Limits stated;
 
@@ -45,7 +45,7 @@ public final class ShareLimits {
     }
   }
 
-  void split(int symbol, double factor) {
+  public void split(int symbol, double factor) {
     for (int limit = 0; limit < WIDTH; limit++) {
       if (of(stated, limit) != of(Deployment.Limits.DEFAULTS, limit)) {
         double before = converted.getDouble(words(symbol) + limit);

@@ -7,6 +7,7 @@ import dev.twinlane.engine.ReplicaFields;
 import dev.twinlane.engine.Rule;
 import dev.twinlane.engine.orders.SplitRemainders.Part;
 import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Lineage;
 import dev.twinlane.wire.Report;
 import java.util.List;
 import java.util.function.LongFunction;
@@ -87,11 +88,17 @@ public final class Splitter {
   /**
    * Turns a symbol's shares and prices into new ones, between two days.
    *
-   * @param corrects whether it amends a split of the same night
+   * @param corrected the split of the same night that it amends, or none
    * @param position where it stands in the log
    */
   public void split(
-      int symbol, long newShares, long oldShares, boolean corrects, long position, long timeNs) {
+      int symbol,
+      long newShares,
+      long oldShares,
+      Lineage.Split corrected,
+      long position,
+      long timeNs) {
+    boolean corrects = !corrected.equals(Lineage.Split.NONE);
     Positions books = ledger.positions;
     if (ledger.fields.get(ReplicaFields.Field.MARKET_OPEN) != 0
         || (books.working(symbol, Side.BUY) + books.working(symbol, Side.SELL) != 0
@@ -109,7 +116,9 @@ public final class Splitter {
     if (ledger.fields.follows(Rule.SPLITS_CONVERT_ALL)) {
       price = (double) ledger.prices.last(symbol);
       if (!corrects || !past.has(symbol)) {
-        past.begin(symbol, ledger.fields.firstIdAt(position), timeNs, books.held(symbol), corrects);
+        boolean leavesLimits = corrects && corrected.reach() == Lineage.Reach.STRATEGIES;
+        past.begin(
+            symbol, ledger.fields.firstIdAt(position), timeNs, books.held(symbol), leavesLimits);
       }
       past.multiply(symbol, newShares, oldShares, ledger.prices.last(symbol));
       if (!past.leavesLimits(symbol)) {
