@@ -106,9 +106,11 @@ public final class Gateway implements Agent {
 
   /** A full disk ends a tenure, so the logins leave before that, as they do for maintenance. */
   private List<Site> givingWay() {
-    return reports.inMaintenance().isEmpty() && replica.log().aloneInReserve()
-        ? List.of(site)
-        : reports.inMaintenance();
+    if (replica.log().aloneInReserve()) {
+      return List.of(site);
+    }
+    boolean needed = reports.inMaintenance().equals(List.of(site)) && replica.log().peerIsUnfit();
+    return needed ? List.of() : reports.inMaintenance();
   }
 
   public GatewayControl.Status status() {

@@ -260,7 +260,7 @@ final class Explainer {
     String words = report.details.reason();
     return new Explanation.Event(
         logged.position(),
-        Spelling.time(report.timeNs),
+        Spelling.time(report.type.isOutcome() ? report.timeNs : VenueTime.ofEventNs(report)),
         report.type == Report.Type.CANCELLED ? end(report.type) : Spelling.of(report.type),
         text(report.order.id),
         Spelling.of(report.order.kind),

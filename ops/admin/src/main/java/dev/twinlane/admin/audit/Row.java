@@ -145,6 +145,7 @@ public final class Row {
   }
 
   private @Nullable Object[] fill(Order order) {
+    long eventNs = VenueTime.ofEventNs(report);
     String execution = report.details.executionId();
     return new @Nullable Object[] {
       id(order.rootId),
@@ -156,8 +157,8 @@ public final class Row {
       filled(),
       pricing().decimal(report.fillPrice),
       report.leavesQuantity,
-      Spelling.time(report.timeNs),
-      index.dayIndex.dayAt(report.timeNs),
+      Spelling.time(eventNs),
+      dayOfEvent(eventNs),
       // The simulated exchange names a fill only by its report's number.
       execution.isEmpty() ? Long.toString(report.sequence) : execution,
       report.type == Report.Type.BUSTED ? "bust" : "fill",
@@ -166,6 +167,7 @@ public final class Row {
   }
 
   private @Nullable Object[] update(Order order) {
+    long eventNs = VenueTime.ofEventNs(report);
     return new @Nullable Object[] {
       id(order.rootId),
       strategy(),
@@ -176,9 +178,14 @@ public final class Row {
       Spelling.of(report.type),
       report.fillPrice == 0 ? null : pricing().decimal(report.fillPrice),
       report.leavesQuantity,
-      Spelling.time(report.timeNs),
-      index.dayIndex.dayAt(report.timeNs)
+      Spelling.time(eventNs),
+      dayOfEvent(eventNs)
     };
+  }
+
+  /** Whatever the venue's clock says, nothing happens to an order before its own day. */
+  private @Nullable Integer dayOfEvent(long eventNs) {
+    return index.dayIndex.dayAt(Math.min(report.timeNs, Math.max(eventNs, causeNs())));
   }
 
   private Pricing pricing() {

@@ -2,6 +2,7 @@ package dev.twinlane.admin.audit;
 
 import dev.twinlane.gateway.fix.FixValues;
 import dev.twinlane.io.MalformedException;
+import dev.twinlane.output.Spelling;
 import dev.twinlane.wire.Report;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -16,18 +17,25 @@ final class VenueTime {
 
   private VenueTime() {}
 
-  /** Returns the fields that are kept of a report, and its TransactTime too if it came late. */
+  /** Returns a report's TransactTime if it came late, and else its own time. */
+  static long ofEventNs(Report report) {
+    Matcher field = TRANSACT_TIME.matcher(report.details.received());
+    try {
+      long namedNs = field.find() ? FixValues.timestampNs(field.group(1)) : report.timeNs;
+      return report.timeNs - namedNs >= LATE_NS ? namedNs : report.timeNs;
+    } catch (MalformedException quotedInAText) {
+      return report.timeNs;
+    }
+  }
+
+  /** Returns the fields that are kept of a report, and both of its times if it came late. */
   static String withFields(Report report) {
     String kept = report.details.fields();
     Matcher field = TRANSACT_TIME.matcher(report.details.received());
-    try {
-      boolean adds =
-          field.find()
-              && report.timeNs - FixValues.timestampNs(field.group(1)) >= LATE_NS
-              && !(" " + kept).contains(" 60=");
-      return adds ? (kept + " 60=" + field.group(1)).strip() : kept;
-    } catch (MalformedException quotedInAText) {
+    if (ofEventNs(report) == report.timeNs || !field.find()) {
       return kept;
     }
+    String named = (" " + kept).contains(" 60=") ? "" : " 60=" + field.group(1);
+    return (kept + named + " booked=" + Spelling.time(report.timeNs)).strip();
   }
 }

@@ -6,7 +6,6 @@ import dev.twinlane.wire.Report;
 import java.io.IOException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class VenueTimeTest extends AuditFixture {
   @BeforeEach
@@ -20,7 +19,6 @@ class VenueTimeTest extends AuditFixture {
   }
 
   @Test
-  @ExpectedToFail("TB6: a row's time and day are those of its booking")
   void aLateFillIsDatedByItsTrade() throws IOException {
     assertThat(export(Filter.parse("fills", "", "", "", "", ""), data, archive).get(1).get("time"))
         .startsWith("1970-01-01T00:00:00.123");
@@ -32,6 +30,7 @@ class VenueTimeTest extends AuditFixture {
         .map(row -> row.get("venue_fields"))
         .satisfiesExactly(
             time -> assertThat(time).isEmpty(),
-            time -> assertThat(time).isEqualTo("60=19700101-00:00:00.123"));
+            time ->
+                assertThat(time).matches("60=19700101-00:00:00\\.123 booked=[-\\d]+T[\\d:.]+Z"));
   }
 }

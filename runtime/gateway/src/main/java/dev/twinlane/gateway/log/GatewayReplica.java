@@ -225,6 +225,7 @@ public final class GatewayReplica implements Agent, GatewayLog {
     Site from = Proposal.site(buffer, offset);
     long life = Proposal.life(buffer, offset);
     Input input = Proposal.input(buffer, offset, length);
+    Tenure other = state.tenure(site.other());
     if (input instanceof Input.Join join) {
       state.join(from, life, join);
     } else if (state.admit(from, life, Proposal.number(buffer, offset))) {
@@ -244,7 +245,8 @@ public final class GatewayReplica implements Agent, GatewayLog {
         otherPulsesAfterNs = appliedPulseNs;
       }
     }
-    otherSilentNs = from == site ? otherSilentNs : 0;
+    // A member that can store nothing goes on asking to join, and that is void.
+    otherSilentNs = state.tenure(site.other()).equals(other) ? otherSilentNs : 0;
     long logged = state.tenure(site).life();
     if (proposer.joined() && logged != proposer.life()) {
       endTenure("the other site found it silent");
@@ -293,6 +295,8 @@ public final class GatewayReplica implements Agent, GatewayLog {
   private long keepTenure(long nowNs) {
     if (proposer.stalledNs() > patienceNs) {
       endTenure("it has committed nothing for " + patienceNs / 1_000_000 + " ms");
+    } else if (proposer.stalledNs() > settings.failureTimeoutNs() && log.aloneInReserve()) {
+      endTenure("its data disk has no room for the log");
     }
     if (!proposer.joined()) {
       if (nowNs >= joinAtNs && log.serving() && state.position() >= log.commitPosition()) {
