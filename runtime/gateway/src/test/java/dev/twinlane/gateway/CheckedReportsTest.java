@@ -342,4 +342,20 @@ class CheckedReportsTest extends ScriptedOrder {
     assertThat(rig.lane.reports.get(1).timeNs)
         .isGreaterThanOrEqualTo(rig.status(Site.NORTH).openTimeNs());
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"17=C1|19=E1|150=G|32=10|31=99|14=10|151=90|", "17=R1|150=D|14=30|151=90|"})
+  void copiesOnAnotherLoginMayOvertakeWhatLiesBetweenTwoFills(String between) {
+    long total = between.contains("150=G") ? 100 : 120;
+    String lastFill = "17=E2|150=F|39=2|32=90|31=99|151=0|14=" + total + "|";
+    rig.session(login).refusal = "down";
+    rig.venue.call(venue -> venue.session(login).disconnect());
+    List.of(FIRST, between, lastFill).forEach(this::report);
+    List.of(FIRST, lastFill).forEach(fill -> rig.send(otherLogin, "8", about(id, fill)));
+    rig.session(login).refusal = "";
+    assertThatTheLoginsGoOn();
+    assertThat(filled(id)).isEqualTo(total);
+    assertThat(rig.status(Site.NORTH).restingOrders()).isZero();
+  }
 }

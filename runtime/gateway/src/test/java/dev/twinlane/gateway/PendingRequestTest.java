@@ -60,4 +60,19 @@ class PendingRequestTest extends ScriptedOrder {
     rig.world.runFor(500 * MS);
     assertThat(last().get(11)).isEqualTo(hedge);
   }
+
+  @Test
+  void theCloseCancelsAnOrderWhoseReplaceStaysPending() {
+    accept();
+    String replace = rig.place(Order.Kind.REPLACE, id, 50);
+    report(replace, "150=E|39=E|14=0|151=100|");
+    rig.command(new GatewayControl.Close(1));
+    for (int cancels = 1; cancels <= 3; cancels++) {
+      rig.world.runFor(3 * SECOND);
+      assertThatItIsCancelled(replace);
+      refuse(last(), "39=E|102=3|");
+      rig.world.runFor(400 * MS);
+      assertThat(rig.session(login).heard("F")).hasSize(cancels);
+    }
+  }
 }

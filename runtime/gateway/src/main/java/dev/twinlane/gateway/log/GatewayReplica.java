@@ -232,7 +232,7 @@ public final class GatewayReplica implements Agent, GatewayLog {
       String refusal = state.apply(from, input);
       if (input instanceof Input.Timed timed && timed.sentNs() != 0) {
         // A time that was only long on its way refutes no lead.
-        member.clock().onVenueTime(timed.sentNs() + state.leastDelayNs());
+        member.clock().onVenueTime(timed.sentNs() + state.choice().leastDelayNs());
       }
       if (from == site && life == proposer.life()) {
         proposer.onApplied(refusal);

@@ -154,6 +154,7 @@ public final class OperatorLinks implements LinkHandler {
         venues.stream().map(FixSettings::name).toList(),
         logins,
         state
+            .waits()
             .overdue()
             .limit(MOST_OVERDUE_SHOWN)
             .map(
@@ -161,7 +162,7 @@ public final class OperatorLinks implements LinkHandler {
                     new GatewayControl.Overdue(
                         one.clientOrderId(), one.strategy(), one.login(), one.sentNs()))
             .toList(),
-        state.held(),
+        state.waits().held(),
         venues.stream()
             .map(venue -> venue.session().calendar())
             .filter(TradingCalendar::exists)

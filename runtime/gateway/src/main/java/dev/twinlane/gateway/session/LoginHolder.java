@@ -133,7 +133,7 @@ public final class LoginHolder {
     if (login.holding().isAt(site)
         && login.isUnheard(state.timeNs())
         && ((data.isOpen() && data.isAt(site.other()))
-            || state.echoesAt(site.other(), login.venue()))) {
+            || state.choice().echoesAt(site.other(), login.venue()))) {
       slot.giveWay("the venue does not answer in time");
     }
   }

@@ -160,6 +160,7 @@ final class Answers {
         router.onSettled(order);
       } else {
         login.query(one);
+        router.cancelPastAReplace(order);
       }
     }
   }

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -242,11 +243,29 @@ final class Book {
     root.kind = Order.Kind.NEW;
     order = find(account.clientOrderId(root));
     if (order == null) {
-      order = new LiveOrder(root, account.clientOrderId(root), account.name, login);
-      order.setLeaves(0);
-      order.recounted = true;
+      order = ended(root, login);
     }
     revive(order);
+    return order;
+  }
+
+  /** Makes a stand-in for an order that is forgotten, and so has ended. */
+  private LiveOrder ended(Order root, Login login) {
+    Account account = account(root.strategy);
+    LiveOrder order = new LiveOrder(root, account.clientOrderId(root), account.name, login);
+    order.setLeaves(0);
+    order.recounted = true;
+    return order;
+  }
+
+  /** Returns the order of a late trade, and brings it back if it is forgotten. */
+  LiveOrder recall(Order root, Login login, Consumer<LiveOrder> ifForgotten) {
+    LiveOrder order = find(account(root.strategy).clientOrderId(root));
+    if (order == null) {
+      order = ended(root, login);
+      add(order);
+      ifForgotten.accept(order);
+    }
     return order;
   }
 

@@ -180,20 +180,15 @@ final class FormerReading {
       root.price = news.lastPrice();
       root.causeTimeNs = news.timeNs();
     }
-    Account account = book.account(root.strategy);
-    String rootId = account.clientOrderId(root);
-    LiveOrder order = book.find(rootId);
-    if (order == null) {
-      order = new LiveOrder(root, rootId, account.name, login);
-      order.setLeaves(0);
-      order.recounted = true;
-      order.filledQuantity = news.filledQuantity();
-      book.add(order);
-      if (!news.clientOrderId().isEmpty() && !news.clientOrderId().equals(rootId)) {
-        book.moveChain(order, news.clientOrderId());
-      }
-    }
-    return order;
+    return book.recall(
+        root,
+        login,
+        order -> {
+          order.filledQuantity = news.filledQuantity();
+          if (!news.clientOrderId().isEmpty() && !order.ids.contains(news.clientOrderId())) {
+            book.moveChain(order, news.clientOrderId());
+          }
+        });
   }
 
   private void fill(LiveOrder order, Execution news) {

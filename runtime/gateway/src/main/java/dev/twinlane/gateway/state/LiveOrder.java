@@ -90,6 +90,9 @@ final class LiveOrder {
 
   String ticker = "";
 
+  /** The time of its latest fill, while only another login than its own has told of that; or 0. */
+  long copiedUpToNs;
+
   /** See {@link Agenda}. */
   final Map<Agenda.Task, Long> dueNs = new EnumMap<>(Agenda.Task.class);
 
@@ -142,7 +145,8 @@ final class LiveOrder {
       @Since(2) List<Agenda.Due> agenda,
       @Since(2) int cancelsSent,
       @Since(2) String account,
-      @Since(2) String ticker) {}
+      @Since(2) String ticker,
+      @Since(2) long copiedUpToNs) {}
 
   LiveOrder(Order root, String id, String strategy, Login login) {
     this.strategy = strategy;
@@ -181,6 +185,7 @@ final class LiveOrder {
     cancelsSent = saved.cancelsSent;
     account = saved.account;
     ticker = saved.ticker;
+    copiedUpToNs = saved.copiedUpToNs;
   }
 
   Saved saved() {
@@ -212,7 +217,8 @@ final class LiveOrder {
         dueNs.entrySet().stream().map(due -> new Agenda.Due(due.getKey(), due.getValue())).toList(),
         cancelsSent,
         account,
-        ticker);
+        ticker,
+        copiedUpToNs);
   }
 
   boolean rests() {
@@ -228,6 +234,11 @@ final class LiveOrder {
     return leavesQuantity > allowedLeaves()
         && requests.isEmpty()
         && !dueNs.containsKey(Agenda.Task.CANCEL_AGAIN);
+  }
+
+  /** Returns whether a fill on another login has given later totals than a report does. */
+  boolean isAheadOf(Execution news) {
+    return copiedUpToNs != 0 && news.timeNs() <= copiedUpToNs;
   }
 
   boolean lacksFills() {

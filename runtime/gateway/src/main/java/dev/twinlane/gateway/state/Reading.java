@@ -109,7 +109,9 @@ final class Reading {
     transitions.acceptIfNew(order, at);
     if (named.kind() == Order.Kind.REPLACE) {
       long asked = OrderBytes.read(named.intent()).quantity;
-      if (order.filledQuantity > 0 && (news.filledQuantity() > 0 || news.resting() > asked)) {
+      if (!order.isAheadOf(news)
+          && order.filledQuantity > 0
+          && (news.filledQuantity() > 0 || news.resting() > asked)) {
         state
             .loginsAt(order.login.venue())
             .forEach(one -> one.countsAnew = news.filledQuantity() == 0);
@@ -118,8 +120,9 @@ final class Reading {
         totals.recount(order, 0);
       }
       totals.onReported(order, news.filledQuantity());
-      transitions.accept(
-          order, named, news.resting() == Execution.UNSTATED ? asked : news.resting(), at);
+      long stated = news.resting() == Execution.UNSTATED ? asked : news.resting();
+      boolean overtaken = order.isAheadOf(news) && named.id().equals(order.shownId);
+      transitions.accept(order, named, overtaken ? order.leavesQuantity : stated, at);
     } else if (news.facts().status() == Status.ENDED) {
       end(order, news, null);
     } else {
@@ -224,7 +227,9 @@ final class Reading {
         copy
             && ((order.ended && !order.presumedEnded)
                 || news.filledQuantity() < order.filledQuantity);
-    if (!repeat && !outdated) {
+    if (order.isAheadOf(news)) {
+      ask(order);
+    } else if (!repeat && !outdated) {
       book.executions.put(BookedFill.of(order.login.name(), order.root, news), false, true);
       restate(order, news);
     }

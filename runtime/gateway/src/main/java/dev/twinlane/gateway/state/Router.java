@@ -249,7 +249,7 @@ final class Router {
     // A new epoch would interrupt what still trades, so it is put off until the queue can move.
     if (track.queue.stale
         && state.venues().size() == 1
-        && !(state.isAtLeast4() && state.takesOrders())) {
+        && !(state.isAtLeast4() && state.choice().takesOrders())) {
       revoke(track.account);
     }
   }
@@ -259,7 +259,7 @@ final class Router {
     // While no login is open the intents are best left with the emitter. At night it has none.
     boolean idle = !state.feed().isOpen() && !account.gaveBack;
     if (account.right == Account.Right.FENCING
-        && (idle || state.takesOrders())
+        && (idle || state.choice().takesOrders())
         && !state.earlyWrites().holds(account)
         && !state.counts().holds(account)) {
       state.counts().onTrading(account);
@@ -401,7 +401,7 @@ final class Router {
             ? order.login
             : bound
                 ? track.login()
-                : state.loginForNewOrders(track.venue, preference(track), urgent);
+                : state.choice().loginForNewOrders(track.venue, preference(track), urgent);
     // Two logins share no order of arrival.
     if (login == null || !login.holding().isOpen() || (bound && login != track.login())) {
       return null;
@@ -432,12 +432,12 @@ final class Router {
     Login newest = track.loginOfNewestOrder();
     if (newest != null && newest != login) {
       // With orders on two logins it waits at each change between them, so the older must drain.
-      return newest == state.loginForNewOrders(track.venue, preference(track), urgent)
+      return newest == state.choice().loginForNewOrders(track.venue, preference(track), urgent)
           && !(state.isAtLeast4() && stuck.staysPending(track, login));
     }
     // One that keeps replacing its orders would have to come back, and wait again each time.
     return state.timeNs() - track.replacedNs > LONGEST_WAIT_NS
-        && state.isWorthLeaving(login)
+        && state.choice().isWorthLeaving(login)
         && !(state.isAtLeast4() && stuck.staysPending(track, login));
   }
 
@@ -449,7 +449,7 @@ final class Router {
   private Predicate<Login> preference(StrategyTrack track) {
     Login last = track.loginOfNewestOrder();
     Site holder = last == null ? null : punctualHolder(track, last);
-    if (holder != null && !state.awaitsLogin(holder.other(), track.venue)) {
+    if (holder != null && !state.choice().awaitsLogin(holder.other(), track.venue)) {
       return login -> login == last;
     }
     return login -> login.holding().isAt(track.account.site);
@@ -512,6 +512,17 @@ final class Router {
       if (order.needsOwnRequest()) {
         cancelOrTrim(order);
       }
+    }
+  }
+
+  /** An order that must end does not wait for good for the answer to its replace. */
+  void cancelPastAReplace(LiveOrder order) {
+    if (state.isAtLeast4() && order.doomed && order.rests() && !order.requests.isEmpty()
+        && order.requests.get(order.requests.size() - 1).kind() == Order.Kind.REPLACE
+        && !order.dueNs.containsKey(Agenda.Task.CANCEL_AGAIN)
+        && order.login.throttle.hasRoom(true)) {
+      order.chainBroken = false; // So a refusal is followed by a pause.
+      cancelOrTrim(order);
     }
   }
 

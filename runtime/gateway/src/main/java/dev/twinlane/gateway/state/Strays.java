@@ -27,7 +27,7 @@ final class Strays {
     }
     for (int strategy : book.parking) {
       Account account = book.account(strategy);
-      if (account.inherited.cancelled == CancelScope.ALL || state.hasEndedTheDay()) {
+      if (account.inherited.cancelled == CancelScope.ALL || state.days().hasEndedTheDay()) {
         resting(account).values().forEach(last -> cancelOnce(account, last));
       }
     }

@@ -79,7 +79,7 @@ final class StuckChanges {
                       && harms(track, waitedNs))
                   || (change.kind == Order.Kind.CANCEL
                       && order.login.delayNs(timeNs) > PATIENCE_NS
-                      && state.isWorthLeaving(order.login));
+                      && state.choice().isWorthLeaving(order.login));
         };
     return due || waitsForAnotherLogin(track, change, order) ? obstacle : null;
   }
@@ -98,7 +98,7 @@ final class StuckChanges {
 
   /** Returns whether the venue takes its time over a track's request, and the way is not why. */
   boolean staysPending(StrategyTrack track, Login login) {
-    boolean slow = login.holding().isOpen() && state.isWorthLeaving(login);
+    boolean slow = login.holding().isOpen() && state.choice().isWorthLeaving(login);
     return login.holding().isOpen()
         && login
             .unansweredBefore(state.timeNs() - PATIENCE_NS)
@@ -138,7 +138,8 @@ final class StuckChanges {
       return false;
     }
     Login bound = track.login();
-    Login next = bound != null ? bound : state.loginForNewOrders(track.venue, any -> true, true);
+    Login next =
+        bound != null ? bound : state.choice().loginForNewOrders(track.venue, any -> true, true);
     return next != null
         && next.holding().isOpen()
         && next.throttle.hasRoom(track.queue.isUrgent())

@@ -59,6 +59,12 @@ final class Trades {
     if (order != null) {
       LiveOrder.Request named = order.awaited(news.clientOrderId());
       transitions.onHeard(order, news, named);
+      if (login == order.login
+          && news.kind() == Execution.Kind.FILL
+          && news.filledQuantity() == order.filledQuantity
+          && news.resting() == order.leavesQuantity) {
+        order.copiedUpToNs = 0;
+      }
       transitions.acceptIfNew(order, news.occasion().implied());
       if (named != null
           && named.kind() == Order.Kind.REPLACE
@@ -165,7 +171,7 @@ final class Trades {
     Execution news = trade.news();
     String id = news.details().executionId();
     if (order != null && !order.recounted && news.filledQuantity() > order.filledQuantity) {
-      fill(order, news);
+      fill(login, order, news);
     } else if (finder.isRecentRepeat()) {
       onRepeat(order, news);
     } else if (order != null && !order.recalled && (!order.recounted || id.isEmpty())) {
@@ -177,7 +183,7 @@ final class Trades {
       if (!earlier.isSure()) {
         return trade.awaiting(id);
       } else if (earlier.fill() == null && order != null) {
-        fill(order, news);
+        fill(login, order, news);
       } else if (earlier.fill() == null) {
         return fillForgottenOrder(login, trade);
       }
@@ -189,11 +195,11 @@ final class Trades {
   private void decideByTotals(
       Login login, LiveOrder order, Execution news, boolean idProvesNothing) {
     if (Totals.isOwed(order, news)) {
-      fill(order, news);
+      fill(login, order, news);
     } else if (idProvesNothing || Reading.mayBeACopy(login, order, news)) {
       onRepeat(order, news);
     } else if (order.leavesQuantity - news.lastQuantity() == news.leavesQuantity()) {
-      fill(order, news);
+      fill(login, order, news);
     } else {
       login.stop(
           "the fill %s of %s has a new ID, but the order's totals leave no room for it, so it is not booked"
@@ -212,7 +218,7 @@ final class Trades {
     }
   }
 
-  private void fill(LiveOrder order, Execution news) {
+  private void fill(Login login, LiveOrder order, Execution news) {
     BookedFill booked = BookedFill.of(order.login.name(), order.root, news);
     executions.put(booked, false, true);
     Occasion at = news.occasion().because(order.ended ? Reason.AFTER_END : Reason.NONE);
@@ -227,6 +233,7 @@ final class Trades {
             && news.resting() == 0
             && (status == Status.ENDED || status == Status.RESTING);
     if (isLatest) {
+      order.copiedUpToNs = login == order.login ? 0 : news.timeNs();
       order.onFill(news.lastQuantity());
       transitions.setLeaves(order, cancelsTheRest ? rest : news.resting());
     }
@@ -246,7 +253,7 @@ final class Trades {
         if (state.login(named.login()).venue() == login.venue()) {
           LiveOrder order = recall(state.login(named.login()), named.order(), news);
           if (Reading.admits(login, order, news)) {
-            fill(order, news);
+            fill(login, order, news);
           } else {
             settled.accept(order);
           }
@@ -286,26 +293,21 @@ final class Trades {
     root.quantity = Math.max(news.lastQuantity(), news.filledQuantity());
     root.price = news.lastPrice();
     root.causeTimeNs = news.timeNs();
-    fill(recall(login, root, news), news);
+    fill(login, recall(login, root, news), news);
   }
 
   /** Returns an order, which it brings back as one that has ended if it is forgotten. */
   private LiveOrder recall(Login login, Order root, Execution news) {
-    Account account = book.account(root.strategy);
-    String rootId = account.clientOrderId(root);
-    LiveOrder order = book.find(rootId);
-    if (order == null) {
-      order = new LiveOrder(root, rootId, account.name, login);
-      order.setLeaves(0);
-      order.recounted = true;
-      order.recalled = true;
-      order.venueId = news.details().venueOrderId();
-      book.add(order);
-      if (!news.clientOrderId().isEmpty() && book.find(news.clientOrderId()) == null) {
-        book.moveChain(order, news.clientOrderId());
-      }
-    }
-    return order;
+    return book.recall(
+        root,
+        login,
+        order -> {
+          order.recalled = true;
+          order.venueId = news.details().venueOrderId();
+          if (!news.clientOrderId().isEmpty() && book.find(news.clientOrderId()) == null) {
+            book.moveChain(order, news.clientOrderId());
+          }
+        });
   }
 
   /** Follows a fill through its corrections, since a bust may name it by any of its IDs. */
@@ -375,9 +377,16 @@ final class Trades {
 
   /** While a bust has waited, later reports of a resting order may have said more. */
   private void updateTotals(LiveOrder order, BookedFill busted, Execution news, boolean hasWaited) {
-    if (hasWaited && order.rests()) {
+    if (order.isAheadOf(news)) {
+      long more =
+          news.kind() == Execution.Kind.CORRECTED ? news.lastQuantity() - busted.quantity() : 0;
+      order.owedQuantity -= Math.max(0, Math.min(more, order.owedQuantity));
+    }
+    if ((hasWaited && order.rests()) || order.isAheadOf(news)) {
       totals.recount(order, order.filledQuantity);
-      book.agenda.put(Agenda.Task.ASK, order, state.timeNs());
+      if (order.rests()) {
+        book.agenda.put(Agenda.Task.ASK, order, state.timeNs());
+      }
       return;
     } else if (hasWaited || order.recalled) {
       totals.recount(order, news.filledQuantity());

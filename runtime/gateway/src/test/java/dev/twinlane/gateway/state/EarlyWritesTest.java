@@ -50,7 +50,7 @@ class EarlyWritesTest extends StateStories {
     assertThat(state.mayLackWrites()).isTrue();
     declareAndFence(2, order(1), order(2));
     pass(SECOND);
-    assertThat(state.held()).as("held").containsExactly(new GatewayState.Held(0, 0));
+    assertThat(state.waits().held()).as("held").containsExactly(new GatewayState.Held(0, 0));
     accept(1);
     assertThat(reports()).endsWith(Report.Type.ACCEPTED, Report.Type.FENCED);
     assertThat(inherited.getLast().lastTaken()).containsExactly(1);
@@ -116,7 +116,7 @@ class EarlyWritesTest extends StateStories {
     assertThat(state.summary().get()).isEqualTo(before);
 
     pass(3 * SECOND);
-    assertThat(state.overdue()).hasSize(1);
+    assertThat(state.waits().overdue()).hasSize(1);
     apply(new Input.Settle(text(1), false));
     assertThat(reports()).endsWith(Report.Type.REJECTED, Report.Type.FENCED);
   }

@@ -39,9 +39,7 @@ final class RandomReports implements Effects {
   }
 
   long checksum() {
-    deeds.update(
-        Codec.of(GatewayState.Summary.class)
-            .toBytes(GatewayState.Summary.unpack(state.summary().get())));
+    deeds.update(Codec.of(Summary.class).toBytes(Summary.unpack(state.summary().get())));
     return deeds.getValue();
   }
 

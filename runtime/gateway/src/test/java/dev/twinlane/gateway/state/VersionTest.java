@@ -31,9 +31,8 @@ class VersionTest {
     assertThatThrownBy(() -> state.apply(Site.SOUTH, new Input.Finalize(OWN + 1, "next")))
         .hasMessageContaining("install release next or later");
 
-    var unreadable =
-        new GatewayState.Packed(new GatewayState.Version(OWN + 1, "next"), new byte[9]);
-    byte[] summary = Codec.of(GatewayState.Packed.class).toBytes(unreadable);
+    var unreadable = new Summary.Packed(new Summary.Version(OWN + 1, "next"), new byte[9]);
+    byte[] summary = Codec.of(Summary.Packed.class).toBytes(unreadable);
     assertThatThrownBy(() -> GatewayState.check(summary))
         .hasMessageContaining("install release next or later");
   }

@@ -1,0 +1,91 @@
+package dev.twinlane.gateway.state;
+
+import dev.twinlane.wire.Order;
+import dev.twinlane.wire.Sequences;
+
+/** Opens and closes the trading days, and ends the orders that may not outlast them. */
+final class Days {
+  private final GatewayState state;
+  private final Book book;
+  private final Router router;
+  private final Effects effects;
+
+  /** Whether orders for the closing auction are yet to be cancelled. */
+  private boolean awaitsAuction;
+
+  Days(GatewayState state, Book book, Router router, Effects effects, boolean awaitsAuction) {
+    this.state = state;
+    this.book = book;
+    this.router = router;
+    this.effects = effects;
+    this.awaitsAuction = awaitsAuction;
+  }
+
+  boolean awaitsAuction() {
+    return awaitsAuction;
+  }
+
+  void onTime() {
+    if (awaitsAuction
+        && state.timeNs() - state.feed().day(state.feed().today()).closeNs()
+            > GatewayState.AUCTION_NS) {
+      endAuction();
+    }
+  }
+
+  void closeVenue(Input.CloseVenue close) {
+    book.endedBy(close).forEach(router::doom);
+    if (close.auctionToo()) {
+      state.feed().onSessionOver(close.venue(), close.closedNs());
+    }
+  }
+
+  /** Returns whether no order may rest any more. */
+  boolean hasEndedTheDay() {
+    return !state.feed().isOpen() && !awaitsAuction;
+  }
+
+  String openDay(int day) {
+    if (day > state.feed().today()) {
+      if (day > Math.min(state.feed().today() + 1, Sequences.MAX_DAYS) || state.feed().isOpen()) {
+        return "day "
+            + day
+            + " cannot open after day "
+            + state.feed().today()
+            + (state.feed().isOpen() ? ", which is open" : "");
+      }
+      if (awaitsAuction) {
+        endAuction();
+      }
+      state.feed().open(state.timeNs());
+      state.reports().beginDay(day);
+      effects.onNote("day " + day + " is open");
+    }
+    return "";
+  }
+
+  String closeDay(Input.CloseDay close) {
+    int day = close.day();
+    if (day > state.feed().today()) {
+      return "day " + day + " has not opened";
+    } else if (day == state.feed().today() && state.feed().isOpen()) {
+      state.feed().close(state.timeNs(), close.goingOn());
+      awaitsAuction = close.byCalendar();
+      book.unfinished()
+          .filter(order -> !state.feed().outlastsTheDay(order))
+          .filter(order -> !awaitsAuction || order.root.auction != Order.Auction.CLOSE)
+          .forEach(router::doom);
+      effects.onNote("day " + day + " has closed");
+    }
+    return "";
+  }
+
+  private void endAuction() {
+    awaitsAuction = false;
+    book.unfinished()
+        .filter(
+            order ->
+                order.root.auction == Order.Auction.CLOSE && !state.feed().outlastsTheDay(order))
+        .forEach(router::doom);
+  }
+}

@@ -1,0 +1,77 @@
+package dev.twinlane.gateway.state;
+
+import dev.twinlane.gateway.state.GatewayState.Held;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Tells operators who waits for the venue. */
+public final class Waits {
+  private static final long HELD_NS = 500_000_000L;
+
+  private final GatewayState state;
+  private final Book book;
+  private final Answers answers;
+
+  Waits(GatewayState state, Book book, Answers answers) {
+    this.state = state;
+    this.book = book;
+    this.answers = answers;
+  }
+
+  /** A request whose fate is unknown. */
+  public record Unanswered(String clientOrderId, int strategy, String login, long sentNs) {}
+
+  /** Returns who has waited a while for an answer or a login. */
+  public List<Held> held() {
+    Set<Held> held = new LinkedHashSet<>();
+    book.tracks()
+        .filter(track -> track.queue.waitedNs(state.timeNs()) > HELD_NS)
+        .forEach(track -> held.add(new Held(track.account.strategy, track.venue)));
+    for (Login login : state.logins()) {
+      if (!login.holding().isOpen() || login.isStalled(state.timeNs())) {
+        login
+            .unansweredBefore(state.timeNs() - HELD_NS)
+            .filter(one -> !one.request().isOwn())
+            .forEach(one -> held.add(new Held(one.order().root.strategy, login.venue())));
+      }
+    }
+    state
+        .counts()
+        .doubts()
+        .filter(doubt -> state.timeNs() - doubt.sinceNs() > HELD_NS)
+        .forEach(
+            doubt ->
+                held.add(
+                    new Held(doubt.account().strategy, state.login(doubt.count().login).venue())));
+    return List.copyOf(held);
+  }
+
+  /** Returns the requests that the venue should have answered by now. */
+  public Stream<Unanswered> overdue() {
+    Stream<Unanswered> unlogged =
+        state
+            .counts()
+            .doubts()
+            .filter(doubt -> state.timeNs() - doubt.sinceNs() > Answers.OVERDUE_NS)
+            .map(
+                doubt ->
+                    new Unanswered(
+                        doubt.id(),
+                        doubt.account().strategy,
+                        doubt.count().login,
+                        doubt.sinceNs()));
+    Stream<Unanswered> logged =
+        state.logins().stream()
+            .flatMap(answers::overdue)
+            .map(
+                one ->
+                    new Unanswered(
+                        one.request().id(),
+                        one.order().root.strategy,
+                        one.order().login.name(),
+                        one.request().sentNs()));
+    return Stream.concat(logged, unlogged);
+  }
+}
