@@ -18,3 +18,4 @@ queue of cancels is not given back.
 **Not confirmed.** In the gateway's simulated rig, 20 strategies sent 1,000 orders a second through an outage of both
 logins. Before and after the change there were 7 revocations, all for a queue that had stood for a second, and 738 of
 about 9,900 orders expired. The loop did not start, since that rig's processors take no time.
+A later storm showed [a second cause](k401-proposals-lost-at-a-full-link.md).

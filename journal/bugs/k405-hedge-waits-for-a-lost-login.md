@@ -13,3 +13,6 @@ unanswered request there must still wait, or its orders could arrive out of orde
 **Test.** `LostHolderTest.aHedgeDoesNotWaitForTheLostLoginOfACancelBeforeIt`
 
 **Cost.** The strategy hears that its cancel was rejected, and later that the order was cancelled.
+
+**Left.** That wait. The request may still be on its way, and only a Logon on its own login rules that out. An answer of
+"unknown" on another login does not. `LostHolderTest.aHedgeDoesNotWaitForARequestOnALostLogin` is expected to fail.

@@ -6,8 +6,8 @@
 
 **Cause.** A restart renumbered even a login that was open.
 
-**Fix.** From version 4 that is refused, since the venue agrees with the numbers of an open login. A repeat that meets
-the login between two connections still renumbers it.
+**Fix.** From version 4 that is refused, since the venue agrees with the numbers of an open login. So is a repeat of the
+same outgoing number within an hour, between two connections, unless the login has stopped.
 
 **Test.** `SessionQuirksTest.aRepeatedRestartDoesNotRenumberALoginThatIsOpen`
 

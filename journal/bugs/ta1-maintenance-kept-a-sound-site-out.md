@@ -15,4 +15,4 @@ Found by a model testing the core.
 **At a FIX venue** the gateway's log had the same mistake, and got the same fix (`gatewayInMaintenanceLeadsWhileTheOtherIsLowOnDisk`).
 
 **Left.** In the simulator, a small disk that stays nearly full of its own log still costs orders at a FIX venue. With the sound site in maintenance, nothing was sent 3 s in, though it led every log.
-The cause is not known. `FullDiskAtAFixVenueTest` shows both, marked as expected to fail.
+[The cause](full-site-keeps-its-logins.md) was found later.

@@ -6,10 +6,10 @@
 
 **Cause.** A report's time is raised to the watermark, or a poller would miss it, and no column had another.
 
-**Fix.** Such a row has its TransactTime in `venue_fields`. It is read from the venue's message in the trail, so old records have it too. `time`, `day` and the filters still go by the booking.
+**Fix.** Such a row has its TransactTime as `time`, and that `day`. `explain` shows the same. `venue_fields` adds the time of its booking. It is read from the venue's message in the trail, so old records have it too.
 
 **Test.** `VenueTimeTest`.
 
-**What failed.** A new last column broke readers that take the last for the multiplier, as the manual lets them.
+**Cost.** A row's `time` can lie before `--from` or `--since`.
 
-**Cost.** None.
+**What failed.** A new last column broke readers that take the last for the multiplier, as the manual lets them. The filters still go by the booking: by the trade, a fill that came after day 1 was exported would be in no daily export at all.

@@ -4,6 +4,7 @@ import static dev.twinlane.gateway.Rig.MS;
 import static dev.twinlane.gateway.Rig.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.fakes.KnownBug;
 import dev.twinlane.gateway.GatewayControl.LoginStage;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Strategy 0 emits at South, which holds the login A. North holds B, and leads the log. */
 class LostHolderTest {
@@ -144,5 +146,22 @@ class LostHolderTest {
 
   private List<String> consumed() {
     return rig.market().consumed.stream().map(message -> message.get(11)).toList();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K405: only the lost login can show whether an earlier request will still arrive",
+      withExceptions = KnownBug.class)
+  void aHedgeDoesNotWaitForARequestOnALostLogin() {
+    rig.place(Order.Kind.NEW, "", 100);
+    rig.node(Site.SOUTH).pause();
+    rig.grant(0, Site.NORTH);
+    String hedge = rig.save(Order.Kind.NEW, "", 100);
+    rig.world.runFor(SECOND);
+    int waiting = 2 - consumed().size();
+    awaitTakeover();
+    rig.grant(0, Site.NORTH);
+    rig.await(() -> consumed().contains(hedge));
+    KnownBug.costs("hedges that waited a second", waiting, 1);
   }
 }

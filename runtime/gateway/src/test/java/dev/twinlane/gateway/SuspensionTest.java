@@ -4,6 +4,7 @@ import static dev.twinlane.gateway.Rig.MS;
 import static dev.twinlane.gateway.Rig.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.fakes.KnownBug;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.Order;
@@ -11,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** South holds the login, and its monotonic clock stands still while its machine is suspended. */
 class SuspensionTest {
@@ -38,17 +40,21 @@ class SuspensionTest {
   }
 
   private void requireNotWrittenAfterADeafWaking(long wallClockMs) {
+    wakeDeaf(wallClockMs, 30 * MS);
+    assertThat(rig.session("A").heard("D")).isEmpty();
+  }
+
+  private void wakeDeaf(long wallClockMs, long stillReachedNs) {
     rig.grant(0, Site.NORTH);
     rig.world.runFor(SECOND);
     rig.node(Site.SOUTH).suspendFor(300 * MS);
     rig.node(Site.SOUTH).jumpWallClock(wallClockMs);
     rig.lane.save(0, Order.Kind.NEW, 0, 100, rig.timeNs(), 250 * MS);
-    rig.world.runFor(30 * MS);
+    rig.world.runFor(stillReachedNs);
     for (String peer : List.of("north.log", Names.WITNESS, Rig.VENUE)) {
       rig.world.network().hiccup(peer, "south.log", 600 * MS);
     }
     rig.world.runFor(2 * SECOND);
-    assertThat(rig.session("A").heard("D")).isEmpty();
   }
 
   @Test
@@ -98,5 +104,14 @@ class SuspensionTest {
     rig.node(Site.NORTH).crash();
     rig.world.runFor(2 * SECOND);
     requireSentAfterAJump(200 * MS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K106: nothing shows a suspension if both clocks stand, and no later time arrives",
+      withExceptions = KnownBug.class)
+  void norDoesOneThatWasCutOffJustAsItWasSuspended() {
+    wakeDeaf(-300, 6 * MS);
+    KnownBug.costs("old orders", rig.session("A").heard("D").size(), 1);
   }
 }

@@ -4,6 +4,7 @@ import static dev.twinlane.gateway.Rig.MS;
 import static dev.twinlane.gateway.Rig.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.fakes.KnownBug;
 import dev.twinlane.gateway.OrderSettings.Profile;
 import dev.twinlane.io.ByteStream;
 import dev.twinlane.io.Names;
@@ -82,12 +83,14 @@ class WithdrawalTest {
   }
 
   @Test
-  @ExpectedToFail("K105: a FIX venue checks no age, so a delay after the write makes an order late")
+  @ExpectedToFail(
+      value = "K105: a FIX venue checks no age, so a delay after the write makes an order late",
+      withExceptions = KnownBug.class)
   void anOrderThatIsDelayedOnItsWayDoesNotArriveLate() {
     rig.world.network().hiccup("south.log", Rig.VENUE, 300 * MS);
     save(0, 100 * MS);
     rig.world.runFor(SECOND);
-    assertThat(rig.market().consumed).isEmpty();
+    KnownBug.costs("late orders", rig.market().consumed.size(), 1);
   }
 
   private Order save(int strategy, long maxAgeNs) {

@@ -13,25 +13,22 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** North's small data disk stays nearly full of its own log. */
 class FullDiskAtAFixVenueTest {
   @Test
-  @ExpectedToFail(
-      value = "FULL: intents expire while one site's data disk fills",
-      withExceptions = KnownBug.class)
   void soundSiteTradesOn() {
     Script script = fillNorthsDisk(false);
     assertTrading(script);
-    KnownBug.costs("expired intents", script.count("cancelled"), 70);
+    assertThat(script.count("cancelled")).isZero();
   }
 
   @Test
   @ExpectedToFail(
-      value = "FULL: trading stops for seconds while one site's data disk fills",
+      value = "FULL: a full site's worker keeps its rights until its lease ends",
       withExceptions = KnownBug.class)
   void soundSiteTradesOnThoughItIsInMaintenance() {
     Script script = fillNorthsDisk(true);
     script.node(Script.NORTH_LOG).data().setCapacityBytes(1L << 30);
     script.runMs(3000);
     assertTrading(script);
-    KnownBug.costs("expired intents", script.count("cancelled"), 150);
+    KnownBug.costs("expired intents", script.count("cancelled"), 30);
   }
 
   private static Script fillNorthsDisk(boolean inMaintenance) {

@@ -517,7 +517,10 @@ final class Router {
 
   /** An order that must end does not wait for good for the answer to its replace. */
   void cancelPastAReplace(LiveOrder order) {
-    if (state.isAtLeast4() && order.doomed && order.rests() && !order.requests.isEmpty()
+    if (state.isAtLeast4()
+        && order.doomed
+        && order.rests()
+        && !order.requests.isEmpty()
         && order.requests.get(order.requests.size() - 1).kind() == Order.Kind.REPLACE
         && !order.dueNs.containsKey(Agenda.Task.CANCEL_AGAIN)
         && order.login.throttle.hasRoom(true)) {
