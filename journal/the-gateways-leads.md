@@ -29,6 +29,10 @@ simulated pair of sites. "Read" means that it was judged from the code alone.
 | Refused cancels loop where no rate is set | Mended before; read | Two go, and then the gateway's own backs off. |
 | Heartbeats in place of withdrawn orders pass the rate | Open; read | Each takes a number that the throttle has counted. They can still bunch behind a slow commit. |
 | `close-market` passes an unlogged order, and a large outbox in doubt is slow | False from version 4; read | Nothing is written before it is logged. |
+| The refusal of a cancel that was settled as accepted is ignored | Fixed; open for a replace | The order is cancelled again. `CancelDutyTest` |
+| A pending request is asked after only once | Fixed | It is asked after again once its order has ended. `PendingRequestTest` |
+| A cancel refused with OrdStatus 8 and no reason never ends its order | As designed | Some venues mean only the request. An alert names the order, and `settle` ends it. |
+| An acceptance at another price is booked at the price asked | Open; read | Fills bear their own prices. |
 | The watermark passes a late report on a login that is down | As designed | It is booked later, so no poller misses it. See [TB6](bugs/tb6-late-fill-loses-its-time.md). |
 | One unanswered request holds back `export` for all | As designed | It may have traded, so the books say that they are incomplete. |
 

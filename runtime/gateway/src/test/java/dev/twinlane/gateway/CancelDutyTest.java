@@ -177,4 +177,14 @@ class CancelDutyTest extends ScriptedOrder {
     report("150=8|39=8|103=0|14=0|151=0|");
     assertThat(story).endsWith("CANCELLED NEW, leaves 0");
   }
+
+  @Test
+  void anOrderWhoseCancelIsRefusedAfterItWasSettledIsCancelled() {
+    accept();
+    String settled = rig.place(Order.Kind.CANCEL, id, 0);
+    rig.world.runFor(3 * SECOND);
+    rig.command(new GatewayControl.Settle(settled, true));
+    refuse(last(), "39=0|102=99|");
+    assertThatItIsCancelled(id);
+  }
 }

@@ -75,4 +75,16 @@ class PendingRequestTest extends ScriptedOrder {
       assertThat(rig.session(login).heard("F")).hasSize(cancels);
     }
   }
+
+  @Test
+  void itIsAskedAfterAgainOnceItsOrderHasEnded() {
+    accept();
+    String replace = rig.place(Order.Kind.REPLACE, id, 50);
+    rig.await(() -> rig.session(login).heard("H").size() == 1);
+    report(replace, "150=I|39=E|14=0|151=100|");
+    report("150=C|39=C|14=0|151=0|");
+    rig.await(() -> rig.session(login).heard("H").size() == 2);
+    report(replace, "150=I|39=C|14=0|151=0|");
+    assertThat(rig.lane.outcomes).containsEntry(replace, Report.Type.REJECTED);
+  }
 }

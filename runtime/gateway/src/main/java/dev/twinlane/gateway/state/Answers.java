@@ -213,6 +213,9 @@ final class Answers {
         order.asked = true;
         login.send(
             number -> new Outgoing.StatusRequest(number, order.acceptedId(), order.subject()));
+      } else if (!order.rests() && !order.requests.isEmpty()) {
+        String id = order.requests.get(0).id();
+        login.send(number -> new Outgoing.StatusRequest(number, id, order.subject()));
       }
     }
   }

@@ -307,10 +307,14 @@ public final class Login {
   /** Asks the venue what became of a request, unless that was done. */
   void query(AwaitedRequest awaited) {
     LiveOrder.Request request = awaited.request();
-    if (request.number() >= queriedBelow && hasRoomToAsk(request)) {
+    if (!hasQueried(request) && hasRoomToAsk(request)) {
       queriedBelow = request.number() + 1;
       send(number -> new Outgoing.StatusRequest(number, request.id(), awaited.order().subject()));
     }
+  }
+
+  boolean hasQueried(LiveOrder.Request request) {
+    return request.number() < queriedBelow;
   }
 
   /** Questions leave half of the rate to orders, but a busy login still asks after its oldest. */

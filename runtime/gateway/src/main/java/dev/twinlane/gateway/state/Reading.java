@@ -88,6 +88,9 @@ final class Reading {
       case CHANGE_REJECTED, NOTHING_TO_CHANGE, MESSAGE_REJECTED -> {
         if (named != null) {
           onRefused(order, news, named);
+        } else if (refutesItsEnd(order, news)) {
+          book.moveChain(order, news.originalId());
+          reviveIfPresumed(order, news);
         }
       }
       case RESTATED -> onRestated(order, news, copy);
@@ -152,6 +155,14 @@ final class Reading {
   private static boolean hasOtherTerms(LiveOrder order, Execution news) {
     long price = news.priceFor(order.root);
     return news.resting() != order.leavesQuantity || (price != 0 && price != order.price);
+  }
+
+  /** Returns whether it refuses the cancel that an operator has settled as accepted. */
+  private static boolean refutesItsEnd(LiveOrder order, Execution refusal) {
+    return order.presumedEnded
+        && refusal.facts().status() == Status.RESTING
+        && refusal.clientOrderId().equals(order.acceptedId())
+        && order.ids.contains(refusal.originalId());
   }
 
   private void reviveIfPresumed(LiveOrder order, Execution news) {

@@ -142,6 +142,12 @@ final class Router {
 
   /** Does what the end of an order's request has made possible. */
   void onSettled(LiveOrder order) {
+    if (state.isAtLeast4()
+        && !order.rests()
+        && !order.requests.isEmpty()
+        && order.login.hasQueried(order.requests.get(0))) {
+      book.agenda.put(Agenda.Task.ASK, order, state.timeNs() + Answers.OVERDUE_NS);
+    }
     askIfDue(order);
     book.retireIfFinished(order);
     advance(book.accountOf(order));
