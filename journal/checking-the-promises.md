@@ -36,7 +36,7 @@ The sixth run's breaches:
 |---|---|---|
 | B11, P5, S8 | After a full witness had stalled a split, the sites traded one after the other. | [NC34](bugs/nc34-choice-after-a-standstill.md), fixed since |
 | P9 | A chosen site's log node kept stalling in a split, and 191 intents expired. | [NC35](bugs/nc35-a-stutter-in-a-split.md), fixed since |
-| S10, S13 | A worker stopped on a full disk. | [NC36](bugs/nc36-a-mark-on-a-full-disk.md), open |
+| S10, S13 | A worker stopped on a full disk. | [NC36](bugs/nc36-a-mark-on-a-full-disk.md), fixed since |
 | C10 | A site that was handed over sent orders while its twins were paused. | NC20, open |
 | T9 | `log verify` exited with 1 for the gap of a site that had been declared gone. | The answer is right. The checker allows that gap, but knew it only by the old word `DAMAGED`. |
 

@@ -8,6 +8,7 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
+from functools import cached_property
 
 from . import halts
 from .faults import ALLOWANCE_S
@@ -45,6 +46,15 @@ class History:
         self._times = [-math.inf]
         self._books = [Book({}, {})]
 
+    @cached_property
+    def _firsts(self) -> dict[frozenset[tuple[str, int]], float]:
+        every = zip(reversed(self._books), reversed(self._times))
+        return {frozenset(book.positions.items()): time for book, time in every}
+
+    def first_held(self, positions: Mapping[str, int]) -> float:
+        """Ask only once all changes are added."""
+        return self._firsts.get(frozenset(positions.items()), math.inf)
+
     def add(self, change: Row) -> None:
         last, symbol = self._books[-1], change["symbol"]
         held = {**last.positions, symbol: last.positions.get(symbol, 0) + int(change["bought"])}
@@ -73,13 +83,14 @@ def listings_are_true(record: Record) -> Iterator[str]:
     given = {c.words[1] for c in record.commands if c.words[0] == "set-positions"}
     for answer in (a for a in record.answers if "gaps" in a.body):
         books = {
-            name: [history.between(*_span(answer)) for history in own.values()]
+            name: [history.between(*span(answer)) for history in own.values()]
             for name, own in sorted(histories.items())
         }
         if answer.route == "open-orders":
             untrue = _orders(answer, books)
         elif answer.route == "positions":
             untrue = _positions(answer, {name: books[name] for name in books.keys() - given})
+            untrue = itertools.chain(untrue, _restated(record, answer, given, histories))
         else:
             untrue = _exposure(answer, books) if not given else iter(())
         said = f"{answer.desk}'s {answer.route} at {answer.start:.2f} s"
@@ -87,7 +98,7 @@ def listings_are_true(record: Record) -> Iterator[str]:
             yield f"{said}, {answer.body['ageMs']} ms old, had {what}"
 
 
-def _span(answer: Answer) -> tuple[float, float]:
+def span(answer: Answer) -> tuple[float, float]:
     """When the exchange must have been in the state that an answer shows, however late it tells."""
     age = max(CACHED_S, answer.body["ageMs"] / 1000 + AGE_ERROR_S)
     return answer.start - age - ALLOWANCE_S, answer.end + ALLOWANCE_S
@@ -114,13 +125,36 @@ def _positions(answer: Answer, books: Mapping[str, Parts]) -> Iterator[str]:
             yield f"positions of {name} that the exchange did not have then: {shown}"
 
 
+def _restated(
+    record: Record, answer: Answer, names: set[str], histories: Mapping[str, Mapping[str, History]]
+) -> Iterator[str]:
+    """Positions that an operator has set are those, and the exchange's fills since some moment."""
+    start, end = span(answer)
+    for name, rows in () if record.fix else _rows(answer, "positions", dict.fromkeys(names)):
+        history = histories.get(name, {}).get("", History())
+        shown = {row["symbol"]: int(row["quantity"]) for row in rows}
+        own = [c for c in record.commands if list(c.words[:2]) == ["set-positions", name]]
+        now = [book.positions for book in history.between(start, end)]
+        true = _nonzero(shown) in now and not any(c.code == 0 and c.end < start for c in own)
+        for command in (c for c in own if c.code != 2 and c.start < end):
+            number, _, rest = command.words[2].partition("=")
+            filled = _less(shown, {f"S{number}": int(rest.partition("@")[0])})
+            latest = end if command.code else command.end + ALLOWANCE_S
+            true = true or any(history.first_held(_less(held, filled)) < latest for held in now)
+        if not true:
+            yield f"positions of {name} that were not those set, with the fills since: {shown}"
+
+
+def _less(held: Mapping[str, int], other: Mapping[str, int]) -> dict[str, int]:
+    return _nonzero({s: held.get(s, 0) - other.get(s, 0) for s in {*held, *other}})
+
+
 def _adds_up(shown: Mapping[str, int], own: Parts) -> bool:
     """Whether the positions are the sum of one state of each part."""
     if len(own) <= 1:
         return any(book.positions == shown for book in own[0]) if own else not shown
     states = (held for held, _ in itertools.groupby(book.positions for book in own[0]))
-    rests = ({s: shown.get(s, 0) - held.get(s, 0) for s in {*shown, *held}} for held in states)
-    return any(_adds_up(_nonzero(rest), own[1:]) for rest in rests)
+    return any(_adds_up(_less(shown, held), own[1:]) for held in states)
 
 
 def _orders(answer: Answer, books: Mapping[str, Parts]) -> Iterator[str]:

@@ -6,7 +6,7 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 
 from . import amendments, availability, books, changes, days, fates, firm, halts, inputs, limits
-from . import logins, manual, overload, reductions, safety, stream, sweep, timing, trail
+from . import logins, manual, marks, overload, reductions, safety, stream, sweep, timing, trail
 from .faults import SITES
 from .operators import READS
 from .record import Record, seconds
@@ -54,6 +54,7 @@ CHECKS: dict[str, tuple[Callable[[Record], Iterator[str]], ...]] = {
     "late start": (fates.latecomers_wait_for_an_emitter,),
     "states": (changes.stopped_is_never_shown_trading,),
     "books": (books.listings_are_true,),
+    "marks": (marks.marks_are_the_markets,),
     "status": (books.statuses_are_true,),
     "sweep": (sweep.waits_are_short,),
     "commands": (changes.one_history, changes.answers_are_true, changes.deploys_are_true),

@@ -1,4 +1,4 @@
-"""Plants breaches in the records of real runs, to show that the checks of a firm's book see them.
+"""Plants breaches in the records of real runs, to show that the checks see them.
 
 Exit code 0: each check passed its record, and caught its breach. 1: not.
 """
@@ -8,9 +8,10 @@ from __future__ import annotations
 import argparse
 import sys
 from collections.abc import Callable
+from dataclasses import replace
 from pathlib import Path
 
-from . import firm, inputs, manual
+from . import amendments, firm, inputs, manual
 from .checker import CHECKS
 from .record import Record, Row, read
 
@@ -60,6 +61,21 @@ def _repeat_an_order(record: Record) -> bool:
     return bool(by_hand)
 
 
+def _drop_a_cancel(record: Record) -> bool:
+    """The gateway never makes up for a cancel that it rejected."""
+    orders = [order for order, _ in amendments.stuck_cancels(replace(record, derived={}))][:1]
+    record.book = [c for c in record.book if c["order_id"] not in orders or c["leaves"] != "0"]
+    return bool(orders)
+
+
+def _shift_the_marks(record: Record) -> bool:
+    listings = (answer for answer in record.answers if record.ticks and answer.route == "positions")
+    rows = [row for a in listings for row in a.body.get("positions", ()) if row.get("mark")]
+    for row in rows:
+        row["mark"] += 0.05
+    return bool(rows)
+
+
 # Each returns whether the run had a place for it.
 PLANTS: dict[str, Callable[[Record], bool]] = {
     "stream": _lose_a_fill,
@@ -67,6 +83,8 @@ PLANTS: dict[str, Callable[[Record], bool]] = {
     "self-trade": _cross_a_bid,
     "signals": _change_a_signal,
     "by hand": _repeat_an_order,
+    "P1": _drop_a_cancel,
+    "marks": _shift_the_marks,
 }
 
 

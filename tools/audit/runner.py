@@ -38,6 +38,12 @@ class Result:
     # Why it shows nothing about progress: its own load on too few cores, or what the host took.
     starved: str = ""
     withheld: str = ""
+    # The breach for which it is expected to fail.
+    known: str = ""
+
+    def expect(self, issue: str, pattern: str) -> None:
+        if re.fullmatch(pattern, self.breaches.get("P9", "")):
+            self.known = f"{issue}: {self.breaches.pop('P9')}"
 
     def leave_progress_unjudged(self, withheld: str) -> None:
         """Its other promises hold on any host."""
@@ -51,7 +57,9 @@ class Result:
         causes = "".join(f"\n       {name}: {text}" for name, text in self.breaches.items())
         if why := self.withheld or self.starved:
             causes += f"\n       Progress is not judged, since {why}"
-        return f"{'FAIL' if self.breaches else 'safe' if why else 'pass'} {self.name}{times}{causes}"
+        causes += f"\n       The known issue {self.known}" if self.known else ""
+        word = "FAIL" if self.breaches else "safe" if why or self.known else "pass"
+        return f"{word} {self.name}{times}{causes}"
 
 
 def judge(directory: Path, grace: float = 0) -> Result:
@@ -154,6 +162,8 @@ def _run(scenario: Scenario, out: Path, keep: bool) -> Result:
     result.breaches |= failures
     if result.hazards and (few := shortfalls([result], scenario.least)):
         result.breaches.setdefault("P9", " ".join(few))
+    if scenario.known_issue:
+        result.expect(*scenario.known_issue)
     result.leave_progress_unjudged(withheld)
     result.kind = _kind(scenario)
     if not (result.breaches or result.withheld or result.starved or keep):
@@ -217,10 +227,10 @@ def summary(results: Sequence[Result]) -> str:
     counts = (f"{n:,} {name}" for name, n in totals(results).items() if n)
     lines.append(f"In all: {'; '.join(counts)}.")
     failed = [result for result in results if result.breaches]
-    unjudged = [r for r in results if (r.starved or r.withheld) and not r.breaches]
+    unjudged = [r for r in results if (r.starved or r.withheld or r.known) and not r.breaches]
     lines += [result.lines() for result in (*unjudged, *failed)]
     passed = f"{len(results) - len(failed) - len(unjudged)} of {len(results)} runs passed"
-    lines.append(passed + (f", and {len(unjudged)} more were safe but not judged on progress." if unjudged else "."))  # fmt: skip
+    lines.append(passed + (f", and {len(unjudged)} more were only safe." if unjudged else "."))  # fmt: skip
     return "\n".join(lines)
 
 

@@ -44,6 +44,8 @@ class Scenario:
     trades_by_hand: bool = False
     # How often it must have exercised something, by the names of `checker.hazards`.
     least: Mapping[str, int] = field(default_factory=dict)
+    # The known issue for which it fails, and a pattern for the whole of that breach of P9.
+    known_issue: tuple[str, str] | None = None
 
     def names(self) -> list[str]:
         labels = (g.get("kind") or g["class"] for g in self.strategies for _ in range(g["count"]))

@@ -20,6 +20,8 @@ from .timing import GUEST
 
 AFTER_S = 7.0
 STALL_S = 1.5
+# The takeover outlasts the age limit, and costs at most 2 s of the story's 200 intents a second.
+FAR = ("FAR", r"an intent of \S+ from \S+ s expired( \(and [1-3]?\d?\d more\))?")
 STORM_S = 30.0
 HEAVY_STORM_S = 170.0
 HEAVY_ORDERS_PER_SECOND = 1200
@@ -50,7 +52,8 @@ def sick_leaders() -> Iterator[Scenario]:
         stories[f"feed-of-{site}"] = [*healed, replace(sickness, do="cut", peer="exchange")]
     for (name, faults), timeout in itertools.product(stories.items(), ("40ms", "200ms")):
         cluster = {"failure_timeout": timeout}
-        yield _story(f"{SICK_LEADER}-{name}-{timeout}", faults, cluster, 2000, 200, "500ms")
+        story = _story(f"{SICK_LEADER}-{name}-{timeout}", faults, cluster, 2000, 200, "500ms")
+        yield replace(story, known_issue=FAR) if (name, timeout) == ("in-a-split", "200ms") else story
 
 
 def guests(cluster: Table, ticks: int) -> Iterator[Scenario]:

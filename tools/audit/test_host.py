@@ -5,7 +5,7 @@ from __future__ import annotations
 import os
 import unittest
 
-from . import host, runner
+from . import host, runner, stories
 from .host import Sample
 from .runner import Result
 
@@ -34,3 +34,9 @@ class HostTest(unittest.TestCase):
     def test_a_set_that_starves_itself_fails(self) -> None:
         self.assertTrue(runner.self_starved([Result("run", starved="too few cores")]))
         self.assertFalse(runner.self_starved([Result("run", starved="few", withheld="it was busy")]))
+
+    def test_a_known_issue_covers_only_its_own_breach(self) -> None:
+        for more, covered in ((" (and 195 more)", True), (" (and 900 more)", False), (", beside a way", False)):  # fmt: skip
+            result = Result("run", breaches={"P9": f"an intent of a from 7.10 s expired{more}"})
+            result.expect(*stories.FAR)
+            self.assertEqual(covered, not result.breaches)

@@ -52,8 +52,8 @@ class TwoVenuesTest(unittest.TestCase):
     def test_a_fill_that_is_not_booked(self) -> None:
         held = {"order_id": "1", "strategy": "s", "symbol": "AAA@b"}
         books = {"b": [held | {"bought": "5"}]}
-        self.assertFalse(any(venues._position_breaches(books, [held], [held | {"quantity": 5}])))
-        self.assertTrue(any(venues._position_breaches(books, [held], [])))
+        self.assertFalse(any(venues.position_breaches(books, [held], [held | {"quantity": 5}])))
+        self.assertTrue(any(venues.position_breaches(books, [held], [])))
 
 
 class InstrumentsTest(unittest.TestCase):

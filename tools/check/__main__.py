@@ -64,6 +64,8 @@ def _release() -> Iterator[Job]:
     yield Job("bench", ["./twinlane", *compare])
     for drill in ("witness", "recovery"):
         yield Job(f"drill.{drill}", [PYTHON, "-m", "tools.drill", "--out", f"{OUT}/{drill}", drill])
+    roll = ["tools.drill.changes", "roll", "--fix", "--small", "--out", f"{OUT}/roll"]
+    yield Job("drill.roll", [PYTHON, "-m", *roll])
 
 
 def _timed() -> Iterator[Job]:

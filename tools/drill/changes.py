@@ -1,20 +1,30 @@
 """python3 -m tools.drill.changes NAME --out DIR: changes a cluster while it trades."""
 
 import argparse
+import json
 import sys
 import time
 from collections import Counter
 from collections.abc import Callable
+from contextlib import closing
 from pathlib import Path
 
+from ..audit import host
 from . import releases
-from .firm import Firm
+from .firm import SMALL, TENTH, Firm
 from .processes import Failure, wait_for
 
 NORTH = ["north.worker1", "north.log"]
 SOUTH = ["south.worker1", "south.log"]
 DESKS = ["north.desk", "south.desk"]
 ALL = ["witness", *NORTH, *SOUTH, *DESKS]
+
+
+def roll(firm: Firm) -> None:
+    """Restarts each node that trades, under maintenance."""
+    firm.restart(["witness", *NORTH, *SOUTH])
+    firm.step("restarted")
+    time.sleep(3)
 
 
 def upgrade(firm: Firm) -> None:
@@ -54,7 +64,7 @@ def grow(firm: Firm) -> None:
     firm.configure(
         ("lanes = 2", "lanes = 4"),
         ('logs = ["127.0.0.1"', 'logs = ["127.0.0.1", "127.0.0.1"'),
-        (f'"{firm.timeout_ms}ms"', f'"{2 * firm.timeout_ms}ms"'),
+        (f'"{firm.size.timeout_ms}ms"', f'"{2 * firm.size.timeout_ms}ms"'),
     )
     firm.start("north.log2", "south.log2")
     firm.restart(ALL)
@@ -66,7 +76,7 @@ def move(firm: Firm, to: int = 1) -> None:
     """Moves strategies out of lane 0 at night, and one of them back."""
     firm.step("close")
     firm.run("close-market")
-    wait_for("the last orders", lambda: '"orderId"' not in firm.run("orders --json", codes=(0, 1), quiet=True))
+    firm.await_last_orders()
     firm.run("halt s1 --reason drill")
     books = firm.books()
     for name, lane in (("s0", to), ("s1", to), ("s2", to), ("s2", 0)):
@@ -97,35 +107,41 @@ def move(firm: Firm, to: int = 1) -> None:
     firm.run(f"replay s0 --lane 0 --out {firm.directory}/earlier", "It has left this lane")
 
 
-DRILLS: dict[str, Callable[[Firm], None]] = {"upgrade": upgrade, "grow": grow, "move": move}
+DRILLS: dict[str, Callable[[Firm], None]] = {"roll": roll, "upgrade": upgrade, "grow": grow, "move": move}
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(prog="python3 -m tools.drill.changes", description=__doc__)
     parser.add_argument("name", choices=list(DRILLS))
     parser.add_argument("--out", type=Path, required=True, help="a new directory")
-    parser.add_argument("--fix", action="store_true", help="trades at the FIX test venue")
-    parser.add_argument("--failure-timeout-ms", type=int, default=40)
-    parser.add_argument("--longest-wait-ms", type=float, default=100, help="raise both on a busy machine")
+    parser.add_argument("--fix", action="store_true", help="trades at the FIX test venue, and judges by its record")
+    parser.add_argument("--small", action="store_true", help="a light load and a long timeout; judges no delay")
     arguments = parser.parse_args()
     out = arguments.out.resolve()
     if out.exists():
         parser.error(f"{out} exists")
     present = releases.build_present(out / "present")
     releases.build_next(present, out / "next")
-    firm = Firm(out / "run", present, arguments.failure_timeout_ms)
+    firm = Firm(out / "run", present, SMALL if arguments.small else TENTH)
+
+    def play() -> tuple[str, Counter[str]]:
+        with closing(firm):
+            firm.open(arguments.fix)
+            DRILLS[arguments.name](firm)
+            judged = firm.judge()
+            firm.run(f"replay s0 --out {out}/replay", "are the replay's")
+            return judged
+
     try:
-        firm.open(arguments.fix)
-        DRILLS[arguments.name](firm)
-        figures = firm.judge(arguments.longest_wait_ms)
-        firm.run(f"replay s0 --out {out}/replay", "are the replay's")
-        print(f"PASS {arguments.name}: {figures}")
-        return 0
+        (figures, late), withheld = host.watched(play)
+        if late and not (arguments.small or withheld):
+            raise Failure(f"{figures}; {json.dumps(late)}")
     except Failure as failure:
         print(f"FAIL {arguments.name}: {failure}\nSee {firm.directory}/transcript.txt")
         return 1
-    finally:
-        firm.close()
+    unjudged = f". Delays are not judged, since {withheld or 'it is small'}" if late else ""
+    print(f"{'SAFE' if late else 'PASS'} {arguments.name}: {figures}{unjudged}")
+    return 0
 
 
 if __name__ == "__main__":

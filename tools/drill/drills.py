@@ -9,6 +9,8 @@ from .stage import NODES, Stage
 
 DOWN = (1,)
 EITHER = (0, 1)
+# For what comes by itself: a store fills, a count ages, or the lab reaches its next fault.
+SLOW_S = 150
 
 
 def nodes(stage: Stage) -> None:
@@ -97,10 +99,10 @@ def recovery(stage: Stage) -> None:
 def witness(stage: Stage) -> None:
     stage.install('witness_quota = "12MB"')
     stage.kill("north.log")
-    stage.expect("WitnessFilling", "witness")
+    stage.expect("WitnessFilling", "witness", SLOW_S)
     stage.run("alerts", "at this pace it is full in", DOWN)
     stage.say(f"FORECAST {stage.prometheus.query('min(twinlane_witness_time_until_full_seconds)')[0]['value'][1]} s")
-    stage.expect("WitnessFull", "witness")
+    stage.expect("WitnessFull", "witness", SLOW_S)
     stage.run("site-gone north")
     stage.expect("SiteDeclaredGone", "north")
     stage.expect_cleared("WitnessFull", "WitnessFilling", "StrategyNotTrading")
@@ -139,7 +141,7 @@ def strategies(stage: Stage) -> None:
     stage.run("resume probe")
     stage.expect_cleared("StrategyRunaway")
     stage.await_calm()
-    stage.expect_cleared("RiskDenials")
+    stage.expect_cleared("RiskDenials", effect_s=SLOW_S)
 
 
 def mismatch(stage: Stage) -> None:
@@ -223,20 +225,20 @@ def disk(stage: Stage) -> None:
 
 def links(stage: Stage) -> None:
     stage.open_lab()
-    stage.expect("LinkDown", "north.log to witness")
+    stage.expect("LinkDown", "north.log to witness", SLOW_S)
     stage.run("alerts", "out of touch", DOWN)
-    stage.expect("SitesSplit", "witness")
+    stage.expect("SitesSplit", "witness", SLOW_S)
     stage.run("status", "2 of 2 known strategies trading", DOWN)
     stage.run("events", "is chosen to lead all lanes")
     stage.await_calm()
 
-    stage.expect("DiskStalled", "south.log")
+    stage.expect("DiskStalled", "south.log", SLOW_S)
     stage.run("maintenance begin south.log")
     stage.expect_cleared("DiskStalled")
     stage.run("maintenance end south.log")
     stage.await_calm()
 
-    stage.expect("StandbyLagging", "south.worker2")
+    stage.expect("StandbyLagging", "south.worker2", SLOW_S)
     stage.run("placement")
     stage.run("drain 2")
     stage.await_calm()

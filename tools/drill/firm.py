@@ -5,18 +5,36 @@ import json
 import time
 from collections import Counter
 from collections.abc import Iterable
+from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
+from ..peer.venues import order_breaches, position_breaches, table
 from .processes import Failure, free_ports, wait_for
 from .stage import Stage
 
-STRATEGIES = 40
 SYMBOLS = 800
 ORDERS_PER_SECOND = 300
 TICKS_PER_SECOND = 200_000
-FIX_TICKS_PER_SECOND = 20_000
 KINDS = ("MarketMaker", "Momentum", "PairsHedger", "MarketMaker")
+# R4's aim for a planned restart.
+LONGEST_WAIT_MS = 100
+# `maintenance begin` refuses until the other site has been steady for some seconds.
+REFUSALS_S = 20
+
+
+@dataclass(frozen=True)
+class Size:
+    strategies: int
+    orders_per_second: int
+    fix_ticks_per_second: int
+    timeout_ms: int
+    warm_up_s: int
+
+
+TENTH = Size(40, ORDERS_PER_SECOND, 20_000, 40, 15)
+# For a machine that is busy with other work, where no delay is judged.
+SMALL = Size(8, 100, 1_000, 1_000, 2)
 
 CLUSTER = """
 data = "{directory}/data"
@@ -71,42 +89,44 @@ parameters = {{ orders_per_second = {rate} }}
 
 
 class Firm(Stage):
-    def __init__(self, directory: Path, release: Path, timeout_ms: int) -> None:
+    def __init__(self, directory: Path, release: Path, size: Size) -> None:
         super().__init__(directory)
         self.release = release
-        self.timeout_ms = timeout_ms
+        self.size = size
         self.launcher = str(release / "twinlane")
         self.steps: list[tuple[datetime, str]] = []
 
     def open(self, fix: bool) -> None:
         port = free_ports(31)
         names = [f"S{symbol}" for symbol in range(SYMBOLS)]
-        toml = CLUSTER.format(directory=self.directory, port=port + 3, timeout_ms=self.timeout_ms)
+        toml = CLUSTER.format(directory=self.directory, port=port + 3, timeout_ms=self.size.timeout_ms)
         toml += VENUE.format(port=port, symbols=names) if fix else EXCHANGE
+        count = self.size.strategies
         fleet = "".join(
             STRATEGY.format(
                 number=number,
                 release=self.release,
                 kind=KINDS[number % len(KINDS)],
-                symbols=names[number::STRATEGIES],
-                home="north" if number < STRATEGIES // 2 else "south",
-                rate=ORDERS_PER_SECOND / STRATEGIES,
+                symbols=names[number::count],
+                home="north" if number < count // 2 else "south",
+                rate=self.size.orders_per_second / count,
             )
-            for number in range(STRATEGIES)
+            for number in range(count)
         )
         for name, text in (("cluster", toml), ("market", MARKET), ("fleet", GROUP + fleet)):
             (self.directory / f"{name}.toml").write_text(text)
         self.configure()
         if fix:
             venue = f"lab venue --cluster {self.cluster} --out {self.directory}/venue"
-            self.children.start("venue", [self.launcher, *venue.split(), f"--ticks-per-second={FIX_TICKS_PER_SECOND}"])
+            venue += f" --ticks-per-second={self.size.fix_ticks_per_second}"
+            self.children.start("venue", [self.launcher, *venue.split()])
         self.start(*self.nodes())
         self.await_status("no strategy is deployed")
         self.run(f"apply {self.directory}/fleet.toml --yes", quiet=True)
         self.run("open-market")
         self.await_ready()
         self.children.start("reader", [self.launcher, "export", "fills", "--follow", "--cluster", str(self.cluster)])
-        time.sleep(15)  # The first start's cold code is no part of a drill.
+        time.sleep(self.size.warm_up_s)  # The first start's cold code is no part of a drill.
         self.step("calm")
 
     def configure(self, *edits: tuple[str, str]) -> None:
@@ -119,7 +139,7 @@ class Firm(Stage):
         wait_for(words, lambda: words in self.run("status", codes=(0, 1), quiet=True))
 
     def await_ready(self) -> None:
-        self.await_status(f"), {STRATEGIES} with a ready standby")
+        self.await_status(f"), {self.size.strategies} with a ready standby")
 
     def step(self, what: str) -> None:
         self.steps.append((datetime.now(UTC), what))
@@ -142,22 +162,25 @@ class Firm(Stage):
                 time.sleep(5)
 
     def begin_maintenance(self, node: str) -> None:
-        """The command refuses for some seconds after the machine has stalled."""
         line = f"maintenance begin {node}"
-        wait_for(line, lambda: f"{node} is safe to stop" in self.run(line, codes=(0, 1)))
+        wait_for(line, lambda: f"{node} is safe to stop" in self.run(line, codes=(0, 1)), REFUSALS_S)
 
-    def judge(self, longest_ms: float) -> str:
-        """Closes the market, checks the record since the first step, and returns its figures."""
+    def judge(self) -> tuple[str, Counter[str]]:
+        """Closes the market and checks the record. Returns its figures, and what was late since the first step."""
         self.await_ready()
-        wait_for("agreed hashes", lambda: self.run("strategies --json", quiet=True).count('"agree"') == STRATEGIES)
+        count = self.size.strategies
+        wait_for("agreed hashes", lambda: self.run("strategies --json", codes=(0, 1), quiet=True).count('"agree"') == count)
         if "HashMismatch" in self.run("alerts", codes=(0, 1)):
             raise Failure("two replicas have differed")
         self.step("close")
         self.run("close-market")
+        self.await_last_orders()
         time.sleep(3)
         orders = self.export("orders")
         if len({order["order_id"] for order in orders}) < len(orders):
             raise Failure("an order ID was used twice")
+        if "venue" in self.children.running:
+            self.compare_with_the_venue(orders)
         waits_ms: list[float] = []
         late: Counter[str] = Counter()
         slowest: dict[str, tuple[float, datetime]] = {}
@@ -169,7 +192,7 @@ class Firm(Stage):
                 slowest[step] = max(slowest.get(step, (0, caused)), (waits_ms[-1], caused))
                 if order["outcome"] == "cancelled-unsent":
                     late[f"expired at {caused:%T} in {step}"] += 1
-                elif waits_ms[-1] > longest_ms:
+                elif waits_ms[-1] > LONGEST_WAIT_MS:
                     late[f"late at {caused:%T} in {step}"] += 1
         for step, (wait_ms, caused) in sorted(slowest.items(), key=lambda item: item[1], reverse=True):
             self.say(f"WAITED {wait_ms:.1f} ms from {caused:%T.%f} in {step}")
@@ -178,9 +201,22 @@ class Firm(Stage):
             f"{len(waits_ms)} requests waited {waits_ms[len(waits_ms) // 2]:.1f} ms at the median,"
             f" {waits_ms[len(waits_ms) * 99 // 100]:.1f} ms at p99 and {waits_ms[-1]:.1f} ms at most"
         )
-        if late:
-            raise Failure(f"{figures}; {json.dumps(late)}")
-        return figures
+        return figures, late
+
+    def await_last_orders(self) -> None:
+        wait_for("the last orders", lambda: '"orderId"' not in self.run("orders --json", codes=(0, 1), quiet=True))
+
+    def compare_with_the_venue(self, orders: list[dict[str, str]]) -> None:
+        """P1 to P3 and P8. The venue writes its record as it stops."""
+        positions = json.loads(self.run("positions --json", quiet=True))["positions"]
+        venue = self.children.running.pop("venue")
+        venue.terminate()
+        venue.wait()
+        taken, book = ({"broker": table(self.directory / "venue" / name)} for name in ("exchange.csv", "book.csv"))
+        if breaches := [*order_breaches(taken, orders), *position_breaches(book, orders, positions)]:
+            raise Failure("\n".join(breaches[:10]))
+        if not taken["broker"]:
+            raise Failure("the venue took no order")
 
     def books(self) -> set[str]:
         return set(self.run("positions", quiet=True).splitlines())

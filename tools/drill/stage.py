@@ -1,11 +1,13 @@
 """A cluster to drill on, the operator's commands, and the transcript."""
 
 import json
+import math
 import os
 import re
 import shlex
 import shutil
 import subprocess
+import time
 from pathlib import Path
 
 from .processes import ROOT, TWINLANE, Children, Failure, free_ports, wait_for
@@ -15,6 +17,11 @@ HERE = Path(__file__).parent
 NODES = ["exchange", "witness"] + [f"{site}.{kind}" for site in ("north", "south") for kind in ("log", "worker1", "desk")]
 
 ABOUT_THE_PAST = {"IntentsCancelledUnsent", "HashMismatch", "RiskDenials"}
+RUNBOOK = ROOT / "docs/runbook.md"
+# A step has its effect within this time, even if a node must first start or time out.
+EFFECT_S = 30
+# A desk's look, which may wait for a silent node, a scrape and an evaluation.
+RELAY_S = 8
 
 CLUSTER = """
 data = "{directory}/data"
@@ -37,6 +44,14 @@ host = "127.0.0.1"
 host = "127.0.0.1"
 market = "{market}"
 """
+
+
+def hold_s(alert: str) -> float:
+    """How long the runbook says that an alert's condition must last."""
+    said = re.search(rf"### {alert}\s+\*\w+, (?:at once|after ([\d.]+) s)", RUNBOOK.read_text())
+    if not said:
+        raise Failure(f"the runbook gives no time for {alert}")
+    return float(said[1] or 0)
 
 
 class Stage:
@@ -133,14 +148,32 @@ class Stage:
             line = f"log dump {self.place(node, 'archive')} --trail --type {kind}"
             wait_for(line, lambda: re.search(r"operator=\w", self.run(line, codes=(0, 1), quiet=True)) is not None)
 
-    def expect(self, name: str, subject: str = "") -> None:
-        """Waits until Prometheus fires an alert, for this subject if one is given."""
-        seconds = wait_for(f"{name} {subject}", lambda: self.fires(name, subject))
-        self.seen.add(name)
-        self.say(f"FIRING {name} {subject}, after {seconds:.0f} s")
+    def expect(self, name: str, subject: str = "", effect_s: float = EFFECT_S) -> None:
+        """Prometheus must fire an alert in the runbook's time from when the nodes show its condition."""
+        due = math.inf
 
-    def expect_cleared(self, *names: str) -> None:
-        seconds = wait_for(f"the end of {names}", lambda: not any(self.fires(name, "") for name in names))
+        def fired() -> bool:
+            nonlocal due
+            asked = time.monotonic()
+            if self.fires(name, subject):
+                return True
+            if not re.search(rf"{name}.*{re.escape(subject)}", self.run("alerts", codes=(0, 1, 2), quiet=True)):
+                due = math.inf
+            elif asked > due:
+                raise Failure(f"{name} {subject} did not fire within {hold_s(name) + RELAY_S} s of its condition")
+            else:
+                due = min(due, time.monotonic() + hold_s(name) + RELAY_S)
+            return False
+
+        seconds = wait_for(f"{name} {subject}", fired, effect_s + hold_s(name) + RELAY_S)
+        self.seen.add(name)
+        self.say(f"FIRING {name} {subject}, after {seconds:.0f} s, with {due - time.monotonic():.1f} s to spare")
+
+    def expect_cleared(self, *names: str, effect_s: float = EFFECT_S) -> None:
+        def cleared() -> bool:
+            return not any(self.fires(name, "") for name in names)
+
+        seconds = wait_for(f"the end of {names}", cleared, effect_s + RELAY_S)
         self.say(f"CLEARED {' '.join(names)}, after {seconds:.0f} s")
 
     def await_calm(self) -> None:

@@ -133,7 +133,7 @@ class Trial:
             taken[name] = table(self.cluster.out / name / "exchange.csv")
             books[name] = table(self.cluster.out / name / "book.csv")
         print(f"a took {len(taken['a']):,} and b {len(taken['b']):,}, of {len(orders):,} intents.")
-        return [*order_breaches(taken, orders), *_position_breaches(books, orders, positions)]
+        return [*order_breaches(taken, orders), *position_breaches(books, orders, positions)]
 
 
 def table(file: Path) -> Rows:
@@ -157,7 +157,7 @@ def order_breaches(taken: Mapping[str, Rows], orders: Rows) -> Iterator[str]:
             yield f"P1: {order['order_id']} is accepted, and no venue has it"
 
 
-def _position_breaches(books: Mapping[str, Rows], orders: Rows, positions: Rows) -> Iterator[str]:
+def position_breaches(books: Mapping[str, Rows], orders: Rows, positions: Rows) -> Iterator[str]:
     owners = {order["order_id"]: (order["strategy"], order["symbol"]) for order in orders}
     held: Counter[tuple[str, str] | None] = Counter()
     for change in (change for book in books.values() for change in book):
