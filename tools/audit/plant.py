@@ -35,7 +35,9 @@ def _pass_a_limit(record: Record) -> bool:
 
 
 def _cross_a_bid(record: Record) -> bool:
+    """Every sale does so, since one that fills at once meets nothing."""
     bids: dict[str, Row] = {}
+    planted = False
     for change, order, request in firm.requests(record):
         if change["leaves"] == "0":
             bids.pop(change["order_id"], None)
@@ -44,8 +46,8 @@ def _cross_a_bid(record: Record) -> bool:
         elif request and order["side"] == "sell":
             for bid in (bid for bid in bids.values() if bid["symbol"] == order["symbol"]):
                 request["price"] = bid["price"]
-                return True
-    return False
+                planted = True
+    return planted
 
 
 def _change_a_signal(record: Record) -> bool:
