@@ -377,6 +377,9 @@ public final class Login {
     holding = holding.claimed(name(), site, connection);
     pulseDueNs = 0;
     consumedSinceConnect = 0;
+    if (isAtLeast4.getAsBoolean() && hole == NONE) {
+      throttle.onWrittenLate(unanswered.tailMap(consumedBelow).size());
+    }
     if (unused && resetFlag) {
       countFrom(1, 1);
     } else {

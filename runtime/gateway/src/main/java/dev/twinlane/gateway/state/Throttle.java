@@ -72,6 +72,13 @@ final class Throttle {
     count++;
   }
 
+  /** So many of the latest messages may have left only now, as from a holder that was paused. */
+  void onWrittenLate(int messages) {
+    while (rate > 0 && sinceLastBatch < messages && !window.isEmpty()) {
+      sinceLastBatch += window.removeLast().count;
+    }
+  }
+
   /** The venue has refused a message for its rate, so all of its window must pass. */
   void onExceeded(long timeNs) {
     pausing = true;

@@ -150,4 +150,22 @@ class RouterTest extends StateStories {
     apply(new Input.Connect("A", ++connection, 0, false), new Input.Cut(connection, 4));
     assertThat(state.holding("A").stage()).isEqualTo(Holding.Stage.STOPPED);
   }
+
+  @Test
+  void whatALostHolderMayHaveWrittenLateCountsAgainstItsSuccessorsRate() {
+    pass(SECOND);
+    pass(2 * SECOND);
+    state.login("A").throttle.setRate(10);
+    for (long id = 1; id <= 8; id++) {
+      submit(1, id);
+    }
+    pass(1);
+    pass(SECOND * 7 / 10);
+    reconnect();
+    openAt(state.login("A").nextOutgoing() - 2);
+    pass(SECOND / 2);
+    assertThat(state.login("A").isThrottled()).isTrue();
+    pass(SECOND * 11 / 10);
+    assertThat(state.login("A").isThrottled()).isFalse();
+  }
 }
