@@ -324,6 +324,7 @@ class CheckedReportsTest extends ScriptedOrder {
     String trim = last().get(11);
     report(trim, "150=5|39=0|14=0|151=70|");
     report(trim, "17=E2|150=F|39=1|32=20|31=99|14=20|151=50|");
+    rig.world.runFor(3 * Rig.SECOND);
     rig.place(Order.Kind.REPLACE, id, 50);
     assertThat(last().get(38)).isEqualTo("50");
     assertThat(filled(id)).isEqualTo(50);
@@ -357,5 +358,20 @@ class CheckedReportsTest extends ScriptedOrder {
     assertThatTheLoginsGoOn();
     assertThat(filled(id)).isEqualTo(total);
     assertThat(rig.status(Site.NORTH).restingOrders()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAnswerThatOvertakesABustChangesNoOtherOrdersReplace(boolean bustHasCome) {
+    String other = rig.place(Order.Kind.NEW, "", 100);
+    report(other, "17=E9|150=F|39=1|32=70|31=99|14=70|151=30|");
+    report(FIRST);
+    report(rig.place(Order.Kind.REPLACE, id, 70), "150=5|39=0|14=0|151=100|");
+    if (bustHasCome) {
+      report("17=B1|19=E1|150=H|39=0|14=0|151=100|");
+      rig.world.runFor(3 * Rig.SECOND);
+    }
+    rig.place(Order.Kind.REPLACE, other, 30);
+    assertThat(last().get(38)).isEqualTo("100");
   }
 }

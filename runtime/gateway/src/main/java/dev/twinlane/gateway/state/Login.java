@@ -62,6 +62,9 @@ public final class Login {
   /** Whether the venue has shown that it takes a replace's quantity as what is to rest. */
   boolean countsAnew;
 
+  /** When an answer first suggested that, or 0. A bust that it has overtaken looks the same. */
+  private long countedAnewNs;
+
   private long nextOutgoing = 1;
   private long nextIncoming = 1;
 
@@ -138,6 +141,7 @@ public final class Login {
       @Since(2) long pulseLeadNs,
       @Since(2) long givenOutgoing,
       @Since(2) boolean countsAnew,
+      @Since(2) long countedAnewNs,
       @Since(2) long consumedSinceConnect,
       @Since(2) Optional<OwnShare.Saved> ownShare) {}
 
@@ -176,6 +180,7 @@ public final class Login {
     pulseLeadNs = saved.pulseLeadNs;
     givenOutgoing = saved.givenOutgoing;
     countsAnew = saved.countsAnew;
+    countedAnewNs = saved.countedAnewNs;
     consumedSinceConnect = saved.consumedSinceConnect;
     ownShare = new OwnShare(saved.ownShare);
     licence = saved.licence.orElse(null);
@@ -209,6 +214,7 @@ public final class Login {
         pulseLeadNs,
         givenOutgoing,
         countsAnew,
+        countedAnewNs,
         consumedSinceConnect,
         ownShare.saved());
   }
@@ -528,6 +534,15 @@ public final class Login {
     return silentNs(timeNs) > STALLED_NS;
   }
 
+  void onCountedAnew(long timeNs) {
+    countedAnewNs = countedAnewNs == 0 ? timeNs : countedAnewNs;
+  }
+
+  void doubtThatItCountsAnew() {
+    countedAnewNs = 0;
+    countsAnew = false;
+  }
+
   void onAsked(long timeNs) {
     askedNs = askedNs == 0 ? timeNs : askedNs;
   }
@@ -575,6 +590,7 @@ public final class Login {
   void onTime(long timeNs, boolean marketOpen, boolean anyUnheard) {
     throttle.onTime(timeNs);
     ownShare.onTime(timeNs);
+    countsAnew = countedAnewNs != 0 && timeNs - countedAnewNs > Answers.OVERDUE_NS;
     if (liveOrders == 0) {
       onReadUpTo(timeNs);
     }

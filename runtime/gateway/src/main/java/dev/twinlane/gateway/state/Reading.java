@@ -112,14 +112,12 @@ final class Reading {
     transitions.acceptIfNew(order, at);
     if (named.kind() == Order.Kind.REPLACE) {
       long asked = OrderBytes.read(named.intent()).quantity;
-      if (!order.isAheadOf(news)
-          && order.filledQuantity > 0
-          && (news.filledQuantity() > 0 || news.resting() > asked)) {
-        state
-            .loginsAt(order.login.venue())
-            .forEach(one -> one.countsAnew = news.filledQuantity() == 0);
-      }
-      if (order.login.countsAnew && news.filledQuantity() < order.filledQuantity) {
+      boolean dropsItsFills =
+          !order.isAheadOf(news) && order.filledQuantity > 0 && news.filledQuantity() == 0;
+      if (news.filledQuantity() > 0) {
+        state.loginsAt(order.login.venue()).forEach(Login::doubtThatItCountsAnew);
+      } else if (dropsItsFills && (news.resting() > asked || order.login.countsAnew)) {
+        state.loginsAt(order.login.venue()).forEach(one -> one.onCountedAnew(state.timeNs()));
         totals.recount(order, 0);
       }
       totals.onReported(order, news.filledQuantity());

@@ -55,6 +55,9 @@ final class Trades {
   }
 
   void read(Login login, Execution news) {
+    if (news.kind() != Execution.Kind.FILL) {
+      state.loginsAt(login.venue()).forEach(Login::doubtThatItCountsAnew);
+    }
     LiveOrder order = book.find(login, news);
     if (order != null) {
       LiveOrder.Request named = order.awaited(news.clientOrderId());

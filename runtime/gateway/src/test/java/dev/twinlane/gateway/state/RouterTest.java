@@ -155,6 +155,7 @@ class RouterTest extends StateStories {
   void whatALostHolderMayHaveWrittenLateCountsAgainstItsSuccessorsRate() {
     pass(SECOND);
     pass(2 * SECOND);
+    apply(new Input.Echoed(A));
     state.login("A").throttle.setRate(10);
     for (long id = 1; id <= 8; id++) {
       submit(1, id);
