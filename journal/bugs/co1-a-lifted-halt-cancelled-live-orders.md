@@ -5,7 +5,7 @@
 **Cause.** A mass cancel said nothing of its age. The halt can be late on its way to the worker, and the cancel on its way to the venue.
 
 **Fix.** Each mass cancel bears the venue's time at which its reason was last known to stand, and takes no order that was caused later. For a halt that is when the worker last renewed its lease.
-It asks again once it has heard the log anew and the halt still stands, or after a second without the log. A venue says in its echo whether it reads dates, since the simulated exchange may stay on the former release.
+It asks again once it has heard the log anew and the halt still stands, or after a second without the log. [TI1 and TI4](ti1-ti4-a-mass-cancel-was-dated-too-late.md) corrected the dates. A venue says in its echo whether it reads dates, since the simulated exchange may stay on the former release.
 
 | Rejected | Why |
 |---|---|

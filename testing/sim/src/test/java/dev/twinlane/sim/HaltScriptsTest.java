@@ -29,6 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** One lane, led from South, whose strategies trade from North until an operator halts them. */
 class HaltScriptsTest {
+  private static final int CANCEL_ALL = VenueMessage.CODEC.tagOf(VenueMessage.CancelAll.class);
   private static final String[] EVERY_NODE = {NORTH_LOG, SOUTH_LOG, NORTH_WORKER, SOUTH_WORKER};
 
   private long halts;
@@ -213,15 +214,50 @@ class HaltScriptsTest {
     script.runMs(500);
     lift(script, ALL, Long.MAX_VALUE);
     script.awaitTradingFrom(Site.NORTH);
-    int cancelAll = VenueMessage.CODEC.tagOf(VenueMessage.CancelAll.class);
+
+    assertThatTheNextMassCancelSparesWhatRests(script);
+    script.tap.watch(frame -> assertThat(frame.is(VenueMessage.SERVICE, CANCEL_ALL)).isFalse());
+    script.finish();
+  }
+
+  @Test
+  void aWorkerThatReachesTheExchangeOnlyAfterTheLiftingCancelsNothingNewer() {
+    Setting setting = setting(1);
+    setting.marketNs = 60 * SECOND_NS;
+    Script script = new Script(setting);
+    List.of(NORTH_LOG, SOUTH_LOG, Names.EXCHANGE)
+        .forEach(node -> script.network.cut(node, SOUTH_WORKER));
+    script.runMs(20_000);
+    halt(script, ALL, true, EVERY_NODE);
+    script.runMs(2000);
+    lift(script, ALL, Long.MAX_VALUE);
+    script.awaitTradingFrom(Site.NORTH);
+    script.network.heal(Names.EXCHANGE, SOUTH_WORKER);
+
+    assertThatTheNextMassCancelSparesWhatRests(script);
+  }
+
+  @Test
+  void aMassCancelOnASteadilySlowLinkTakesNothingFromAfterTheLifting() {
+    Script script = script(1);
+    script.network.slowOneWay(SOUTH_WORKER, Names.EXCHANGE, 3 * SECOND_NS);
+    script.runMs(8000);
+    halt(script, ALL, true, EVERY_NODE);
+    script.runMs(500);
+    lift(script, ALL, Long.MAX_VALUE);
+    script.awaitTradingFrom(Site.NORTH);
+
+    assertThatTheNextMassCancelSparesWhatRests(script);
+  }
+
+  private static void assertThatTheNextMassCancelSparesWhatRests(Script script) {
     script.tap.strikeAt(
-        frame -> frame.arriving() && frame.is(VenueMessage.SERVICE, cancelAll), frame -> {});
+        frame -> frame.arriving() && frame.is(VenueMessage.SERVICE, CANCEL_ALL), frame -> {});
     var resting = script.tap.resting();
     script.runMs(10);
-
-    assertThat(script.tap.resting()).isNotEmpty().containsAnyElementsOf(resting);
-    script.tap.watch(frame -> assertThat(frame.is(VenueMessage.SERVICE, cancelAll)).isFalse());
-    script.finish();
+    assertThat(script.tap.resting())
+        .filteredOn(resting::contains)
+        .hasSizeGreaterThan(resting.size() / 2);
   }
 
   @Test

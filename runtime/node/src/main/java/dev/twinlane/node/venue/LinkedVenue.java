@@ -101,9 +101,9 @@ public final class LinkedVenue implements Venue, LinkHandler {
   }
 
   @Override
-  public void cancelAll(int strategy, CancelScope scope, long knownNs) {
-    long asOfNs = takesDates ? Math.max(1, clock.arrivalTimeNs(knownNs)) : 0;
-    VenueMessage.CODEC.send(dialer.link(), new VenueMessage.CancelAll(strategy, scope, asOfNs));
+  public void cancelAll(int strategy, CancelScope scope, long asOfNs) {
+    long dateNs = takesDates ? Math.max(1, asOfNs) : 0;
+    VenueMessage.CODEC.send(dialer.link(), new VenueMessage.CancelAll(strategy, scope, dateNs));
   }
 
   @Override

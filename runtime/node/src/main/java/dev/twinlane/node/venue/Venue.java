@@ -48,9 +48,9 @@ public interface Venue extends Agent {
   /**
    * Cancels all of a strategy's resting orders within a scope, whoever holds its epoch.
    *
-   * @param knownNs when, on this worker's clock, the reason was last known to stand
+   * @param asOfNs when, on the venue's clock, the reason was last known to stand
    */
-  void cancelAll(int strategy, CancelScope scope, long knownNs);
+  void cancelAll(int strategy, CancelScope scope, long asOfNs);
 
   /** Has a venue that queues orders give back those of a strategy, by revoking its epoch. */
   default void onHalted(int strategy) {}

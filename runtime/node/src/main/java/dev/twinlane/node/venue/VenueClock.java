@@ -31,6 +31,7 @@ public final class VenueClock {
   private boolean everMeasured;
   private long doubtedNs;
   private long newestReportedNs;
+  private long reportedOffsetNs;
   private boolean reportUnchecked;
 
   public VenueClock(Environment environment) {
@@ -54,6 +55,11 @@ public final class VenueClock {
    */
   public long presentNs() {
     return everMeasured ? arrivalTimeNs(environment.nowNs()) : environment.wallClockNs();
+  }
+
+  /** Returns a time that the venue's clock had reached at a reading, however slow the links are. */
+  public long reachedNs(long readingNs) {
+    return readingNs + Math.min(offsetNs, reportedOffsetNs);
   }
 
   /** Like {@link #arrivalTimeNs}, were this clock as slow as it may be since the last ping. */
@@ -83,6 +89,7 @@ public final class VenueClock {
   public void onReported(long timeNs) {
     if (timeNs > newestReportedNs) {
       newestReportedNs = timeNs;
+      reportedOffsetNs = timeNs - environment.nowNs();
       reportUnchecked = true;
     }
   }

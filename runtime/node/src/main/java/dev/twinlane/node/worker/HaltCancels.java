@@ -1,6 +1,7 @@
 package dev.twinlane.node.worker;
 
 import dev.twinlane.node.venue.Venue;
+import dev.twinlane.node.venue.VenueClock;
 import dev.twinlane.wire.CancelScope;
 import dev.twinlane.wire.Entry.Halt;
 import java.util.LinkedHashMap;
@@ -10,7 +11,8 @@ import java.util.Map;
 /**
  * Has the venue cancel what rests for a halt. The request may have been long on its way, and the
  * halt lifted meanwhile. So it first takes the orders from before the worker last heard the log. It
- * takes the rest once it has heard the log again, or has waited for that in vain.
+ * takes the rest once it has heard the log again. If it waits for that in vain, it takes those from
+ * up to a second after the request, however much later it reaches the venue.
  */
 final class HaltCancels {
   private static final long WAIT_FOR_LOG_NS = 1_000_000_000;
@@ -36,7 +38,8 @@ final class HaltCancels {
   /** Returns whether it could ask the venue. */
   boolean ask(Halt halt) {
     owed.putIfAbsent(halt, new Owed(means.environment().nowNs(), awakeNs + WAIT_FOR_LOG_NS));
-    return means.venue().session() != 0 && cancel(halt, means.lease().askedNs());
+    return means.venue().session() != 0
+        && cancel(halt, means.venue().clock().reachedNs(means.lease().askedNs()));
   }
 
   void poll(long nowNs) {
@@ -50,10 +53,14 @@ final class HaltCancels {
 
   private boolean settle(Halt halt, Owed duty, long nowNs) {
     boolean heardLog = means.lease().askedNs() > duty.askedNs && means.lease().valid();
-    if (!heardLog && awakeNs < duty.dueNs) {
+    VenueClock clock = means.venue().clock();
+    if (heardLog && clock.reachedNs(nowNs) >= clock.arrivalTimeNs(duty.askedNs)) {
+      cancel(halt, clock.reachedNs(nowNs));
+    } else if (!heardLog && awakeNs >= duty.dueNs) {
+      cancel(halt, clock.arrivalTimeNs(duty.askedNs + WAIT_FOR_LOG_NS));
+    } else {
       return false;
     }
-    cancel(halt, nowNs);
     return true;
   }
 

@@ -54,7 +54,7 @@ final class UnattendedOrders {
       asked = scope;
       session = means.venue().session();
       repeatAtNs = first ? nowNs + REPEAT_NS : Long.MAX_VALUE;
-      means.venue().cancelAll(slot.strategy(), scope, nowNs);
+      means.venue().cancelAll(slot.strategy(), scope, means.venue().clock().reachedNs(nowNs));
     }
   }
 
