@@ -113,6 +113,8 @@ public enum Rule {
   CHORES_ARE_NOT_MANUAL(4),
   /** A trading status that a strategy could not hear is told when the feed repeats it. */
   MISSED_STATUS_TOLD(4),
+  /** What is decided on a report of an earlier day is as old as the present day's open. */
+  LATE_REPORTS_CAUSE_TODAY(4),
   ;
 
   private final int since;

@@ -61,7 +61,7 @@ public final class Bookkeeper {
       }
       return;
     }
-    runner.cursor().causedBy(Order.Cause.REPORT, report.timeNs);
+    runner.cursor().causedBy(Order.Cause.REPORT, withinToday(report.timeNs));
     runner.advanceToReport(report.timeNs);
     if (report.epoch > epoch) {
       contradict(report, "names epoch " + report.epoch + ", but the last grant is " + epoch);
@@ -95,6 +95,13 @@ public final class Bookkeeper {
         listener().onOutcome(replica, updates.get(0).order, Report.Type.CANCELLED_UNSENT);
       }
     }
+  }
+
+  /** The time of its cause tells a decision's day, which is the day that its strategy is in. */
+  private long withinToday(long reportNs) {
+    return fields.follows(Rule.LATE_REPORTS_CAUSE_TODAY)
+        ? Math.max(reportNs, fields.get(ReplicaFields.Field.OPENED_NS))
+        : reportNs;
   }
 
   private void fenced(long epoch) {
