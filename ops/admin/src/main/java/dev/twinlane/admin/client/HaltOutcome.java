@@ -11,12 +11,13 @@ import java.util.Map;
  * @param reached the log nodes and workers that answered in every lane
  * @param unreachable by node, why it has not confirmed the halt
  * @param logged whether the log holds it, so that it binds every node whatever happens next
- * @param cancelAsked whether a worker has asked the exchange to cancel resting orders
+ * @param cancelAsked whether workers have asked the exchange to cancel each strategy's orders
  * @param nameUnchecked whether no node could tell yet that there is a strategy of that name
  * @param liftedSince whether someone saw it and lifted it before this answer
  * @param gatewayUnconfirmed whether a FIX gateway may still write orders that workers gave it
- * @param stillResting for each strategy, the orders whose cancels a FIX venue has not confirmed.
- *     JSON leaves it out if there are none, as the former release does
+ * @param stillResting for each strategy, the orders whose cancels a FIX venue has not confirmed, or
+ *     for which nobody has asked the simulated exchange. JSON leaves it out if there are none, as
+ *     the former release does
  * @param ids by which it can be lifted alone. Copies that took several ways may have one each
  */
 public record HaltOutcome(
@@ -59,7 +60,7 @@ public record HaltOutcome(
       lines.add("The exchange was asked to cancel resting orders.");
     }
     stillResting.forEach(
-        what -> lines.add("STILL RESTING: " + what + ". The gateway goes on cancelling."));
+        what -> lines.add("STILL RESTING: " + what + ". The cluster goes on cancelling."));
     if (logged && !liftedSince) {
       lines.add(
           "The log holds the halt, so it binds every "

@@ -39,6 +39,9 @@ final class Halting {
   /** Long enough for the gateway to take over a silent site's logins. */
   private static final Duration GATEWAY_WAIT = Duration.ofSeconds(1);
 
+  /** For a lane to name its strategies, and again for their workers to answer. */
+  private static final Duration CANCEL_WAIT = Duration.ofSeconds(1);
+
   private final Calls calls;
   private final ClusterConfig config;
 
@@ -56,6 +59,7 @@ final class Halting {
    */
   private final Set<Integer> heardSinceLeaving = new HashSet<>();
 
+  private final AskedCancels massCancels = new AskedCancels(answers);
   private final Halt halt;
   private boolean anyName;
 
@@ -106,6 +110,10 @@ final class Halting {
     collect(
         Collections.min(List.of(LEAST_WAIT, GRACE.plusNanos(System.nanoTime() - startNs))),
         () -> false);
+    if (halt.cancelOrders() && !config.topology().hasGateway() && !lifted() && known()) {
+      massCancels.survey(halt, lanes(), config.topology().workersPerSite(), calls, CANCEL_WAIT);
+      collect(CANCEL_WAIT, () -> massCancels.missing().isEmpty());
+    }
     asked.keySet().stream()
         .filter(endpoint -> !answers.containsKey(endpoint))
         .forEach(endpoint -> unreachable.putIfAbsent(Names.nodeOf(endpoint), "no answer in time"));
@@ -210,11 +218,13 @@ final class Halting {
         List.copyOf(reached),
         unreachable,
         logged(),
-        answers.values().stream().anyMatch(Latched::cancelAsked),
+        massCancels.any() && massCancels.missing().isEmpty(),
         !known(),
         lifted(),
         gatewayUnconfirmed,
-        halt.cancelOrders() ? gateway.awaitCancels(halt.strategy()) : List.of(),
+        halt.cancelOrders() && config.topology().hasGateway()
+            ? gateway.awaitCancels(halt.strategy())
+            : massCancels.missing(),
         List.of(halt.label()));
   }
 
