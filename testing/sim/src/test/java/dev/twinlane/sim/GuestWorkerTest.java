@@ -99,6 +99,19 @@ class GuestWorkerTest {
   }
 
   @Test
+  void stoppedStrategiesDoNotKeepALiveOneFromItsGuest() {
+    cutOffNorthsLogBesideTwoWorkers();
+    for (var other : script.stage.plan.deployments().subList(1, Setting.KINDS.size())) {
+      var pause = new Entry.Change(Entry.Change.Action.PAUSE, other, 1, "kim");
+      script.stage.operator.command(other.lane(), pause, () -> {});
+    }
+    script.runUntil(() -> script.count("entry Change") == Setting.KINDS.size() - 1);
+    script.powerOff(4000, NORTH_WORKER, "south.worker2");
+
+    assertThat(laterOrders()).extracting(seen -> seen.site()).containsOnly(Site.NORTH);
+  }
+
+  @Test
   void tradesOnWhenItsSiteIsDeclaredGone() {
     script.powerOff(5000, NORTH_LOG, SOUTH_WORKER);
     script.runMs(1000);

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One lane's part in the choice of a {@link TradingSide}. */
 final class SoleSite {
+  /** What a strategy that trades counts for. A stopped one has only cancels and manual orders. */
+  private static final long LIVE_WEIGHT = 1 << 20;
+
   private final TradingSide side;
   private final Site here;
   private final int lane;
@@ -52,8 +55,8 @@ final class SoleSite {
   }
 
   private void count(LaneState state, long nowNs) {
-    int own = 0;
-    int guests = 0;
+    long own = 0;
+    long guests = 0;
     boolean oneIsLate = false;
     for (StrategyRecord strategy : state.strategies()) {
       WorkerHealth.Vitals host = health.at(here, strategy.worker());
@@ -67,9 +70,15 @@ final class SoleSite {
         boolean handedHere =
             state.drained(here.other(), strategy.worker())
                 && !state.drained(here, strategy.worker());
-        own += runs(strategy, host, nowNs) && (handedHere || fails(strategy, twin, nowNs)) ? 1 : 0;
+        long weight = strategy.stopped().isEmpty() ? LIVE_WEIGHT : 1;
+        own +=
+            runs(strategy, host, nowNs) && (handedHere || fails(strategy, twin, nowNs))
+                ? weight
+                : 0;
         guests +=
-            twin.guest() && runs(strategy, twin, nowNs) && fails(strategy, host, nowNs) ? 1 : 0;
+            twin.guest() && runs(strategy, twin, nowNs) && fails(strategy, host, nowNs)
+                ? weight
+                : 0;
       }
     }
     oneLateSinceNs = oneIsLate ? Math.min(oneLateSinceNs, nowNs) : Long.MAX_VALUE;

@@ -8,8 +8,8 @@ import java.util.Map;
  * out of touch. That may be a split, so never both. All lanes of the node share one.
  */
 public final class TradingSide {
-  /** How many strategies only the node's own workers could run, and how many only the guests. */
-  record Claims(int own, int guests) {}
+  /** The weight of the strategies that only the node's own workers, or only the guests, can run. */
+  record Claims(long own, long guests) {}
 
   private final Map<Integer, Claims> byLane = new HashMap<>();
   private volatile boolean guestsTrade;
@@ -21,8 +21,8 @@ public final class TradingSide {
   /** A change moves every emitter, so it must free far more strategies than it pauses. */
   synchronized void report(int lane, Claims claims) {
     byLane.put(lane, claims);
-    int own = 0;
-    int guests = 0;
+    long own = 0;
+    long guests = 0;
     for (Claims each : byLane.values()) {
       own += each.own;
       guests += each.guests;
