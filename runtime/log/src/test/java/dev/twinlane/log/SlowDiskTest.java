@@ -36,6 +36,30 @@ class SlowDiskTest {
     assertThat(store.bytes()).isGreaterThan(6L * endpoint.agent().limits.transferBytes);
   }
 
+  @Test
+  void aSegmentStaysUntilItsSuccessorIsOnTheDisk() {
+    World world = new World(1);
+    var endpoint = world.start(Cluster.WITNESS, Writer::new);
+    LogStore store = endpoint.agent().store;
+    endpoint.call(writer -> store.append(1, new UnsafeBuffer(new byte[8]), 0, 8, 1));
+    world.runFor(World.SECOND_NS);
+    world.node(Cluster.WITNESS).stallDisk(true);
+    endpoint.call(
+        writer -> {
+          store.commit(1);
+          store.raiseFloor(1);
+          store.writer.seal();
+          store.append(1, new UnsafeBuffer(new byte[8]), 0, 8, 1);
+          store.writer.write();
+        });
+    world.runFor(World.SECOND_NS);
+    assertThat(store.archive.oldestMayGo(Long.MAX_VALUE)).isFalse();
+
+    world.node(Cluster.WITNESS).stallDisk(false);
+    world.runFor(World.SECOND_NS);
+    assertThat(store.archive.oldestMayGo(Long.MAX_VALUE)).isTrue();
+  }
+
   private static final class Writer implements Agent {
     final Limits limits = new Limits(Cluster.TIMEOUT_NS, 1 << 20, 64 << 10, 1);
     final LogStore store;

@@ -56,11 +56,11 @@ public final class Archive {
   /**
    * Returns whether the oldest segment lies wholly below a position, and may leave the log. What
    * the other site lacks leaves only a site that is short of room, and only for an archive that
-   * takes it.
+   * takes it. The newest durable entry stays, or a crash would leave a disk that seems old.
    */
   public boolean oldestMayGo(long keepFrom) {
     Segments segments = store.segments;
-    if (segments.count() < 2 || segments.lastOf(0) >= keepFrom) {
+    if (segments.count() < 2 || segments.lastOf(0) >= Math.min(keepFrom, store.durable())) {
       return false;
     }
     return segments.lastOf(0) <= store.shared()
