@@ -16,7 +16,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Both sites' audit trails count a strategy's denied orders by cause. */
 class DenialRecordTest {
@@ -81,7 +80,6 @@ class DenialRecordTest {
   }
 
   @Test
-  @ExpectedToFail("Z11: twins that die together lose the causes of their last denials")
   void denialsOutlastTheDeathOfBothTwins() throws IOException {
     Setting setting = Setting.northTrades(1);
     setting.archiveRetentionMs = 500;

@@ -54,6 +54,13 @@ final class DenialRecords {
     look(replica, site, log, nowNs);
   }
 
+  /** A replica that starts from a snapshot counts only the later denials again. */
+  void beforeSnapshot(Replica replica, Site site, Consumer<AuditEntry> log) {
+    if (proposalsLeft > 0 || replica.denialCount() != total) {
+      propose(replica, site, replica.denialTally(), replica.denialCount(), log);
+    }
+  }
+
   private static void propose(
       Replica replica, Site site, DenialTally counted, long total, Consumer<AuditEntry> log) {
     Map<String, Long> counts = counted.byCause(total);

@@ -524,6 +524,9 @@ final class ReplicaSlot {
     } else if (snapshots.newer() <= named) {
       proposer.propose(snapshots);
     } else if (position() >= snapshots.newer()) {
+      if (read(Replica::denials).isPresent()) {
+        denialRecords.beforeSnapshot(replica(), snapshots.site(), proposer::propose);
+      }
       read(still -> still.outbox().causes(named, snapshots.newer()))
           .<Entry>map(
               causes -> causes.isEmpty() ? snapshots : new Entry.Unanswered(snapshots, causes))
