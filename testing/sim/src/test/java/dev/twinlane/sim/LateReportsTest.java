@@ -13,7 +13,6 @@ import dev.twinlane.node.admin.BooksMessage;
 import dev.twinlane.wire.Settings;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A lane knows how late the exchange's reports are, though its feed and its log time keep up. */
 class LateReportsTest {
@@ -76,7 +75,6 @@ class LateReportsTest {
   }
 
   @Test
-  @ExpectedToFail("K208: a worker that has never heard the venue goes by its wall clock")
   void soDoesOneWhoseWallClockIsBehind() {
     restartInACutOffSite(1, -60_000);
   }

@@ -168,8 +168,8 @@ public final class LogLane implements Agent {
     deadlineNs = Math.min(deadlineNs, halts.poll(nowNs));
     deadlineNs = Math.min(deadlineNs, lead(nowNs));
     if (log.serving()) {
-      controls.brief(state, halts, guests.admits(leadership != null, nowNs));
-      controls.tellTime(state.timeNs);
+      controls.brief(state, halts, guests.admits(leadership != null, nowNs), nowNs);
+      controls.tellTime(state.timeNs, nowNs);
       traffic.poll(state, nowNs);
       deadlineNs = Math.min(deadlineNs, streams.pump(state, nowNs));
     }

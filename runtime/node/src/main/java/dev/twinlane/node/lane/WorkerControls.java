@@ -29,6 +29,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class WorkerControls implements LinkHandler {
   private static final long SILENT_NS = 20_000_000;
 
+  /** Once log time has stood for this long, a new worker is told how late it is at least. */
+  private static final long STANDING_NS = 1_000_000_000;
+
   private static final DirectBuffer RUNNING =
       new UnsafeBuffer(Control.CODEC.toBytes(new Control.Running()));
 
@@ -59,6 +62,7 @@ final class WorkerControls implements LinkHandler {
   private final Map<String, Silence> silences = new HashMap<>();
 
   private long logTimeNs;
+  private long logMovedNs;
 
   /** In log time. */
   private static final class Silence {
@@ -79,7 +83,7 @@ final class WorkerControls implements LinkHandler {
   }
 
   /** Tells the whole state to workers that have not had it. Guests wait until they are admitted. */
-  void brief(LaneState state, HaltRelay halts, boolean admitsGuests) {
+  void brief(LaneState state, HaltRelay halts, boolean admitsGuests, long nowNs) {
     for (int i = briefed.size() - 1; !admitsGuests && !guests.isEmpty() && i >= 0; i--) {
       Link link = briefed.get(i);
       if (guests.contains(link)) {
@@ -100,15 +104,20 @@ final class WorkerControls implements LinkHandler {
         }
       }
       halts.briefing().forEach(message -> Control.CODEC.send(link, message));
+      if (logTimeNs != 0 && nowNs - logMovedNs > STANDING_NS) {
+        // This clock may run a tenth faster than the venue's.
+        Control.CODEC.send(link, new Control.LogTime(logTimeNs + (nowNs - logMovedNs) / 8 * 7));
+      }
     }
   }
 
   /** Tells the log's time to each silent worker, whenever its silence has doubled. */
-  void tellTime(long timeNs) {
+  void tellTime(long timeNs, long nowNs) {
     if (timeNs == logTimeNs) {
       return;
     }
     logTimeNs = timeNs;
+    logMovedNs = nowNs;
     for (int i = 0; i < briefed.size(); i++) {
       Silence silence = silence(briefed.get(i));
       if (timeNs - silence.sinceNs > silence.tellAfterNs) {

@@ -51,10 +51,12 @@ public final class VenueClock {
 
   /**
    * Returns the venue's time for telling people how old something is. Until the first echo, only
-   * the wall clock can say, so no order may be timed by this.
+   * the wall clock and the log node can say, so no order may be timed by this.
    */
   public long presentNs() {
-    return everMeasured ? arrivalTimeNs(environment.nowNs()) : environment.wallClockNs();
+    long nowNs = environment.nowNs();
+    long leastNs = newestReportedNs == 0 ? 0 : nowNs + reportedOffsetNs;
+    return everMeasured ? arrivalTimeNs(nowNs) : Math.max(environment.wallClockNs(), leastNs);
   }
 
   /** Returns a time that the venue's clock had reached at a reading, however slow the links are. */
