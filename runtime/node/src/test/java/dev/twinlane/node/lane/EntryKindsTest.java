@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.twinlane.api.Strategy;
 import dev.twinlane.engine.Replayer;
 import dev.twinlane.engine.Replica;
+import dev.twinlane.fakes.KnownBug;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage;
@@ -95,9 +96,12 @@ class EntryKindsTest {
   }
 
   @Test
-  @ExpectedToFail("K113: nothing in the audit trail tells of an intent that only a standby had")
+  @ExpectedToFail(
+      value = "K113: nothing in the audit trail tells of an intent that only a standby had",
+      withExceptions = KnownBug.class)
   void theEntryThatCancelsAStandbysLastIntentsIsAudited() {
-    assertThat(EntryKinds.of(new ChangeEntry.WoundUp(0, 1)).audited()).isTrue();
+    boolean audited = EntryKinds.of(new ChangeEntry.WoundUp(0, 1)).audited();
+    KnownBug.shows("but was false", () -> assertThat(audited).isTrue());
   }
 
   /** A blank may well be refused for its values, but not for its kind. */

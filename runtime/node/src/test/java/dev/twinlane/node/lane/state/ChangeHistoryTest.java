@@ -2,6 +2,7 @@ package dev.twinlane.node.lane.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.fakes.KnownBug;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Deployment;
@@ -49,7 +50,9 @@ class ChangeHistoryTest {
   }
 
   @Test
-  @ExpectedToFail("LD11: a retirement over a pending change loses its outcome")
+  @ExpectedToFail(
+      value = "LD11: a retirement over a pending change loses its outcome",
+      withExceptions = KnownBug.class)
   void aChangeThatFailsJustBeforeARetirementIsKnownToHaveFailed() {
     Deployment retired = B.with(Draft::retire);
     ChangeHistory history =
@@ -62,7 +65,7 @@ class ChangeHistoryTest {
                 Entry.Rules.LATEST)
             .with(new ChangeEntry.Outcome(1, 10, 1, Optional.of(A)), retired);
 
-    assertThat(history.failedAt()).isEqualTo(10);
+    KnownBug.shows("but was: 0L", () -> assertThat(history.failedAt()).isEqualTo(10));
   }
 
   private static ChangeHistory replayed(int version) {
