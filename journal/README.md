@@ -80,6 +80,7 @@ so it may name classes and figures that have since changed. [The manual](../READ
 - [Moving a login, a first leadership, and silent links](moving-a-login.md)
 - [Log, then send](log-then-send.md)
 - [Reading a venue's reports](reading-a-venues-reports.md)
+- [Reading FIX books without guessing](reading-fix-books.md)
 
 ## Speed
 
@@ -184,6 +185,8 @@ so it may name classes and figures that have since changed. [The manual](../READ
 - [The check of an earlier build](checking-an-earlier-build.md)
 - [Each promise's verdict](checking-every-promise.md)
 - [Testing release 0.4.0, and its fixes](testing-0.4.0-and-its-fixes.md)
+- [Checking market data against plain books](checking-market-data.md)
+- [The gateway's leads](the-gateways-leads.md)
 
 ## Bugs
 

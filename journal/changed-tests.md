@@ -551,3 +551,21 @@ Two guarantees are weaker. A lost login holds a strategy that made a request wit
 Strategies may also wait when a log node is down and each site has lost a different worker, which before took a split. S18 does not name that exception.
 
 One later change had no review: `PlacementTest`'s proxy passes on a call with no arguments, where it threw. No assertion changed.
+
+## Strict checks, and the later fixes of 0.5.0
+
+From the diffs since `58fb92d5` and their authors' lists, by a model that wrote none of these changes. It ran no old form. Of the rewritten checks and `ReferenceBookTest` it read only the audit's runner and sets.
+
+| Change | Old test wrong? | New one as strict? |
+|---|---|---|
+| Each marked test expects only a `KnownBug` from its last assertion, and most bound the harm | Yes. Any failure passed. | Stricter |
+| The audit calls a run `safe`, and does not fail it for want of progress, if others used over 15% of its cores or the host withheld 10% in a second | No | **Looser on such a host,** as TC10 asks. Safety is still judged and the run is kept, but the set exits with 0, and nothing caps how many runs are only safe. |
+| CI's floor of 20,000 intents with a healthy way became 5,000 during faults and 50,000 after them, with a floor for each simple run | Yes. It counted the calm. | Stricter |
+| The audit takes a deployment that was confirmed after the lab's last look for unconfirmed | Yes. The evidence cannot hold it. | Looser for that deployment only |
+| The lab does not bound a replace that the venue rejected, or any in evidence without `roots.csv` | It let one bust excuse many. | Stricter for what rests. Only the audit now judges a rejected one. |
+| Two tests that asserted K419 and NX10 are deleted | Yes. They expected the bugs. | Their marked twins now pass, with more assertions. |
+| K210's test expects an old desk to be refused, and not an absent one | In part. A cluster may have no desk. | **Narrower.** It does not show an old desk that is down during `cluster finalize`. |
+| `AccessTest` allows `refused` records of a viewer, and `ActionLogTest` calls a partly latched halt `unconfirmed` | Yes | Yes |
+| `TakeoverTest` adds a request that the venue may lack | No. A rejection no longer waits behind one that the venue has. | Yes |
+| `LivePricesTest` loses the case of a deleted method, and a lone stub must now give the former price | No | Yes for stubs |
+| COPY's test has a slow `onUpgrade` in place of stalled disks | Yes | Yes |

@@ -76,7 +76,7 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [LD2: `replay` failed when a running node moved a segment](ld2-replay-of-a-live-log.md)
 - [LD3, NX3: a cluster that lost all its disks sent its order IDs again](ld3-empty-disks-reuse-ids.md)
 - [LD4: a strategy with a hidden counter did not load after a restart](ld4-hidden-state-at-the-upgrade.md)
-- [LD10 to LD14, NY21, NK54: wrong answers that are open](ld10-ld14-wrong-answers.md)
+- [LD10 to LD14, NY21, NK54: wrong answers that were left open](ld10-ld14-wrong-answers.md)
 - [LH1: `LogHeld` said "no time is left" after a restart](lh1-no-time-is-left-after-a-restart.md)
 - [NA1: an export passed for whole while its lane was late](na1-export-behind-the-exchange.md)
 - [NA2: six more market files gave false fills](na2-more-market-layouts.md)
@@ -273,234 +273,279 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 
 ## Bugs of release 0.4.0, and of their fixes
 
+- [A change of lanes refilled reduce-only's allowance](a-change-of-lanes-refills-the-hedges.md)
+- [A corrected split lost the profit of an earlier fraction](a-correction-after-a-bust-loses-profit.md)
+- [A restore loosened a limit that a split had converted](a-restore-loosens-a-split-limit.md)
 - [A command printed a stack trace as it exited](a-trace-as-a-command-exits.md)
-- [BK1: A stopped group could not close its hedged books](bk1-stopped-group-cannot-close.md)
-- [BK2: A repeated flatten said "is flat" with shares held](bk2-repeated-flatten-says-flat.md)
-- [BK3: A flatten under a cancel's key said "is flat"](bk3-flatten-with-a-cancels-key.md)
-- [BK4: A change of lanes counted a loss twice](bk4-lane-move-doubles-loss.md)
-- [BK5: A retired strategy's position escaped its group](bk5-frozen-position-escapes-group.md)
-- [BK6: A flat reduce-only strategy grew to 27,000 shares](bk6-reduce-only-grows.md)
-- [BK7: A position with no price could not be closed](bk7-unpriced-position-cannot-close.md)
-- [BK8: A hedged group was stopped for a loss that it never had](bk8-hedged-group-stopped.md)
-- [BK9: A key counted twice under another --operator](bk9-key-counts-twice.md)
-- [BK10: A low bid opened a group's limit](bk10-low-bid-opens-group-limit.md)
-- [BK11: A missed fill was heard in old shares after a split](bk11-missed-fill-after-a-split.md)
-- [BK12: Positions set after a split were split again in a retired strategy](bk12-retired-split-twice.md)
-- [BK13: Hedges sent together each got the whole allowance](bk13-hedge-allowance-passed.md)
-- [BK14: Hedges that named joined groups counted for none](bk14-named-hedges-not-counted.md)
-- [BK15: A leg that was sent anew did not count for its pair](bk15-resent-leg-not-counted.md)
-- [BK16: After a flatten, unhedged listed shares that were not held](bk16-phantom-unhedged-after-flatten.md)
-- [BK17: After a change of lanes, a closing order from onOpen was denied](bk17-lane-move-denies-open.md)
-- [BK18: The pattern maker-*? missed maker-12](bk18-pattern-misses-member.md)
-- [BK19: A delisted symbol's price passed for live](bk19-delisted-price-passes-for-live.md)
-- [BK20: An order got its gross and net shares in turns](bk20-shares-take-turns.md)
-- [BK21: A slow member hid its loss](bk21-slow-member-hides-loss.md)
-- [BK22: A corrected split hid an unhedged pair](bk22-corrected-split-hides-unhedged.md)
-- [BK23: A corrected split booked a profit](bk23-corrected-split-books-profit.md)
-- [BK24: A reused ticker meant its first holder again](bk24-reused-ticker.md)
-- [BK25: A repeated flatten said "stays paused" of a running strategy](bk25-repeated-flatten-says-paused.md)
-- [BK26: An answer blamed fills for an adjustment](bk26-adjustment-outlives-set-positions.md)
-- [BK27: A busted manual order was still called filled](bk27-busted-order-still-filled.md)
+- [A stopped group could not close its hedged books](bk1-stopped-group-cannot-close.md)
+- [A repeated flatten said "is flat" with shares held](bk2-repeated-flatten-says-flat.md)
+- [A flatten under a cancel's key said "is flat"](bk3-flatten-with-a-cancels-key.md)
+- [A change of lanes counted a loss twice](bk4-lane-move-doubles-loss.md)
+- [A retired strategy's position escaped its group](bk5-frozen-position-escapes-group.md)
+- [A flat reduce-only strategy grew to 27,000 shares](bk6-reduce-only-grows.md)
+- [A position with no price could not be closed](bk7-unpriced-position-cannot-close.md)
+- [A hedged group was stopped for a loss that it never had](bk8-hedged-group-stopped.md)
+- [A key counted twice under another --operator](bk9-key-counts-twice.md)
+- [A low bid opened a group's limit](bk10-low-bid-opens-group-limit.md)
+- [A missed fill was heard in old shares after a split](bk11-missed-fill-after-a-split.md)
+- [Positions set after a split were split again in a retired strategy](bk12-retired-split-twice.md)
+- [Hedges sent together each got the whole allowance](bk13-hedge-allowance-passed.md)
+- [Hedges that named joined groups counted for none](bk14-named-hedges-not-counted.md)
+- [A leg that was sent anew did not count for its pair](bk15-resent-leg-not-counted.md)
+- [After a flatten, unhedged listed shares that were not held](bk16-phantom-unhedged-after-flatten.md)
+- [After a change of lanes, a closing order from onOpen was denied](bk17-lane-move-denies-open.md)
+- [The pattern maker-*? missed maker-12](bk18-pattern-misses-member.md)
+- [A delisted symbol's price passed for live](bk19-delisted-price-passes-for-live.md)
+- [An order got its gross and net shares in turns](bk20-shares-take-turns.md)
+- [A slow member hid its loss](bk21-slow-member-hides-loss.md)
+- [A corrected split hid an unhedged pair](bk22-corrected-split-hides-unhedged.md)
+- [A corrected split booked a profit](bk23-corrected-split-books-profit.md)
+- [A reused ticker meant its first holder again](bk24-reused-ticker.md)
+- [A repeated flatten said "stays paused" of a running strategy](bk25-repeated-flatten-says-paused.md)
+- [A correction outlived set-positions](bk26-adjustment-outlives-set-positions.md)
+- [A busted manual order was still called filled](bk27-busted-order-still-filled.md)
 - [CI1: a starved seed passed for a hang](ci1-a-starved-seed-passed-for-a-hang.md)
 - [CL1: a replay repeated the day's ticks](cl1-a-replay-repeated-ticks.md)
 - [CL2, OU9: a loss kept the trading status](cl2-a-loss-kept-the-trading-status.md)
 - [CL3: yesterday's quotes stood after the open](cl3-yesterdays-quotes-stood.md)
 - [CL4: the close dropped the day's last ticks](cl4-the-close-dropped-ticks.md)
 - [CL5: a dead ITCH feed was told after 3 s](cl5-a-dead-feed-was-told-late.md)
-- [CL6: A snapshot repeated a refresh's trade](cl6-snapshot-repeats-a-trade.md)
-- [CL7: A book by position lost levels](cl7-positions-lose-levels.md)
-- [CL8: Yesterday's trade was heard as new](cl8-snapshot-of-a-trade-alone.md)
-- [CL9: A quote's own time made orders expire](cl9-entry-time-expires-orders.md)
-- [CL10: One refused symbol stopped all market data](cl10-business-reject-stops-data.md)
-- [CL11: A repeated signal was heard twice after a change of lanes](cl11-signal-twice-after-a-change-of-lanes.md)
-- [CL12: Signals were refused for good during a change of lanes](cl12-signal-refused-in-a-change-of-lanes.md)
-- [CL13: A stream from now left out rows while no desk answered](cl13-follow-from-now-skips-rows.md)
-- [CL14: The stream's reader missed splits and renames](cl14-stream-reader-misses-a-split.md)
+- [A snapshot repeated a refresh's trade](cl6-snapshot-repeats-a-trade.md)
+- [A book by position lost levels](cl7-positions-lose-levels.md)
+- [Yesterday's trade was heard as new](cl8-snapshot-of-a-trade-alone.md)
+- [A quote's own time made orders expire](cl9-entry-time-expires-orders.md)
+- [One refused symbol stopped all market data](cl10-business-reject-stops-data.md)
+- [A repeated signal was heard twice after a change of lanes](cl11-signal-twice-after-a-change-of-lanes.md)
+- [Signals were refused for good during a change of lanes](cl12-signal-refused-in-a-change-of-lanes.md)
+- [A stream from now left out rows while no desk answered](cl13-follow-from-now-skips-rows.md)
+- [The stream's reader missed splits and renames](cl14-stream-reader-misses-a-split.md)
 - [CL15: an old ITCH session came back](cl15-an-old-session-came-back.md)
 - [CO1: a lifted halt cancelled live orders](co1-a-lifted-halt-cancelled-live-orders.md)
 - [CO2: pulling quotes took a pair's hedge](co2-pulled-quotes-took-a-hedge-leg.md)
-- [CO3: A mended strategy lost ticks with no word](co3-mended-strategy-stays-deaf.md)
+- [A mended strategy lost ticks with no word](co3-mended-strategy-stays-deaf.md)
 - [CO4: expired intents stalled a lane](co4-expired-intents-stalled-a-lane.md)
 - [CO5: yesterday's timer traded today](co5-yesterdays-timer-traded-today.md)
-- [CO6: `site-gone` stopped the worker that traded](co6-site-gone-stopped-the-guest.md)
-- [CO7: A stale quote rested while its strategy replayed](co7-quotes-rested-after-a-restart.md)
-- [CO8: Orders that answered missed reports had a wrong cause](co8-wrong-cause-after-a-fault.md)
-- [GD1: A refusal of market data showed the password](gd1-password-in-a-data-refusal.md)
+- [`site-gone` stopped the worker that traded](co6-site-gone-stopped-the-guest.md)
+- [A stale quote rested while its strategy replayed](co7-quotes-rested-after-a-restart.md)
+- [Orders that answered missed reports had a wrong cause](co8-wrong-cause-after-a-fault.md)
+- [DEPTH: a level that had fallen off stood as the best](depth-a-dead-level-stood.md)
+- [A site with a full disk kept the venue from the other](full-site-keeps-its-logins.md)
+- [A refusal of market data showed the password](gd1-password-in-a-data-refusal.md)
 - [GD2: a shadow that replaced another order showed no difference](gd2-a-shadow-missed-another-replace.md)
-- [GD3: A full archive lost old fills](gd3-full-archives-forget-fills.md)
-- [GD4: A flatten that failed was recorded as done](gd4-failed-flatten-recorded-as-done.md)
+- [A full archive lost old fills](gd3-full-archives-forget-fills.md)
+- [A flatten that failed was recorded as done](gd4-failed-flatten-recorded-as-done.md)
 - [GD5: a backtest lost quotes that were repeated all night](gd5-a-backtest-lost-unchanged-quotes.md)
 - [GD6: with negative prices, a stub quote moved the mark](gd6-negative-prices-marked-a-stub-quote.md)
-- [GD7: An error printed a secret](gd7-secret-in-an-error.md)
+- [An error printed a secret](gd7-secret-in-an-error.md)
 - [`groups` failed now and then in a sound cluster](groups-met-a-handover.md)
-- [GW1: A replace opened a filled order again, unseen](gw1-replace-reopens-filled-order.md)
-- [GW2: A replace that ended its order had no outcome](gw2-replace-answered-by-cancel.md)
-- [GW3: Cancels met a throttle that no setting names](gw3-own-cancel-refused-once.md)
-- [GW4: A bust after a late fill stopped the login](gw4-bust-after-late-fill.md)
-- [GW5: A bust of yesterday's fill took today's](gw5-bust-of-yesterdays-fill.md)
-- [GW6: Questions and repeats passed the throttle](gw6-status-requests-pass-the-throttle.md)
-- [GW7: A bust named a correction that still waited](gw7-two-corrections-of-an-old-fill.md)
-- [GW8: A new fill was taken for a repeat](gw8-fill-taken-for-a-repeat.md)
-- [GW9: Orders outlived their venue's close](gw9-first-venue-closes.md)
-- [GW10: A TestRequest behind the Logon got no answer](gw10-test-request-behind-logon.md)
-- [GW11: A pending replace blocked its strategy](gw11-pending-replace-blocks-the-strategy.md)
-- [GW12: Restarts lost up to 511 old fills](gw12-rolling-restart-forgets-fills.md)
-- [GW13: One early timestamp made every order expire](gw13-one-timestamp-ahead.md)
-- [GW14: The runbook doubled a fill](gw14-runbook-counts-a-fill-twice.md)
-- [GW15: A late fill was too old to book](gw15-late-fill-with-its-true-time.md)
-- [GW16: A rejection after a replace was ignored](gw16-reject-after-a-replace.md)
-- [GW17: An order went out without its profile](gw17-profile-unknown-to-the-holder.md)
-- [GW18: Repeated reports stopped the login](gw18-repeated-reports-stop-the-login.md)
-- [GW19: The other login's copy of a fill counted again](gw19-fill-repeated-on-the-other-login.md)
-- [GW20: A configured tag dropped post-only](gw20-a-tag-drops-post-only.md)
-- [GW21: A skipped fill hid behind a replace](gw21-skipped-fill-behind-a-replace.md)
-- [GW22: An order was accepted after it was settled](gw22-accepted-after-settle.md)
-- [GW23: A bust between the Logout and the reset was lost](gw23-bust-between-logout-and-reset.md)
+- [A replace opened a filled order again, unseen](gw1-replace-reopens-filled-order.md)
+- [A replace that ended its order had no outcome](gw2-replace-answered-by-cancel.md)
+- [Cancels met a throttle that no setting names](gw3-own-cancel-refused-once.md)
+- [A bust after a late fill stopped the login](gw4-bust-after-late-fill.md)
+- [A bust of yesterday's fill took today's](gw5-bust-of-yesterdays-fill.md)
+- [Questions and repeats passed the throttle](gw6-status-requests-pass-the-throttle.md)
+- [A bust named a correction that still waited](gw7-two-corrections-of-an-old-fill.md)
+- [A new fill was taken for a repeat](gw8-fill-taken-for-a-repeat.md)
+- [Orders outlived their venue's close](gw9-first-venue-closes.md)
+- [A TestRequest behind the Logon got no answer](gw10-test-request-behind-logon.md)
+- [A pending replace blocked its strategy](gw11-pending-replace-blocks-the-strategy.md)
+- [Restarts lost up to 511 old fills](gw12-rolling-restart-forgets-fills.md)
+- [One early timestamp made every order expire](gw13-one-timestamp-ahead.md)
+- [The runbook doubled a fill](gw14-runbook-counts-a-fill-twice.md)
+- [A late fill was too old to book](gw15-late-fill-with-its-true-time.md)
+- [A rejection after a replace was ignored](gw16-reject-after-a-replace.md)
+- [An order went out without its profile](gw17-profile-unknown-to-the-holder.md)
+- [Repeated reports stopped the login](gw18-repeated-reports-stop-the-login.md)
+- [The other login's copy of a fill counted again](gw19-fill-repeated-on-the-other-login.md)
+- [A configured tag dropped post-only](gw20-a-tag-drops-post-only.md)
+- [A skipped fill hid behind a replace](gw21-skipped-fill-behind-a-replace.md)
+- [An order was accepted after it was settled](gw22-accepted-after-settle.md)
+- [A bust between the Logout and the reset was lost](gw23-bust-between-logout-and-reset.md)
 - [A jump of the wall clock let orders with tight limits expire](jump-doubt-expires-tight-orders.md)
-- [K101: Both sites sent orders while a log node was cut off](k101-both-sites-sent.md)
-- [K102: A twin's cancel bore the terms of a spoiled emitter's order](k102-cancel-of-a-spoiled-order.md)
-- [K103: An unlogged order outlasted a halt](k103-unlogged-order-outlasts-a-halt.md)
-- [K104: A bust made room that a replace then used again](k104-bust-makes-room-for-an-excess.md)
-- [K106: A gateway that heard nobody on waking wrote old orders](k106-deaf-after-a-suspension.md)
-- [K108: A bust after a change of lanes never reached the strategy](k108-bust-after-a-change-of-lanes.md)
-- [K109: A bust after a split counted in old shares, and limits were not split](k109-bust-after-a-split.md)
-- [K110: A corrected split lost the fraction that the first had closed](k110-fraction-lost-before-a-correction.md)
-- [K111: Without one lane, no group was stopped for its loss](k111-no-loss-stop-without-a-lane.md)
-- [K112: A backup could lack a group that had just been set](k112-backup-lacks-a-new-group.md)
-- [K201: A strategy that traded at night was listed as closed](k201-closed-strategy-trades.md)
-- [K202: A change of the groups that took effect was called refused](k202-repeat-of-a-change-refused.md)
-- [K203: A halt that was logged just before its strategy's deployment stopped nothing](k203-halt-races-a-deployment.md)
-- [K204: An order that the venue dropped stayed in the books](k204-silently-dropped-order.md)
-- [K207: Whole seconds hid a delay of market data](k207-whole-seconds-hide-a-delay.md)
-- [K209: A retired strategy was listed as away](k209-retired-strategy-is-away.md)
-- [K211: In a backtest, a quote that was used up counted as an unknown queue](k211-used-up-quote-counts-as-unknown.md)
-- [K401: One late order cost its strategy the epoch](k401-lateness-revokes-the-epoch.md)
-- [K402: A strategy with orders on two logins fell behind](k402-orders-on-two-logins.md)
-- [K404: A cancel on a slow login held up its strategy](k404-cancel-on-a-slow-login.md)
-- [K405: A hedge waited three heartbeats for a lost login](k405-hedge-waits-for-a-lost-login.md)
-- [K408: One site's full disks stopped the sound site](k408-one-full-site-stopped-the-other.md)
-- [K418: A strategy that sent rarely stayed `trading` while all its intents expired](k418-rare-sender-stays-trading.md)
+- [Both sites sent orders while a log node was cut off](k101-both-sites-sent.md)
+- [A twin's cancel bore the terms of a spoiled emitter's order](k102-cancel-of-a-spoiled-order.md)
+- [An unlogged order outlasted a halt](k103-unlogged-order-outlasts-a-halt.md)
+- [A bust made room that a replace then used again](k104-bust-makes-room-for-an-excess.md)
+- [Orders grew old behind the check of their age](k105-orders-wait-behind-the-check.md)
+- [A gateway that heard nobody on waking wrote old orders](k106-deaf-after-a-suspension.md)
+- [A bust after a change of lanes never reached the strategy](k108-bust-after-a-change-of-lanes.md)
+- [A bust after a split counted in old shares, and limits were not split](k109-bust-after-a-split.md)
+- [A corrected split lost the fraction that the first had closed](k110-fraction-lost-before-a-correction.md)
+- [Without one lane, no group was stopped for its loss](k111-no-loss-stop-without-a-lane.md)
+- [A backup could lack a group that had just been set](k112-backup-lacks-a-new-group.md)
+- [A strategy that traded at night was listed as closed](k201-closed-strategy-trades.md)
+- [A change of the groups that took effect was called refused](k202-repeat-of-a-change-refused.md)
+- [A halt that was logged just before its strategy's deployment stopped nothing](k203-halt-races-a-deployment.md)
+- [An order that the venue dropped stayed in the books](k204-silently-dropped-order.md)
+- [K205: books that lacked orders gave false quotes](k205-partial-books-gave-false-quotes.md)
+- [K206: a deeper level passed for the best](k206-depth-read-as-the-top.md)
+- [Whole seconds hid a delay of market data](k207-whole-seconds-hide-a-delay.md)
+- [K208: a worker whose wall clock was behind understated the age of its books](k208-old-books-seemed-young.md)
+- [A retired strategy was listed as away](k209-retired-strategy-is-away.md)
+- [Finalize did not check the other desk](k210-finalize-misses-a-desk.md)
+- [In a backtest, a quote that was used up counted as an unknown queue](k211-used-up-quote-counts-as-unknown.md)
+- [One late order cost its strategy the epoch](k401-lateness-revokes-the-epoch.md)
+- [A burst made a site lose its proposals again and again](k401-proposals-lost-at-a-full-link.md)
+- [A strategy with orders on two logins fell behind](k402-orders-on-two-logins.md)
+- [A cancel on a slow login held up its strategy](k404-cancel-on-a-slow-login.md)
+- [A hedge waited three heartbeats for a lost login](k405-hedge-waits-for-a-lost-login.md)
+- [One site's full disks stopped the sound site](k408-one-full-site-stopped-the-other.md)
+- [K409: the replay of a busy session never caught up](k409-a-replay-never-caught-up.md)
+- [K417: a feed that fell behind never counted as silent](k417-a-trickling-feed-was-never-silent.md)
+- [A strategy that sent rarely stayed `trading` while all its intents expired](k418-rare-sender-stays-trading.md)
+- [An open order, or one strategy, held up a split](k419-a-split-is-held-up.md)
 - [A slow member's gross and net values stood still](late-member-hides-its-value.md)
 - [A limit in shares removed the usual limit on value](max-position-removes-value-limit.md)
 - [An old price valued an order for its group](old-price-values-an-order-for-a-group.md)
-- [OT1: The record that a change of lanes left behind blocked new limits](ot1-vacated-record-blocks-a-group.md)
-- [OT2: A record left by a change of lanes held the log for good](ot2-drained-worker-holds-the-log.md)
-- [OT3: A restored strategy traded at the wrong venue](ot3-restore-at-the-wrong-venue.md)
-- [OT4: Restore swapped two positions](ot4-restore-swaps-positions.md)
-- [OT5: A group's symbol made a backup useless](ot5-restore-fails-at-a-groups-symbol.md)
-- [OT6: A replay with a position took the old lane](ot6-replay-after-a-change-of-lanes.md)
-- [OT7: Log verify passed a backup that lacked a log node](ot7-verify-misses-a-log-node.md)
-- [OT8: Log verify skipped folders that restore read](ot8-verify-skips-deep-folders.md)
-- [OT9: An export gave old fills today's tickers](ot9-export-renames-old-fills.md)
-- [OT10: An export gave old fills a later multiplier](ot10-export-with-a-later-multiplier.md)
-- [OT11: A halt after a change of lanes went to the old lane](ot11-halt-after-a-change-of-lanes.md)
-- [OT12: Restore freed a runaway](ot12-restore-frees-a-runaway.md)
-- [OT13: Restore forgot the night's split](ot13-restore-forgets-a-split.md)
-- [OT14: Unacknowledged intents were not listed after a change of lanes](ot14-cancelled-after-a-change-of-lanes.md)
-- [OT15: A flat retired strategy still owed a finished split](ot15-split-after-set-positions.md)
-- [OU1: A fill after a replace was dropped](ou1-fill-after-a-replace-dropped.md)
-- [OU2: A spread's legs were booked as the spread](ou2-legs-booked-as-the-spread.md)
-- [OU3: A ticker that was listed anew scaled a fill](ou3-relisted-ticker-scales-a-fill.md)
-- [OU4: A refused duplicate ended a live order](ou4-refused-duplicate-ends-a-live-order.md)
-- [OU5: A needless stop, and then a doubled fill](ou5-runbook-doubles-a-fill.md)
-- [OU6: Restore turned a short into a long](ou6-restore-turns-a-short-long.md)
-- [OU7: Reconcile called a long equal to a short](ou7-reconcile-agrees-with-the-opposite-side.md)
+- [A late fill did not find its order](oldid-late-fill-of-a-forgotten-order.md)
+- [The record that a change of lanes left behind blocked new limits](ot1-vacated-record-blocks-a-group.md)
+- [A record left by a change of lanes held the log for good](ot2-drained-worker-holds-the-log.md)
+- [A restored strategy traded at the wrong venue](ot3-restore-at-the-wrong-venue.md)
+- [Restore swapped two positions](ot4-restore-swaps-positions.md)
+- [A group's symbol made a backup useless](ot5-restore-fails-at-a-groups-symbol.md)
+- [A replay with a position took the old lane](ot6-replay-after-a-change-of-lanes.md)
+- [Log verify passed a backup that lacked a log node](ot7-verify-misses-a-log-node.md)
+- [Log verify skipped folders that restore read](ot8-verify-skips-deep-folders.md)
+- [An export gave old fills today's tickers](ot9-export-renames-old-fills.md)
+- [An export gave old fills a later multiplier](ot10-export-with-a-later-multiplier.md)
+- [A halt after a change of lanes went to the old lane](ot11-halt-after-a-change-of-lanes.md)
+- [Restore freed a runaway](ot12-restore-frees-a-runaway.md)
+- [Restore forgot the night's split](ot13-restore-forgets-a-split.md)
+- [Unacknowledged intents were not listed after a change of lanes](ot14-cancelled-after-a-change-of-lanes.md)
+- [A flat retired strategy still owed a finished split](ot15-split-after-set-positions.md)
+- [A fill after a replace was dropped](ou1-fill-after-a-replace-dropped.md)
+- [A spread's legs were booked as the spread](ou2-legs-booked-as-the-spread.md)
+- [A ticker that was listed anew scaled a fill](ou3-relisted-ticker-scales-a-fill.md)
+- [A refused duplicate ended a live order](ou4-refused-duplicate-ends-a-live-order.md)
+- [A needless stop, and then a doubled fill](ou5-runbook-doubles-a-fill.md)
+- [Restore turned a short into a long](ou6-restore-turns-a-short-long.md)
+- [Reconcile called a long equal to a short](ou7-reconcile-agrees-with-the-opposite-side.md)
 - [OU8: a feed that restarted under its name froze all quotes](ou8-a-feed-restarted-under-its-name.md)
-- [OU10: An emptied book kept its quotes](ou10-emptied-book-keeps-its-quotes.md)
-- [OU11: A growing book lost a level](ou11-growing-book-loses-a-level.md)
-- [OU12: One symbol's snapshot kept other bids from falling](ou12-one-snapshot-freezes-other-symbols.md)
-- [OU13: A cancel was confirmed under its order's ID](ou13-cancel-confirmed-under-the-orders-id.md)
-- [OU14: The rest of an immediate order got no `onCancelled`](ou14-rest-of-an-ioc-never-cancelled.md)
-- [OU15: A long notice kept a login reconnecting](ou15-long-notice-blocks-the-login.md)
-- [OU16: A listing with a tick size lost its venue's decimals](ou16-listing-loses-decimals.md)
-- [OU17: Two fills came in swapped order](ou17-swapped-fills.md)
-- [OU18: Reconcile misread subtotals, titles and stray quotes](ou18-subtotals-and-stray-quotes.md)
-- [OU19: An entry that is never used ended the data connection](ou19-unused-entry-ends-the-data.md)
-- [OU20: A ResendRequest before the Logon counted as a refusal](ou20-resend-request-before-logon.md)
-- [RC1: A refused cancel outlived the close](rc1-refused-cancel-outlives-the-close.md)
-- [RC2: A repeated restart set a login's numbers back](rc2-login-restart-comes-back.md)
-- [RC3: The books lacked a fill and called themselves complete](rc3-books-complete-without-a-fill.md)
-- [RC4: Status requests passed the throttle](rc4-status-requests-pass-the-throttle.md)
-- [RC5: A repeat told an old state as the present one](rc5-repeated-key-tells-an-old-state.md)
-- [RC6: A second cancel of an unanswered order blocked its strategy](rc6-second-cancel-stops-all.md)
-- [RC7: A paused strategy's cancels starved the others](rc7-cancel-storm-starves-others.md)
-- [RC8: A refused cancel outlived a halt](rc8-refused-cancel-outlives-a-halt.md)
-- [RC9: A repeated cancel was refused during a suspension](rc9-repeated-cancel-is-refused.md)
+- [An emptied book kept its quotes](ou10-emptied-book-keeps-its-quotes.md)
+- [A growing book lost a level](ou11-growing-book-loses-a-level.md)
+- [One symbol's snapshot kept other bids from falling](ou12-one-snapshot-freezes-other-symbols.md)
+- [A cancel was confirmed under its order's ID](ou13-cancel-confirmed-under-the-orders-id.md)
+- [The rest of an immediate order got no `onCancelled`](ou14-rest-of-an-ioc-never-cancelled.md)
+- [A long notice kept a login reconnecting](ou15-long-notice-blocks-the-login.md)
+- [A listing with a tick size lost its venue's decimals](ou16-listing-loses-decimals.md)
+- [Two fills came in swapped order](ou17-swapped-fills.md)
+- [Reconcile misread subtotals, titles and stray quotes](ou18-subtotals-and-stray-quotes.md)
+- [An entry that is never used ended the data connection](ou19-unused-entry-ends-the-data.md)
+- [A ResendRequest before the Logon counted as a refusal](ou20-resend-request-before-logon.md)
+- [A refused cancel outlived the close](rc1-refused-cancel-outlives-the-close.md)
+- [A repeated restart set a login's numbers back](rc2-login-restart-comes-back.md)
+- [The books lacked a fill and called themselves complete](rc3-books-complete-without-a-fill.md)
+- [Status requests passed the throttle](rc4-status-requests-pass-the-throttle.md)
+- [A repeat told an old state as the present one](rc5-repeated-key-tells-an-old-state.md)
+- [A second cancel of an unanswered order blocked its strategy](rc6-second-cancel-stops-all.md)
+- [A paused strategy's cancels starved the others](rc7-cancel-storm-starves-others.md)
+- [A refused cancel outlived a halt](rc8-refused-cancel-outlives-a-halt.md)
+- [A repeated cancel was refused during a suspension](rc9-repeated-cancel-is-refused.md)
 - [A resume of several strategies freed a runaway that nobody had seen](resume-frees-an-unseen-runaway.md)
-- [RV2: Settling a later order cancelled a hedge](rv2-settle-cancels-a-hedge.md)
-- [RV3: A refused settle changed the state](rv3-refused-settle-changes-state.md)
-- [RV4: A slow deployment kept a symbol's old terms](rv4-deployment-keeps-old-terms.md)
-- [RV5: One strategy between lanes kept the market closed](rv5-one-strategy-blocks-the-open.md)
-- [RV6: A moving strategy escaped a new reduce-only of all](rv6-moving-strategy-escapes-reduce-only.md)
-- [RV7: Busy strategies passed the cap on reports](rv7-busy-strategies-pass-the-cap.md)
+- [Settling a later order cancelled a hedge](rv2-settle-cancels-a-hedge.md)
+- [A refused settle changed the state](rv3-refused-settle-changes-state.md)
+- [A slow deployment kept a symbol's old terms](rv4-deployment-keeps-old-terms.md)
+- [One strategy between lanes kept the market closed](rv5-one-strategy-blocks-the-open.md)
+- [A moving strategy escaped a new reduce-only of all](rv6-moving-strategy-escapes-reduce-only.md)
+- [Busy strategies passed the cap on reports](rv7-busy-strategies-pass-the-cap.md)
 - [Settling an unlogged intent cancelled earlier ones](settle-passes-over-earlier-intents.md)
-- [ST2: Two orders went out under one ID](st2-two-orders-under-one-id.md)
+- [A fill's copy stopped a login in its takeover](sim1-copy-overtakes-the-cut.md)
+- [A fill's copy overtook a correction](sim2-copy-overtakes-a-correction.md)
+- [A paused holder and its successor passed the rate](sim4-paused-holder-passes-the-rate.md)
+- [Two orders went out under one ID](st2-two-orders-under-one-id.md)
+- [An old reading set a gateway's clock](stale-reading-sets-the-clock.md)
 - [A stub quote could stop a group for its loss](stub-quote-stops-a-group.md)
-- [SZ1: The close of many orders sent no cancel](sz1-close-of-many-orders.md)
-- [SZ2: A halt of many orders froze the gateway](sz2-halt-of-many-orders.md)
-- [SZ3: A publisher's slow posts kept all large requests out](sz3-publisher-blocks-large-requests.md)
-- [SZ4: One file for reconcile ended a desk](sz4-reconcile-ends-a-desk.md)
-- [SZ5: A publisher could end both desks](sz5-publisher-ends-both-desks.md)
-- [SZ6: A cluster file could not hold the stated number of symbols](sz6-stated-symbols-are-refused.md)
-- [TA1: A log node in maintenance never led, though the other could not](ta1-maintenance-kept-a-sound-site-out.md)
-- [TA2: A gateway with a low disk kept its logins](ta2-low-disk-keeps-its-logins.md)
-- [TA3: Code with hidden state was not halted again after a rollback](ta3-rollback-to-hidden-state.md)
-- [TA4: A log node with a full disk stranded its worker](ta4-a-full-log-node-stranded-its-worker.md)
-- [TA5: A split chose the site that was handed over](ta5-a-split-chose-the-handed-over-site.md)
-- [TB1: A dialect's Error ended both log nodes](tb1-dialect-error-ends-both-log-nodes.md)
-- [TB2: A symbol that was listed again had each trade twice](tb2-relisted-symbol-trades-twice.md)
-- [TB3: Explain denied an order that was still waiting](tb3-explain-denies-a-live-order.md)
-- [TB4: One venue's close undid `close-market`](tb4-one-venues-close-turns-the-day.md)
-- [TB5: Flatten closes a position in another account (open)](tb5-flatten-uses-another-account.md)
-- [TB6: A late fill lost its time](tb6-late-fill-loses-its-time.md)
-- [TB7: Explain called a cancelled order filled](tb7-late-fill-makes-an-order-filled.md)
-- [TB8: a quiet ITCH feed repeats no status (open)](tb8-a-quiet-feed-repeats-no-status.md)
-- [TB9: A snapshot's level was never deleted](tb9-snapshot-level-never-deleted.md)
-- [TB10: A day opened on yesterday's orders](tb10-day-opens-on-yesterdays-orders.md)
-- [TC5: A leader with a stalled disk gave up the sound site](tc5-a-sick-leader-gave-up-the-sound-site.md)
-- [TD1: A resumed group kept a leaver's loss as room](td1-resumed-group-keeps-leavers-loss.md)
-- [TD2: Restore freed strategies whose restraints lay in a damaged file](td2-restore-skips-a-damaged-trail.md)
-- [TD3: `apply --prune` freed the strategy that it was to retire](td3-prune-frees-a-stopped-strategy.md)
-- [TD5: the day turns in another venue's session (open)](td5-the-day-turns-in-mid-session.md)
-- [TD6: Two nodes that cover each other went into maintenance](td6-two-maintenances-at-once.md)
-- [TD7: A stored data set could not be used in another lane](td7-data-set-only-in-its-lane.md)
-- [TD8: A desk with an old `cluster.json` left out the new lanes](td8-stale-desk-omits-lanes.md)
-- [TD9: A move lost a strategy's last denials](td9-move-loses-denials.md)
-- [TD10: Restore brought back a halt that had been lifted](td10-restore-revives-a-lifted-halt.md)
-- [TD11: Log verify passed a backup without a retired strategy's snapshots](td11-verify-misses-a-retired-holder.md)
-- [TD12: An incomplete export wrote its file](td12-export-writes-a-part.md)
-- [TE1: Orders at the best price were lost](te1-orders-at-the-top-lost.md)
-- [TE2: A trade like the last emptied the quotes](te2-like-trade-empties-the-quotes.md)
-- [TE3: A shallower book kept a dead bid](te3-shallower-book-keeps-a-dead-bid.md)
+- [The close of many orders sent no cancel](sz1-close-of-many-orders.md)
+- [A halt of many orders froze the gateway](sz2-halt-of-many-orders.md)
+- [A publisher's slow posts kept all large requests out](sz3-publisher-blocks-large-requests.md)
+- [One file for reconcile ended a desk](sz4-reconcile-ends-a-desk.md)
+- [A publisher could end both desks](sz5-publisher-ends-both-desks.md)
+- [A cluster file could not hold the stated number of symbols](sz6-stated-symbols-are-refused.md)
+- [A log node in maintenance never led, though the other could not](ta1-maintenance-kept-a-sound-site-out.md)
+- [A gateway with a low disk kept its logins](ta2-low-disk-keeps-its-logins.md)
+- [Code with hidden state was not halted again after a rollback](ta3-rollback-to-hidden-state.md)
+- [A log node with a full disk stranded its worker](ta4-a-full-log-node-stranded-its-worker.md)
+- [A split chose the site that was handed over](ta5-a-split-chose-the-handed-over-site.md)
+- [A dialect's Error ended both log nodes](tb1-dialect-error-ends-both-log-nodes.md)
+- [A symbol that was listed again had each trade twice](tb2-relisted-symbol-trades-twice.md)
+- [Explain denied an order that was still waiting](tb3-explain-denies-a-live-order.md)
+- [One venue's close undid `close-market`](tb4-one-venues-close-turns-the-day.md)
+- [Flatten closed a position in another account](tb5-flatten-uses-another-account.md)
+- [A late fill lost its time](tb6-late-fill-loses-its-time.md)
+- [Explain called a cancelled order filled](tb7-late-fill-makes-an-order-filled.md)
+- [TB8: a quiet ITCH feed repeated no status](tb8-a-quiet-feed-repeats-no-status.md)
+- [A snapshot's level was never deleted](tb9-snapshot-level-never-deleted.md)
+- [A day opened on yesterday's orders](tb10-day-opens-on-yesterdays-orders.md)
+- [A leader with a stalled disk gave up the sound site](tc5-a-sick-leader-gave-up-the-sound-site.md)
+- [A resumed group kept a leaver's loss as room](td1-resumed-group-keeps-leavers-loss.md)
+- [Restore freed strategies whose restraints lay in a damaged file](td2-restore-skips-a-damaged-trail.md)
+- [`apply --prune` freed the strategy that it was to retire](td3-prune-frees-a-stopped-strategy.md)
+- [TD5: the day turned in another venue's session](td5-the-day-turns-in-mid-session.md)
+- [Two nodes that cover each other went into maintenance](td6-two-maintenances-at-once.md)
+- [A stored data set could not be used in another lane](td7-data-set-only-in-its-lane.md)
+- [A desk with an old `cluster.json` left out the new lanes](td8-stale-desk-omits-lanes.md)
+- [A move lost a strategy's last denials](td9-move-loses-denials.md)
+- [Restore brought back a halt that had been lifted](td10-restore-revives-a-lifted-halt.md)
+- [Log verify passed a backup without a retired strategy's snapshots](td11-verify-misses-a-retired-holder.md)
+- [An incomplete export wrote its file](td12-export-writes-a-part.md)
+- [Orders at the best price were lost](te1-orders-at-the-top-lost.md)
+- [A trade like the last emptied the quotes](te2-like-trade-empties-the-quotes.md)
+- [A shallower book kept a dead bid](te3-shallower-book-keeps-a-dead-bid.md)
 - [TE4: one late message silenced a quiet feed](te4-one-late-message-silenced-a-quiet-feed.md)
-- [TE5: A bust under an order's last IDs was lost](te5-bust-under-the-last-ids.md)
+- [A bust under an order's last IDs was lost](te5-bust-under-the-last-ids.md)
 - [TE6: the bust of an old fill waited for two minutes](te6-an-old-bust-waited-for-a-replace.md)
-- [TE7: The last Logon of a day met an early reset](te7-last-call-meets-an-early-reset.md)
-- [TE8: Slow echoes made punctual ticks look late](te8-slow-echoes-drop-ticks.md)
-- [TF1: Each withdrawal brought on the next](tf1-withdrawals-feed-each-other.md)
-- [TF2: A replace behind a burst cancelled its order](tf2-replace-cancels-its-order.md)
-- [TF3: A pending cancel on an older login held every hedge](tf3-pending-cancel-holds-a-hedge.md)
+- [The last Logon of a day met an early reset](te7-last-call-meets-an-early-reset.md)
+- [Slow echoes made punctual ticks look late](te8-slow-echoes-drop-ticks.md)
+- [Each withdrawal brought on the next](tf1-withdrawals-feed-each-other.md)
+- [A replace behind a burst cancelled its order](tf2-replace-cancels-its-order.md)
+- [A pending cancel on an older login held every hedge](tf3-pending-cancel-holds-a-hedge.md)
 - [TF4: guests never gave way](tf4-guests-never-gave-way.md)
 - [TF5: a cancel behind a pending one held a hedge](tf5-a-cancel-behind-a-pending-one-held-a-hedge.md)
-- [TG1: A closing stub stopped a group when a member was changed at night](tg1-closing-stub-stops-group-at-night.md)
-- [TG2: A stub quote that opened a day stopped a group](tg2-opening-stub-stops-group.md)
-- [TG3: An apply stopped a resumed group again](tg3-apply-stops-resumed-group.md)
-- [TG4: A bust after a split stopped a group](tg4-bust-after-split-stops-group.md)
-- [TG5: A split that was undone loosened a group's limit](tg5-undone-split-loosens-a-group.md)
+- [A stub quote counted as a loss](tg1-closing-stub-stops-group-at-night.md)
+- [A stub quote that opened a day stopped a group](tg2-opening-stub-stops-group.md)
+- [An apply stopped a resumed group again](tg3-apply-stops-resumed-group.md)
+- [A bust after a split stopped a group](tg4-bust-after-split-stops-group.md)
+- [A split that was undone loosened a group's limit](tg5-undone-split-loosens-a-group.md)
 - [TG6: a stub quote after a split stopped a group](tg6-a-stub-after-a-split-stopped-a-group.md)
-- [TH1: Reconcile refused files that it had read rightly](th1-signed-files-refused.md)
-- [TH2: Restore still forgot some splits](th2-restore-still-forgets-a-split.md)
-- [TH3: One odd cell hid a column of sides](th3-short-read-as-long.md)
-- [WB1: A flatten that was pressed again sold later shares](wb1-flatten-pressed-twice.md)
-- [WB2: An order traded twice by way of the other desk](wb2-order-at-the-other-desk.md)
-- [WB3: A dialog dropped its key while a try was in doubt](wb3-key-changes-after-a-refusal.md)
-- [WB4: A dialog replaced another operator's change of a symbol](wb4-symbol-change-replaced.md)
-- [WB5: One venue's loss blanked every strategy's figures](wb5-one-venue-blanks-all-figures.md)
-- [WB6: A number in place of a ticker bought another symbol](wb6-number-taken-for-a-symbol.md)
-- [WB7: A cancel dialog could be for another order than was meant](wb7-cancel-of-another-row.md)
-- [WB8: The dashboard told of orders what was not, or no longer, so](wb8-orders-told-wrongly.md)
-- [WB9: An old filter hid cancelled intents](wb9-old-filter-hides-rows.md)
-- [WB10: Parts of the dashboard could not be seen](wb10-parts-out-of-sight.md)
-- [WB11: The dashboard refused plain input, and did not say why](wb11-forms-refuse-plain-input.md)
+- [Reconcile refused files that it had read rightly](th1-signed-files-refused.md)
+- [Restore still forgot some splits](th2-restore-still-forgets-a-split.md)
+- [One odd cell hid a column of sides](th3-short-read-as-long.md)
+- [TI1 and TI4: a mass cancel was dated too late](ti1-ti4-a-mass-cancel-was-dated-too-late.md)
+- [TI2: a halt said that the exchange was asked, though orders rested](ti2-a-halt-hid-resting-orders.md)
+- [A halt's late recall cancelled later hedges](ti3-late-recall.md)
+- [A cancel named the wrong operator](ti5-a-cancel-names-the-wrong-operator.md)
+- [TI6: a retired strategy kept a live one from its guest](ti6-a-retired-strategy-chose-the-side.md)
+- [TI7: a witness that crashed with no inodes called its disk old](ti7-a-full-witness-condemned-its-disk.md)
+- [An order that its cancel had missed rested unseen](tj1-order-accepted-after-unknown.md)
+- [A cancel of a part hid the rest](tj2-partial-cancel.md)
+- [An order rested at a venue that had closed](tj3-order-after-one-venues-close.md)
+- [A rejected order stayed in the books](tj4-rejection-after-a-question.md)
+- [A cancel waited for another login for good](tj5-lone-cancel-never-goes.md)
+- [A held rejection blocked a flatten](tj6-held-refusal-blocks-flatten.md)
+- [A venue that counts anew got too large a replace](tj7-oversized-replace.md)
+- [A halt's cancels took the whole rate](tj8-halt-takes-the-whole-rate.md)
+- [A hedge waited to leave a slow login](tj9-hedge-waits-to-leave.md)
+- [TJ10 in the engine: a late report dated today's decisions](tj10-a-late-report-dated-todays-decisions.md)
+- [Yesterday's fill voided today's hedge](tj10-late-fill-dates-decisions.md)
+- [The close passed over an order with a pending replace](tj11-close-skips-a-pending-replace.md)
+- [A group's limit was split twice](tk1-tk2-a-groups-limit-is-split-twice.md)
+- [An old loss counted as today's](tk3-an-old-loss-counts-today.md)
+- [A corrected split gave shares to a strategy that had left its lane](tk4-a-correction-fills-the-old-lanes-books.md)
+- [Restore forgot a multiplier](tk5-restore-forgets-a-multiplier.md)
+- [Undoing a split across an upgrade raised a limit](tk6-undoing-a-split-across-finalize.md)
+- [One bust made other replaces too small](tl4-a-bust-teaches-recounting.md)
+- [A flatten that was pressed again sold later shares](wb1-flatten-pressed-twice.md)
+- [An order traded twice by way of the other desk](wb2-order-at-the-other-desk.md)
+- [A dialog dropped its key while a try was in doubt](wb3-key-changes-after-a-refusal.md)
+- [A dialog replaced another operator's change of a symbol](wb4-symbol-change-replaced.md)
+- [One venue's loss blanked every strategy's figures](wb5-one-venue-blanks-all-figures.md)
+- [A number in place of a ticker bought another symbol](wb6-number-taken-for-a-symbol.md)
+- [A cancel dialog could be for another order than was meant](wb7-cancel-of-another-row.md)
+- [The dashboard told of orders what was not, or no longer, so](wb8-orders-told-wrongly.md)
+- [An old filter hid cancelled intents](wb9-old-filter-hides-rows.md)
+- [Parts of the dashboard could not be seen](wb10-parts-out-of-sight.md)
+- [The dashboard refused plain input, and did not say why](wb11-forms-refuse-plain-input.md)
+- [What a comparison with a plain book found in the ITCH handler](what-a-plain-book-found.md)
 - [What CI found in the fixes of guests and of queues](what-ci-found-in-the-fixes-of-guests.md)
-- [Z15: A poller of exports missed intents that were cancelled unsent](z15-poller-misses-cancelled-intents.md)
+- [Z11: the causes of denials died with both twins](z11-denials-died-with-both-twins.md)
+- [A poller of exports missed intents that were cancelled unsent](z15-poller-misses-cancelled-intents.md)
