@@ -187,6 +187,7 @@ so it may name classes and figures that have since changed. [The manual](../READ
 - [Testing release 0.4.0, and its fixes](testing-0.4.0-and-its-fixes.md)
 - [Checking market data against plain books](checking-market-data.md)
 - [The gateway's leads](the-gateways-leads.md)
+- [Testing the fixes of 0.5.0 again](testing-the-fixes-again.md)
 
 ## Bugs
 
