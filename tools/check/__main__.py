@@ -38,7 +38,7 @@ def _parser() -> argparse.ArgumentParser:
 
 
 def _python_tests() -> Iterator[Job]:
-    for tool in ("audit", "check", "mutants"):
+    for tool in ("audit", "check", "drill", "mutants"):
         command = [PYTHON, "-m", "unittest", "discover", "-s", f"tools/{tool}", "-t", "."]
         yield Job(f"tools.{tool}", command, patient=True)
     yield Job("tools.soak", [PYTHON, "-m", "unittest", "discover", "tools/soak"], patient=True)

@@ -93,6 +93,18 @@ class ReplayTest {
   }
 
   @Test
+  void hashesOfAStrategyDeployedPastTheLogsEndAreLeftOut() throws IOException {
+    start(1);
+    try (HashLog log = HashLog.open(Files.createDirectories(run().hashLogs()), Site.NORTH)) {
+      log.add(new HashLog.Row(7, position, 1));
+      log.add(new HashLog.Row(8, position + 1, 2));
+    }
+    record(directory, 1);
+
+    assertThat(rows(Table.HASHES)).singleElement().asString().endsWith(",north,3,1");
+  }
+
+  @Test
   void hashesAreNotedAtCheckpointsAndWhereLiveReplicasEnded() throws IOException {
     start(1);
     entry(new Entry.Checkpoint());
