@@ -8,6 +8,8 @@
 
 **Fix.** The luggage carries all that a replica keeps of splits. Setting positions forgets a fraction only where it changes the quantity, since that then replaces the old position.
 
-**Test.** `ContractsTest`.
+That rest is by design. A quantity that an operator or a restore states is the whole position, so a correction that added a fraction to it would invent shares.
+
+**Test.** `ContractsTest` and `BooksOverDaysTest`.
 
 **Cost.** A larger luggage, from cluster version 4.

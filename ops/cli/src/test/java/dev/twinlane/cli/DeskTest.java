@@ -142,7 +142,8 @@ class DeskTest {
               "ann maintenance begin done",
               "eve via ann open-market done",
               "dee via ann deploy done")
-          .doesNotContain(" vic halt");
+          .contains(" vic halt refused")
+          .doesNotContainPattern(" vic halt (?!refused)");
       readers.assertMatch(cluster.run("export fills --partial").out());
     }
   }

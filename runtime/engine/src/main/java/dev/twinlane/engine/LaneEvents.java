@@ -231,6 +231,9 @@ final class LaneEvents {
   }
 
   private void bind(LimitEntry.Binding binding) {
+    if (binding.limited()) {
+      ledger.leaveDroppedPricesBehind();
+    }
     if (ledger.shares.apply(binding, runner.cursor().position)) {
       cancelOrders();
     }

@@ -258,6 +258,13 @@ public final class Ledger {
     }
   }
 
+  /** Comes before a group begins to limit it. */
+  void leaveDroppedPricesBehind() {
+    IntStream.range(0, subscription.symbolCount())
+        .filter(symbol -> !subscription.isSubscribed(symbol))
+        .forEach(this::leavePriceBehind);
+  }
+
   /** A dropped symbol's price is logged only for a strategy that a group limits. */
   private void leavePriceBehind(int symbol) {
     if (!shares.isLimited() && fields.follows(Rule.STUBS_MARK_NOTHING)) {

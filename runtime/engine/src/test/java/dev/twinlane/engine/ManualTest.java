@@ -9,6 +9,7 @@ import dev.twinlane.api.Side;
 import dev.twinlane.api.TickKind;
 import dev.twinlane.engine.orders.ManualResult;
 import dev.twinlane.engine.orders.Verdict.Fate;
+import dev.twinlane.fakes.KnownBug;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Guards;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ManualTest {
   private static final long PRICE = 1_000_000;
@@ -72,6 +74,22 @@ class ManualTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "SETPOS: a repeat after the close replaces the day's fills",
+      withExceptions = KnownBug.class)
+  void settingPositionsCountsOnceThoughItsRepeatFollowsTheClose() {
+    var typed = List.of(new Deployment.Carried(20, 500, PRICE));
+    rig.change(Entry.Change.Action.SET_POSITIONS, draft -> draft.carry(typed));
+    trade(Side.BUY, 7, 0);
+    give(new Entry.Session(Sequences.first(1), 1, false));
+
+    rig.change(Entry.Change.Action.SET_POSITIONS, draft -> draft.carry(typed));
+
+    long held = held();
+    KnownBug.shows("but was: 500", () -> assertThat(held).isEqualTo(507));
+  }
+
+  @Test
   void anOrdersSharesFollowABustAfterItsEnd() {
     Order sent = order(Side.BUY, 100, PRICE);
     rig.report(Report.Type.ACCEPTED, sent);
@@ -99,6 +117,27 @@ class ManualTest {
 
     assertThat(flattenAccounts())
         .containsExactly("SELL 70 under 1", "BUY 50 under 0", "SELL 50 under 1");
+  }
+
+  @Test
+  void aFlattenEndsThoughItsOwnProfilesFindNoSlot() {
+    trade(Side.BUY, 100, 2);
+    for (int profile = 3; profile < 10; profile++) {
+      trade(Side.SELL, 10, profile);
+    }
+
+    assertThat(flattenAccounts())
+        .containsExactly("SELL 30 under 1", "BUY 70 under 0", "SELL 70 under 1");
+  }
+
+  @Test
+  void settingThePositionThatTheFillsExplainKeepsItsAccounts() {
+    trade(Side.BUY, 1000, 1);
+    trade(Side.SELL, 900, 2);
+    trade(Side.BUY, 500, 0);
+    rig.change(Entry.Change.Action.SET_POSITIONS, draft -> {});
+
+    assertThat(flattenAccounts()).containsExactly("SELL 500 under 0", "SELL 100 under 1");
   }
 
   @Test

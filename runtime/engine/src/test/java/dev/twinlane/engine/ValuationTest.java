@@ -181,6 +181,30 @@ class ValuationTest {
     assertThat(Valuation.of(rig.replica).dayPnl()).isEqualTo(-10);
   }
 
+  @Test
+  void aNewcomersFillShowsThatItsFirstQuoteWasAStub() {
+    rig.market(TickKind.BID, 1, 1, 300);
+    rig.market(TickKind.ASK, 1, 2_000, 300);
+    trade(Side.BUY, 1, 10, 2_000);
+
+    assertThat(Valuation.of(rig.replica).dayPnl()).isZero();
+  }
+
+  @Test
+  void aGroupThatIsMadeAtNightDoesNotCountWhatARetiredMemberLostThatDay() {
+    rig.apply(rig.log.entry(new Entry.Session(0, 1, true)));
+    trade(Side.BUY, 0, 10, 100);
+    rig.change(Entry.Change.Action.REVISE, Draft::retire);
+    rig.apply(
+        rig.log.entry(
+            new LimitEntry.Binding(Rig.STRATEGY, 1, 0, true, false, List.of(), List.of(), false)));
+    rig.apply(rig.log.entry(new Entry.Session(Sequences.first(2), ++rig.log.timeNs, true)));
+
+    mark(2, 94);
+
+    assertThat(Valuation.of(rig.replica).dayPnl()).isZero();
+  }
+
   private void mark(int day, long price) {
     rig.apply(
         rig.log.entry(

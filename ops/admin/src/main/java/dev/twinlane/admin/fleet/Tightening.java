@@ -1,6 +1,7 @@
 package dev.twinlane.admin.fleet;
 
 import dev.twinlane.wire.RiskGroup;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -13,7 +14,7 @@ final class Tightening {
 
   /**
    * The limit on the loss goes with the members, since a mixture could stop the group for nothing.
-   * If some join and others leave, it binds them all, and they may lose what both sets may.
+   * So only a group with no such limit binds both those that join and those that leave.
    */
   static RiskGroup between(RiskGroup old, RiskGroup next) {
     boolean onlyLosesMembers =
@@ -21,19 +22,16 @@ final class Tightening {
             && (stricter(old.maxDayLoss(), next.maxDayLoss()) == old.maxDayLoss()
                 || !next.strategies().containsAll(old.strategies()));
     RiskGroup whose = onlyLosesMembers ? old : next;
-    boolean swaps = !whose.strategies().containsAll(old.strategies());
-    boolean bothLimitLoss = old.maxDayLoss() != 0 && next.maxDayLoss() != 0;
-    long lossOfBoth =
-        bothLimitLoss ? Math.min(RiskGroup.MOST, old.maxDayLoss() + next.maxDayLoss()) : 0;
+    List<String> leaving = whose.maxDayLoss() == 0 ? old.strategies() : List.of();
     Map<Integer, Long> positions = new TreeMap<>(old.maxPosition());
     next.maxPosition().forEach((symbol, most) -> positions.merge(symbol, most, Math::min));
     return new RiskGroup(
         next.name(),
-        Stream.concat(whose.strategies().stream(), old.strategies().stream()).distinct().toList(),
+        Stream.concat(whose.strategies().stream(), leaving.stream()).distinct().toList(),
         stricter(old.maxGross(), next.maxGross()),
         stricter(old.maxNet(), next.maxNet()),
         positions,
-        swaps ? lossOfBoth : whose.maxDayLoss(),
+        whose.maxDayLoss(),
         Stream.concat(next.restricted().stream(), old.restricted().stream())
             .distinct()
             .sorted()

@@ -133,9 +133,11 @@ export class Confirmation extends Component {
   render({ action, board, onClose }, { busy, outcome, failure }) {
     const asking = outcome === null;
     const dismiss = { type: "button", class: "dismiss", onClick: () => this.base.close() };
+    // The event comes a moment after the closing, when the next dialog may have taken this one's place.
+    const onClosed = () => this.#closed || onClose();
     return h(
       "dialog",
-      { id: "confirmation", "aria-labelledby": "question", onClose },
+      { id: "confirmation", "aria-labelledby": "question", onClose: onClosed },
       h(
         "form",
         { onSubmit: (event) => this.#submit(event), onInput: () => this.#readForm() },

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.function.LongToDoubleFunction;
+import java.util.stream.LongStream;
 
 /**
  * In which of a venue's accounts a position lies. It adds fills up by their orders' profiles, and
@@ -49,24 +50,36 @@ public final class Accounts {
     return CLOSER_WORDS + first(symbols);
   }
 
-  void onFill(int symbol, int profile, long bought) {
+  /** With no slot free, a flatten's fill goes to another of its account, or it would never end. */
+  void onFill(int symbol, int profile, long bought, boolean manual) {
     long free = -1;
+    long shared = -1;
     for (long slot = first(symbol); slot < first(symbol + 1); slot++) {
       if (profile(slot) == profile && shares(slot) != 0) {
         put(slot, profile, shares(slot) + bought);
         return;
       }
       free = free < 0 && shares(slot) == 0 ? slot : free;
+      shared = manual && closer(symbol, profile(slot)) == closer(symbol, profile) ? slot : shared;
     }
     if (free >= 0) {
       put(free, profile, bought);
+    } else if (shared >= 0) {
+      put(shared, profile(shared), shares(shared) + bought);
     }
   }
 
-  /** An operator has stated a position, so no account holds the opposite. */
+  /**
+   * An operator has stated a position. Unless the fills explain it, no account holds the opposite.
+   */
   public void onPositionSet(int symbol) {
+    long held = ledger.positions.held(symbol);
+    if (held != 0
+        && LongStream.range(first(symbol), first(symbol + 1)).map(this::shares).sum() == held) {
+      return;
+    }
     for (long slot = first(symbol); slot < first(symbol + 1); slot++) {
-      if (Long.signum(shares(slot)) != Long.signum(ledger.positions.held(symbol))) {
+      if (Long.signum(shares(slot)) != Long.signum(held)) {
         slots.update(slot, 0);
       }
     }

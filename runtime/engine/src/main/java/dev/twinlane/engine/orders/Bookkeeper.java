@@ -325,6 +325,9 @@ public final class Bookkeeper {
       if (fields.follows(Rule.FILLS_KEPT)) {
         ledger.recentFills.add(orderId, symbol, shares, report.fillPrice, positions);
       }
+      if (open) {
+        ledger.prices.onFill(symbol, report.fillPrice);
+      }
       if (open && root.isMustSend()) {
         ledger.hedgeCheck.onFill(symbol, side, report.fillQuantity, report.fillPrice);
       }
@@ -334,7 +337,8 @@ public final class Bookkeeper {
     }
     // A gateway may have forgotten the profile of an order that ended long ago.
     if ((open || report.order.profile != 0) && fields.follows(Rule.ACCOUNTS_KEPT)) {
-      ledger.accounts.onFill(symbol, report.order.profile, shares);
+      ledger.accounts.onFill(
+          symbol, report.order.profile, shares, report.order.cause == Order.Cause.MANUAL);
     }
     if (trueCost.isPresent()) {
       positions.setCost(symbol, trueCost.getAsLong());

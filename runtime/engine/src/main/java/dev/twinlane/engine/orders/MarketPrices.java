@@ -99,9 +99,23 @@ public final class MarketPrices {
 
   /** If the quote from which the day has counted turns out a stub, it counts from this price. */
   private void noteFirstSound(int symbol, long doubted, long price) {
-    if (Math.max(doubted, price) > 2 * Math.min(doubted, price)
-        && fields.follows(Rule.STUBS_MARK_NOTHING)) {
+    if (refutes(doubted, price)) {
       positions.markOpenAgain(symbol, price);
+    }
+  }
+
+  private boolean refutes(long doubted, long price) {
+    return Math.max(doubted, price) > 2 * Math.min(doubted, price)
+        && fields.follows(Rule.STUBS_MARK_NOTHING);
+  }
+
+  /** A strategy's own fill can show that the only quote which it has marked at is a stub. */
+  void onFill(int symbol, long price) {
+    long doubted = -rows[symbol * WIDTH + MARK];
+    if (doubted > 0 && price > 0 && refutes(doubted, price)) {
+      positions.markOpenAgain(symbol, price);
+      rows[symbol * WIDTH + MARK] = -price;
+      markChanged(symbol);
     }
   }
 
