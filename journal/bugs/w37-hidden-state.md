@@ -25,3 +25,5 @@ may put a row anywhere. `stateThatIsChangedThroughAPartlyDeepCopyIsNotAdmitted` 
 **Open.** A computed index, or any other choice between a field's array and a new one. `stateThatIsChangedAtAComputedIndexIsNotAdmitted` is expected to fail, and `HiddenCounterTest` uses this way in.
 Only a test at run time could tell. It was not built: it would fault running strategies that use such an array as harmless scratch space, and looking up an array's identity at each store keeps
 the JVM from removing short-lived arrays.
+
+A test at only the stores that `LateWrites` cannot decide was weighed too, and not built. It would make that analysis a rule of replay, with its step limit, which could then never be improved without changing old hashes. No check of bytecode can be exact here, since the index may be any computed value.
