@@ -8,7 +8,7 @@
 
 Before the fixes, 9 of the first 20 seeds failed. It found [K205](bugs/k205-partial-books-gave-false-quotes.md) again, and [six new faults](bugs/what-a-plain-book-found.md).
 
-**What it leaves out.** No fault outlasts a night. A handler that hears nothing of the gateway from a close until the next open serves the first ticks of the new day under the old, and then again. The first form of the test did that, with nights of under a second. In a cluster the two share a process, and such a site does not lead.
+**What it leaves out.** No fault outlasts a night. The first form of the test had nights of under a second. A handler that heard nothing of the gateway from the close until the next open then served the first ticks of the new day under the old, and then again. It now leaves them out, with a gap (`ticksThatWereServedPastAnUnheardCloseAreNotRepeatedNextDay`). The other handler cannot know of them, so by reading they would still be repeated if the lead also moved just then. In a cluster a handler shares its process with the gateway.
 
 [FIX books](reading-fix-books.md) have a comparison of their own.
 

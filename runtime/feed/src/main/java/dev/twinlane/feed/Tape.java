@@ -126,6 +126,25 @@ final class Tape {
     return known ? quotes : new Quotes(symbols);
   }
 
+  /** Returns the quotes that held just before a tick which {@link #find} gave. */
+  Quotes quotesAt(long number) {
+    Stretch stretch = stretches.get(stretchOf(number));
+    long end = Math.min(added, stretch.place + number - stretch.number);
+    Quotes quotes = oldQuotes.copy();
+    for (long place = oldQuotesPlace; place < end; place++) {
+      quotes.take(words[at(place) + 1], words[at(place) + 2]);
+    }
+    return voidPlaces.contains(end) ? new Quotes(symbols) : quotes;
+  }
+
+  private int stretchOf(long number) {
+    int i = stretches.size() - 1;
+    while (stretches.get(i).number > number) {
+      i--;
+    }
+    return i;
+  }
+
   /** Finds the first tick, kept or to come, that is neither below a number nor before a time. */
   Onward find(long number, long fromNs) {
     long lostUntilNs = 0;
@@ -159,10 +178,7 @@ final class Tape {
     if (number >= next) {
       return 0;
     }
-    int i = stretches.size() - 1;
-    while (stretches.get(i).number > number) {
-      i--;
-    }
+    int i = stretchOf(number);
     long place = stretches.get(i).place + number - stretches.get(i).number;
     long most = Math.min(Ticks.MAX_COUNT, endOf(i) - place);
     long baseNs = words[at(place)];

@@ -6,8 +6,10 @@ import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.StreamMessage;
 import dev.twinlane.wire.StreamService;
 import dev.twinlane.wire.Ticks;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import org.agrona.collections.Long2LongHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,10 @@ final class TickServer extends StreamService {
   private static final int MOST_STRANGE_NUMBERS = 1024;
 
   private final Map<Long, Long> askedNs = new HashMap<>();
+
+  /** By day, the tape's number after the last tick served, which may lie past an unheard close. */
+  private final Long2LongHashMap servedUntil = new Long2LongHashMap(-1);
+
   private final Tape tape;
   private final VenueDays days;
   private final FeedClock clock;
@@ -157,27 +163,53 @@ final class TickServer extends StreamService {
     boolean unknown = Sequences.number(sequence) > 1 + openingTicks && !tape.hasBeenAt(number);
     long fromNs = Math.max(day.openNs(), unknown ? firstAskedNs(sequence) : 0);
     Tape.Onward onward = tape.find(number, fromNs);
+    long servedYesterday = servedUntil.get(day.day() - 1L);
+    if (onward.number() > number && onward.number() < servedYesterday) {
+      onward = new Tape.Onward(servedYesterday, day.openNs());
+    }
     if (onward.number() > number) {
       if (unknown && clock.provenNs() < fromNs && day.closeNs() == StreamMessage.Hours.OPEN) {
         return sequence;
+      }
+      long to = onward.number() + shift(day);
+      if (unknown && to < close && fromNs <= day.closeNs()) {
+        StreamMessage.CODEC.send(link, new StreamMessage.Gap(sequence, sequence + 1));
+        Tape quotes = tape.quotesAt(onward.number()).restated(fromNs - 1);
+        return pass(link, restate(link, quotes, sequence + 1, to), to, false);
       }
       // A loss before the open costs ticks after it, of the orders that the books lack.
       boolean beginsInPart = !wholeBooks && Sequences.number(sequence) <= 1 + openingTicks;
       return pass(
           link,
           sequence,
-          Math.min(close, onward.number() + shift(day)),
+          Math.min(close, to),
           unknown || beginsInPart || onward.lostUntilNs() >= day.openNs());
     }
     int sent = tape.encode(number, sequence, day.closeNs());
     if (sent > 0) {
       sendTicks(link, tape.run, sent);
+      servedUntil.put(day.day(), Math.max(servedUntil.get(day.day()), number + sent));
     }
     boolean whole = clock.provenNs() >= day.closeNs();
     if (sent == 0 && (whole || days.timeNs() - CLOSE_WAIT_NS >= day.closeNs())) {
       return pass(link, sequence, close, !whole || unknown);
     }
     return sequence + sent;
+  }
+
+  /** Sends quotes in runs that each take one of the numbers in a gap, and returns the next. */
+  private long restate(Link link, Tape quotes, long from, long to) {
+    long sequence = from;
+    boolean understands = link.dialersVersion() >= StreamMessage.Repeated.SINCE;
+    for (long side = 1; understands && side <= openingTicks && sequence < to; sequence++) {
+      int count = quotes.encode(side, sequence, Long.MAX_VALUE);
+      Ticks.putHeader(quotes.run, 0, quotes.lastNs(), sequence, 1);
+      StreamMessage.CODEC.send(
+          link,
+          new StreamMessage.Repeated(Arrays.copyOf(quotes.run.byteArray(), Ticks.at(0, count))));
+      side += count;
+    }
+    return sequence;
   }
 
   private long firstAskedNs(long sequence) {

@@ -121,6 +121,20 @@ final class Lane implements Agent, LinkHandler {
       echoed = true;
     } else if (message instanceof StreamMessage.Repeated again) {
       DirectBuffer run = new UnsafeBuffer(again.run());
+      if (Ticks.covered(run, 0) == 1) {
+        assertThat(Ticks.firstSequence(run, 0)).isEqualTo(next++);
+        for (int i = 0; i < Ticks.count(run.capacity()); i++) {
+          long first = run.getLong(Ticks.at(0, i));
+          long size = Ticks.size(run.getLong(Ticks.at(0, i) + Long.BYTES));
+          long atNs = Ticks.baseTimeNs(run, 0);
+          story.add(
+              new Heard(
+                  atNs,
+                  new Tick(
+                      atNs, Ticks.symbol(first), Ticks.kind(first), Ticks.price(first), size)));
+        }
+        return;
+      }
       for (int i = 0; i < Ticks.count(run.capacity()) && Ticks.firstSequence(run, 0) == next; i++) {
         repeated.add(news(run.getLong(Ticks.at(0, i)), run.getLong(Ticks.at(0, i) + Long.BYTES)));
       }

@@ -267,6 +267,51 @@ class SessionsTest {
   }
 
   @Test
+  void ticksThatWereServedPastAnUnheardCloseAreNotRepeatedNextDay() {
+    trade(5, 10);
+    rig.world.network().cut(Names.EXCHANGE, "north.log");
+    rig.close();
+    rig.open();
+    rig.run(10);
+    trade(20, 10);
+    rig.world.network().healAll();
+    rig.run(2000);
+    trade(20, 10);
+
+    expectEachTradeOnce(NORTH, "open", "close", "open", "gap");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 7", "false, 0"})
+  void quotesAreRestatedForALaneWhoseNumberingBothHandlersForgot(boolean replays, long bidSize) {
+    turnSession();
+    rig.flow.writer.add(1, 'B', 7, "AAA", 90);
+    rig.run(10);
+    rig.repeats = false;
+    rig.lines = List.of();
+    trade(1, 10);
+    rig.lines = Rig.ACCESS.lines();
+    trade(20, 100);
+    rig.flow.writer.add(2, 'B', 6, "AAA", 95).execute(2, 1);
+    rig.run(10);
+    rig.repeats = replays;
+    List<FakeNode> nodes = Stream.of("north.log", "south.log").map(rig.world::node).toList();
+    nodes.forEach(FakeNode::crash);
+    rig.flow.writer.delete(2);
+    rig.run(10);
+    nodes.forEach(FakeNode::restart);
+    trade(40, 100);
+
+    assertThat(rig.lane(NORTH).story)
+        .map(Lane.Heard::what)
+        .filteredOn(
+            what ->
+                what instanceof Lane.Tick tick && tick.symbol() == 0 && tick.kind() == TickKind.BID)
+        .map(what -> ((Lane.Tick) what).size())
+        .endsWith(5L, bidSize);
+  }
+
+  @Test
   void timeFallsBehindWithAFeedThatDoes() {
     for (int step = 0; step < 80; step++) {
       rig.stepNs = 100 * Rig.MS;

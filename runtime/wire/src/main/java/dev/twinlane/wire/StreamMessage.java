@@ -130,7 +130,8 @@ public sealed interface StreamMessage {
 
   /**
    * Statuses and levels that a quiet feed repeats, as a run of {@link Ticks} that covers no number.
-   * They hold for a reader whose next item is the run's first number.
+   * They hold for a reader whose next item is the run's first number. Quotes that are restated
+   * after a gap come likewise, in runs that each are one item.
    */
   @Tag(118)
   @SuppressWarnings("ArrayRecordComponent")

@@ -86,17 +86,11 @@ final class Book {
     boolean contradicts = bids.isContradictedBy(newBids) || offers.isContradictedBy(newOffers);
     boolean addsUp = learnFrom(newBids, newOffers);
     if (addsUp) {
-      mend(bids, newBids);
-      mend(offers, newOffers);
+      bids.mend(newBids);
+      offers.mend(newOffers);
     }
     tell(offer, timeNs);
     return addsUp || !contradicts;
-  }
-
-  private static void mend(BookSide side, Entries snapshot) {
-    if (snapshot.size() > 1 || !side.hasTheBestOf(snapshot)) {
-      side.replace(snapshot);
-    }
   }
 
   /** Decides the doubts by a snapshot, and returns whether it found that entries add up. */
@@ -141,6 +135,10 @@ final class Book {
 
   /** With no snapshot, a venue is taken to send what was asked for, unless it has sent more. */
   void decideWithoutSnapshot() {
+    if (habits.fullBooks) {
+      bids.keepAllStanding();
+      offers.keepAllStanding();
+    }
     habits.keepsToTheTop |= hasMoreThanTheTop();
     decide(habits.showsDepth);
   }

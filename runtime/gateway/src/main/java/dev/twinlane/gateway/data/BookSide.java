@@ -29,6 +29,9 @@ final class BookSide {
   /** Whether {@link #all} has been given up, because the venue seemed to send only the top. */
   private boolean abridged;
 
+  /** Whether {@link #all} may lack entries from that time. */
+  private boolean incomplete;
+
   private final List<Doubt> doubts = new ArrayList<>(0);
   private final Teller.Quote told;
 
@@ -89,6 +92,7 @@ final class BookSide {
 
   void replace(Entries snapshot) {
     clear();
+    incomplete = false;
     abridged = book.keepsToTheTop();
     if (!book.showsDepth) {
       top.become(snapshot, this::onId);
@@ -109,6 +113,7 @@ final class BookSide {
       all.clear();
     } else if (abridged) {
       abridged = false;
+      incomplete = true;
       all.become(top, this::onId);
       teller.ask(book);
     }
@@ -176,8 +181,27 @@ final class BookSide {
     return hasMoreThan(snapshot) && snapshot.hasTheBestOf(all) && !snapshot.hasTheBestOf(top);
   }
 
-  boolean hasTheBestOf(Entries snapshot) {
-    return snapshot.hasTheBestOf(widest()) && (book.showsDepth || snapshot.hasTheBestOf(top));
+  /**
+   * Takes a snapshot that may be out of step with the refreshes. It leaves a side alone that those
+   * have given in depth, since a refresh by position must not apply twice.
+   */
+  void mend(Entries snapshot) {
+    boolean needed =
+        book.showsDepth
+            ? abridged
+                || incomplete
+                || book.awaitsSnapshot
+                || (snapshot.isByMaker() && !all.isByMaker())
+            : snapshot.size() > 1
+                || !snapshot.hasTheBestOf(widest())
+                || !snapshot.hasTheBestOf(top);
+    if (needed) {
+      replace(snapshot);
+    }
+  }
+
+  void keepAllStanding() {
+    all.keepStanding(all.size());
   }
 
   void confirm(Entries snapshot) {

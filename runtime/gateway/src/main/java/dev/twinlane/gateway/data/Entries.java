@@ -110,6 +110,14 @@ final class Entries {
 
   /** Applies an entry of a refresh, and returns whether it was taken for the side's only one. */
   boolean apply(DataEntry entry) {
+    // A change or a deletion that no price explains can only mean its maker's one entry.
+    byMaker |=
+        !byMaker
+            && !entry.maker.isEmpty()
+            && entry.action != DataEntry.NEW
+            && indexOf(entry) < 0
+            && entries.size() > 1
+            && entries.stream().filter(shown -> shown.maker.equals(entry.maker)).count() == 1;
     boolean alone = !addsUp(entry);
     if (alone) {
       dropsSilently |= entries.size() > 1;
@@ -133,7 +141,7 @@ final class Entries {
   }
 
   private boolean isByMaker(DataEntry entry) {
-    return byMaker && !habits.makersHaveLevels && !entry.maker.isEmpty();
+    return isByMaker() && !entry.maker.isEmpty();
   }
 
   private void applyToTop(DataEntry entry) {
@@ -158,10 +166,7 @@ final class Entries {
   private void applyInDepth(DataEntry entry) {
     long position = entry.position();
     // A position counts the entries before it, so none of those has fallen off.
-    long counted = entry.action == DataEntry.NEW ? position - 1 : position;
-    for (int i = 0; i < Math.min(counted, entries.size()); i++) {
-      entries.get(i).pushedTo = 0;
-    }
+    keepStanding(entry.action == DataEntry.NEW ? position - 1 : position);
     int index = indexOf(entry);
     if (entry.action != DataEntry.DELETE) {
       replace(index, entry);
@@ -202,15 +207,33 @@ final class Entries {
     return shown.pushedTo > deepestPosition;
   }
 
-  /** Notes that the entries which a snapshot still shows have not fallen off. */
+  /** Entries fall off from the end, so all stand up to the last that a snapshot still shows. */
   void confirm(Entries snapshot) {
-    for (Shown own : entries) {
-      if (mayHaveFallenOff(own)
-          && snapshot.entries.stream()
-              .anyMatch(shown -> shown.price == own.price && shown.size == own.size)) {
-        own.pushedTo = 0;
+    int count = entries.size();
+    while (count > 0 && mayHaveFallenOff(entries.get(count - 1))) {
+      long price = entries.get(count - 1).price;
+      if (snapshot.countAt(price) >= countAt(price)) {
+        keepStanding(count);
+        return;
       }
+      count--;
     }
+    keepFirst(count);
+  }
+
+  /** Notes that none of the first entries has fallen off. */
+  void keepStanding(long count) {
+    for (int i = 0; i < Math.min(count, entries.size()); i++) {
+      entries.get(i).pushedTo = 0;
+    }
+  }
+
+  private long countAt(long price) {
+    return entries.stream().filter(shown -> shown.price == price).count();
+  }
+
+  boolean isByMaker() {
+    return byMaker && !habits.makersHaveLevels;
   }
 
   private boolean isBetter(long price, long other) {

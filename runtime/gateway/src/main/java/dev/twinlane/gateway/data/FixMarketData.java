@@ -61,7 +61,6 @@ public final class FixMarketData implements MarketData {
   private final Set<String> endedRequests = new HashSet<>();
   private final Map<Long, String> requestByNumber = new HashMap<>();
   private String lastRequest = "";
-  private boolean fullBooks;
 
   /** The requests for a snapshot alone that have had no answer. */
   private final Map<String, Book> bookByQuestion = new HashMap<>();
@@ -100,7 +99,7 @@ public final class FixMarketData implements MarketData {
 
   @Override
   public void askForFullBooks() {
-    fullBooks = true;
+    habits.fullBooks = true;
   }
 
   private boolean isFollowed(Book book) {
@@ -141,7 +140,7 @@ public final class FixMarketData implements MarketData {
         unasked.remove(book);
         book.awaitsSnapshot = true;
         book.clear();
-        if (fullBooks) {
+        if (habits.fullBooks) {
           book.onDepth();
         }
         subscriptions.put(ticker, requestId(book));
@@ -234,7 +233,7 @@ public final class FixMarketData implements MarketData {
     return new FixWriter('V')
         .add(REQUEST_ID, id)
         .add(SUBSCRIPTION_TYPE, type)
-        .add(MARKET_DEPTH, fullBooks ? 0 : 1)
+        .add(MARKET_DEPTH, habits.fullBooks ? 0 : 1)
         .add(UPDATE_TYPE, INCREMENTAL)
         .add(NO_ENTRY_TYPES, 3)
         .add(DataEntry.TYPE, DataEntry.BID)

@@ -2,6 +2,9 @@ package dev.twinlane.gateway.data;
 
 /** What a venue has shown on one connection of how it keeps its books. */
 final class Habits {
+  /** Whether it was asked for whole books. */
+  boolean fullBooks;
+
   boolean sendsSnapshots;
 
   /** Whether a snapshot has confirmed that a new quote replaces the last, as was asked. */

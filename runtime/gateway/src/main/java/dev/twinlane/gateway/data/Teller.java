@@ -2,7 +2,7 @@ package dev.twinlane.gateway.data;
 
 import dev.twinlane.api.TickKind;
 import java.util.ArrayDeque;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -15,11 +15,13 @@ import java.util.function.Predicate;
  * snapshot that decides it.
  */
 final class Teller {
+  private static final long ASK_AGAIN_NS = 5_000_000_000L;
+
   private final Predicate<Book> canAsk;
   private final ArrayDeque<Tick> waiting = new ArrayDeque<>();
   private final Set<Book> doubted = new LinkedHashSet<>();
   private final ArrayDeque<Book> toAsk = new ArrayDeque<>();
-  private final Set<Book> unanswered = new HashSet<>();
+  private final Map<Book, Long> askedNs = new HashMap<>();
 
   /** The books for whose snapshots ticks wait, each with the time of its doubt. */
   private final Map<Book, Long> awaited = new LinkedHashMap<>();
@@ -110,7 +112,8 @@ final class Teller {
   boolean ask(Book book) {
     if (!canAsk.test(book)) {
       return false;
-    } else if (unanswered.add(book)) {
+    } else if (!askedNs.containsKey(book) || nowNs - askedNs.get(book) > ASK_AGAIN_NS) {
+      askedNs.put(book, nowNs);
       toAsk.add(book);
     }
     return venueAnswers;
@@ -128,12 +131,12 @@ final class Teller {
   /** Notes a whole snapshot, and returns whether one had been asked for. */
   boolean onSnapshot(Book book) {
     awaited.remove(book);
-    boolean asked = unanswered.remove(book);
+    boolean asked = askedNs.remove(book) != null;
     venueAnswers |= asked;
     return asked;
   }
 
-  /** Waits for no snapshot until one comes after all. No book is asked for twice meanwhile. */
+  /** Waits for no snapshot until one comes after all. */
   void giveUp() {
     venueAnswers = false;
     List.copyOf(awaited.keySet()).forEach(Book::decideWithoutSnapshot);

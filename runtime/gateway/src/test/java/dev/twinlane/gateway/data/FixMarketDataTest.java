@@ -308,6 +308,53 @@ class FixMarketDataTest {
   }
 
   @Test
+  void aSnapshotThatIsAheadOfTheRefreshesSpoilsNoBookByPosition() {
+    pushDownAndUncover();
+    assertThat(
+            read(
+                "35=W 262=SNAP1 55=AAA 268=3 269=0 270=9 271=2 290=1 269=1 270=21 271=1 290=1 269=1 270=22 271=1 290=2"))
+        .isEqualTo("BID 0 10 1");
+    assertThat(read("35=X 268=2 279=2 269=0 55=AAA 290=1 279=2 269=1 290=1"))
+        .isEqualTo("BID 0 9 2, ASK 0 21 1");
+  }
+
+  @Test
+  void noLevelFallsOffAFullBookUnlessTheVenueShowsIt() {
+    data.askForFullBooks();
+    pushDownAndUncover();
+    assertThat(read("35=Y 262=SNAP1")).isEqualTo("BID 0 10 1");
+  }
+
+  @Test
+  void aRefusedSnapshotIsAskedForAgainLater() {
+    pushDownAndUncover();
+    read("35=Y 262=SNAP1");
+    data.onTime(10_000_000_000L, 0, MarketData.TickSink.NOBODY);
+    read("35=X 268=2 279=0 269=0 55=AAA 270=11 271=3 290=1 279=2 269=0 290=1");
+    assertThat(subscribe()).hasSize(1);
+  }
+
+  @Test
+  void aMarketMakersQuoteIsFoundAfterAThinSnapshot() {
+    data.askForFullBooks();
+    subscribe();
+    read("35=W 55=AAA 268=1 269=0 270=10 271=1 282=A");
+    read("35=X 268=1 279=0 269=0 55=AAA 270=8 271=2 282=B");
+    assertThat(read("35=X 268=1 279=1 269=0 55=AAA 270=9 271=4 282=A")).isEqualTo("BID 0 9 4");
+    assertThat(read("35=X 268=1 279=2 269=0 55=AAA 282=A")).isEqualTo("BID 0 8 2");
+  }
+
+  private void pushDownAndUncover() {
+    subscribe();
+    read(
+        "35=W 55=AAA 268=5 269=0 270=10 271=1 290=1 269=0 270=9 271=2 290=2"
+            + " 269=1 270=20 271=1 290=1 269=1 270=21 271=1 290=2 269=1 270=22 271=1 290=3");
+    read("35=X 268=2 279=0 269=0 55=AAA 270=11 271=3 290=1 279=0 269=0 270=12 271=3 290=1");
+    read("35=X 268=2 279=2 269=0 55=AAA 290=1 279=2 269=0 290=1");
+    subscribe();
+  }
+
+  @Test
   void aSnapshotThatContradictsTheRefreshesRaisesAnAlarm() {
     subscribe();
     read(TOP);

@@ -438,16 +438,35 @@ final class Sequencer {
       next = to;
     }
 
-    /** One that is passed over will soon come again. */
+    /** One that is no item may be passed over, since it will soon come again. */
     private void takeRepeated(MutableDirectBuffer run) {
       int count = Ticks.count(run.capacity());
       MalformedException.check(count > 0, "a repeated run has no tick");
-      if (version < StreamMessage.Repeated.SINCE
-          || Ticks.firstSequence(run, 0) != next
-          || !isOpen()
-          || appender.roomForTicks() == 0) {
+      boolean isItem = Ticks.covered(run, 0) == 1;
+      if (Ticks.firstSequence(run, 0) != next) {
+        return;
+      } else if (appender.roomForTicks() == 0) {
+        refused |= isItem;
         return;
       }
+      if (version >= StreamMessage.Repeated.SINCE && isOpen()) {
+        if (isItem) {
+          tellTimeBefore(Ticks.baseTimeNs(run, 0));
+          timeNs = Math.max(timeNs, Ticks.baseTimeNs(run, 0));
+        }
+        logUnnumbered(run, count);
+      }
+      next += isItem ? 1 : 0;
+    }
+
+    private void tellTimeBefore(long runNs) {
+      endSilenceAt(runNs);
+      if (runNs - clockNs > backlogClockNs) {
+        tellTimeUpTo(runNs);
+      }
+    }
+
+    private void logUnnumbered(MutableDirectBuffer run, int count) {
       Ticks.putHeader(run, 0, timeNs, next, count);
       Ticks.checkFeedRun(run, 0, run.capacity());
       tellLateness(timeNs);
@@ -476,10 +495,7 @@ final class Sequencer {
         return;
       }
       long baseNs = Ticks.baseTimeNs(buffer, run);
-      endSilenceAt(baseNs);
-      if (baseNs - clockNs > backlogClockNs) {
-        tellTimeUpTo(baseNs);
-      }
+      tellTimeBefore(baseNs);
       long lastWord = count == 0 ? 0 : buffer.getLong(Ticks.at(run, count - 1) + Long.BYTES);
       long lastNs = baseNs + Ticks.timeOffsetNs(lastWord);
       tellLateness(lastNs);

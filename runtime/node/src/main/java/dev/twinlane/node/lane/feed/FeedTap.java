@@ -16,6 +16,7 @@ import dev.twinlane.wire.Ticks;
 import java.util.List;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -193,6 +194,11 @@ public final class FeedTap implements Agent, Source.Consumer {
         // A subscription is for one day.
         allowed = ring.end();
         source.start(allowed, this);
+      }
+    } else if (message instanceof StreamMessage.Repeated repeated) {
+      DirectBuffer run = new UnsafeBuffer(repeated.run());
+      if (Ticks.count(run.capacity()) > 0 && Ticks.covered(run, 0) == 1) {
+        add(Ticks.firstSequence(run, 0), Ticks.nextSequence(run, 0), buffer, offset, length);
       }
     } else if (message instanceof StreamMessage.Skip skip) {
       add(skip.from(), skip.to(), buffer, offset, length);
