@@ -49,6 +49,6 @@ The models that tested release 0.4.0 and its fixes left leads that they had not 
 |---|---|---|---|
 | `BooksOverDaysTest` | One replica: trades, busts, adjustments, stubs, multipliers, changes of lanes, and splits that are corrected or come with the open | 3,000 | [A lost profit](bugs/a-correction-after-a-bust-loses-profit.md) |
 | `RestrainedOrdersTest` | One replica under reduce-only or a group's shares, through splits and changes of lanes | 3,000 each | [A refilled allowance](bugs/a-change-of-lanes-refills-the-hedges.md), as it was written |
-| `FirmOverDaysTest` | Real processes: changes of lanes, drains, a retirement, renames, splits, multipliers, restraints and a restore, all repeated and some cut off | 1, and CI runs 2 | Nothing new |
+| `FirmOverDaysTest` | Real processes: changes of lanes, drains, a retirement, renames, splits, multipliers, restraints and a restore, all repeated and some cut off | 2 | Nothing new |
 
 The simulated exchange busts nothing, so busts are only in the first. The last stops comparing a position's profit once a fraction of it was closed.

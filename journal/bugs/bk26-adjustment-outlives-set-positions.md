@@ -8,6 +8,6 @@
 
 **Fix.** An adjustment with no price corrects a quantity, so `set-positions` takes it back, with its profit. One with a price is a trade, and still adds: dropping that would lose a trade by phone whenever the start of the day was corrected.
 
-**Test.** `ManualTest.aPositionThatIsSetEndsOffsetsAndReplacesCorrectionsButNoTrade`.
+**Test.** `ManualTest.aPositionThatIsSetReplacesCorrectionsButNoTrade`.
 
 **Cost.** Two words a symbol, from cluster version 4.

@@ -6,8 +6,8 @@
 
 **Cause.** They dropped each profile on the other side, also a route that shared its account.
 
-**Fix.** A position that the fills explain keeps them all.
+**Fix.** `set-positions` keeps them all, unless it leaves nothing. A restore keeps them if they add up to its quantity.
 
-**Test.** `ManualTest.settingThePositionThatTheFillsExplainKeepsItsAccounts`.
+**Test.** `ManualTest.settingAPositionKeepsItsAccounts`.
 
-**Cost.** With any other quantity, the accounts remain a guess.
+**Cost.** After a restore with fills that its snapshot lacks, the accounts remain a guess, since the venue's file names none.

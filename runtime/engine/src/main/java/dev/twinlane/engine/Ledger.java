@@ -331,7 +331,9 @@ public final class Ledger {
       } else {
         positions.setStartOfDay(symbol, held.quantity(), held.price());
       }
-      accounts.onPositionSet(symbol);
+      if (positions.held(symbol) == 0) {
+        accounts.onPositionSet(symbol);
+      }
       added[symbol] = positions.held(symbol) - before;
       if (added[symbol] != 0 || !fields.follows(Rule.SPLITS_CONVERT_ALL)) {
         splits.forgetFraction(symbol);

@@ -131,13 +131,15 @@ class ManualTest {
   }
 
   @Test
-  void settingThePositionThatTheFillsExplainKeepsItsAccounts() {
+  void settingAPositionKeepsItsAccounts() {
     trade(Side.BUY, 1000, 1);
     trade(Side.SELL, 900, 2);
     trade(Side.BUY, 500, 0);
-    rig.change(Entry.Change.Action.SET_POSITIONS, draft -> {});
+    rig.change(
+        Entry.Change.Action.SET_POSITIONS,
+        draft -> draft.carry(List.of(new Deployment.Carried(20, 1, PRICE))));
 
-    assertThat(flattenAccounts()).containsExactly("SELL 500 under 0", "SELL 100 under 1");
+    assertThat(flattenAccounts()).containsExactly("SELL 501 under 0", "SELL 100 under 1");
   }
 
   @Test
@@ -157,7 +159,7 @@ class ManualTest {
   }
 
   @Test
-  void aPositionThatIsSetEndsOffsetsAndReplacesCorrectionsButNoTrade() {
+  void aPositionThatIsSetReplacesCorrectionsButNoTrade() {
     trade(Side.BUY, 7, 1);
     trade(Side.SELL, 7, 0);
     adjust(20, 100);
