@@ -6,7 +6,7 @@
 
 **Cause.** The gateway's own cancel waited for every answer.
 
-**Fix.** From version 4 it follows a replace that has been unanswered for 2 s.
+**Fix.** From version 4 it follows a replace that has been unanswered for 2 s. If it is refused, the next names the order's accepted ID.
 
 **Test.** `PendingRequestTest.theCloseCancelsAnOrderWhoseReplaceStaysPending`.
 

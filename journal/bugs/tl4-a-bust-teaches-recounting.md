@@ -6,8 +6,8 @@
 
 **Cause.** [The fix of TJ7](tj7-oversized-replace.md) took that one answer for the venue's habit.
 
-**Fix.** It counts for other orders only after 2 s, and any bust or correction takes it back.
+**Fix.** It counts for other orders only after 2 s, and a bust or a correction within them takes it back.
 
 **Test.** `CheckedReportsTest.anAnswerThatOvertakesABustChangesNoOtherOrdersReplace`.
 
-**Cost.** At a venue that does count anew, replaces need a trim for those 2 s, and again after a bust.
+**Cost.** At a venue that does count anew, replaces need a trim for those 2 s.

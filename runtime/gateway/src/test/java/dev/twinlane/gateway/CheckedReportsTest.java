@@ -325,6 +325,7 @@ class CheckedReportsTest extends ScriptedOrder {
     report(trim, "150=5|39=0|14=0|151=70|");
     report(trim, "17=E2|150=F|39=1|32=20|31=99|14=20|151=50|");
     rig.world.runFor(3 * Rig.SECOND);
+    report(trim, "17=C1|19=E2|150=G|39=1|32=20|31=98|14=20|151=50|");
     rig.place(Order.Kind.REPLACE, id, 50);
     assertThat(last().get(38)).isEqualTo("50");
     assertThat(filled(id)).isEqualTo(50);

@@ -69,7 +69,7 @@ class PendingRequestTest extends ScriptedOrder {
     rig.command(new GatewayControl.Close(1));
     for (int cancels = 1; cancels <= 3; cancels++) {
       rig.world.runFor(3 * SECOND);
-      assertThatItIsCancelled(replace);
+      assertThatItIsCancelled(cancels == 2 ? id : replace);
       refuse(last(), "39=E|102=3|");
       rig.world.runFor(400 * MS);
       assertThat(rig.session(login).heard("F")).hasSize(cancels);

@@ -298,7 +298,9 @@ final class LiveOrder {
   }
 
   private String lastId() {
-    return requests.isEmpty() ? acceptedId() : requests.get(requests.size() - 1).id;
+    // The venue may never have got the replace that a refused cancel has named.
+    boolean passesOver = requests.isEmpty() || (doomed && refusals % 2 == 1);
+    return passesOver ? acceptedId() : requests.get(requests.size() - 1).id;
   }
 
   /** Moves the chain on. Returns the ID that no longer finds it, if one does not. */

@@ -55,7 +55,7 @@ final class Trades {
   }
 
   void read(Login login, Execution news) {
-    if (news.kind() != Execution.Kind.FILL) {
+    if (news.kind() != Execution.Kind.FILL && !login.countsAnew) {
       state.loginsAt(login.venue()).forEach(Login::doubtThatItCountsAnew);
     }
     LiveOrder order = book.find(login, news);
