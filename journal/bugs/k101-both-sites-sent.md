@@ -14,3 +14,6 @@ The simulator now counts every order in a split. A worker is a guest only for on
 
 **Cost.** If a log node is down and each site lacks a different worker, some strategies now pause, since a dead node cannot be told from one that is cut off. One strategy that only a guest can run moves all the others once.
 Log nodes choose apart, so a site with several, of which two or more have lost their peers, may still choose both ways. Grants have a new reason, `ONE_SITE`, from cluster version 4.
+
+**Left.** If each site loses a different worker at once while a log node is cut off, both can send for a moment. A model saw that in the simulator at one of seven moments, 1.3 s into the split. The cause is not known.
+Making a change of sides wait for a lane's second count did not help. `GuestWorkerTest.oneSiteTradesWhenEachLosesAWorkerAtOnce` is marked as expected to fail.

@@ -9,6 +9,7 @@ import static dev.twinlane.sim.Script.SOUTH_WORKER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.admin.health.Health;
+import dev.twinlane.fakes.KnownBug;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.Entry;
@@ -17,6 +18,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A worker whose log node is down reads from the other site's. */
 class GuestWorkerTest {
@@ -96,6 +98,18 @@ class GuestWorkerTest {
     script.powerOff(4000, SOUTH_WORKER, "north.worker2");
 
     assertThat(laterOrders()).extracting(seen -> seen.site()).containsOnly(Site.NORTH);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K101: both sites can send for a moment if each loses a different worker at once",
+      withExceptions = KnownBug.class)
+  void oneSiteTradesWhenEachLosesAWorkerAtOnce() {
+    cutOffNorthsLogBesideTwoWorkers();
+    script.runMs(1106);
+    script.powerOff(4000, NORTH_WORKER, "south.worker2");
+
+    KnownBug.shows("P5: both sites trade in a split, for", () -> script.runMs(3000));
   }
 
   @Test

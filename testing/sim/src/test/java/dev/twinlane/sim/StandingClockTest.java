@@ -8,12 +8,15 @@ import static dev.twinlane.sim.Script.SOUTH_WORKER;
 import static java.util.concurrent.TimeUnit.DAYS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.fakes.KnownBug;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.Report;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Clocks that stand still while a machine is suspended, that jump, or that are wrong at boot. */
 class StandingClockTest {
@@ -44,6 +47,24 @@ class StandingClockTest {
         .isNotEmpty()
         .allMatch(seen -> seen.site() == Site.SOUTH);
     script.finish();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K107: with both clocks standing and only old data, nothing shows the suspension",
+      withExceptions = KnownBug.class)
+  void workerThatWakesToOldDataAloneSendsNothingStale() {
+    script.powerOff(SUSPENDED_MS + 500, SOUTH_WORKER);
+    script.runMs(200);
+    script.node(NORTH_WORKER).pause();
+    script.runMs(30);
+    Stream.of(NORTH_LOG, SOUTH_LOG, Names.EXCHANGE)
+        .forEach(
+            from ->
+                script.network.hiccup(from, NORTH_WORKER, (SUSPENDED_MS + 100) * MILLISECOND_NS));
+    suspend(true);
+
+    KnownBug.shows("P7: north.worker1", () -> script.runMs(SUSPENDED_MS + 50));
   }
 
   @Test
