@@ -11,7 +11,7 @@ from decimal import Decimal
 from .changes import state_at
 from .faults import phases
 from .operators import CLOSER, DESK_VERBS, READS, VIEWER
-from .record import PRICE_UNIT, Record, Row, seconds
+from .record import PRICE_UNIT, Command, Record, Row, seconds
 from .watcher import POLLED
 
 SAME = ("strategy", "position", "ordinal", "kind", "symbol", "side", "quantity", "cause", "outcome")
@@ -112,6 +112,15 @@ def explanations_agree(record: Record) -> Iterator[str]:
             yield f"explain: {order_id} is told as {story['orderId']} with {shown}"
 
 
+def _outcome(command: Command) -> str:
+    """The API answers a halt that it could not confirm as a success, and the body says so."""
+    if command.words[0] != "halt" or not command.user or command.code != 0:
+        return "done"
+    told = command.json()
+    doubted = any(told.get(key) for key in ("liftedSince", "gatewayUnconfirmed", "stillResting"))
+    return "unconfirmed" if doubted or (told["unreachable"] and not told["logged"]) else "done"
+
+
 def actions_are_recorded(record: Record) -> Iterator[str]:
     """Each action that took effect is recorded under its user, and nothing under another's."""
     changed = {change.author for change in record.changes}
@@ -130,9 +139,10 @@ def actions_are_recorded(record: Record) -> Iterator[str]:
         said = f"{command.author} ({' '.join(command.words)})"
         if any(a["user"] not in ((command.user,) if command.user else signatures) for a in own):
             yield f"{said} is recorded under another user"
-        done = any(action["outcome"] == "done" for action in own)
+        outcome = _outcome(command)
+        done = any(action["outcome"] == outcome for action in own)
         if (command.code == 0 and not done) or (command.author in changed and not own):
-            yield f"{said} is not recorded as done"
+            yield f"{said} is not recorded as {outcome}"
         if command.user == VIEWER and (done or command.code == 0):
             yield f"{said} was done for a viewer"
     done_lifts = (a for a in record.actions if a["action"] == "lift" and a["outcome"] == "done")
