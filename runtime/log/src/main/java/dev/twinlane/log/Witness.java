@@ -1,6 +1,7 @@
 package dev.twinlane.log;
 
 import dev.twinlane.io.Agent;
+import dev.twinlane.io.Disk;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.frame.SuppliedInput;
@@ -48,7 +49,9 @@ public final class Witness implements Agent {
     try {
       // Space comes back a segment at a time, so segments are small beside the quota.
       long diskBytes = environment.disk().space().totalBytes();
-      long mostBytes = Math.min(configuredBytes, diskBytes);
+      // A disk can grow later, and segments of less than a block would then waste most of it.
+      long mostBytes =
+          Math.min(configuredBytes, Math.max(diskBytes, 8L * count * Disk.BLOCK_BYTES));
       mostQuotaBytes = Math.min(configuredBytes, diskBytes - DiskReserve.bytesOf(diskBytes));
       long eighthBytes = Math.max(1, mostBytes / (8L * count));
       int segmentBytes = (int) Math.min(config.segmentBytes(), eighthBytes);

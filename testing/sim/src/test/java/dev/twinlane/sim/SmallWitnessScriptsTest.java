@@ -5,10 +5,12 @@ import static dev.twinlane.sim.Script.NORTH_LOG;
 import static dev.twinlane.sim.Script.NORTH_WORKER;
 import static dev.twinlane.sim.Script.SOUTH_LOG;
 
+import dev.twinlane.fakes.FakeVolume;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.Entry;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -28,6 +30,21 @@ class SmallWitnessScriptsTest {
     script.runMs(3000);
 
     script.command(new Entry.SiteGone(Site.NORTH));
+    script.awaitTradingFrom(Site.SOUTH);
+  }
+
+  /** A file system in a full pool shows its own files as its whole size. */
+  @Test
+  void witnessThatStartedOnADiskWithNoSizeServesOnceThatHasGrown() {
+    Script script = new Script(Setting.northTrades(1));
+    FakeVolume disk = script.node(Names.WITNESS).data();
+    disk.setCapacityBytes(1);
+    script.node(Names.WITNESS).crash();
+    script.runMs(500);
+    disk.setCapacityBytes(2 << 20);
+    script.runMs(1000);
+
+    script.powerOff(100_000, NORTH_LOG, NORTH_WORKER);
     script.awaitTradingFrom(Site.SOUTH);
   }
 
