@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One machine that runs one process. Faults that do not apply to its present state do nothing. */
 public final class FakeNode {
-  private static final long EPOCH_MS = 1_800_000_000_000L;
+  static final long EPOCH_MS = 1_800_000_000_000L;
 
   private final World world;
   private final String name;
@@ -211,6 +211,10 @@ public final class FakeNode {
 
   public void jumpWallClock(long deltaMs) {
     wallOffsetMs += deltaMs;
+  }
+
+  public boolean hasTrueWallClock() {
+    return wallOffsetMs == EPOCH_MS;
   }
 
   <A extends Agent> FakeEndpoint<A> add(String endpointName, FakeEndpoint.Factory<A> factory) {

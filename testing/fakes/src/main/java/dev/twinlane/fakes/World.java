@@ -137,6 +137,11 @@ public final class World {
     }
   }
 
+  /** Returns what a wall clock shows that has never jumped. */
+  public long trueTimeNs() {
+    return FakeNode.EPOCH_MS * MILLISECOND_NS + nowNs();
+  }
+
   /** Says that the code now running would take so long. A job on another thread then does. */
   public void spend(long durationNs) {
     spentNs += durationNs;

@@ -4,6 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class KnownBugTest {
@@ -20,6 +27,28 @@ class KnownBugTest {
     assertThatCode(() -> KnownBug.costs("expired", 0, 5)).doesNotThrowAnyException();
     assertThatThrownBy(() -> KnownBug.costs("expired", 5, 5)).isInstanceOf(KnownBug.class);
     assertThatThrownBy(() -> KnownBug.costs("expired", 6, 5)).isInstanceOf(AssertionError.class);
+  }
+
+  @Test
+  void everyMarkedTestNamesItsFailure() throws IOException {
+    Pattern bare = Pattern.compile("\\s@ExpectedToFail\\b(?![^{]*withExceptions = KnownBug.class)");
+    for (String folder : List.of("runtime", "ops", "sdk", "venues", "testing")) {
+      try (DirectoryStream<Path> modules = Files.newDirectoryStream(Path.of("../..", folder))) {
+        for (Path module : modules) {
+          for (Path test : sources(module.resolve("src/test/java"))) {
+            assertThat(bare.matcher(Files.readString(test)).find())
+                .as("a bare mark in %s", test)
+                .isFalse();
+          }
+        }
+      }
+    }
+  }
+
+  private static List<Path> sources(Path folder) throws IOException {
+    try (Stream<Path> files = Files.exists(folder) ? Files.walk(folder) : Stream.empty()) {
+      return files.filter(file -> file.toString().endsWith(".java")).toList();
+    }
   }
 
   private static void sentTwice(int times) {

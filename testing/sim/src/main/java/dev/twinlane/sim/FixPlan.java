@@ -1,12 +1,20 @@
 package dev.twinlane.sim;
 
+import dev.twinlane.fakes.World;
 import dev.twinlane.fakes.fix.FakeFixVenue;
+import dev.twinlane.fakes.fix.Quirk;
 import dev.twinlane.gateway.FixSettings;
+import dev.twinlane.gateway.SessionRules;
+import dev.twinlane.gateway.TradingCalendar;
 import dev.twinlane.io.Names;
 import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.VenueSymbols;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * What a seed draws of its FIX venues, besides the days and delays that they share with the
@@ -15,20 +23,55 @@ import java.util.stream.IntStream;
  * @param venues 1 or 2. The second has half of the symbols, and logins of the same names
  * @param oneLineOnly whether the venue refuses a Logon while the login has a connection
  * @param sessionRejectRatio the share of orders that draw a Reject, which is never sent again
+ * @param fillRatio the chance of a fill in each millisecond. Orders rest long only if it is low
+ * @param rate the venue's {@code messages_per_second}, or 0
  */
 public record FixPlan(
     int venues,
     List<String> logins,
     List<String> dataLogins,
     boolean oneLineOnly,
-    double sessionRejectRatio) {
+    double sessionRejectRatio,
+    double fillRatio,
+    int rate,
+    Set<Quirk> quirks) {
+  /** Makes plain venues, which fill often. */
+  FixPlan(
+      int venues,
+      List<String> logins,
+      List<String> dataLogins,
+      boolean oneLineOnly,
+      double sessionRejectRatio) {
+    this(venues, logins, dataLogins, oneLineOnly, sessionRejectRatio, 0.1, 0, Set.of());
+  }
+
   static FixPlan draw(Dice dice) {
+    int quirksInFour = dice.between(0, 3);
+    Set<Quirk> quirks =
+        Stream.of(Quirk.values())
+            .filter(any -> dice.between(1, 4) <= quirksInFour)
+            .collect(Collectors.toCollection(() -> EnumSet.noneOf(Quirk.class)));
+    // Together they can stop a login, which is the known issue SIM2.
+    if (quirks.containsAll(List.of(Quirk.BUSTS, Quirk.COPIES_FILLS))) {
+      quirks.remove(dice.oneIn(2) ? Quirk.BUSTS : Quirk.COPIES_FILLS);
+    }
     return new FixPlan(
         dice.between(1, 2),
         names("ORDERS", dice.between(1, 3)),
         names("DATA", dice.between(1, 2)),
         dice.oneIn(2),
-        dice.oneIn(2) ? 0 : 0.01);
+        dice.oneIn(2) ? 0 : 0.01,
+        dice.pick(List.of(0.1, 0.1, 0.02, 0.004)),
+        dice.oneIn(4) ? (int) dice.anyScale(100, 400) : 0,
+        quirks);
+  }
+
+  /**
+   * Returns how long the gateway's own request can wait for room. All orders fit in two windows.
+   */
+  public long longestThrottledNs() {
+    int windows = (rate > 0 ? 2 : 0) + (quirks.contains(Quirk.THROTTLES) ? 1 : 0);
+    return windows * 1050 * World.MILLISECOND_NS;
   }
 
   /** Returns the number of one of the plan's symbols. */
@@ -54,6 +97,7 @@ public record FixPlan(
             IntStream.range(first, first + Plan.SYMBOLS / venues)
                 .mapToObj(Instrument::numbered)
                 .toList())
+        .with(new SessionRules(rate, List.of(), List.of(), TradingCalendar.NONE, false))
         .numbered(number);
   }
 

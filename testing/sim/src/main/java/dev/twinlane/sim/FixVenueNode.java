@@ -8,14 +8,16 @@ import dev.twinlane.fakes.fix.FakeFixMessage;
 import dev.twinlane.fakes.fix.FakeFixSession;
 import dev.twinlane.fakes.fix.FakeFixVenue;
 import dev.twinlane.gateway.FixSettings;
+import dev.twinlane.gateway.GatewayControl;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
-import dev.twinlane.sim.check.FixCheck;
+import dev.twinlane.sim.check.Checks;
 import dev.twinlane.wire.OrderIds;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 
 /**
@@ -29,7 +31,7 @@ final class FixVenueNode {
   final FixSettings settings;
   private final World world;
   private final Environment store;
-  private final FixCheck check;
+  private final Checks checks;
 
   /** The logins whose numbers are lost, with the one that each should expect. */
   private final Map<String, Long> lost = new HashMap<>();
@@ -40,10 +42,15 @@ final class FixVenueNode {
   private int checked;
 
   FixVenueNode(
-      World world, ExchangeConfig market, FixPlan plan, FixSettings settings, FixCheck check) {
+      World world,
+      ExchangeConfig market,
+      FixPlan plan,
+      FixSettings settings,
+      Checks checks,
+      Events events) {
     this.settings = settings;
     this.world = world;
-    this.check = check;
+    this.checks = checks;
     store = world.start("store" + settings.number(), Store::new).agent().environment;
     venue = new FakeFixVenue(store);
     venue.oneLineOnly = plan.oneLineOnly();
@@ -51,6 +58,14 @@ final class FixVenueNode {
     venue.market.rejectRatio = market.rejectRatio();
     venue.market.longestDelayNs = Math.max(1, market.reportDelayNs());
     venue.market.quoteRatio = 0.1;
+    venue.market.whenReported(report -> events.trace(settings.host(), "reports", report));
+    venue.market.fillRatio = plan.fillRatio();
+    venue.market.quirks.set(
+        plan.quirks(),
+        quirk ->
+            events.log(
+                settings.host(),
+                "venue " + quirk.name().toLowerCase(Locale.ROOT).replace('_', ' ')));
   }
 
   /** Begins a life of the node. */
@@ -65,10 +80,34 @@ final class FixVenueNode {
       }
       List<FakeFixMessage> consumed = venue.market.consumed;
       while (checked < consumed.size()) {
-        check.onConsumed(consumed.get(checked++));
+        FakeFixMessage request = consumed.get(checked++);
+        checks.fix().onConsumed(request, venue.market.order(request.get(11)));
       }
       return nowNs + venue.poll(store.nowNs()) - store.nowNs();
     };
+  }
+
+  /** Shows the checks what rests here, beside what a gateway says of its logins. */
+  void compare(GatewayControl.Status status) {
+    for (GatewayControl.LoginStatus login : status.logins()) {
+      if (settings.logins().contains(login.name())) {
+        String name = settings.plain(login.name());
+        venue
+            .market
+            .resting()
+            .filter(order -> order.first.get(49).equals(name))
+            .forEach(order -> checks.fix().onResting(order, login, status));
+      }
+    }
+  }
+
+  /** At the end: the log has each order's trades at the venue's prices. */
+  void requireSameValues() {
+    venue
+        .market
+        .filled
+        .keySet()
+        .forEach(id -> venue.market.order(id).ifPresent(checks.facts().trades::requireSameValue));
   }
 
   /** Has a login expect the number 1 again, if the gateway must know better by now. */

@@ -147,6 +147,11 @@ final class GatewayLine implements VenueLine {
 
   /** A request goes to both members, since it may be repeated. */
   private void offer(Member member, Request request) {
+    if (request.message instanceof GatewayControl.Open open) {
+      facts.days.onAskedToOpen(open.day());
+    } else if (request.message instanceof GatewayControl.Close close) {
+      facts.days.onAskedToClose(close.day());
+    }
     if (member.commands.idle()) {
       member.commands.ask(
           request.message,
@@ -170,12 +175,19 @@ final class GatewayLine implements VenueLine {
 
   private void onStatus(Member member, GatewayControl.Status status) {
     statuses.put(member.endpoint, status);
-    facts.onOpened(status.openTimeNs());
+    facts.days.onStatus(status.day(), status.open(), status.openTimeNs());
+    venues.forEach(venue -> venue.compare(status));
     facts.stuckCancels.check(
         status.nextReportSequence(),
         status.uncancelled(),
-        venues.stream().flatMap(one -> one.venue.market.restingIds()));
+        venues.stream()
+            .flatMap(one -> one.venue.market.resting())
+            .filter(order -> !order.reopened) // The gateway may not have heard of that yet.
+            .map(order -> order.first.get(11)));
     if (status.current() && (latest == null || status.timeNs() >= latest.timeNs())) {
+      if (latest != null && status.day() > latest.day()) {
+        venues.forEach(one -> one.venue.market.beginDay());
+      }
       latest = status;
       seenOpenNs = status.open() ? status.timeNs() : seenOpenNs;
     }

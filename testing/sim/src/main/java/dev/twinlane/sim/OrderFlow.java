@@ -1,12 +1,15 @@
 package dev.twinlane.sim;
 
+import dev.twinlane.api.Denial;
 import dev.twinlane.exchange.ExchangeControl;
 import dev.twinlane.node.admin.StatusMessage.LaneStatus;
 import dev.twinlane.node.admin.StatusMessage.ReplicaStatus;
 import dev.twinlane.node.admin.StatusMessage.StrategyStatus;
 import dev.twinlane.wire.Guards;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Requires orders, and a status that tells of them. It keeps the market open for that, with as many
@@ -15,6 +18,9 @@ import java.util.function.Supplier;
 final class OrderFlow {
   /** Enough for most strategies to decide on an order. */
   private static final int TICKS = 40;
+
+  private static final Set<Denial> BY_GROUPS =
+      Set.of(Denial.GROUP_GROSS, Denial.GROUP_NET, Denial.GROUP_POSITION, Denial.RESTRICTED);
 
   private final Stage stage;
   private boolean ringing;
@@ -61,6 +67,13 @@ final class OrderFlow {
                     .allMatch(replica -> replica.denials().runaway()));
   }
 
+  static boolean isDeniedByAGroupSince(List<ReplicaStatus> replicas, long sinceNs) {
+    return replicas.stream()
+        .filter(ReplicaStatus::emitting)
+        .map(ReplicaStatus::denials)
+        .anyMatch(denials -> denials.lastNs() >= sinceNs && BY_GROUPS.contains(denials.last()));
+  }
+
   private void ring(ExchangeControl bell) {
     if (!ringing) {
       ringing = true;
@@ -69,7 +82,12 @@ final class OrderFlow {
   }
 
   private final class Goal {
+    private final long[] firstPositions =
+        IntStream.range(0, stage.plan.topology().lanes())
+            .mapToLong(stage.checks.facts()::position)
+            .toArray();
     private long firstTicks = -1;
+    private long firstNs = Long.MAX_VALUE;
     private long feedSequence = Long.MAX_VALUE;
 
     String obstacle() {
@@ -77,6 +95,7 @@ final class OrderFlow {
       ExchangeControl.Status exchange = stage.operator.exchangeStatus();
       if (exchange != null && firstTicks < 0) {
         firstTicks = exchange.ticksSent();
+        firstNs = exchange.timeNs();
       } else if (exchange != null && exchange.ticksSent() >= firstTicks + TICKS) {
         feedSequence = Math.min(feedSequence, exchange.nextFeedSequence());
       }
@@ -99,6 +118,7 @@ final class OrderFlow {
       int number = strategy.strategy();
       if (stage.checks.orders().isHeldUp(number)
           && !isRunaway(strategy)
+          && !isDeniedByItsGroup(number)
           && !hasMetPlantedBug(number)) {
         return "no ordinary order arrives from " + strategy;
       }
@@ -118,6 +138,16 @@ final class OrderFlow {
       Guards guards = stage.plan.deployments().get(strategy.strategy()).limits().guards();
       return !guards.equals(Strategies.ANY_PRICE)
           && isLatchedOff(replicas(strategy.strategy()), strategy.standbyReady());
+    }
+
+    /**
+     * What has expired was decided on old entries, as it caught up, and since then it is denied.
+     */
+    private boolean isDeniedByItsGroup(int strategy) {
+      int lane = stage.plan.deployments().get(strategy).lane();
+      return stage.checks.orders().isFinished(strategy)
+          && stage.checks.orders().lastDecisionAt(strategy) <= firstPositions[lane]
+          && isDeniedByAGroupSince(replicas(strategy), firstNs);
     }
 
     /** It decides nothing more, and a lasting fault can hold up the jar that would mend it. */

@@ -20,11 +20,12 @@ public final class SlowSweep {
    *
    * @param words what an ailment's name must contain, separated by spaces
    */
-  public static boolean run(long first, long last, String words, boolean trace, PrintStream out) {
+  public static boolean run(
+      long first, long last, Sim.Venue venue, String words, boolean trace, PrintStream out) {
     long held = 0;
     long all = 0;
     for (long seed = first; seed <= last; seed++) {
-      for (Verdict verdict : run(seed, words, trace ? out : null)) {
+      for (Verdict verdict : run(seed, venue, words, trace ? out : null)) {
         out.println(verdict.line);
         held += verdict.held ? 1 : 0;
         all++;
@@ -37,13 +38,14 @@ public final class SlowSweep {
     return held == all;
   }
 
-  private static List<Verdict> run(long seed, String words, @Nullable PrintStream trace) {
+  private static List<Verdict> run(
+      long seed, Sim.Venue venue, String words, @Nullable PrintStream trace) {
     Site site = seed % 2 == 0 ? Site.NORTH : Site.SOUTH;
-    List<Ailment> named = new TimedTrial(seed, null).ailments(site);
+    List<Ailment> named = new TimedTrial(seed, venue, null).ailments(site);
     IntStream chosen =
         IntStream.range(0, named.size()).filter(i -> matches(named.get(i).name(), words));
     return (trace == null ? chosen.parallel() : chosen)
-        .mapToObj(i -> judge(seed, site, i, trace))
+        .mapToObj(i -> judge(seed, venue, site, i, trace))
         .toList();
   }
 
@@ -51,13 +53,14 @@ public final class SlowSweep {
     return words.isBlank() || List.of(name.split(" ")).containsAll(List.of(words.split(" +")));
   }
 
-  private static Verdict judge(long seed, Site site, int index, @Nullable PrintStream trace) {
-    TimedTrial trial = new TimedTrial(seed, trace);
+  private static Verdict judge(
+      long seed, Sim.Venue venue, Site site, int index, @Nullable PrintStream trace) {
+    TimedTrial trial = new TimedTrial(seed, venue, trace);
     Ailment ailment = trial.ailments(site).get(index);
     String label = String.format("seed %d  %-52s ", seed, ailment.name());
     try {
       TimedTrial.Figures figures = trial.suffer(ailment);
-      boolean held = figures.within(ailment);
+      boolean held = figures.within(ailment, venue);
       return new Verdict(held, label + figures + (held ? "" : "  BROKE"));
     } catch (AssertionError broken) {
       return new Verdict(false, label + broken.getMessage() + "  BROKE");

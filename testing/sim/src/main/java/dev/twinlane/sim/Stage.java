@@ -7,7 +7,6 @@ import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.market.Market;
 import dev.twinlane.sim.check.Checks;
-import dev.twinlane.sim.check.FixCheck;
 import dev.twinlane.sim.check.LogCheck;
 import dev.twinlane.wire.Topology;
 import java.util.HashMap;
@@ -29,6 +28,9 @@ final class Stage {
 
   /** The faults that only this kind of venue has. */
   final List<Fault> venueFaults;
+
+  /** Empty at the simulated exchange. */
+  final List<FixVenueNode> fixVenues;
 
   private final Map<String, Long> downUntilNs = new HashMap<>();
   private int unmended;
@@ -57,13 +59,14 @@ final class Stage {
               env -> new Exchange(env, plan.exchange(), market, checks.orders()));
       operator = Operator.start(world, cluster.adminEndpoints());
       venueFaults = List.of();
+      fixVenues = List.of();
     } else {
       FixPlan drawn = plan.fix();
-      FixCheck check = new FixCheck(events, checks.orders());
       List<FixVenueNode> fix =
           drawn.settings().stream()
-              .map(one -> new FixVenueNode(world, plan.exchange(), drawn, one, check))
+              .map(one -> new FixVenueNode(world, plan.exchange(), drawn, one, checks, events))
               .toList();
+      fixVenues = fix;
       cluster = new Cluster(world, plan, founding, checks, fix.get(0)::start);
       fix.stream().skip(1).forEach(one -> world.start(one.settings.host(), one::start));
       operator =

@@ -32,6 +32,8 @@ final class TimedTrial {
   private static final long P99_SLACK_NS = 5 * MILLISECOND_NS;
   private static final int STRATEGIES = 4;
   private static final int SYMBOLS = 4;
+  private static final FixPlan FIX_VENUE =
+      new FixPlan(1, List.of("ORDERS1", "ORDERS2"), List.of("DATA1", "DATA2"), true, 0);
 
   private final World world;
   private final Stage stage;
@@ -44,8 +46,11 @@ final class TimedTrial {
    * @param moves how often a strategy was granted anew
    */
   record Figures(int expired, long longestNs, long p99Ns, long bestP99Ns, long moves) {
-    /** Returns whether P9 held, with the bounds on waiting that go with it. */
-    boolean within(Ailment ailment) {
+    /** Returns whether P9 held, with the bounds on waiting. A FIX venue has only the age limit. */
+    boolean within(Ailment ailment, Sim.Venue venue) {
+      if (venue == Sim.Venue.FIX) {
+        return expired == 0 && Math.max(longestNs, p99Ns) <= Deployment.Limits.DEFAULTS.maxAgeNs();
+      }
       return expired == 0
           && longestNs <= ailment.longestWaitNs()
           && p99Ns <= bestP99Ns + P99_SLACK_NS;
@@ -60,9 +65,10 @@ final class TimedTrial {
   }
 
   /** Starts the cluster, and lets it trade for a while. */
-  TimedTrial(long seed, @Nullable PrintStream trace) {
+  TimedTrial(long seed, Sim.Venue venue, @Nullable PrintStream trace) {
     world = new World(seed);
-    stage = new Stage(world, new Dice(world.random()), plan(seed), new Events(world, trace));
+    Plan plan = venue == Sim.Venue.FIX ? plan(seed).at(FIX_VENUE) : plan(seed);
+    stage = new Stage(world, new Dice(world.random()), plan, new Events(world, trace));
     useReferenceLinks();
     stage.plan.deployments().forEach(d -> stage.operator.deploy(d, Strategies.jar(), () -> {}));
     Progress progress = new Progress(stage);
@@ -102,7 +108,10 @@ final class TimedTrial {
   }
 
   private long fences() {
-    return stage.events.counts().getOrDefault("fence accepted", 0L);
+    return stage
+        .events
+        .counts()
+        .getOrDefault(stage.plan.fix() == null ? "fence accepted" : "grant", 0L);
   }
 
   /** With no order at all, they waited for the whole fault. */

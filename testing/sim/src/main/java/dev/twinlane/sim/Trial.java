@@ -107,6 +107,8 @@ final class Trial {
     await(stage, "the close", flow::close);
     await(stage, "settled", progress::settled);
     stage.checks.orders().checkCancellations();
+    stage.checks.facts().days.requireLogged();
+    stage.fixVenues.forEach(FixVenueNode::requireSameValues);
     groups.ifPresent(GroupFaults::judge);
     stage.checks.facts().signals().requireConfirmedAreLogged();
     if (plan.topology().settings().archiveRetentionMs() == Settings.DEFAULTS.archiveRetentionMs()) {

@@ -174,6 +174,27 @@ class ArchiveRoomScriptsTest {
     KnownBug.shows("North's last position", () -> assertNorthIsLevel(script));
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "S11: ticks pause once one site's disks are full of log that a strategy needs",
+      withExceptions = KnownBug.class)
+  void oneFullSiteDoesNotStopTheOther() {
+    Setting setting = setting(1);
+    setting.snapshotIntervalMs = Integer.MAX_VALUE;
+    Script script = new Script(setting);
+    script.node(NORTH_LOG).data().setCapacityBytes(DISK_BYTES);
+    SmallDisks.fill(script.node(NORTH_LOG).archive());
+    script.runMs(15_000);
+    int whileFull = ordersIn(script, 2000);
+
+    script.node(NORTH_LOG).archive().setCapacityBytes(1L << 30);
+    script.runMs(5000);
+    assertThat(ordersIn(script, 2000)).as("orders once there is room").isGreaterThan(100);
+    KnownBug.shows(
+        "orders while North is full",
+        () -> assertThat(whileFull).as("orders while North is full").isGreaterThan(100));
+  }
+
   private static void assertNorthIsLevel(Script script) {
     assertThat(script.lane(NORTH_LOG).member().lastPosition())
         .as("North's last position")

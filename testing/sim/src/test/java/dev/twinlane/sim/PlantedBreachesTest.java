@@ -147,8 +147,22 @@ class PlantedBreachesTest {
     assertThat(OrderFlow.isLatchedOff(List.of(replica(100, false, true)), true)).isFalse();
   }
 
+  @Test
+  void onlyAGroupsFreshDenialAtTheEmitterExcusesALackOfOrders() {
+    Denials byGroup = new Denials(1, Denial.GROUP_POSITION, 50, false);
+    Denials other = new Denials(1, Denial.NONE, 50, false);
+
+    assertThat(OrderFlow.isDeniedByAGroupSince(List.of(replica(1, true, byGroup)), 50)).isTrue();
+    assertThat(OrderFlow.isDeniedByAGroupSince(List.of(replica(1, true, byGroup)), 51)).isFalse();
+    assertThat(OrderFlow.isDeniedByAGroupSince(List.of(replica(1, false, byGroup)), 50)).isFalse();
+    assertThat(OrderFlow.isDeniedByAGroupSince(List.of(replica(1, true, other)), 50)).isFalse();
+  }
+
   private static ReplicaStatus replica(long position, boolean emitting, boolean runaway) {
-    Denials denials = new Denials(1, Denial.NONE, 0, runaway);
+    return replica(position, emitting, new Denials(1, Denial.NONE, 0, runaway));
+  }
+
+  private static ReplicaStatus replica(long position, boolean emitting, Denials denials) {
     return new ReplicaStatus(
         0,
         position,

@@ -16,7 +16,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A cluster takes new settings or lanes node by node, while it trades. */
 class ReconfigurationScriptsTest {
   @ParameterizedTest(name = "seed {0}, FIX {1}, faults {2}")
-  @CsvSource({"1, false, false", "2, true, false", "3, false, true", "5, true, true"})
+  @CsvSource({
+    "1, false, false",
+    "2, true, false",
+    "3, false, true",
+    "4, false, true",
+    "5, true, true"
+  })
   void timeoutSegmentsAndLeadersChangeAndChangeBack(long seed, boolean fix, boolean faults) {
     Setting setting = Setting.longDay(seed, fix);
     Topology first = setting.founding();
@@ -64,7 +70,13 @@ class ReconfigurationScriptsTest {
   }
 
   @ParameterizedTest(name = "seed {0}, FIX {1}, faults {2}")
-  @CsvSource({"1, false, false", "2, true, false", "3, false, true", "5, true, true"})
+  @CsvSource({
+    "1, false, false",
+    "2, true, false",
+    "3, false, true",
+    "4, false, true",
+    "5, true, true"
+  })
   void laneIsAddedInTheMiddleOfADayAndTrades(long seed, boolean fix, boolean faults) {
     Setting setting = Setting.longDay(seed, fix);
     setting.leaders = Topology.crossedLanes(4);

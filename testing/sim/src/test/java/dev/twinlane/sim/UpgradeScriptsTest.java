@@ -30,7 +30,13 @@ class UpgradeScriptsTest {
   }
 
   @ParameterizedTest(name = "seed {0}, FIX {1}, faults {2}")
-  @CsvSource({"1, false, false", "2, true, false", "3, false, true", "5, true, true"})
+  @CsvSource({
+    "1, false, false",
+    "2, true, false",
+    "3, false, true",
+    "4, false, true",
+    "5, true, true"
+  })
   void clusterGoesForwardBackAndForwardAndIsFinalized(long seed, boolean fix, boolean faults)
       throws Exception {
     Setting setting = Setting.longDay(seed, fix);

@@ -38,7 +38,14 @@ public final class FakeFixSession {
   public long expected = 1;
   public long next = 1;
 
+  /** How many BusinessMessageRejects it has sent. */
+  public int businessRejects;
+
+  /** How wrong its SendingTime is. */
+  long strayNs;
+
   private final Environment environment;
+  private final Quirks quirks;
   private final String login;
   private final BiConsumer<FakeFixSession, FakeFixMessage> application;
   private final TreeMap<Long, FakeFixMessage> stored = new TreeMap<>();
@@ -62,9 +69,11 @@ public final class FakeFixSession {
   FakeFixSession(
       Environment environment,
       String login,
+      Quirks quirks,
       BiConsumer<FakeFixSession, FakeFixMessage> application) {
     this.environment = environment;
     this.login = login;
+    this.quirks = quirks;
     this.application = application;
   }
 
@@ -79,6 +88,7 @@ public final class FakeFixSession {
   /** Numbers a message, stores it unless it belongs to the session, and writes it if it can. */
   public void send(String type, String body) {
     FakeFixMessage message = headed(type, next++, body);
+    businessRejects += type.equals("j") ? 1 : 0;
     if (type.equals("8") || type.equals("9") || type.equals("j")) {
       stored.put(message.number(), message);
     }
@@ -88,7 +98,7 @@ public final class FakeFixSession {
   }
 
   public FakeFixMessage headed(String type, long number, String body) {
-    String exact = FakeFixMessage.time(environment.wallClockNs());
+    String exact = FakeFixMessage.time(environment.wallClockNs() + strayNs);
     String now = wholeSeconds ? exact.substring(0, exact.indexOf('.')) : exact;
     String route = "|49=" + FakeFixVenue.COMP_ID + "|56=" + login;
     return new FakeFixMessage("35=" + type + "|34=" + number + route + "|52=" + now + "|" + body);
@@ -167,6 +177,9 @@ public final class FakeFixSession {
     current = line;
     String why = logon.number() < expected ? "MsgSeqNum too low" : refusal;
     send(why.isEmpty() ? "A" : "5", why.isEmpty() ? "98=0|108=1|" : "58=" + why + "|");
+    if (why.isEmpty() && quirks.shows(Quirk.TESTS_AT_LOGON, 1)) {
+      send("1", "112=welcome|");
+    }
     return why.isEmpty();
   }
 

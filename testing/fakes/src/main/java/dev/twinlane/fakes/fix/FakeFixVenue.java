@@ -36,7 +36,7 @@ public final class FakeFixVenue implements Agent, ByteStream.Handler {
 
   public FakeFixSession session(String login) {
     return sessions.computeIfAbsent(
-        login, name -> new FakeFixSession(environment, name, market::consume));
+        login, name -> new FakeFixSession(environment, name, market.quirks, market::consume));
   }
 
   /** Its process has restarted, with all that it had stored. */

@@ -57,6 +57,7 @@ public final class Checks implements Observer {
   private final OrderCheck orders;
   private final ReplicaCheck replicas;
   private final EmitterCheck emitters;
+  private final FixCheck fix;
   private final CRC32C frames = new CRC32C();
   private Consumer<FakeNode> stopped = node -> {};
   private long digest;
@@ -73,6 +74,7 @@ public final class Checks implements Observer {
     orders = new OrderCheck(events, facts);
     replicas = new ReplicaCheck(world, events, orders, facts);
     emitters = new EmitterCheck(world, plan, events, facts, orders);
+    fix = new FixCheck(world, plan.fix(), events, facts, orders);
     for (int lane = 0; lane < plan.topology().lanes(); lane++) {
       lanes.add(new LogCheck(lane, events, facts));
       for (Site site : Site.values()) {
@@ -101,6 +103,10 @@ public final class Checks implements Observer {
     return emitters;
   }
 
+  public FixCheck fix() {
+    return fix;
+  }
+
   /** Returns a digest of every frame sent and its time. */
   public long digest() {
     return digest;
@@ -118,6 +124,7 @@ public final class Checks implements Observer {
   @Override
   public void onSend(Route route, DirectBuffer buffer, int offset, int length) {
     digest = (digest * 31 + world.nowNs()) * 31 + length;
+    fix.onSend(route, buffer, offset, length);
     emitters.onSend(route, buffer, offset, length);
     if (route.from().equals(Names.EXCHANGE)) {
       servedWithOneCopy = saysOneCopy;
@@ -190,6 +197,7 @@ public final class Checks implements Observer {
       saysOneCopy = false;
     }
     emitters.onStop(node);
+    fix.onStop(node.name());
     stopped.accept(node);
   }
 

@@ -89,7 +89,9 @@ public final class EmitterCheck {
       var echo = (VenueMessage.Echo) VenueMessage.CODEC.decode(buffer, offset, length);
       ExchangeClock clock =
           presentClocks.computeIfAbsent(Names.nodeOf(route.from()), any -> new ExchangeClock());
-      clock.offsetNs = echo.timeNs() - world.nowNs();
+      // A stray timestamp can pull a gateway's clock ahead, which makes no order older.
+      long timeNs = facts.hasGateway ? Math.min(echo.timeNs(), world.trueTimeNs()) : echo.timeNs();
+      clock.offsetNs = timeNs - world.nowNs();
       clocks.put(route.to(), clock);
     } else if (tag == fenceTag) {
       var fence = (VenueMessage.Fence) VenueMessage.CODEC.decode(buffer, offset, length);

@@ -1,5 +1,6 @@
 package dev.twinlane.sim.check;
 
+import dev.twinlane.api.Reason;
 import dev.twinlane.api.Side;
 import dev.twinlane.sim.Events;
 import dev.twinlane.sim.Plan;
@@ -11,7 +12,6 @@ import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.RiskGroup;
-import dev.twinlane.wire.Ticks;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 
 /**
  * By the exchange's own books, no order takes a group over a limit. It adds up each member's worst
- * case, and values it at the lowest prices so far, so that no move of the market is blamed on it.
+ * case, and values it at the kindest prices so far, so that no move of the market is blamed on it.
  */
 public final class GroupCheck {
   private record Resting(int symbol, Side side, long leaves) {}
@@ -40,7 +40,7 @@ public final class GroupCheck {
 
     long lastUnboundNs = -1;
 
-    /** Whether an operator has set its positions, so that fills no longer give them. */
+    /** Whether an operator, a bust or a late fill has moved its positions, which no limit binds. */
     boolean adjusted;
 
     void book(Report report) {
@@ -75,6 +75,7 @@ public final class GroupCheck {
   private final Events events;
   private final List<Account> accounts;
   private final Map<Integer, Long> lowestPrices = new HashMap<>();
+  private final Map<Integer, Long> highestPrices = new HashMap<>();
 
   /** Those of all lanes, in the order in which the exchange made them. */
   private final TreeMap<Long, Logged> reports = new TreeMap<>();
@@ -86,8 +87,8 @@ public final class GroupCheck {
   }
 
   /**
-   * Requires that no order which the exchange has taken since a time passed a group's gross value
-   * or positions.
+   * Requires that no order which the exchange has taken since a time passed a group's gross value,
+   * net value or positions.
    */
   public void require(RiskGroup group, long sinceNs, OrderCheck orders) {
     List<Account> members = new ArrayList<>();
@@ -114,6 +115,7 @@ public final class GroupCheck {
       for (Side side : Side.values()) {
         int measure = Measures.position(report.order.symbol, side);
         before.put(measure, level(account, measure));
+        before.put(Measures.net(side), level(account, Measures.net(side)));
       }
       account.levelsBefore.put(logged.position, before);
       account.book(report);
@@ -128,9 +130,10 @@ public final class GroupCheck {
     return reports.lastEntry().getValue().report.timeNs;
   }
 
-  void onTick(long firstWord) {
-    if (Ticks.price(firstWord) != 0) {
-      lowestPrices.merge(Ticks.symbol(firstWord), Ticks.price(firstWord), Math::min);
+  public void onPrice(int symbol, long price) {
+    if (price != 0) {
+      lowestPrices.merge(symbol, price, Math::min);
+      highestPrices.merge(symbol, price, Math::max);
     }
   }
 
@@ -143,7 +146,7 @@ public final class GroupCheck {
     }
   }
 
-  void logged(long position, Report report) {
+  public void logged(long position, Report report) {
     if (report.type == Report.Type.FENCED
         || report.type == Report.Type.REJECTED
         || report.type == Report.Type.CANCELLED_UNSENT) {
@@ -157,6 +160,7 @@ public final class GroupCheck {
     copy.order.copyFrom(report.order);
     reports.put(report.sequence, new Logged(position, copy));
     Account account = accounts.get(report.order.strategy);
+    account.adjusted |= report.type == Report.Type.BUSTED || report.reason == Reason.AFTER_END;
     if (report.type == Report.Type.ACCEPTED
         && OrderIds.position(report.order.id) < account.boundAt) {
       account.lastUnboundNs = report.timeNs;
@@ -194,6 +198,13 @@ public final class GroupCheck {
   private long level(Account account, int measure) {
     if (Measures.isPosition(measure)) {
       return Math.max(0, account.reach(Measures.symbolId(measure), Measures.side(measure)));
+    } else if (Measures.isNet(measure)) {
+      long net = 0;
+      for (int symbol : lowestPrices.keySet()) {
+        long reach = account.reach(symbol, Measures.side(measure));
+        net += reach * (reach > 0 ? lowestPrices : highestPrices).getOrDefault(symbol, 0L);
+      }
+      return net;
     }
     return lowestPrices.entrySet().stream()
         .mapToLong(

@@ -64,10 +64,11 @@ public final class LogFacts {
   private final ManualCheck manual = new ManualCheck();
   private final GroupCheck groups;
   public final StuckCancelCheck stuckCancels = new StuckCancelCheck();
+  public final DayCheck days = new DayCheck();
+  public final TradeCheck trades = new TradeCheck();
   private final Report report = new Report();
   private final Set<List<Long>> resting = new HashSet<>();
   private final Set<List<Long>> rejectedWhileResting = new HashSet<>();
-  private long lastOpenNs;
   private IntConsumer moved = strategy -> {};
 
   public LogFacts(Plan plan, Events events) {
@@ -97,14 +98,9 @@ public final class LogFacts {
     return positions[lane];
   }
 
-  /** Returns the time of the latest open that ended an earlier day, or 0. */
-  long lastOpenNs() {
-    return lastOpenNs;
-  }
-
-  /** A gateway tells the emitters of a new day, perhaps before any lane has logged it. */
-  public void onOpened(long timeNs) {
-    lastOpenNs = Math.max(lastOpenNs, timeNs);
+  /** Holds only at a FIX venue. */
+  boolean isOfAnEarlierDay(Order order) {
+    return order.causeTimeNs < days.lastOpenNs();
   }
 
   /** Returns the position of the latest grant. */
@@ -203,7 +199,8 @@ public final class LogFacts {
           nextFeedSequences[lane] = Ticks.nextSequence(buffer, body);
           checkDay(lane, nextFeedSequences[lane], position);
           for (int i = 0; i < Ticks.count(Records.bodyLength(buffer, record)); i++) {
-            groups.onTick(buffer.getLong(Ticks.at(body, i)));
+            long tick = buffer.getLong(Ticks.at(body, i));
+            groups.onPrice(Ticks.symbol(tick), Ticks.price(tick));
           }
         }
         case Report.TAG -> {
@@ -229,6 +226,7 @@ public final class LogFacts {
       groups.logged(position, report);
       manual.logged(report);
       if (hasGateway) {
+        trades.logged(position, report);
         followResting();
       }
     } else if (report.epoch != epochs[report.order.strategy]) {
@@ -272,8 +270,8 @@ public final class LogFacts {
   public void readEntry(int lane, String endpoint, long position, Entry entry) {
     checkFeed(lane, position, entry);
     if (entry instanceof Entry.Session session) {
-      if (session.open() && Sequences.day(session.feedSequence()) > 1) {
-        onOpened(session.timeNs());
+      if (session.open() && hasGateway) {
+        days.onLogged(Sequences.day(session.feedSequence()), session.timeNs());
       }
       events.reach(Events.Moment.DAY, endpoint);
     }

@@ -115,7 +115,8 @@ public final class OrderCheck implements Observer {
     boolean cancelled = outcome == Report.Type.CANCELLED_UNSENT;
     boolean early =
         cancelled
-            && order.causeTimeNs >= (hasGateway ? facts.lastOpenNs() : dayEndedNs)
+            && order.causeTimeNs >= dayEndedNs
+            && !facts.isOfAnEarlierDay(order)
             && !facts.halts().mayCancel(order);
     if (cancelled == intent.taken) {
       throw violation("P1:", describe(order), "is", outcome, "but taken is", intent.taken);
@@ -132,14 +133,14 @@ public final class OrderCheck implements Observer {
    */
   private boolean gatewayMayRefuse(Order order) {
     boolean finished = order.kind != Order.Kind.NEW && !facts.wasRejectedWhileResting(order);
-    return hasGateway && (finished || order.causeTimeNs < facts.lastOpenNs());
+    return hasGateway && (finished || facts.isOfAnEarlierDay(order));
   }
 
   /**
    * A FIX venue has consumed an intent that was written at some time. Returns that intent, unless
    * its ID or its order's may stand for two.
    */
-  Optional<Order> onConsumed(int venue, int strategy, long id, long writtenNs) {
+  Optional<Order> onConsumed(int venue, int strategy, long id, long writtenNs, long arrivedNs) {
     Book book = book(strategy);
     Order order = new Order();
     order.strategy = strategy;
@@ -157,13 +158,34 @@ public final class OrderCheck implements Observer {
       throw violation("P1: the venue has", describe(order), "which was never saved");
     } else if (intent.first == intent
         && writtenNs - intent.order.causeTimeNs > intent.order.maxAgeNs) {
-      throw violation("P7:", describe(order), "was written past its age limit");
+      throw violation(
+          "P7:",
+          describe(order),
+          "was written past its age limit, at",
+          writtenNs - intent.order.causeTimeNs,
+          "of",
+          intent.order.maxAgeNs,
+          "ns");
     }
     take(intent);
-    waits.onArrived(intent.order, events.nowNs(), writtenNs);
+    waits.onArrived(intent.order, events.nowNs(), arrivedNs);
     // A change bears the symbol and side of the order that was sent.
     order.id = intent.order.rootId;
     return isAmbiguous(order) ? Optional.empty() : Optional.of(intent.order);
+  }
+
+  /** Returns the intent with an ID, unless that may stand for two. */
+  Optional<Order> intent(OrderIds.Parts id) {
+    return Optional.ofNullable(book(id.strategy()).intents.get(id.id()))
+        .map(intent -> intent.order)
+        .filter(order -> !isAmbiguous(order));
+  }
+
+  /** Returns whether an emitter has sent a cancel of an order. */
+  boolean hasCancelOf(Order root) {
+    return book(root.strategy).intents.tailMap(root.id).values().stream()
+        .filter(intent -> intent.sentEpoch != 0 && intent.order.rootId == root.id)
+        .anyMatch(intent -> intent.order.kind == Order.Kind.CANCEL);
   }
 
   private void take(Intent intent) {
@@ -291,6 +313,15 @@ public final class OrderCheck implements Observer {
   /** Returns whether each of a strategy's intents has an outcome. */
   public boolean isFinished(int strategy) {
     return book(strategy).outcomes == book(strategy).intents.size();
+  }
+
+  /** Returns the log position of a strategy's last intent that can expire, or 0. */
+  public long lastDecisionAt(int strategy) {
+    return book(strategy).intents.descendingMap().values().stream()
+        .filter(one -> one.first == one && one.order.maxAgeNs != Order.NEVER_EXPIRES)
+        .mapToLong(one -> OrderIds.position(one.order.id))
+        .findFirst()
+        .orElse(0);
   }
 
   /** Returns an intent that has no outcome yet, or empty. */

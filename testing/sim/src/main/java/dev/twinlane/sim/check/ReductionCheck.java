@@ -60,10 +60,10 @@ final class ReductionCheck {
   }
 
   void logged(long position, Report report) {
-    if (report.type == Report.Type.FILL) {
+    if (report.type.isTrade()) {
       Order order = report.order;
       NavigableMap<Long, Long> history = history(order);
-      history.put(position, at(history, position, 0L) + order.side.sign() * report.fillQuantity);
+      history.put(position, at(history, position, 0L) + report.bought());
     }
   }
 

@@ -18,14 +18,17 @@ public final class StuckCancelCheck {
     owedFrom.putIfAbsent(List.of((long) strategy, rootId), sequence + 1);
   }
 
+  boolean isOwed(OrderIds.Parts id, long nextReport) {
+    return owedFrom.getOrDefault(List.of((long) id.strategy(), id.id()), Long.MAX_VALUE)
+        <= nextReport;
+  }
+
   /** Holds a gateway's status against the first IDs of the orders that the venues still have. */
   public void check(long nextReport, List<Uncancelled> duties, Stream<String> resting) {
     Map<Integer, Integer> spare = new HashMap<>();
     duties.forEach(duty -> spare.put(OrderIds.parse(duty.oldestId()).strategy(), duty.count()));
     for (OrderIds.Parts id : resting.map(OrderIds::parse).toList()) {
-      if (owedFrom.getOrDefault(List.of((long) id.strategy(), id.id()), Long.MAX_VALUE)
-              <= nextReport
-          && spare.merge(id.strategy(), -1, Integer::sum) < 0) {
+      if (isOwed(id, nextReport) && spare.merge(id.strategy(), -1, Integer::sum) < 0) {
         throw violation("P1: the gateway has dropped the cancel of", id.text());
       }
     }

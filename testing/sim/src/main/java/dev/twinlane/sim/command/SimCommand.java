@@ -55,15 +55,13 @@ public final class SimCommand implements Callable<Integer> {
       throw new BadInputException(
           "--seeds: '" + seeds + "' is not a range of seeds such as 1..100");
     }
-    if (fix && slow != null) {
-      throw new BadInputException("--slow times the simulated exchange only, so leave out --fix");
-    }
+    Sim.Venue venue = fix ? Sim.Venue.FIX : Sim.Venue.EXCHANGE;
     long first = Long.parseLong(range.group(1));
     long last = range.group(2) == null ? first : Long.parseLong(range.group(2));
     boolean held =
         slow == null
-            ? Sim.run(first, last, fix ? Sim.Venue.FIX : Sim.Venue.EXCHANGE, trace, out)
-            : SlowSweep.run(first, last, slow, trace, out);
+            ? Sim.run(first, last, venue, trace, out)
+            : SlowSweep.run(first, last, venue, slow, trace, out);
     return held ? 0 : 1;
   }
 }
