@@ -188,6 +188,10 @@ so it may name classes and figures that have since changed. [The manual](../READ
 - [Checking market data against plain books](checking-market-data.md)
 - [The gateway's leads](the-gateways-leads.md)
 - [Testing the fixes of 0.5.0 again](testing-the-fixes-again.md)
+- [The leads about market data, signals and backtests](leads-about-market-data.md)
+- [Leads of the books and the desk](leads-of-the-books-and-the-desk.md)
+- [Making the checks of real processes strict](strict-real-checks.md)
+- [Making the simulator's checks strict](strict-simulator.md)
 
 ## Bugs
 

@@ -274,8 +274,13 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 ## Bugs of release 0.4.0, and of their fixes
 
 - [A change of lanes refilled reduce-only's allowance](a-change-of-lanes-refills-the-hedges.md)
+- [A closed dialog closed the next](a-closed-dialog-closed-the-next.md)
 - [A corrected split lost the profit of an earlier fraction](a-correction-after-a-bust-loses-profit.md)
+- [A deployment after the close left a run that could not be judged](a-deployment-after-the-close.md)
+- [A flatten traded until its timeout](a-flatten-traded-until-its-timeout.md)
+- [A group that was made at night counted an old loss](a-group-made-at-night-counted-an-old-loss.md)
 - [A restore loosened a limit that a split had converted](a-restore-loosens-a-split-limit.md)
+- [A stub stopped a newcomer's group](a-stub-stopped-a-newcomers-group.md)
 - [A command printed a stack trace as it exited](a-trace-as-a-command-exits.md)
 - [A stopped group could not close its hedged books](bk1-stopped-group-cannot-close.md)
 - [A repeated flatten said "is flat" with shares held](bk2-repeated-flatten-says-flat.md)
@@ -432,6 +437,7 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [Reconcile misread subtotals, titles and stray quotes](ou18-subtotals-and-stray-quotes.md)
 - [An entry that is never used ended the data connection](ou19-unused-entry-ends-the-data.md)
 - [A ResendRequest before the Logon counted as a refusal](ou20-resend-request-before-logon.md)
+- [OU21: a file of signals passed doubtful values in silence](ou21-signals-passed-as-text.md)
 - [A refused cancel outlived the close](rc1-refused-cancel-outlives-the-close.md)
 - [A repeated restart set a login's numbers back](rc2-login-restart-comes-back.md)
 - [The books lacked a fill and called themselves complete](rc3-books-complete-without-a-fill.md)
@@ -448,13 +454,16 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [One strategy between lanes kept the market closed](rv5-one-strategy-blocks-the-open.md)
 - [A moving strategy escaped a new reduce-only of all](rv6-moving-strategy-escapes-reduce-only.md)
 - [Busy strategies passed the cap on reports](rv7-busy-strategies-pass-the-cap.md)
+- [Setting a position moved its accounts](setting-a-position-moved-its-accounts.md)
 - [Settling an unlogged intent cancelled earlier ones](settle-passes-over-earlier-intents.md)
 - [A fill's copy stopped a login in its takeover](sim1-copy-overtakes-the-cut.md)
 - [A fill's copy overtook a correction](sim2-copy-overtakes-a-correction.md)
+- [SIM3: a witness whose disk had grown stored nothing](sim3-a-witness-whose-disk-grew.md)
 - [A paused holder and its successor passed the rate](sim4-paused-holder-passes-the-rate.md)
 - [Two orders went out under one ID](st2-two-orders-under-one-id.md)
 - [An old reading set a gateway's clock](stale-reading-sets-the-clock.md)
 - [A stub quote could stop a group for its loss](stub-quote-stops-a-group.md)
+- [Swapping members stopped a group](swapping-members-stopped-a-group.md)
 - [The close of many orders sent no cancel](sz1-close-of-many-orders.md)
 - [A halt of many orders froze the gateway](sz2-halt-of-many-orders.md)
 - [A publisher's slow posts kept all large requests out](sz3-publisher-blocks-large-requests.md)
@@ -533,6 +542,8 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [A corrected split gave shares to a strategy that had left its lane](tk4-a-correction-fills-the-old-lanes-books.md)
 - [Restore forgot a multiplier](tk5-restore-forgets-a-multiplier.md)
 - [Undoing a split across an upgrade raised a limit](tk6-undoing-a-split-across-finalize.md)
+- [TL1, TL2, TL7: flaws in deciding FIX books by a snapshot](tl1-tl2-tl7-snapshots-and-makers.md)
+- [TL3, TL6: old quotes stood after both feed handlers restarted](tl3-tl6-old-quotes-after-a-restart.md)
 - [One bust made other replaces too small](tl4-a-bust-teaches-recounting.md)
 - [A flatten that was pressed again sold later shares](wb1-flatten-pressed-twice.md)
 - [An order traded twice by way of the other desk](wb2-order-at-the-other-desk.md)
