@@ -569,3 +569,6 @@ From the diffs since `58fb92d5` and their authors' lists, by a model that wrote 
 | `TakeoverTest` adds a request that the venue may lack | No. A rejection no longer waits behind one that the venue has. | Yes |
 | `LivePricesTest` loses the case of a deleted method, and a lone stub must now give the former price | No | Yes for stubs |
 | COPY's test has a slow `onUpgrade` in place of stalled disks | Yes | Yes |
+
+The simulator's new checks have four new excuses, which their author lists and nobody else has read. P7 at a FIX venue goes by the lesser of the gateway's clock and the true time. `StuckCancelCheck` leaves orders that a replace reopened to `DutyCheck`.
+`GroupCheck` leaves out a strategy with a bust or a late fill, and a group's denial excuses a lack of progress.

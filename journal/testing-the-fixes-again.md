@@ -20,6 +20,17 @@ One more storm timed out, and two runs with splits stalled while the machine's l
 
 Many of those that held were checked only in part.
 
+## The fixes of those finds
+
+Two more models had about 25 minutes of machine time each, so each find showed only once, and some lack a control. The fixers then ran the scripts again, except those of TL8 and TL9.
+
+| Part | Finds | Caused by a fix | What held |
+|---|---|---|---|
+| The gateway and market data | TL1 to TL4, TL6 to TL9 | TL1, TL4, TL6, TL7, TL9 | Two runs of random orders under faults |
+| Books and groups | TM1, TM2, TM4, TM5 | TM1, TM4 | A rolling upgrade from 0.4.0 at a FIX venue, with a halt, a flatten and a split, at `f90278e3` |
+
+TL5 and TM3 come from reading. Nobody has attacked the fixes of TL and TM, those of TI, or those of restores, handovers, late fills, the turn of the day and a feed that falls behind.
+
 ## Heavy storms on quiet cores
 
 Of 999041 to 999044 at `58fb92d5`, two passed. 999044 broke P9 417 times, so K401 had a second root. In 999041 a desk called books of 2 s 900 ms old: a gateway that was paused as it started had set its clock from a reading that waited in a socket.
@@ -32,5 +43,7 @@ Of 999041 to 999044 at `58fb92d5`, two passed. 999044 broke P9 417 times, so K40
 - A limit that is set between a wrong split and its correction may be multiplied.
 - An acceptance at another price than was asked may be booked at the price asked.
 - Faulted strategies and runaways still count in the choice of the side that trades.
+- `flatten` may never close an offset between accounts that is larger than `max_position`.
+- A change of lanes makes a doubted mark count as sound. An `onSplit` that throws may block a whole restore.
 
 Not tried: twins that differ, a read-only data disk, the dashboard in a browser, renames, self-trade prevention, `settle`, the harness, and going back to 0.4.0.
