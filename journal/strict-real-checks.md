@@ -23,7 +23,7 @@ No excuse in either checker was there only for early writes. A node that wakes m
 |---|---|---|
 | TC2, K503 | In part. Each way recovers from its own fault, and only a killed process gets time to start. The lab's wait for "behind" has a limit. CI has floors during and after faults, for the set and for each run with one fault. | `test_availability.py`, `KeepsTradingTest` |
 | TC11 | Strict in both. An excuse ends 1 s after the recorded Logon. The lab knows sites and not logins, so it excuses any strategy that used the harmed site. | `test_fix.py`, `FixVenueTest` |
-| TC10 | In part. A run in which waits for a core excuse over 1% of the owed intents is not judged, and CI fails if half its runs starve on cores that nothing else used. In CI's kept runs they excused 19 of about 330,000. | `test_host.py` |
+| TC10 | In part. A run in which waits for a core excuse over 1% of the owed intents is not judged, and CI fails if half its runs starve on cores that nothing else used. In CI's kept runs they excused 19 of about 330,000. In a second sample, `takeover-freeze-south` passed the cap, with 101 of 4,355. | `test_host.py` |
 | TC17 | Strict. The alert must name the strategy, its worker or its lane. In a drill it must fire within the runbook's time and 8 s. The margin in CI's two drills was 5.8 s, on crowded cores. | `test_excuses.py`, `KeepsTradingTest`, `test_stage.py` |
 
 The audit now finds the same 417 expiries in storm 999044 as the lab, where it had found none. That is K401. In the four storms it demands P9 of 62,139 intents, which is 7.5%. Their faults come every 3.5 s and strike the sites in turn, so most find the other site still recovering. To demand more takes a promise about how soon a site recovers, and the manual has none.

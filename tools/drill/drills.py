@@ -178,7 +178,9 @@ def exchange(stage: Stage) -> None:
     stage.expect("LaneHalted", "lane 0")
     stage.run("halt --all --cancel-orders", "", EITHER)
     stage.run("positions", "probe", EITHER)
-    stage.run(f"export --out {stage.directory}/orders.csv")
+    stage.run(f"export --partial --out {stage.directory}/orders.csv", "INCOMPLETE", EITHER)
+    if not (stage.directory / "orders.csv").exists():
+        raise Failure("the orders of a halted lane were not saved")
     stage.kill("prometheus", *NODES)
     stage.remove_scratch()
     for name in ("prod", "data", "archive", "prometheus", "sound"):

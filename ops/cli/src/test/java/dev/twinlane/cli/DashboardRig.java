@@ -140,6 +140,8 @@ abstract class DashboardRig {
   }
 
   void confirm(String verb, String outcome, String dismissal) {
+    // The board can show a halt by a worker's latch, one look before it shows the log's entry.
+    assertThat(page.locator("#confirmation")).not().containsText("Not in the log yet");
     button(verb).click();
     awaitText("dialog [role=status]", outcome);
     button(dismissal).click();

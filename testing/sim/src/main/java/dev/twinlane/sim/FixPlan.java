@@ -71,7 +71,7 @@ public record FixPlan(
    */
   public long longestThrottledNs() {
     int windows = (rate > 0 ? 2 : 0) + (quirks.contains(Quirk.THROTTLES) ? 1 : 0);
-    return windows * 1050 * World.MILLISECOND_NS;
+    return windows * 1050L * World.MILLISECOND_NS;
   }
 
   /** Returns the number of one of the plan's symbols. */
