@@ -118,7 +118,7 @@ def _outcome(command: Command) -> str:
         return "done"
     told = command.json()
     doubted = any(told.get(key) for key in ("liftedSince", "gatewayUnconfirmed", "stillResting"))
-    return "unconfirmed" if doubted or (told["unreachable"] and not told["logged"]) else "done"
+    return "unconfirmed" if doubted or (told.get("unreachable") and not told["logged"]) else "done"
 
 
 def actions_are_recorded(record: Record) -> Iterator[str]:
