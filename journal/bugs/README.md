@@ -400,6 +400,7 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [A strategy that sent rarely stayed `trading` while all its intents expired](k418-rare-sender-stays-trading.md)
 - [An open order, or one strategy, held up a split](k419-a-split-is-held-up.md)
 - [A slow member's gross and net values stood still](late-member-hides-its-value.md)
+- [LISTED: a desk listed positions that the venue did not have (open)](listed-positions-that-the-venue-lacked.md)
 - [A limit in shares removed the usual limit on value](max-position-removes-value-limit.md)
 - [An old price valued an order for its group](old-price-values-an-order-for-a-group.md)
 - [A late fill did not find its order](oldid-late-fill-of-a-forgotten-order.md)
@@ -545,6 +546,7 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [TL1, TL2, TL7: flaws in deciding FIX books by a snapshot](tl1-tl2-tl7-snapshots-and-makers.md)
 - [TL3, TL6: old quotes stood after both feed handlers restarted](tl3-tl6-old-quotes-after-a-restart.md)
 - [One bust made other replaces too small](tl4-a-bust-teaches-recounting.md)
+- [UNLOGGED: log time passed an open that was not logged (open)](unlogged-time-passes-an-open.md)
 - [A flatten that was pressed again sold later shares](wb1-flatten-pressed-twice.md)
 - [An order traded twice by way of the other desk](wb2-order-at-the-other-desk.md)
 - [A dialog dropped its key while a try was in doubt](wb3-key-changes-after-a-refusal.md)

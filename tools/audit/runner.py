@@ -42,8 +42,9 @@ class Result:
     known: str = ""
 
     def expect(self, issue: str, pattern: str) -> None:
-        if re.fullmatch(pattern, self.breaches.get("P9", "")):
-            self.known = f"{issue}: {self.breaches.pop('P9')}"
+        for name in ("P9", "books"):
+            if re.fullmatch(pattern, self.breaches.get(name, "")):
+                self.known = f"{issue}: {self.breaches.pop(name)}"
 
     def leave_progress_unjudged(self, withheld: str) -> None:
         """Its other promises hold on any host."""
