@@ -570,5 +570,15 @@ From the diffs since `58fb92d5` and their authors' lists, by a model that wrote 
 | `LivePricesTest` loses the case of a deleted method, and a lone stub must now give the former price | No | Yes for stubs |
 | COPY's test has a slow `onUpgrade` in place of stalled disks | Yes | Yes |
 
-The simulator's new checks have four new excuses, which their author lists and nobody else has read. P7 at a FIX venue goes by the lesser of the gateway's clock and the true time. `StuckCancelCheck` leaves orders that a replace reopened to `DutyCheck`.
-`GroupCheck` leaves out a strategy with a bust or a late fill, and a group's denial excuses a lack of progress.
+The same model later read the simulator's four new excuses, and the tests that changed with the fixes of TL and TM.
+
+| Change | Old test wrong? | New one as strict? |
+|---|---|---|
+| P7 at a FIX venue goes by the lesser of the gateway's clock and the true time | It went by the gateway's clock alone. | From its description only: a gateway whose clock is behind still passes this check. |
+| `StuckCancelCheck` leaves an order that a replace reopened to `DutyCheck` | The check is new. | Yes. The other check has a deadline for it. |
+| `GroupCheck` leaves out a strategy with a bust or a late fill | The fake venue made none before. | **Loose.** It is left out of the sums for the whole run, also before the bust, so its group's other members are judged with its room to spare. |
+| A group's denial excuses a lack of progress | Yes, by K506 | Nearly. It takes a denial by the emitter since the wait began, with no newer intent. A wrong denial would pass. |
+| `PendingRequestTest` wants the second cancel to name the order's older ID | Yes. A venue may have lost the replace (TL8). | Yes |
+| `ManualTest` wants a position that is set to keep its accounts | Yes. It asserted TM2. | Yes |
+| `TighteningTest` moves the limit on the loss to a marked test | No | **No.** That is the known issue SWAP. |
+| `DeskTest` wants a viewer's halt recorded as refused | Yes | Stricter |
