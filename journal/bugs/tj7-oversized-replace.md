@@ -8,6 +8,10 @@
 
 **Fix.** From version 4 the gateway learns this from the first such answer, and unlearns it from one that counts fills.
 
-**Test.** `CheckedReportsTest.aVenueThatCountsAnewIsAskedOnlyForWhatIsToRest`.
+That answer may also have [overtaken a bust](tl4-a-bust-teaches-recounting.md), so it is in doubt for 2 s. At first, other replaces went on being too large meanwhile, and any correction began the doubt anew. Now they wait, and only a bust that leaves an order with no fills counts. The setting `replaces_what_rests` makes the first replace right too.
 
-**Cost.** The first such replace is still too large for a round trip. Nothing shows the habit sooner.
+**Test.** In `CheckedReportsTest`: `aVenueThatCountsAnewIsAskedOnlyForWhatIsToRest`, `noSecondReplaceIsTooLargeAtAVenueThatCountsAnew` and `norIsTheFirstIfTheSettingsSaySo`.
+
+**Cost.** During the doubt, a replace of a partly filled order can expire, or be rejected if it holds up others.
+
+**Left.** Without the setting, the replaces that are sent before the first such answer are too large for a round trip. No default is right at both kinds of venue. With 30 filled and 20 to rest, FIX 4.4 wants an OrderQty of 50, and ends the order at anything up to 30. The other kind rests too much at anything over 20. Both say the same until then. A default of 20 would end orders at every venue that keeps to the standard, so the default is the standard's. `norIsTheFirstWithoutThem` is expected to fail.

@@ -17,6 +17,7 @@ import java.util.regex.Pattern;
  * @param selfTradeTag the field that holds an order's self-trade group, or 0 if none does
  * @param selfTradeIds the venue's names for those groups, from the first on. Others go by number.
  * @param reportTags the fields of reports that are kept with them
+ * @param replacesWhatRests whether a replace's quantity leaves out the order's fills
  */
 public record OrderSettings(
     String dialect,
@@ -25,8 +26,29 @@ public record OrderSettings(
     List<Profile> profiles,
     int selfTradeTag,
     List<String> selfTradeIds,
-    List<Integer> reportTags) {
+    List<Integer> reportTags,
+    boolean replacesWhatRests) {
   public static final OrderSettings STANDARD = standard(0);
+
+  /** Makes those of a venue that reads a replace as FIX 4.4 does. */
+  public OrderSettings(
+      String dialect,
+      String dialectJar,
+      Map<String, String> dialectOptions,
+      List<Profile> profiles,
+      int selfTradeTag,
+      List<String> selfTradeIds,
+      List<Integer> reportTags) {
+    this(
+        dialect,
+        dialectJar,
+        dialectOptions,
+        profiles,
+        selfTradeTag,
+        selfTradeIds,
+        reportTags,
+        false);
+  }
 
   /**
    * An account and tags for some orders.

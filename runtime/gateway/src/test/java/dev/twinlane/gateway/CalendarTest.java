@@ -346,4 +346,27 @@ class CalendarTest {
     runTo(rig, 9);
     assertThat(rig.market().restingOrders()).isZero();
   }
+
+  @Test
+  void aStrategyThatKeepsOrderingAtAClosedVenueDoesNotStopItsLoginAtTheReset() {
+    FixSettings later =
+        VenuesTest.FAR_VENUE.with(
+            new SessionRules(0, List.of(), List.of(), hours(2, 200, 900), false));
+    SessionRules pausing = new SessionRules(0, List.of(), List.of(), hours(95, 5, 80), false);
+    Rig rig = new Rig(1, OrderSettings.STANDARD, pausing, List.of(later), "A");
+    rig.market().fillRatio = 0;
+    rig.others.get(0).agent().market.quoteRatio = 0;
+    trade(rig, 1);
+    runTo(rig, 6);
+    while (rig.world.nowNs() < 75 * SECOND) {
+      rig.lane.save(0, Order.Kind.NEW, 0, 100, rig.timeNs(), SECOND);
+      rig.world.runFor(100 * MS);
+    }
+    rig.session("A").reset();
+    runTo(rig, 96);
+    assertThat(rig.login("A").stage()).as(rig.login("A").problem()).isEqualTo(LoginStage.OPEN);
+    assertThat(rig.session("A").heard("D")).as("until its Logout is due").hasSizeLessThan(25);
+    trade(rig, rig.status(Site.NORTH).day());
+    assertThat(rig.market().restingOrders()).isOne();
+  }
 }

@@ -2,6 +2,7 @@ package dev.twinlane.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.fakes.KnownBug;
 import dev.twinlane.gateway.fix.FixValues;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.Instrument;
@@ -9,10 +10,12 @@ import dev.twinlane.wire.Lineage;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Pricing;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each report is booked, is shown to be a repeat, or stops its login. */
 class CheckedReportsTest extends ScriptedOrder {
@@ -368,11 +371,60 @@ class CheckedReportsTest extends ScriptedOrder {
     report(other, "17=E9|150=F|39=1|32=70|31=99|14=70|151=30|");
     report(FIRST);
     report(rig.place(Order.Kind.REPLACE, id, 70), "150=5|39=0|14=0|151=100|");
+    String bust = "17=B1|19=E1|150=H|39=0|14=0|151=100|";
     if (bustHasCome) {
-      report("17=B1|19=E1|150=H|39=0|14=0|151=100|");
+      report(bust);
       rig.world.runFor(3 * Rig.SECOND);
     }
-    rig.place(Order.Kind.REPLACE, other, 30);
-    assertThat(last().get(38)).isEqualTo("100");
+    rig.save(Order.Kind.REPLACE, other, 30);
+    rig.world.runFor(100 * Rig.MS);
+    if (!bustHasCome) {
+      report(bust);
+    }
+    assertThat(last().text()).contains("|41=" + other + "|", "|38=100|");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noSecondReplaceIsTooLargeAtAVenueThatCountsAnew(boolean anotherFillIsCorrected) {
+    String other = rig.place(Order.Kind.NEW, "", 100);
+    report(other, "17=E9|150=F|39=1|32=70|31=99|14=70|151=30|");
+    report(FIRST);
+    report(rig.place(Order.Kind.REPLACE, id, 70), "150=5|39=0|14=0|151=100|");
+    report(last().get(11), "150=5|39=0|14=0|151=70|");
+    if (anotherFillIsCorrected) {
+      report(other, "17=C1|19=E9|150=G|39=1|32=70|31=98|14=70|151=30|");
+    }
+    rig.save(Order.Kind.REPLACE, other, 30);
+    rig.world.runFor(3 * Rig.SECOND);
+    rig.grant(0, Site.SOUTH);
+    rig.await(() -> last().get(41).equals(other));
+    assertThat(last().get(38)).isEqualTo("30");
+  }
+
+  @Test
+  void norIsTheFirstIfTheSettingsSaySo() {
+    String dialect = OrderSettings.STANDARD.dialect();
+    Rig told =
+        Rig.scripted(
+            new OrderSettings(dialect, "", Map.of(), List.of(), 0, List.of(), List.of(), true),
+            "A");
+    String order = told.resting();
+    told.send("A", "8", "11=" + order + "|" + FIRST);
+    String replace = told.place(Order.Kind.REPLACE, order, 20);
+    told.send("A", "8", "11=" + replace + "|150=5|39=0|14=0|151=20|");
+    told.send("A", "8", "11=" + replace + "|17=E2|150=F|39=2|32=20|31=99|14=20|151=0|");
+    assertThat(told.session("A").heard("G")).map(one -> one.get(38)).containsExactly("20");
+    assertThat(told.lane.story).endsWith("ACCEPTED REPLACE, leaves 20", "FILL 20, leaves 0");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "TJ7: only a setting can tell before the first replace that a venue counts anew",
+      withExceptions = KnownBug.class)
+  void norIsTheFirstWithoutThem() {
+    report(FIRST);
+    rig.place(Order.Kind.REPLACE, id, 20);
+    KnownBug.costs("shares too many", (int) last().whole(38) - 20, 30);
   }
 }

@@ -14,7 +14,7 @@ import java.util.TreeMap;
 /** Reads the keys of {@code [venues.NAME]} that say what goes into orders. */
 final class OrderKeys {
   static final String KEYS =
-      "dialect,dialect_jar,dialect_options,account,tags,profiles,self_trade_tag,self_trade_ids,report_tags";
+      "dialect,dialect_jar,dialect_options,account,tags,profiles,self_trade_tag,self_trade_ids,report_tags,replaces_what_rests";
 
   private static final int MAX_TAG = 999_999_999;
   private static final int MAX_TAGS = 32;
@@ -49,7 +49,8 @@ final class OrderKeys {
             venue.texts("self_trade_ids").stream()
                 .map(id -> value(venue, "self_trade_ids", id))
                 .toList(),
-            few(venue, "report_tags").stream().map(tag -> reportTag(venue, tag)).toList());
+            few(venue, "report_tags").stream().map(tag -> reportTag(venue, tag)).toList(),
+            venue.flag("replaces_what_rests", false));
     venue.at("dialect", settings::loadDialect);
     return settings;
   }

@@ -51,10 +51,11 @@ final class OrderMapping {
           case CANCEL -> MsgTypes.CANCEL;
           case REPLACE -> MsgTypes.REPLACE;
         };
+    boolean bare = intent.kind == Order.Kind.REPLACE && settings.replacesWhatRests();
     FixRequest body =
         name(type, request.order())
             .add(Tags.TRANSACT_TIME, FixValues.timestampText(timeNs))
-            .add(Tags.ORDER_QTY, Long.toString(request.totalQuantity()));
+            .add(Tags.ORDER_QTY, Long.toString(bare ? intent.quantity : request.totalQuantity()));
     if (intent.kind != Order.Kind.CANCEL) {
       addTerms(body, intent, request.order().root());
     }

@@ -31,6 +31,9 @@ public final class Schedule {
   /** If the other site has not confirmed the time by then, only the venue can. */
   private static final long CONFIRMATION_NS = Connection.SECOND_NS;
 
+  /** A venue is shut for this long at a time, since a restart may bring another calendar. */
+  private static final long SHUT_NS = 10 * Connection.SECOND_NS;
+
   private static final long LONGEST_LOOK_GAP_NS = 86_400 * Connection.SECOND_NS;
   private static final long WIND_UP_NS = 10 * Connection.SECOND_NS;
   private static final long REPEAT_NS = 200_000_000L;
@@ -161,17 +164,26 @@ public final class Schedule {
     long closedNs = phase().close().lastNs();
     long timeNs = clock.timeNs();
     // Later orders may be meant for the next session's opening auction.
-    boolean night =
-        phase().open().nextNs() - timeNs > calendar.logins().beforeNs()
-            || phase().reset().nextNs() < phase().open().nextNs();
+    long openNs = phase().open().nextNs();
+    long resetNs = phase().reset().nextNs();
+    long dawnNs = Math.max(openNs - calendar.logins().beforeNs(), resetNs < openNs ? resetNs : 0);
+    boolean night = timeNs < dawnNs;
+    boolean shut =
+        night && (timeNs >= logoutNs() || resetNs - timeNs < RESET_MARGIN_NS + LAST_CALL_NS);
     boolean auctionToo = timeNs - closedNs > GatewayState.AUCTION_NS;
     // Orders that were decided before the close may still come, until the auction's minute is over.
     if (closedNs != closedAloneNs
+        || (shut && state.feed().shutUntilNs(venue) < Math.min(dawnNs, timeNs + SHUT_NS / 2))
         || (night
             && state.logins().stream().anyMatch(one -> one.venue() == venue && one.hasOrders()))) {
       closeAloneAtNs = nowNs + Connection.SECOND_NS;
       proposer.propose(
-          new Input.CloseVenue(venue, closedNs, auctionToo, night ? timeNs : 0),
+          new Input.CloseVenue(
+              venue,
+              closedNs,
+              auctionToo,
+              night ? timeNs : 0,
+              shut ? Math.min(dawnNs, timeNs + SHUT_NS) : 0),
           refusal -> closedAloneNs = auctionToo ? closedNs : closedAloneNs);
     }
   }

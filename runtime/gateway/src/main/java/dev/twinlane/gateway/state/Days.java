@@ -35,6 +35,7 @@ final class Days {
 
   void closeVenue(Input.CloseVenue close) {
     book.endedBy(close).forEach(router::doom);
+    state.feed().shut(close.venue(), close.shutUntilNs());
     if (close.auctionToo()) {
       state.feed().onSessionOver(close.venue(), close.closedNs());
     }

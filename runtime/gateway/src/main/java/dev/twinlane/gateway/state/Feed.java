@@ -44,9 +44,10 @@ public final class Feed {
    *
    * @param closedNs nothing that was decided before this may trade there any more
    * @param goesOn whether its session has outlasted the last day's close
+   * @param shutUntilNs until when it has its night, while another venue keeps the market open
    */
-  record Hours(long closedNs, boolean goesOn) {
-    static final Hours NONE = new Hours(0, false);
+  record Hours(long closedNs, boolean goesOn, long shutUntilNs) {
+    static final Hours NONE = new Hours(0, false, 0);
   }
 
   record Saved(
@@ -124,9 +125,18 @@ public final class Feed {
     return own.goesOn && order.root.causeTimeNs > own.closedNs;
   }
 
+  /** Returns until when no order may come to rest at a venue. */
+  public long shutUntilNs(int venue) {
+    return hours(venue).shutUntilNs;
+  }
+
+  void shut(int venue, long untilNs) {
+    hours.put(venue, new Hours(hours(venue).closedNs, hours(venue).goesOn, untilNs));
+  }
+
   void onSessionOver(int venue, long closedNs) {
     if (closedNs > hours(venue).closedNs) {
-      hours.put(venue, new Hours(closedNs, false));
+      hours.put(venue, new Hours(closedNs, false, shutUntilNs(venue)));
     }
   }
 
@@ -173,8 +183,9 @@ public final class Feed {
   }
 
   void close(long timeNs, List<Input.CloseDay.Session> goingOn) {
-    hours.replaceAll((venue, old) -> new Hours(old.closedNs, false));
-    goingOn.forEach(one -> hours.put(one.venue(), new Hours(one.closedNs(), true)));
+    hours.replaceAll(
+        (venue, old) -> new Hours(old.closedNs, false, goingOn.isEmpty() ? 0 : old.shutUntilNs));
+    goingOn.forEach(one -> hours.put(one.venue(), new Hours(one.closedNs(), true, 0)));
     lines.replaceAll(line -> new Line(line.holding.ended("", false), line.heardNs, false));
     days.set(today() - 1, new Day(day(today()).openNs, timeNs, next++));
   }

@@ -105,9 +105,15 @@ public sealed interface Input {
    * Cancels what rests of a venue's session that ended at a time, while the market stays open.
    *
    * @param nightUntilNs orders that were decided from the close until then end too; or 0
+   * @param shutUntilNs until when no order may come to rest there; or 0
    */
   @Tag(51)
-  record CloseVenue(int venue, long closedNs, boolean auctionToo, @Since(2) long nightUntilNs)
+  record CloseVenue(
+      int venue,
+      long closedNs,
+      boolean auctionToo,
+      @Since(2) long nightUntilNs,
+      @Since(2) long shutUntilNs)
       implements Input {}
 
   /**

@@ -309,6 +309,11 @@ final class LiveOrder {
     return ids.size() > RECENT_IDS + 1 ? Optional.of(ids.remove(1)) : Optional.empty();
   }
 
+  /** Returns whether a change's quantity depends on a habit of the venue's that is in doubt. */
+  boolean cannotBeSized(Order change) {
+    return change.kind == Order.Kind.REPLACE && filledQuantity > 0 && login.mayCountAnew();
+  }
+
   Outgoing.Request request(long number, String id, Order intent) {
     long toRest = intent.kind == Order.Kind.CANCEL ? leavesQuantity : intent.quantity;
     long counted = intent.kind == Order.Kind.REPLACE && login.countsAnew ? 0 : filledQuantity;

@@ -538,6 +538,10 @@ public final class Login {
     countedAnewNs = countedAnewNs == 0 ? timeNs : countedAnewNs;
   }
 
+  boolean mayCountAnew() {
+    return countedAnewNs != 0 && !countsAnew;
+  }
+
   void doubtThatItCountsAnew() {
     countedAnewNs = 0;
     countsAnew = false;

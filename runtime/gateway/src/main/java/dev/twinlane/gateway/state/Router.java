@@ -305,7 +305,7 @@ final class Router {
           doom(order);
         }
         return refuse(track, head, new Objection(Reason.NONE, obstacle.words(ends)));
-      } else if (StuckChanges.isOneCancelTooMany(intent, order)) {
+      } else if (StuckChanges.isOneCancelTooMany(intent, order) || order.cannotBeSized(intent)) {
         return false;
       }
     }
@@ -375,6 +375,11 @@ final class Router {
       return new Objection(Reason.NONE, words);
     } else if (intent.auction == Order.Auction.CLOSE && !state.feed().isOpenAt(track.venue)) {
       return new Objection(Reason.AUCTION_OVER, "the market has closed");
+    } else if (intent.kind == Order.Kind.NEW
+        && !intent.immediate
+        && state.timeNs() < state.feed().shutUntilNs(track.venue)) {
+      Reason reason = intent.auction == Order.Auction.CLOSE ? Reason.AUCTION_OVER : Reason.NONE;
+      return new Objection(reason, "its venue has closed");
     }
     return null;
   }

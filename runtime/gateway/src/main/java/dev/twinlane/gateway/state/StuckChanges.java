@@ -24,6 +24,7 @@ final class StuckChanges {
     PENDING("an earlier request for the order is unanswered"),
     REFUSED("the venue keeps refusing to cancel the order"),
     PENDING_ELSEWHERE("an earlier request on another login is unanswered"),
+    UNSIZED("it is not yet known how the venue counts an order's fills"),
     LOGIN_DOWN("the order's login is down"),
     LOGIN_LEFT("its strategy has left the order's login");
 
@@ -53,7 +54,9 @@ final class StuckChanges {
   /** Returns why the change at the head of a queue is to be rejected now, if it is. */
   @Nullable Obstacle toStepAsideFor(StrategyTrack track, Order change, LiveOrder order) {
     Obstacle obstacle =
-        isOneCancelTooMany(change, order) ? Obstacle.REFUSED : obstacle(track, order);
+        isOneCancelTooMany(change, order)
+            ? Obstacle.REFUSED
+            : order.cannotBeSized(change) ? Obstacle.UNSIZED : obstacle(track, order);
     boolean mustGo = change.linked || change.maxAgeNs == Order.NEVER_EXPIRES;
     if (obstacle == null || (change.kind != Order.Kind.CANCEL && mustGo)) {
       return null;
@@ -70,7 +73,7 @@ final class StuckChanges {
               (!order.doomed && order.vanishedNs == 0)
                   || track.queue.hasNewOrders()
                   || waitedNs > PATIENCE_NS;
-          case LOGIN_DOWN, PENDING_ELSEWHERE -> harms(track, waitedNs);
+          case LOGIN_DOWN, PENDING_ELSEWHERE, UNSIZED -> harms(track, waitedNs);
           case LOGIN_LEFT ->
               (track.login() != null
                       && track.login() != order.login

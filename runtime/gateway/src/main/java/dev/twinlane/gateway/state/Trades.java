@@ -55,7 +55,7 @@ final class Trades {
   }
 
   void read(Login login, Execution news) {
-    if (news.kind() != Execution.Kind.FILL && !login.countsAnew) {
+    if (news.kind() != Execution.Kind.FILL && news.filledQuantity() == 0 && !login.countsAnew) {
       state.loginsAt(login.venue()).forEach(Login::doubtThatItCountsAnew);
     }
     LiveOrder order = book.find(login, news);
