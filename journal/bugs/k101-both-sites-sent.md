@@ -13,7 +13,22 @@ The side changes when that frees more than twice as many as it pauses, and every
 The simulator now counts every order in a split. A worker is a guest only for one lease after it has received its own confirmation from the other site. The lab's and the audit's checks of a guest are unchanged.
 
 **Cost.** If a log node is down and each site lacks a different worker, some strategies now pause, since a dead node cannot be told from one that is cut off. One strategy that only a guest can run moves all the others once.
-Log nodes choose apart, so a site with several, of which two or more have lost their peers, may still choose both ways. Grants have a new reason, `ONE_SITE`, from cluster version 4.
+Grants have a new reason, `ONE_SITE`, from cluster version 4.
 
-**Left.** If each site loses a different worker at once while a log node is cut off, both can send for a moment. A model saw that in the simulator at one of seven moments, 1.3 s into the split. The cause is not known.
-Making a change of sides wait for a lane's second count did not help. `GuestWorkerTest.oneSiteTradesWhenEachLosesAWorkerAtOnce` is marked as expected to fail.
+## Two ways that were left
+
+**Seen.** If each site lost a different worker at once, both sent for a moment. With two log nodes a site, both sent for as long as the faults lasted.
+
+**Cause.** Workers renew at different moments, so of two that die together one is found dead a few milliseconds sooner. Trading passed to the guests and straight back. Each lane then granted the new side
+without waiting for the old one to stop in the others. And each log node chose by itself. Making a change wait for a lane's second count had not helped, since that is less than a renewal's period.
+
+**Fix.** The sides take numbered turns. Nothing is granted in a new turn until every lane has said that the other side's rights are released or their leases over. A site's log nodes send each other their lanes' counts
+(`SideLinks`, from cluster version 4), and the highest turn holds. The side that trades counts a strategy as soon as the other's worker is silent for a lease. A long silent holder that nobody can replace is recalled,
+so that it cannot come back as a guest with its old right. No run showed that last case.
+
+**Test.** `GuestWorkerTest.oneSiteTradesWhenEachLosesAWorkerAtOnce`, `logNodesOfASiteChooseTogether` and the cases of `oneSiteHasStoppedInEveryLaneBeforeTheOtherStarts` with two log nodes failed before.
+The simulator's scripts can now have several log nodes a site. It was not run on real processes.
+
+**Cost.** A change of sides waits for the slowest lane's recall, usually a commit and at most a lease. Each log node keeps one more link for each lane of its site's other log nodes.
+
+**Left.** Log nodes of one site that are also cut from each other, while each still reaches the witness and the guests, choose apart.

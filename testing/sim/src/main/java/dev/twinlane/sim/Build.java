@@ -13,7 +13,6 @@ import dev.twinlane.node.lane.TradingSide;
 import dev.twinlane.node.lane.feed.RecentFeed;
 import dev.twinlane.node.worker.WorkerLoad;
 import dev.twinlane.wire.Topology;
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +29,7 @@ public interface Build {
 
   /** The release that this class was loaded with. */
   final class Own implements Build {
-    private final Map<Site, RecentFeed> feeds = new EnumMap<>(Site.class);
+    private final Map<String, RecentFeed> feeds = new HashMap<>();
     private final Map<String, TradingSide> sides = new HashMap<>();
     private final Map<String, WorkerLoad> loads = new HashMap<>();
 
@@ -46,13 +45,20 @@ public interface Build {
 
     @Override
     public Agent logLane(Environment env, Topology topology, Site site, int lane, LaneHooks hooks) {
-      RecentFeed recent = feeds.computeIfAbsent(site, any -> new RecentFeed(topology.settings()));
       String node = topology.logNodes().name(site, lane);
       if (lane == 0 || !node.equals(topology.logNodes().name(site, lane - 1))) {
         sides.remove(node); // It dies with its process, which starts its lanes in order.
       }
       TradingSide side = sides.computeIfAbsent(node, any -> new TradingSide());
-      return Nodes.logLane(env, topology, site, lane, recent, side, List.of(), hooks);
+      return Nodes.logLane(env, topology, site, lane, feed(topology, node), side, List.of(), hooks);
+    }
+
+    Agent feedTap(Environment env, Topology topology, Site site, String node) {
+      return Nodes.feedTap(env, topology, site, feed(topology, node));
+    }
+
+    private RecentFeed feed(Topology topology, String node) {
+      return feeds.computeIfAbsent(node, any -> new RecentFeed(topology.settings()));
     }
 
     @Override

@@ -6,6 +6,7 @@ import dev.twinlane.fakes.World;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
+import dev.twinlane.node.Nodes;
 import dev.twinlane.node.WorkerLaneId;
 import dev.twinlane.sim.check.Checks;
 import dev.twinlane.wire.Deployment;
@@ -18,11 +19,14 @@ import java.util.Objects;
 
 /** The production agents of one trial, started in a world. */
 public final class Cluster {
+  /** A number that no lane has. */
+  private static final int TAP_ENDPOINT = 99;
+
   private final World world;
   private final Plan plan;
   private final List<FakeEndpoint<?>> endpoints = new ArrayList<>();
   private final Topology founding;
-  private final Build ownBuild = new Build.Own();
+  private final Build.Own ownBuild = new Build.Own();
 
   // By node, what it runs from its next start on, if that is not what the cluster began with.
   private final Map<String, Topology> topologies = new HashMap<>();
@@ -48,6 +52,13 @@ public final class Cluster {
       }
     }
     adminEndpoints = endpoints.stream().skip(1).map(FakeEndpoint::name).toList();
+    for (Site site : Site.values()) {
+      for (int i = 1; Nodes.tapsRunApart(topology) && i <= topology.logNodesPerSite(); i++) {
+        String node = Names.logNode(site, i);
+        start(
+            Names.endpoint(node, TAP_ENDPOINT), env -> ownBuild.feedTap(env, topology, site, node));
+      }
+    }
     if (fix != null) {
       for (Site site : Site.values()) {
         String name = topology.gatewayEndpoint(site);
@@ -133,7 +144,7 @@ public final class Cluster {
   }
 
   private void startLane(Site site, int lane, Checks checks) {
-    String log = Names.endpoint(Names.logNode(site), lane);
+    String log = plan.topology().logNodes().endpoint(site, lane);
     startIfConfigured(
         log,
         env ->
@@ -153,7 +164,12 @@ public final class Cluster {
   private Topology withBusyWorkers(Topology topology) {
     int known = plan.deployments().stream().mapToInt(Deployment::worker).max().orElse(1);
     Topology fewer =
-        new Topology(topology.clusterId(), known, topology.preferredLeaders(), topology.settings());
+        new Topology(
+            topology.clusterId(),
+            known,
+            topology.preferredLeaders(),
+            topology.settings(),
+            topology.logNodesPerSite());
     return topology.hasGateway() ? fewer.withGateway() : fewer;
   }
 

@@ -19,6 +19,7 @@ import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,10 @@ final class Operator implements Agent {
 
   final Handovers handovers = new Handovers();
   private final World world;
+
+  /** Where each member is, by the name that it would have on its site's first log node. */
+  private final Map<String, String> members = new HashMap<>();
+
   private final Environment environment;
   private final Map<String, AdminLine<AdminMessage>> statusLines = new LinkedHashMap<>();
   private final Map<String, AdminLine<AdminMessage>> commandLines = new LinkedHashMap<>();
@@ -52,6 +57,13 @@ final class Operator implements Agent {
     this.world = world;
     this.environment = environment;
     this.venue = venue;
+    endpoints.stream()
+        .filter(endpoint -> Names.isLogNode(Names.nodeOf(endpoint)))
+        .forEach(
+            endpoint ->
+                members.put(
+                    onFirstNode(Names.siteOf(endpoint).orElseThrow(), Names.laneOf(endpoint)),
+                    endpoint));
     endpoints.forEach(endpoint -> statusLines.put(endpoint, line(endpoint)));
   }
 
@@ -117,7 +129,7 @@ final class Operator implements Agent {
       }
       for (byte[] data : files.data) {
         Runnable then = next;
-        next = () -> push(Names.endpoint(Names.logNode(site), lane), data, 0, then);
+        next = () -> push(member(site, lane), data, 0, then);
       }
     }
     next.run();
@@ -313,10 +325,18 @@ final class Operator implements Agent {
     return deadlineNs;
   }
 
+  private String member(Site site, int lane) {
+    return members.getOrDefault(onFirstNode(site, lane), onFirstNode(site, lane));
+  }
+
+  private static String onFirstNode(Site site, int lane) {
+    return Names.endpoint(Names.logNode(site), lane);
+  }
+
   /** A command goes to whichever site leads, and anything else to the site named. */
   private void request(Site site, int lane, AdminMessage message, Consumer<String> done) {
     boolean anySite = message instanceof AdminMessage.Command;
-    boolean asleep = !world.node(Names.logNode(site)).up();
+    boolean asleep = !world.node(Names.nodeOf(member(site, lane))).up();
     Runnable again =
         () ->
             world.after(
@@ -326,7 +346,7 @@ final class Operator implements Agent {
       return;
     }
     commandLines
-        .computeIfAbsent(Names.endpoint(Names.logNode(site), lane), this::line)
+        .computeIfAbsent(member(site, lane), this::line)
         .ask(
             message,
             reply -> {

@@ -9,16 +9,15 @@ import static dev.twinlane.sim.Script.SOUTH_WORKER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.admin.health.Health;
-import dev.twinlane.fakes.KnownBug;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.Entry;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A worker whose log node is down reads from the other site's. */
 class GuestWorkerTest {
@@ -101,15 +100,54 @@ class GuestWorkerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K101: both sites can send for a moment if each loses a different worker at once",
-      withExceptions = KnownBug.class)
   void oneSiteTradesWhenEachLosesAWorkerAtOnce() {
     cutOffNorthsLogBesideTwoWorkers();
     script.runMs(1106);
+    long lostNs = script.nowNs();
     script.powerOff(4000, NORTH_WORKER, "south.worker2");
+    script.runMs(3000);
 
-    KnownBug.shows("P5: both sites trade in a split, for", () -> script.runMs(3000));
+    assertThat(turnsSince(lostNs)).containsExactly(Site.SOUTH);
+  }
+
+  /** The first loss passes trading to the guests, and the second brings it back. */
+  @ParameterizedTest(name = "{0} log nodes a site, losses {1} ms apart")
+  @CsvSource({"1, 200", "1, 333", "1, 700", "2, 200", "2, 333", "2, 700"})
+  void oneSiteHasStoppedInEveryLaneBeforeTheOtherStarts(int logNodes, long apartMs) {
+    cutOffNorthsLogsBesideTwoWorkers(logNodes);
+    script.runMs(1000);
+    long lostNs = script.nowNs();
+    script.powerOff(4000, "south.worker2");
+    script.runMs(apartMs);
+    script.powerOff(4000, NORTH_WORKER);
+    script.runMs(1000);
+
+    assertThat(turnsSince(lostNs)).containsExactly(Site.SOUTH, Site.NORTH, Site.SOUTH);
+  }
+
+  /** Only the first log node has a strategy on the dead worker. */
+  @Test
+  void logNodesOfASiteChooseTogether() {
+    cutOffNorthsLogsBesideTwoWorkers(2);
+    script.powerOff(4000, "south.worker2");
+
+    assertThat(laterOrders()).extracting(seen -> seen.site()).containsOnly(Site.NORTH);
+    script.awaitTradingFrom(Site.NORTH);
+    assertThat(script.count("cancelled")).isZero();
+  }
+
+  /** Nobody could take over the guest's right, so it still has that when it arrives. */
+  @Test
+  void guestThatArrivesLateWaitsForItsSitesTurn() {
+    cutOffNorthsLogBesideTwoWorkers();
+    script.powerOff(5000, "south.worker2");
+    script.network.cut("north.worker2", SOUTH_LOG);
+    script.runMs(1000);
+    long healedNs = script.nowNs();
+    script.network.heal("north.worker2", SOUTH_LOG);
+    script.runMs(2000);
+
+    assertThat(turnsSince(healedNs)).containsExactly(Site.SOUTH, Site.NORTH);
   }
 
   @Test
@@ -148,18 +186,39 @@ class GuestWorkerTest {
   }
 
   private void cutOffNorthsLogBesideTwoWorkers() {
+    cutOffNorthsLogsBesideTwoWorkers(1);
+  }
+
+  private void cutOffNorthsLogsBesideTwoWorkers(int logNodes) {
     Setting setting = setting();
     setting.workers = 2;
+    setting.logNodes = logNodes;
     script = new Script(setting);
     script.stage.operator.command(0, new Entry.Move(0, 2), () -> {});
     script.runUntil(() -> script.count("entry Moved") == 1);
     script.awaitHealth();
-    Stream.of(SOUTH_LOG, Names.WITNESS, Names.EXCHANGE, NORTH_WORKER, "north.worker2")
-        .forEach(
-            node -> {
-              script.network.cut(NORTH_LOG, node);
-              script.network.cut(node, NORTH_LOG);
-            });
+    List<String> others =
+        new ArrayList<>(List.of(Names.WITNESS, Names.EXCHANGE, NORTH_WORKER, "north.worker2"));
+    for (int i = 1; i <= logNodes; i++) {
+      others.add(0, Names.logNode(Site.SOUTH, i));
+    }
+    for (int i = 1; i <= logNodes; i++) {
+      for (String node : others) {
+        script.network.cut(Names.logNode(Site.NORTH, i), node);
+        script.network.cut(node, Names.logNode(Site.NORTH, i));
+      }
+    }
+  }
+
+  /** Returns the site of each run of orders that one site sent. */
+  private List<Site> turnsSince(long timeNs) {
+    List<Site> turns = new ArrayList<>();
+    for (Tap.Seen seen : script.tap.sentSince(timeNs)) {
+      if (turns.isEmpty() || turns.get(turns.size() - 1) != seen.site()) {
+        turns.add(seen.site());
+      }
+    }
+    return turns;
   }
 
   private List<Tap.Seen> laterOrders() {

@@ -48,6 +48,9 @@ final class Setting {
   /** Every strategy starts on worker 1, and the log nodes know of no other. */
   int workers = 1;
 
+  /** The checks judge who is cut off by a site's first log node, so fault all of them alike. */
+  int logNodes = 1;
+
   /** How many of the last lanes the nodes lack until the script configures them. */
   int lanesToAdd;
 
@@ -153,7 +156,8 @@ final class Setting {
             nightNs,
             journalKeptNs);
     Plan plan =
-        new Plan(new Topology(7, workers, leaders, settings), deployments, exchange, 0, null);
+        new Plan(
+            new Topology(7, workers, leaders, settings, logNodes), deployments, exchange, 0, null);
     return fix == null ? plan : plan.at(fix);
   }
 
@@ -163,7 +167,8 @@ final class Setting {
             7,
             workers,
             leaders.subList(0, leaders.size() - lanesToAdd),
-            plan().topology().settings());
+            plan().topology().settings(),
+            logNodes);
     return fix == null ? first : first.withGateway();
   }
 

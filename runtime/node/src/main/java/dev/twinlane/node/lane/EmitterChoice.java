@@ -33,9 +33,9 @@ final class EmitterChoice {
   /** For about this long after a deployment, workers load and compile, and so stall by turns. */
   private static final long LOADING_NS = 30_000_000_000L;
 
+  final SoleSite soleSite;
   private final Supplier<LaneState> state;
   private final WorkerHealth health;
-  private final SoleSite soleSite;
   private final Settings settings;
   private final SlicedPass pass;
   private final Int2ObjectHashMap<Judge> judges = new Int2ObjectHashMap<>();
@@ -101,6 +101,16 @@ final class EmitterChoice {
     return soleSite.get() == strategy.right.site().other();
   }
 
+  /**
+   * Returns whether a right's holder is long silent, and could come back as a guest out of turn.
+   */
+  boolean isStranded(StrategyRecord strategy, long nowNs) {
+    Site site = strategy.right.site();
+    return soleSite.rests(site)
+        && nowNs - vitals(strategy, site).heardNs() >= settings.readyLagNs()
+        && !vitals(strategy, site.other()).able(strategy.number(), nowNs);
+  }
+
   /** Returns whether a right's holder is gone, and a worker is there that cannot emit yet. */
   boolean isReloading(StrategyRecord strategy, long nowNs) {
     WorkerHealth.Vitals last = vitals(strategy, strategy.right.site());
@@ -159,7 +169,7 @@ final class EmitterChoice {
             && right.holder() == vitals(strategy, right.site()).holder();
     Site sole = soleSite.get();
     if (sole != null) {
-      boolean staysPut = holderMayGoOn && right.site() == sole;
+      boolean staysPut = soleSite.isTurning() || (holderMayGoOn && right.site() == sole);
       return !staysPut && vitals(strategy, sole).able(number, nowNs) ? sole : null;
     } else if (holderMayGoOn) {
       return twinOutdoesSilence(strategy, leases, nowNs) ? right.site().other() : null;

@@ -80,7 +80,14 @@ final class Granter {
   }
 
   long poll(long nowNs) {
-    if (!appender.hasRoom() || appender.resting()) {
+    boolean canLog = appender.hasRoom() && !appender.resting();
+    if (choice.soleSite.mustClear()) {
+      wake();
+      if (state.strategies().stream().noneMatch(each -> maySendOutOfTurn(each, canLog, nowNs))) {
+        choice.soleSite.onCleared();
+      }
+    }
+    if (!canLog) {
       return Long.MAX_VALUE;
     }
     List<StrategyRecord> strategies = state.strategies();
@@ -96,6 +103,18 @@ final class Granter {
       decide(pass.get(strategies, i), nowNs);
     }
     return Math.min(Math.min(Math.max(decideAtNs, restUntilNs), firstEndNs), pass.deadlineNs());
+  }
+
+  /** A decision that is not yet committed may be a grant to the barred site. */
+  private boolean maySendOutOfTurn(StrategyRecord strategy, boolean canLog, long nowNs) {
+    GrantState right = strategy.right;
+    if (leases.commitWaitNs(nowNs) > settings.longestLeaseNs()) {
+      return false; // No lease outlasts such a wait.
+    } else if (right.holder() == 0 || !choice.isAtBarredSite(strategy)) {
+      return state.position < decidedAt.get(strategy.number());
+    }
+    boolean settled = right.recalled() && state.position >= decidedAt.get(strategy.number());
+    return nowNs < endNs(strategy) || (canLog && !settled);
   }
 
   private boolean anyLeaseHasEnded(long nowNs) {
@@ -198,7 +217,9 @@ final class Granter {
   private boolean mustEndUnreplaced(StrategyRecord strategy, long nowNs) {
     return strategy.right.holder() != 0
         && !strategy.right.recalled()
-        && (choice.isAtBarredSite(strategy) || choice.isReloading(strategy, nowNs));
+        && (choice.isAtBarredSite(strategy)
+            || choice.isStranded(strategy, nowNs)
+            || choice.isReloading(strategy, nowNs));
   }
 
   private void logDoubt(StrategyRecord strategy) {

@@ -106,9 +106,9 @@ final class LeaseTraffic {
   }
 
   /** The workers must have been told all that the state reflects. */
-  void poll(LaneState state, long nowNs) {
+  void poll(LaneState state, boolean leads, long nowNs) {
     relay.release(log.term(), state.position);
-    soleSite.poll(state, log.peerState(), nowNs);
+    soleSite.poll(state, log.peerState(), leads, nowNs);
     choice.weigh(nowNs);
     if (state.position >= log.commitPosition()) {
       flows.poll(state, nowNs);

@@ -66,6 +66,7 @@ public final class LogLane implements Agent {
   private final LeaseTraffic traffic;
   private final WorkerControls controls;
   private final GuestPolicy guests;
+  private final SideLinks sideLinks;
   private final WorkerStreams streams;
   private final HaltRelay halts;
   private final Proposals proposals;
@@ -119,6 +120,7 @@ public final class LogLane implements Agent {
     controls = new WorkerControls(site, log, peerLog, housekeeping.retention, this::onWorkerFrame);
     SoleSite soleSite = new SoleSite(side, site, lane, health);
     traffic = new LeaseTraffic(() -> state, site, log, health, soleSite, controls::send);
+    sideLinks = new SideLinks(environment, topology, site, lane, soleSite);
     guests = new GuestPolicy(log, topology.settings().readyLagNs());
     halts =
         new HaltRelay(
@@ -170,9 +172,10 @@ public final class LogLane implements Agent {
     if (log.serving()) {
       controls.brief(state, halts, guests.admits(leadership != null, nowNs), nowNs);
       controls.tellTime(state.timeNs, nowNs);
-      traffic.poll(state, nowNs);
+      traffic.poll(state, leadership != null, nowNs);
       deadlineNs = Math.min(deadlineNs, streams.pump(state, nowNs));
     }
+    sideLinks.poll(state.version(), nowNs);
     if (applying) {
       reportWatch.poll(
           inputs.source(Input.REPORTS), state.cursors.next(Input.REPORTS), state.position);

@@ -20,6 +20,13 @@ final class SoleSite {
   private final Settings settings;
   private boolean apart;
   private boolean hasGuests;
+  private long turn;
+
+  /** Whether the resting side has stopped in this lane, and whether it has in all. */
+  private boolean cleared;
+
+  private boolean allCleared;
+  private TradingSide.@Nullable Count untold;
   private long countAtNs;
   private long oneLateSinceNs = Long.MAX_VALUE;
 
@@ -36,10 +43,43 @@ final class SoleSite {
     if (!apart) {
       return null;
     }
-    return side.guestsTrade() ? here.other() : hasGuests ? here : null;
+    return guestsTrade() ? here.other() : hasGuests ? here : null;
   }
 
-  void poll(LaneState state, PeerState peer, long nowNs) {
+  /** Returns whether a site's workers must not emit, should they be heard again. */
+  boolean rests(Site site) {
+    return apart && guestsTrade() == (site == here);
+  }
+
+  /** Returns whether trading is passing to the other side, which must not start yet. */
+  boolean isTurning() {
+    return apart && !allCleared;
+  }
+
+  /** Returns whether the other lanes wait for {@link #onCleared}. */
+  boolean mustClear() {
+    return apart && !cleared;
+  }
+
+  /** Nobody can send in this lane for the side that rests. */
+  void onCleared() {
+    cleared = true;
+    countAtNs = 0;
+  }
+
+  /** Takes the count of a lane of another log node. */
+  void onCount(TradingSide.Count count, long nowNs) {
+    side.report(count, false, nowNs, staleAtNs(nowNs));
+  }
+
+  /** Returns this lane's latest count, once. */
+  TradingSide.@Nullable Count takeCount() {
+    TradingSide.Count count = untold;
+    untold = null;
+    return count;
+  }
+
+  void poll(LaneState state, PeerState peer, boolean leads, long nowNs) {
     boolean wasApart = apart;
     apart = peer == PeerState.DOWN || peer == PeerState.APART;
     if (wasApart && !apart) {
@@ -47,11 +87,31 @@ final class SoleSite {
       hasGuests = false;
       countAtNs = 0;
       oneLateSinceNs = Long.MAX_VALUE;
-    } else if (apart && nowNs >= countAtNs) {
+    }
+    if (!apart) {
+      return;
+    }
+    if (nowNs >= countAtNs) {
       long restNs = SlicedPass.restAfterNs(state.strategies().size());
       countAtNs = nowNs + Math.max(settings.renewalNs() / 2, restNs);
       count(state, nowNs);
     }
+    if (!wasApart || turn != side.turn()) {
+      turn = side.turn();
+      cleared = false;
+      // A plain takeover waits for no other lane.
+      allCleared = !wasApart && !guestsTrade();
+    }
+    cleared |= !leads || get() == null;
+    allCleared = allCleared || side.isClearFor(turn, nowNs);
+  }
+
+  private boolean guestsTrade() {
+    return TradingSide.guestsTradeIn(turn);
+  }
+
+  private long staleAtNs(long nowNs) {
+    return nowNs + 2 * settings.readyLagNs();
   }
 
   private void count(LaneState state, long nowNs) {
@@ -71,18 +131,17 @@ final class SoleSite {
             state.drained(here.other(), strategy.worker())
                 && !state.drained(here, strategy.worker());
         long weight = strategy.stopped().isEmpty() ? LIVE_WEIGHT : 1;
-        own +=
-            runs(strategy, host, nowNs) && (handedHere || fails(strategy, twin, nowNs))
-                ? weight
-                : 0;
-        guests +=
-            twin.guest() && runs(strategy, twin, nowNs) && fails(strategy, host, nowNs)
-                ? weight
-                : 0;
+        // Workers that die together are found dead one by one. So the side that trades counts
+        // a strategy as soon as the other falls silent.
+        boolean twinFails = fails(strategy, twin, nowNs) || (!guestsTrade() && !twin.fresh(nowNs));
+        boolean hostFails = fails(strategy, host, nowNs) || (guestsTrade() && !host.fresh(nowNs));
+        own += runs(strategy, host, nowNs) && (handedHere || twinFails) ? weight : 0;
+        guests += twin.guest() && runs(strategy, twin, nowNs) && hostFails ? weight : 0;
       }
     }
     oneLateSinceNs = oneIsLate ? Math.min(oneLateSinceNs, nowNs) : Long.MAX_VALUE;
-    side.report(lane, new TradingSide.Claims(own, guests));
+    untold = new TradingSide.Count(lane, own, guests, turn, cleared);
+    side.report(untold, true, nowNs, staleAtNs(nowNs));
   }
 
   /**

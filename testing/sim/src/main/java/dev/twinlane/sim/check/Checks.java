@@ -78,7 +78,7 @@ public final class Checks implements Observer {
     for (int lane = 0; lane < plan.topology().lanes(); lane++) {
       lanes.add(new LogCheck(lane, events, facts));
       for (Site site : Site.values()) {
-        lanesByEndpoint.put(Names.endpoint(Names.logNode(site), lane), lanes.get(lane));
+        lanesByEndpoint.put(plan.topology().logNodes().endpoint(site, lane), lanes.get(lane));
       }
     }
   }
