@@ -125,4 +125,20 @@ class WithdrawalTest {
     two.world.runFor(SECOND);
     assertThat(two.market().consumed).hasSize(2);
   }
+
+  /** One of the two logins is the leader's own. */
+  @ParameterizedTest
+  @ValueSource(strings = {"A", "B"})
+  void aBurstThatFillsTheLogsWindowMakesNoOrderLate(String login) {
+    Rig two = Rig.scripted("A", "B");
+    two.grant(0, Site.SOUTH);
+    String id = two.resting();
+    String body = "11=" + id + "|150=I|39=0|14=0|151=100|58=" + "x".repeat(200) + "|";
+    two.venue.call(
+        venue -> IntStream.range(0, 6000).forEach(i -> venue.session(login).send("8", body)));
+    two.world.runFor(20 * MS);
+    two.lane.save(0, Order.Kind.NEW, 0, 100, two.timeNs(), 100 * MS);
+    two.world.runFor(SECOND);
+    assertThat(two.market().consumed).hasSize(2);
+  }
 }

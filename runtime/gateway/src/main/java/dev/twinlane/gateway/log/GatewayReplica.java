@@ -264,6 +264,9 @@ public final class GatewayReplica implements Agent, GatewayLog {
     if (begins) {
       sequencer = new GatewaySequencer(log, state, settings.segmentBytes());
     }
+    if (sequencer != null) {
+      sequencer.addWaiting(member.clock().timeNs());
+    }
     boolean changed = begins || log.term() != term || state.position() >= leaderWorksAt;
     if (changed) {
       // A term is known from its vote, when nobody takes proposals yet. Its first entry is empty.

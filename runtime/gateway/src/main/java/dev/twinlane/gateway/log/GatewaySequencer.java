@@ -4,12 +4,19 @@ import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.ReplicatedLog;
 import dev.twinlane.wire.Records;
+import java.util.ArrayDeque;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** Puts both sites' proposals into the log, for one term. It judges nothing but their order. */
 final class GatewaySequencer {
   private static final long LONGEST_HOLD_NS = 1_000_000;
+
+  /** What waits for room beyond these is dropped. Members repeat what is lost. */
+  private static final long LONGEST_WAIT_NS = 500_000_000;
+
+  private static final long MOST_WAITING_BYTES = 16 << 20;
 
   private final ReplicatedLog log;
   private final long term;
@@ -17,9 +24,13 @@ final class GatewaySequencer {
   private final long[] lives = new long[Site.values().length];
   private final long[] nextNumbers = new long[Site.values().length];
   private final ExpandableArrayBuffer batch = new ExpandableArrayBuffer();
+  private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
+  private long waitingBytes;
   private int length;
   private int entries;
   private long flushByNs = Long.MAX_VALUE;
+
+  private record Waiting(DirectBuffer proposal, long sinceNs) {}
 
   /** The state must reflect the whole log. */
   GatewaySequencer(ReplicatedLog log, GatewayState state, int segmentBytes) {
@@ -36,11 +47,41 @@ final class GatewaySequencer {
     return log.leading() && log.term() == term;
   }
 
-  /** Adds a proposal if it is its site's next and there is room. Members repeat what is lost. */
+  /**
+   * Adds a proposal, or keeps it until the log has room. To drop it would void all that follow,
+   * until its member repeats them.
+   */
   void offer(DirectBuffer buffer, int offset, int proposalLength, long timeNs) {
-    if (!log.hasRoom() || log.reserveIsShort()) {
-      return;
+    addWaiting(timeNs);
+    if (waiting.isEmpty() && hasRoom()) {
+      addIfNext(buffer, offset, proposalLength, timeNs);
+    } else if (!log.reserveIsShort() && waitingBytes < MOST_WAITING_BYTES) {
+      byte[] copy = new byte[proposalLength];
+      buffer.getBytes(offset, copy);
+      waiting.add(new Waiting(new UnsafeBuffer(copy), timeNs));
+      waitingBytes += proposalLength;
     }
+  }
+
+  void addWaiting(long timeNs) {
+    while (!waiting.isEmpty()) {
+      boolean isStale = timeNs - waiting.element().sinceNs > LONGEST_WAIT_NS;
+      if (!isStale && !hasRoom()) {
+        return;
+      }
+      DirectBuffer proposal = waiting.remove().proposal;
+      waitingBytes -= proposal.capacity();
+      if (!isStale) {
+        addIfNext(proposal, 0, proposal.capacity(), timeNs);
+      }
+    }
+  }
+
+  private boolean hasRoom() {
+    return log.hasRoom() && !log.reserveIsShort();
+  }
+
+  private void addIfNext(DirectBuffer buffer, int offset, int proposalLength, long timeNs) {
     int site = Proposal.site(buffer, offset).ordinal();
     long life = Proposal.life(buffer, offset);
     long number = Proposal.number(buffer, offset);
