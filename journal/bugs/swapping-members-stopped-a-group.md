@@ -6,8 +6,8 @@
 
 **Cause.** A fix bound both sets meanwhile, under the sum of their limits. A common member's gain counts only once there.
 
-**Fix.** That fix is undone for groups that limit the loss. So their leavers are freed early again, which stays open as SWAP.
+**Fix.** That fix was undone for groups that limit the loss, which freed their leavers early again (SWAP). Now the old group stands beside the new one until the strategies are changed, so each set is held to its own limit. Changing the leavers first would not do: one that joins another group would then run its new code outside that one.
 
 **Test.** `TighteningTest`.
 
-**Cost.** As said.
+**Cost.** One more group meanwhile, which counts towards the cluster's most. An `apply` that is cut off leaves it until that is repeated.

@@ -47,6 +47,8 @@ final class GroupChange {
       if (!listed.add(spec.name())) {
         throw Difference.refusal(spec.where(), "two groups are named " + spec.name());
       }
+      String prefix = Tightening.standInPrefix(spec.name());
+      change.next.keySet().removeIf(name -> name.startsWith(prefix) && !listed.contains(name));
       RiskGroup.LossStop stop =
           target.stoppedGroups().contains(spec.name())
               ? RiskGroup.LossStop.STOPPED
@@ -108,8 +110,19 @@ final class GroupChange {
   /** Leaves out all that would loosen a limit, and returns whether there was any. */
   boolean keepLimits() {
     Map<String, RiskGroup> asked = Map.copyOf(next);
-    former.forEach(
-        (name, old) -> next.merge(name, old, (wish, any) -> Tightening.between(old, wish)));
+    for (RiskGroup old : former.values()) {
+      RiskGroup wish = asked.get(old.name());
+      (wish == null ? List.of(old) : Tightening.meanwhile(old, wish, before.policy().number()))
+          .forEach(group -> next.put(group.name(), group));
+    }
+    try {
+      PolicyCheck.check(policy(""));
+    } catch (BadInputException tooMany) {
+      throw new BadInputException(
+          "the old and the new groups must stand together while strategies change, but "
+              + tooMany.getMessage()
+              + "; apply the groups by themselves");
+    }
     return !next.equals(asked);
   }
 

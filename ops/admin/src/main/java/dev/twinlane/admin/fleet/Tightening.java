@@ -10,7 +10,40 @@ import java.util.stream.Stream;
  * A group as it stands while its strategies are changed: with the stricter of two sets of limits.
  */
 final class Tightening {
+  private static final int NAME_KEPT = 24;
+
   private Tightening() {}
+
+  /**
+   * Returns the groups that stand for one meanwhile. If it cannot bind the members that leave, its
+   * old form stays beside it under another name.
+   *
+   * @param policy tells that name from one that an earlier request, which was cut off, has left
+   */
+  static List<RiskGroup> meanwhile(RiskGroup old, RiskGroup next, long policy) {
+    RiskGroup between = between(old, next);
+    if (between.strategies().containsAll(old.strategies())) {
+      return List.of(between);
+    }
+    return List.of(
+        between,
+        new RiskGroup(
+            standInPrefix(old.name()) + policy,
+            old.strategies(),
+            old.maxGross(),
+            old.maxNet(),
+            old.maxPosition(),
+            old.maxDayLoss(),
+            old.restricted(),
+            old.selfTrade(),
+            old.lossStop()));
+  }
+
+  /** Returns how the names of a group's old forms begin. */
+  static String standInPrefix(String group) {
+    return "%s.until-applied-%08x-"
+        .formatted(group.substring(0, Math.min(NAME_KEPT, group.length())), group.hashCode());
+  }
 
   /**
    * The limit on the loss goes with the members, since a mixture could stop the group for nothing.

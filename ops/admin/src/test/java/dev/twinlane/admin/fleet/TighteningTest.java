@@ -2,12 +2,11 @@ package dev.twinlane.admin.fleet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.twinlane.fakes.KnownBug;
+import dev.twinlane.node.lane.limits.PolicyCheck;
 import dev.twinlane.wire.RiskGroup;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TighteningTest {
   private long maxDayLoss;
@@ -22,16 +21,17 @@ class TighteningTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "SWAP: under a limit on the loss, a leaver is freed before its change",
-      withExceptions = KnownBug.class)
-  void soItIsUnderALimitOnTheLoss() {
+  void soItIsUnderALimitOnTheLossWhichNoMixtureOfMembersIsHeldTo() {
     maxDayLoss = 100;
-    RiskGroup between =
-        Tightening.between(group(500, "stays", "leaves"), group(900, "stays", "joins"));
+    List<RiskGroup> standing =
+        Tightening.meanwhile(group(500, "stays", "leaves"), group(900, "stays", "joins"), 7);
 
-    assertThat(between.maxDayLoss()).isEqualTo(100);
-    KnownBug.shows("leaves", () -> assertThat(between.strategies()).contains("leaves"));
+    assertThat(standing)
+        .extracting(RiskGroup::strategies)
+        .containsExactly(List.of("stays", "joins"), List.of("stays", "leaves"));
+    assertThat(standing).allMatch(one -> one.maxDayLoss() == 100 && one.maxGross() == 500);
+    assertThat(standing.get(1).name()).startsWith(Tightening.standInPrefix("desk"));
+    standing.forEach(PolicyCheck::check);
   }
 
   private RiskGroup group(long maxGross, String... members) {
