@@ -10,7 +10,7 @@ The models that tested release 0.4.0 and its fixes left leads that they had not 
 | A low bid stops a group, or enlarges a hedge | [TG1](bugs/tg1-closing-stub-stops-group-at-night.md) | `ValuationTest`, `RestrainedOrdersTest` |
 | A dropped symbol books days of loss on one day | [TK3](bugs/tk3-an-old-loss-counts-today.md) | `ValuationTest` |
 | A repeated flatten blames the limits for later shares | It names no obstacle once it has ended flat, or was resumed. | `ManualTextTest` |
-| An `apply` that adds and removes members frees the leaver early | The group binds both meanwhile, [unless it limits the loss](bugs/swapping-members-stopped-a-group.md). That rest is open, as SWAP. | `TighteningTest` |
+| An `apply` that adds and removes members frees the leaver early | The group binds both meanwhile, [unless it limits the loss](bugs/swapping-members-stopped-a-group.md). Then its old form stays beside it. | `TighteningTest` |
 | A poller of `export --partial` gets rows twice | With `--since`, the rows end at the time that it names. | `SelectionTest` |
 | A request that its role forbids is not recorded | One a minute is, for each user. | `AccessTest` |
 | `actions` calls a lost halt done | A halt that exits with 1 is `unconfirmed`. | `ActionLogTest` |
@@ -40,7 +40,7 @@ The models that tested release 0.4.0 and its fixes left leads that they had not 
 |---|---|
 | A resumed runaway comes back paused | Only if the resume followed its snapshot. The state that comes back is the one that ran away, and whatever mended it is lost with the later changes. |
 | A line break in an ExecID, or the ticker `A;=1+1`, reaches an export | The cell is quoted where CSV needs that. Changing it would change the venue's ID. |
-| A `set-positions` that is repeated after the close replaces the day's fills | Open, as SETPOS. It has no key, so a repeat cannot be told from a new command for the next day. |
+| A `set-positions` that is repeated after the close replaces the day's fills | [Fixed later](bugs/setpos-a-repeat-after-the-close.md). |
 | Two operators overfill a worker | Open, as NX10. Each checks the room alone, and no lane sees all of a worker. Nothing was tried. |
 
 ## The models

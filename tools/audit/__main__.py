@@ -51,8 +51,6 @@ QUICK_LEAST = {
 }  # fmt: skip
 # In each run with one fault that leaves a way open, P9 is demanded of at least so many intents.
 LEAST_OF_A_RUN = {OWED_DURING: 200, OWED_AFTER: 1_000}
-# The known issue that the storm at the venue can show.
-LISTED = ("LISTED", r"\S+'s (positions|open-orders|exposure) at [\d.]+ s, \d+ ms old, had .*")
 # With --release, the seeds that have failed before, and the first few of each other set.
 HEAVY_STORMS = range(999041, 999047)
 FAILED_OPERATED, FAILED_ITCH_STORM, FAILED_ITCH_SEED = 9017, 990003, 990073
@@ -138,7 +136,7 @@ def _short() -> list[Scenario]:
     if _has_cores():
         more = [operated(seed, quick, ticks) for seed in QUICK_OPERATED]
         more += [_demanding(s) for s in systematic(quick, ticks) if s.name in QUICK_SET]
-        more.insert(0, replace(venue_storm(slow, STORM_TICKS_PER_SECOND), known_issue=LISTED))
+        more.insert(0, venue_storm(slow, STORM_TICKS_PER_SECOND))
         scenarios += [replace(s, grace=SHORT_GRACE_S) for s in more]
     return scenarios
 

@@ -42,9 +42,8 @@ class Result:
     known: str = ""
 
     def expect(self, issue: str, pattern: str) -> None:
-        for name in ("P9", "books"):
-            if re.fullmatch(pattern, self.breaches.get(name, "")):
-                self.known = f"{issue}: {self.breaches.pop(name)}"
+        if re.fullmatch(pattern, self.breaches.get("P9", "")):
+            self.known = f"{issue}: {self.breaches.pop('P9')}"
 
     def leave_progress_unjudged(self, withheld: str) -> None:
         """Its other promises hold on any host."""

@@ -159,10 +159,13 @@ final class LaneEvents {
       runner.setFeedSilent(!silence.isOver());
       expectNews();
     } else if (entry instanceof ReportsLate late) {
+      boolean awaitsNone =
+          !fields.follows(Rule.REPORTS_LATE_AT_NIGHT)
+              && fields.get(Field.MARKET_OPEN) == 0
+              && replica.openOrderCount() + replica.outbox().size() == 0;
       // A new leader may know less than its predecessor has said.
-      fields.set(
-          Field.REPORTS_LATE_NS,
-          late.isOver() ? 0 : Math.max(late.sinceNs(), replica.reportedNs()));
+      long knownNs = awaitsNone ? replica.timeNs() : replica.reportedNs();
+      fields.set(Field.REPORTS_LATE_NS, late.isOver() ? 0 : Math.max(late.sinceNs(), knownNs));
     } else if (entry instanceof LaneChange.Leave leave) {
       freeze(leave.lane() != replica.deployment().lane());
     } else if (entry instanceof LaneChange.Left left) {

@@ -486,17 +486,22 @@ public final class Replica implements Stateful {
 
   /** Returns its position and profit in each symbol, in the order of their indexes. */
   public List<Holding> holdings() {
+    return IntStream.range(0, ledger.subscription.symbolCount()).mapToObj(this::holding).toList();
+  }
+
+  /** Likewise for a listing, which shows no half of a venue's correction. */
+  public List<Holding> listedHoldings() {
+    return bookkeeper().listedHoldings();
+  }
+
+  public Holding holding(int symbol) {
     Positions all = ledger.positions;
-    return IntStream.range(0, ledger.subscription.symbolCount())
-        .mapToObj(
-            i ->
-                new Holding(
-                    ledger.subscription.symbolId(i),
-                    all.held(i),
-                    all.cost(i),
-                    all.realized(i),
-                    ledger.subscription.instrument(i).pricing()))
-        .toList();
+    return new Holding(
+        ledger.subscription.symbolId(symbol),
+        all.held(symbol),
+        all.cost(symbol),
+        all.realized(symbol),
+        ledger.subscription.instrument(symbol).pricing());
   }
 
   /** Returns the strategy's own state, in the order in which it was declared. */
@@ -519,11 +524,6 @@ public final class Replica implements Stateful {
 
   /** Returns the time before which its books hold all that the venue has reported. */
   public long reportedNs() {
-    if (ledger.fields.get(ReplicaFields.Field.MARKET_OPEN) == 0
-        && openOrderCount() == 0
-        && outbox().size() == 0) {
-      return timeNs();
-    }
     long lateSinceNs = ledger.fields.get(ReplicaFields.Field.REPORTS_LATE_NS);
     return lateSinceNs == 0 ? timeNs() - ReportsLate.AFTER_NS : Math.min(timeNs(), lateSinceNs);
   }

@@ -35,6 +35,7 @@ final class Revision {
   private final boolean upgrade;
   private final long position;
   private final List<Holding> heldBefore;
+  private final boolean lateRepeat;
 
   /** The new replica, or the old one until there is another. */
   private Replica made;
@@ -66,6 +67,7 @@ final class Revision {
     this.artifacts = artifacts;
     made = old;
     heldBefore = action.setsPositions() ? old.holdings() : List.of();
+    lateRepeat = isLateRepeat();
     started = old.ledger().fields.get(ReplicaFields.Field.STARTED) != 0;
     upgrade = !next.hasSameCode(old.deployment());
     former = new FormerState(started ? old.state() : List.of());
@@ -87,6 +89,31 @@ final class Revision {
       throw e;
     }
     made.subscription().parameterUse.stopWatching();
+  }
+
+  /**
+   * Returns whether it names the positions that were set during the day that has closed. As those
+   * of the next day, they would replace what has filled since.
+   */
+  private boolean isLateRepeat() {
+    ReplicaFields fields = old.ledger().fields;
+    long setOn =
+        fields.follows(Rule.SETTING_COUNTS_ONCE)
+            ? fields.get(ReplicaFields.Field.POSITIONS_SET_DAY)
+            : 0;
+    if (!action.setsPositions()
+        || setOn == 0
+        || setOn != fields.get(ReplicaFields.Field.DAY)
+        || fields.get(ReplicaFields.Field.MARKET_OPEN) != 0
+        || !next.carried().equals(old.deployment().carried())) {
+      return false;
+    }
+    Map<Integer, Long> typed =
+        next.carried().stream()
+            .collect(Collectors.toMap(Deployment.Carried::symbol, Deployment.Carried::quantity));
+    return heldBefore.stream()
+        .filter(held -> typed.containsKey(held.symbolId()) || !action.setsOnlyNamedPositions())
+        .anyMatch(held -> held.quantity() != typed.getOrDefault(held.symbolId(), 0L));
   }
 
   private void attempt() {
@@ -165,7 +192,7 @@ final class Revision {
           if (!made.ledger().fields.follows(Rule.DAYS_BOOKS)) {
             step = hook;
             made.ledger().carry(old.deployment().carried(), next.carried());
-          } else if (setsPositions()) {
+          } else if (setsPositions() && !lateRepeat) {
             step = "setting positions";
             booking = true;
             made.ledger().setStartOfDay(next.carried(), action);
@@ -256,13 +283,23 @@ final class Revision {
   Replica.Rehearsal discard() {
     Replica.Rehearsal outcome =
         new Replica.Rehearsal(
-            bug.map(this::describe).or(this::newFault).orElseGet(this::unusedParameters),
+            bug.map(this::describe)
+                .or(this::newFault)
+                .or(this::repeated)
+                .orElseGet(this::unusedParameters),
             former.fate(made.state()),
             setsPositions() ? made.holdings() : List.of(),
             !sharesMemory(),
             erased());
     release();
     return outcome;
+  }
+
+  private Optional<String> repeated() {
+    return Optional.of(
+            "these positions were set already, before the close, and the day's fills have added to"
+                + " them. If you mean them for the next day, use adjust, or give another price")
+        .filter(any -> lateRepeat);
   }
 
   /** A strategy that does not trade anyway holds up no change of a symbol. */

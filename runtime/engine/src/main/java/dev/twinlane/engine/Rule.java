@@ -115,6 +115,10 @@ public enum Rule {
   MISSED_STATUS_TOLD(4),
   /** What is decided on a report of an earlier day is as old as the present day's open. */
   LATE_REPORTS_CAUSE_TODAY(4),
+  /** Reports can be late for a strategy with no orders in a closed market, since busts can. */
+  REPORTS_LATE_AT_NIGHT(4),
+  /** Positions that were set during a day are not set again by a repeat after its close. */
+  SETTING_COUNTS_ONCE(4),
   ;
 
   private final int since;

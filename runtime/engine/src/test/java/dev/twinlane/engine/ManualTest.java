@@ -7,9 +7,9 @@ import dev.twinlane.api.Denial;
 import dev.twinlane.api.Reason;
 import dev.twinlane.api.Side;
 import dev.twinlane.api.TickKind;
+import dev.twinlane.engine.artifact.Artifacts;
 import dev.twinlane.engine.orders.ManualResult;
 import dev.twinlane.engine.orders.Verdict.Fate;
-import dev.twinlane.fakes.KnownBug;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Guards;
@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ManualTest {
   private static final long PRICE = 1_000_000;
@@ -74,19 +73,33 @@ class ManualTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "SETPOS: a repeat after the close replaces the day's fills",
-      withExceptions = KnownBug.class)
   void settingPositionsCountsOnceThoughItsRepeatFollowsTheClose() {
     var typed = List.of(new Deployment.Carried(20, 500, PRICE));
     rig.change(Entry.Change.Action.SET_POSITIONS, draft -> draft.carry(typed));
     trade(Side.BUY, 7, 0);
     give(new Entry.Session(Sequences.first(1), 1, false));
 
+    Replica.Rehearsal tried =
+        rig.replica.rehearse(
+            Entry.Change.Action.SET_POSITIONS, rig.replica.deployment(), Artifacts.NONE);
     rig.change(Entry.Change.Action.SET_POSITIONS, draft -> draft.carry(typed));
 
-    long held = held();
-    KnownBug.shows("but was: 500", () -> assertThat(held).isEqualTo(507));
+    assertThat(tried.problem()).contains("were set already");
+    assertThat(held()).isEqualTo(507);
+  }
+
+  @Test
+  void theSamePositionsCanBeSetEachNight() {
+    var typed = List.of(new Deployment.Carried(20, 500, PRICE));
+    for (int day = 1; day <= 2; day++) {
+      trade(Side.BUY, 7, 0);
+      give(new Entry.Session(Sequences.first(day), day, false));
+      rig.change(Entry.Change.Action.SET_POSITIONS, draft -> draft.carry(typed));
+
+      assertThat(held()).isEqualTo(500);
+      give(new Entry.Session(Sequences.first(day + 1), day + 1, true));
+      rig.market(TickKind.TRADE, 1, PRICE, 100);
+    }
   }
 
   @Test

@@ -16,6 +16,7 @@ import dev.twinlane.wire.Report;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies grants and reports to one replica. It books a report in full before the strategy hears of
@@ -36,6 +37,9 @@ public final class Bookkeeper {
   /** One for each intent that the report settles. */
   private final List<OrderUpdate> updates = new ArrayList<>();
 
+  /** From a correction's bust until its fill, the holding as it was. No decision reads it. */
+  private @Nullable Holding uncorrected;
+
   public Bookkeeper(Replica replica, Runner runner, Ledger ledger) {
     this.replica = replica;
     this.runner = runner;
@@ -45,6 +49,14 @@ public final class Bookkeeper {
     ownRoot = ledger.orders.view();
     manualRoot = ledger.manual.orders.view();
     root = ownRoot;
+  }
+
+  /** Returns the holdings to show. The venue makes a correction in one step, and the log in two. */
+  public List<Holding> listedHoldings() {
+    Holding whole = uncorrected;
+    return replica.holdings().stream()
+        .map(held -> whole != null && whole.symbolId() == held.symbolId() ? whole : held)
+        .toList();
   }
 
   public void grant() {
@@ -61,6 +73,7 @@ public final class Bookkeeper {
       }
       return;
     }
+    uncorrected = null;
     runner.cursor().causedBy(Order.Cause.REPORT, withinToday(report.timeNs));
     runner.advanceToReport(report.timeNs);
     if (report.epoch > epoch) {
@@ -317,6 +330,7 @@ public final class Bookkeeper {
     long shares = report.bought();
     OptionalLong trueCost = OptionalLong.empty();
     if (report.type == Report.Type.BUSTED) {
+      uncorrected = report.reason == Reason.CORRECTION ? replica.holding(symbol) : null;
       trueCost = ledger.recentFills.remove(orderId, symbol, -shares, report.fillPrice, positions);
       if (open && fields.follows(Rule.CROSSED_BUSTS_STAY_WORKING)) {
         root.onBust(report.fillQuantity);

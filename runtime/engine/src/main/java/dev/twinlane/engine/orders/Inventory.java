@@ -58,7 +58,7 @@ public record Inventory(
 
   /** Reads the replica, which no other thread may have. */
   public static Inventory of(Replica replica) {
-    List<Holding> holdings = replica.holdings();
+    List<Holding> holdings = replica.listedHoldings();
     List<Marked> positions = new ArrayList<>();
     for (int symbol = 0; symbol < holdings.size(); symbol++) {
       Holding held = holdings.get(symbol);

@@ -169,7 +169,7 @@ final class WorkerReport {
                           problem(replica),
                           traces.of(replica),
                           replica.openOrderCount(),
-                          replica.holdings(),
+                          replica.listedHoldings(),
                           replica.denials()))
               .orElse(NO_REPLICA));
     }
