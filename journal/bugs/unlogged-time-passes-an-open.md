@@ -1,9 +1,14 @@
-# UNLOGGED: log time passed an open that was not logged (open)
+# UNLOGGED: log time passed an open that was not logged
 
-**Found by** the test of CO5's fix, which has failed since `4de5106d`. That commit only logs counts of denials, so it has probably changed the timing and shown a gap that was there before.
+**Found by** the test of CO5's fix, once `4de5106d` had shifted its timing.
 
 **Seen.** Both log nodes were cut off from the exchange through a night. Log time went 2 s past the open.
 
-**Cause.** Not traced.
+**Cause.** An open is dated when it is journaled, but echoes named it only once it was durable. A ping between the two was answered with a time of the new day, as if of the old one.
+That moved log time just past the open. The workers took this for proof that the open was logged, and told all later times too.
 
-**Test.** `DayScriptsTest.norWhileNoLogNodeHearsTheExchange`, which is marked. Its story and seed are unchanged. Nobody else has reviewed the marking.
+**Fix.** The exchange answers such a ping once the open is durable.
+
+**Test.** `DayScriptsTest.logTimeDoesNotPassAnOpenThatIsNotLogged`, as it was before it was marked.
+
+**Cost.** At an open, an echo can wait for one sync.

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.engine.artifact.ArtifactFinder;
 import dev.twinlane.engine.sandbox.StrategyCode;
-import dev.twinlane.fakes.KnownBug;
 import dev.twinlane.fakes.World;
 import dev.twinlane.io.Names;
 import dev.twinlane.wire.Entry;
@@ -13,8 +12,8 @@ import dev.twinlane.wire.StreamMessage;
 import dev.twinlane.wire.VenueMessage;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Faults across the end of a trading day, and what is deleted as days go by. */
 class DayScriptsTest {
@@ -67,21 +66,9 @@ class DayScriptsTest {
     assertThat(script.count("order rejected as its day ended")).isPositive();
   }
 
-  @Test
-  void logTimeDoesNotPassAnOpenThatIsNotLogged() {
-    assertThat(logTimePastAnUnloggedOpenNs(true)).isNegative();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "UNLOGGED: log time passes an open while both log nodes are cut from the exchange",
-      withExceptions = KnownBug.class)
-  void norWhileNoLogNodeHearsTheExchange() {
-    long pastMs = Math.max(0, logTimePastAnUnloggedOpenNs(false) / 1_000_000);
-    KnownBug.costs("ms past the open", pastMs, 2100);
-  }
-
-  private static long logTimePastAnUnloggedOpenNs(boolean reportsFlow) {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void logTimeDoesNotPassAnOpenThatIsNotLogged(boolean reportsFlow) {
     Script script = new Script(days(1, 4));
     long[] openNs = new long[1];
     int echo = VenueMessage.CODEC.tagOf(VenueMessage.Echo.class);
@@ -101,15 +88,11 @@ class DayScriptsTest {
     }
     script.runMs(3500);
 
-    long latestNs = 0;
     for (String log : List.of(Script.NORTH_LOG, Script.SOUTH_LOG)) {
-      long timeNs = script.lane(log).timeNs();
-      assertThat(timeNs).isPositive();
-      latestNs = Math.max(latestNs, timeNs);
+      assertThat(script.lane(log).timeNs()).isPositive().isLessThan(openNs[0]);
     }
     script.network.healAll();
     script.finish();
-    return latestNs - openNs[0];
   }
 
   @Seeds

@@ -51,6 +51,7 @@ public final class Exchange implements Agent {
   private final Gate gate;
   private final Feed feed;
   private final MarketBell bell;
+  private final OrderLinks orders;
   private final Reports reports;
   private final ControlLinks control;
   private final Event event = new Event();
@@ -112,6 +113,7 @@ public final class Exchange implements Agent {
     gate = new Gate(journal, reading, ledger, recorder, matcher);
     feed = new Feed(environment, config, history, listings, matcher, source, life);
     bell = new MarketBell(config, history, journal, recorder, ledger, matcher, feed);
+    orders = new OrderLinks(gate, clock, history, bell);
     reports = new Reports(journal, reading, config.reportDelayNs(), history, this::heartbeat);
     control = new ControlLinks(new Desk(), journal, exporting);
     listenWhenDue();
@@ -172,8 +174,7 @@ public final class Exchange implements Agent {
       listening = true;
       advanceFeed(true);
       Network network = environment.network();
-      network.listen(
-          VenueMessage.SERVICE, OrderLinks::isWorker, new OrderLinks(gate, clock, history));
+      network.listen(VenueMessage.SERVICE, OrderLinks::isWorker, orders);
       network.listen(StreamMessage.FEED, Names::isLogNode, feed.subscribers());
       network.listen(StreamMessage.REPORTS, Names::isLogNode, reports.subscribers());
       network.listen(ExchangeControl.SERVICE, Names::mayOperate, control);
@@ -196,6 +197,7 @@ public final class Exchange implements Agent {
       reports.subscribers().sendHeartbeats();
       expire(timeNs);
     }
+    orders.poll();
     control.poll();
     dueNs = heard ? Math.min(dueNs, heartbeatAtNs) : dueNs;
     return waitNs == Long.MAX_VALUE ? dueNs : Math.min(dueNs, timeNs + waitNs);

@@ -19,6 +19,9 @@ final class MarketBell {
   /** The end of the journal after the last open or close, until the feed has taken that up. */
   private long pendingEnd;
 
+  /** The end of the journal after the last open that ended a day. */
+  private long turnEnd;
+
   MarketBell(
       ExchangeConfig config,
       History history,
@@ -51,6 +54,7 @@ final class MarketBell {
       recorder.open(day, event);
       matcher.open(day == 1 ? 0 : event.report.timeNs);
       pendingEnd = journal.end();
+      turnEnd = day == 1 ? 0 : pendingEnd;
     }
   }
 
@@ -79,6 +83,11 @@ final class MarketBell {
       feed.follow(Objects.requireNonNull(history.today()));
     }
     return pendingEnd == 0;
+  }
+
+  /** Returns whether a day has ended by an open that is not yet durable. */
+  boolean isTurningTheDay() {
+    return history.entries < turnEnd;
   }
 
   /** Opens the next day if it is due. Returns when it will be, or {@code Long.MAX_VALUE}. */
