@@ -6,17 +6,15 @@ import dev.twinlane.io.Codec;
 import dev.twinlane.io.Disk;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.SmallFiles;
-import dev.twinlane.node.lane.state.Halts;
 import dev.twinlane.wire.Entry.Halt;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import org.agrona.collections.LongHashSet;
 
 /**
  * The halts that one lane of a node obeys and has not yet seen in the log. They are kept on its
@@ -34,7 +32,7 @@ public final class PendingHalts {
   private final Environment environment;
   private final Background background;
   private final List<Halt> pending = new ArrayList<>();
-  private final Set<Long> logged = new LinkedHashSet<>();
+  private final LongHashSet logged = new LongHashSet();
 
   public PendingHalts(Environment environment) {
     this.environment = environment;
@@ -111,9 +109,6 @@ public final class PendingHalts {
   /** Learns of more halts that the log holds, and returns whether it let go of any. */
   public boolean onLogged(List<Long> ids) {
     logged.addAll(ids);
-    while (logged.size() > Halts.REMEMBERED) {
-      logged.remove(logged.iterator().next());
-    }
     boolean any = pending.removeIf(this::isLogged);
     if (any) {
       save(problem -> {});
