@@ -10,6 +10,7 @@ import dev.twinlane.api.TickKind;
 import dev.twinlane.engine.artifact.Artifacts;
 import dev.twinlane.engine.orders.ManualResult;
 import dev.twinlane.engine.orders.Verdict.Fate;
+import dev.twinlane.fakes.KnownBug;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Guards;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ManualTest {
   private static final long PRICE = 1_000_000;
@@ -153,6 +155,21 @@ class ManualTest {
         draft -> draft.carry(List.of(new Deployment.Carried(20, 1, PRICE))));
 
     assertThat(flattenAccounts()).containsExactly("SELL 501 under 0", "SELL 100 under 1");
+  }
+
+  /** The broker holds all 150 shares in the profile's account, which the operator cannot say. */
+  @Test
+  @ExpectedToFail(
+      value = "TM2: shares that no fill explains are closed in the usual account",
+      withExceptions = KnownBug.class)
+  void sharesThatWereSetAreClosedWhereTheyLie() {
+    rig.change(
+        Entry.Change.Action.SET_POSITIONS,
+        draft -> draft.carry(List.of(new Deployment.Carried(20, 50, PRICE))));
+    trade(Side.BUY, 100, 1);
+
+    List<String> sent = flattenAccounts();
+    KnownBug.shows("SELL 50 under 0", () -> assertThat(sent).containsExactly("SELL 150 under 1"));
   }
 
   @Test
