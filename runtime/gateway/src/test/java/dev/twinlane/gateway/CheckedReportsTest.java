@@ -427,4 +427,32 @@ class CheckedReportsTest extends ScriptedOrder {
     rig.place(Order.Kind.REPLACE, id, 20);
     KnownBug.costs("shares too many", (int) last().whole(38) - 20, 30);
   }
+
+  @Test
+  void anOrderThatIsRejectedWhileItIsAskedAfterEnds() {
+    rig.venue.call(venue -> venue.session(login).disconnect());
+    rig.await(() -> !rig.session(login).heard("H").isEmpty());
+    report("17=E1|150=8|39=8|14=0|151=0|");
+    refuse(last(), "39=8|102=0|");
+    assertThatTheLoginsGoOn();
+    assertThat(story).endsWith("CANCELLED NEW, leaves 0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAcceptanceAtAnotherPriceRestatesTheOrder(boolean replaces) {
+    String request = rig.place(replaces ? Order.Kind.REPLACE : Order.Kind.NEW, id, 50);
+    report(request, (replaces ? "150=5" : "150=0") + "|39=0|14=0|151=50|44=77.5|");
+    assertThat(story).endsWith("RESTATED NEW, leaves 50");
+    assertThat(rig.lane.reports.get(2).fillPrice).isEqualTo(775_000);
+  }
+
+  @Test
+  void aReplaceThatWasSettledAsAcceptedMayBeRefusedAfterAll() {
+    String replace = rig.place(Order.Kind.REPLACE, id, 50);
+    rig.world.runFor(3 * Rig.SECOND);
+    rig.command(new GatewayControl.Settle(replace, true));
+    refuse(last(), "39=0|102=2|");
+    assertThatItIsCancelled(id);
+  }
 }

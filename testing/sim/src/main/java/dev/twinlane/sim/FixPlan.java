@@ -51,10 +51,6 @@ public record FixPlan(
         Stream.of(Quirk.values())
             .filter(any -> dice.between(1, 4) <= quirksInFour)
             .collect(Collectors.toCollection(() -> EnumSet.noneOf(Quirk.class)));
-    // Together they can stop a login, which is the known issue SIM2.
-    if (quirks.containsAll(List.of(Quirk.BUSTS, Quirk.COPIES_FILLS))) {
-      quirks.remove(dice.oneIn(2) ? Quirk.BUSTS : Quirk.COPIES_FILLS);
-    }
     return new FixPlan(
         dice.between(1, 2),
         names("ORDERS", dice.between(1, 3)),

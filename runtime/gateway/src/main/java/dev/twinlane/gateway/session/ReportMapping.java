@@ -12,15 +12,21 @@ import dev.twinlane.io.MalformedException;
 import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.Pricing;
 import dev.twinlane.wire.Report;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.function.IntSupplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Reads what a venue's messages say of orders, once its dialect has made them standard. */
 final class ReportMapping {
   /** The OrdRejReason with which some venues answer an OrderStatusRequest. */
   private static final String UNKNOWN_ORDER = "5";
+
+  private static final Pattern PRICE = Pattern.compile("\\|44=(-?[0-9]+\\.?[0-9]*)\\|");
+  private static final String TOO_LATE_TO_CHANGE = "0";
 
   /** The CxlRejReason for an order that the venue does not know. */
   private static final String UNKNOWN_TO_CHANGE = "1";
@@ -93,6 +99,11 @@ final class ReportMapping {
         !fill || (lastQuantity > 0 && lastQuantity <= filledQuantity),
         "a fill's LastQty is 0, or above its CumQty");
     int symbol = tickers.number(in.text(Tags.SYMBOL));
+    String sent =
+        kind == Execution.Kind.PENDING || kind == Execution.Kind.INCONCLUSIVE
+            ? ""
+            : transcript.takeSent(id, refusedNumber);
+    boolean repriced = kind == Execution.Kind.ACCEPTED && hasAnotherPrice(asItCame, sent);
     return new Execution(
         kind,
         id,
@@ -122,12 +133,14 @@ final class ReportMapping {
             in.text(Tags.ORDER_ID),
             in.text(Tags.EXEC_REF_ID),
             keptFields(asItCame, transcript),
-            kind == Execution.Kind.PENDING || kind == Execution.Kind.INCONCLUSIVE
-                ? ""
-                : transcript.takeSent(id, refusedNumber),
+            sent,
             received),
         checked
-            ? factsOf(in, priced || kind == Execution.Kind.BUSTED, restated || replaced)
+            ? factsOf(
+                in,
+                priced || kind == Execution.Kind.BUSTED,
+                restated || replaced || repriced,
+                repriced)
             : Execution.Facts.NONE);
   }
 
@@ -137,7 +150,17 @@ final class ReportMapping {
         && tickers.bearers(in.text(Tags.SYMBOL)).isEmpty();
   }
 
-  private Execution.Facts factsOf(FixFields in, boolean traded, boolean hasNewTerms) {
+  /** Compares them as they were on the wire, since a dialect may rescale only one. */
+  private static boolean hasAnotherPrice(FixFields answer, String request) {
+    Matcher asked = PRICE.matcher(request);
+    Matcher given = PRICE.matcher("|44=" + answer.text(Tags.PRICE) + "|");
+    return asked.find()
+        && given.find()
+        && new BigDecimal(asked.group(1)).compareTo(new BigDecimal(given.group(1))) != 0;
+  }
+
+  private Execution.Facts factsOf(
+      FixFields in, boolean traded, boolean hasNewTerms, boolean repriced) {
     // With a suffix, Symbol is only a part of the ticker, and proves nothing.
     String ticker = in.text(Tags.SYMBOL_SFX).isEmpty() ? in.text(Tags.SYMBOL) : "";
     int priceTag = traded ? Tags.LAST_PX : Tags.PRICE;
@@ -161,7 +184,8 @@ final class ReportMapping {
         in.text(Tags.MULTI_LEG_REPORTING_TYPE).equals(LEG),
         in.text(Tags.EXEC_TYPE).equals("5"),
         in.text(Tags.ORD_REJ_REASON).equals(DUPLICATE_ORDER),
-        !in.text(Tags.TRANSACT_TIME).isEmpty());
+        !in.text(Tags.TRANSACT_TIME).isEmpty(),
+        repriced);
   }
 
   private String keptFields(FixFields in, Transcript transcript) {
@@ -247,10 +271,12 @@ final class ReportMapping {
 
   /** Of an order that the venue calls filled, the fill's own report says the rest. */
   private static Execution.Kind refusalOf(FixFields in) {
+    String reason = in.text(Tags.CXL_REJ_REASON);
     boolean gone =
         switch (in.text(Tags.ORD_STATUS)) {
           case "4", "C", "3" -> true;
-          case "8", "" -> in.text(Tags.CXL_REJ_REASON).equals(UNKNOWN_TO_CHANGE);
+          case "8" -> reason.equals(UNKNOWN_TO_CHANGE) || reason.equals(TOO_LATE_TO_CHANGE);
+          case "" -> reason.equals(UNKNOWN_TO_CHANGE);
           default -> false;
         };
     return gone ? Execution.Kind.NOTHING_TO_CHANGE : Execution.Kind.CHANGE_REJECTED;

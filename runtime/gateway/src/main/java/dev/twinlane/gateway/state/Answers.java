@@ -249,6 +249,7 @@ final class Answers {
     } else {
       transitions.reject(order, request, at);
     }
+    order.settledId = transitions.isFormer() ? "" : id;
     order.presumedEnded = !order.rests() && !transitions.isFormer();
     effects.onNote("an operator settled " + id + " as " + (accepted ? "accepted" : "not accepted"));
     router.onSettled(order);

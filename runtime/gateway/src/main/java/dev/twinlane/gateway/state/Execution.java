@@ -51,6 +51,7 @@ public record Execution(
    * @param replaced whether it says that the order has new terms
    * @param duplicate whether it refuses a request as one that the venue has had before
    * @param timed whether it gives the time of its event, and not just its own
+   * @param repriced whether it accepts a request at another price than was written
    */
   public record Facts(
       Status status,
@@ -60,9 +61,10 @@ public record Execution(
       boolean leg,
       boolean replaced,
       boolean duplicate,
-      boolean timed) {
+      boolean timed,
+      boolean repriced) {
     public static final Facts NONE =
-        new Facts(Status.UNSTATED, "", List.of(), false, false, false, false, false);
+        new Facts(Status.UNSTATED, "", List.of(), false, false, false, false, false, false);
   }
 
   /** A symbol, and the message's price as that symbol stores it, or 0. */

@@ -93,6 +93,12 @@ final class LiveOrder {
   /** The time of its latest fill, while only another login than its own has told of that; or 0. */
   long copiedUpToNs;
 
+  /** The ID of the last fill whose totals it took from another login, until its own tells it. */
+  String copiedId = "";
+
+  /** Its last request that an operator has settled, or empty. */
+  String settledId = "";
+
   /** See {@link Agenda}. */
   final Map<Agenda.Task, Long> dueNs = new EnumMap<>(Agenda.Task.class);
 
@@ -146,7 +152,9 @@ final class LiveOrder {
       @Since(2) int cancelsSent,
       @Since(2) String account,
       @Since(2) String ticker,
-      @Since(2) long copiedUpToNs) {}
+      @Since(2) long copiedUpToNs,
+      @Since(2) String copiedId,
+      @Since(2) String settledId) {}
 
   LiveOrder(Order root, String id, String strategy, Login login) {
     this.strategy = strategy;
@@ -186,6 +194,8 @@ final class LiveOrder {
     account = saved.account;
     ticker = saved.ticker;
     copiedUpToNs = saved.copiedUpToNs;
+    copiedId = saved.copiedId;
+    settledId = saved.settledId;
   }
 
   Saved saved() {
@@ -218,7 +228,9 @@ final class LiveOrder {
         cancelsSent,
         account,
         ticker,
-        copiedUpToNs);
+        copiedUpToNs,
+        copiedId,
+        settledId);
   }
 
   boolean rests() {

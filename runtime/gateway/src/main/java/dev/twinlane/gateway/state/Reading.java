@@ -88,7 +88,9 @@ final class Reading {
       case CHANGE_REJECTED, NOTHING_TO_CHANGE, MESSAGE_REJECTED -> {
         if (named != null) {
           onRefused(order, news, named);
-        } else if (refutesItsEnd(order, news)) {
+        } else if (refutesTheOperator(order, news)) {
+          // It rests on other terms than its strategy was told.
+          order.doomed |= order.rests();
           book.moveChain(order, news.originalId());
           reviveIfPresumed(order, news);
         }
@@ -129,6 +131,10 @@ final class Reading {
     } else {
       totals.onPromised(order, news.filledQuantity());
     }
+    long price = news.priceFor(order.root);
+    if (news.facts().repriced() && order.rests() && price != 0 && price != order.price) {
+      transitions.restate(order, order.leavesQuantity, price, at.implied());
+    }
   }
 
   /** It is a repeat, the venue's own replace, or the answer to a request that was given up. */
@@ -155,9 +161,9 @@ final class Reading {
     return news.resting() != order.leavesQuantity || (price != 0 && price != order.price);
   }
 
-  /** Returns whether it refuses the cancel that an operator has settled as accepted. */
-  private static boolean refutesItsEnd(LiveOrder order, Execution refusal) {
-    return order.presumedEnded
+  /** Returns whether it refuses the change that an operator has settled as accepted. */
+  private static boolean refutesTheOperator(LiveOrder order, Execution refusal) {
+    return (order.presumedEnded || order.settledId.equals(order.acceptedId()))
         && refusal.facts().status() == Status.RESTING
         && refusal.clientOrderId().equals(order.acceptedId())
         && order.ids.contains(refusal.originalId());

@@ -43,10 +43,16 @@ final class Totals {
   }
 
   /** Counts a new fill. Returns false if a later report has overtaken it. */
-  boolean onFill(LiveOrder order, Execution fill) {
-    boolean overtaken = isOwed(order, fill);
+  boolean onFill(Login login, LiveOrder order, Execution fill) {
+    // Totals can fall between two copies, so there only the times give the order.
+    boolean overtaken =
+        order.copiedUpToNs == 0
+            ? isOwed(order, fill)
+            : login == order.login
+                ? (order.recounted && order.isAheadOf(fill)) || isOwed(order, fill)
+                : fill.timeNs() < order.copiedUpToNs && isOwed(order, fill);
     if (overtaken) {
-      order.owedQuantity -= fill.lastQuantity();
+      order.owedQuantity -= Math.min(order.owedQuantity, fill.lastQuantity());
     } else {
       long before = fill.filledQuantity() - fill.lastQuantity();
       onReported(order, before);

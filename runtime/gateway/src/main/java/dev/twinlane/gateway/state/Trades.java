@@ -62,11 +62,8 @@ final class Trades {
     if (order != null) {
       LiveOrder.Request named = order.awaited(news.clientOrderId());
       transitions.onHeard(order, news, named);
-      if (login == order.login
-          && news.kind() == Execution.Kind.FILL
-          && news.filledQuantity() == order.filledQuantity
-          && news.resting() == order.leavesQuantity) {
-        order.copiedUpToNs = 0;
+      if (login == order.login && news.kind() == Execution.Kind.FILL) {
+        catchUpWithCopies(order, news);
       }
       transitions.acceptIfNew(order, news.occasion().implied());
       if (named != null
@@ -94,6 +91,26 @@ final class Trades {
     if (executions.waiting.size() > Executions.KEPT) {
       login.disconnect("too many of its reports wait for a search of the old fills");
     }
+  }
+
+  /**
+   * Once an order's own login reaches the fill that another has told, that fill's totals hold
+   * again, even if a stray timestamp has made an earlier report pass for a later one.
+   */
+  private void catchUpWithCopies(LiveOrder order, Execution fill) {
+    if (order.copiedId.isEmpty() || !order.copiedId.equals(fill.details().executionId())) {
+      return;
+    }
+    order.copiedId = "";
+    order.copiedUpToNs = 0;
+    if (fill.filledQuantity() != order.filledQuantity) {
+      order.owedQuantity = 0;
+      totals.recount(order, fill.filledQuantity());
+    }
+    if (order.rests()) {
+      takeLeaves(order, fill);
+    }
+    settled.accept(order);
   }
 
   /** Returns an ID that a report shares with one that waits, if it does. */
@@ -199,7 +216,10 @@ final class Trades {
       Login login, LiveOrder order, Execution news, boolean idProvesNothing) {
     if (Totals.isOwed(order, news)) {
       fill(login, order, news);
-    } else if (idProvesNothing || Reading.mayBeACopy(login, order, news)) {
+    } else if (login != order.login) {
+      // It may follow a bust that only the order's own login tells, which will then tell it too.
+      return;
+    } else if (idProvesNothing || news.resent()) {
       onRepeat(order, news);
     } else if (order.leavesQuantity - news.lastQuantity() == news.leavesQuantity()) {
       fill(login, order, news);
@@ -228,7 +248,7 @@ final class Trades {
     long rest =
         order.leavesQuantity
             - Math.max(news.lastQuantity(), news.filledQuantity() - order.filledQuantity);
-    boolean isLatest = totals.onFill(order, news);
+    boolean isLatest = totals.onFill(login, order, news);
     Status status = news.facts().status();
     boolean cancelsTheRest =
         isLatest
@@ -237,6 +257,7 @@ final class Trades {
             && (status == Status.ENDED || status == Status.RESTING);
     if (isLatest) {
       order.copiedUpToNs = login == order.login ? 0 : news.timeNs();
+      order.copiedId = login == order.login ? order.copiedId : booked.id();
       order.onFill(news.lastQuantity());
       transitions.setLeaves(order, cancelsTheRest ? rest : news.resting());
     }

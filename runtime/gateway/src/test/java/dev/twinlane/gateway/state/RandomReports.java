@@ -151,7 +151,8 @@ final class RandomReports implements Effects {
             false,
             random.nextBoolean(),
             random.nextBoolean(),
-            random.nextBoolean());
+            random.nextBoolean(),
+            false);
   }
 
   private void note(String deed) {
