@@ -455,4 +455,13 @@ class CheckedReportsTest extends ScriptedOrder {
     refuse(last(), "39=0|102=2|");
     assertThatItIsCancelled(id);
   }
+
+  @Test
+  void aLateFillMayBearTheIdOfTheReplaceThatEndedItsOrder() {
+    String replace = rig.place(Order.Kind.REPLACE, id, 50);
+    report(replace, "150=4|39=4|14=0|151=0|");
+    report(replace, "37=V1|17=E1|150=F|39=4|32=30|31=99|14=30|151=0|");
+    assertThatTheLoginsGoOn();
+    assertThat(filled(id)).isEqualTo(30);
+  }
 }

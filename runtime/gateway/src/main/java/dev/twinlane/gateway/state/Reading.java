@@ -293,6 +293,7 @@ final class Reading {
       transitions.accept(order, change, order.leavesQuantity, at);
     } else if (change != null) {
       transitions.reject(order, change, at);
+      book.moveChain(order, change.id());
     }
     transitions.cancel(order, at);
   }
