@@ -376,6 +376,21 @@ class ContractsTest {
   }
 
   @Test
+  void undoingASplitLeavesALimitThatWasGivenSince() {
+    holdOvernight(100);
+    limitShares(200, 300);
+    split(1, 1, 1, 10);
+    limitShares(200, 250);
+
+    split(2, 1, 1, 1);
+
+    session(2, true);
+    assertThat(buy(201, Prices.of(30))).isEqualTo(Denial.QUANTITY);
+    assertThat(buy(151, Prices.of(30))).isEqualTo(Denial.POSITION);
+    assertThat(buy(150, Prices.of(30))).isEqualTo(Denial.NONE);
+  }
+
+  @Test
   void aRestoreKeepsLimitsAsSplitsBeforeAndAfterItsSnapshotLeftThem() throws Exception {
     holdOvernight(100);
     limitShares(200, 300);

@@ -19,9 +19,6 @@ final class PastSplits {
 
   private static final int WIDTH = 7;
 
-  /** In the word of the symbol: it corrects a split that converted no limits. */
-  private static final long LEAVES_LIMITS = 1L << 32;
-
   private static final int MOST_KEPT = 256;
 
   /**
@@ -44,20 +41,16 @@ final class PastSplits {
   }
 
   /** Notes a split whose ratio {@link #multiply} will give. */
-  void begin(int symbol, long firstId, long timeNs, long held, boolean leavesLimits) {
+  void begin(int symbol, long firstId, long timeNs, long held) {
     if (rows.isFull()) {
       rows.remove(0);
     }
     int row = rows.append(firstId);
-    rows.set(row, SYMBOL, symbol | (leavesLimits ? LEAVES_LIMITS : 0));
+    rows.set(row, SYMBOL, symbol);
     rows.set(row, TIME_NS, timeNs);
     rows.set(row, NEW_SHARES, 1);
     rows.set(row, OLD_SHARES, 1);
     rows.set(row, HELD_BEFORE, held);
-  }
-
-  boolean leavesLimits(int symbol) {
-    return (rows.get(latest(symbol), SYMBOL) & LEAVES_LIMITS) != 0;
   }
 
   boolean has(int symbol) {
@@ -91,7 +84,7 @@ final class PastSplits {
     double cash = (double) -shares * price;
     Trade trade = null;
     for (int row = 0; row < rows.size(); row++) {
-      if ((int) rows.get(row, SYMBOL) == symbol && follows(row, report.order)) {
+      if (rows.get(row, SYMBOL) == symbol && follows(row, report.order)) {
         long newShares = rows.get(row, NEW_SHARES);
         long oldShares = rows.get(row, OLD_SHARES);
         long before = rows.get(row, HELD_BEFORE) * newShares;
@@ -124,7 +117,7 @@ final class PastSplits {
 
   private int latest(int symbol) {
     int row = rows.size() - 1;
-    while (row >= 0 && (int) rows.get(row, SYMBOL) != symbol) {
+    while (row >= 0 && rows.get(row, SYMBOL) != symbol) {
       row--;
     }
     return row;

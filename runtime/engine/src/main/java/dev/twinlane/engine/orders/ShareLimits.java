@@ -55,6 +55,13 @@ public final class ShareLimits {
     }
   }
 
+  /** Amends what a split has converted. A limit that was given since then stays as it is listed. */
+  void correct(int symbol, double factor) {
+    for (long at = words(symbol); at < words(symbol + 1); at++) {
+      converted.setDouble(at, converted.getDouble(at) * factor);
+    }
+  }
+
   /** At least one share, so that a position can still be closed. */
   private long inForce(int symbol, int limit) {
     double exact = converted.getDouble(words(symbol) + limit);

@@ -116,12 +116,12 @@ public final class Splitter {
     if (ledger.fields.follows(Rule.SPLITS_CONVERT_ALL)) {
       price = (double) ledger.prices.last(symbol);
       if (!corrects || !past.has(symbol)) {
-        boolean leavesLimits = corrects && corrected.reach() == Lineage.Reach.STRATEGIES;
-        past.begin(
-            symbol, ledger.fields.firstIdAt(position), timeNs, books.held(symbol), leavesLimits);
+        past.begin(symbol, ledger.fields.firstIdAt(position), timeNs, books.held(symbol));
       }
       past.multiply(symbol, newShares, oldShares, ledger.prices.last(symbol));
-      if (!past.leavesLimits(symbol)) {
+      if (corrects) {
+        limits.correct(symbol, factor);
+      } else {
         limits.split(symbol, factor);
       }
       ledger.accounts.split(symbol, scale(symbol, Part.ACCOUNTS, factor));
