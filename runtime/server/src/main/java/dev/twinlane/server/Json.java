@@ -27,6 +27,7 @@ import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import dev.twinlane.feed.FeedSettings;
 import dev.twinlane.gateway.FixSettings;
+import dev.twinlane.gateway.OrderSettings;
 import dev.twinlane.gateway.SessionRules;
 import dev.twinlane.host.Failures;
 import dev.twinlane.io.BadInputException;
@@ -59,6 +60,7 @@ public final class Json {
   private static final String USUAL_PRICING = "usual pricing";
   private static final String NO_LINEAGE = "no lineage";
   private static final String TOP_OF_BOOK = "top of book";
+  private static final String WHOLE_REPLACES = "whole replaces";
   private static final String NO_GATEWAY = "no gateway";
   private static final String NO_FEED_HANDLER = "no feed handler";
 
@@ -73,11 +75,13 @@ public final class Json {
           .addMixIn(ClusterConfig.class, AddedConfig.class)
           .addMixIn(Instrument.class, AddedInstrument.class)
           .addMixIn(SessionRules.class, AddedSessionRules.class)
+          .addMixIn(OrderSettings.class, AddedOrderSettings.class)
           .injectableValues(
               new InjectableValues.Std()
                   .addValue(WHOLE_DISK, Settings.WHOLE_DISK)
                   .addValue(NO_GATEWAY, false)
                   .addValue(TOP_OF_BOOK, false)
+                  .addValue(WHOLE_REPLACES, false)
                   .addValue(NO_FEED_HANDLER, false)
                   .addValue(USUAL_PRICING, Pricing.USUAL)
                   .addValue(NO_LINEAGE, Lineage.NONE)
@@ -144,6 +148,13 @@ public final class Json {
     @JacksonInject(value = TOP_OF_BOOK, useInput = OptBoolean.TRUE)
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     boolean fullBook();
+  }
+
+  /** Likewise. */
+  interface AddedOrderSettings {
+    @JacksonInject(value = WHOLE_REPLACES, useInput = OptBoolean.TRUE)
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    boolean replacesWhatRests();
   }
 
   /** Jackson leaves out the values that a filter claims to equal. */
