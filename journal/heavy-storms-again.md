@@ -1,0 +1,24 @@
+# The heavy storms, before and after K401's third cause
+
+Each run had ten cores of a machine that did other work, and some shared those with drills or tests. None was on a quiet machine. Each ran once. The figures count the lab's breaches of P9.
+
+| Storm | At `c2252b27` | With [the fix](bugs/k401-proposals-lost-at-a-full-log.md) |
+|---|---|---|
+| 999041 | Failed: 180 | Only safe, since the host withheld cores: 53 |
+| 999042 | Failed: 1,011, and the status | Passed |
+| 999043 | Only safe: 1,190 | Failed the check of the status. The lab found no breach, and the audit 39 expiries, which it did not judge. |
+| 999044 | Failed: 4,070 | Passed |
+| 999045 | Failed: 1,022, and 65 of the lab's P7, which were not traced | Not run |
+
+999046 and new seeds were not run. Neither checker found an order lost, repeated or reordered.
+
+## What remains
+
+None of these is fixed or has a test.
+
+- **A takeover waits 3 s for one report.** In both runs of 999041 a login closed with "the venue did not send its message N again". In the first, the venue's log shows that it resent that message among 2,200, and its stored copy looks sound. The gateway sent no TestRequest, so it kept hearing the venue. The next connection got the message. Where it was lost is not known. The gateway asks for a gap only once, so asking again when a replay has passed the gap is the next thing to try.
+- **A slow login.** In 999043 a link to the venue is 2 s slow for 450 ms. Three strategies' intents expire until the other site has the login, a little longer than the audit allows.
+- **The status.** In 999043 North's desk showed a strategy as waiting for the venue while it traded from South. North was cut off from the venue, and its login had moved 0.4 s before.
+- **The drill `links` fails.** With a failure timeout of 1 s, a standby whose link was 1.5 s slow counted as ready, so `PartSlow` fired and `StandbyLagging` did not. Its lag leaves out its wait for a renewal, which is the probable cause. A change that compares it with its emitter was not kept, since its simulated test passed without it too.
+
+The drills `exchange` and `disk` passed with the fix.
