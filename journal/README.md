@@ -192,6 +192,8 @@ so it may name classes and figures that have since changed. [The manual](../READ
 - [Leads of the books and the desk](leads-of-the-books-and-the-desk.md)
 - [Making the checks of real processes strict](strict-real-checks.md)
 - [Making the simulator's checks strict](strict-simulator.md)
+- [The heavy storms, before and after K401's third cause](heavy-storms-again.md)
+- [Testing the fixes a third time](testing-the-fixes-a-third-time.md)
 
 ## Bugs
 

@@ -582,3 +582,13 @@ The same model later read the simulator's four new excuses, and the tests that c
 | `ManualTest` wants a position that is set to keep its accounts | Yes. It asserted TM2. | Yes |
 | `TighteningTest` moves the limit on the loss to a marked test | No | **No.** That is the known issue SWAP. |
 | `DeskTest` wants a viewer's halt recorded as refused | Yes | Stricter |
+
+## Changes that nobody has reviewed
+
+These are from their authors' lists.
+
+- `DayScriptsTest`, `HaltsTest`, `GuestWorkerTest` and `ManualTest` lost the marks of UNLOGGED, Z12, K101 and SETPOS, and the audit its excuse for LISTED.
+- `TighteningTest` lost SWAP's mark, and asks for two groups.
+- `CheckedReportsTest` sends one replace 100 ms later, since it now waits for a bust.
+- `FixPlan` draws busts together with copies of fills, which deals those seeds anew.
+- The audit takes a halt's answer that names no node for `unconfirmed`, and `DashboardRig` waits for the logged halt before it presses Lift.

@@ -391,6 +391,7 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [In a backtest, a quote that was used up counted as an unknown queue](k211-used-up-quote-counts-as-unknown.md)
 - [One late order cost its strategy the epoch](k401-lateness-revokes-the-epoch.md)
 - [A burst made a site lose its proposals again and again](k401-proposals-lost-at-a-full-link.md)
+- [A burst made the leader drop proposals again and again](k401-proposals-lost-at-a-full-log.md)
 - [A strategy with orders on two logins fell behind](k402-orders-on-two-logins.md)
 - [A cancel on a slow login held up its strategy](k404-cancel-on-a-slow-login.md)
 - [A hedge waited three heartbeats for a lost login](k405-hedge-waits-for-a-lost-login.md)
@@ -400,7 +401,7 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [A strategy that sent rarely stayed `trading` while all its intents expired](k418-rare-sender-stays-trading.md)
 - [An open order, or one strategy, held up a split](k419-a-split-is-held-up.md)
 - [A slow member's gross and net values stood still](late-member-hides-its-value.md)
-- [LISTED: a desk listed positions that the venue did not have (open)](listed-positions-that-the-venue-lacked.md)
+- [LISTED: a desk listed positions that the venue did not have](listed-positions-that-the-venue-lacked.md)
 - [A limit in shares removed the usual limit on value](max-position-removes-value-limit.md)
 - [An old price valued an order for its group](old-price-values-an-order-for-a-group.md)
 - [A late fill did not find its order](oldid-late-fill-of-a-forgotten-order.md)
@@ -455,12 +456,16 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [One strategy between lanes kept the market closed](rv5-one-strategy-blocks-the-open.md)
 - [A moving strategy escaped a new reduce-only of all](rv6-moving-strategy-escapes-reduce-only.md)
 - [Busy strategies passed the cap on reports](rv7-busy-strategies-pass-the-cap.md)
+- [SETPOS: a repeat after the close replaced the day's fills](setpos-a-repeat-after-the-close.md)
 - [Setting a position moved its accounts](setting-a-position-moved-its-accounts.md)
 - [Settling an unlogged intent cancelled earlier ones](settle-passes-over-earlier-intents.md)
+- [The late refusal of a settled replace was ignored](settled-replace-refused-late.md)
 - [A fill's copy stopped a login in its takeover](sim1-copy-overtakes-the-cut.md)
 - [A fill's copy overtook a correction](sim2-copy-overtakes-a-correction.md)
 - [SIM3: a witness whose disk had grown stored nothing](sim3-a-witness-whose-disk-grew.md)
 - [A paused holder and its successor passed the rate](sim4-paused-holder-passes-the-rate.md)
+- [A rejected order rested in the books for good](sim6-a-rejected-order-rested-for-good.md)
+- [A late fill was booked to a replace, and not to its order](sim7-late-fill-of-an-emptied-replace.md)
 - [Two orders went out under one ID](st2-two-orders-under-one-id.md)
 - [An old reading set a gateway's clock](stale-reading-sets-the-clock.md)
 - [A stub quote could stop a group for its loss](stub-quote-stops-a-group.md)
@@ -546,7 +551,12 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [TL1, TL2, TL7: flaws in deciding FIX books by a snapshot](tl1-tl2-tl7-snapshots-and-makers.md)
 - [TL3, TL6: old quotes stood after both feed handlers restarted](tl3-tl6-old-quotes-after-a-restart.md)
 - [One bust made other replaces too small](tl4-a-bust-teaches-recounting.md)
-- [UNLOGGED: log time passed an open that was not logged (open)](unlogged-time-passes-an-open.md)
+- [Orders at a closed venue stopped its login at the reset](tl5-orders-at-a-closed-venue.md)
+- [TM2: shares that no fill explains have no account (open)](tm2-unexplained-shares-have-no-account.md)
+- [A signal that was called missed was heard (TN1, open)](tn1-a-missed-signal-was-heard.md)
+- [An order was listed at a price that the venue had not accepted](to2-accepted-at-another-price.md)
+- [Undoing a split multiplied a newer limit (TP1)](tp1-undoing-a-split-multiplied-a-new-limit.md)
+- [UNLOGGED: log time passed an open that was not logged](unlogged-time-passes-an-open.md)
 - [A flatten that was pressed again sold later shares](wb1-flatten-pressed-twice.md)
 - [An order traded twice by way of the other desk](wb2-order-at-the-other-desk.md)
 - [A dialog dropped its key while a try was in doubt](wb3-key-changes-after-a-refusal.md)
@@ -561,4 +571,5 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [What a comparison with a plain book found in the ITCH handler](what-a-plain-book-found.md)
 - [What CI found in the fixes of guests and of queues](what-ci-found-in-the-fixes-of-guests.md)
 - [Z11: the causes of denials died with both twins](z11-denials-died-with-both-twins.md)
+- [Z12: a very old halt came back](z12-a-very-old-halt-came-back.md)
 - [A poller of exports missed intents that were cancelled unsent](z15-poller-misses-cancelled-intents.md)
