@@ -21,3 +21,11 @@ Three of its five cases fail without `Comeback`, which is the mutant `NO_COMEBAC
 Both then trade for a moment. That was seen 0.8 s into a simulated split, within the 3 s that P5 allows.
 
 **Cost.** A lane that only the other site can lead waits that long: 175 ms at the default timeout. Links that come back further apart are a choice that passes on, and the former site then stops within its lease.
+
+## An attempt at the rest
+
+`WitnessReturnsTest.onlyOneSiteTradesInANewSplit` showed it on 2 of 90 seeds, and is marked as expected to fail. In one, the provisional choice changed within milliseconds, after the witness had helped the first site.
+
+The attempt began the witness's grace at the first frame that it heard, and kept the provisional site if that said that it led or had the witness's vote. One of 200 seeds still failed: South committed
+and got its leases just before the witness chose North. Two cases of `ElectionTest.witnessThatReturnsIntoASplitStaysWithTheSiteThatItHelpedFirst` broke too, so it was undone.
+Not tried: a witness that helps neither site until it has chosen.
