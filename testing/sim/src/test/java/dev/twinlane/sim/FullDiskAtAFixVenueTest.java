@@ -14,7 +14,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class FullDiskAtAFixVenueTest {
   @Test
   void soundSiteTradesOn() {
-    Script script = fillNorthsDisk(false);
+    Script script = fillNorthsDisk(false, 2000, 5);
     assertTrading(script);
     assertThat(script.count("cancelled")).isZero();
   }
@@ -24,22 +24,31 @@ class FullDiskAtAFixVenueTest {
       value = "FULL: a full site's worker keeps its rights until its lease ends",
       withExceptions = KnownBug.class)
   void soundSiteTradesOnThoughItIsInMaintenance() {
-    Script script = fillNorthsDisk(true);
+    long expired = expiredInMaintenance(2000, 5);
+    // The cost depends on which write the disk refuses first.
+    for (int fromMs = 2000; fromMs < 2500; fromMs += 130) {
+      expired += expiredInMaintenance(fromMs, 1);
+    }
+    KnownBug.costs("expired intents", expired, 30);
+  }
+
+  private static long expiredInMaintenance(int fromMs, int percentFree) {
+    Script script = fillNorthsDisk(true, fromMs, percentFree);
     script.node(Script.NORTH_LOG).data().setCapacityBytes(1L << 30);
     script.runMs(3000);
     assertTrading(script);
-    KnownBug.costs("expired intents", script.count("cancelled"), 30);
+    return script.count("cancelled");
   }
 
-  private static Script fillNorthsDisk(boolean inMaintenance) {
+  private static Script fillNorthsDisk(boolean inMaintenance, int fromMs, int percentFree) {
     Script script = new Script(Setting.longDay(1, true));
     if (inMaintenance) {
       script.command(new Entry.Maintenance(Site.SOUTH, 0, true, "ann"));
     }
-    script.runMs(2000);
+    script.runMs(fromMs);
     FakeVolume disk = script.node(Script.NORTH_LOG).data();
     for (int i = 0; i < 60; i++) {
-      disk.setCapacityBytes(disk.usedBytes() * 21 / 20);
+      disk.setCapacityBytes(disk.usedBytes() * (100 + percentFree) / 100);
       script.runMs(50);
     }
     return script;
