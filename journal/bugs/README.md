@@ -403,6 +403,7 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [A slow member's gross and net values stood still](late-member-hides-its-value.md)
 - [LISTED: a desk listed positions that the venue did not have](listed-positions-that-the-venue-lacked.md)
 - [A limit in shares removed the usual limit on value](max-position-removes-value-limit.md)
+- [NIGHT: ticks that were served past an unheard close came again](night-ticks-past-an-unheard-close.md)
 - [An old price valued an order for its group](old-price-values-an-order-for-a-group.md)
 - [A late fill did not find its order](oldid-late-fill-of-a-forgotten-order.md)
 - [The record that a change of lanes left behind blocked new limits](ot1-vacated-record-blocks-a-group.md)

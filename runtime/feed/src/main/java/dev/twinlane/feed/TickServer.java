@@ -36,7 +36,10 @@ final class TickServer extends StreamService {
 
   private final Map<Long, Long> askedNs = new HashMap<>();
 
-  /** By day, the tape's number after the last tick served, which may lie past an unheard close. */
+  /**
+   * By day, the tape's number that a lane has reached. It lies past the close if a handler that had
+   * not heard of that went on serving.
+   */
   private final Long2LongHashMap servedUntil = new Long2LongHashMap(-1);
 
   private final Tape tape;
@@ -158,6 +161,7 @@ final class TickServer extends StreamService {
       return sendOpeningQuotes(link, sequence, day);
     }
     long number = sequence - shift(day);
+    noteReached(day, number);
     // A lane that has had ticks which this tape never had may lack those that followed them, or
     // have had them under other numbers. So it goes on from the time at which it first asked.
     boolean unknown = Sequences.number(sequence) > 1 + openingTicks && !tape.hasBeenAt(number);
@@ -188,13 +192,17 @@ final class TickServer extends StreamService {
     int sent = tape.encode(number, sequence, day.closeNs());
     if (sent > 0) {
       sendTicks(link, tape.run, sent);
-      servedUntil.put(day.day(), Math.max(servedUntil.get(day.day()), number + sent));
+      noteReached(day, number + sent);
     }
     boolean whole = clock.provenNs() >= day.closeNs();
     if (sent == 0 && (whole || days.timeNs() - CLOSE_WAIT_NS >= day.closeNs())) {
       return pass(link, sequence, close, !whole || unknown);
     }
     return sequence + sent;
+  }
+
+  private void noteReached(StreamMessage.Hours day, long number) {
+    servedUntil.put(day.day(), Math.max(servedUntil.get(day.day()), number));
   }
 
   /** Sends quotes in runs that each take one of the numbers in a gap, and returns the next. */

@@ -38,6 +38,7 @@ final class Lane implements Agent, LinkHandler {
   final List<String> events = new ArrayList<>();
   final List<String> handlers;
   Dialer dialer;
+  Runnable afterClose = () -> {};
   long timeNs;
   long latestNs;
   private final Environment environment;
@@ -75,12 +76,15 @@ final class Lane implements Agent, LinkHandler {
     Link link = dialer.link();
     if (handlers.size() > 1 && nowNs >= moveAtNs && link != null) {
       moveAtNs = nowNs + environment.random().nextLong(500 * Rig.MS);
-      link.close();
-      dialer =
-          new Dialer(
-              environment, handlers.get(++moves % handlers.size()), StreamMessage.FEED, this);
+      moveTo(handlers.get(++moves % handlers.size()));
     }
     return dialer.poll(nowNs);
+  }
+
+  /** Goes on at another handler, as a new leader does. */
+  void moveTo(String handler) {
+    dialer.link().close();
+    dialer = new Dialer(environment, handler, StreamMessage.FEED, this);
   }
 
   @Override
@@ -149,6 +153,9 @@ final class Lane implements Agent, LinkHandler {
       events.add(session.open() ? "open" : "close");
       story.add(new Heard(session.timeNs(), events.get(events.size() - 1)));
       splits.putAll(session.splits());
+      if (!session.open()) {
+        afterClose.run();
+      }
     } else if (message instanceof StreamMessage.DayEnd end) {
       assertThat(end.next()).isEqualTo(next);
       next = Sequences.first(Sequences.day(next) + 1);

@@ -100,6 +100,12 @@ final class Rig {
     return Objects.requireNonNull(lanes.get(site)).agent();
   }
 
+  /** Has a site's lane go on at the other site's handler. */
+  void moveLead(Site site) {
+    Objects.requireNonNull(lanes.get(site))
+        .call(lane -> lane.moveTo(TOPOLOGY.feedEndpoint(site.other())));
+  }
+
   /** Starts a lane whose lead keeps changing sites. */
   Lane startRoamingLane() {
     List<String> both = Stream.of(Site.values()).map(TOPOLOGY::feedEndpoint).toList();

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.twinlane.api.TickKind;
 import dev.twinlane.api.TradingStatus;
 import dev.twinlane.fakes.FakeNode;
+import dev.twinlane.fakes.KnownBug;
 import dev.twinlane.feed.mold.MoldPacket;
 import dev.twinlane.feed.mold.RecentMessages;
 import dev.twinlane.io.Names;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What lanes hear as sessions, days and handlers begin and end. A trade's size is its serial. */
 class SessionsTest {
@@ -266,19 +268,46 @@ class SessionsTest {
     assertThat(rig.lane(NORTH).latestNs).isLessThanOrEqualTo(endNs);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ticksThatWereServedPastAnUnheardCloseAreNotRepeatedNextDay(boolean leadMoves) {
+    tradePastACloseThatNorthMisses();
+    if (leadMoves) {
+      rig.moveLead(NORTH);
+    }
+    rig.world.network().healAll();
+    rig.run(2000);
+    trade(20, 10);
+
+    expectEachTradeOnce(NORTH, "open", "close", "open", "gap");
+  }
+
   @Test
-  void ticksThatWereServedPastAnUnheardCloseAreNotRepeatedNextDay() {
+  @ExpectedToFail(
+      value = "NIGHT: only the handler that a lane left its day at knows how far it had got",
+      withExceptions = KnownBug.class)
+  void theyAreNotRepeatedIfTheLeadMovesJustAfterTheClose() {
+    tradePastACloseThatNorthMisses();
+    Lane lane = rig.lane(NORTH);
+    lane.afterClose = () -> lane.moveTo(Rig.TOPOLOGY.feedEndpoint(SOUTH));
+    rig.world.network().healAll();
+    rig.run(2000);
+
+    assertThat(lane.events).startsWith("open", "close", "open");
+    long trades =
+        lane.ticks.values().stream()
+            .filter(tick -> tick.kind() == TickKind.TRADE && tick.price() == 100)
+            .count();
+    KnownBug.costs("repeated trades", trades - serial, 20);
+  }
+
+  private void tradePastACloseThatNorthMisses() {
     trade(5, 10);
     rig.world.network().cut(Names.EXCHANGE, "north.log");
     rig.close();
     rig.open();
     rig.run(10);
     trade(20, 10);
-    rig.world.network().healAll();
-    rig.run(2000);
-    trade(20, 10);
-
-    expectEachTradeOnce(NORTH, "open", "close", "open", "gap");
   }
 
   @ParameterizedTest
