@@ -42,6 +42,7 @@ public record ManualRoutes(Desk desk) {
       String strategy,
       String group,
       @Nullable Integer maxSlippageBps,
+      List<String> accounts,
       boolean dryRun,
       String reason,
       String key,
@@ -121,7 +122,8 @@ public record ManualRoutes(Desk desk) {
             ? flattening.preview(chosen)
             : flattening.flatten(
                 chosen,
-                Objects.requireNonNullElse(body.maxSlippageBps, Flattening.USUAL_SLIPPAGE_BPS));
+                Objects.requireNonNullElse(body.maxSlippageBps, Flattening.USUAL_SLIPPAGE_BPS),
+                body.accounts);
     return new Reply(
         new Flattened(String.join("\n", outcome.lines()), outcome.good() && !body.dryRun),
         outcome::lines,

@@ -213,7 +213,7 @@ public final class CarriedState {
     for (int symbol = 0; symbol < ledger.subscription.symbolCount(); symbol++) {
       ledger.positions.takeOver(
           symbol, new Holding(ledger.subscription.symbolId(symbol), 0, 0, 0), 0, 0);
-      ledger.accounts.onPositionSet(symbol);
+      ledger.accounts.forget(symbol);
       if (ledger.fields.follows(Rule.SPLITS_CONVERT_ALL)) {
         ledger.splits.forgetFraction(symbol);
       }

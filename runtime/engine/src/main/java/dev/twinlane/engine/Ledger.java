@@ -336,7 +336,7 @@ public final class Ledger {
         positions.setStartOfDay(symbol, held.quantity(), held.price());
       }
       if (positions.held(symbol) == 0) {
-        accounts.onPositionSet(symbol);
+        accounts.forget(symbol);
       }
       added[symbol] = positions.held(symbol) - before;
       if (added[symbol] != 0 || !fields.follows(Rule.SPLITS_CONVERT_ALL)) {

@@ -21,8 +21,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  *
  * <p>It is little-endian words: the format, a mark of the code and sizes, up to when it has heard
  * the open of a day that it believes open, the ratio of a split that it has missed in each symbol,
- * its accounts, its limits as splits have left them, the timers, and the state without its trailing
- * zeros.
+ * its limits as splits have left them, the timers, and the state without its trailing zeros.
  */
 public final class SavedState {
   /** A strategy that is deployed with a data set of this name starts from it. */
@@ -58,7 +57,7 @@ public final class SavedState {
     out.writeLong(Long.reverseBytes(FORMAT));
     out.writeLong(Long.reverseBytes(markWithSizes(replica.deployment())));
     out.writeLong(Long.reverseBytes(heardOpenNs(replica)));
-    writeSplitsAndAccounts(replica.ledger(), latest, out);
+    writeSplits(replica.ledger(), latest, out);
     for (long i = 0; i < Timers.WORDS + used; i++) {
       long word = i < Timers.WORDS ? timers.get(i) : state.get(i - Timers.WORDS);
       out.writeLong(Long.reverseBytes(word));
@@ -66,8 +65,8 @@ public final class SavedState {
     out.flush();
   }
 
-  private static void writeSplitsAndAccounts(
-      Ledger ledger, SymbolTable latest, DataOutputStream out) throws IOException {
+  private static void writeSplits(Ledger ledger, SymbolTable latest, DataOutputStream out)
+      throws IOException {
     SubscribedSymbols symbols = ledger.subscription;
     for (int symbol = 0; symbol < symbols.symbolCount(); symbol++) {
       Instrument now =
@@ -81,37 +80,28 @@ public final class SavedState {
       out.writeLong(Long.reverseBytes(owed.map(OwedSplit::newShares).orElse(1L)));
       out.writeLong(Long.reverseBytes(owed.map(OwedSplit::oldShares).orElse(1L)));
     }
-    for (Region kept : keptOf(ledger)) {
-      for (long i = 0; i < kept.length(); i++) {
-        out.writeLong(Long.reverseBytes(kept.get(i)));
-      }
+    Region limits = ledger.splits.limits.converted;
+    for (long i = 0; i < limits.length(); i++) {
+      out.writeLong(Long.reverseBytes(limits.get(i)));
     }
   }
 
-  private static List<OwedSplit> loadSplitsAndAccounts(DataSet saved, Ledger ledger) {
+  private static List<OwedSplit> loadSplits(DataSet saved, Ledger ledger) {
     int symbols = ledger.subscription.symbolCount();
-    long at = splitAt(symbols);
-    for (Region kept : keptOf(ledger)) {
-      for (long i = 0; i < kept.length(); i++) {
-        kept.update(i, saved.longAt(at++));
-      }
+    Region limits = ledger.splits.limits.converted;
+    for (long i = 0; i < limits.length(); i++) {
+      limits.update(i, saved.longAt(splitAt(symbols) + i));
     }
     List<OwedSplit> missed = new ArrayList<>();
     for (int symbol = 0; symbol < symbols; symbol++) {
       long newShares = saved.longAt(splitAt(symbol));
       long oldShares = saved.longAt(splitAt(symbol) + 1);
       if (newShares != oldShares) {
-        ledger.accounts.split(symbol, shares -> (double) shares * newShares / oldShares);
         ledger.splits.limits.split(symbol, (double) newShares / (double) oldShares);
         missed.add(new OwedSplit(symbol, newShares, oldShares, Lineage.Split.NONE));
       }
-      ledger.accounts.onPositionSet(symbol);
     }
     return missed;
-  }
-
-  private static List<Region> keptOf(Ledger ledger) {
-    return List.of(ledger.accounts.slots, ledger.splits.limits.converted);
   }
 
   private static long splitAt(int symbol) {
@@ -148,8 +138,7 @@ public final class SavedState {
     boolean first = format == FIRST_FORMAT;
     long headerWords =
         format == FORMAT
-            ? splitAt(ledger.subscription.symbolCount())
-                + keptOf(ledger).stream().mapToLong(Region::length).sum()
+            ? splitAt(ledger.subscription.symbolCount()) + ledger.splits.limits.converted.length()
             : first ? 2 : SPLITS_AT;
     long words = saved.bytes() / Long.BYTES - headerWords - Timers.WORDS;
     if (words < 0
@@ -169,7 +158,7 @@ public final class SavedState {
     for (long i = 0; i < words; i++) {
       state.update(i, saved.longAt(headerWords + Timers.WORDS + i));
     }
-    return format == FORMAT ? loadSplitsAndAccounts(saved, ledger) : List.of();
+    return format == FORMAT ? loadSplits(saved, ledger) : List.of();
   }
 
   /** Returns 0 if it believes the market closed, and 1 if it was faulted before the present day. */

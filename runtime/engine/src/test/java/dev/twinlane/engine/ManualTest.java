@@ -10,12 +10,12 @@ import dev.twinlane.api.TickKind;
 import dev.twinlane.engine.artifact.Artifacts;
 import dev.twinlane.engine.orders.ManualResult;
 import dev.twinlane.engine.orders.Verdict.Fate;
-import dev.twinlane.fakes.KnownBug;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Guards;
 import dev.twinlane.wire.LimitEntry;
 import dev.twinlane.wire.ManualEntry;
+import dev.twinlane.wire.ManualEntry.Held;
 import dev.twinlane.wire.Measures;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ManualTest {
   private static final long PRICE = 1_000_000;
@@ -154,22 +153,37 @@ class ManualTest {
         Entry.Change.Action.SET_POSITIONS,
         draft -> draft.carry(List.of(new Deployment.Carried(20, 1, PRICE))));
 
-    assertThat(flattenAccounts()).containsExactly("SELL 501 under 0", "SELL 100 under 1");
+    assertThat(flattenAccounts(Fate.ACCOUNT_UNKNOWN))
+        .containsExactly("SELL 500 under 0", "SELL 100 under 1");
+    assertThat(held()).isEqualTo(1);
   }
 
-  /** The broker holds all 150 shares in the profile's account, which the operator cannot say. */
   @Test
-  @ExpectedToFail(
-      value = "TM2: shares that no fill explains are closed in the usual account",
-      withExceptions = KnownBug.class)
   void sharesThatWereSetAreClosedWhereTheyLie() {
     rig.change(
         Entry.Change.Action.SET_POSITIONS,
         draft -> draft.carry(List.of(new Deployment.Carried(20, 50, PRICE))));
     trade(Side.BUY, 100, 1);
 
-    List<String> sent = flattenAccounts();
-    KnownBug.shows("SELL 50 under 0", () -> assertThat(sent).containsExactly("SELL 150 under 1"));
+    assertThat(flattenAccounts(Fate.ACCOUNT_UNKNOWN)).containsExactly("SELL 100 under 1");
+    assertThat(result().left())
+        .map(left -> left.quantity() + " " + left.why().fate())
+        .containsExactly("50 ACCOUNT_UNKNOWN");
+    assertThat(flattenAccounts(Fate.FLAT, Held.rest(0, 2))).containsExactly("SELL 50 under 1");
+  }
+
+  @Test
+  void sharesThatWereTakenAwayMayHaveLeftAnyAccountAndAStatementCountsOnce() {
+    trade(Side.BUY, 100, 0);
+    trade(Side.BUY, 100, 1);
+    adjust(20, -30);
+    Held short10 = new Held(0, 20, 1, -10);
+
+    assertThat(flattenAccounts(Fate.ACCOUNT_UNKNOWN))
+        .containsExactly("SELL 70 under 0", "SELL 70 under 1");
+    assertThat(flattenAccounts(Fate.FLAT, short10))
+        .containsExactly("SELL 30 under 0", "SELL 10 under 0", "BUY 10 under 1");
+    assertThat(flattenAccounts(Fate.FLAT, short10)).isEmpty();
   }
 
   @Test
@@ -181,11 +195,12 @@ class ManualTest {
   }
 
   @Test
-  void sharesThatNoFillExplainsLieWhereTheyLeaveTheLeastToClose() {
+  void sharesThatNoFillExplainsCauseNoNeedlessTrade() {
     adjust(20, 100);
     trade(Side.SELL, 130, 1);
 
-    assertThat(flattenAccounts()).containsExactly("BUY 30 under 1");
+    assertThat(flattenAccounts(Fate.ACCOUNT_UNKNOWN)).containsExactly("BUY 30 under 1");
+    assertThat(flattenAccounts(Fate.FLAT, Held.rest(0, 0))).isEmpty();
   }
 
   @Test
@@ -202,7 +217,8 @@ class ManualTest {
 
     assertThat(held()).isEqualTo(530);
     assertThat(rig.<Long>ask(context -> context.dayPnl(1, PRICE + 5))).isEqualTo(5 * 530);
-    assertThat(flattenAccounts()).containsExactly("SELL 523 under 0", "SELL 7 under 1");
+    assertThat(flattenAccounts(Fate.ACCOUNT_UNKNOWN)).containsExactly("SELL 7 under 1");
+    assertThat(flattenAccounts(Fate.FLAT, Held.rest(0, 0))).containsExactly("SELL 523 under 0");
   }
 
   @Test
@@ -414,13 +430,17 @@ class ManualTest {
     rig.fill(rig.last(), quantity, 0);
   }
 
-  /** Returns the orders of a flatten, for which the profiles 1 and 2 share an account. */
   private List<String> flattenAccounts() {
+    return flattenAccounts(Fate.FLAT);
+  }
+
+  /** Returns the orders of a flatten, for which the profiles 1 and 2 share an account. */
+  private List<String> flattenAccounts(Fate end, Held... held) {
     int before = rig.intents.size();
     var accounts = List.of(new ManualEntry.Account(0, 1, 1), new ManualEntry.Account(0, 2, 1));
-    give(new ManualEntry.Flatten(request(), 30, 500, accounts));
+    give(new ManualEntry.Flatten(request(), 30, 500, accounts, List.of(held)));
     fillAll();
-    assertThat(fate()).isEqualTo(Fate.FLAT);
+    assertThat(fate()).isEqualTo(end);
     return rig.intents.stream()
         .skip(before)
         .map(one -> one.side + " " + one.quantity + " under " + one.profile)

@@ -10,6 +10,7 @@ import dev.twinlane.io.Since;
 import dev.twinlane.io.Tag;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /** What an operator does by hand in a strategy's books. Symbols are feed numbers. */
 public sealed interface ManualEntry extends Entry, Entry.Addressed {
@@ -121,16 +122,22 @@ public sealed interface ManualEntry extends Entry, Entry.Addressed {
    * @param seconds how long it goes on trying
    * @param slippageBps how far from each symbol's price at its start it may trade
    * @param accounts the profiles that do not trade in the usual account
+   * @param held where the positions lie whose accounts are in doubt
    */
   @Tag(109)
   @Handling(from = OPERATOR, replicas = ONE, laneState = true, audited = true)
-  record Flatten(Request request, int seconds, int slippageBps, @Since(6) List<Account> accounts)
+  record Flatten(
+      Request request,
+      int seconds,
+      int slippageBps,
+      @Since(6) List<Account> accounts,
+      @Since(6) List<Held> held)
       implements ManualEntry {
-    /** The cluster version that brought {@code accounts}. */
+    /** The cluster version that brought {@code accounts} and {@code held}. */
     public static final int ACCOUNTS_SINCE = 4;
 
     public Flatten(Request request, int seconds, int slippageBps) {
-      this(request, seconds, slippageBps, List.of());
+      this(request, seconds, slippageBps, List.of(), List.of());
     }
 
     @Override
@@ -147,6 +154,15 @@ public sealed interface ManualEntry extends Entry, Entry.Addressed {
           slippageBps >= 0 && slippageBps <= MAX_SLIPPAGE_BPS,
           "the slippage must be from 0 to " + MAX_SLIPPAGE_BPS + " basis points");
       accounts.forEach(Account::check);
+      held.forEach(Held::check);
+      require(
+          held.stream()
+              .filter(one -> !one.isRest())
+              .collect(Collectors.groupingBy(Held::symbol, Collectors.counting()))
+              .values()
+              .stream()
+              .allMatch(parts -> parts <= Held.MOST_A_SYMBOL),
+          "a symbol's shares can be given for up to " + Held.MOST_A_SYMBOL + " accounts");
     }
   }
 
@@ -159,6 +175,34 @@ public sealed interface ManualEntry extends Entry, Entry.Addressed {
               && venue < VenueSymbols.MAX_VENUES
               && Math.max(profile, closedUnder) <= Ticket.MAX_PROFILE,
           "there is no such venue or profile");
+    }
+  }
+
+  /**
+   * An operator's word that a profile's account holds some shares of a symbol, or else the rest of
+   * each position at a venue. Profile 0 is the usual account, which otherwise holds the rest.
+   */
+  record Held(int venue, int symbol, int profile, long shares) {
+    public static final int MOST_A_SYMBOL = 7;
+    private static final int EVERY_SYMBOL = -1;
+
+    public static Held rest(int venue, int profile) {
+      return new Held(venue, EVERY_SYMBOL, profile, 0);
+    }
+
+    public boolean isRest() {
+      return symbol == EVERY_SYMBOL;
+    }
+
+    public boolean concerns(int symbolId) {
+      return isRest() ? VenueSymbols.venueOf(symbolId) == venue : symbolId == symbol;
+    }
+
+    private void check() {
+      require(profile >= 0 && profile <= Ticket.MAX_PROFILE, "there is no such profile");
+      require(
+          shares >= -MAX_SHARES && shares <= MAX_SHARES,
+          "an account holds up to " + MAX_SHARES + " shares");
     }
   }
 

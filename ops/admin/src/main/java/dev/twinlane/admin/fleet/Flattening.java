@@ -41,6 +41,7 @@ public final class Flattening {
   private final ManualControl control;
   private final String key;
   private final Map<Integer, String> failures = new ConcurrentHashMap<>();
+  private final Map<Integer, List<ManualEntry.Held>> held = new ConcurrentHashMap<>();
 
   public Flattening(Roster roster, ManualControl.Locator locator, ManualControl.Asker asker) {
     this.roster = roster;
@@ -88,8 +89,16 @@ public final class Flattening {
     }
   }
 
-  public Outcome flatten(List<StrategyHealth> chosen, int slippageBps) throws IOException {
+  /** {@code accounts} say where positions lie, as {@link StatedAccounts} reads them. */
+  public Outcome flatten(List<StrategyHealth> chosen, int slippageBps, List<String> accounts)
+      throws IOException {
     control.check(terms(slippageBps));
+    if (chosen.size() > 1 && accounts.stream().anyMatch(StatedAccounts::namesShares)) {
+      throw new BadInputException("an account's shares can be given for one strategy at a time");
+    }
+    for (StrategyHealth one : chosen) {
+      held.put(one.number(), stated(one, accounts));
+    }
     Parallel.map(
         chosen.stream().collect(Collectors.groupingBy(StrategyHealth::lane)).values(),
         lane -> {
@@ -133,14 +142,40 @@ public final class Flattening {
   private ManualEntry withAccounts(StrategyHealth one, ManualEntry.Flatten order)
       throws IOException {
     List<ManualEntry.Account> accounts =
-        roster.operator.config().venues().stream()
-            .flatMap(at -> new OwnAccounts(at.number(), at.orders(), one.name()).list().stream())
-            .toList();
-    return accounts.isEmpty()
-            || Releases.versionOf(roster.operator, one.lane(), roster.timeout)
-                < ManualEntry.Flatten.ACCOUNTS_SINCE
+        accountsOf(one).stream().flatMap(at -> at.list().stream()).toList();
+    return accounts.isEmpty() || !keepsAccounts(one)
         ? order
-        : new ManualEntry.Flatten(order.request(), order.seconds(), order.slippageBps(), accounts);
+        : new ManualEntry.Flatten(
+            order.request(),
+            order.seconds(),
+            order.slippageBps(),
+            accounts,
+            held.getOrDefault(one.number(), List.of()));
+  }
+
+  private List<ManualEntry.Held> stated(StrategyHealth one, List<String> accounts)
+      throws IOException {
+    if (!accounts.isEmpty() && !keepsAccounts(one)) {
+      throw new BadInputException(
+          "naming accounts needs the cluster's new version; run cluster finalize first");
+    }
+    try {
+      return new StatedAccounts(accountsOf(one), name -> roster.symbols.number("account", name))
+          .read(accounts);
+    } catch (BadInputException wrong) {
+      throw new BadInputException(one.name() + ": " + Failures.reason(wrong));
+    }
+  }
+
+  private List<OwnAccounts> accountsOf(StrategyHealth one) {
+    return roster.operator.config().venues().stream()
+        .map(at -> new OwnAccounts(at.number(), at.orders(), one.name()))
+        .toList();
+  }
+
+  private boolean keepsAccounts(StrategyHealth one) throws IOException {
+    return Releases.versionOf(roster.operator, one.lane(), roster.timeout)
+        >= ManualEntry.Flatten.ACCOUNTS_SINCE;
   }
 
   private Function<ManualEntry.Request, ManualEntry> terms(int slippageBps) {

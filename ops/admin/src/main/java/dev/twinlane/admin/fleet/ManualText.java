@@ -62,13 +62,18 @@ final class ManualText {
           left.why().fate() == Fate.CLOSING || fate == Fate.FLAT || fate == Fate.RESUMED;
       lines.add(
           "  It holds "
-              + (left.quantity() == 0
+              + (left.quantity() == 0 && left.why().fate() != Fate.ACCOUNT_UNKNOWN
                   ? "as much long in one account as short in another, of"
                   : left.quantity())
               + " "
               + symbols.name(left.symbolId())
               + (untried ? "" : ": " + obstacle(left.why()))
               + ".");
+    }
+    if (result.left().stream().anyMatch(left -> left.why().fate() == Fate.ACCOUNT_UNKNOWN)) {
+      lines.add(
+          "  Look at the broker's statement, and flatten again with --account NAME if one account"
+              + " holds all that is left, or with --account SYMBOL=SHARES@NAME for each part.");
     }
     if (result.openOrders() > 0) {
       lines.add("  It has " + result.openOrders() + " open orders, which can still fill.");
@@ -101,6 +106,7 @@ final class ManualText {
       case TIME_UP -> "the time is up";
       case RESUMED -> "it was resumed meanwhile";
       case SUPERSEDED -> "a later flatten has taken over";
+      case ACCOUNT_UNKNOWN -> "no fill says in which account some shares lie";
       case PRICE_OLD -> "its last price is old, and the market did not take it there";
       case PRICE_TOO_FAR -> "the price has moved by more than the slippage allowed";
     };

@@ -5,8 +5,10 @@ import dev.twinlane.gateway.OrderSettings;
 import dev.twinlane.wire.ManualEntry;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Which of a strategy's profiles trade in another account than its usual one, at one venue. */
 record OwnAccounts(int venue, OrderSettings settings, String strategy) {
@@ -21,6 +23,22 @@ record OwnAccounts(int venue, OrderSettings settings, String strategy) {
         .stream()
         .flatMap(same -> same.stream().map(one -> new ManualEntry.Account(venue, one, same.get(0))))
         .toList();
+  }
+
+  /** Returns the lowest profile that trades in an account, which is 0 for the usual one. */
+  OptionalInt profileOf(String name) {
+    return IntStream.rangeClosed(0, Ticket.MAX_PROFILE)
+        .filter(number -> name(number).equals(name))
+        .findFirst();
+  }
+
+  Stream<String> names() {
+    return IntStream.rangeClosed(0, Ticket.MAX_PROFILE).mapToObj(this::name).distinct();
+  }
+
+  /** Orders may name no account, and leave it to the venue. */
+  private String name(int number) {
+    return account(number).isEmpty() ? "usual" : account(number);
   }
 
   private String account(int number) {

@@ -1,11 +1,13 @@
 package dev.twinlane.admin.fleet;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.twinlane.adapter.FixField;
 import dev.twinlane.gateway.OrderSettings;
 import dev.twinlane.gateway.OrderSettings.Profile;
 import dev.twinlane.wire.ManualEntry.Account;
+import dev.twinlane.wire.ManualEntry.Held;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -25,5 +27,21 @@ class OwnAccountsTest {
 
     assertThat(new OwnAccounts(5, settings, "maker").list())
         .containsExactlyInAnyOrder(new Account(5, 1, 2), new Account(5, 2, 2));
+  }
+
+  @Test
+  void anOperatorNamesAccountsAsTheBrokerDoes() {
+    List<Profile> profiles = List.of(new Profile(List.of(), 3, "CLIENT", List.of()));
+    var settings = new OrderSettings("", "", Map.of(), profiles, 0, List.of(), List.of());
+    var stated = new StatedAccounts(List.of(new OwnAccounts(0, settings, "maker")), any -> 20);
+
+    assertThat(stated.read(List.of("AAA=-300@usual", "CLIENT")))
+        .containsExactly(new Held(0, 20, 0, -300), Held.rest(0, 3));
+    assertThatThrownBy(() -> stated.read(List.of("HOUSE")))
+        .hasMessage("it has no account 'HOUSE', only usual, CLIENT");
+    assertThatThrownBy(() -> stated.read(List.of("usual", "CLIENT")))
+        .hasMessageContaining("only one account");
+    assertThatThrownBy(() -> stated.read(List.of("AAA=1@CLIENT", "AAA=2@CLIENT")))
+        .hasMessageContaining("a second time");
   }
 }

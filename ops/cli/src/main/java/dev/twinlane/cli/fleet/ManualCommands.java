@@ -163,6 +163,13 @@ public final class ManualCommands {
             "How far from each price at the start it may trade (default: 500, which is 5%%).")
     @Nullable Integer slippageBps;
 
+    @Option(
+        names = "--account",
+        paramLabel = "[SYMBOL=SHARES@]NAME",
+        description =
+            "Where positions lie that the fills do not explain. A name alone holds the rest.")
+    List<String> accounts = new ArrayList<>();
+
     public Flatten(PrintStream out) {
       super(out, 30);
     }
@@ -185,6 +192,7 @@ public final class ManualCommands {
               group ? "" : name,
               group ? name : "",
               slippageBps,
+              accounts,
               dryRun,
               reason,
               key,

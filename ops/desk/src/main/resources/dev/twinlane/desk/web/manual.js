@@ -71,10 +71,18 @@ const flattening = (title, which, link) => ({
   verb: "Flatten",
   effect:
     "This pauses, cancels all orders, and closes every position within 5% of its present price. It tries for 30 s, and says what is left.",
-  fields: reason,
+  fields: () => [reason(), field("Accounts (only if a flatten has asked for them)", "accounts")],
   path: "/api/flatten",
   link,
-  body: (form, board, key) => ({ ...which, reason: form.get("reason"), key }),
+  body: (form, board, key) => ({
+    ...which,
+    accounts: (form.get("accounts") ?? "")
+      .split(",")
+      .map((one) => one.trim())
+      .filter(Boolean),
+    reason: form.get("reason"),
+    key,
+  }),
   outcome,
 });
 

@@ -10,16 +10,17 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.function.LongToDoubleFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
  * In which of a venue's accounts a position lies. It adds fills up by their orders' profiles, and
  * learns from each flatten which profiles share an account. Shares that no fill explains, such as
- * an operator's, are taken to lie where they leave the least to close.
+ * an operator's, may lie in any of the strategy's accounts, until an operator says where.
  */
 public final class Accounts {
   /** The fills of further profiles in one symbol count as unexplained. */
-  private static final int SLOTS = 8;
+  private static final int SLOTS = ManualEntry.Held.MOST_A_SYMBOL + 1;
 
   /** A slot has a profile in these low bits, and its shares above them. */
   private static final int PROFILE_BITS = Integer.bitCount(Ticket.MAX_PROFILE);
@@ -69,20 +70,34 @@ public final class Accounts {
     }
   }
 
-  /**
-   * An operator has stated a position. Unless the fills explain it, no account holds the opposite.
-   */
-  public void onPositionSet(int symbol) {
-    long held = ledger.positions.held(symbol);
-    if (held != 0
-        && LongStream.range(first(symbol), first(symbol + 1)).map(this::shares).sum() == held) {
-      return;
-    }
+  /** The position is none any more, or an operator has stated its accounts anew. */
+  public void forget(int symbol) {
     for (long slot = first(symbol); slot < first(symbol + 1); slot++) {
-      if (Long.signum(shares(slot)) != Long.signum(held)) {
-        slots.update(slot, 0);
+      slots.update(slot, 0);
+    }
+  }
+
+  /** Takes an operator's word for the positions that are in doubt, so a repeat changes nothing. */
+  void state(List<ManualEntry.Held> stated) {
+    for (int symbol = 0; symbol < ledger.subscription.symbolCount(); symbol++) {
+      int id = ledger.subscription.symbolId(symbol);
+      List<ManualEntry.Held> parts = stated.stream().filter(one -> one.concerns(id)).toList();
+      if (!parts.isEmpty() && isInDoubt(symbol)) {
+        forget(symbol);
+        int rest = 0;
+        for (ManualEntry.Held part : parts) {
+          rest = part.isRest() ? part.profile() : rest;
+          onFill(symbol, part.profile(), part.shares(), true);
+        }
+        onFill(symbol, rest, unexplained(symbol), true);
       }
     }
+  }
+
+  /** Returns whether some shares may lie in any of several accounts. */
+  boolean isInDoubt(int symbol) {
+    return unexplained(symbol) != 0
+        && IntStream.rangeClosed(1, PROFILES).anyMatch(profile -> closer(symbol, profile) != 0);
   }
 
   public void split(int symbol, LongToDoubleFunction scale) {
@@ -104,13 +119,21 @@ public final class Accounts {
   }
 
   /**
-   * Returns what to close next, which has no shares if each account is flat. The whole position
-   * goes to zero first, and then the accounts that offset each other.
+   * Returns what to close next, which has no shares if no account is known to hold any. The whole
+   * position goes to zero first, and then the accounts that offset each other.
    */
   Lot next(int symbol) {
     long held = ledger.positions.held(symbol);
-    for (Map.Entry<Integer, Long> account : byCloser(symbol).entrySet()) {
-      long shares = held == 0 ? account.getValue() : common(held, account.getValue());
+    boolean inDoubt = isInDoubt(symbol);
+    long unexplained = unexplained(symbol);
+    Map<Integer, Long> accounts = new TreeMap<>(Map.of(0, inDoubt ? 0 : unexplained));
+    for (long slot = first(symbol); slot < first(symbol + 1); slot++) {
+      accounts.merge(closer(symbol, profile(slot)), shares(slot), Long::sum);
+    }
+    for (Map.Entry<Integer, Long> account : accounts.entrySet()) {
+      // The shares in doubt may offset any account, so only what exceeds them is sure.
+      long sure = account.getValue() + (inDoubt ? common(unexplained, -account.getValue()) : 0);
+      long shares = held == 0 && !inDoubt ? sure : common(held, sure);
       if (shares != 0) {
         return new Lot(account.getKey(), shares);
       }
@@ -118,22 +141,9 @@ public final class Accounts {
     return new Lot(0, 0);
   }
 
-  private Map<Integer, Long> byCloser(int symbol) {
-    Map<Integer, Long> accounts = new TreeMap<>();
-    long unexplained = ledger.positions.held(symbol);
-    for (long slot = first(symbol); slot < first(symbol + 1); slot++) {
-      if (shares(slot) != 0) {
-        accounts.merge(closer(symbol, profile(slot)), shares(slot), Long::sum);
-        unexplained -= shares(slot);
-      }
-    }
-    for (Map.Entry<Integer, Long> account : accounts.entrySet()) {
-      long offset = common(unexplained, -account.getValue());
-      account.setValue(account.getValue() + offset);
-      unexplained -= offset;
-    }
-    accounts.merge(0, unexplained, Long::sum);
-    return accounts;
+  private long unexplained(int symbol) {
+    return ledger.positions.held(symbol)
+        - LongStream.range(first(symbol), first(symbol + 1)).map(this::shares).sum();
   }
 
   /** Returns the smaller of two positions on one side, and 0 if they are on two. */

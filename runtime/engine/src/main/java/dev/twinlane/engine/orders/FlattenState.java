@@ -117,7 +117,9 @@ final class FlattenState {
 
   List<ManualResult.Left> left() {
     return IntStream.range(0, ledger.subscription.symbolCount())
-        .filter(symbol -> ledger.accounts.next(symbol).shares() != 0)
+        .filter(
+            symbol ->
+                ledger.accounts.next(symbol).shares() != 0 || ledger.accounts.isInDoubt(symbol))
         .mapToObj(
             symbol ->
                 new ManualResult.Left(
@@ -128,6 +130,9 @@ final class FlattenState {
   }
 
   private Verdict why(int symbol) {
+    if (ledger.accounts.next(symbol).shares() == 0) {
+      return Verdict.of(Fate.ACCOUNT_UNKNOWN);
+    }
     Verdict last = Verdict.in(word(symbol));
     boolean blind =
         ledger.fields.get(Field.FEED_SILENT) != 0

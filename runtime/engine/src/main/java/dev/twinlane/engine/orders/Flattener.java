@@ -47,6 +47,7 @@ final class Flattener {
     state.begin(
         id, order.slippageBps(), runner.timeNs() + TimeUnit.SECONDS.toNanos(order.seconds()));
     ledger.accounts.setClosers(order.accounts());
+    ledger.accounts.state(order.held());
     runner.cancelOrders();
     desk.cancelBelow(id);
   }
@@ -68,7 +69,9 @@ final class Flattener {
     if (nowNs >= state.untilNs()) {
       end(Verdict.of(Fate.TIME_UP));
     } else if (nowNs >= state.nextRoundNs() && !hasWork()) {
-      end(Verdict.of(Fate.REJECTED));
+      boolean givenUp =
+          state.left().stream().anyMatch(left -> left.why().fate() != Fate.ACCOUNT_UNKNOWN);
+      end(Verdict.of(givenUp || state.left().isEmpty() ? Fate.REJECTED : Fate.ACCOUNT_UNKNOWN));
     } else if (nowNs >= state.nextRoundNs()) {
       cancelRested(nowNs);
       int symbol = state.nextSymbol();

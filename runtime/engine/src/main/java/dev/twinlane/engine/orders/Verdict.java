@@ -46,7 +46,9 @@ public record Verdict(Fate fate, Denial denial, Reason reason) {
     PRICE_OLD,
     PRICE_TOO_FAR,
     /** It repeats a request whose result is no longer kept. */
-    FORGOTTEN
+    FORGOTTEN,
+    /** No fill says in which of several accounts some shares lie. */
+    ACCOUNT_UNKNOWN
   }
 
   public static Verdict of(Fate fate) {
