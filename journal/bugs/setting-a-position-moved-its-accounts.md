@@ -6,7 +6,7 @@
 
 **Cause.** They dropped each profile on the other side, also a route that shared its account.
 
-**Fix.** `set-positions` keeps them all, unless it leaves nothing. A restore keeps them if they add up to its quantity.
+**Fix.** `set-positions` keeps them all, unless it leaves nothing. A restore kept them if they added up to its quantity, until [TM2](tm2-unexplained-shares-have-no-account.md).
 
 **Test.** `ManualTest.settingAPositionKeepsItsAccounts`.
 

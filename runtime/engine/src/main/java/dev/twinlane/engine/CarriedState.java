@@ -17,8 +17,8 @@ import java.util.List;
  * SavedState#DATA_SET}. It holds no order ID, epoch or position of the log.
  *
  * <p>It is little-endian words: a head, the timers, untold manual trades, a row of books for each
- * symbol, the linked groups, what it keeps of splits and accounts, its hedges' allowance, and the
- * strategy's own state. Zeros at the end may be left out.
+ * symbol, the linked groups, what it keeps of splits and accounts, its hedges' allowance, when its
+ * positions were set, and the strategy's own state. Zeros at the end may be left out.
  */
 public final class CarriedState {
   private static final long FORMAT = 0x31_4755_4c4c_54L; // "TLLUG1"
@@ -31,6 +31,9 @@ public final class CarriedState {
           Field.TOLD_SILENT,
           Field.RUNAWAY,
           Field.RESTORED_OPEN_NS);
+
+  /** These follow the accounts, under the same rules. */
+  private static final List<Field> LATE_FIELDS = List.of(Field.HEDGE_ROOM, Field.LAST_SETTING);
 
   private static final int MARK = 1;
   private static final int RULES = 2;
@@ -57,6 +60,7 @@ public final class CarriedState {
   private final long groupsAt;
   private final long splitsAt;
   private final long accountsAt;
+  private final long lateFieldsAt;
   private final long stateAt;
 
   public CarriedState(Replica replica) {
@@ -67,9 +71,9 @@ public final class CarriedState {
     splitsAt = groupsAt + ledger.groupTable.portableWords();
     long splitWords = Splitter.words(replica.deployment());
     accountsAt = splitsAt + (ledger.fields.follows(Rule.SPLITS_CONVERT_ALL) ? splitWords : 0);
-    stateAt =
-        accountsAt
-            + (ledger.fields.follows(Rule.ACCOUNTS_KEPT) ? ledger.accounts.slots.length() + 1 : 0);
+    boolean keepsAccounts = ledger.fields.follows(Rule.ACCOUNTS_KEPT);
+    lateFieldsAt = accountsAt + (keepsAccounts ? ledger.accounts.slots.length() : 0);
+    stateAt = lateFieldsAt + (keepsAccounts ? LATE_FIELDS.size() : 0);
   }
 
   /** Returns the position at which the replica was frozen, or 0. */
@@ -113,10 +117,13 @@ public final class CarriedState {
   private long word(long index) {
     if (index >= stateAt) {
       return state.get(index - stateAt);
-    } else if (index >= accountsAt) {
-      return index == stateAt - 1
+    } else if (index >= lateFieldsAt) {
+      Field field = LATE_FIELDS.get((int) (index - lateFieldsAt));
+      return field == Field.HEDGE_ROOM
           ? ledger.hedgeCheck.portableAllowance()
-          : ledger.accounts.slots.get(index - accountsAt);
+          : ledger.fields.get(field);
+    } else if (index >= accountsAt) {
+      return ledger.accounts.slots.get(index - accountsAt);
     } else if (index >= splitsAt) {
       return ledger.splits.portableWord(index - splitsAt);
     } else if (index >= groupsAt) {
@@ -195,10 +202,10 @@ public final class CarriedState {
     ledger.groupTable.takeOver(index -> word(saved, groupsAt + index));
     ledger.splits.takeOver(
         index -> splitsAt + index < accountsAt ? word(saved, splitsAt + index) : 0);
-    if (stateAt > accountsAt) {
-      ledger.fields.set(Field.HEDGE_ROOM, word(saved, stateAt - 1));
+    for (long i = lateFieldsAt; i < stateAt; i++) {
+      ledger.fields.set(LATE_FIELDS.get((int) (i - lateFieldsAt)), word(saved, i));
     }
-    for (long i = accountsAt; i < stateAt - 1; i++) {
+    for (long i = accountsAt; i < lateFieldsAt; i++) {
       ledger.accounts.slots.update(i - accountsAt, word(saved, i));
     }
     for (long i = stateAt; i < saved.bytes() / Long.BYTES; i++) {

@@ -314,10 +314,6 @@ public final class Ledger {
     }
     Map<Integer, Deployment.Carried> byId =
         typed.stream().collect(Collectors.toMap(Deployment.Carried::symbol, held -> held));
-    if (fields.follows(Rule.SETTING_COUNTS_ONCE)) {
-      fields.set(
-          ReplicaFields.Field.POSITIONS_SET_DAY, open ? fields.get(ReplicaFields.Field.DAY) : 0);
-    }
     long[] added = new long[subscription.symbolCount()];
     for (int symbol = 0; symbol < subscription.symbolCount(); symbol++) {
       int id = subscription.symbolId(symbol);

@@ -88,8 +88,8 @@ public final class ReplicaFields {
     REPORTS_LATE_NS(49),
     /** 1 once the last emitter of a strategy that was retired while suspended has finished. */
     WOUND_UP(50),
-    /** The day in whose open market its positions were last set, or 0 if that was at night. */
-    POSITIONS_SET_DAY(47),
+    /** As {@link LastSetting} packs it, or 0. */
+    LAST_SETTING(47),
     ;
 
     private final int slot;

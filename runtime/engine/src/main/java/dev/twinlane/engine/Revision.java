@@ -92,19 +92,12 @@ final class Revision {
   }
 
   /**
-   * Returns whether it names the positions that were set during the day that has closed. As those
-   * of the next day, they would replace what has filled since.
+   * Returns whether it repeats the positions of a day that has closed. As those of the next day,
+   * they would replace what has filled since.
    */
   private boolean isLateRepeat() {
-    ReplicaFields fields = old.ledger().fields;
-    long setOn =
-        fields.follows(Rule.SETTING_COUNTS_ONCE)
-            ? fields.get(ReplicaFields.Field.POSITIONS_SET_DAY)
-            : 0;
     if (!action.setsPositions()
-        || setOn == 0
-        || setOn != fields.get(ReplicaFields.Field.DAY)
-        || fields.get(ReplicaFields.Field.MARKET_OPEN) != 0
+        || !new LastSetting(old.ledger().fields, old.timeNs()).wouldRepeatLate()
         || !next.carried().equals(old.deployment().carried())) {
       return false;
     }
@@ -196,6 +189,7 @@ final class Revision {
             step = "setting positions";
             booking = true;
             made.ledger().setStartOfDay(next.carried(), action);
+            new LastSetting(made.ledger().fields, old.timeNs()).note();
             booking = false;
           }
           step = hook;
@@ -297,7 +291,7 @@ final class Revision {
 
   private Optional<String> repeated() {
     return Optional.of(
-            "these positions were set already, before the close, and the day's fills have added to"
+            "these positions were set already, before the last close, and that day's fills have added to"
                 + " them. If you mean them for the next day, use adjust, or give another price")
         .filter(any -> lateRepeat);
   }

@@ -117,7 +117,7 @@ public enum Rule {
   LATE_REPORTS_CAUSE_TODAY(4),
   /** Reports can be late for a strategy with no orders in a closed market, since busts can. */
   REPORTS_LATE_AT_NIGHT(4),
-  /** Positions that were set during a day are not set again by a repeat after its close. */
+  /** Positions that were set for a day are not set again by a repeat after its close. */
   SETTING_COUNTS_ONCE(4),
   ;
 

@@ -8,6 +8,7 @@ import dev.twinlane.api.Reason;
 import dev.twinlane.api.Side;
 import dev.twinlane.api.TickKind;
 import dev.twinlane.engine.artifact.Artifacts;
+import dev.twinlane.engine.orders.Holding;
 import dev.twinlane.engine.orders.ManualResult;
 import dev.twinlane.engine.orders.Verdict.Fate;
 import dev.twinlane.wire.Deployment;
@@ -22,8 +23,11 @@ import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Sequences;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ManualTest {
   private static final long PRICE = 1_000_000;
@@ -89,12 +93,52 @@ class ManualTest {
     assertThat(held()).isEqualTo(507);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "true, false, false",
+    "false, true, false",
+    "true, true, false",
+    "false, false, true"
+  })
+  void aRepeatReplacesNoFillsOfTheDayForWhichPositionsWereSet(
+      boolean beforeTheOpen, boolean otherLane, boolean nextMorning) {
+    var typed = List.of(new Deployment.Carried(20, 500, PRICE));
+    give(new Entry.Session(Sequences.first(1), 1, false));
+    if (beforeTheOpen) {
+      rig.change(Entry.Change.Action.SET_POSITIONS, draft -> draft.carry(typed));
+    }
+    give(new Entry.Session(Sequences.first(2), 2, true));
+    rig.market(TickKind.TRADE, 1, PRICE, 100);
+    if (!beforeTheOpen) {
+      rig.change(Entry.Change.Action.SET_POSITIONS, draft -> draft.carry(typed));
+    }
+    trade(Side.BUY, 7, 0);
+    give(new Entry.Session(Sequences.first(2), 2, false));
+    if (otherLane) {
+      rig.changeLanes();
+      give(new Entry.Rules(Entry.Rules.LATEST, 0));
+    }
+    rig.clock(TimeUnit.HOURS.toNanos(18));
+    if (nextMorning) {
+      give(new Entry.Session(Sequences.first(3), 3, true));
+    }
+
+    Replica.Rehearsal tried =
+        rig.replica.rehearse(
+            Entry.Change.Action.SET_POSITIONS, rig.replica.deployment(), Artifacts.NONE);
+    rig.change(Entry.Change.Action.SET_POSITIONS, draft -> draft.carry(typed));
+
+    assertThat(tried.problem()).contains("were set already");
+    assertThat(rig.replica.holdings()).map(Holding::quantity).contains(507L);
+  }
+
   @Test
   void theSamePositionsCanBeSetEachNight() {
     var typed = List.of(new Deployment.Carried(20, 500, PRICE));
     for (int day = 1; day <= 2; day++) {
       trade(Side.BUY, 7, 0);
       give(new Entry.Session(Sequences.first(day), day, false));
+      rig.clock(TimeUnit.DAYS.toNanos(day));
       rig.change(Entry.Change.Action.SET_POSITIONS, draft -> draft.carry(typed));
 
       assertThat(held()).isEqualTo(500);
