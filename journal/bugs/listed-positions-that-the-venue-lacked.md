@@ -14,3 +14,13 @@
 **Test.** `ListedBooksTest`.
 
 **Cost.** At night, late reports now mark idle strategies as old too. The second fix is whole from cluster version 4. A strategy still hears a correction as two events, and its total profit can show the first alone for that moment.
+
+## A login with no orders
+
+**Cause.** The gateway counted such a login as read up to the present, even with its link down. So a listing could lack a bust and look fresh. This was found by reading.
+
+**Fix.** From version 4, a login that has had a fill since the open counts like one with orders, until a Logout after the close.
+
+**Test.** `CheckedReportsTest.theBooksAreNoNewerThanTheLastWordOnALoginThatHasTraded`.
+
+**Cost.** Such a login gets two TestRequests a second while it is quiet, and listings are up to 0.5 s older. While it is down, exports need `--partial`. The rule leaves out earlier days' fills, or one disused login would hold back every export for good.

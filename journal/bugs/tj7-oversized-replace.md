@@ -8,7 +8,7 @@
 
 **Fix.** From version 4 the gateway learns this from the first such answer, and unlearns it from one that counts fills.
 
-That answer may also have [overtaken a bust](tl4-a-bust-teaches-recounting.md), so it is in doubt for 2 s. At first, other replaces went on being too large meanwhile, and any correction began the doubt anew. Now they wait, and only a bust that leaves an order with no fills counts. The setting `replaces_what_rests` makes the first replace right too.
+That answer may also have [overtaken a bust](tl4-a-bust-teaches-recounting.md), so it is in doubt for 2 s. At first, other replaces went on being too large meanwhile, and any correction began the doubt anew. Now they wait, and only [a bust of such an order](tq1-a-trade-hid-the-bust.md) counts. The setting `replaces_what_rests` makes the first replace right too.
 
 **Test.** In `CheckedReportsTest`: `aVenueThatCountsAnewIsAskedOnlyForWhatIsToRest`, `noSecondReplaceIsTooLargeAtAVenueThatCountsAnew` and `norIsTheFirstIfTheSettingsSaySo`.
 

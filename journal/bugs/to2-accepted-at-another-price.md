@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Left.** An answer that comes on a later connection is not compared, since the request as the dialect worded it is gone.
+**On a later connection** the request as the dialect worded it is gone, so at first such an answer was not compared. Now its price is compared with the intent's. A dialect may rescale only the prices that it writes, so a custom one is believed once it has read any accepted price as the one asked for. `soDoesOneThatComesOnALaterConnection` shows both.

@@ -232,6 +232,21 @@ public final class GatewayClock {
     venueOffsetNs = Math.max(venueOffsetNs, venueNs - nowNs);
   }
 
+  /** Returns what it would read if nobody had pulled it, or 0 until it is set. */
+  public long ownNs() {
+    return isSet() ? environment.nowNs() + steadyOffsetNs : 0;
+  }
+
+  /**
+   * The other site pulls this clock up to its own time again and again. To give that lead back in
+   * between would make this clock leap each time, which workers take for a standstill of theirs.
+   */
+  public void onOthersOwnTime(long theirNs) {
+    if (theirNs != 0) {
+      venueOffsetNs = Math.max(venueOffsetNs, theirNs - environment.nowNs());
+    }
+  }
+
   /** Returns a timestamp of the venue, or the latest time that it can plausibly stand for. */
   public long believe(long venueNs) {
     onHeard();

@@ -187,4 +187,36 @@ class CancelDutyTest extends ScriptedOrder {
     refuse(last(), "39=0|102=99|");
     assertThatItIsCancelled(id);
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "150=I|39=8|", "150=8|39=8|103=99|"})
+  void anOrderEndsIfItsCancelIsRefusedAsRejectedWithNoReason(String answer) {
+    accept();
+    rig.place(Order.Kind.CANCEL, id, 0);
+    refuse(last(), "37=NONE|39=8|434=1|");
+    rig.world.runFor(2 * SECOND);
+    if (!answer.isEmpty()) {
+      report(answer + "14=0|151=0|");
+    }
+    rig.world.runFor(2 * SECOND);
+    assertThat(story).endsWith("REJECTED CANCEL, leaves 100", "CANCELLED NEW, leaves 0");
+    assertThat(rig.session(login).heard("F")).hasSize(1);
+  }
+
+  @Test
+  void itDoesNotIfTheVenueMeantOnlyTheCancel() {
+    accept();
+    rig.place(Order.Kind.CANCEL, id, 0);
+    for (int round = 1; round <= 3; round++) {
+      int cancels = round;
+      refuse(last(), "37=V1|39=8|434=1|");
+      rig.await(() -> rig.session(login).heard("H").size() == cancels);
+      rig.world.runFor(500 * MS);
+      report("150=I|39=0|14=0|151=100|");
+      assertThat(rig.session(login).heard("F")).as("after a pause").hasSize(cancels);
+      rig.await(() -> rig.session(login).heard("F").size() > cancels);
+    }
+    assertThat(story).noneMatch(line -> line.startsWith("CANCELLED"));
+    assertThatItIsCancelled(id);
+  }
 }

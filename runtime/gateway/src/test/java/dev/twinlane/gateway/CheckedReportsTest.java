@@ -404,11 +404,7 @@ class CheckedReportsTest extends ScriptedOrder {
 
   @Test
   void norIsTheFirstIfTheSettingsSaySo() {
-    String dialect = OrderSettings.STANDARD.dialect();
-    Rig told =
-        Rig.scripted(
-            new OrderSettings(dialect, "", Map.of(), List.of(), 0, List.of(), List.of(), true),
-            "A");
+    Rig told = atAVenueThatCountsAnew();
     String order = told.resting();
     told.send("A", "8", "11=" + order + "|" + FIRST);
     String replace = told.place(Order.Kind.REPLACE, order, 20);
@@ -447,6 +443,25 @@ class CheckedReportsTest extends ScriptedOrder {
     assertThat(rig.lane.reports.get(2).fillPrice).isEqualTo(775_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesOneThatComesOnALaterConnection(boolean ofAnotherDialect) {
+    OrderSettings broker =
+        new OrderSettings(
+            "example-broker", "", Map.of("lender", "LEND"), List.of(), 0, List.of(), List.of());
+    Rig other = Rig.scripted(ofAnotherDialect ? broker : OrderSettings.STANDARD, "A");
+    if (ofAnotherDialect) {
+      String first = other.place(Order.Kind.NEW, "", 100);
+      String price = other.market().consumed.get(0).get(44);
+      other.send("A", "8", "11=%s|55=AAA|150=0|39=0|14=0|151=100|44=%s|".formatted(first, price));
+    }
+    String order = other.place(Order.Kind.NEW, "", 50);
+    other.venue.call(venue -> venue.session("A").disconnect());
+    other.send("A", "8", "11=" + order + "|55=AAA|150=0|39=0|14=0|151=50|44=77.5|");
+    other.world.runFor(Rig.SECOND);
+    assertThat(other.lane.story).endsWith("ACCEPTED NEW, leaves 50", "RESTATED NEW, leaves 50");
+  }
+
   @Test
   void aReplaceThatWasSettledAsAcceptedMayBeRefusedAfterAll() {
     String replace = rig.place(Order.Kind.REPLACE, id, 50);
@@ -463,5 +478,78 @@ class CheckedReportsTest extends ScriptedOrder {
     report(replace, "37=V1|17=E1|150=F|39=4|32=30|31=99|14=30|151=0|");
     assertThatTheLoginsGoOn();
     assertThat(filled(id)).isEqualTo(30);
+  }
+
+  @Test
+  void aBustExplainsTheAnswerThatOvertookItThoughItsOrderHasTradedSince() {
+    String other = rig.place(Order.Kind.NEW, "", 100);
+    report(other, "17=E9|150=F|39=1|32=70|31=99|14=70|151=30|");
+    report(FIRST);
+    String replace = rig.place(Order.Kind.REPLACE, id, 70);
+    report(replace, "150=5|39=0|14=0|151=100|");
+    report(replace, "17=E2|150=F|39=1|32=10|31=99|14=10|151=90|");
+    report(replace, "17=B1|19=E1|150=H|39=1|14=10|151=90|");
+    rig.world.runFor(3 * Rig.SECOND);
+    rig.place(Order.Kind.REPLACE, other, 30);
+    assertThat(last().get(38)).isEqualTo("100");
+  }
+
+  @Test
+  void aFillOnTheNewTermsMayOvertakeTheAnswerToItsReplace() {
+    report(FIRST);
+    String replace = rig.place(Order.Kind.REPLACE, id, 50);
+    report(replace, "17=E2|150=F|39=1|32=10|31=99|14=40|151=40|");
+    report(replace, "150=5|39=1|14=30|151=50|");
+    assertThat(story).endsWith("FILL 10, leaves 40", "ACCEPTED REPLACE, leaves 40");
+  }
+
+  @Test
+  void aVenueThatIsKnownToCountAnewMayReplaceTheOrderItself() {
+    Rig told = atAVenueThatCountsAnew();
+    String order = told.resting();
+    told.send("A", "8", "11=" + order + "|" + FIRST);
+    String replace = told.place(Order.Kind.REPLACE, order, 60);
+    told.send("A", "8", "11=" + replace + "|150=5|39=0|14=0|151=60|");
+    told.send("A", "8", "11=" + replace + "|17=R1|150=5|39=0|14=0|151=35|");
+    told.await(() -> !told.session("A").heard("H").isEmpty());
+    told.send("A", "8", "11=" + replace + "|150=I|39=0|14=0|151=35|");
+    assertThat(told.lane.story).endsWith("RESTATED NEW, leaves 35");
+  }
+
+  private static Rig atAVenueThatCountsAnew() {
+    String dialect = OrderSettings.STANDARD.dialect();
+    return Rig.scripted(
+        new OrderSettings(dialect, "", Map.of(), List.of(), 0, List.of(), List.of(), true), "A");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theBooksAreNoNewerThanTheLastWordOnALoginThatHasTraded(boolean afterTheClose) {
+    report("17=E1|150=F|39=2|32=100|31=99|14=100|151=0|");
+    if (afterTheClose) {
+      rig.command(new GatewayControl.Close(1));
+    }
+    rig.world.runFor(2 * Rig.SECOND);
+    assertThat(rig.timeNs() - rig.lane.reportedUpToNs).isLessThan(Rig.SECOND);
+    rig.session(login).refusal = "down";
+    rig.venue.call(venue -> venue.session(login).disconnect());
+    long bustedNs = rig.timeNs();
+    report("17=B1|19=E1|150=H|39=4|14=0|151=0|");
+    rig.world.runFor(2 * Rig.SECOND);
+    assertThat(rig.lane.reportedUpToNs).isLessThanOrEqualTo(bustedNs);
+
+    rig.session(login).refusal = "";
+    rig.await(() -> rig.lane.reportedUpToNs > bustedNs + Rig.SECOND);
+    assertThat(filled(id)).isZero();
+  }
+
+  @Test
+  void theyAreCurrentOnceTheVenueHasLoggedOutForTheNight() {
+    report("17=E1|150=F|39=2|32=100|31=99|14=100|151=0|");
+    rig.command(new GatewayControl.Close(1));
+    rig.session(login).refusal = "closed";
+    rig.send(login, "5", "58=good night|");
+    rig.world.runFor(3 * Rig.SECOND);
+    assertThat(rig.timeNs() - rig.lane.reportedUpToNs).isLessThan(Rig.SECOND);
   }
 }

@@ -190,7 +190,8 @@ class SessionTest {
     rig.await(() -> !venue.heard("2").isEmpty());
     venue.losing = message -> false;
     reconnect();
-    assertThat(venue.heard("2")).hasSize(2);
+    assertThat(venue.heard("2")).as("twice on the first connection, then once").hasSize(3);
+    assertThat(sinceLastLogon()).containsOnlyOnce("2");
     assertThat(rig.lane.filled).containsKey(id);
   }
 
@@ -471,5 +472,34 @@ class SessionTest {
     rig.place(Order.Kind.NEW, "", 100);
     assertThat(rig.session("B").heard("D")).hasSize(1);
     assertThat(rig.login("A").holder()).as("not yet taken over").isEqualTo("south");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"E1", "E2"})
+  void aReportThatAReplayLeavesOutIsAskedForAgainAtOnce(String lost) {
+    String id = rig.resting();
+    rig.venue.call(agent -> venue.disconnect());
+    for (int i = 1; i <= 3; i++) {
+      String fill =
+          "11=%s|17=E%d|150=F|32=10|31=99|14=%d|151=%d|".formatted(id, i, 10 * i, 100 - 10 * i);
+      rig.venue.call(agent -> venue.send("8", fill));
+    }
+    venue.losing = message -> message.get(17).equals(lost) && venue.heard("2").size() == 1;
+    reconnect();
+    assertThat(sinceLastLogon()).containsExactly("A", "4", "2", "1", "2");
+    assertThat(rig.lane.story).endsWith("FILL 10, leaves 80", "FILL 10, leaves 70");
+  }
+
+  @Test
+  void aStrategyIsNotCalledHeldWhileItsOrdersStillGoOut() {
+    Rig deaf = Rig.scripted("A");
+    deaf.session("A").losing = message -> true;
+    for (int i = 0; i < 8; i++) {
+      deaf.place(Order.Kind.NEW, "", 1);
+      deaf.world.runFor(100 * Rig.MS);
+      assertThat(deaf.status(Site.NORTH).held()).isEmpty();
+    }
+    deaf.world.runFor(200 * Rig.MS);
+    assertThat(deaf.status(Site.NORTH).held()).containsExactly(new GatewayState.Held(0, 0));
   }
 }

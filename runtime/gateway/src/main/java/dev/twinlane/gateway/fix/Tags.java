@@ -55,6 +55,7 @@ public final class Tags {
   public static final int EXEC_RESTATEMENT_REASON = 378;
   public static final int BUSINESS_REJECT_REF_ID = 379;
   public static final int BUSINESS_REJECT_REASON = 380;
+  public static final int CXL_REJ_RESPONSE_TO = 434;
   public static final int MULTI_LEG_REPORTING_TYPE = 442;
   public static final int USERNAME = 553;
   public static final int PASSWORD = 554;

@@ -240,6 +240,7 @@ public final class GatewayReplica implements Agent, GatewayLog {
         long ageNs =
             otherPulsesAfterNs == 0 ? Long.MAX_VALUE : environment.nowNs() - otherPulsesAfterNs;
         member.clock().onReading(reading.timeNs(), ageNs, reading.isSet());
+        member.clock().onOthersOwnTime(reading.ownNs());
       } else if (from != site && input instanceof Input.Pulse pulse) {
         member.clock().onPulse(pulse.nextDueNs(), otherPulsesAfterNs);
         otherPulsesAfterNs = appliedPulseNs;
@@ -311,7 +312,9 @@ public final class GatewayReplica implements Agent, GatewayLog {
     }
     if (!pulsing && nowNs >= readingAtNs) {
       readingAtNs = nowNs + READING_GAP_NS;
-      proposer.propose(new Input.Reading(member.clock().readingNs(), member.clock().isSet()));
+      GatewayClock clock = member.clock();
+      long ownNs = state.version() >= 4 ? clock.ownNs() : 0;
+      proposer.propose(new Input.Reading(clock.readingNs(), clock.isSet(), ownNs));
     }
     if (!pulsing && nowNs >= pulseAtNs) {
       pulsing = true;

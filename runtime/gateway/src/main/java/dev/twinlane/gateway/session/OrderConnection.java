@@ -59,6 +59,9 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
   /** The highest of the venue's numbers that a ResendRequest of this connection has covered. */
   private long askedThrough;
 
+  /** The last number that was asked for a second time, since a replay had passed over it. */
+  private long askedTwice;
+
   /** How many withdrawals the log has yet to commit. Nothing is written meanwhile. */
   private int withdrawing;
 
@@ -397,6 +400,13 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
     // Heartbeats that come in turn are no sign that a takeover gets anywhere.
     if (hadGap ? arrivals.expected() > expected : arrivals.hasGap()) {
       progressNs = context.environment().nowNs();
+    }
+    // An engine can lose a message of its replay, as when it sends a new one at the same moment.
+    if (message.flag(Tags.POSS_DUP_FLAG)
+        && number > arrivals.expected()
+        && askedTwice != arrivals.expected()) {
+      askedTwice = arrivals.expected();
+      askedThrough = 0;
     }
     askForGap();
   }

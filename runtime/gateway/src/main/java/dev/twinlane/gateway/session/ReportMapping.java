@@ -4,6 +4,7 @@ import dev.twinlane.adapter.FixDialect;
 import dev.twinlane.adapter.FixFields;
 import dev.twinlane.api.Side;
 import dev.twinlane.gateway.FixSettings;
+import dev.twinlane.gateway.OrderSettings;
 import dev.twinlane.gateway.fix.FixValues;
 import dev.twinlane.gateway.fix.MsgTypes;
 import dev.twinlane.gateway.fix.Tags;
@@ -27,6 +28,7 @@ final class ReportMapping {
 
   private static final Pattern PRICE = Pattern.compile("\\|44=(-?[0-9]+\\.?[0-9]*)\\|");
   private static final String TOO_LATE_TO_CHANGE = "0";
+  private static final String TO_A_CANCEL = "1";
 
   /** The CxlRejReason for an order that the venue does not know. */
   private static final String UNKNOWN_TO_CHANGE = "1";
@@ -39,6 +41,8 @@ final class ReportMapping {
 
   private final FixDialect dialect;
   private final List<Integer> reportTags;
+  private final boolean countsAnew;
+  private final boolean isStandard;
   private final Tickers tickers;
   private final IntSupplier version;
 
@@ -46,6 +50,8 @@ final class ReportMapping {
     this.version = version;
     this.dialect = dialect;
     reportTags = venue.orders().reportTags();
+    countsAnew = venue.orders().replacesWhatRests();
+    isStandard = venue.orders().dialect().equals(OrderSettings.STANDARD.dialect());
     this.tickers = tickers;
   }
 
@@ -83,7 +89,7 @@ final class ReportMapping {
         switch (in.text(Tags.MSG_TYPE)) {
           case MsgTypes.EXECUTION_REPORT ->
               isUnlistedLeg(in) ? Execution.Kind.INCONCLUSIVE : kindOf(in);
-          case MsgTypes.ORDER_CANCEL_REJECT -> refusalOf(in);
+          case MsgTypes.ORDER_CANCEL_REJECT -> refusalOf(in, checked);
           default -> Execution.Kind.MESSAGE_REJECTED;
         };
     String id = kind == Execution.Kind.MESSAGE_REJECTED ? refusedId(in) : in.text(Tags.CL_ORD_ID);
@@ -103,7 +109,9 @@ final class ReportMapping {
         kind == Execution.Kind.PENDING || kind == Execution.Kind.INCONCLUSIVE
             ? ""
             : transcript.takeSent(id, refusedNumber);
-    boolean repriced = kind == Execution.Kind.ACCEPTED && hasAnotherPrice(asItCame, sent);
+    boolean acceptsAPrice = kind == Execution.Kind.ACCEPTED && priceIn(in).find();
+    boolean uncompared = acceptsAPrice && sent.isEmpty();
+    boolean repriced = uncompared ? isStandard : acceptsAPrice && hasAnotherPrice(asItCame, sent);
     return new Execution(
         kind,
         id,
@@ -139,8 +147,9 @@ final class ReportMapping {
             ? factsOf(
                 in,
                 priced || kind == Execution.Kind.BUSTED,
-                restated || replaced || repriced,
-                repriced)
+                restated || replaced || acceptsAPrice,
+                repriced,
+                uncompared)
             : Execution.Facts.NONE);
   }
 
@@ -153,14 +162,18 @@ final class ReportMapping {
   /** Compares them as they were on the wire, since a dialect may rescale only one. */
   private static boolean hasAnotherPrice(FixFields answer, String request) {
     Matcher asked = PRICE.matcher(request);
-    Matcher given = PRICE.matcher("|44=" + answer.text(Tags.PRICE) + "|");
+    Matcher given = priceIn(answer);
     return asked.find()
         && given.find()
         && new BigDecimal(asked.group(1)).compareTo(new BigDecimal(given.group(1))) != 0;
   }
 
+  private static Matcher priceIn(FixFields answer) {
+    return PRICE.matcher("|44=" + answer.text(Tags.PRICE) + "|");
+  }
+
   private Execution.Facts factsOf(
-      FixFields in, boolean traded, boolean hasNewTerms, boolean repriced) {
+      FixFields in, boolean traded, boolean hasNewTerms, boolean repriced, boolean uncompared) {
     // With a suffix, Symbol is only a part of the ticker, and proves nothing.
     String ticker = in.text(Tags.SYMBOL_SFX).isEmpty() ? in.text(Tags.SYMBOL) : "";
     int priceTag = traded ? Tags.LAST_PX : Tags.PRICE;
@@ -185,7 +198,9 @@ final class ReportMapping {
         in.text(Tags.EXEC_TYPE).equals("5"),
         in.text(Tags.ORD_REJ_REASON).equals(DUPLICATE_ORDER),
         !in.text(Tags.TRANSACT_TIME).isEmpty(),
-        repriced);
+        repriced,
+        uncompared,
+        countsAnew);
   }
 
   private String keptFields(FixFields in, Transcript transcript) {
@@ -269,13 +284,22 @@ final class ReportMapping {
     };
   }
 
-  /** Of an order that the venue calls filled, the fill's own report says the rest. */
-  private static Execution.Kind refusalOf(FixFields in) {
+  /**
+   * Of an order that the venue calls filled, the fill's own report says the rest. Some venues mean
+   * only the request by the status Rejected, which the books rule out by asking after the order.
+   */
+  private static Execution.Kind refusalOf(FixFields in, boolean booksAsk) {
     String reason = in.text(Tags.CXL_REJ_REASON);
+    boolean mayBeUnknown =
+        in.text(Tags.CXL_REJ_RESPONSE_TO).equals(TO_A_CANCEL)
+            || in.text(Tags.ORDER_ID).equals("NONE");
     boolean gone =
         switch (in.text(Tags.ORD_STATUS)) {
           case "4", "C", "3" -> true;
-          case "8" -> reason.equals(UNKNOWN_TO_CHANGE) || reason.equals(TOO_LATE_TO_CHANGE);
+          case "8" ->
+              reason.equals(UNKNOWN_TO_CHANGE)
+                  || reason.equals(TOO_LATE_TO_CHANGE)
+                  || (reason.isEmpty() && booksAsk && mayBeUnknown);
           case "" -> reason.equals(UNKNOWN_TO_CHANGE);
           default -> false;
         };

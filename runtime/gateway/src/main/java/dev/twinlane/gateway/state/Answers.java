@@ -71,6 +71,9 @@ final class Answers {
       // A cancel has missed it, so it gets another.
       book.stopWaitingFor(order);
       order.doomed = true;
+      if (order.asked && news.kind() == Execution.Kind.FOUND_RESTING) {
+        transitions.onCancelRefused(order);
+      }
     }
     if (transitions.isFormer()) {
       order = former.read(login, news, order, named);
@@ -200,7 +203,9 @@ final class Answers {
       book.surveyedNs.put(login.name(), login.openedNs());
       long dueNs = state.timeNs();
       for (LiveOrder order : book.unfinished().toList()) {
-        if (order.login == login && order.root.causeTimeNs < login.openedNs()) {
+        if (order.login == login
+            && order.root.causeTimeNs < login.openedNs()
+            && order.vanishedNs == 0) {
           book.agenda.put(Agenda.Task.ASK, order, dueNs);
           dueNs += QUESTION_GAP_NS;
         }
@@ -211,6 +216,9 @@ final class Answers {
       book.agenda.remove(Agenda.Task.ASK, order);
       if (order.rests() && order.requests.isEmpty()) {
         order.asked = true;
+        if (order.vanishedNs != 0) {
+          order.vanishedNs = Math.max(order.vanishedNs, state.timeNs() - OVERDUE_NS / 2);
+        }
         login.send(
             number -> new Outgoing.StatusRequest(number, order.acceptedId(), order.subject()));
       } else if (!order.rests() && !order.requests.isEmpty()) {

@@ -204,11 +204,12 @@ final class Book {
     vanished.put(order.ids.get(0), order);
   }
 
-  /** Returns, once, each order of a login that vanished before a time. */
+  /** Returns, once, each order of a login that vanished before a time, and needs no question. */
   List<LiveOrder> takeVanished(Login login, long beforeNs) {
     List<LiveOrder> due =
         vanished.values().stream()
             .filter(order -> order.login == login && order.vanishedNs < beforeNs)
+            .filter(order -> !order.dueNs.containsKey(Agenda.Task.ASK))
             .toList();
     due.forEach(this::stopWaitingFor);
     return due;

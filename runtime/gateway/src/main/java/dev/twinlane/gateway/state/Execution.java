@@ -52,6 +52,8 @@ public record Execution(
    * @param duplicate whether it refuses a request as one that the venue has had before
    * @param timed whether it gives the time of its event, and not just its own
    * @param repriced whether it accepts a request at another price than was written
+   * @param uncompared whether it accepts a request whose wording its connection does not know
+   * @param anew whether the settings say that the venue counts from 0 after a replace
    */
   public record Facts(
       Status status,
@@ -62,9 +64,12 @@ public record Execution(
       boolean replaced,
       boolean duplicate,
       boolean timed,
-      boolean repriced) {
+      boolean repriced,
+      boolean uncompared,
+      boolean anew) {
     public static final Facts NONE =
-        new Facts(Status.UNSTATED, "", List.of(), false, false, false, false, false, false);
+        new Facts(
+            Status.UNSTATED, "", List.of(), false, false, false, false, false, false, false, false);
   }
 
   /** A symbol, and the message's price as that symbol stores it, or 0. */

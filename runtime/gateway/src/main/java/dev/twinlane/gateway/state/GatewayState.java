@@ -339,7 +339,7 @@ public final class GatewayState {
         login.onHoldersPulse(timeNs, pulse.nextDueNs());
       }
       answers.query(login);
-      login.onTime(timeNs, feed.isOpen(), anyUnheard);
+      login.onTime(timeNs, feed, anyUnheard);
       readUpToNs = Math.min(readUpToNs, login.readUpToNs());
     }
     reports.onCompleteUpTo(Math.min(readUpToNs, answers.bookedUpToNs()));

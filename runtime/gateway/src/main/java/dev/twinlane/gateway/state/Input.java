@@ -56,9 +56,17 @@ public sealed interface Input {
   @Tag(3)
   record Pulse(long reportsLogged, long nextDueNs) implements Input {}
 
-  /** What a site's clock reads, for the other site's. See {@link GatewayClock#onReading}. */
+  /**
+   * What a site's clock reads, for the other site's. See {@link GatewayClock#onReading}.
+   *
+   * @param ownNs its {@linkplain GatewayClock#ownNs own time}, or 0
+   */
   @Tag(4)
-  record Reading(long timeNs, boolean isSet) implements Input {}
+  record Reading(long timeNs, boolean isSet, @Since(2) long ownNs) implements Input {
+    public Reading(long timeNs, boolean isSet) {
+      this(timeNs, isSet, 0);
+    }
+  }
 
   /**
    * See {@link VenueMessage.Fence}.

@@ -65,6 +65,15 @@ public final class Login {
   /** When an answer first suggested that, or 0. A bust that it has overtaken looks the same. */
   private long countedAnewNs;
 
+  /** Whether the venue has accepted an order at a price that reads as the one asked for. */
+  boolean readsPrices;
+
+  /** When the last fill of one of its orders was booked, or 0. */
+  long filledNs;
+
+  /** Whether its last session has ended with a Logout. */
+  private boolean loggedOut;
+
   private long nextOutgoing = 1;
   private long nextIncoming = 1;
 
@@ -143,7 +152,10 @@ public final class Login {
       @Since(2) boolean countsAnew,
       @Since(2) long countedAnewNs,
       @Since(2) long consumedSinceConnect,
-      @Since(2) Optional<OwnShare.Saved> ownShare) {}
+      @Since(2) Optional<OwnShare.Saved> ownShare,
+      @Since(2) boolean readsPrices,
+      @Since(2) long filledNs,
+      @Since(2) boolean loggedOut) {}
 
   Login(int venue, String name, Effects effects, BooleanSupplier isAtLeast4) {
     this.isAtLeast4 = isAtLeast4;
@@ -183,6 +195,9 @@ public final class Login {
     countedAnewNs = saved.countedAnewNs;
     consumedSinceConnect = saved.consumedSinceConnect;
     ownShare = new OwnShare(saved.ownShare);
+    readsPrices = saved.readsPrices;
+    filledNs = saved.filledNs;
+    loggedOut = saved.loggedOut;
     licence = saved.licence.orElse(null);
     throttle = new Throttle(saved.throttle);
   }
@@ -216,7 +231,10 @@ public final class Login {
         countsAnew,
         countedAnewNs,
         consumedSinceConnect,
-        ownShare.saved());
+        ownShare.saved(),
+        readsPrices,
+        filledNs,
+        loggedOut);
   }
 
   public String name() {
@@ -444,6 +462,7 @@ public final class Login {
     if (holding.stage() != Holding.Stage.LOGGING_ON) {
       send(number -> new Outgoing.Said(number, word, argument));
       holding = word == Outgoing.Word.LOGOUT ? holding.at(Holding.Stage.LEAVING) : holding;
+      loggedOut |= word == Outgoing.Word.LOGOUT && isAtLeast4.getAsBoolean();
     }
   }
 
@@ -484,6 +503,7 @@ public final class Login {
     openedNs = timeNs;
     numberedNs = Math.max(numberedNs, timeNs);
     unused = false;
+    loggedOut = false;
     onAnswered();
     probe = Probe.NONE;
     holding = holding.at(Holding.Stage.OPEN);
@@ -586,22 +606,22 @@ public final class Login {
   }
 
   /**
-   * Only the venue's next message shows that no fill is on its way, so a quiet login with orders
-   * asks for one. A login without orders has no reports to wait for, but on an open market it asks
-   * too, or only an order would find its link dead. An echo also tells a request that is slow from
-   * a venue that does not hear, and shows whether a login that is unheard would fare better here.
+   * Only the venue's next message shows that no fill is on its way, so a quiet login that may get a
+   * report asks for one. Any other has nothing to wait for, but on an open market it asks too, or
+   * only an order would find its link dead. An echo also tells a request that is slow from a venue
+   * that does not hear, and shows whether a login that is unheard would fare better here.
    */
-  void onTime(long timeNs, boolean marketOpen, boolean anyUnheard) {
+  void onTime(long timeNs, Feed feed, boolean anyUnheard) {
     throttle.onTime(timeNs);
     ownShare.onTime(timeNs);
     countsAnew = countedAnewNs != 0 && timeNs - countedAnewNs > Answers.OVERDUE_NS;
-    if (liveOrders == 0) {
+    if (liveOrders == 0 && !mayGetABust(feed)) {
       onReadUpTo(timeNs);
     }
     boolean doubtful =
         anyUnheard
             || timeNs - readUpToNs > QUIET_NS
-            || (marketOpen && timeNs - lastAnswerNs() > QUIET_NS)
+            || (feed.isOpen() && timeNs - lastAnswerNs() > QUIET_NS)
             || Math.max(silentNs(timeNs), probe.roundTripNs()) > DOUBT_NS
             || unansweredBefore(timeNs - DOUBT_NS).findAny().isPresent();
     boolean spares =
@@ -616,6 +636,15 @@ public final class Login {
       onAsked(timeNs);
       say(Outgoing.Word.TEST_REQUEST, "quiet");
     }
+  }
+
+  /** Returns whether it has had a fill since the last open, and the venue's day is not over. */
+  private boolean mayGetABust(Feed feed) {
+    return filledNs != 0
+        && listed
+        && feed.today() > 0
+        && filledNs >= feed.day(feed.today()).openNs()
+        && (!loggedOut || feed.isOpenAt(venue));
   }
 
   private long lastAnswerNs() {

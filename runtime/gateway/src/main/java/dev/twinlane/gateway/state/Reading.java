@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * {@link Trades} reads those that move a position.
  */
 final class Reading {
+  /** An order that is called unknown is asked after, unless its last report comes within this. */
+  private static final long SECOND_OPINION_NS = 500_000_000L;
+
   private final GatewayState state;
   private final Book book;
   private final Transitions transitions;
@@ -114,26 +117,50 @@ final class Reading {
     transitions.acceptIfNew(order, at);
     if (named.kind() == Order.Kind.REPLACE) {
       long asked = OrderBytes.read(named.intent()).quantity;
+      boolean overtaken =
+          named.id().equals(order.shownId) && (order.isAheadOf(news) || precedesAFill(order, news));
       boolean dropsItsFills =
-          !order.isAheadOf(news) && order.filledQuantity > 0 && news.filledQuantity() == 0;
+          !overtaken
+              && !order.isAheadOf(news)
+              && order.filledQuantity > 0
+              && news.filledQuantity() == 0;
       if (news.filledQuantity() > 0) {
         state.loginsAt(order.login.venue()).forEach(Login::doubtThatItCountsAnew);
+      } else if (dropsItsFills && news.facts().anew()) {
+        totals.recount(order, 0);
       } else if (dropsItsFills && (news.resting() > asked || order.login.countsAnew)) {
         state.loginsAt(order.login.venue()).forEach(one -> one.onCountedAnew(state.timeNs()));
         totals.recount(order, 0);
       }
       totals.onReported(order, news.filledQuantity());
       long stated = news.resting() == Execution.UNSTATED ? asked : news.resting();
-      boolean overtaken = order.isAheadOf(news) && named.id().equals(order.shownId);
       transitions.accept(order, named, overtaken ? order.leavesQuantity : stated, at);
     } else if (news.facts().status() == Status.ENDED) {
       end(order, news, null);
     } else {
       totals.onPromised(order, news.filledQuantity());
     }
+    takePrice(order, news, named);
+  }
+
+  /** Returns whether the books have the same terms as a report, and have filled more of them. */
+  private static boolean precedesAFill(LiveOrder order, Execution news) {
+    long since = order.filledQuantity - news.filledQuantity();
+    return since > 0 && news.resting() - since == order.leavesQuantity;
+  }
+
+  /** A dialect may rescale only the prices that it writes, unless it has shown otherwise. */
+  private void takePrice(LiveOrder order, Execution news, Request named) {
     long price = news.priceFor(order.root);
-    if (news.facts().repriced() && order.rests() && price != 0 && price != order.price) {
-      transitions.restate(order, order.leavesQuantity, price, at.implied());
+    if (price == 0 || OrderBytes.read(named.intent()).isMarket()) {
+      return;
+    } else if (price == order.price && !order.login.readsPrices) {
+      state.loginsAt(order.login.venue()).forEach(one -> one.readsPrices = true);
+    }
+    boolean believed =
+        news.facts().repriced() || (news.facts().uncompared() && order.login.readsPrices);
+    if (believed && order.rests() && price != order.price) {
+      transitions.restate(order, order.leavesQuantity, price, news.occasion().implied());
     }
   }
 
@@ -201,7 +228,7 @@ final class Reading {
     } else if (!lives && order.asked) {
       // It may refuse only the question. A cancel ends the order either way.
       order.asked = false;
-      order.doomed = true;
+      order.doomed |= order.vanishedNs == 0;
     } else if (!lives && ofTheOrder && !news.facts().duplicate()) {
       end(order, news, null);
     } else if (!lives) {
@@ -223,6 +250,11 @@ final class Reading {
       order.doomed = true;
     } else if (decisive && gone) {
       book.onVanished(order, state.timeNs());
+      if (news.facts().status() == Status.REJECTED) {
+        book.agenda.put(Agenda.Task.ASK, order, state.timeNs() + SECOND_OPINION_NS);
+      } else {
+        book.agenda.remove(Agenda.Task.ASK, order);
+      }
       if (request.isOwn()) {
         order.leaveAlone();
         book.stopAwaiting(order, request);
@@ -326,7 +358,7 @@ final class Reading {
       transitions.reject(order, named, state.now("its order has ended"));
     } else if (surveyed && status == Status.REJECTED) {
       // Some venues find no order by a question. A cancel ends it either way.
-      order.doomed |= order.requests.isEmpty();
+      order.doomed |= order.requests.isEmpty() && order.vanishedNs == 0;
     }
   }
 }

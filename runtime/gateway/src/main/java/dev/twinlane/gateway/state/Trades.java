@@ -55,10 +55,11 @@ final class Trades {
   }
 
   void read(Login login, Execution news) {
-    if (news.kind() != Execution.Kind.FILL && news.filledQuantity() == 0 && !login.countsAnew) {
+    LiveOrder order = book.find(login, news);
+    boolean mayHaveSeemedTo = order == null || order.recounted;
+    if (news.kind() != Execution.Kind.FILL && mayHaveSeemedTo && !login.countsAnew) {
       state.loginsAt(login.venue()).forEach(Login::doubtThatItCountsAnew);
     }
-    LiveOrder order = book.find(login, news);
     if (order != null) {
       LiveOrder.Request named = order.awaited(news.clientOrderId());
       transitions.onHeard(order, news, named);
@@ -244,6 +245,7 @@ final class Trades {
   private void fill(Login login, LiveOrder order, Execution news) {
     BookedFill booked = BookedFill.of(order.login.name(), order.root, news);
     executions.put(booked, false, true);
+    order.login.filledNs = state.timeNs();
     Occasion at = news.occasion().because(order.ended ? Reason.AFTER_END : Reason.NONE);
     long rest =
         order.leavesQuantity

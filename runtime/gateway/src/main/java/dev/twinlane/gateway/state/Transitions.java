@@ -106,7 +106,7 @@ final class Transitions {
   }
 
   /** Only the venue's word ends an order, so the cancel goes again until that comes. */
-  private void onCancelRefused(LiveOrder order) {
+  void onCancelRefused(LiveOrder order) {
     if (order.refusals == 0) {
       effects.onAlarm("the venue refused to cancel " + order.ids.get(0) + ", which may still rest");
     }

@@ -4,11 +4,15 @@ import dev.twinlane.gateway.state.GatewayState.Held;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Tells operators who waits for the venue. */
 public final class Waits {
   private static final long HELD_NS = 500_000_000L;
+
+  /** A strategy that has sent a request within this still trades, whatever is unanswered. */
+  private static final long SENDING_NS = 250_000_000L;
 
   private final GatewayState state;
   private final Book book;
@@ -31,9 +35,15 @@ public final class Waits {
         .forEach(track -> held.add(new Held(track.account.strategy, track.venue)));
     for (Login login : state.logins()) {
       if (!login.holding().isOpen() || login.isStalled(state.timeNs())) {
+        Set<Integer> sending =
+            login.unanswered.descendingMap().values().stream()
+                .takeWhile(one -> state.timeNs() - one.request().sentNs() < SENDING_NS)
+                .filter(one -> !one.request().isOwn())
+                .map(one -> one.order().root.strategy)
+                .collect(Collectors.toSet());
         login
             .unansweredBefore(state.timeNs() - HELD_NS)
-            .filter(one -> !one.request().isOwn())
+            .filter(one -> !one.request().isOwn() && !sending.contains(one.order().root.strategy))
             .forEach(one -> held.add(new Held(one.order().root.strategy, login.venue())));
       }
     }

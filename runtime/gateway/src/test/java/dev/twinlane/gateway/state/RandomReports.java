@@ -152,6 +152,8 @@ final class RandomReports implements Effects {
             random.nextBoolean(),
             random.nextBoolean(),
             random.nextBoolean(),
+            false,
+            false,
             false);
   }
 
