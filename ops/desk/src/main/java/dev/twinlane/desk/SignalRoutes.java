@@ -104,7 +104,12 @@ public final class SignalRoutes {
       return new ReplicaClient(desk.operator(), () -> desk.whereabouts(strategy.name()), timeout)
           .ask(
               new SignalMessage.GetMissed(strategy.number(), first, last),
-              SignalMessage.Missed.class)
+              SignalMessage.Missed.class,
+              answer ->
+                  answer
+                      .numbers()
+                      .filter(all -> !all.isEmpty())
+                      .map(all -> "missed " + describe(all)))
           .numbers()
           .orElseThrow(() -> new Refusal(410, doubt + ": it has had too many faults since"));
     } catch (IOException silent) {

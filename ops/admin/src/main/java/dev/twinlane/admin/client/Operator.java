@@ -402,9 +402,12 @@ public final class Operator implements AutoCloseable {
       Duration attempt,
       Duration timeout)
       throws IOException {
-    return new RepeatedCall<>(calls, request, expected, attempt)
-        .inTurn(endpoints, timeout)
-        .getValue();
+    return repeated(request, expected, attempt).inTurn(endpoints, timeout).getValue();
+  }
+
+  <T extends AdminMessage> RepeatedCall<T> repeated(
+      AdminMessage request, Class<T> expected, Duration attempt) {
+    return new RepeatedCall<>(calls, request, expected, attempt);
   }
 
   /** Returns the first answer of either of a lane's log nodes. */

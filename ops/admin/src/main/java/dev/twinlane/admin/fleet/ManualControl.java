@@ -210,7 +210,10 @@ public final class ManualControl {
       Duration left = Duration.ofNanos(Math.max(LAST_LOOK.toNanos(), endNs - System.nanoTime()));
       ManualResult result =
           new ReplicaClient(roster.operator, () -> locator.find(one.name()), left)
-              .ask(new BooksMessage.GetManual(one.number(), key(one)), BooksMessage.Manual.class)
+              .ask(
+                  new BooksMessage.GetManual(one.number(), key(one)),
+                  BooksMessage.Manual.class,
+                  answer -> ManualText.refusalByState(answer.result().verdict()))
               .result();
       if (result.digest() != digest(terms)) {
         throw new BadInputException("the key " + asker.key + " was used for another request");

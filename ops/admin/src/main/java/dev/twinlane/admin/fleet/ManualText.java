@@ -8,6 +8,7 @@ import dev.twinlane.engine.orders.Verdict;
 import dev.twinlane.engine.orders.Verdict.Fate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** What became of manual requests, in words. */
@@ -25,6 +26,14 @@ final class ManualText {
 
   static boolean isRefusal(Verdict verdict) {
     return REFUSALS.contains(verdict.fate());
+  }
+
+  /** Returns why a request was refused, if that rests on what the strategy's code has done. */
+  static Optional<String> refusalByState(Verdict verdict) {
+    return switch (verdict.fate()) {
+      case DENIED, NOT_SUBSCRIBED, BEING_FLATTENED -> Optional.of(obstacle(verdict));
+      default -> Optional.empty();
+    };
   }
 
   /** Follows the name of an order or a cancel. */
