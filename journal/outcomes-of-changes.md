@@ -23,7 +23,7 @@ The objection in NW10 was that the word may never come. Then no replica has pass
   can keep that outcome out of the log for good. `RollbackTest` met this under load: `export` named the failed jar. An empty jar for every order with no outcome yet would be honest, but two exports would then differ, and some orders
   would never get one. Holding the cancel back for the outcome would delay what makes a fault safe. So the cancel carries the count again, in spare bits that the gateway keeps and the venue never sees, and the audit trail goes by that alone.
 
-**Limits.** The first outcome stands, so twins that differ on it, which is not deterministic, can leave the log with the wrong one's. A retirement over a pending change leaves that one's outcome unlogged.
+**Limits.** At first, the first outcome stood even if the twins differed, and a retirement left it unlogged. [Both are mended](bugs/ld11-one-twins-outcome.md).
 An older release's summary has lost the code before an upgrade that failed, while a node that replayed that upgrade kept it, so `rollback` depended on which site led.
 The summary cannot get it back, so under the earlier rules replay drops it too, and both sites refuse.
 

@@ -142,7 +142,12 @@ public final class StrategyClient {
     if (!known.test(now)) {
       throw new IOException(pendingChange(after.deployment().name()));
     }
-    return now.failedAt() == after.position();
+    boolean failed = now.failedAt() == after.position();
+    if (!failed && now.deployment().retired() && !after.deployment().retired()) {
+      // A retirement does not wait for the outcome, which may yet come.
+      throw new IOException(after.deployment().name() + " was retired meanwhile");
+    }
+    return failed;
   }
 
   private interface Look {

@@ -109,19 +109,17 @@ final class Leadership {
   }
 
   /**
-   * Logs a change's outcome. Both twins propose it until it commits, and the first one counts. It
-   * is logged even if nothing is pending here, since the other site may have gone on from an older
-   * release's summary.
+   * Logs a change's outcome. Both twins propose it until it commits, and the first one counts until
+   * the twins have agreed. It is logged even if nothing is pending here, since the other site may
+   * have gone on from an older release's summary.
    */
   private void propose(ChangeEntry.Outcome outcome) {
     StrategyRecord strategy = state.find(outcome.strategy());
     if (strategy == null || !appender.hasRoom()) {
       return;
     }
-    long change =
-        strategy.changes.pending().isPresent()
-            ? strategy.changes.pendingAt()
-            : strategy.changes.position();
+    long wanted = strategy.changes.outcomeWantedAt();
+    long change = wanted == 0 ? strategy.changes.position() : wanted;
     if (outcome.through() >= change
         && outcomesThrough.getOrDefault(outcome.strategy(), 0L) < change) {
       outcomesThrough.put(outcome.strategy(), outcome.through());

@@ -227,7 +227,7 @@ final class WorkerControls implements LinkHandler {
                 && state.gone != site.other()
                 && retention.absent(strategy, site.other()),
             strategy.adoptedAt()),
-        strategy.changes.pendingAt(),
+        strategy.changes.outcomeWantedAt(),
         strategy.windsUp() ? Long.MAX_VALUE : strategy.hold.position(),
         strategy.hold.stands());
   }

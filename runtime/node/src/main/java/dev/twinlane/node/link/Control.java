@@ -93,7 +93,7 @@ public sealed interface Control {
    * @param snapshotFrom the worker is to hold a snapshot from this position on, or 0
    * @param heldBelow no order from an entry below this position may be sent. It is that of the last
    *     halt or lifting, or above all for a strategy that was retired while suspended
-   * @param pendingChange the position of the change whose outcome the log lacks, or 0
+   * @param pendingChange the position from which the log wants the last change's outcome, or 0
    */
   @Tag(17)
   record Standing(

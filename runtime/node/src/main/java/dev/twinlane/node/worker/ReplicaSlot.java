@@ -143,6 +143,9 @@ final class ReplicaSlot {
   /** Whether a proposal of a change's outcome waits for the replica. */
   private boolean proposingOutcome;
 
+  /** How the last change before a retirement went. The retired replica no longer knows. */
+  private ChangeEntry.@Nullable Outcome lastOutcome;
+
   /**
    * The last request for a snapshot that was acted on since {@link #held} changed, as its position.
    */
@@ -401,6 +404,9 @@ final class ReplicaSlot {
     replica = next;
     state = State.STOPPED;
     stoppedAt = next.position();
+    if (!next.deployment().retired()) {
+      lastOutcome = next.outcome();
+    }
     loadFailure.clear();
     secondRuns.applyTo(next);
     right.follow(next);
@@ -505,7 +511,12 @@ final class ReplicaSlot {
       whenStill(
           () -> {
             proposingOutcome = false;
-            read(Replica::outcome).ifPresent(proposer::propose);
+            read(still ->
+                    Optional.ofNullable(
+                        still.deployment().retired() ? lastOutcome : still.outcome()))
+                .flatMap(outcome -> outcome)
+                .filter(outcome -> outcome.through() >= standing.pendingChange())
+                .ifPresent(proposer::propose);
           });
     }
   }

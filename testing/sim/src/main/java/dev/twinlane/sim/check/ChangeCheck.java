@@ -84,8 +84,10 @@ public final class ChangeCheck {
   }
 
   void logged(ChangeEntry.Outcome outcome) {
-    failures.put(key(outcome), outcome.failures());
-    events.count(outcome.failures() == 0 ? "change took effect" : "change failed");
+    Integer said = failures.put(key(outcome), outcome.failures());
+    if (said == null || said != outcome.failures()) {
+      events.count(outcome.failures() == 0 ? "change took effect" : "change failed");
+    }
   }
 
   private List<Long> key(ChangeEntry.Outcome outcome) {

@@ -24,6 +24,7 @@ import java.util.stream.Stream;
  * @param pending the change whose outcome the log lacks
  * @param kept the deployment in force, if it is not that of the latest change
  * @param failedAt the position of the last change that failed, or 0
+ * @param unconfirmed the last change that could fail, until the twins have agreed on its outcome
  */
 public record ChangeHistory(
     List<Entry.Change> last,
@@ -35,13 +36,35 @@ public record ChangeHistory(
     @Since(3) boolean rolledBack,
     @Since(4) Optional<Pending> pending,
     @Since(4) Optional<Deployment> kept,
-    @Since(4) long failedAt) {
+    @Since(4) long failedAt,
+    @Since(5) Optional<Unconfirmed> unconfirmed) {
+
+  private static final int CONFIRMED_SINCE = 4;
 
   /** Under earlier versions, even an upgrade that failed took the place of the former code. */
   private static final int FORMER_CODE_LASTS_SINCE = 3;
 
   /** A change that runs the strategy's code, and so may fail, and the code that it replaces. */
   public record Pending(long position, Action action, Deployment.Code before) {}
+
+  /**
+   * What it takes to settle a change anew. Its first outcome is one replica's word.
+   *
+   * @param formerCode as it was before the change
+   * @param failedAt likewise
+   * @param failed the change's deployment, if the first outcome says that it failed
+   * @param askedAt the position from which a replica's word is final, or 0 if it is not known yet
+   */
+  public record Unconfirmed(
+      Pending change,
+      Optional<Deployment.Code> formerCode,
+      long failedAt,
+      Optional<Deployment> failed,
+      long askedAt) {
+    Unconfirmed with(Optional<Deployment> nowFailed, long nowAskedAt) {
+      return new Unconfirmed(change, formerCode, failedAt, nowFailed, nowAskedAt);
+    }
+  }
 
   /**
    * Converts a summary from before outcomes were logged, which shows a pending change only by its
@@ -73,7 +96,8 @@ public record ChangeHistory(
         false,
         Optional.empty(),
         Optional.empty(),
-        0);
+        0,
+        Optional.empty());
   }
 
   /** Returns the deployment in force or pending, which is {@code first} until there is a change. */
@@ -98,7 +122,8 @@ public record ChangeHistory(
           false,
           pending,
           standing,
-          failedAt);
+          failedAt,
+          unconfirmed);
     }
     // Commands wait for an outcome, so only an older log has a change right behind a pending one.
     Optional<Deployment.Code> former =
@@ -110,6 +135,13 @@ public record ChangeHistory(
     }
     // Retiring runs none of the strategy's code, so it cannot fail.
     boolean mayFail = !next.retired();
+    Pending asked = new Pending(at, action, replaced);
+    Optional<Unconfirmed> open =
+        mayFail
+            ? Optional.of(new Unconfirmed(asked, former, failedAt, Optional.empty(), 0))
+            : unconfirmed
+                .filter(one -> pending.isPresent() || before.retired())
+                .map(one -> one.with(Optional.empty(), one.change.position));
     return new ChangeHistory(
         List.of(change),
         at,
@@ -121,17 +153,66 @@ public record ChangeHistory(
             .toList(),
         former.filter(any -> mayFail),
         false,
-        Optional.of(new Pending(at, action, replaced)).filter(any -> mayFail),
+        Optional.of(asked).filter(any -> mayFail),
         Optional.empty(),
-        failedAt);
+        failedAt,
+        open.filter(any -> version >= CONFIRMED_SINCE));
   }
 
-  /** Settles the pending change to {@code asked}, if the outcome is of that one. */
-  ChangeHistory with(ChangeEntry.Outcome outcome, Deployment asked) {
-    if (pending.isEmpty() || outcome.through() < pendingAt()) {
+  /** Takes in an outcome, if it is the one that is wanted. */
+  ChangeHistory with(ChangeEntry.Outcome outcome, Deployment current) {
+    if (outcomeWantedAt() == 0 || outcome.through() < outcomeWantedAt()) {
       return this;
+    } else if (pending.isPresent()) {
+      return settled(outcome, current);
     }
+    Unconfirmed open = unconfirmed.orElseThrow();
+    if (current.retired()) {
+      return with(outcome.failures() > 0 ? open.change.position : failedAt, Optional.empty());
+    }
+    Deployment asked = open.failed.orElse(current);
+    return new ChangeHistory(
+            last,
+            position,
+            operator,
+            paused,
+            List.of(),
+            open.formerCode,
+            false,
+            Optional.of(open.change),
+            Optional.of(asked).filter(one -> !one.isSameAs(last.get(0).deployment())),
+            open.failedAt,
+            Optional.empty())
+        .settled(outcome, asked);
+  }
 
+  /** Asks for the outcome again, at {@code at}, if the twins have now agreed past the change. */
+  ChangeHistory onAgreed(long checkpoint, long at) {
+    return pending.isEmpty()
+            && unconfirmed
+                .filter(one -> one.askedAt == 0 && checkpoint > one.change.position)
+                .isPresent()
+        ? with(failedAt, unconfirmed.map(one -> one.with(one.failed, at)))
+        : this;
+  }
+
+  private ChangeHistory with(long lastFailedAt, Optional<Unconfirmed> open) {
+    return new ChangeHistory(
+        last,
+        position,
+        operator,
+        paused,
+        formerFiles,
+        formerCode,
+        false,
+        pending,
+        kept,
+        lastFailedAt,
+        open);
+  }
+
+  /** Settles the pending change, which is to {@code asked}. */
+  private ChangeHistory settled(ChangeEntry.Outcome outcome, Deployment asked) {
     // Symbols that a failed change added keep their indexes, as dropped ones.
     Optional<Deployment> other =
         outcome
@@ -150,7 +231,13 @@ public record ChangeHistory(
         false,
         Optional.empty(),
         other.or(() -> kept),
-        failed ? pendingAt() : failedAt);
+        failed ? pendingAt() : failedAt,
+        unconfirmed.map(one -> one.with(Optional.of(asked).filter(any -> failed), 0)));
+  }
+
+  /** Returns the position from which a replica is to say how the last change went, or 0. */
+  public long outcomeWantedAt() {
+    return pending.isPresent() ? pendingAt() : unconfirmed.map(Unconfirmed::askedAt).orElse(0L);
   }
 
   /** Returns the position of the pending change, or 0. */

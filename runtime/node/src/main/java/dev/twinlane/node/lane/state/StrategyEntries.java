@@ -177,6 +177,9 @@ final class StrategyEntries {
       if (strategy.agreement.rebuild() != before.rebuild()) {
         strategy.mishaps = strategy.mishaps.withMismatch(state.timeNs);
       }
+      if (strategy.agreement.agreed() > before.agreed() && !strategy.isAdopting(hashes.site())) {
+        strategy.changes = strategy.changes.onAgreed(hashes.checkpoint(), state.position);
+      }
       // A hash that only waits for its twin's is no news to a worker.
       if (!strategy.agreement.sameVerdict(before)) {
         listener.onChanged(strategy);

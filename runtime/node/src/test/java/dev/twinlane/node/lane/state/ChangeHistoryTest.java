@@ -2,7 +2,6 @@ package dev.twinlane.node.lane.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.twinlane.fakes.KnownBug;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Deployment;
@@ -12,7 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A strategy is upgraded from jar a to b, and then to c, which fails. */
 class ChangeHistoryTest {
@@ -39,7 +39,8 @@ class ChangeHistoryTest {
             false,
             Optional.empty(),
             Optional.empty(),
-            0);
+            0,
+            Optional.empty());
 
     assertThat(replayed(2)).usingRecursiveComparison().isEqualTo(summary.with(FAILED, C));
   }
@@ -50,9 +51,6 @@ class ChangeHistoryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "LD11: a retirement over a pending change loses its outcome",
-      withExceptions = KnownBug.class)
   void aChangeThatFailsJustBeforeARetirementIsKnownToHaveFailed() {
     Deployment retired = B.with(Draft::retire);
     ChangeHistory history =
@@ -65,7 +63,35 @@ class ChangeHistoryTest {
                 Entry.Rules.LATEST)
             .with(new ChangeEntry.Outcome(1, 10, 1, Optional.of(A)), retired);
 
-    KnownBug.shows("but was: 0L", () -> assertThat(history.failedAt()).isEqualTo(10));
+    assertThat(history.failedAt()).isEqualTo(10);
+    assertThat(history.outcomeWantedAt()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void theOutcomeThatTheTwinsAgreeOnReplacesTheFirst(boolean first, boolean agreed) {
+    ChangeHistory pending = replayed(Entry.Rules.LATEST).with(TO_C, 60, B, Entry.Rules.LATEST);
+
+    ChangeHistory corrected = tell(paused(tell(pending, 60, first)).onAgreed(70, 80), 80, agreed);
+
+    ChangeHistory right = paused(tell(pending, 60, agreed));
+    assertThat(corrected.deployment(A).code()).isEqualTo((agreed ? B : C).code());
+    assertThat(corrected.formerCode()).isEqualTo(right.formerCode());
+    assertThat(corrected.failedAt()).isEqualTo(right.failedAt());
+    assertThat(corrected.paused()).isTrue();
+    assertThat(corrected.unconfirmed()).isEmpty();
+  }
+
+  private static ChangeHistory paused(ChangeHistory history) {
+    Deployment now = history.deployment(A);
+    var pause = new Entry.Change(Entry.Change.Action.PAUSE, now, 4, "kim");
+    return history.with(pause, 65, now, Entry.Rules.LATEST);
+  }
+
+  private static ChangeHistory tell(ChangeHistory history, long through, boolean failed) {
+    var outcome =
+        new ChangeEntry.Outcome(1, through, failed ? 1 : 0, Optional.of(B).filter(any -> failed));
+    return history.with(outcome, history.deployment(A));
   }
 
   private static ChangeHistory replayed(int version) {
