@@ -18,6 +18,6 @@ and listed the sale as `cancelling` for good, above its warning that the replica
 - An order that a wrong emitter sent was not booked if the sound replica's table was full, and so was not cancelled unless a suspension followed. It is now cancelled without a row.
 - A replace that a wrong emitter sent left its whole quantity in the books, whatever the venue reported.
 
-**Limit.** The audit trail has no record of an intent that only the standby made. Its worker's log names it.
+An intent that only the standby made had no record in the audit trail at first ([K113](k113-standbys-intent-left-no-record.md)).
 
 **Tests.** `SuspendedStrategyTest` on real processes, and two cases in `WrongOrderTest`.

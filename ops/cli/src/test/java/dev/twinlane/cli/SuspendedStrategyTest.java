@@ -67,6 +67,12 @@ class SuspendedStrategyTest {
       while (!cluster.run("orders").out().matches("(?s)orderId(?!.*( buy | sell |no replica)).*")) {
         Thread.sleep(300);
       }
+      String dump = "log dump DIR/archive/north.log --trail --type dropped";
+      while (!Outcome.of(dump, directory)
+          .out()
+          .matches("(?si).*side\\W+sell.*quantity\\W+3\\b.*")) {
+        Thread.sleep(300);
+      }
     }
   }
 }

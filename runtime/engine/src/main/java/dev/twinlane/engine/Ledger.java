@@ -21,6 +21,7 @@ import dev.twinlane.engine.orders.SortedRows;
 import dev.twinlane.engine.orders.Splitter;
 import dev.twinlane.engine.orders.UsageReporter;
 import dev.twinlane.state.Memory;
+import dev.twinlane.wire.AuditEntry;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import java.util.ArrayList;
@@ -53,6 +54,10 @@ public final class Ledger {
   public final RecentFills recentFills;
   public final Restraints restraints;
   public final DenialTally denials = new DenialTally();
+
+  /** The intents that were left when it was wound up. They are no part of its state. */
+  public final List<AuditEntry.Dropped> dropped = new ArrayList<>();
+
   final BookWatch books = new BookWatch();
   public final HedgeCheck hedgeCheck;
   public final Shares shares;

@@ -4,6 +4,7 @@ import static dev.twinlane.wire.Handling.Origin.OPERATOR;
 import static dev.twinlane.wire.Handling.Origin.WORKER;
 import static dev.twinlane.wire.Handling.Replicas.NONE;
 
+import dev.twinlane.api.Side;
 import dev.twinlane.io.Site;
 import dev.twinlane.io.Tag;
 import java.util.Map;
@@ -37,4 +38,25 @@ public sealed interface AuditEntry extends Entry {
   @Tag(86)
   @Handling(from = WORKER, replicas = NONE, laneState = false, audited = true)
   record Stopped(int strategy, long position, boolean on) implements AuditEntry {}
+
+  /**
+   * An intent that only a retired strategy's standby had saved was cancelled unsent. The emitter
+   * may have used its ID for another.
+   */
+  @Tag(87)
+  @Handling(from = WORKER, replicas = NONE, laneState = false, audited = true)
+  record Dropped(
+      int strategy, long id, Order.Kind kind, int symbol, Side side, long quantity, long price)
+      implements AuditEntry {
+    public static Dropped of(Order order) {
+      return new Dropped(
+          order.strategy,
+          order.id,
+          order.kind,
+          order.symbol,
+          order.side,
+          order.quantity,
+          order.price);
+    }
+  }
 }

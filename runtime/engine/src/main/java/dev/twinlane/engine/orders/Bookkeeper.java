@@ -10,6 +10,7 @@ import dev.twinlane.engine.Replica;
 import dev.twinlane.engine.ReplicaFields;
 import dev.twinlane.engine.Rule;
 import dev.twinlane.engine.Runner;
+import dev.twinlane.wire.AuditEntry;
 import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
@@ -105,6 +106,7 @@ public final class Bookkeeper {
       fields.set(ReplicaFields.Field.WOUND_UP, 1);
       while (ledger.intents.size() > 0) {
         settle(0, false, 0, updates.get(0));
+        ledger.dropped.add(AuditEntry.Dropped.of(updates.get(0).order));
         listener().onOutcome(replica, updates.get(0).order, Report.Type.CANCELLED_UNSENT);
       }
     }

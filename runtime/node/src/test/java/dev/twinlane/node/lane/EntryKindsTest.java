@@ -6,12 +6,10 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.twinlane.api.Strategy;
 import dev.twinlane.engine.Replayer;
 import dev.twinlane.engine.Replica;
-import dev.twinlane.fakes.KnownBug;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.lane.command.Commands;
-import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.EntryKinds;
 import dev.twinlane.wire.Handling;
@@ -21,7 +19,6 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each kind of entry has a row in the table, and code wherever that row says. */
 class EntryKindsTest {
@@ -93,15 +90,6 @@ class EntryKindsTest {
 
     assertThat(refusal == null ? Handling.Origin.WORKER : EntryKinds.of(entry).from())
         .isEqualTo(EntryKinds.of(entry).from());
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "K113: nothing in the audit trail tells of an intent that only a standby had",
-      withExceptions = KnownBug.class)
-  void theEntryThatCancelsAStandbysLastIntentsIsAudited() {
-    boolean audited = EntryKinds.of(new ChangeEntry.WoundUp(0, 1)).audited();
-    KnownBug.shows("but was false", () -> assertThat(audited).isTrue());
   }
 
   /** A blank may well be refused for its values, but not for its kind. */
