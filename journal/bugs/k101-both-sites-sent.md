@@ -31,4 +31,13 @@ The simulator's scripts can now have several log nodes a site. It was not run on
 
 **Cost.** A change of sides waits for the slowest lane's recall, usually a commit and at most a lease. Each log node keeps one more link for each lane of its site's other log nodes.
 
-**Left.** Log nodes of one site that are also cut from each other, while each still reaches the witness and the guests, choose apart.
+## Log nodes of one site that are cut from each other
+
+**Seen,** by reading and then in the simulator. Each took the other's silence for its death, and chose by itself.
+
+**Fix.** The counts also go through the witness (`SideRelay`). A node that gives leases without the other site reaches the witness, so one that is silent both ways gives none.
+To keep the present side while any node is silent would also be safe, but a dead node would then keep strategies from their guests.
+
+**Test.** `GuestWorkerTest.logNodesOfASiteChooseTogetherThoughCutFromEachOther`. It was not run on real processes.
+
+**Cost.** With several log nodes a site, each lane keeps one more link to the witness. While the other site is out of touch, it sends a small count on that four times in each lag that a ready standby may have.

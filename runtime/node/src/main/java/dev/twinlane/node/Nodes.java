@@ -25,6 +25,7 @@ import dev.twinlane.node.lane.feed.LaneShare;
 import dev.twinlane.node.lane.feed.RecentFeed;
 import dev.twinlane.node.lane.feed.WitnessFeed;
 import dev.twinlane.node.link.HaltCourier;
+import dev.twinlane.node.link.SideRelay;
 import dev.twinlane.node.venue.LinkedSource;
 import dev.twinlane.node.venue.LinkedVenue;
 import dev.twinlane.node.venue.Venue;
@@ -171,6 +172,7 @@ public final class Nodes {
     WitnessFeed feed = new WitnessFeed(environment, topology.settings());
     Witness witness = new Witness(environment, logConfig(topology), feed::from);
     HaltCourier.listen(environment);
+    SideRelay.listen(environment);
 
     AdminService.listen(
         environment,

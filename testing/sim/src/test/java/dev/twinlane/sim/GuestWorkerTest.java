@@ -136,6 +136,22 @@ class GuestWorkerTest {
     assertThat(script.count("cancelled")).isZero();
   }
 
+  @ParameterizedTest(name = "cut {0} ms before the loss")
+  @ValueSource(longs = {0, 150, 1000})
+  void logNodesOfASiteChooseTogetherThoughCutFromEachOther(long soonerMs) {
+    cutOffNorthsLogsBesideTwoWorkers(2);
+    script.runMs(1000);
+    String second = Names.logNode(Site.SOUTH, 2);
+    script.network.cut(SOUTH_LOG, second);
+    script.network.cut(second, SOUTH_LOG);
+    script.runMs(soonerMs);
+    long lostNs = script.nowNs();
+    script.powerOff(4000, "south.worker2");
+    script.runMs(3000);
+
+    assertThat(turnsSince(lostNs)).containsExactly(Site.SOUTH, Site.NORTH);
+  }
+
   /** Nobody could take over the guest's right, so it still has that when it arrives. */
   @Test
   void guestThatArrivesLateWaitsForItsSitesTurn() {

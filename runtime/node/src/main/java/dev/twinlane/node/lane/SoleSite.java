@@ -68,8 +68,8 @@ final class SoleSite {
   }
 
   /** Takes the count of a lane of another log node. */
-  void onCount(TradingSide.Count count, long nowNs) {
-    side.report(count, false, nowNs, staleAtNs(nowNs));
+  void onCount(TradingSide.Count count, TradingSide.Way way, long nowNs) {
+    side.report(count, way, nowNs, staleAtNs(nowNs));
   }
 
   /** Returns this lane's latest count, once. */
@@ -141,7 +141,7 @@ final class SoleSite {
     }
     oneLateSinceNs = oneIsLate ? Math.min(oneLateSinceNs, nowNs) : Long.MAX_VALUE;
     untold = new TradingSide.Count(lane, own, guests, turn, cleared);
-    side.report(untold, true, nowNs, staleAtNs(nowNs));
+    side.report(untold, TradingSide.Way.LOCAL, nowNs, staleAtNs(nowNs));
   }
 
   /**

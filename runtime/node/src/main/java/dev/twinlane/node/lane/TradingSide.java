@@ -22,7 +22,14 @@ public final class TradingSide {
    */
   record Count(int lane, long own, long guests, long turn, boolean cleared) {}
 
-  private record Heard(Count count, boolean local, long staleAtNs) {}
+  /** How a count has come. */
+  enum Way {
+    LOCAL,
+    DIRECT,
+    BY_WITNESS
+  }
+
+  private record Heard(Count count, Way way, long atNs, long staleAtNs) {}
 
   private final Map<Integer, Heard> byLane = new HashMap<>();
   private volatile long turn;
@@ -36,12 +43,20 @@ public final class TradingSide {
   }
 
   /** A change moves every emitter, so it must free far more strategies than it pauses. */
-  synchronized void report(Count count, boolean local, long nowNs, long staleAtNs) {
-    byLane.values().removeIf(heard -> !heard.local && nowNs >= heard.staleAtNs);
+  synchronized void report(Count count, Way way, long nowNs, long staleAtNs) {
+    byLane.values().removeIf(heard -> heard.way != Way.LOCAL && nowNs >= heard.staleAtNs);
+    Heard last = byLane.get(count.lane);
+    // The witness's copy is the older, so it counts only once the direct ones have ceased.
+    if (way == Way.BY_WITNESS
+        && last != null
+        && last.way == Way.DIRECT
+        && nowNs - last.atNs < (last.staleAtNs - last.atNs) / 2) {
+      return;
+    }
     // Each parting begins with the site's own workers.
-    boolean begins = local && byLane.isEmpty() && guestsTradeIn(turn);
+    boolean begins = way == Way.LOCAL && byLane.isEmpty() && guestsTradeIn(turn);
     long present = Math.max(begins ? turn + 1 : turn, count.turn);
-    byLane.put(count.lane, new Heard(count, local, staleAtNs));
+    byLane.put(count.lane, new Heard(count, way, nowNs, staleAtNs));
     long own = 0;
     long guests = 0;
     for (Heard heard : byLane.values()) {
