@@ -48,6 +48,9 @@ public final class Operator implements AutoCloseable {
   /** How long one site may take over a command before the other is tried. */
   private static final Duration ATTEMPT = Duration.ofSeconds(2);
 
+  /** Asks for a status that lists no strategy, and so never comes in parts. */
+  static final AdminMessage LANE_ALONE = new StatusMessage.GetStatus(false, Integer.MAX_VALUE, 1);
+
   private static final long RETRY_NS = 50_000_000L;
 
   private final Path directory;
@@ -347,9 +350,7 @@ public final class Operator implements AutoCloseable {
                 instanceof GatewayControl.Status gateway
             && !gateway.member().role().equals("recovering");
       }
-      AdminMessage status =
-          start(endpoint, new StatusMessage.GetStatus(false, 0, 1), ATTEMPT)
-              .await(AdminMessage.CODEC);
+      AdminMessage status = start(endpoint, LANE_ALONE, ATTEMPT).await(AdminMessage.CODEC);
       List<MemberStatus> lanes =
           status instanceof StatusMessage.LaneStatus lane
               ? List.of(lane.member())

@@ -86,7 +86,7 @@ public record ReplicaClient(Operator operator, Whereabouts strategy, Duration ti
     return operator
         .askProvenLeader(
             strategy.find().lane(),
-            new StatusMessage.GetStatus(false, 0, 1),
+            Operator.LANE_ALONE,
             StatusMessage.LaneStatus.class,
             TWINS_PATIENCE)
         .goneSite()

@@ -37,7 +37,7 @@ public record ChangeHistory(
     @Since(4) Optional<Pending> pending,
     @Since(4) Optional<Deployment> kept,
     @Since(4) long failedAt,
-    @Since(5) Optional<Unconfirmed> unconfirmed) {
+    @Since(6) Optional<Unconfirmed> unconfirmed) {
 
   private static final int CONFIRMED_SINCE = 4;
 
