@@ -8,12 +8,15 @@ import static dev.twinlane.sim.Script.SOUTH_LOG;
 import static dev.twinlane.sim.Script.SOUTH_WORKER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.fakes.KnownBug;
 import dev.twinlane.io.Names;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every link holds everything for a moment, about once in 5 s, each at its own times. */
 class NoisyLinksTest {
@@ -61,5 +64,22 @@ class NoisyLinksTest {
     assertThat(waits.cancelled()).isZero();
     assertThat(Arrays.stream(waits.between(diedNs, script.nowNs())).max().orElseThrow())
         .isBetween(20 * MILLISECOND_NS, 250 * MILLISECOND_NS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K415: a first stall that outlasts the failure timeout cannot be told from a death",
+      withExceptions = KnownBug.class)
+  void oneShortStallMovesNoEmitter() {
+    Setting setting = Setting.northTrades(1);
+    setting.timeoutMs = 40;
+    setting.maxAgeNs = 500 * MILLISECOND_NS;
+    Script script = new Script(setting);
+    long grants = script.count("grant");
+    script.node(NORTH_WORKER).pauseFor(100 * MILLISECOND_NS);
+    script.runMs(1000);
+
+    assertThat(script.count("cancelled")).isZero();
+    KnownBug.costs("moves", script.count("grant") - grants, Setting.KINDS.size());
   }
 }
