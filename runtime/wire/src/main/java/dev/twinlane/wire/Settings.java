@@ -68,7 +68,9 @@ public record Settings(
   private static final int LANES_IN_MEMORY = 8;
 
   private static final long LONGEST_LEASE_NS = 1_500_000_000L;
-  private static final long MIN_READY_LAG_NS = 100_000_000L;
+
+  /** A replica that is no further behind than this is ready under any settings. */
+  public static final long MIN_READY_LAG_NS = 100_000_000L;
 
   public Settings {
     if (failureTimeoutMs < 20 || failureTimeoutMs > MAX_FAILURE_TIMEOUT_MS) {

@@ -124,7 +124,10 @@ final class LaneReport {
         right.holder() == 0 ? "" : right.site().label(),
         right.epoch(),
         emission.obstacle().isEmpty(),
-        present && !standby.guest() && standby.ready(deployment.strategy(), nowNs),
+        present
+            && !standby.guest()
+            && standby.ready(deployment.strategy(), nowNs)
+            && standby.harmfulLagNs(strategy, emitter, nowNs) == 0,
         emission,
         twins(strategy, present, emitter, standby, nowNs),
         strategy.mishaps,
@@ -153,7 +156,7 @@ final class LaneReport {
     } else if (hasStandby && emitter.able(number, nowNs) && strategy.agreement.recent()) {
       hashes = StatusMessage.Hashes.AGREE;
     }
-    return new StatusMessage.Twins(
-        hasStandby ? standby.lagNs(number) : -1, hashes, strategy.agreement.agreed());
+    long lagNs = Math.max(standby.lagNs(number), standby.harmfulLagNs(strategy, emitter, nowNs));
+    return new StatusMessage.Twins(hasStandby ? lagNs : -1, hashes, strategy.agreement.agreed());
   }
 }

@@ -242,6 +242,20 @@ final class WorkerHealth {
       return Math.max(0, latest.delayNs(number) - latest.waitingNs);
     }
 
+    /**
+     * Returns how far a strategy is behind its twin's, if that makes its orders expire, or else 0.
+     * A slow way to the log is no lag of the worker's own, but costs orders all the same.
+     */
+    long harmfulLagNs(StrategyRecord strategy, Vitals twin, long nowNs) {
+      int number = strategy.number();
+      if (!measured(number, nowNs) || !twin.able(number, nowNs)) {
+        return 0;
+      }
+      long behindNs = latest.delayNs(number) - twin.latest.delayNs(number);
+      boolean harmful = tooLateFor(strategy) && twin.inTimeFor(strategy);
+      return harmful && behindNs > Settings.MIN_READY_LAG_NS ? behindNs : 0;
+    }
+
     /** Returns what orders from here would cost: their delay, or their wait for a lease. */
     long costNs(int number) {
       return costNs(latest, latest.delayNs(number));
