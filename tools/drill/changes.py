@@ -7,6 +7,7 @@ import time
 from collections import Counter
 from collections.abc import Callable
 from contextlib import closing
+from functools import partial
 from pathlib import Path
 
 from ..audit import host
@@ -27,12 +28,12 @@ def roll(firm: Firm) -> None:
     time.sleep(3)
 
 
-def upgrade(firm: Firm) -> None:
+def upgrade(firm: Firm, release: str = "next") -> None:
     """Goes to the next release, back, and forward again, and finalizes while South is down."""
     present, following = (str(firm.release.with_name(name) / "twinlane") for name in ("present", "next"))
     firm.launcher = following
     firm.restart(["witness", *NORTH])
-    firm.await_status("release  next: north.log, north.worker1, witness")
+    firm.await_status(f"release  {release}: north.log, north.worker1, witness")
     firm.run("cluster finalize", "would stop what still runs an earlier release", codes=(2,))
     firm.restart([*SOUTH, *DESKS])
     firm.launcher = present
@@ -49,7 +50,7 @@ def upgrade(firm: Firm) -> None:
     firm.launcher = present
     firm.start("south.log")
     output = firm.directory / "south.log.out"
-    wait_for("the old release to stop", lambda: "install release next or later" in output.read_text())
+    wait_for("the old release to stop", lambda: f"install release {release} or later" in output.read_text())
     firm.kill("south.log")
     firm.step("South returns")
     firm.launcher = following
@@ -116,18 +117,27 @@ def main() -> int:
     parser.add_argument("--out", type=Path, required=True, help="a new directory")
     parser.add_argument("--fix", action="store_true", help="trades at the FIX test venue, and judges by its record")
     parser.add_argument("--small", action="store_true", help="a light load and a long timeout; judges no delay")
+    parser.add_argument("--former", type=Path, help="the former release's launcher, from which to upgrade to this one")
     arguments = parser.parse_args()
     out = arguments.out.resolve()
     if out.exists():
         parser.error(f"{out} exists")
-    present = releases.build_present(out / "present")
-    releases.build_next(present, out / "next")
+    drill = DRILLS[arguments.name]
+    if arguments.former is None:
+        present = releases.build_present(out / "present")
+        releases.build_next(present, out / "next")
+    elif drill is upgrade:
+        present = releases.build_present(out / "present", str(arguments.former.resolve()))
+        releases.build_present(out / "next")
+        drill = partial(upgrade, release=releases.own_name())
+    else:
+        parser.error("--former goes only with upgrade")
     firm = Firm(out / "run", present, SMALL if arguments.small else TENTH)
 
     def play() -> tuple[str, Counter[str]]:
         with closing(firm):
             firm.open(arguments.fix)
-            DRILLS[arguments.name](firm)
+            drill(firm)
             judged = firm.judge()
             firm.run(f"replay s0 --out {out}/replay", "are the replay's")
             return judged

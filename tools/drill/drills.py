@@ -178,7 +178,7 @@ def exchange(stage: Stage) -> None:
     stage.expect("LaneHalted", "lane 0")
     stage.run("halt --all --cancel-orders", "", EITHER)
     stage.run("positions", "probe", EITHER)
-    stage.run(f"export --partial --out {stage.directory}/orders.csv", "INCOMPLETE", EITHER)
+    stage.run(f"export --partial --out {stage.directory}/orders.csv", "INCOMPLETE", DOWN)
     if not (stage.directory / "orders.csv").exists():
         raise Failure("the orders of a halted lane were not saved")
     stage.kill("prometheus", *NODES)

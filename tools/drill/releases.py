@@ -9,15 +9,21 @@ from pathlib import Path
 from .processes import ROOT, TWINLANE, Failure
 
 
-def build_present(directory: Path) -> Path:
+def build_present(directory: Path, launcher: str = TWINLANE) -> Path:
+    """Copies what a launcher runs, be it a checkout's or an unpacked archive's."""
     environment = {**os.environ, "JDK_JAVA_OPTIONS": "-XshowSettings:properties"}
-    settings = subprocess.run([TWINLANE, "--help"], check=True, capture_output=True, text=True, env=environment).stderr
+    settings = subprocess.run([launcher, "--help"], check=True, capture_output=True, text=True, env=environment).stderr
     build = Path(settings.split("java.class.path = ")[1].splitlines()[0]).parents[1]
     shutil.copytree(build / "lib", directory / "lib")
     (directory / "examples").mkdir()
-    shutil.copy(build / "twinlane-examples.jar", directory / "examples")
-    shutil.copy(TWINLANE, directory)
+    shutil.copy(next(build.rglob("twinlane-examples.jar")), directory / "examples")
+    shutil.copy(launcher, directory)
     return directory
+
+
+def own_name() -> str:
+    """The release's name, as the status shows it."""
+    return subprocess.check_output([TWINLANE, "--version"], text=True).split()[1].removesuffix("-SNAPSHOT")
 
 
 def build_next(present: Path, directory: Path) -> Path:
