@@ -552,4 +552,28 @@ class CheckedReportsTest extends ScriptedOrder {
     rig.world.runFor(3 * Rig.SECOND);
     assertThat(rig.timeNs() - rig.lane.reportedUpToNs).isLessThan(Rig.SECOND);
   }
+
+  @ParameterizedTest
+  @ValueSource(longs = {60, 200})
+  void anAcceptanceOfAnotherQuantityRestatesTheOrderAndAnExcessIsTrimmed(long quantity) {
+    report(rig.place(Order.Kind.NEW, "", 100), "150=0|39=0|14=0|151=" + quantity + "|");
+    assertThat(story).endsWith("RESTATED NEW, leaves " + quantity);
+    assertThat(rig.session(login).heard("G"))
+        .map(trim -> trim.get(38))
+        .isEqualTo(quantity > 100 ? List.of("100") : List.of());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOrderThatIsCalculatedHasEnded(boolean onlyARefusalSaysSo) {
+    report(FIRST);
+    if (onlyARefusalSaysSo) {
+      rig.place(Order.Kind.CANCEL, id, 0);
+      refuse(last(), "39=B|102=0|");
+    } else {
+      report("150=B|39=B|14=30|151=0|");
+    }
+    assertThatTheLoginsGoOn();
+    assertThat(story).endsWith("CANCELLED NEW, leaves 0");
+  }
 }

@@ -15,7 +15,7 @@ final class BookSide {
   /** A price that only improves raises no doubt, and must not fill the side. */
   private static final int MOST_UNDECIDED_ENTRIES = 100;
 
-  private final Book book;
+  final Book book;
   private final TickKind kind;
   private final Habits habits;
   private final Teller teller;

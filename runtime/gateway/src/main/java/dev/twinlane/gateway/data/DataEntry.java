@@ -142,9 +142,12 @@ final class DataEntry {
     return position == null ? ABSENT : FixValues.whole(position);
   }
 
-  /** Returns the ID under which the book has known it so far. */
+  /**
+   * Returns the ID under which the book has known it so far. A new entry names another only for its
+   * instrument.
+   */
   String knownId() {
-    return formerId.isEmpty() ? id : formerId;
+    return formerId.isEmpty() || action == NEW ? id : formerId;
   }
 
   /** Returns a time at which a quote held. One that was made long ago holds as it is sent. */

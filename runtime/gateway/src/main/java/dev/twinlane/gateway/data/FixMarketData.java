@@ -362,7 +362,7 @@ public final class FixMarketData implements MarketData {
     Book book = bookOf(message);
     for (int at = firstEntry(message); at < message.getFieldCount(); ) {
       at = entry.read(message, at);
-      book = entry.symbol.isEmpty() ? book : books.get(sought.set(entry.symbol));
+      book = entry.symbol.isEmpty() ? bookReferredTo(book) : books.get(sought.set(entry.symbol));
       BookSide side = sideOf(book);
       timeNs = side == null ? timeNs : entry.quoteTimeNs(sentNs);
       if (side != null) {
@@ -383,6 +383,18 @@ public final class FixMarketData implements MarketData {
     for (BookSide side : untold) {
       side.tell(timeNs, false);
     }
+  }
+
+  /** Some venues use an ID once for each symbol, so the book of the entry before comes first. */
+  private @Nullable Book bookReferredTo(@Nullable Book last) {
+    String id = entry.formerId;
+    if (entry.action != DataEntry.NEW
+        || id.isEmpty()
+        || (last != null && (last.bids.holds(id) || last.offers.holds(id)))) {
+      return last;
+    }
+    BookSide side = sideById.get(id);
+    return side == null ? last : side.book;
   }
 
   private @Nullable BookSide sideOf(@Nullable Book book) {

@@ -182,7 +182,7 @@ final class ReportMapping {
           case "0", "1", "5", "7", "9", "D" -> Execution.Status.RESTING;
           case "6", "A", "E" -> Execution.Status.PENDING;
           case "2" -> Execution.Status.FILLED;
-          case "3", "4", "C" -> Execution.Status.ENDED;
+          case "3", "4", "B", "C" -> Execution.Status.ENDED;
           case "8" -> Execution.Status.REJECTED;
           default -> Execution.Status.UNSTATED;
         },
@@ -295,7 +295,7 @@ final class ReportMapping {
             || in.text(Tags.ORDER_ID).equals("NONE");
     boolean gone =
         switch (in.text(Tags.ORD_STATUS)) {
-          case "4", "C", "3" -> true;
+          case "3", "4", "B", "C" -> true;
           case "8" ->
               reason.equals(UNKNOWN_TO_CHANGE)
                   || reason.equals(TOO_LATE_TO_CHANGE)
@@ -311,7 +311,7 @@ final class ReportMapping {
     return switch (in.text(Tags.ORD_STATUS)) {
       case "0", "1" -> Execution.Kind.FOUND_RESTING;
       case "A" -> Execution.Kind.PENDING;
-      case "4", "C", "3" -> Execution.Kind.FOUND_CANCELLED;
+      case "3", "4", "B", "C" -> Execution.Kind.FOUND_CANCELLED;
       default -> Execution.Kind.INCONCLUSIVE;
     };
   }

@@ -139,8 +139,21 @@ final class Reading {
       end(order, news, null);
     } else {
       totals.onPromised(order, news.filledQuantity());
+      takeQuantity(order, news);
     }
     takePrice(order, news, named);
+  }
+
+  /** A venue may round a new order to its lots. No limit covers more than was asked for. */
+  private void takeQuantity(LiveOrder order, Execution news) {
+    long quantity = news.filledQuantity() + news.resting();
+    if (order.rests()
+        && news.resting() > 0
+        && order.filledQuantity == 0
+        && quantity != order.leavesQuantity) {
+      order.wantedLeaves = quantity > order.root.quantity ? order.root.quantity : LiveOrder.ANY;
+      transitions.restate(order, quantity, 0, news.occasion().implied());
+    }
   }
 
   /** Returns whether the books have the same terms as a report, and have filled more of them. */

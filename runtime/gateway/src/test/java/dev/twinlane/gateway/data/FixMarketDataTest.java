@@ -451,4 +451,11 @@ class FixMarketDataTest {
         });
     return String.join(", ", ticks);
   }
+
+  @Test
+  void newEntryThatRefersToAnotherTakesOnlyItsInstrument() {
+    read("35=W 55=BBB 268=2 269=0 270=10 271=1 278=a 269=0 270=9 271=2 278=b");
+    assertThat(read("35=X 262=MD1 268=1 279=0 269=0 278=c 280=a 270=8 271=3")).isEmpty();
+    assertThat(read("35=X 268=1 279=0 269=1 278=d 280=a 270=11 271=4")).isEqualTo("ASK 1 11 4");
+  }
 }
