@@ -99,6 +99,23 @@ class DenialRecordTest {
         .isGreaterThanOrEqualTo(denied);
   }
 
+  @Test
+  void aRebuildDoesNotRenumberTheDenialsThatWereCounted() throws IOException {
+    Setting setting = Setting.northTrades(1);
+    setting.archiveRetentionMs = 500;
+    Script script = new Script(setting);
+    script.command(new Entry.ReduceOnly(Entry.Halt.ALL, true, false, "kim"));
+    script.runMs(3000);
+    script.command(new Entry.Rebuild(0));
+    script.runMs(5000);
+
+    assertThat(entriesIn(script.firstLane(Script.NORTH_LOG)))
+        .filteredOn(AuditEntry.Denied.class::isInstance)
+        .extracting(entry -> ((AuditEntry.Denied) entry).before())
+        .isNotEmpty()
+        .allMatch(before -> before >= 0);
+  }
+
   /** Adds up the last word of each of North's replicas of strategy 0. */
   private static Map<String, Long> countsIn(FakeEndpoint<?> lane) throws IOException {
     Map<Long, Map<String, Long>> byStart = new HashMap<>();

@@ -22,10 +22,18 @@ public final class DenialTally {
   /** How many denials came before the recent ones. */
   private long settled;
 
+  private long before;
+
+  /** Returns how many denials came before the first that it counted. */
+  public long before() {
+    return before;
+  }
+
   /** Takes a strategy's denial of some number, counted from 1. */
   void add(Denial cause, long number, long timeNs) {
     if (recentNs < 0) {
       settled = number - 1;
+      before = settled;
     }
     forgetAfter(number - 1);
     if (timeNs != recentNs) {

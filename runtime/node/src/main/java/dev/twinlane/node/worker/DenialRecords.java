@@ -67,11 +67,7 @@ final class DenialRecords {
     if (!counts.isEmpty()) {
       log.accept(
           new AuditEntry.Denied(
-              replica.deployment().strategy(),
-              site,
-              total - sum(counts),
-              counts,
-              replica.timeNs()));
+              replica.deployment().strategy(), site, counted.before(), counts, replica.timeNs()));
     }
   }
 
