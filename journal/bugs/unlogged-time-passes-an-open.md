@@ -12,3 +12,8 @@ That moved log time just past the open. The workers took this for proof that the
 **Test.** `DayScriptsTest.logTimeDoesNotPassAnOpenThatIsNotLogged`, as it was before it was marked.
 
 **Cost.** At an open, an echo can wait for one sync.
+
+**At a FIX venue.** A gateway has the same window, while an open is being committed. From version 4, its echo on a closed market names its log's time, which no later open precedes, and a worker tells the lane only earlier times.
+The test is `DayScriptsTest.logTimeDoesNotPassAGatewaysOpenThatIsNotLogged`.
+
+**Leads, from reading.** A gateway may have applied neither a close nor the open right after it. With a venue whose session outlasts the day, an echo names that venue's close and not the open. A heartbeat of the reports may bear exactly the open's time.

@@ -121,12 +121,18 @@ public sealed interface VenueMessage {
    *
    * @param dayEndedNs when the last trading day gave way to the present one, or 0 on the first
    * @param takesDates whether it can read {@link CancelAll#asOfNs}
+   * @param mayOpenNs the earliest time that an open which is still on its way could bear, or 0
    */
   @Tag(19)
-  record Echo(long sentNs, long timeNs, long dayEndedNs, @Since(6) boolean takesDates)
+  record Echo(
+      long sentNs,
+      long timeNs,
+      long dayEndedNs,
+      @Since(6) boolean takesDates,
+      @Since(7) long mayOpenNs)
       implements VenueMessage {
     public Echo(long sentNs, long timeNs, long dayEndedNs) {
-      this(sentNs, timeNs, dayEndedNs, false);
+      this(sentNs, timeNs, dayEndedNs, false, 0);
     }
   }
 }

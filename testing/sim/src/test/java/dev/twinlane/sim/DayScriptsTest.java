@@ -70,15 +70,7 @@ class DayScriptsTest {
   @ValueSource(booleans = {true, false})
   void logTimeDoesNotPassAnOpenThatIsNotLogged(boolean reportsFlow) {
     Script script = new Script(days(1, 4));
-    long[] openNs = new long[1];
-    int echo = VenueMessage.CODEC.tagOf(VenueMessage.Echo.class);
-    script.tap.watch(
-        frame -> {
-          if (openNs[0] == 0 && frame.is(VenueMessage.SERVICE, echo)) {
-            var heard = VenueMessage.CODEC.decode(frame.buffer(), frame.offset(), frame.length());
-            openNs[0] = ((VenueMessage.Echo) heard).dayEndedNs();
-          }
-        });
+    long[] openNs = watchForTheNextOpen(script);
     for (String log : List.of(Script.NORTH_LOG, Script.SOUTH_LOG)) {
       if (reportsFlow) {
         script.network.stall(log, StreamMessage.FEED, 4 * SECOND_NS);
@@ -93,6 +85,39 @@ class DayScriptsTest {
     }
     script.network.healAll();
     script.finish();
+  }
+
+  @Seeds
+  void logTimeDoesNotPassAGatewaysOpenThatIsNotLogged(long seed) {
+    Setting setting = Setting.longDay(seed, true);
+    setting.marketNs = 2 * SECOND_NS;
+    setting.nightNs = SECOND_NS / 2;
+    setting.days = 4;
+    Script script = new Script(setting);
+    long[] openNs = watchForTheNextOpen(script);
+    for (String log : List.of(Script.NORTH_LOG, Script.SOUTH_LOG)) {
+      script.node(log).slowSyncs(10 * World.MILLISECOND_NS);
+      script.network.stall(log, StreamMessage.FEED, 60 * SECOND_NS);
+    }
+    script.runUntil(() -> openNs[0] != 0);
+    script.runMs(1000);
+
+    for (String log : List.of(Script.NORTH_LOG, Script.SOUTH_LOG)) {
+      assertThat(script.lane(log).timeNs()).isPositive().isLessThan(openNs[0]);
+    }
+  }
+
+  private static long[] watchForTheNextOpen(Script script) {
+    long[] openNs = new long[1];
+    int echo = VenueMessage.CODEC.tagOf(VenueMessage.Echo.class);
+    script.tap.watch(
+        frame -> {
+          if (openNs[0] == 0 && frame.is(VenueMessage.SERVICE, echo)) {
+            var heard = VenueMessage.CODEC.decode(frame.buffer(), frame.offset(), frame.length());
+            openNs[0] = ((VenueMessage.Echo) heard).dayEndedNs();
+          }
+        });
+    return openNs;
   }
 
   @Seeds

@@ -67,8 +67,12 @@ public final class WorkerLinks implements LinkHandler {
       // A clock that is slow would make old books and old intents look young.
       if (replica.current() && !replica.proposer().busy() && clock.isSure()) {
         long dayEndedNs = replica.state().feed().dayEndedNs();
+        long mayOpenNs =
+            takesDates() && !replica.state().feed().isOpen() ? replica.state().timeNs() : 0;
         VenueMessage.CODEC.send(
-            link, new VenueMessage.Echo(ping.sentNs(), clock.timeNs(), dayEndedNs, takesDates()));
+            link,
+            new VenueMessage.Echo(
+                ping.sentNs(), clock.timeNs(), dayEndedNs, takesDates(), mayOpenNs));
       }
     } else if (message instanceof VenueMessage.Fence fence) {
       onFence(link, fence);

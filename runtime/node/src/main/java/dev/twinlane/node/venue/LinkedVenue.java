@@ -31,6 +31,7 @@ public final class LinkedVenue implements Venue, LinkHandler {
   private final boolean toGateway;
   private long session;
   private long dayEndedNs;
+  private long timeOfTodayNs;
   private long pingAtNs;
   private boolean echoing;
   private boolean takesDates;
@@ -63,6 +64,11 @@ public final class LinkedVenue implements Venue, LinkHandler {
   @Override
   public VenueClock clock() {
     return clock;
+  }
+
+  @Override
+  public long timeOfTodayNs() {
+    return timeOfTodayNs;
   }
 
   @Override
@@ -158,6 +164,8 @@ public final class LinkedVenue implements Venue, LinkHandler {
     echoes.onAnswered(echo.sentNs(), environment.nowNs());
     clock.onEcho(echo.sentNs(), echo.timeNs());
     dayEndedNs = echo.dayEndedNs();
+    timeOfTodayNs =
+        echo.mayOpenNs() == 0 ? echo.timeNs() : Math.min(echo.timeNs(), echo.mayOpenNs() - 1);
     takesDates = echo.takesDates();
     if (session == 0) {
       session = environment.random().nextLong() | 1;

@@ -29,6 +29,11 @@ public interface Venue extends Agent {
   /** Returns when the last trading day ended, on its clock, as far as is known here; or 0. */
   long dayEndedNs();
 
+  /** Returns the latest time heard from it that surely precedes the next open, or 0. */
+  default long timeOfTodayNs() {
+    return clock().lastEchoNs();
+  }
+
   /** The strategy's orders that follow are of the {@code series} that its deployment names. */
   void fence(int strategy, long epoch, int series, String name);
 

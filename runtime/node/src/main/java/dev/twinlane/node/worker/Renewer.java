@@ -46,7 +46,7 @@ final class Renewer {
     renewal.roundTripNs = lease.renewals().lastNs();
     renewal.waitingNs = lease.renewals().presentNs(nowNs);
     renewal.echoNs = venue.echoes().presentNs(nowNs);
-    renewal.venueNs = hasReadTodaysOpen(replicas) ? venue.clock().lastEchoNs() : 0;
+    renewal.venueNs = hasReadTodaysOpen(replicas) ? venue.timeOfTodayNs() : 0;
     measure(replicas.stirred, replicas.replay(), nowNs);
     replicas.stirred.settle();
     lease.renewals().onSent(nowNs);
