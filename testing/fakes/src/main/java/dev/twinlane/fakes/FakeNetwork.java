@@ -89,6 +89,11 @@ public final class FakeNetwork {
     path(b, a).bytesPerSecond = bytesPerSecond;
   }
 
+  /** Lets a throttled way save up its rate for so long, and spend that at once. */
+  public void allowBursts(String from, String to, long savedNs) {
+    path(from, to).savedNs = savedNs;
+  }
+
   /** Breaks the links between two nodes. Each end gets some of what was under way, then onClose. */
   public void reset(String a, String b) {
     forEachLink(
@@ -177,6 +182,7 @@ public final class FakeNetwork {
     private long delayNs = 50 * World.MICROSECOND_NS;
     private long jitterNs = 50 * World.MICROSECOND_NS;
     private long bytesPerSecond;
+    private long savedNs;
     private long freeAtNs;
     private long extraNs;
     private long heldUntilNs;
@@ -193,8 +199,8 @@ public final class FakeNetwork {
     long transmit(int bytes) {
       long sentNs = Math.max(world.nowNs(), heldUntilNs);
       if (bytesPerSecond > 0) {
-        freeAtNs = Math.max(freeAtNs, sentNs) + bytes * World.SECOND_NS / bytesPerSecond;
-        sentNs = freeAtNs;
+        freeAtNs = Math.max(freeAtNs, sentNs - savedNs) + bytes * World.SECOND_NS / bytesPerSecond;
+        sentNs = Math.max(sentNs, freeAtNs);
       }
       return sentNs + delayNs() + world.random().nextLong(jitterNs + 1);
     }

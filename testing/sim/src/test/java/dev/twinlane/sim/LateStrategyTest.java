@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.admin.health.AlertKind;
 import dev.twinlane.engine.TickRation;
+import dev.twinlane.fakes.KnownBug;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.StatusMessage.ReplicaStatus;
 import dev.twinlane.wire.CancelScope;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Both replicas of a strategy need more time than there is. */
 class LateStrategyTest {
@@ -38,6 +40,28 @@ class LateStrategyTest {
     script.awaitHealth();
     script.runUntil(() -> resting(script, MAKER).stream().anyMatch(CancelScope.QUOTES::covers));
     script.finish();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "TIGHT: quotes are pulled only 0.5 s behind, whatever the age limit",
+      withExceptions = KnownBug.class)
+  void itsQuotesArePulledWithinASecondUnderATightAgeLimitToo() {
+    Setting setting = setting(1);
+    setting.ticksPerSecond = 3000;
+    setting.marketNs = 12 * SECOND_NS;
+    setting.maxAgeNs = 100 * MILLISECOND_NS;
+    Script script = new Script(setting);
+    List<Integer> pulled = new ArrayList<>();
+    script.tap.watch(frame -> pulledBy(frame).ifPresent(pulled::add));
+    slow(script, 2 * MILLISECOND_NS / 5, Site.values());
+    script.runUntil(() -> script.count("cancelled") > 0);
+    script.runMs(900);
+    long expired = script.count("cancelled");
+    script.runMs(200);
+
+    assertThat(script.count("cancelled")).isGreaterThan(expired);
+    KnownBug.costs("late strategies that keep their quotes", pulled.contains(MAKER) ? 0 : 1, 1);
   }
 
   @Seeds

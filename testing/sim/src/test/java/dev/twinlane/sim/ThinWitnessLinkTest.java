@@ -6,22 +6,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.admin.health.Alert;
 import dev.twinlane.admin.health.AlertKind;
+import dev.twinlane.fakes.KnownBug;
+import dev.twinlane.fakes.World;
 import dev.twinlane.io.Names;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ThinWitnessLinkTest {
   @Test
   void statusForeseesThatAnIdleLinkCouldNotCarryTheLog() {
-    Setting setting = new Setting(1);
-    setting.ticksPerSecond = 20_000;
-    setting.sitesAlike = true;
-    setting.logMemoryBytes = 4 << 20;
-    setting.marketNs *= 2;
-    Script script = new Script(setting);
-    script.network.throttle(NORTH_LOG, Names.WITNESS, 20_000_000);
-    script.network.throttle(SOUTH_LOG, Names.WITNESS, 1_250_000);
+    Script script = withAThinLinkFromSouth();
     script.runMs(5000);
 
     assertThat(sitesThatCannotBeLost(script))
@@ -45,6 +41,30 @@ class ThinWitnessLinkTest {
     script.network.throttle(SOUTH_LOG, Names.WITNESS, 0);
     script.runMs(3000);
     assertThat(sitesThatCannotBeLost(script)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Z16: a thin link that allows bursts passes for a wide one",
+      withExceptions = KnownBug.class)
+  void statusForeseesItThoughTheLinkAllowsBursts() {
+    Script script = withAThinLinkFromSouth();
+    script.network.allowBursts(SOUTH_LOG, Names.WITNESS, World.SECOND_NS);
+    script.runMs(5000);
+
+    KnownBug.costs("missing alerts", 1 - sitesThatCannotBeLost(script).size(), 1);
+  }
+
+  private static Script withAThinLinkFromSouth() {
+    Setting setting = new Setting(1);
+    setting.ticksPerSecond = 20_000;
+    setting.sitesAlike = true;
+    setting.logMemoryBytes = 4 << 20;
+    setting.marketNs *= 2;
+    Script script = new Script(setting);
+    script.network.throttle(NORTH_LOG, Names.WITNESS, 20_000_000);
+    script.network.throttle(SOUTH_LOG, Names.WITNESS, 1_250_000);
+    return script;
   }
 
   private static List<Alert> sitesThatCannotBeLost(Script script) {
