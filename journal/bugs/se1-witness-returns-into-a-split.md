@@ -17,15 +17,28 @@ On later code that test passes without `Comeback` too. Links that are dialled an
 `Comeback` decides only if all of the later site's lanes are heard in one round, while the earlier leads only some. `ElectionTest.witnessThatReturnsIntoASplitStaysWithTheSiteThatItHelpedFirst` has links that outlive an absence of 0.7 s.
 Three of its five cases fail without `Comeback`, which is the mutant `NO_COMEBACK`. No case was found in which it matters more than 3 s into a split.
 
-**Left.** After an absence of under 1 s, early in a split, both sites still lead. If their links return within a round trip of each other, the witness can take the batches that waited on both before it counts either site as in touch.
+**Left at first.** After an absence of under 1 s, early in a split, both sites still lead. If their links return within a round trip of each other, the witness can take the batches that waited on both before it counts either site as in touch.
 Both then trade for a moment. That was seen 0.8 s into a simulated split, within the 3 s that P5 allows.
 
 **Cost.** A lane that only the other site can lead waits that long: 175 ms at the default timeout. Links that come back further apart are a choice that passes on, and the former site then stops within its lease.
 
 ## An attempt at the rest
 
-`WitnessReturnsTest.onlyOneSiteTradesInANewSplit` showed it on 2 of 90 seeds, and is marked as expected to fail. In one, the provisional choice changed within milliseconds, after the witness had helped the first site.
+`WitnessReturnsTest.onlyOneSiteTradesInANewSplit` showed it on 2 of 90 seeds. In one, the provisional choice changed within milliseconds, after the witness had helped the first site.
 
 The attempt began the witness's grace at the first frame that it heard, and kept the provisional site if that said that it led or had the witness's vote. One of 200 seeds still failed: South committed
 and got its leases just before the witness chose North. Two cases of `ElectionTest.witnessThatReturnsIntoASplitStaysWithTheSiteThatItHelpedFirst` broke too, so it was undone.
-Not tried: a witness that helps neither site until it has chosen.
+
+## The fix of the rest
+
+It had two causes.
+
+1. The witness acknowledged waiting batches before the tie-break counted their site as in touch. Now it tells a site nothing until the tie-break has seen that site in touch.
+   With this alone, 1 of 200 seeds still failed.
+2. There the other site stood on a pre-vote from just before the provisional choice. Its new term deposed the site that had been helped, which then led no lane, and the choice passed on while its leases ran.
+   Now a provisional choice that has led a lane is kept while it is in touch.
+
+**Test.** `ElectionTest.witnessThatReturnsIntoANewSplitLetsOnlyOneSiteCommit` fails on its first seed without 1. `WitnessReturnsTest.onlyOneSiteTradesInANewSplit` keeps the three seeds that failed, of which 54 needed 2.
+Seeds 1 to 300 of that story hold. It was not run on real processes.
+
+**Cost.** After a site has not heard the witness for a failure timeout, its first commit by way of the witness can take one more round trip.

@@ -35,6 +35,10 @@ public final class Peer implements LinkHandler {
   long life;
   long growthBytesPerSecond;
   PeerMessage.Lineage generations = PeerMessage.Lineage.NONE;
+
+  /** At the witness, whether the {@link TieBreak} found the site in touch at its last look. */
+  boolean weighed;
+
   final DelayWindow roundTrips = new DelayWindow();
 
   private final Member member;

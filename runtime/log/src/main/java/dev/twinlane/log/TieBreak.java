@@ -52,6 +52,9 @@ final class TieBreak {
   /** Stands in for the choice while a site that comes back may be about to find the other. */
   private @Nullable Site provisional;
 
+  /** The provisional choice, once it has led a lane. It may hold leases though it is deposed. */
+  private @Nullable Site helped;
+
   /** Whether the choice fell to the chosen site only because the other had failed. */
   private boolean standIn;
 
@@ -112,8 +115,22 @@ final class TieBreak {
     }
   }
 
-  void poll(long nowNs) {
+  /** Returns whether it has changed whom the witness may help. */
+  boolean poll(long nowNs) {
     writes.poll(nowNs);
+    Site before = favoured();
+    decide(nowNs);
+    boolean news = before != favoured();
+    for (int i = 0; i < lanes.size(); i++) {
+      for (Peer peer : lanes.get(i).peers) {
+        news |= peer.weighed != peer.inTouch();
+        peer.weighed = peer.inTouch();
+      }
+    }
+    return news;
+  }
+
+  private void decide(long nowNs) {
     SplitWatch.Stage stage = watch(nowNs);
     boolean comingBack = reconnectGrace.watch(nowNs);
     if (chosen != null) {
@@ -123,12 +140,13 @@ final class TieBreak {
       backOffNs = nowNs - healedNs < SPLIT_REMEMBERED_NS ? longerNs : 0;
       choose(candidate());
     } else if (comingBack) {
-      provisional = provisional != null && leadsAny(provisional) ? provisional : candidate();
+      provisional = provisional != null && mayTrade(provisional) ? provisional : candidate();
     } else if (stage == SplitWatch.Stage.NONE) {
       provisional = null;
     } else {
       provisional = provisionalCandidate();
     }
+    helped = provisional != null && mayTrade(provisional) ? provisional : null;
   }
 
   /** Returns the furthest stage that any split has reached. */
@@ -198,7 +216,7 @@ final class TieBreak {
    */
   private Site provisionalCandidate() {
     for (Site site : Site.values()) {
-      if (leadsAny(site) && !able(site) && (site == provisional || !leadsAny(site.other()))) {
+      if (mayTrade(site) && !able(site) && (site == provisional || !leadsAny(site.other()))) {
         return site;
       }
     }
@@ -208,7 +226,7 @@ final class TieBreak {
   /** A provisional choice is kept once it leads a lane, and so may be trading. */
   private Site candidate() {
     Site site = provisional;
-    if (site != null && able(site) && leadsAny(site)) {
+    if (site != null && able(site) && mayTrade(site)) {
       return site;
     }
     return merit(Site.SOUTH) > merit(Site.NORTH) ? Site.SOUTH : Site.NORTH;
@@ -280,6 +298,19 @@ final class TieBreak {
 
   private boolean leadsAny(Site site) {
     return lanesLed(site) > 0;
+  }
+
+  private boolean mayTrade(Site site) {
+    return leadsAny(site) || (site == helped && inTouchInAnyLane(site));
+  }
+
+  private boolean inTouchInAnyLane(Site site) {
+    for (int i = 0; i < lanes.size(); i++) {
+      if (lanes.get(i).peers[site.ordinal()].active()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private int lanesLed(Site site) {

@@ -78,14 +78,13 @@ public final class Witness implements Agent {
       drop(lanes.get(i).store);
       dueNs = Math.min(dueNs, lanes.get(i).poll(nowNs));
     }
-    Site before = tieBreak.favoured();
-    tieBreak.poll(nowNs);
+    boolean news = tieBreak.poll(nowNs);
     Usage usage = usage();
     if (usage.compareTo(reported) > 0) {
       environment.alarm(describe(usage));
     }
     reported = usage;
-    return before == tieBreak.favoured() ? dueNs : nowNs;
+    return news ? nowNs : dueNs;
   }
 
   /** Returns how much a witness with this quota stores before it refuses appends. */

@@ -6,6 +6,8 @@ import static dev.twinlane.io.Site.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.io.Site;
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,6 +73,52 @@ class ElectionTest {
 
     assertThat(cluster.leadsAll(SOUTH)).as("South leads all").isTrue();
     assertThat(cluster.log(SOUTH).commitPosition()).isGreaterThan(committed);
+  }
+
+  /** Both sites still lead a lane, and their batches wait on the links. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void witnessThatReturnsIntoANewSplitLetsOnlyOneSiteCommit(boolean paused) {
+    for (long seed = 1; seed <= 40; seed++) {
+      Cluster split = new Cluster(seed, 2);
+      split.awaitHome();
+      split.network.cut(Cluster.NORTH, Cluster.SOUTH);
+      if (paused) {
+        split.world.node(Cluster.WITNESS).pauseFor(500 * MILLISECOND_NS);
+      } else {
+        split.network.isolate(Cluster.WITNESS);
+      }
+      // What was on its way as the witness left is too old to give a lease.
+      split.runMs(20);
+      long[] old = split.lanes().mapToLong(lane -> lastPosition(split, lane)).toArray();
+      split.runMs(479);
+      split.network.heal(Cluster.NORTH, Cluster.WITNESS);
+      split.network.heal(Cluster.SOUTH, Cluster.WITNESS);
+
+      assertThat(leadersThatCommitPast(old, split)).as("seed " + seed).hasSize(1);
+    }
+  }
+
+  private static long lastPosition(Cluster cluster, int lane) {
+    return Math.max(
+        cluster.log(NORTH, lane).status().lastPosition(),
+        cluster.log(SOUTH, lane).status().lastPosition());
+  }
+
+  private static Set<Site> leadersThatCommitPast(long[] positions, Cluster cluster) {
+    Set<Site> sites = EnumSet.noneOf(Site.class);
+    for (int ms = 0; ms < 600; ms++) {
+      cluster.runMs(1);
+      for (Site site : Site.values()) {
+        for (int lane = 0; lane < positions.length; lane++) {
+          if (cluster.leads(site, lane)
+              && cluster.log(site, lane).commitPosition() > positions[lane]) {
+            sites.add(site);
+          }
+        }
+      }
+    }
+    return sites;
   }
 
   @Test

@@ -4,16 +4,14 @@ import static dev.twinlane.sim.Script.NORTH_LOG;
 import static dev.twinlane.sim.Script.SOUTH_LOG;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.twinlane.fakes.KnownBug;
 import dev.twinlane.io.Names;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The order in which the witness's four links come back varies with the seed. */
 class WitnessReturnsTest {
@@ -37,30 +35,24 @@ class WitnessReturnsTest {
     assertThat(script.tap.sentSince(healedNs).stream().map(Tap.Seen::site).distinct()).hasSize(1);
   }
 
-  /** It takes about one seed in fifty, so this looks until it meets one. */
-  @Test
-  @ExpectedToFail(
-      value = "SE1: a witness that returns into a new split helps one site and chooses the other",
-      withExceptions = KnownBug.class)
-  void onlyOneSiteTradesInANewSplit() {
-    for (long seed = 1; seed <= 400; seed++) {
-      Setting setting = new Setting(seed);
-      setting.namesLeader = false;
-      setting.timeoutMs = seed % 3 == 0 ? 200 : 100;
-      Script script = new Script(setting);
-      List<String> logs = List.of(NORTH_LOG, SOUTH_LOG);
-      script.network.cut(NORTH_LOG, SOUTH_LOG);
-      script.runMs(seed % 4 * 60);
-      logs.forEach(log -> script.network.cut(log, Names.WITNESS));
-      script.runMs(400 + seed % 91 * 5);
+  @ParameterizedTest
+  @ValueSource(longs = {28, 54, 62})
+  void onlyOneSiteTradesInANewSplit(long seed) {
+    Setting setting = new Setting(seed);
+    setting.namesLeader = false;
+    setting.timeoutMs = seed % 3 == 0 ? 200 : 100;
+    Script script = new Script(setting);
+    List<String> logs = List.of(NORTH_LOG, SOUTH_LOG);
+    script.network.cut(NORTH_LOG, SOUTH_LOG);
+    script.runMs(seed % 4 * 60);
+    logs.forEach(log -> script.network.cut(log, Names.WITNESS));
+    script.runMs(400 + seed % 91 * 5);
 
-      long healedNs = script.nowNs();
-      logs.forEach(log -> script.network.heal(log, Names.WITNESS));
-      script.runMs(700);
+    long healedNs = script.nowNs();
+    logs.forEach(log -> script.network.heal(log, Names.WITNESS));
+    script.runMs(700);
 
-      long sites = script.tap.sentSince(healedNs).stream().map(Tap.Seen::site).distinct().count();
-      KnownBug.costs("further sites that traded", sites - 1, 1);
-    }
+    assertThat(script.tap.sentSince(healedNs).stream().map(Tap.Seen::site).distinct()).hasSize(1);
   }
 
   static Stream<Arguments> seeds() {
