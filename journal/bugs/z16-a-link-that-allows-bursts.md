@@ -2,10 +2,12 @@
 
 **Found by** the author of [the forecast](../forecasting-the-witness-link.md), by reading.
 
-**Seen.** In the simulator, a link of 10 Mbit/s raises `SiteCannotBeLost`. If it may save up its rate for a second, it raises nothing.
+**Seen.** In the simulator, a link of 10 Mbit/s raises `SiteCannotBeLost`. If it may save up its rate for a minute, it raises nothing.
 
 **Cause.** A probe holds 10 ms of the log, which such a link passes at once.
 
-**Fix.** None was tried. Only a probe that outlasts the link's allowance can tell, and no node knows that allowance.
+**Why no probe can fix it.** Until its allowance is spent, such a link behaves exactly as a wide one does. For any probe that sends less than the log's pace on average, there is a link that
+sustains the probe and not the log. So only sending the whole log's pace for good can tell. That spends the very allowance which would carry the first minutes after a site's loss, and queues heartbeats
+behind filler while both sites are sound. The lasting rate has to come from the link's provider.
 
 **Test.** `ThinWitnessLinkTest.statusForeseesItThoughTheLinkAllowsBursts`, which is marked.

@@ -89,9 +89,10 @@ public final class FakeNetwork {
     path(b, a).bytesPerSecond = bytesPerSecond;
   }
 
-  /** Lets a throttled way save up its rate for so long, and spend that at once. */
+  /** Lets a throttled way save up its rate for so long, and spend that at once. It starts full. */
   public void allowBursts(String from, String to, long savedNs) {
     path(from, to).savedNs = savedNs;
+    path(from, to).freeAtNs = world.nowNs() - savedNs;
   }
 
   /** Breaks the links between two nodes. Each end gets some of what was under way, then onClose. */

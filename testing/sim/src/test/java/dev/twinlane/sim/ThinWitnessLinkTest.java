@@ -49,10 +49,13 @@ class ThinWitnessLinkTest {
       withExceptions = KnownBug.class)
   void statusForeseesItThoughTheLinkAllowsBursts() {
     Script script = withAThinLinkFromSouth();
-    script.network.allowBursts(SOUTH_LOG, Names.WITNESS, World.SECOND_NS);
+    script.network.allowBursts(SOUTH_LOG, Names.WITNESS, 60 * World.SECOND_NS);
     script.runMs(5000);
 
-    KnownBug.costs("missing alerts", 1 - sitesThatCannotBeLost(script).size(), 1);
+    boolean foreseen =
+        sitesThatCannotBeLost(script).stream()
+            .anyMatch(alert -> alert.text().contains("from south to the witness carries"));
+    KnownBug.costs("missing alerts", foreseen ? 0 : 1, 1);
   }
 
   private static Script withAThinLinkFromSouth() {
