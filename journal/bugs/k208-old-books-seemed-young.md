@@ -6,6 +6,9 @@
 
 **Fix.** A log node whose log has stood for a second tells each new worker a time that the venue has surely reached: log time, plus seven eighths of the time since. The worker takes the later of that and its wall clock.
 
-**What remains.** With such a clock the age may be an eighth too low. If the log node restarted too, the age counts from its start.
+That left the age an eighth too low, and counted from the log node's start if that had restarted too. From version 4 the log node also sends its best estimate:
+the later of its wall clock, and log time plus all the time since. Only the ages that people see go by it.
 
-**Test.** `LateReportsTest.soDoesOneWhoseWallClockIsBehind`.
+**Limit.** If both nodes restart and both wall clocks are behind, nothing in the site knows the time. A log node whose wall clock is ahead makes books seem older, until the worker's first echo.
+
+**Test.** `LateReportsTest.soDoesOneWhoseWallClockIsBehind` and `itsLogNodeTellsItTheWholeAge`.

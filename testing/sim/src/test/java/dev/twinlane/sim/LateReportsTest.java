@@ -13,6 +13,8 @@ import dev.twinlane.node.admin.BooksMessage;
 import dev.twinlane.wire.Settings;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A lane knows how late the exchange's reports are, though its feed and its log time keep up. */
 class LateReportsTest {
@@ -79,6 +81,24 @@ class LateReportsTest {
     restartInACutOffSite(1, -60_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itsLogNodeTellsItTheWholeAge(boolean logNodeRestartsToo) {
+    Script script = new Script(Setting.northTrades(1));
+    script.network.isolate(Names.EXCHANGE);
+    long cutNs = script.nowNs();
+    script.runMs(10_000);
+    if (logNodeRestartsToo) {
+      script.powerOff(100, Script.SOUTH_LOG);
+    }
+    script.powerOff(100, Script.SOUTH_WORKER);
+    script.node(Script.SOUTH_WORKER).jumpWallClock(-60_000);
+    script.runMs(3000);
+
+    long ageNs = script.nowNs() - cutNs;
+    assertAgesInSouth(script, ageNs - SECOND_NS / 4, ageNs + SECOND_NS / 4);
+  }
+
   private static void restartInACutOffSite(long seed, long wallClockAheadMs) {
     Script script = new Script(Setting.northTrades(seed));
     for (String inside : List.of(Script.SOUTH_LOG, Script.SOUTH_WORKER)) {
@@ -92,6 +112,10 @@ class LateReportsTest {
     script.node(Script.SOUTH_WORKER).jumpWallClock(wallClockAheadMs);
     script.runMs(3000);
 
+    assertAgesInSouth(script, 4 * SECOND_NS, 7 * SECOND_NS);
+  }
+
+  private static void assertAgesInSouth(Script script, long leastNs, long mostNs) {
     long laneTimeNs = script.lane(Script.SOUTH_LOG).timeNs();
     var page =
         (BooksMessage.Inventories)
@@ -99,7 +123,7 @@ class LateReportsTest {
                 script.firstLane(Script.SOUTH_WORKER).name(), new BooksMessage.GetInventories(0));
     assertThat(page.ages())
         .isNotEmpty()
-        .allSatisfy(age -> assertThat(age.ns(laneTimeNs)).isBetween(4 * SECOND_NS, 7 * SECOND_NS));
+        .allSatisfy(age -> assertThat(age.ns(laneTimeNs)).isBetween(leastNs, mostNs));
   }
 
   @Seeds

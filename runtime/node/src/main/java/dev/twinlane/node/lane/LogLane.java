@@ -117,7 +117,14 @@ public final class LogLane implements Agent {
     health = new WorkerHealth(topology);
     housekeeping = new Housekeeping(environment, topology, site, lane, log, files, health, inputs);
     PeerLog peerLog = housekeeping.peerLog;
-    controls = new WorkerControls(site, log, peerLog, housekeeping.retention, this::onWorkerFrame);
+    controls =
+        new WorkerControls(
+            site,
+            log,
+            peerLog,
+            housekeeping.retention,
+            this::onWorkerFrame,
+            environment::wallClockNs);
     SoleSite soleSite = new SoleSite(side, site, lane, health);
     traffic = new LeaseTraffic(() -> state, site, log, health, soleSite, controls::send);
     sideLinks = new SideLinks(environment, topology, site, lane, soleSite);

@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Object2IntHashMap;
@@ -45,6 +46,7 @@ final class WorkerControls implements LinkHandler {
   private final PeerLog peerLog;
   private final LogRetention retention;
   private final Proposer proposer;
+  private final LongSupplier wallClockNs;
 
   /** Workers that have not been told the state yet, and so may hear nothing else. */
   private final List<Link> waiting = new ArrayList<>();
@@ -74,7 +76,13 @@ final class WorkerControls implements LinkHandler {
   private record Told(Placement hosting, GrantState right, HaltState hold) {}
 
   WorkerControls(
-      Site here, ReplicatedLog log, PeerLog peerLog, LogRetention retention, Proposer proposer) {
+      Site here,
+      ReplicatedLog log,
+      PeerLog peerLog,
+      LogRetention retention,
+      Proposer proposer,
+      LongSupplier wallClockNs) {
+    this.wallClockNs = wallClockNs;
     this.retention = retention;
     this.here = here;
     this.log = log;
@@ -104,10 +112,20 @@ final class WorkerControls implements LinkHandler {
         }
       }
       halts.briefing().forEach(message -> Control.CODEC.send(link, message));
-      if (logTimeNs != 0 && nowNs - logMovedNs > STANDING_NS) {
-        // This clock may run a tenth faster than the venue's.
-        Control.CODEC.send(link, new Control.LogTime(logTimeNs + (nowNs - logMovedNs) / 8 * 7));
-      }
+      tellOfStandstill(link, state, nowNs);
+    }
+  }
+
+  /** If the log stood before this node started, only the wall clock knows for how long. */
+  private void tellOfStandstill(Link link, LaneState state, long nowNs) {
+    long stoodNs = state.timeNs == logTimeNs ? nowNs - logMovedNs : 0;
+    long likelyNs =
+        state.version() >= Control.LogTime.LIKELY_SINCE
+            ? Math.max(state.timeNs + stoodNs, wallClockNs.getAsLong())
+            : 0;
+    if (state.timeNs != 0 && Math.max(stoodNs, likelyNs - state.timeNs) > STANDING_NS) {
+      // This clock may run a tenth faster than the venue's.
+      Control.CODEC.send(link, new Control.LogTime(state.timeNs + stoodNs / 8 * 7, likelyNs));
     }
   }
 
@@ -122,7 +140,7 @@ final class WorkerControls implements LinkHandler {
       Silence silence = silence(briefed.get(i));
       if (timeNs - silence.sinceNs > silence.tellAfterNs) {
         silence.tellAfterNs = 2 * (timeNs - silence.sinceNs);
-        Control.CODEC.send(briefed.get(i), new Control.LogTime(timeNs));
+        Control.CODEC.send(briefed.get(i), new Control.LogTime(timeNs, 0));
       }
     }
   }

@@ -1,6 +1,7 @@
 package dev.twinlane.node.link;
 
 import dev.twinlane.io.Codec;
+import dev.twinlane.io.Since;
 import dev.twinlane.io.Site;
 import dev.twinlane.io.Tag;
 import dev.twinlane.wire.Deployment;
@@ -124,9 +125,17 @@ public sealed interface Control {
     }
   }
 
-  /** Tells a worker that has gone quiet what time it is, in case its own clock stands still. */
+  /**
+   * Tells a worker that has gone quiet what time it is, in case its own clock stands still.
+   *
+   * @param timeNs a time that the venue's clock has surely reached
+   * @param likelyNs what that clock probably shows, or 0. No order may be timed by it.
+   */
   @Tag(22)
-  record LogTime(long timeNs) implements Control {}
+  record LogTime(long timeNs, @Since(6) long likelyNs) implements Control {
+    /** The cluster version from which workers can read {@link #likelyNs}. */
+    public static final int LIKELY_SINCE = 4;
+  }
 
   /**
    * The log node has no lease to give, but runs, so the worker is not to turn to the other site.

@@ -33,6 +33,8 @@ public final class VenueClock {
   private long newestReportedNs;
   private long reportedOffsetNs;
   private boolean reportUnchecked;
+  private long estimateNs;
+  private long estimatedAtNs;
 
   public VenueClock(Environment environment) {
     this.environment = environment;
@@ -56,7 +58,16 @@ public final class VenueClock {
   public long presentNs() {
     long nowNs = environment.nowNs();
     long leastNs = newestReportedNs == 0 ? 0 : nowNs + reportedOffsetNs;
-    return everMeasured ? arrivalTimeNs(nowNs) : Math.max(environment.wallClockNs(), leastNs);
+    long toldNs = Math.max(leastNs, estimateNs == 0 ? 0 : estimateNs + (nowNs - estimatedAtNs));
+    return everMeasured ? arrivalTimeNs(nowNs) : Math.max(environment.wallClockNs(), toldNs);
+  }
+
+  /** Takes a log node's estimate of the venue's time, or 0. Only {@link #presentNs} goes by it. */
+  public void onEstimate(long timeNs) {
+    if (timeNs != 0) {
+      estimateNs = timeNs;
+      estimatedAtNs = environment.nowNs();
+    }
   }
 
   /** Returns a time that the venue's clock had reached at a reading, however slow the links are. */

@@ -228,6 +228,7 @@ public final class WorkerLane implements Agent {
         }
       } else if (message instanceof Control.LogTime present) {
         venue.clock().onReported(present.timeNs());
+        venue.clock().onEstimate(present.likelyNs());
       } else if (message instanceof Control.Assigned next) {
         assigned = next;
       } else if (message instanceof Control.Latch latch) {
