@@ -8,4 +8,17 @@
 
 **What remains.** Counts are still lost if both twins die after writing a snapshot and before the log takes that proposal.
 
-**Test.** `DenialRecordTest.denialsOutlastTheDeathOfBothTwins`.
+The denials keep their number, and lose only their causes. Proposing earlier cannot close that, since any proposal can be lost while the snapshot is written. It would take counts inside the snapshot,
+or a restart that passes over a snapshot which the log does not list. Neither was built.
+
+**Test.** `DenialRecordTest.denialsOutlastTheDeathOfBothTwins`. What remains is shown by `denialsOutlastItThoughNoProposalFollowsTheLastSnapshot`, which is marked.
+
+## A vouch's record died with its desk
+
+**Cause.** While no lane had a leader, the record waited only in the desk's memory. A command that ran without a desk lost it as it ended.
+
+**Fix.** `LateRecords` saves it in a file first. The next desk or command that uses that directory logs it. A death between the commit and the file's deletion logs it twice, with the same time.
+
+**Test.** `OperatingTest.aVouchIsRecordedThoughItsCommandEndsBeforeAnyLaneHasALeader`, on real processes.
+
+**Left.** A desk that dies after the node took the vouch, and before it has saved the record or answered, leaves only its line in `actions.jsonl`.

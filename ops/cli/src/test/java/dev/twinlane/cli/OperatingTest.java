@@ -87,10 +87,33 @@ class OperatingTest {
     assertThat(awaitInTrail("vouched")).contains("south.log", "admin");
   }
 
+  @Test
+  void aVouchIsRecordedThoughItsCommandEndsBeforeAnyLaneHasALeader() throws Exception {
+    init("market = '" + Outcome.ROOT + "/scenarios/demo.toml'");
+    cluster.startAll(NODE);
+    cluster.awaitStatus("no strategy is deployed");
+    for (String node : List.of("witness", "north.log", "south.log")) {
+      cluster.powerOff(node);
+    }
+    cluster.start(NODE, "north.log");
+    cluster.start(NODE, "south.log");
+    cluster.awaitStatus("south.log/0: waiting to hear from witness");
+    cluster.awaitStatus("south.log/1: waiting to hear from witness");
+
+    assertThat(cluster.await("vouch south.log", "now trusts its disk")).contains("has a leader");
+    cluster.await("vouch north.log", "now trusts its disk");
+
+    assertThat(awaitInTrail("vouched", "south.log")).contains("south.log", "admin");
+  }
+
   private String awaitInTrail(String type) throws InterruptedException {
+    return awaitInTrail(type, type);
+  }
+
+  private String awaitInTrail(String type, String text) throws InterruptedException {
     String archive = directory.resolve("archive/south.log").toString();
     List<String> dump = List.of("log", "dump", archive, "--trail", "--type", type);
-    for (int tries = 0; tries < 300 && !Outcome.of(dump).out().contains(type); tries++) {
+    for (int tries = 0; tries < 300 && !Outcome.of(dump).out().contains(text); tries++) {
       Thread.sleep(100);
     }
     return Outcome.of(dump).out();

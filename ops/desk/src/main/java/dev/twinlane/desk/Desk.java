@@ -34,6 +34,7 @@ public final class Desk implements AutoCloseable {
   private final Monitor monitor;
   private final TelemetryPoller telemetry;
   private final ActionLog actions;
+  private final LateRecords lateRecords;
   private final LiveLanes live;
 
   private final KnownSymbols symbols;
@@ -66,6 +67,7 @@ public final class Desk implements AutoCloseable {
     views.onView(view -> symbols.follow());
     telemetry = new TelemetryPoller(operator, monitor);
     actions = new ActionLog(data, name, text -> console.alarm(name, text));
+    lateRecords = new LateRecords(operator, data, text -> console.alarm(name, text));
   }
 
   public String name() {
@@ -96,6 +98,10 @@ public final class Desk implements AutoCloseable {
   /** Returns the symbols as they were about a second ago. */
   public SymbolNames symbols() {
     return symbols.last();
+  }
+
+  LateRecords lateRecords() {
+    return lateRecords;
   }
 
   RelistingWatch relistings() {

@@ -79,8 +79,7 @@ public record RepairRoutes(Desk desk) {
             .orElse(0);
     long nowNs = TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis());
     boolean logged =
-        LateRecord.log(
-            desk.operator(), lane, new AuditEntry.Vouched(body.node, body.moved, user, nowNs));
+        desk.lateRecords().log(lane, new AuditEntry.Vouched(body.node, body.moved, user, nowNs));
     return Reply.message(
         body.node
             + " now trusts its disk."

@@ -2,7 +2,10 @@ package dev.twinlane.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.api.Denial;
 import dev.twinlane.fakes.FakeEndpoint;
+import dev.twinlane.fakes.KnownBug;
+import dev.twinlane.fakes.World;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.StatusMessage;
 import dev.twinlane.trail.StoredTrail;
@@ -16,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Both sites' audit trails count a strategy's denied orders by cause. */
 class DenialRecordTest {
@@ -97,6 +101,36 @@ class DenialRecordTest {
                 .mapToLong(Long::longValue)
                 .sum())
         .isGreaterThanOrEqualTo(denied);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Z11: counts by cause are no part of a snapshot",
+      withExceptions = KnownBug.class)
+  void denialsOutlastItThoughNoProposalFollowsTheLastSnapshot() throws IOException {
+    Setting setting = Setting.northTrades(1);
+    setting.archiveRetentionMs = 500;
+    Script script = new Script(setting);
+    script.command(new Entry.ReduceOnly(Entry.Halt.ALL, true, false, "kim"));
+    script.runMs(3000);
+    // The twins are cut off while they write snapshots, each of which covers further denials.
+    List<String> workers = List.of(Script.NORTH_WORKER, Script.SOUTH_WORKER);
+    workers.forEach(worker -> script.node(worker).slowSyncs(World.SECOND_NS / 2));
+    script.runMs(1000);
+    script.command(new Entry.ReduceOnly(Entry.Halt.ALL, false, false, "kim"));
+    long denied = script.worker(Script.NORTH_WORKER).replicas().get(0).denials().count();
+    workers.forEach(script.network::isolate);
+    script.runMs(10_000);
+    workers.forEach(worker -> script.node(worker).slowSyncs(0));
+
+    script.powerOff(100, Script.NORTH_WORKER, Script.SOUTH_WORKER);
+    script.network.healAll();
+    script.runMs(12_000);
+
+    Map<String, Long> logged = countsIn(script.firstLane(Script.NORTH_LOG));
+    logged.remove(Denial.OPEN_ORDERS.name()); // These come after the restart.
+    long kept = logged.values().stream().mapToLong(Long::longValue).sum();
+    KnownBug.costs("denials with no cause", Math.max(0, denied - kept), denied);
   }
 
   @Test
