@@ -29,6 +29,9 @@ import java.util.stream.IntStream;
 final class LaneEvents {
   private static final long DAY_OF_ANOTHER_CLUSTER = -1;
 
+  /** As the end of a wait for prices, it lies in the past. */
+  private static final long UNTIL_THAWED = 1;
+
   /** Once an entry has caused this many requests, further missed reports wait for the next. */
   private static final int REQUESTS_IN_CATCHING_UP = 32;
 
@@ -151,8 +154,9 @@ final class LaneEvents {
       if (gap.to() > gap.from()) {
         ledger.noteFeedGap(gap);
       }
-      if (ledger.subscription.hasAnyAt(gap.venues())) {
-        runner.run(Callback.FEED_GAP, gap.to() - gap.from());
+      if (ledger.subscription.hasAnyAt(gap.venues())
+          && !runner.run(Callback.FEED_GAP, gap.to() - gap.from())) {
+        noteUnheard(Math.max(0, gap.to() - gap.from()));
       }
     } else if (entry instanceof FeedSilence silence) {
       // The strategy hears of it before the next event, such as the clock entry that follows.
@@ -176,6 +180,10 @@ final class LaneEvents {
       runner.waitForPrices(start.pricesByNs());
       // A strategy from another lane still has prices, but missed ticks on the way.
       IntStream.range(0, ledger.subscription.symbolCount()).forEach(ledger.prices::noteMissedTicks);
+      if (replica.deployment().data().containsKey(SavedState.DATA_SET)
+          && fields.follows(Rule.UNHEARD_TICKS_ARE_A_GAP)) {
+        fields.set(Field.UNHEARD_TICKS, -1);
+      }
     } else if (entry instanceof Entry.Rules rules) {
       rules.requireKnown();
       if (!fields.follows(Rule.FEED_TIME)) {
@@ -229,7 +237,7 @@ final class LaneEvents {
    */
   private void freeze(boolean frozen) {
     fields.set(Field.FROZEN_AT, frozen ? runner.cursor().position : 0);
-    runner.waitForPrices(1);
+    runner.waitForPrices(UNTIL_THAWED);
     runner.mayHaveMissedNews = true;
   }
 
@@ -393,19 +401,30 @@ final class LaneEvents {
    */
   void onUnheardTick() {
     if (fields.follows(Rule.CATCHING_UP_IS_TOLD)) {
-      fields.set(Field.UNHEARD_TICKS, fields.get(Field.UNHEARD_TICKS) + 1);
-      if (fields.get(Field.UNHEARD_TICKS) == 1) {
-        runner.call(Callback.FEED_GAP, 1L);
+      long unheard = fields.get(Field.UNHEARD_TICKS);
+      fields.set(Field.UNHEARD_TICKS, Math.max(unheard, 0) + 1);
+      if (unheard <= 0) {
+        runner.call(Callback.FEED_GAP, 1 - unheard);
       }
+    }
+  }
+
+  /** Counts ticks that the strategy cannot hear of yet. One that has yet to start misses none. */
+  void noteUnheard(long count) {
+    long unheard = fields.get(Field.UNHEARD_TICKS);
+    boolean starts =
+        runner.isWaiting() && unheard == 0 && fields.get(Field.PRICES_BY_NS) != UNTIL_THAWED;
+    if (!starts && fields.follows(Rule.UNHEARD_TICKS_ARE_A_GAP)) {
+      fields.set(Field.UNHEARD_TICKS, unheard > 0 ? unheard + count : unheard - count);
     }
   }
 
   private void tellUnheardTicks() {
     long unheard = fields.get(Field.UNHEARD_TICKS);
-    if (unheard > 0 && !runner.isFaulted() && !runner.isWaiting()) {
+    if (unheard != 0 && !runner.isFaulted() && !runner.isWaiting()) {
       fields.set(Field.UNHEARD_TICKS, 0);
-      if (unheard > 1) {
-        runner.call(Callback.FEED_GAP, unheard - 1);
+      if (unheard != 1) {
+        runner.call(Callback.FEED_GAP, unheard < 0 ? -unheard : unheard - 1);
       }
     }
   }

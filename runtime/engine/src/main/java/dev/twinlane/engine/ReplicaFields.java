@@ -78,7 +78,7 @@ public final class ReplicaFields {
     SUCCESSOR(45),
     /** How many reports its predecessor in another lane has passed on. */
     LATE_REPORTS(38),
-    /** How many ticks it has not heard while missed reports waited. */
+    /** How many ticks it has not heard. Below 0 it was told of none, and above 0 of the first. */
     UNHEARD_TICKS(39),
     /** The position of the change that brought its present code, or 0. */
     CODE_FROM(40),

@@ -115,6 +115,10 @@ public enum Rule {
   MISSED_STATUS_TOLD(4),
   /** What is decided on a report of an earlier day is as old as the present day's open. */
   LATE_REPORTS_CAUSE_TODAY(4),
+  /** A cancel or a must-send order belongs to the present day, however old its cause. */
+  LASTING_INTENTS_ARE_TODAYS(4),
+  /** Ticks that a strategy missed while it was faulted or changed lanes count as a gap. */
+  UNHEARD_TICKS_ARE_A_GAP(4),
   /** Reports can be late for a strategy with no orders in a closed market, since busts can. */
   REPORTS_LATE_AT_NIGHT(4),
   /** Positions that were set for a day are not set again by a repeat after its close. */

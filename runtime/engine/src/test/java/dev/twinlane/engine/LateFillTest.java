@@ -40,4 +40,26 @@ class LateFillTest {
         .extracting(order -> Staleness.isStale(order, nowNs, OPEN_NS))
         .containsExactly(false, true);
   }
+
+  @Test
+  void soDoesATickFromBeforeTheOpenCauseACancelThatIsSent() {
+    Rig rig = new Rig();
+    rig.grant();
+    rig.apply(rig.log.entry(new Entry.Session(Sequences.first(2), OPEN_NS, true)));
+    long nowNs = OPEN_NS + SECOND_NS / 10;
+    rig.log.timeNs = nowNs;
+    Order bid = rig.buy(10);
+    rig.report(Report.Type.ACCEPTED, bid);
+
+    rig.log.timeNs = OPEN_NS - 2 * SECOND_NS;
+    rig.tick(
+        context -> {
+          context.cancel(bid.id);
+          context.buy(0, 1, 500);
+        });
+
+    assertThat(rig.outbox())
+        .extracting(order -> Staleness.isStale(order, nowNs, OPEN_NS))
+        .containsExactly(false, true);
+  }
 }

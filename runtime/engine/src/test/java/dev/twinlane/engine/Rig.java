@@ -130,22 +130,26 @@ final class Rig implements Replayer.Listener {
 
   /** Goes on with a replica that starts from this one's luggage. */
   void changeLanes() {
+    changeLanes(draft -> {});
+  }
+
+  void changeLanes(Consumer<Draft> edit) {
     CarriedState luggage = new CarriedState(replica);
-    startFrom(LoadedData.of(luggage.piece(0, (int) luggage.bytes())));
+    startFrom(
+        replica.deployment().with(edit), LoadedData.of(luggage.piece(0, (int) luggage.bytes())));
   }
 
   /** Goes on with a replica that starts from this one's saved state, and holds nothing. */
   void restore(SymbolTable latest) throws IOException {
     ByteArrayOutputStream saved = new ByteArrayOutputStream();
     SavedState.write(replica, latest, saved);
-    startFrom(LoadedData.of(saved.toByteArray()));
+    startFrom(replica.deployment(), LoadedData.of(saved.toByteArray()));
     apply(log.entry(new Entry.Rules(Entry.Rules.LATEST, 0)));
   }
 
-  private void startFrom(DataSet saved) {
+  private void startFrom(Deployment deployment, DataSet saved) {
     replica =
-        Replica.start(
-            replica.deployment(), log.position, new Scripted(), Map.of(SavedState.DATA_SET, saved));
+        Replica.start(deployment, log.position, new Scripted(), Map.of(SavedState.DATA_SET, saved));
     replayer = new Replayer(List.of(replica), this);
   }
 

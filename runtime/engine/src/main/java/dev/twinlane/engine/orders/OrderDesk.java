@@ -335,6 +335,11 @@ public final class OrderDesk implements Receipt {
     intent.price = price;
     intent.cause = cause;
     intent.causeTimeNs = runner.cursor().causeTimeNs;
+    if (ageNs == Order.NEVER_EXPIRES && ledger.fields.follows(Rule.LASTING_INTENTS_ARE_TODAYS)) {
+      // The time of its cause tells its day, and a feed may report a trade from before the open.
+      intent.causeTimeNs =
+          Math.max(intent.causeTimeNs, ledger.fields.get(ReplicaFields.Field.OPENED_NS));
+    }
     intent.maxAgeNs = ageNs;
     if (OrderIds.ordinal(intent.id) >= OrderIds.FORMER_ORDINALS) {
       ledger.excuseWrites(WRITES_OF_A_REQUEST);

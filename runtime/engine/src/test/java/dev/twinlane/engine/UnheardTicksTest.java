@@ -1,0 +1,73 @@
+package dev.twinlane.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.api.TickKind;
+import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.LaneChange;
+import dev.twinlane.wire.Order;
+import dev.twinlane.wire.Report;
+import org.junit.jupiter.api.Test;
+
+/** A strategy hears each tick, or is told of the gap. */
+class UnheardTicksTest {
+  private final Rig rig = new Rig();
+
+  @Test
+  void afterAFault() {
+    rig.tick(
+        context -> {
+          throw new IllegalStateException();
+        });
+    ticks(3);
+    rig.change(Entry.Change.Action.RESUME, draft -> {});
+    ticks(2);
+
+    assertThat(rig.heard).containsExactly("gap 3");
+  }
+
+  @Test
+  void afterAChangeOfLanesThatIsCalledOff() {
+    int lane = rig.replica.deployment().lane();
+    rig.apply(rig.log.entry(new LaneChange.Leave(Rig.STRATEGY, lane + 1, "kim")));
+    ticks(3);
+    rig.apply(rig.log.entry(new LaneChange.Leave(Rig.STRATEGY, lane, "kim")));
+    start();
+
+    assertThat(rig.heard).containsExactly("gap 3");
+  }
+
+  @Test
+  void afterItArrivesInAnOpenMarket() {
+    rig.changeLanes(draft -> draft.data.put(SavedState.DATA_SET, "0".repeat(64)));
+    rig.apply(rig.log.entry(new Entry.LateStart(Rig.STRATEGY, 2)));
+    ticks(3);
+    start();
+
+    assertThat(rig.heard).containsExactly("gap 4");
+  }
+
+  @Test
+  void butNotOfTicksFromBeforeItsStart() {
+    rig.apply(rig.log.entry(new Entry.LateStart(Rig.STRATEGY, 2)));
+    ticks(3);
+    start();
+
+    assertThat(rig.heard).isEmpty();
+    assertThat(rig.<Boolean>ask(context -> true)).isTrue();
+  }
+
+  private void start() {
+    rig.grant();
+    Order none = new Order();
+    none.strategy = Rig.STRATEGY;
+    rig.report(Report.Type.FENCED, none);
+    rig.clock(10);
+  }
+
+  private void ticks(int count) {
+    for (int i = 0; i < count; i++) {
+      rig.market(TickKind.TRADE, 0, 100, 1);
+    }
+  }
+}
