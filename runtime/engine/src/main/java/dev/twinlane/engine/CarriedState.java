@@ -18,7 +18,7 @@ import java.util.List;
  *
  * <p>It is little-endian words: a head, the timers, untold manual trades, a row of books for each
  * symbol, the linked groups, what it keeps of splits and accounts, its hedges' allowance, when its
- * positions were set, and the strategy's own state. Zeros at the end may be left out.
+ * positions were set, its time, and the strategy's own state. Zeros at the end may be left out.
  */
 public final class CarriedState {
   private static final long FORMAT = 0x31_4755_4c4c_54L; // "TLLUG1"
@@ -33,7 +33,8 @@ public final class CarriedState {
           Field.RESTORED_OPEN_NS);
 
   /** These follow the accounts, under the same rules. */
-  private static final List<Field> LATE_FIELDS = List.of(Field.HEDGE_ROOM, Field.LAST_SETTING);
+  private static final List<Field> LATE_FIELDS =
+      List.of(Field.HEDGE_ROOM, Field.LAST_SETTING, Field.TIME_NS);
 
   private static final int MARK = 1;
   private static final int RULES = 2;
@@ -119,9 +120,12 @@ public final class CarriedState {
       return state.get(index - stateAt);
     } else if (index >= lateFieldsAt) {
       Field field = LATE_FIELDS.get((int) (index - lateFieldsAt));
-      return field == Field.HEDGE_ROOM
-          ? ledger.hedgeCheck.portableAllowance()
-          : ledger.fields.get(field);
+      return switch (field) {
+        case HEDGE_ROOM -> ledger.hedgeCheck.portableAllowance();
+        // Log time runs on, but the luggage must be the same whenever it is read.
+        case TIME_NS -> LaneEvents.UNTIL_THAWED - ledger.fields.get(Field.PRICES_BY_NS);
+        default -> ledger.fields.get(field);
+      };
     } else if (index >= accountsAt) {
       return ledger.accounts.slots.get(index - accountsAt);
     } else if (index >= splitsAt) {
@@ -205,6 +209,7 @@ public final class CarriedState {
     for (long i = lateFieldsAt; i < stateAt; i++) {
       ledger.fields.set(LATE_FIELDS.get((int) (i - lateFieldsAt)), word(saved, i));
     }
+    replica.runner().advanceToReport(ledger.fields.get(Field.TIME_NS));
     for (long i = accountsAt; i < lateFieldsAt; i++) {
       ledger.accounts.slots.update(i - accountsAt, word(saved, i));
     }

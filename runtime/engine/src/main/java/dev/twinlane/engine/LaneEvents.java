@@ -30,7 +30,7 @@ final class LaneEvents {
   private static final long DAY_OF_ANOTHER_CLUSTER = -1;
 
   /** As the end of a wait for prices, it lies in the past. */
-  private static final long UNTIL_THAWED = 1;
+  static final long UNTIL_THAWED = 1;
 
   /** Once an entry has caused this many requests, further missed reports wait for the next. */
   private static final int REQUESTS_IN_CATCHING_UP = 32;
@@ -237,7 +237,8 @@ final class LaneEvents {
    */
   private void freeze(boolean frozen) {
     fields.set(Field.FROZEN_AT, frozen ? runner.cursor().position : 0);
-    runner.waitForPrices(UNTIL_THAWED);
+    long sinceNs = fields.follows(Rule.TIME_CHANGES_LANES) ? Math.max(2, runner.timeNs()) : 0;
+    runner.waitForPrices(UNTIL_THAWED - sinceNs);
     runner.mayHaveMissedNews = true;
   }
 
@@ -413,7 +414,7 @@ final class LaneEvents {
   void noteUnheard(long count) {
     long unheard = fields.get(Field.UNHEARD_TICKS);
     boolean starts =
-        runner.isWaiting() && unheard == 0 && fields.get(Field.PRICES_BY_NS) != UNTIL_THAWED;
+        runner.isWaiting() && unheard == 0 && fields.get(Field.PRICES_BY_NS) > UNTIL_THAWED;
     if (!starts && fields.follows(Rule.UNHEARD_TICKS_ARE_A_GAP)) {
       fields.set(Field.UNHEARD_TICKS, unheard > 0 ? unheard + count : unheard - count);
     }

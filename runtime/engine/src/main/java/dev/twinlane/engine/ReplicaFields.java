@@ -53,7 +53,10 @@ public final class ReplicaFields {
     REDUCE_ONLY(22),
     /** How many linked groups were dropped from their table for lack of room. */
     GROUPS_FORGOTTEN(23),
-    /** While an {@link Entry.LateStart} holds it back, until when it waits for prices. Else 0. */
+    /**
+     * While an {@link Entry.LateStart} holds it back, until when it waits for prices. While it is
+     * frozen, 1 less the time at which that began. Else 0.
+     */
     PRICES_BY_NS(24),
     /** From version 2 of the rules, log time as the feed alone has moved it. */
     FEED_TIME_NS(25),

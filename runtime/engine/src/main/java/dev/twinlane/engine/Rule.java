@@ -119,6 +119,8 @@ public enum Rule {
   LASTING_INTENTS_ARE_TODAYS(4),
   /** Ticks that a strategy missed while it was faulted or changed lanes count as a gap. */
   UNHEARD_TICKS_ARE_A_GAP(4),
+  /** A strategy takes the time at which it was frozen to its next lane. */
+  TIME_CHANGES_LANES(4),
   /** Reports can be late for a strategy with no orders in a closed market, since busts can. */
   REPORTS_LATE_AT_NIGHT(4),
   /** Positions that were set for a day are not set again by a repeat after its close. */

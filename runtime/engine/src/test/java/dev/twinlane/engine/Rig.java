@@ -45,6 +45,7 @@ final class Rig implements Replayer.Listener {
   LongArray state;
   Consumer<Context> afterEvent = context -> {};
   Consumer<Context> onOpen = context -> {};
+  Consumer<Context> onRestore = context -> {};
   Consumer<Context> onSplit = context -> {};
   BiConsumer<Context, Integer> onTimer = (context, timer) -> {};
 
@@ -214,6 +215,11 @@ final class Rig implements Replayer.Listener {
     public void onOpen(Context context) {
       heard.add("open " + context.isMarketOpen());
       onOpen.accept(context);
+    }
+
+    @Override
+    public void onRestore(Context context) {
+      onRestore.accept(context);
     }
 
     @Override

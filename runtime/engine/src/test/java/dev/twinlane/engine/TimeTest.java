@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.api.Context;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Sequences;
@@ -78,5 +79,19 @@ class TimeTest {
     rig.apply(rig.log.entry(new Entry.Session(13, 30, false)));
     assertThat(rig.heard).containsExactly("open true", "gap 7", "close false");
     assertThat(rig.replica.position()).isEqualTo(rig.log.position);
+  }
+
+  @Test
+  void timeDoesNotGoBackInAnotherLane() {
+    Rig mover = new Rig();
+    mover.clock(5000);
+    int lane = mover.replica.deployment().lane() + 1;
+    mover.apply(mover.log.entry(new LaneChange.Leave(Rig.STRATEGY, lane, "kim")));
+    mover.clock(6000);
+    mover.onRestore = context -> mover.heard.add("at " + context.timeNs());
+
+    mover.changeLanes();
+
+    assertThat(mover.heard).containsExactly("at 5000");
   }
 }
