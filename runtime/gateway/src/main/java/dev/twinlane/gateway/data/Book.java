@@ -22,6 +22,9 @@ final class Book {
   /** The ID of the last request for its snapshot alone. */
   String question = "";
 
+  /** The ticker under which it was last subscribed to. */
+  String askedAs = "";
+
   /** Whether its last snapshot had only a new trade, which may mean that no quote was left. */
   boolean mayBeEmptied;
 

@@ -131,12 +131,15 @@ public final class FixMarketData implements MarketData {
         }
         Book book = unasked.iterator().next();
         String ticker = book.instrument.name();
-        // A ticker that is listed again would otherwise be served twice.
-        String former = subscriptions.remove(ticker);
+        // A symbol that is renamed, or a ticker that is listed again, would be served twice.
+        boolean stillAsked = book.equals(bookByRequest.get(subscriptions.get(book.askedAs)));
+        String ended = stillAsked ? book.askedAs : ticker;
+        String former = subscriptions.remove(ended);
         if (former != null) {
           endedRequests.add(former);
-          return request(former, UNSUBSCRIBE, ticker);
+          return request(former, UNSUBSCRIBE, ended);
         }
+        book.askedAs = ticker;
         unasked.remove(book);
         book.awaitsSnapshot = true;
         book.clear();

@@ -149,7 +149,7 @@ class FixMarketDataTest {
     data.list(9, listed.with(Lineage.NONE.at(2)));
     assertThat(requests).isExhausted();
     data.list(9, listed.called("LC").with(Lineage.NONE.at(3)));
-    assertThat(requests).toIterable().hasSize(1);
+    assertThat(requests).toIterable().as("the end of CL, and LC").hasSize(2);
     assertThat(read("35=W 55=CL 268=0")).isEmpty();
     assertThat(read("35=Y 262=MD9.3")).isEqualTo("BID 9 0 0, ASK 9 0 0");
     assertThat(alarms).containsExactly("the venue refuses market data for LC");
@@ -269,6 +269,21 @@ class FixMarketDataTest {
 
     read(TOP);
     assertThat(read("35=Y 262=MD0.2")).as("its end").isEqualTo("BID 0 0 0, ASK 0 0 0");
+  }
+
+  @Test
+  void aRenamedSymbolIsServedOnce() {
+    data.requests().forEachRemaining(asked -> {});
+    data.list(0, Instrument.named("ZZZ").with(Lineage.NONE.at(1)));
+    assertThat(data.requests())
+        .toIterable()
+        .map(asked -> new String(asked.frame("US", "VENUE", 1, 0), StandardCharsets.US_ASCII))
+        .satisfiesExactly(
+            text -> assertThat(text).contains("262=MD0\001263=2", "55=AAA"),
+            text -> assertThat(text).contains("262=MD0.1\001263=1", "55=ZZZ"));
+    String trade = " 268=1 279=0 269=2 55=ZZZ 270=7 271=2";
+    assertThat(read("35=X 262=MD0" + trade) + read("35=X 262=MD0.1" + trade))
+        .isEqualTo("TRADE 0 7 2");
   }
 
   @Test
