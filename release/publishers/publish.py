@@ -6,6 +6,7 @@ python3 publish.py CREDENTIALS_FILE STRATEGY DESK_URL... < one JSON object a lin
 import base64
 import http.client
 import json
+import ssl
 import sys
 import time
 import urllib.parse
@@ -32,8 +33,11 @@ class MissedError(RefusedError):
 
 def connection(url: str) -> http.client.HTTPConnection:
     parts = urllib.parse.urlsplit(url)
-    kind = http.client.HTTPSConnection if parts.scheme == "https" else http.client.HTTPConnection
-    return kind(parts.netloc, timeout=DESK_SECONDS + 1)
+    if parts.scheme != "https":
+        return http.client.HTTPConnection(parts.netloc, timeout=DESK_SECONDS + 1)
+    tls = ssl.create_default_context()
+    tls.verify_flags &= ~ssl.VERIFY_X509_STRICT  # An authority from before 0.5.0 has no key identifier.
+    return http.client.HTTPSConnection(parts.netloc, timeout=DESK_SECONDS + 1, context=tls)
 
 
 class Publisher:

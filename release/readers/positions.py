@@ -7,6 +7,7 @@ import base64
 import http.client
 import itertools
 import json
+import ssl
 import sys
 import time
 import urllib.error
@@ -72,7 +73,9 @@ def read(desk: str, credentials: bytes, cursor: str) -> Iterator[Event]:
     if cursor:
         request.add_header("Last-Event-ID", cursor)
     fields: dict[str, str] = {}
-    with urllib.request.urlopen(request, timeout=SILENCE_SECONDS) as lines:
+    tls = ssl.create_default_context()
+    tls.verify_flags &= ~ssl.VERIFY_X509_STRICT  # An authority from before 0.5.0 has no key identifier.
+    with urllib.request.urlopen(request, timeout=SILENCE_SECONDS, context=tls) as lines:
         for line in lines:
             if line == b"\n":
                 yield Event(fields["event"], fields.get("id", ""), json.loads(fields["data"], parse_float=Decimal))

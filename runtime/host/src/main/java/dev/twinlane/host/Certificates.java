@@ -12,9 +12,11 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
+import java.security.NoSuchAlgorithmException;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
@@ -28,6 +30,7 @@ import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.ContentSigner;
 import org.bouncycastle.operator.OperatorCreationException;
@@ -48,13 +51,13 @@ public final class Certificates {
   private static final Duration LIFETIME = Duration.ofDays(3650);
 
   private final X500Name authority;
-  private final PrivateKey authorityKey;
+  private final KeyPair authorityKeys;
   private final Instant now;
 
-  private Certificates(int clusterId, PrivateKey authorityKey, Instant now) {
+  private Certificates(int clusterId, KeyPair authorityKeys, Instant now) {
     this.now = now;
     this.authority = new X500Name("CN=Twinlane cluster " + clusterId);
-    this.authorityKey = authorityKey;
+    this.authorityKeys = authorityKeys;
   }
 
   /** Makes an authority, and a certificate and key for each name. Its own key is not written. */
@@ -67,7 +70,7 @@ public final class Certificates {
   public static Certificates generate(
       Path directory, int clusterId, Collection<String> names, Instant now) throws IOException {
     KeyPair keys = newKeys();
-    Certificates issuer = new Certificates(clusterId, keys.getPrivate(), now);
+    Certificates issuer = new Certificates(clusterId, keys, now);
     issuer.certify(
         issuer.authority, keys.getPublic(), List.of(), certificateFile(directory, AUTHORITY));
     for (String name : names) {
@@ -78,15 +81,14 @@ public final class Certificates {
 
   /** Opens an authority whose key was saved, or throws {@link BadInputException}. */
   public static Certificates open(Path directory, int clusterId) {
-    return new Certificates(
-        clusterId,
-        Identity.readKey(directory, AUTHORITY, read(directory, AUTHORITY)),
-        Instant.now());
+    X509Certificate certificate = read(directory, AUTHORITY);
+    PrivateKey key = Identity.readKey(directory, AUTHORITY, certificate);
+    return new Certificates(clusterId, new KeyPair(certificate.getPublicKey(), key), Instant.now());
   }
 
   /** Writes the authority's key, so that {@link #open} can add names later. */
   public void saveKey(Path directory) throws IOException {
-    writeKey(keyFile(directory, AUTHORITY), authorityKey);
+    writeKey(keyFile(directory, AUTHORITY), authorityKeys.getPrivate());
   }
 
   /** Writes a new key for a name, and then its certificate. */
@@ -119,9 +121,10 @@ public final class Certificates {
   private void certify(X500Name subject, PublicKey key, List<String> hosts, Path file)
       throws IOException {
     try {
-      ContentSigner signer = new JcaContentSignerBuilder("SHA256withECDSA").build(authorityKey);
+      ContentSigner signer =
+          new JcaContentSignerBuilder("SHA256withECDSA").build(authorityKeys.getPrivate());
       write(file, "CERTIFICATE", sign(subject, key, hosts, signer), "rw-r--r--");
-    } catch (OperatorCreationException e) {
+    } catch (OperatorCreationException | NoSuchAlgorithmException e) {
       throw new IllegalStateException("this JDK cannot sign with P-256 keys", e);
     }
   }
@@ -131,7 +134,8 @@ public final class Certificates {
   }
 
   private byte[] sign(X500Name subject, PublicKey key, List<String> hosts, ContentSigner signer)
-      throws IOException {
+      throws IOException, NoSuchAlgorithmException {
+    JcaX509ExtensionUtils ids = new JcaX509ExtensionUtils();
     boolean isAuthority = subject.equals(authority);
     X509v3CertificateBuilder draft =
         new JcaX509v3CertificateBuilder(
@@ -141,6 +145,13 @@ public final class Certificates {
                 Date.from(now.plus(LIFETIME)),
                 subject,
                 key)
+            // Strict clients, such as Python 3.13, want both identifiers.
+            .addExtension(
+                Extension.subjectKeyIdentifier, false, ids.createSubjectKeyIdentifier(key))
+            .addExtension(
+                Extension.authorityKeyIdentifier,
+                false,
+                ids.createAuthorityKeyIdentifier(authorityKeys.getPublic()))
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(isAuthority))
             .addExtension(
                 Extension.keyUsage,
