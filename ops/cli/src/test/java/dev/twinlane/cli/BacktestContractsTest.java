@@ -49,4 +49,33 @@ class BacktestContractsTest {
         .content()
         .contains("ZN,buy,3,-0.0078125,", "ZN,sell,2,0,");
   }
+
+  @Test
+  void aSessionThatOpensWithinADayOfTheFileIsTold() throws IOException {
+    Files.writeString(
+        directory.resolve("ES.csv"),
+        """
+        time,symbol,price,size
+        2024-01-08 16:50:00,ES,4700,1
+        2024-01-08 18:10:00,ES,4701,1
+        """);
+    String minutesLeft =
+        """
+        import dev.twinlane.api.*;
+        public class Left implements Strategy {
+          public void declare(Setup setup) {}
+          public void onTrade(Context c, Tick t) {
+            c.log("left {}", (c.sessionCloseNs(0) - c.timeNs()) / 60_000_000_000L);
+          }
+        }
+        """;
+
+    Outcome.of(
+            "backtest --data DIR/ES.csv --out DIR/out --hours 18:00-17:00"
+                + new LocalCluster(directory).jar("left", "Left", minutesLeft),
+            directory)
+        .succeeded();
+
+    assertThat(directory.resolve("out/log.csv")).content().contains("left 10\n", "left 1370\n");
+  }
 }

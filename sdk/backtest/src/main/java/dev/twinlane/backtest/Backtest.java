@@ -48,6 +48,7 @@ public final class Backtest {
   private final LongFunction<TradingHours> calendar;
   private int signalsSent;
   private long nowNs;
+  private long hoursEndNs = Long.MAX_VALUE;
   private int day;
   private int lapses;
 
@@ -132,6 +133,8 @@ public final class Backtest {
       boolean priced = !BookNews.is(firstWord);
       if (priced) {
         blotter.onTick(nowNs, firstWord, size);
+      } else {
+        outage.onNews(firstWord, size);
       }
       if (!lost) {
         lane.appendTick(nowNs, firstWord, size);
@@ -148,11 +151,16 @@ public final class Backtest {
   private void open() {
     exchange.openKeepingQuotes(nowNs);
     blotter.onOpen(nowNs, replica);
+    tellHours();
+    lane.append(new Entry.Session(Sequences.first(++day), nowNs, true));
+  }
+
+  private void tellHours() {
     TradingHours hours = calendar.apply(nowNs);
+    hoursEndNs = hours.endsNs();
     if (!hours.equals(TradingHours.NONE)) {
       lane.append(hours);
     }
-    lane.append(new Entry.Session(Sequences.first(++day), nowNs, true));
   }
 
   private void close() {
@@ -178,6 +186,9 @@ public final class Backtest {
       long limitNs = Math.min(timeNs, arrivalNs);
       long timerNs = lane.nextTimerNs(limitNs);
       nowNs = Math.min(limitNs, timerNs);
+      if (nowNs >= hoursEndNs) {
+        tellHours();
+      }
       lane.advanceTo(nowNs);
       for (; market.lapseTimeNs(lapses) <= nowNs; lapses++) {
         exchange.forgetQuotes();

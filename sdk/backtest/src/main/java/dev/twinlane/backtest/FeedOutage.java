@@ -1,16 +1,19 @@
 package dev.twinlane.backtest;
 
 import dev.twinlane.engine.LocalLane;
+import dev.twinlane.wire.BookNews;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.FeedSilence;
 import java.util.function.LongConsumer;
 
 /**
- * A time in which the exchange gets the ticks and the strategy does not. They are lost for good.
+ * A time in which the exchange gets the ticks and the strategy does not. They are lost for good,
+ * but depth and statuses are then repeated, as a live feed does.
  */
 public final class FeedOutage {
   private final long fromNs;
   private final long toNs;
+  private final StandingNews news = new StandingNews();
   private long missed;
   private boolean silent;
   private boolean ended;
@@ -23,6 +26,13 @@ public final class FeedOutage {
   public FeedOutage(long fromNs, long lengthNs) {
     this.fromNs = fromNs;
     this.toNs = fromNs + lengthNs;
+  }
+
+  /** Takes each tick of {@link BookNews}, whether it is lost or not. */
+  void onNews(long firstWord, long size) {
+    if (!ended && fromNs != Long.MAX_VALUE) {
+      news.take(firstWord, size);
+    }
   }
 
   /** Logs what a leader would before a tick at {@code sinceNs}, and returns if that one is lost. */
@@ -49,6 +59,7 @@ public final class FeedOutage {
       if (silent) {
         lane.setFeedSilent(false, openNs + toNs);
       }
+      news.repeat(lane, openNs + toNs);
     }
     return false;
   }

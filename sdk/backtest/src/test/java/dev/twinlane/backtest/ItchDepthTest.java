@@ -28,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class ItchDepthTest {
   private static final int MIDDLE = 1000;
+  private static final long SECOND_NS = 1_000_000_000;
 
   @TempDir Path directory;
 
@@ -85,17 +86,46 @@ class ItchDepthTest {
     }
     "HQTP".chars().forEach(state -> writer.tradingAction("AAA", (char) state));
     expected.addAll(List.of("HALTED", "QUOTATION_ONLY", "TRADING", "PAUSED"));
+
+    assertThat(logOf(writer, FeedOutage.none())).isEqualTo(expected);
+  }
+
+  @Test
+  void depthAndStatusReturnAfterALostFeed() throws IOException {
+    ItchWriter writer = new ItchWriter();
+    writer.add(1, 'B', 10, "AAA", 990).add(2, 'B', 20, "AAA", 980).add(3, 'S', 30, "AAA", 1010);
+    writer.timeNs += 2 * SECOND_NS;
+    writer.delete(1).add(4, 'S', 40, "AAA", 1020).tradingAction("AAA", 'Q');
+    writer.timeNs += 2 * SECOND_NS;
+    writer.add(5, 'B', 50, "AAA", 970);
+
+    assertThat(logOf(writer, new FeedOutage(SECOND_NS, 2 * SECOND_NS)))
+        .endsWith(
+            "BUY980=20/",
+            "SELL1010=30/1020=40/",
+            "QUOTATION_ONLY",
+            "BUY980=20/970=50/",
+            "SELL1010=30/1020=40/");
+  }
+
+  private List<String> logOf(ItchWriter writer, FeedOutage outage) throws IOException {
     Path file = Files.write(directory.resolve("day.itch"), writer.bytes());
     Deployment deployment =
         LocalLane.deployment("Reader", Map.of(), new int[] {0}, 1024, Deployment.Limits.DEFAULTS);
     Replica replica = Replica.start(deployment, 1, new Reader(), Map.of());
 
     Backtest.run(
-        MarketFile.read(file, FileOptions.NONE, replica.wantedNews()), replica, 1000, directory);
+        MarketFile.read(file, FileOptions.NONE, replica.wantedNews()),
+        replica,
+        1000,
+        outage,
+        0,
+        directory);
 
-    assertThat(Files.readAllLines(directory.resolve("log.csv")).stream().skip(1))
+    return Files.readAllLines(directory.resolve("log.csv")).stream()
+        .skip(1)
         .map(line -> line.substring(line.indexOf(',') + 1))
-        .isEqualTo(expected);
+        .toList();
   }
 
   private static String best(Map<Integer, Integer> side) {

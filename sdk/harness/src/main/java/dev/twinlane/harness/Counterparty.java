@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The exchange's side of a test. It accepts what it can, and fills only when it is told to. */
 final class Counterparty {
@@ -72,14 +73,13 @@ final class Counterparty {
     root.price = request.price;
     leave(root, request.kind == Order.Kind.CANCEL ? 0 : request.quantity);
     reports.accept(report(Report.Type.ACCEPTED, request, root.leaves));
-    if (root.leaves > 0 && meetsOwn(root.order, root.price)) {
+    if (root.leaves > 0 && meetsOwnFirst(root)) {
       cancel(root, Reason.SELF_TRADE);
     }
   }
 
   private Reason objection(Order request, Order root) {
-    Long facing =
-        prices.get(List.of(root.symbol, root.side == Side.BUY ? TickKind.ASK : TickKind.BID));
+    Long facing = facing(root);
     boolean traded = prices.containsKey(List.of(root.symbol, TickKind.TRADE));
     if (request.kind == Order.Kind.CANCEL) {
       return Reason.NONE;
@@ -94,6 +94,16 @@ final class Counterparty {
     return request.kind == Order.Kind.REPLACE && meetsOwn(root, request.price)
         ? Reason.SELF_TRADE
         : Reason.NONE;
+  }
+
+  private @Nullable Long facing(Order order) {
+    return prices.get(List.of(order.symbol, order.side == Side.BUY ? TickKind.ASK : TickKind.BID));
+  }
+
+  /** An order of its own that lies behind the market's quote is not in the way. */
+  private boolean meetsOwnFirst(Resting root) {
+    Long facing = facing(root.order);
+    return meetsOwn(root.order, root.price) && (facing == null || meetsOwn(root.order, facing));
   }
 
   private boolean meetsOwn(Order order, long price) {

@@ -149,6 +149,15 @@ class GroupLimitsTest {
     assertThat(market.openOrderCount()).isEqualTo(2);
   }
 
+  @ParameterizedTest
+  @CsvSource({"10.99, 2", "11, 1", "11.01, 1"})
+  void anOrderOfItsOwnIsInTheWayUnlessTheMarketOffersBetter(double ask, int open) {
+    order(SELL, 0, 5);
+    market.ask("S0", ask, 100).trade("S0", 12, 1);
+    assertThat(order(BUY, 0, 5)).isEqualTo(Denial.NONE);
+    assertThat(market.openOrderCount()).isEqualTo(open);
+  }
+
   /** A wide strategy keeps its sums between orders, and must decide as a narrow one does. */
   @ParameterizedTest
   @CsvSource({"4, 1", "4, 2", "100, 1", "100, 2", "100, 3"})
