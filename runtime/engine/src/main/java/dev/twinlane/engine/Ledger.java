@@ -108,7 +108,8 @@ public final class Ledger {
             take(OpenOrders.words(limits.openOrders())),
             limits.openOrders(),
             positions,
-            subscription.values);
+            subscription.values,
+            fields);
     groupTable = new GroupTable(legs, orders, fields);
     restraints = new Restraints(fields);
     hedgeCheck = new HedgeCheck(this);

@@ -125,6 +125,8 @@ public enum Rule {
   REPORTS_LATE_AT_NIGHT(4),
   /** Positions that were set for a day are not set again by a repeat after its close. */
   SETTING_COUNTS_ONCE(4),
+  /** The books keep the terms that decide with what an open order trades, for a shadow's venue. */
+  ORDER_TERMS_KEPT(4),
   ;
 
   private final int since;

@@ -144,9 +144,13 @@ final class ShadowOrders {
     int row = shadow.ledger().orders.find(rootId);
     OpenOrders book = row >= 0 ? shadow.ledger().orders : shadow.ledger().manual.orders;
     row = book.find(rootId);
-    Order resting = Objects.requireNonNullElseGet(pairedRoots.remove(rootId), Order::new);
+    Order sent = pairedRoots.remove(rootId);
     if (row >= 0 && unanswered.stream().noneMatch(request -> request.id == rootId)) {
       OpenOrders.Row held = book.view().at(row);
+      Order resting = Objects.requireNonNullElseGet(sent, Order::new);
+      if (sent == null) {
+        held.copyTermsTo(resting);
+      }
       resting.strategy = shadow.strategy();
       resting.id = rootId;
       resting.rootId = rootId;

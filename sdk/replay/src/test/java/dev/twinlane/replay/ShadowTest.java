@@ -48,6 +48,10 @@ class ShadowTest {
           context.order(Side.BUY, 0, 7, 900).send();
         }
         context.order(Side.BUY, 0, 100, 990).send();
+      } else if (trade.size() == 4) {
+        context.order(Side.BUY, 0, 100, 990).atClose().send();
+      } else if (trade.size() == 5 && moveTo > 0) {
+        context.cancel(context.openOrder(0).orderId());
       } else if (trade.size() == 3) {
         long odd = context.parameters().whole("odd", -1);
         Ticket basket = context.basket();
@@ -104,6 +108,20 @@ class ShadowTest {
 
     trade(990, 500);
     assertThat(position()).isEqualTo(100);
+    assertThat(finish()).endsWith("1 only live, 0 only new");
+  }
+
+  @Test
+  void anOrderFromBeforeTheShadowsStartStaysOneForTheAuction() throws IOException {
+    start(Map.of("move", "995"), Map.of("move", "0"), false);
+    trade(1000, 4);
+    accept();
+    shadow.takeOver(position);
+    trade(1000, 5);
+    trade(980, 500);
+
+    assertThat(shadow.replica().orElseThrow().holdings()).allMatch(held -> held.quantity() == 0);
+    assertThat(shadow.replica().orElseThrow().openOrderCount()).isEqualTo(1);
     assertThat(finish()).endsWith("1 only live, 0 only new");
   }
 

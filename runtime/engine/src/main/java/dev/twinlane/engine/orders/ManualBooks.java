@@ -44,7 +44,8 @@ public final class ManualBooks {
             memory.apply(OpenOrders.words(room(openOrders))),
             room(openOrders),
             ledger.positions,
-            ledger.subscription.values);
+            ledger.subscription.values,
+            ledger.fields);
     requests = new ManualRequests(memory.apply(ManualRequests.WORDS));
     flatten = new FlattenState(memory.apply(FlattenState.words(symbols)), ledger);
   }

@@ -3,6 +3,8 @@ package dev.twinlane.engine.orders;
 import dev.twinlane.api.OpenOrder;
 import dev.twinlane.api.Side;
 import dev.twinlane.engine.Region;
+import dev.twinlane.engine.ReplicaFields;
+import dev.twinlane.engine.Rule;
 import dev.twinlane.wire.Order;
 import java.util.Objects;
 
@@ -30,6 +32,9 @@ public final class OpenOrders {
   private static final long MUST_SEND = 1L << 32;
 
   private static final long FOR_OPEN = 1L << 33;
+  private static final long FOR_CLOSE = 1L << 34;
+  private static final long POST_ONLY = 1L << 35;
+  private static final int SELF_TRADE_GROUP_SHIFT = 36;
 
   /** One ring is quicker to scan. Stored snapshots of this size have one, so it cannot be less. */
   private static final int MOST_IN_ONE_RING = 1024;
@@ -39,8 +44,11 @@ public final class OpenOrders {
   public final SortedRows rows;
   final Positions positions;
   private final PriceValues values;
+  private final ReplicaFields fields;
 
-  public OpenOrders(Region words, int capacity, Positions positions, PriceValues values) {
+  public OpenOrders(
+      Region words, int capacity, Positions positions, PriceValues values, ReplicaFields fields) {
+    this.fields = fields;
     this.values = values;
     this.rows =
         capacity > MOST_IN_ONE_RING
@@ -84,14 +92,22 @@ public final class OpenOrders {
 
   private void fill(int row, Order order, int symbol, long tag, long nowNs) {
     rows.set(row, SYMBOL, symbol);
-    rows.set(
-        row, SIDE, order.side.ordinal() | (order.auction == Order.Auction.OPEN ? FOR_OPEN : 0));
+    rows.set(row, SIDE, sideWord(order));
     rows.set(row, PRICE, order.price);
     rows.set(row, LEAVES, order.quantity);
     rows.set(row, TAG, tag);
     rows.set(row, CREATED_NS, nowNs);
     rows.set(row, PENDING, 1);
     positions.addWorking(symbol, order.side, order.quantity);
+  }
+
+  private long sideWord(Order order) {
+    long word = order.side.ordinal() | (order.auction == Order.Auction.OPEN ? FOR_OPEN : 0);
+    long terms =
+        (order.auction == Order.Auction.CLOSE ? FOR_CLOSE : 0)
+            | (order.postOnly ? POST_ONLY : 0)
+            | (long) order.selfTradeGroup << SELF_TRADE_GROUP_SHIFT;
+    return terms != 0 && fields.follows(Rule.ORDER_TERMS_KEPT) ? word | terms : word;
   }
 
   /** Makes a view that {@link Row#at} points at one row after another. */
@@ -155,6 +171,19 @@ public final class OpenOrders {
     @Override
     public boolean isCancelling() {
       return rows.get(row, PENDING) >= CANCELLING;
+    }
+
+    /**
+     * Gives an order those of its terms that decide with what it trades, as far as they were kept.
+     */
+    public void copyTermsTo(Order order) {
+      long word = rows.get(row, SIDE);
+      order.auction =
+          isForOpen()
+              ? Order.Auction.OPEN
+              : (word & FOR_CLOSE) != 0 ? Order.Auction.CLOSE : Order.Auction.NONE;
+      order.postOnly = (word & POST_ONLY) != 0;
+      order.selfTradeGroup = (int) (word >>> SELF_TRADE_GROUP_SHIFT) & Order.MAX_SELF_TRADE_GROUP;
     }
 
     boolean isForOpen() {
