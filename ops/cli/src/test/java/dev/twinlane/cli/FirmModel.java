@@ -16,28 +16,40 @@ final class FirmModel {
     final int number;
     String name;
     int multiplier = 1;
-    final Map<String, Book> books = new TreeMap<>();
+    private Map<String, Book> atOpen = Map.of();
 
-    /** The books before this night's split. */
-    private Map<String, Book> atClose = Map.of();
+    /** By strategy, the sum of the fills and busts since the open. A bust can come at any time. */
+    final Map<String, Book> traded = new TreeMap<>();
+
+    // This night's split.
+    private long newShares = 1;
+    private long oldShares = 1;
 
     Symbol(int number) {
       this.number = number;
       name = "S" + number;
     }
 
-    void split(long newShares, long oldShares) {
-      atClose.forEach(
+    Map<String, Book> books() {
+      Map<String, Book> books = new TreeMap<>(atOpen);
+      traded.forEach((strategy, book) -> books.merge(strategy, book, Book::plus));
+      books.replaceAll(
           (strategy, book) -> {
             long parts = book.shares * newShares;
-            books.put(
-                strategy,
-                new Book(parts / oldShares, book.cash, book.exact && parts % oldShares == 0));
+            return new Book(parts / oldShares, book.cash, book.exact && parts % oldShares == 0);
           });
+      return books;
     }
 
-    void close() {
-      atClose = Map.copyOf(books);
+    void split(long newShares, long oldShares) {
+      this.newShares = newShares;
+      this.oldShares = oldShares;
+    }
+
+    private void startFrom(Map<String, Book> books) {
+      atOpen = books;
+      traded.clear();
+      split(1, 1);
     }
   }
 
@@ -57,8 +69,13 @@ final class FirmModel {
 
   final List<Symbol> symbols = List.of(new Symbol(0), new Symbol(1));
 
-  /** By order, its strategy, and its ticker, multiplier and filled shares as they were then. */
-  final Map<String, String> fills = new TreeMap<>();
+  /**
+   * An order, with the strategy, ticker, multiplier and side that its fills must be exported under.
+   */
+  record Sent(String strategy, Symbol symbol, String exportedAs, int sign, int day) {}
+
+  final Map<String, Sent> orders = new TreeMap<>();
+  int day;
 
   private final Map<String, Set<String>> restraints = new TreeMap<>();
 
@@ -70,17 +87,24 @@ final class FirmModel {
     return STRATEGIES.stream().filter(one -> !restraints(one).contains("retired")).toList();
   }
 
+  void open() {
+    day++;
+    symbols.forEach(symbol -> symbol.startFrom(symbol.books()));
+  }
+
   /** Starts afresh from the positions at a price of 10, and returns the venue's file of them. */
   String restore() {
     List<String> rows = new ArrayList<>(List.of("strategy,symbol,quantity,price"));
     for (Symbol symbol : symbols) {
-      symbol.books.values().removeIf(book -> book.shares == 0);
-      symbol.books.replaceAll((strategy, book) -> Book.bought(book.shares, BigDecimal.TEN));
-      symbol.books.forEach(
+      Map<String, Book> held = symbol.books();
+      held.values().removeIf(book -> book.shares == 0);
+      held.replaceAll((strategy, book) -> Book.bought(book.shares, BigDecimal.TEN));
+      held.forEach(
           (strategy, book) ->
               rows.add("%s,%s,%d,10".formatted(strategy, symbol.name, book.shares)));
+      symbol.startFrom(held);
     }
-    fills.clear();
+    orders.clear();
     return String.join("\n", rows);
   }
 }

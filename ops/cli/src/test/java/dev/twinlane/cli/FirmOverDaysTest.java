@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +22,10 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,7 +34,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /**
  * Gives a real cluster an operator's commands in a random order, over days and through a restore,
  * and compares it with a {@link FirmModel} after each. Every command is repeated, and some are
- * first cut off.
+ * first cut off. The venue busts or corrects some fills.
  */
 @Timeout(900)
 class FirmOverDaysTest {
@@ -46,6 +50,7 @@ class FirmOverDaysTest {
   private final FirmModel model = new FirmModel();
   private final List<String> story = new ArrayList<>();
   private final Map<Symbol, String> splitsOfTheNight = new LinkedHashMap<>();
+  private final Set<String> exported = new HashSet<>();
   private Random random;
   private Path directory;
   private LocalCluster cluster;
@@ -81,6 +86,7 @@ class FirmOverDaysTest {
   private void dayAndNight() throws Exception {
     splitsOfTheNight.clear();
     give("open-market");
+    model.open();
     shuffled(
         this::trade,
         this::trade,
@@ -90,7 +96,6 @@ class FirmOverDaysTest {
         this::rename,
         this::drain);
     give("close-market");
-    model.symbols.forEach(Symbol::close);
     shuffled(
         this::split,
         this::split,
@@ -127,30 +132,20 @@ class FirmOverDaysTest {
                 story.size());
     story.add(line);
     cluster.run(line);
-    JsonNode answer =
-        eventually(
-            () -> {
-              String printed = cluster.run(line).out();
-              assertThat(printed)
-                  .containsPattern(
-                      "\"(filled|cancelled|cancelled-unsent|rejected|denied|market-closed|too-late)\"");
-              return new ObjectMapper().readTree(printed);
-            });
-    if (answer.get("shares").asLong() != 0) {
-      String id = answer.get("orderId").asText();
-      model.fills.put(
-          id,
-          String.join(
-              " ", strategy, symbol.name, "" + symbol.multiplier, answer.get("shares").asText()));
-      for (Map<String, String> row : eventually(this::checkedFills)) {
-        if (row.get("order_id").equals(id)) {
-          Book fill =
-              Book.bought(
-                  sign * Long.parseLong(row.get("quantity")), new BigDecimal(row.get("price")));
-          symbol.books.merge(strategy, fill, Book::plus);
-        }
-      }
-    }
+    String exportedAs =
+        String.join(" ", strategy, symbol.name, "" + symbol.multiplier, sign > 0 ? "buy" : "sell");
+    eventually(
+        () -> {
+          String printed = cluster.run(line).out();
+          assertThat(printed)
+              .containsPattern(
+                  "\"(filled|cancelled|cancelled-unsent|rejected|denied|market-closed|too-late)\"");
+          JsonNode answer = new ObjectMapper().readTree(printed);
+          String id = answer.get("orderId").asText();
+          model.orders.put(id, new FirmModel.Sent(strategy, symbol, exportedAs, sign, model.day));
+          return assertThat(bookFills().getOrDefault(id, 0L))
+              .isEqualTo(answer.get("shares").asLong());
+        });
   }
 
   private void restrain() throws Exception {
@@ -255,6 +250,7 @@ class FirmOverDaysTest {
     cluster.close();
 
     Files.writeString(positions, model.restore());
+    exported.clear();
     start("new");
     List<String> said = give(restore).lines().toList();
     give(said.get(said.size() - 1).replace("  twinlane ", ""));
@@ -265,6 +261,7 @@ class FirmOverDaysTest {
   }
 
   private Void compare() throws Exception {
+    bookFills();
     Map<String, JsonNode> rows = new TreeMap<>();
     for (JsonNode row :
         new ObjectMapper()
@@ -273,8 +270,10 @@ class FirmOverDaysTest {
       rows.put(row.get("strategy").asText() + " " + row.get("symbol").asText(), row);
     }
     for (Symbol symbol : model.symbols) {
-      symbol.books.forEach(
-          (strategy, book) -> compare(book, symbol, rows.remove(strategy + " " + symbol.name)));
+      symbol
+          .books()
+          .forEach(
+              (strategy, book) -> compare(book, symbol, rows.remove(strategy + " " + symbol.name)));
     }
     assertThat(rows).isEmpty();
     for (String strategy : model.live()) {
@@ -283,7 +282,6 @@ class FirmOverDaysTest {
       assertThat(state.replace(strategy, "").strip().split(", ", -1))
           .containsExactlyInAnyOrderElementsOf(expected.isEmpty() ? Set.of("active") : expected);
     }
-    checkedFills();
     return null;
   }
 
@@ -299,26 +297,34 @@ class FirmOverDaysTest {
     }
   }
 
-  private List<Map<String, String>> checkedFills() {
-    List<String[]> lines =
-        cluster.run("export fills").succeeded().lines().map(line -> line.split(",", -1)).toList();
-    List<Map<String, String>> rows = new ArrayList<>();
+  /**
+   * Only the venue knows prices and busts, so the model takes today's from the export, which must
+   * lose and repeat no row. Returns each order's shares.
+   */
+  private Map<String, Long> bookFills() {
+    List<String> lines = cluster.run("export fills").succeeded().lines().toList();
+    assertThat(lines).doesNotHaveDuplicates().containsAll(exported);
+    exported.addAll(lines);
+    List<String> columns = List.of(lines.get(0).split(",", -1));
     Map<String, Long> shares = new TreeMap<>();
-    Map<String, String> fills = new TreeMap<>();
-    for (String[] cells : lines.subList(1, lines.size())) {
-      Map<String, String> row = new TreeMap<>();
-      for (int i = 0; i < cells.length; i++) {
-        row.put(lines.get(0)[i], cells[i]);
+    model.symbols.forEach(symbol -> symbol.traded.clear());
+    for (String line : lines.subList(1, lines.size())) {
+      UnaryOperator<String> cell = name -> line.split(",", -1)[columns.indexOf(name)];
+      assertThat(model.orders).containsKey(cell.apply("order_id"));
+      FirmModel.Sent order = model.orders.get(cell.apply("order_id"));
+      assertThat(
+              Stream.of("strategy", "symbol", "multiplier", "side")
+                  .map(cell)
+                  .collect(Collectors.joining(" ")))
+          .isEqualTo(order.exportedAs());
+      long quantity = Long.parseLong(cell.apply("quantity"));
+      shares.merge(cell.apply("order_id"), quantity, Long::sum);
+      if (order.day() == model.day) {
+        Book fill = Book.bought(order.sign() * quantity, new BigDecimal(cell.apply("price")));
+        order.symbol().traded.merge(order.strategy(), fill, Book::plus);
       }
-      long filled = shares.merge(row.get("order_id"), Long.valueOf(row.get("quantity")), Long::sum);
-      fills.put(
-          row.get("order_id"),
-          String.join(
-              " ", row.get("strategy"), row.get("symbol"), row.get("multiplier"), "" + filled));
-      rows.add(row);
     }
-    assertThat(fills).isEqualTo(model.fills);
-    return rows;
+    return shares;
   }
 
   /** Gives a command until it succeeds, and then again. Returns the first answer. */
@@ -345,7 +351,12 @@ class FirmOverDaysTest {
     directory = Files.createDirectory(root.resolve(name));
     cluster = new LocalCluster(directory);
     String toml = LocalCluster.toml(directory).replace("workers = [", "workers = [\"127.0.0.1\", ");
-    cluster.configure(toml + "market = '" + Outcome.ROOT + "/scenarios/demo.toml'").succeeded();
+    String market = Files.readString(Path.of(Outcome.ROOT + "/scenarios/demo.toml"));
+    Path busting =
+        Files.writeString(
+            directory.resolve("market.toml"),
+            market.replace("[exchange]", "[exchange]\nsurprise_ratio = 0.4"));
+    cluster.configure(toml + "market = '" + busting + "'").succeeded();
     cluster.startAll("node --print-command");
     cluster.awaitStatus("no strategy is deployed");
   }
