@@ -11,4 +11,4 @@ had logged it. Their emitters moved to North and stayed there.
 
 **Later.** A handover that a lane refuses after all is taken back in the others. That was left out if one of its workers had been handed over before. It is now taken back worker by worker (`HalfDoneTest`).
 
-**Cost.** One survey. A race can still stop `apply` halfway, since a change that may have traded cannot be taken back. A repeat finishes it.
+**Cost.** One survey. [Races between other commands](nx10-commands-that-overlap.md) have a file of their own.

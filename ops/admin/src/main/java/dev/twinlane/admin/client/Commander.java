@@ -113,7 +113,8 @@ public record Commander(Operator operator, Duration timeout, long idInAllLanes) 
     return progress;
   }
 
-  private void tryOut(Map<Integer, List<Entry>> byLane, LogSeen seen) throws IOException {
+  /** Throws what a leader would refuse the entries with, and logs nothing. */
+  public void tryOut(Map<Integer, List<Entry>> byLane, LogSeen seen) throws IOException {
     Parallel.map(
         byLane.entrySet(),
         byLane.size(),

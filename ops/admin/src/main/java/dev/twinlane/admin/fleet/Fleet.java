@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.Nulls;
 import dev.twinlane.admin.client.LogSeen;
 import dev.twinlane.admin.client.Parallel;
 import dev.twinlane.admin.client.StoredFiles;
+import dev.twinlane.admin.client.Turn;
 import dev.twinlane.admin.health.Health;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.node.admin.DeployMessage;
@@ -135,21 +136,25 @@ public record Fleet(Roster roster, LogSeen seen, String who) {
     GroupChange groups = target.groups == null ? null : GroupChange.toward(roster, target);
     Rollout rollout = rehearsed(difference, dataBytes);
 
-    if (groups != null && !groups.lines().isEmpty()) {
-      roster.groups().requireSeen(seen);
-    }
-
-    // Strategies leave under their old limits. The others change under the stricter of both.
     List<Outcome> outcomes = new ArrayList<>();
-    boolean loosens = groups != null && !difference.steps().isEmpty() && groups.keepLimits();
-    outcomes.add(new Steering(roster, seen, who).retireEach(leaving, false, false));
-    if (groups != null) {
-      Outcome limited = groups.commit(seen, who);
-      if (!loosens) {
-        outcomes.add(limited);
+    boolean loosens;
+    try (Turn turn = rollout.takeTurn()) {
+      rollout.checkAgain(seen);
+      if (groups != null && !groups.lines().isEmpty()) {
+        roster.groups().requireSeen(seen);
       }
+
+      // Strategies leave under their old limits. The others change under the stricter of both.
+      loosens = groups != null && !difference.steps().isEmpty() && groups.keepLimits();
+      outcomes.add(new Steering(roster, seen, who).retireEach(leaving, false, false));
+      if (groups != null) {
+        Outcome limited = groups.commit(seen, who);
+        if (!loosens) {
+          outcomes.add(limited);
+        }
+      }
+      outcomes.add(rollout.commit("is as listed", turn::close));
     }
-    outcomes.add(rollout.commit("is as listed"));
 
     if (groups != null && loosens) {
       LogSeen now = LogSeen.now(roster.operator);
@@ -168,7 +173,7 @@ public record Fleet(Roster roster, LogSeen seen, String who) {
         new Rollout(roster, who, byIdle.getOrDefault(false, List.of())).erasing(edit.clearOthers());
     List<Outcome> outcomes = new ArrayList<>(List.of(rollout.rehearse(dataBytes)));
     if (!dryRun) {
-      outcomes.add(rollout.commit(done));
+      outcomes.add(rollout.commitInTurn(seen, done));
     }
     String idle =
         edit.rollback()
@@ -187,7 +192,7 @@ public record Fleet(Roster roster, LogSeen seen, String who) {
   }
 
   private Outcome roll(Difference difference, long dataBytes) throws IOException {
-    return rehearsed(difference, dataBytes).commit("is as listed");
+    return rehearsed(difference, dataBytes).commitInTurn(seen, "is as listed");
   }
 
   private Rollout rehearsed(Difference difference, long dataBytes) throws IOException {

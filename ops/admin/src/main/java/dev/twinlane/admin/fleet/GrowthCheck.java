@@ -58,6 +58,32 @@ final class GrowthCheck {
         .forEach(step -> planner.checkData(step.worker(), step.name()));
   }
 
+  /** Returns whether a step takes room on a worker. */
+  static boolean takesRoom(Step step) {
+    return step.before() == null || bytes(step) > 0;
+  }
+
+  /**
+   * Throws {@link BadInputException} if the steps, which fitted a layout, no longer fit beside the
+   * strategies that there are now.
+   */
+  static void checkAgain(Layout planned, List<Layout.Tenant> now, List<Step> steps) {
+    Layout layout = new Layout(planned.lanes(), planned.pairs(), now);
+    Set<String> running = now.stream().map(Layout.Tenant::name).collect(Collectors.toSet());
+    Planner planner = new Planner(layout);
+    for (Step step : steps) {
+      if (!running.contains(step.name())) {
+        long bytes = step.next().stateBytes();
+        planner.grow(
+            new Layout.Tenant(
+                -1, step.name(), step.next().lane(), step.worker(), 0, bytes, 0, false),
+            bytes);
+      } else if (bytes(step) > 0) {
+        planner.grow(layout.tenant(step.name()), bytes(step));
+      }
+    }
+  }
+
   private static long bytes(Step step) {
     DeployMessage.Description before = step.before();
     return before == null ? 0 : step.next().stateBytes() - before.deployment().stateBytes();

@@ -7,6 +7,7 @@ import dev.twinlane.admin.client.Parallel;
 import dev.twinlane.admin.client.Progress;
 import dev.twinlane.admin.client.StrategyClient;
 import dev.twinlane.admin.client.Survey;
+import dev.twinlane.admin.client.Turn;
 import dev.twinlane.admin.health.Health;
 import dev.twinlane.admin.placement.Layout;
 import dev.twinlane.engine.Replica;
@@ -17,9 +18,11 @@ import dev.twinlane.node.lane.command.LaneRoom;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -42,6 +45,8 @@ final class Rollout {
    * milliseconds.
    */
   private static final long LARGE_STATE_BYTES = 32 << 20;
+
+  private static final Duration SMALL_CHANGES_PATIENCE = Duration.ofSeconds(5);
 
   /** The strategies whose rehearsal has shown that a large state is to be copied. */
   private final Set<String> largeCopies = ConcurrentHashMap.newKeySet();
@@ -207,8 +212,53 @@ final class Rollout {
     return Outcome.of("It zeroes " + what + ".");
   }
 
+  /** Logs the steps in its turn, unless others have got in their way. */
+  Outcome commitInTurn(LogSeen seen, String done) throws IOException {
+    if (steps.isEmpty()) {
+      return Outcome.join(List.of());
+    }
+    try (Turn turn = takeTurn()) {
+      checkAgain(seen);
+      return commit(done, turn::close);
+    }
+  }
+
+  /** Waits for other commands. One small change, such as a tighter limit, does not wait long. */
+  Turn takeTurn() throws IOException {
+    return steps.size() <= 1 && steps.stream().noneMatch(GrowthCheck::takesRoom)
+        ? Turn.takeOrGoAhead(roster.operator, SMALL_CHANGES_PATIENCE)
+        : Turn.take(roster.operator, roster.timeout);
+  }
+
+  /**
+   * Throws {@link BadInputException} if what others have done during the rehearsals would stop it
+   * halfway, or overfill a worker. Only the holder of the turn can rely on that.
+   */
+  void checkAgain(LogSeen seen) throws IOException {
+    if (steps.stream().anyMatch(GrowthCheck::takesRoom)) {
+      Survey now = roster.operator.surveyWhenLed(roster.timeout);
+      GrowthCheck.checkAgain(
+          roster.layout(), Layout.of(roster.operator.config(), now).tenants(), steps);
+    }
+    Map<Integer, List<Entry>> changes =
+        steps.stream()
+            .filter(step -> step.before() != null)
+            .collect(
+                Collectors.groupingBy(
+                    step -> step.next().lane(),
+                    Collectors.mapping(step -> step.entry(who), Collectors.toList())));
+    if (!changes.isEmpty()) {
+      new Commander(roster.operator, roster.timeout).tryOut(changes, seen);
+    }
+  }
+
   /** Logs the steps. {@code done} says how a changed strategy then stands. */
   Outcome commit(String done) throws IOException {
+    return commit(done, () -> {});
+  }
+
+  /** {@code onLogged} runs before it waits for the replicas to pass the last changes. */
+  Outcome commit(String done, Runnable onLogged) throws IOException {
     List<Outcome> outcomes = new ArrayList<>();
     Progress<String> progress =
         new Progress<>("strategies", steps.stream().map(Step::name).toList());
@@ -216,10 +266,14 @@ final class Rollout {
       List<Step> fresh = claim(steps.stream().filter(step -> step.before() == null).toList());
       log(fresh, progress);
       fresh.forEach(step -> outcomes.add(deployed(step)));
-      for (List<Step> wave : waves()) {
+      for (Iterator<List<Step>> left = waves().iterator(); left.hasNext(); ) {
+        List<Step> wave = left.next();
         if (!progress.hasStopped()) {
           Parallel.map(wave, this::readyCopy);
           log(wave, progress);
+        }
+        if (!left.hasNext()) {
+          onLogged.run();
         }
         if (!progress.hasStopped()) {
           outcomes.addAll(Parallel.map(wave, step -> changed(step, done)));

@@ -5,6 +5,7 @@ import dev.twinlane.admin.client.Operator;
 import dev.twinlane.admin.client.Parallel;
 import dev.twinlane.admin.client.StrategyClient;
 import dev.twinlane.admin.client.Survey;
+import dev.twinlane.admin.client.Turn;
 import dev.twinlane.admin.health.Alert;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.wire.Entry;
@@ -29,20 +30,32 @@ public record Relocation(Operator operator, Supplier<Survey> surveys, Duration t
 
   /** Naming the strategy's present worker calls off a move. */
   public void move(String name, int worker, LogSeen seen) throws IOException {
-    Layout layout = layout();
-    Layout.Tenant tenant = layout.tenant(name);
-    if (worker != tenant.worker() && worker != tenant.destination()) {
-      new Planner(layout).checkRoom(worker, name, tenant.bytes());
-
-      requireRunning(layout, worker);
-      checkHeaps(List.of(new Planner.Move(tenant, worker)));
+    Layout.Tenant tenant = layout().tenant(name);
+    List<Planner.Move> move = List.of(new Planner.Move(tenant, worker));
+    if (worker == tenant.worker() || worker == tenant.destination()) {
+      order(move, seen);
+    } else {
+      inTurn(
+          () -> {
+            Layout layout = layout();
+            new Planner(layout).checkRoom(worker, name, layout.tenant(name).bytes());
+            requireRunning(layout, worker);
+            checkHeaps(move);
+            order(move, seen);
+            return move;
+          });
     }
-    order(List.of(new Planner.Move(tenant, worker)), seen);
     await(t -> t.number() == tenant.number() && (t.worker() != worker || t.movingTo() != 0));
   }
 
   /** Closes a worker to further strategies, and moves its own away. */
   public List<Planner.Move> drain(int worker) throws IOException {
+    List<Planner.Move> moves = inTurn(() -> orderDrain(worker));
+    await(t -> t.worker() == worker || t.movingTo() == worker);
+    return moves;
+  }
+
+  private List<Planner.Move> orderDrain(int worker) throws IOException {
     checkHeaps(planDrain(worker)); // a drain that cannot be done changes nothing
     operator.commandAllLanes(new Entry.DrainWorker(worker, true), timeout);
     // Only now is it certain that no other strategy comes.
@@ -54,7 +67,6 @@ public record Relocation(Operator operator, Supplier<Survey> surveys, Duration t
       throw new IOException(
           "worker " + worker + " is closed, but " + refused.getMessage(), refused);
     }
-    await(t -> t.worker() == worker || t.movingTo() == worker);
     return moves;
   }
 
@@ -64,12 +76,35 @@ public record Relocation(Operator operator, Supplier<Survey> surveys, Duration t
   }
 
   public List<Planner.Move> rebalance(boolean dryRun, LogSeen seen) throws IOException {
+    if (dryRun) {
+      return planRebalance();
+    }
+    List<Planner.Move> moves =
+        inTurn(
+            () -> {
+              List<Planner.Move> planned = planRebalance();
+              order(planned, seen);
+              return planned;
+            });
+    await(t -> t.movingTo() != 0);
+    return moves;
+  }
+
+  private interface Ordering {
+    List<Planner.Move> order() throws IOException;
+  }
+
+  /** No other command takes the room that it finds, until its moves are logged. */
+  private List<Planner.Move> inTurn(Ordering ordering) throws IOException {
+    Turn turn = Turn.take(operator, timeout);
+    try (turn) {
+      return ordering.order();
+    }
+  }
+
+  private List<Planner.Move> planRebalance() throws IOException {
     List<Planner.Move> moves = new Planner(layout()).rebalance();
     checkHeaps(moves);
-    if (!dryRun) {
-      order(moves, seen);
-      await(t -> t.movingTo() != 0);
-    }
     return moves;
   }
 

@@ -44,6 +44,23 @@ class GrowthCheckTest {
     assertThatCode(() -> deploy(SavedState.DATA_SET, 0)).doesNotThrowAnyException();
   }
 
+  @Test
+  void aDeploymentNoLongerFitsIfAnotherHasTakenItsRoomMeanwhile() {
+    Layout planned =
+        new Layout(2, List.of(new Layout.Pair(1, STATE_BYTES + 1, "", false)), List.of());
+    List<Step> steps = List.of(Step.deploying(deployment("weights"), "", false));
+
+    GrowthCheck.checkAgain(
+        planned, List.of(new Layout.Tenant(1, "t", 1, 1, 0, 1, 0, false)), steps);
+    GrowthCheck.checkAgain(
+        planned, List.of(new Layout.Tenant(0, "s", 0, 1, 0, STATE_BYTES, 0, false)), steps);
+    assertThatThrownBy(
+            () ->
+                GrowthCheck.checkAgain(
+                    planned, List.of(new Layout.Tenant(1, "t", 1, 1, 0, 2, 0, false)), steps))
+        .hasMessageContaining("s needs 8 MB");
+  }
+
   private static Deployment deployment(String dataSet) {
     return new Deployment(
             0,

@@ -3,9 +3,11 @@ package dev.twinlane.admin.fleet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.twinlane.admin.client.LogSeen;
 import dev.twinlane.admin.client.ScriptedNodes;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.admin.client.SymbolNames;
+import dev.twinlane.fakes.KnownBug;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage;
@@ -21,6 +23,7 @@ import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Ten strategies are changed: s0 in lane 1, and one more in lane 0 than it takes at once. */
 class RolloutTest extends ScriptedNodes {
@@ -63,11 +66,56 @@ class RolloutTest extends ScriptedNodes {
     assertThatThrownBy(this::commit).isInstanceOf(BadInputException.class);
   }
 
+  @Test
+  void aChangeDuringTheRehearsalsLeavesAllUndone() throws Exception {
+    serveLane(0, Answer.DONE);
+    serveLane(1, REFUSAL);
+
+    assertThatThrownBy(this::commitInTurn).isInstanceOf(BadInputException.class);
+    assertThat(logged).isEmpty();
+  }
+
+  @Test
+  void nothingIsLoggedWhileAnotherCommandHasTheTurn() throws Exception {
+    serve(
+        "south.log/0",
+        request ->
+            request instanceof AdminMessage.GetVersion
+                ? new AdminMessage.Version(DeployMessage.TakeTurn.SINCE)
+                : request instanceof DeployMessage.TakeTurn
+                    ? new DeployMessage.Turn(false)
+                    : REFUSAL);
+    serveLane(1, Answer.DONE);
+
+    assertThatThrownBy(this::commitInTurn).hasMessageContaining("still changing the fleet");
+    assertThat(logged).isEmpty();
+  }
+
+  /** A pause waits for no turn, and a change that may have traded cannot be taken back. */
+  @Test
+  @ExpectedToFail(
+      value = "NX10: a pause that comes while apply logs its changes leaves it half done",
+      withExceptions = KnownBug.class)
+  void aPauseAfterTheLastCheckLeavesAllDoneOrAllUndone() throws Exception {
+    serveLane(0, Answer.DONE);
+    serve(
+        "south.log/1",
+        request ->
+            request instanceof AdminMessage.Command command && !command.trial()
+                ? REFUSAL
+                : Answer.DONE);
+
+    assertThatThrownBy(this::commitInTurn).hasMessageContaining(REFUSAL.refusal());
+    KnownBug.shows(FIRST_WAVE, () -> assertThat(String.join(", ", logged)).isEmpty());
+  }
+
   private void serveLane(int lane, Answer answer) throws InterruptedException {
     serve(
         "south.log/" + lane,
         request -> {
-          if (request instanceof AdminMessage.Command command && answer.equals(Answer.DONE)) {
+          if (request instanceof AdminMessage.Command command
+              && !command.trial()
+              && answer.equals(Answer.DONE)) {
             for (byte[] entry : command.entries()) {
               logged.add(((Entry.Change) Entry.CODEC.fromBytes(entry)).deployment().name());
             }
@@ -77,11 +125,19 @@ class RolloutTest extends ScriptedNodes {
   }
 
   private void commit() throws IOException {
+    Outcome unused = rollout().commit("changed");
+  }
+
+  private void commitInTurn() throws IOException {
+    Outcome unused = rollout().commitInTurn(new LogSeen(List.of(0L, 0L)), "changed");
+  }
+
+  private Rollout rollout() {
     Survey survey = new Survey(Map.of(), Map.of(), null, Map.of());
     Roster roster =
         new Roster(operator, survey, SymbolNames.orNumbers(null), Duration.ofSeconds(4));
     List<Step> steps = IntStream.range(0, 10).mapToObj(RolloutTest::step).toList();
-    Outcome unused = new Rollout(roster, "kim", steps).commit("changed");
+    return new Rollout(roster, "kim", steps);
   }
 
   private static Step step(int strategy) {

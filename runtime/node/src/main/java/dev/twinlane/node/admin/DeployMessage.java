@@ -51,6 +51,20 @@ public sealed interface DeployMessage extends AdminMessage {
   @Tag(41)
   record Claims(List<Entry.Claim> claims) implements DeployMessage {}
 
+  /**
+   * Asks the leader of one lane for the turn to change the fleet, or renews or {@code ends} that.
+   * Answered by a {@link Turn}.
+   */
+  @Tag(120)
+  record TakeTurn(long id, boolean ends) implements DeployMessage {
+    public static final int SINCE = 4;
+    public static final int LANE = 0;
+    public static final long LASTS_NS = 3_000_000_000L;
+  }
+
+  @Tag(121)
+  record Turn(boolean yours) implements DeployMessage {}
+
   /** Asks a log node how much its lane holds. */
   @Tag(31)
   record GetRoom() implements DeployMessage {}

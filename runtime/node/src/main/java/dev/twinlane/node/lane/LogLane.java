@@ -72,6 +72,7 @@ public final class LogLane implements Agent {
   private final Proposals proposals;
   private final Events events = new Events();
   private final ReportWatch reportWatch = new ReportWatch();
+  private final Turns turns = new Turns();
   private final LeaderFitness fitness;
   private final CommandNotes notes;
   private final LimitService limits;
@@ -334,6 +335,8 @@ public final class LogLane implements Agent {
               state.signals.latestOf(get.strategy(), SignalSources.MOST_IN_A_MESSAGE)));
     } else if (request instanceof SignalMessage.Publish publish) {
       onPublish(link, publish);
+    } else if (request instanceof DeployMessage.TakeTurn wish) {
+      AdminMessage.CODEC.send(link, turns.onRequest(wish, leadership != null, nowNs));
     } else if (request instanceof DeployMessage.GetRoom) {
       AdminMessage.CODEC.send(link, new LaneRoom(state).taken());
     } else if (request instanceof DeployMessage.GetClaims get) {
