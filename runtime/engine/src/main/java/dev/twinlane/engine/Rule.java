@@ -127,6 +127,8 @@ public enum Rule {
   SETTING_COUNTS_ONCE(4),
   /** The books keep the terms that decide with what an open order trades, for a shadow's venue. */
   ORDER_TERMS_KEPT(4),
+  /** A flatten's slippage counts from the prices as it begins, and from no stub quote. */
+  SLIPPAGE_FROM_THE_START(4),
   ;
 
   private final int since;

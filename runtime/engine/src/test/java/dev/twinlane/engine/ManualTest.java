@@ -363,6 +363,45 @@ class ManualTest {
   }
 
   @Test
+  void theSlippageCountsFromTheStartThoughACancelIsSlow() {
+    adjust(20, -50);
+    Order resting = order(Side.BUY, 1, PRICE / 2);
+    rig.report(Report.Type.ACCEPTED, resting);
+    flatten();
+    round();
+    rig.market(TickKind.TRADE, 1, PRICE * 106 / 100, 1);
+    rig.report(Report.Type.ACCEPTED, rig.last());
+    fillAll();
+
+    assertLeft(Fate.TIME_UP, Fate.PRICE_TOO_FAR);
+  }
+
+  @Test
+  void aFlattenWaitsOutAStubThatStandsAtItsStart() {
+    adjust(20, 50);
+    rig.market(TickKind.ASK, 1, PRICE + 100, 100);
+    rig.market(TickKind.BID, 1, 100, 100);
+    flatten();
+    round();
+    assertThat(rig.intents).isEmpty();
+
+    rig.market(TickKind.BID, 1, PRICE - 100, 100);
+    fillAll();
+    assertThat(fate()).isEqualTo(Fate.FLAT);
+  }
+
+  @Test
+  void aFlattenTakesTheBidOfAFewTicksThoughTheOfferIsThriceThat() {
+    adjust(20, 50);
+    rig.market(TickKind.BID, 1, 2, 100);
+    rig.market(TickKind.ASK, 1, 6, 100);
+    flatten();
+    fillAll();
+
+    assertThat(fate()).isEqualTo(Fate.FLAT);
+  }
+
+  @Test
   void aFlattenSaysWhatIsLeftAndNeverWakesUpAgain() {
     adjust(20, -50);
     flatten();

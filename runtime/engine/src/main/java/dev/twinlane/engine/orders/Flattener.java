@@ -3,6 +3,7 @@ package dev.twinlane.engine.orders;
 import dev.twinlane.api.Denial;
 import dev.twinlane.api.Side;
 import dev.twinlane.engine.Ledger;
+import dev.twinlane.engine.Rule;
 import dev.twinlane.engine.Runner;
 import dev.twinlane.engine.orders.Verdict.Fate;
 import dev.twinlane.wire.ManualEntry;
@@ -23,6 +24,9 @@ final class Flattener {
 
   /** How long an order waits at its own side of the book, if the firm itself holds the other. */
   private static final long REST_NS = 500_000_000;
+
+  /** A quote this near the last price is no stub, however cheap the symbol is. */
+  private static final long USUAL_SPREAD_TICKS = 10;
 
   private static final long BPS = 10_000;
 
@@ -48,8 +52,45 @@ final class Flattener {
         id, order.slippageBps(), runner.timeNs() + TimeUnit.SECONDS.toNanos(order.seconds()));
     ledger.accounts.setClosers(order.accounts());
     ledger.accounts.state(order.held());
+    if (ledger.fields.follows(Rule.SLIPPAGE_FROM_THE_START)) {
+      noteStartPrices();
+    }
     runner.cancelOrders();
     desk.cancelBelow(id);
+  }
+
+  /** A symbol's first order may have to wait for cancels, or for its turn. */
+  private void noteStartPrices() {
+    for (int symbol = 0; symbol < ledger.subscription.symbolCount(); symbol++) {
+      long held = ledger.accounts.next(symbol).shares();
+      if ((held != 0 || isWorking(symbol)) && !ledger.prices.isOld(symbol)) {
+        long unused =
+            state.startPrice(
+                symbol,
+                held == 0 ? ledger.prices.last(symbol) : soundPrice(symbol, closingSide(held)));
+      }
+    }
+  }
+
+  private static Side closingSide(long held) {
+    return held > 0 ? Side.SELL : Side.BUY;
+  }
+
+  /** Returns the price that an order on a side would meet, or 0. */
+  private long market(int symbol, Side side) {
+    long facing = ledger.prices.facing(symbol, side);
+    return facing != 0 ? facing : ledger.prices.last(symbol);
+  }
+
+  /** Likewise, but the position's own price in place of a stub quote. */
+  private long soundPrice(int symbol, Side side) {
+    long market = market(symbol, side);
+    long mark = ledger.prices.last(symbol);
+    boolean stub =
+        ledger.fields.follows(Rule.SLIPPAGE_FROM_THE_START)
+            && (side == Side.SELL ? mark > 2 * market : market > 2 * mark)
+            && Math.abs(market - mark) > USUAL_SPREAD_TICKS * ledger.subscription.tickSize(symbol);
+    return stub ? mark : market;
   }
 
   /** Ends it, as flat if it is. */
@@ -125,13 +166,14 @@ final class Flattener {
   private Verdict close(int symbol) {
     Accounts.Lot next = ledger.accounts.next(symbol);
     long held = next.shares();
-    Side side = held > 0 ? Side.SELL : Side.BUY;
-    long facing = ledger.prices.facing(symbol, side);
-    long market = facing != 0 ? facing : ledger.prices.last(symbol);
+    Side side = closingSide(held);
+    long market = market(symbol, side);
     if (market == 0) {
       return Verdict.of(Denial.NO_MARKET_PRICE);
     }
-    long worst = worse(symbol, side, state.startPrice(symbol, market), state.slippageBps());
+    long worst =
+        worse(
+            symbol, side, state.startPrice(symbol, soundPrice(symbol, side)), state.slippageBps());
     if (side.sign() * (market - worst) >= ledger.subscription.tickSize(symbol)) {
       return Verdict.of(Fate.PRICE_TOO_FAR);
     }
