@@ -20,8 +20,9 @@ import org.agrona.concurrent.UnsafeBuffer;
  * runtime's books are left out, since their order IDs and epochs mean nothing there.
  *
  * <p>It is little-endian words: the format, a mark of the code and sizes, up to when it has heard
- * the open of a day that it believes open, the ratio of a split that it has missed in each symbol,
- * its limits as splits have left them, the timers, and the state without its trailing zeros.
+ * the open of a day that it believes open, the ratio of a split that it has missed in each symbol
+ * (negative if it corrects another), its limits as splits have left them, the timers, and the state
+ * without its trailing zeros.
  */
 public final class SavedState {
   /** A strategy that is deployed with a data set of this name starts from it. */
@@ -78,7 +79,14 @@ public final class SavedState {
               now.lineage().split(),
               ledger.fields.get(ReplicaFields.Field.DAY));
       out.writeLong(Long.reverseBytes(owed.map(OwedSplit::newShares).orElse(1L)));
-      out.writeLong(Long.reverseBytes(owed.map(OwedSplit::oldShares).orElse(1L)));
+      out.writeLong(
+          Long.reverseBytes(
+              owed.map(
+                      one ->
+                          one.corrected().equals(Lineage.Split.NONE)
+                              ? one.oldShares()
+                              : -one.oldShares())
+                  .orElse(1L)));
     }
     Region limits = ledger.splits.limits.converted;
     for (long i = 0; i < limits.length(); i++) {
@@ -95,9 +103,15 @@ public final class SavedState {
     List<OwedSplit> missed = new ArrayList<>();
     for (int symbol = 0; symbol < symbols; symbol++) {
       long newShares = saved.longAt(splitAt(symbol));
-      long oldShares = saved.longAt(splitAt(symbol) + 1);
+      boolean corrects = saved.longAt(splitAt(symbol) + 1) < 0;
+      long oldShares = Math.abs(saved.longAt(splitAt(symbol) + 1));
       if (newShares != oldShares) {
-        ledger.splits.limits.split(symbol, (double) newShares / (double) oldShares);
+        double factor = (double) newShares / (double) oldShares;
+        if (corrects) {
+          ledger.splits.limits.correct(symbol, factor);
+        } else {
+          ledger.splits.limits.split(symbol, factor);
+        }
         missed.add(new OwedSplit(symbol, newShares, oldShares, Lineage.Split.NONE));
       }
     }

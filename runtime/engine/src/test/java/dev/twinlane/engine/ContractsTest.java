@@ -406,6 +406,20 @@ class ContractsTest {
   }
 
   @Test
+  void aRestoreThatUndoesASplitLeavesALimitThatWasGivenSince() throws Exception {
+    holdOvernight(100);
+    limitShares(200, 300);
+    split(1, 1, 1, 10);
+    limitShares(200, 250);
+    Lineage undone = Lineage.NONE.at(2).with(new Lineage.Split(1, 1, 1));
+
+    rig.restore(SymbolTable.EMPTY.plus(Rig.SYMBOL_IDS[1], SHARE.with(undone)));
+
+    assertThat(rig.replica.ledger().splits.limits.maxOrderQuantity(1)).isEqualTo(200);
+    assertThat(rig.replica.ledger().splits.limits.maxPosition(1)).isEqualTo(250);
+  }
+
+  @Test
   void aBustAfterAChangeOfLanesCountsOnceAndForTheSuccessorAlone() {
     holdOvernight(100);
     split(1, 1, 2, 1);

@@ -56,7 +56,7 @@ public final class ShareLimits {
   }
 
   /** Amends what a split has converted. A limit that was given since then stays as it is listed. */
-  void correct(int symbol, double factor) {
+  public void correct(int symbol, double factor) {
     for (long at = words(symbol); at < words(symbol + 1); at++) {
       converted.setDouble(at, converted.getDouble(at) * factor);
     }

@@ -67,14 +67,19 @@ final class GroupSplits {
         group.lossStop());
   }
 
-  /** A correction starts from the limit before the first split, unless one was set since. */
+  /**
+   * A correction starts from the limit before the first split, and leaves one that was set since.
+   */
   private static long limit(
       String group, int symbol, long most, Lineage.Split split, LaneState state) {
     Lineage.Split known = state.symbols.getOrDefault(symbol, Lineage.NONE).split();
     Lineage.Split undone = known.day() == split.day() ? known : Lineage.Split.NONE;
     Long first = state.unsplitLimits.getOrDefault(symbol, Map.of()).get(group);
-    return first != null && most == scale(first, undone.newShares(), undone.oldShares())
-        ? scale(first, split.newShares(), split.oldShares())
+    if (first != null && most == scale(first, undone.newShares(), undone.oldShares())) {
+      return scale(first, split.newShares(), split.oldShares());
+    }
+    return undone.reach() == Lineage.Reach.GROUPS_TOO
+        ? most
         : scale(
             most, split.newShares() * undone.oldShares(), split.oldShares() * undone.newShares());
   }
