@@ -4,6 +4,7 @@ import dev.twinlane.admin.audit.LogDirectories;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.node.lane.state.HaltState;
 import dev.twinlane.wire.ChangeEntry;
+import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.LaneChange;
@@ -16,6 +17,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -27,6 +29,12 @@ import java.util.stream.Stream;
 public final class LoggedRestraints {
   /** By lane and position, the entries that halt, lift, or begin or end reduce-only. */
   private final Map<Integer, Map<Long, Entry>> orders = new HashMap<>();
+
+  /** A strategy in one lane, from a position on. */
+  public record Stay(Deployment deployment, long position) {}
+
+  /** By the number that a strategy had before a change of lanes. */
+  private final Map<Integer, Stay> successors = new HashMap<>();
 
   private final Set<Integer> stopped = new HashSet<>();
   private final Set<Integer> doubted = new HashSet<>();
@@ -70,8 +78,12 @@ public final class LoggedRestraints {
     wholeFrom = LoggedEntries.read(directories, clusterId, this::add);
   }
 
-  private void add(int lane, long position, Entry entry) {
+  /** Takes in the trail's next entry of a lane. */
+  public void add(int lane, long position, Entry entry) {
     stops.add(position, entry);
+    if (entry instanceof LaneChange.Arrive arrive) {
+      successors.put(arrive.predecessor(), new Stay(arrive.successor(), position));
+    }
     if (entry instanceof Entry.Change change) {
       if (change.action() == Entry.Change.Action.PAUSE || change.deployment().retired()) {
         stopped.add(change.strategy());
@@ -98,6 +110,16 @@ public final class LoggedRestraints {
     }
   }
 
+  /** Returns where a snapshot was taken, and then where its strategy has gone since, if it has. */
+  public List<Stay> staysOf(Replica saved) {
+    Stay first = new Stay(saved.deployment(), saved.position());
+    Stay last = first;
+    while (successors.containsKey(last.deployment.strategy())) {
+      last = Objects.requireNonNull(successors.get(last.deployment.strategy()));
+    }
+    return last.equals(first) ? List.of(first) : List.of(first, last);
+  }
+
   /** Returns whether a strategy was paused or retired. */
   public boolean isStopped(int strategy) {
     return stopped.contains(strategy);
@@ -106,12 +128,12 @@ public final class LoggedRestraints {
   /**
    * Returns whether a strategy became a runaway, or was faulted, after a snapshot, and stayed so.
    */
-  public boolean hasStoppedSince(Replica saved) {
-    return stops.standsAfter(saved.strategy(), saved.position());
+  public boolean hasStoppedSince(Stay saved) {
+    return stops.standsAfter(saved.deployment().strategy(), saved.position());
   }
 
   /** Returns whether a part of the trail that follows a snapshot is missing or damaged. */
-  public boolean hasGapAfter(Replica saved) {
+  public boolean hasGapAfter(Stay saved) {
     return wholeFrom.getOrDefault(saved.deployment().lane(), Long.MAX_VALUE) > saved.position() + 1;
   }
 

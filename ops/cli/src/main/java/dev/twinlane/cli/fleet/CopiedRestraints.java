@@ -48,24 +48,40 @@ final class CopiedRestraints {
     Restraints restraints = saved.ledger().restraints;
     newestPolicy = Math.max(newestPolicy, saved.ledger().shares.policy());
     boolean faulted = SavedState.exists(saved) && !saved.fault().isEmpty();
-    if (restraints.awaitsResume()
-        || faulted
-        || logged.hasStoppedSince(saved)
-        || deployment.retired()
-        || logged.isStopped(deployment.strategy())) {
+    if (restraints.awaitsResume() || faulted || deployment.retired()) {
       paused.add(name);
     }
-    if (logged.hasGapAfter(saved) || saved.ledger().shares.policy() > logged.policy().number()) {
+    if (saved.ledger().shares.policy() > logged.policy().number()) {
+      unbound.add(name);
+    }
+    if (restraints.isReduceOnly()) {
+      reduceOnly.add(name);
+    }
+    boolean explained = false;
+    for (LoggedRestraints.Stay stay : logged.staysOf(saved)) {
+      explained |= addLogged(name, stay);
+    }
+    if (!explained && restraints.isHalted()) {
+      addHalt(name, UNEXPLAINED_HALT);
+    }
+  }
+
+  /** Returns whether a halt is among what the trail of one lane says. */
+  private boolean addLogged(String name, LoggedRestraints.Stay stay) {
+    Deployment deployment = stay.deployment();
+    if (logged.hasStoppedSince(stay) || logged.isStopped(deployment.strategy())) {
+      paused.add(name);
+    }
+    if (logged.hasGapAfter(stay)) {
       unbound.add(name);
     }
     if (logged.isDoubted(deployment.strategy())) {
       doubted.add(name);
     }
-    if (logged.isReduceOnly(deployment.lane(), Entry.Halt.ALL)) {
-      reduceOnly.add(Entry.Halt.ALL);
-    }
-    if (restraints.isReduceOnly() || logged.isReduceOnly(deployment.lane(), name)) {
-      reduceOnly.add(name);
+    for (String scope : List.of(Entry.Halt.ALL, name)) {
+      if (logged.isReduceOnly(deployment.lane(), scope)) {
+        reduceOnly.add(scope);
+      }
     }
     List<Entry.Halt> standing = logged.halts(deployment.lane(), name);
     for (Entry.Halt halt : standing) {
@@ -74,9 +90,7 @@ final class CopiedRestraints {
         underHaltOfAll.add(name);
       }
     }
-    if (standing.isEmpty() && restraints.isHalted()) {
-      addHalt(name, UNEXPLAINED_HALT);
-    }
+    return !standing.isEmpty();
   }
 
   private void addHalt(String scope, String reason) {
