@@ -341,7 +341,8 @@ final class Explainer {
     return switch (cancellation.unsent()) {
       case EXPIRED ->
           "It was not sent: it would have been older on arrival than its strategy allows, or its day had ended.";
-      case REFUSED_AS_LATE -> "It was sent, but came too late, and the exchange did not take it.";
+      case REFUSED_AS_LATE ->
+          "It was sent by its worker, but came too late. The exchange did not take it, or at a FIX venue the gateway did not pass it on.";
       case HALTED -> "It was not sent: a halt held it back.";
       case PASSED_OVER -> "The exchange never took it, and took a later intent before a failover.";
       case UNKNOWN ->

@@ -64,7 +64,8 @@ class ExplainedNotesTest extends AuditFixture {
 
   @Test
   void anOrderThatCameTooLateIsNotCalledUnsent() throws IOException {
-    assertThat(notesOfCancelled(Report.Unsent.REFUSED_AS_LATE)).contains("It was sent");
+    assertThat(notesOfCancelled(Report.Unsent.REFUSED_AS_LATE))
+        .contains("It was sent by its worker", "the gateway did not pass it on");
     assertThat(notesOfCancelled(Report.Unsent.HALTED)).contains("not sent: a halt");
     assertThat(notesOfCancelled(Report.Unsent.UNKNOWN)).doesNotContain("sent");
   }
