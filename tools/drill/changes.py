@@ -19,6 +19,7 @@ NORTH = ["north.worker1", "north.log"]
 SOUTH = ["south.worker1", "south.log"]
 DESKS = ["north.desk", "south.desk"]
 ALL = ["witness", *NORTH, *SOUTH, *DESKS]
+LONGEST_TIMEOUT_MS = 1500
 
 
 def roll(firm: Firm) -> None:
@@ -65,7 +66,7 @@ def grow(firm: Firm) -> None:
     firm.configure(
         ("lanes = 2", "lanes = 4"),
         ('logs = ["127.0.0.1"', 'logs = ["127.0.0.1", "127.0.0.1"'),
-        (f'"{firm.size.timeout_ms}ms"', f'"{2 * firm.size.timeout_ms}ms"'),
+        (f'"{firm.size.timeout_ms}ms"', f'"{min(2 * firm.size.timeout_ms, LONGEST_TIMEOUT_MS)}ms"'),
     )
     firm.start("north.log2", "south.log2")
     firm.restart(ALL)

@@ -168,8 +168,7 @@ class Firm(Stage):
     def judge(self) -> tuple[str, Counter[str]]:
         """Closes the market and checks the record. Returns its figures, and what was late since the first step."""
         self.await_ready()
-        count = self.size.strategies
-        wait_for("agreed hashes", lambda: self.run("strategies --json", codes=(0, 1), quiet=True).count('"agree"') == count)
+        wait_for("agreed hashes", lambda: self.hashes() == ["agree"] * self.size.strategies)
         if "HashMismatch" in self.run("alerts", codes=(0, 1)):
             raise Failure("two replicas have differed")
         self.step("close")
@@ -202,6 +201,12 @@ class Firm(Stage):
             f" {waits_ms[len(waits_ms) * 99 // 100]:.1f} ms at p99 and {waits_ms[-1]:.1f} ms at most"
         )
         return figures, late
+
+    def hashes(self) -> list[str]:
+        """Leaves out what a move left behind, which is listed until its expired intents are acknowledged."""
+        answer = self.run("strategies --json", codes=(0, 1), quiet=True)
+        listed = json.JSONDecoder().raw_decode(answer)[0]["strategies"] if answer.startswith("{") else []
+        return [one["hashes"] for one in listed if one["state"] != "retired"]
 
     def await_last_orders(self) -> None:
         wait_for("the last orders", lambda: '"orderId"' not in self.run("orders --json", codes=(0, 1), quiet=True))
