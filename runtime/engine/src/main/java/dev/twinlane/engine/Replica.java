@@ -152,6 +152,12 @@ public final class Replica implements Stateful {
         (strategy, context) -> {
           if (CarriedState.isOne(saved)) {
             CarriedState.unpack(saved, this);
+            long frozenNs = ledger.fields.get(ReplicaFields.Field.TIME_NS);
+            if (frozenNs > LaneEvents.UNTIL_THAWED
+                && frozenNs < ledger.fields.get(ReplicaFields.Field.OPENED_NS)) {
+              // A day has opened while it was frozen.
+              ledger.fields.set(ReplicaFields.Field.UNHEARD_TICKS, -1);
+            }
           } else {
             SavedState.load(saved, this).forEach(missed -> missed.tell(strategy, context));
           }

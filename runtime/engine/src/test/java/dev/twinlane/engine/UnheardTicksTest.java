@@ -7,7 +7,10 @@ import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
+import dev.twinlane.wire.Sequences;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A strategy hears each tick, or is told of the gap. */
 class UnheardTicksTest {
@@ -45,6 +48,26 @@ class UnheardTicksTest {
     start();
 
     assertThat(rig.heard).containsExactly("gap 4");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void afterItArrivesAtNightIfADayHasPassed(boolean dayPasses) {
+    day(1);
+    int lane = rig.replica.deployment().lane() + 1;
+    rig.apply(rig.log.entry(new LaneChange.Leave(Rig.STRATEGY, lane, "kim")));
+    if (dayPasses) {
+      day(2);
+    }
+    rig.changeLanes();
+    rig.clock(3000);
+
+    assertThat(rig.heard.contains("gap 1")).isEqualTo(dayPasses);
+  }
+
+  private void day(int day) {
+    rig.apply(rig.log.entry(new Entry.Session(Sequences.first(day), day * 1000L, true)));
+    rig.apply(rig.log.entry(new Entry.Session(Sequences.first(day), day * 1000L + 500, false)));
   }
 
   @Test
