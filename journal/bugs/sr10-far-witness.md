@@ -10,3 +10,7 @@ voided it. Elected about 50 ms sooner, the leader then spent a whole round trip 
 **Test.** Seeds 5 and 7 are in `SlowSweepTest`. All 320 outages of seeds 2 to 41 hold.
 
 **Left.** The longest wait is 403 to 483 ms, against an age limit of 500. A takeover takes three round trips to the witness, so one that is further away still costs intents.
+
+**An attempt at the rest.** A site stood as soon as the other was out of touch, with no pre-vote and no wait for the witness's acknowledgement. With a witness 250 ms away, that cut the expired intents from 72 to 11, and not to none.
+It also broke 13 of `ElectionTest`'s 25 cases: in a split, the site that was not chosen raised the term without end, and nothing committed. It was undone.
+Any takeover needs the witness's answer, so none can be in time once that round trip nears the age limit.

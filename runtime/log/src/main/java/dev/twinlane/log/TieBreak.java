@@ -239,7 +239,8 @@ final class TieBreak {
   private long patienceNs(Reason why, Site site) {
     return switch (why) {
       case HEALED -> Math.max(HEALED_TIMEOUTS * timeoutNs, backOffNs);
-      case UNFIT -> UNFIT_TIMEOUTS * timeoutNs;
+      // A site reports a stalled disk itself, so no lost packet can feign that.
+      case UNFIT -> (lanesWith(site, Flags.STALLED) > 0 ? 1 : UNFIT_TIMEOUTS) * timeoutNs;
       case BEHIND -> leadsAny(site) ? UNFIT_TIMEOUTS * timeoutNs : 0;
       // One lost packet, or as short a pause, must not make both sites trade in one split.
       case FAILED -> Math.max(timeoutNs, splitPatienceNs());

@@ -18,7 +18,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** North leads and falls sick in a way that it cannot tell from the loss of South. */
 class SickLeaderTest {
   @ParameterizedTest
-  @ValueSource(longs = {2, 20})
+  @ValueSource(longs = {2, 20, 50})
   void noIntentExpiresWhenTheChosenSitesDiskStalls(long witnessMs) {
     assertThat(expiredBehindTheChosenSitesDisk(witnessMs)).isZero();
   }
@@ -38,7 +38,7 @@ class SickLeaderTest {
       value = "FAR: the witness's patience and five round trips to it outlast the age limit",
       withExceptions = KnownBug.class)
   void noIntentExpiresWhenTheChosenSitesDiskStallsAndTheWitnessIsFar() {
-    KnownBug.costs("expired intents", expiredBehindTheChosenSitesDisk(50), 30);
+    KnownBug.costs("expired intents", expiredBehindTheChosenSitesDisk(100), 100);
   }
 
   @ParameterizedTest
