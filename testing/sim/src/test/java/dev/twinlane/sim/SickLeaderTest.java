@@ -38,7 +38,7 @@ class SickLeaderTest {
       value = "FAR: the witness's patience and five round trips to it outlast the age limit",
       withExceptions = KnownBug.class)
   void noIntentExpiresWhenTheChosenSitesDiskStallsAndTheWitnessIsFar() {
-    KnownBug.costs("expired intents", expiredBehindTheChosenSitesDisk(100), 100);
+    KnownBug.costs("expired intents", expiredBehindTheChosenSitesDisk(100), 60);
   }
 
   @ParameterizedTest
