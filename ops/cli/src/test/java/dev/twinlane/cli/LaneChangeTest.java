@@ -106,6 +106,7 @@ class LaneChangeTest {
     }
     cluster.run("set mover --max-quantity 5").refused("between lanes");
     cluster.run("adjust mover FIRST=+1 --reason why").refused("between lanes");
+    cluster.run("pause move?").refused("lane");
     cluster.start(NODE, "north.desk");
     cluster.await("show mover", "north.desk");
   }

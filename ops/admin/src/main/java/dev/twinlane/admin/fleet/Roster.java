@@ -91,12 +91,10 @@ public final class Roster {
   public List<Health.StrategyHealth> select(String selection) throws IOException {
     List<String> wishes = Arrays.stream(selection.split(",", -1)).map(String::strip).toList();
     List<Health.StrategyHealth> among = known();
-    if (!among.stream()
-        .map(Health.StrategyHealth::name)
-        .collect(Collectors.toSet())
-        .containsAll(wishes)) {
+    if (!namesOf(among).containsAll(wishes)) {
       among = all();
     }
+    Set<String> listed = namesOf(among);
     Map<Integer, Health.StrategyHealth> chosen = new TreeMap<>();
     for (String wish : wishes) {
       boolean pattern = wish.contains("*") || wish.contains("?");
@@ -104,7 +102,7 @@ public final class Roster {
           among.stream()
               .filter(
                   pattern
-                      ? one -> isLive(one) && NamePatterns.matches(one.name(), wish)
+                      ? one -> isLive(one) && NamePatterns.matches(ownName(one, listed), wish)
                       : one -> one.name().equals(wish))
               .toList();
       if (matching.isEmpty()) {
@@ -113,6 +111,16 @@ public final class Roster {
       matching.forEach(one -> chosen.put(one.number(), one));
     }
     return List.copyOf(chosen.values());
+  }
+
+  private static Set<String> namesOf(List<Health.StrategyHealth> strategies) {
+    return strategies.stream().map(Health.StrategyHealth::name).collect(Collectors.toSet());
+  }
+
+  /** One that is between lanes goes by its own name, until its successor is listed under that. */
+  private static String ownName(Health.StrategyHealth one, Set<String> listed) {
+    String own = LaneChange.nameIn(one.name());
+    return listed.contains(own) ? one.name() : own;
   }
 
   /** Returns the one strategy of a name. */
