@@ -178,6 +178,16 @@ class ManualTest {
   }
 
   @Test
+  void theBooksShowAccountsThatOffsetEachOther() {
+    trade(Side.BUY, 100, 1);
+    trade(Side.SELL, 100, 0);
+
+    assertThat(rig.replica.ledger().accounts.offsetting())
+        .map(part -> part.shares() + " under " + part.profile())
+        .containsExactly("100 under 1", "-100 under 0");
+  }
+
+  @Test
   void aFlattenEndsThoughItsOwnProfilesFindNoSlot() {
     trade(Side.BUY, 100, 2);
     for (int profile = 3; profile < 10; profile++) {

@@ -87,7 +87,8 @@ public sealed interface LaneChange extends Entry {
    *
    * @param formerCode what a rollback returns to
    * @param signals the last batch of each source, the oldest first
-   * @param haltsLifted the IDs of the halts of all that stand, but were lifted for this strategy
+   * @param haltsLifted the IDs of the halts of all that stand, if any was lifted for this strategy.
+   *     Of these, only those in {@code halts} bind it
    * @param reduceAllUndone likewise for reduce-only
    * @param reduceAllId the ID of that order
    */

@@ -179,6 +179,29 @@ class LaneChangeScriptsTest {
   }
 
   @Test
+  void haltOfAllThatWasLiftedForAStrategyDoesNotReturnBesideItsOwn() throws IOException {
+    Script script = afterTheClose(9, false);
+    ScriptedMover mover = new ScriptedMover(script, () -> {});
+    var latch =
+        new HaltMessage.Latch(new Entry.Halt(9, Entry.Halt.ALL, false, "ann", "firm"), false);
+    mover.askLane(0, latch, HaltMessage.Latched.class);
+    mover.askLane(1, latch, HaltMessage.Latched.class);
+    script.runMs(200);
+    script.submit(
+        new Entry.Lift(NAME, script.stage.checks.facts().position(0), "ann"), Operator.Files.NONE);
+    var own = new HaltMessage.Latch(new Entry.Halt(10, NAME, false, "ann", "own"), false);
+    mover.askLane(0, own, HaltMessage.Latched.class);
+    script.runMs(200);
+
+    moveUntilDone(script, mover, 0, 4);
+
+    var now =
+        mover.askLane(1, new LaneChangeMessage.GetPassage(4), LaneChangeMessage.Passage.class);
+    assertThat(now.baggage().halts()).map(Entry.Halt::reason).containsExactly("own");
+    assertThat(replica(script, 4).ledger().restraints.isHalted()).isTrue();
+  }
+
+  @Test
   void laneThatAStrategyHasVacatedNoLongerAnswersForItsHalt() throws IOException {
     Script script = afterTheClose(11, false);
     ScriptedMover mover = new ScriptedMover(script, () -> {});

@@ -1,6 +1,5 @@
 package dev.twinlane.admin.client;
 
-import dev.twinlane.engine.orders.Holding;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.node.admin.BooksMessage;
 import dev.twinlane.node.admin.DeployMessage;
@@ -10,6 +9,7 @@ import dev.twinlane.wire.Entry;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The steps by which an operator ends one strategy, so that it leaves no position by mistake. */
 public record Retirement(StrategyClient client, Operator operator) {
@@ -52,7 +52,7 @@ public record Retirement(StrategyClient client, Operator operator) {
   }
 
   private DeployMessage.Description requireFlat(DeployMessage.Description now) throws IOException {
-    String held = held(client.freshest(now).value());
+    String held = held(now, client.freshest(now).value());
     if (!held.isEmpty()) {
       throw new BadInputException(now.deployment().name() + " holds " + held + CLOSE_FIRST);
     }
@@ -68,7 +68,7 @@ public record Retirement(StrategyClient client, Operator operator) {
             ? before
             : client.change(before, Entry.Change.Action.PAUSE, deployment, who);
     now = client.changeFurther(now, Entry.Change.Action.CANCEL_ORDERS, deployment, who);
-    String held = held(client.await(now, books -> books.openOrders() == 0));
+    String held = held(now, client.await(now, books -> books.openOrders() == 0));
     if (!held.isEmpty()) {
       throw new IOException(
           deployment.name()
@@ -79,13 +79,18 @@ public record Retirement(StrategyClient client, Operator operator) {
     return now;
   }
 
-  private String held(BooksMessage.Books books) {
+  private String held(DeployMessage.Description now, BooksMessage.Books books) {
     SymbolNames symbols = SymbolNames.orNumbers(operator.config());
-    List<Holding> open = books.holdings().stream().filter(held -> held.quantity() != 0).toList();
-    return open.stream()
-            .limit(POSITIONS_NAMED)
-            .map(held -> held.quantity() + " " + symbols.name(held.symbolId()))
-            .collect(Collectors.joining(", "))
+    List<String> open =
+        Stream.concat(
+                books.holdings().stream()
+                    .filter(held -> held.quantity() != 0)
+                    .map(held -> held.quantity() + " " + symbols.name(held.symbolId())),
+                OwnAccounts.atEachVenue(operator.config(), now.deployment().name()).stream()
+                    .flatMap(at -> at.offsetAmong(books.offsetting()).stream())
+                    .map(id -> symbols.name(id) + " in accounts that may offset each other"))
+            .toList();
+    return open.stream().limit(POSITIONS_NAMED).collect(Collectors.joining(", "))
         + (open.size() > POSITIONS_NAMED
             ? " and " + (open.size() - POSITIONS_NAMED) + " more"
             : "");

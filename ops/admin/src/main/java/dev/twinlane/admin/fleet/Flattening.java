@@ -1,5 +1,6 @@
 package dev.twinlane.admin.fleet;
 
+import dev.twinlane.admin.client.OwnAccounts;
 import dev.twinlane.admin.client.Parallel;
 import dev.twinlane.admin.client.Releases;
 import dev.twinlane.admin.client.StrategyClient;
@@ -168,9 +169,7 @@ public final class Flattening {
   }
 
   private List<OwnAccounts> accountsOf(StrategyHealth one) {
-    return roster.operator.config().venues().stream()
-        .map(at -> new OwnAccounts(at.number(), at.orders(), one.name()))
-        .toList();
+    return OwnAccounts.atEachVenue(roster.operator.config(), one.name());
   }
 
   private boolean keepsAccounts(StrategyHealth one) throws IOException {

@@ -1,5 +1,6 @@
 package dev.twinlane.admin.fleet;
 
+import dev.twinlane.admin.client.OwnAccounts;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.wire.ManualEntry.Held;
 import dev.twinlane.wire.VenueSymbols;

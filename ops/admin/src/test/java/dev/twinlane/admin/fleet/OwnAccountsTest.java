@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.twinlane.adapter.FixField;
+import dev.twinlane.admin.client.OwnAccounts;
+import dev.twinlane.engine.orders.Accounts.Part;
 import dev.twinlane.gateway.OrderSettings;
 import dev.twinlane.gateway.OrderSettings.Profile;
 import dev.twinlane.wire.ManualEntry.Account;
@@ -27,6 +29,17 @@ class OwnAccountsTest {
 
     assertThat(new OwnAccounts(5, settings, "maker").list())
         .containsExactlyInAnyOrder(new Account(5, 1, 2), new Account(5, 2, 2));
+  }
+
+  @Test
+  void twoAccountsThatOffsetEachOtherAreNotFlatButTwoRoutesAre() {
+    List<Profile> profiles = List.of(new Profile(List.of(), 3, "CLIENT", List.of()));
+    var settings = new OrderSettings("", "", Map.of(), profiles, 0, List.of(), List.of());
+    List<Part> parts =
+        List.of(new Part(7, 0, 9), new Part(7, 3, -9), new Part(8, 0, 9), new Part(8, 2, -9));
+
+    assertThat(new OwnAccounts(0, settings, "maker").offsetAmong(parts)).containsExactly(7);
+    assertThat(new OwnAccounts(0, OrderSettings.STANDARD, "maker").offsetAmong(parts)).isEmpty();
   }
 
   @Test

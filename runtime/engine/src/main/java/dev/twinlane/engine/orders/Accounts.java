@@ -33,6 +33,9 @@ public final class Accounts {
   /** Shares that one order may close, under a profile. */
   record Lot(int profile, long shares) {}
 
+  /** What the fills under a profile add up to, in a symbol of the feed. */
+  public record Part(int symbolId, int profile, long shares) {}
+
   public final Region slots;
 
   /** For each venue and profile, the profile under which its account is closed. */
@@ -92,6 +95,22 @@ public final class Accounts {
         onFill(symbol, rest, unexplained(symbol), true);
       }
     }
+  }
+
+  /** Returns the parts of the positions that are zero in all, which their accounts may not be. */
+  public List<Part> offsetting() {
+    return IntStream.range(0, ledger.subscription.symbolCount())
+        .filter(symbol -> ledger.positions.held(symbol) == 0)
+        .boxed()
+        .flatMap(
+            symbol ->
+                LongStream.range(first(symbol), first(symbol + 1))
+                    .filter(slot -> shares(slot) != 0)
+                    .mapToObj(
+                        slot ->
+                            new Part(
+                                ledger.subscription.symbolId(symbol), profile(slot), shares(slot))))
+        .toList();
   }
 
   /** Returns whether some shares may lie in any of several accounts. */

@@ -1,10 +1,12 @@
 package dev.twinlane.node.admin;
 
+import dev.twinlane.engine.orders.Accounts;
 import dev.twinlane.engine.orders.Denials;
 import dev.twinlane.engine.orders.Holding;
 import dev.twinlane.engine.orders.Inventory;
 import dev.twinlane.engine.orders.ManualResult;
 import dev.twinlane.engine.orders.Valuation;
+import dev.twinlane.io.Since;
 import dev.twinlane.io.Tag;
 import java.util.List;
 
@@ -15,6 +17,7 @@ public sealed interface BooksMessage extends AdminMessage {
    *
    * @param problem its fault or contradiction, or empty
    * @param trace the stack trace of its fault, or empty if this worker has none
+   * @param offsetting is empty before cluster version 4
    */
   @Tag(27)
   record Books(
@@ -24,8 +27,20 @@ public sealed interface BooksMessage extends AdminMessage {
       String trace,
       int openOrders,
       List<Holding> holdings,
-      Denials denials)
-      implements BooksMessage {}
+      Denials denials,
+      @Since(6) List<Accounts.Part> offsetting)
+      implements BooksMessage {
+    public Books(
+        long position,
+        Age age,
+        String problem,
+        String trace,
+        int openOrders,
+        List<Holding> holdings,
+        Denials denials) {
+      this(position, age, problem, trace, openOrders, holdings, denials, List.of());
+    }
+  }
 
   /** Asks a worker for a page of {@link Valuations}, of the strategies numbered from here on. */
   @Tag(28)

@@ -170,7 +170,8 @@ final class WorkerReport {
                           traces.of(replica),
                           replica.openOrderCount(),
                           replica.listedHoldings(),
-                          replica.denials()))
+                          replica.denials(),
+                          replica.ledger().accounts.offsetting()))
               .orElse(NO_REPLICA));
     }
   }

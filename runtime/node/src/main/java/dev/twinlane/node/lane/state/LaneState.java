@@ -549,6 +549,7 @@ public final class LaneState {
   }
 
   public LaneChangeMessage.Passage passage(StrategyRecord strategy) {
+    List<Long> ofAll = idsOf(halts.all());
     var baggage =
         new LaneChange.Baggage(
             strategy.hold.halt(),
@@ -556,10 +557,8 @@ public final class LaneState {
             strategy.reduceOnly,
             strategy.changes.formerCode(),
             signals.latestOf(strategy.number(), LaneChange.Baggage.MOST_SOURCES),
-            halts.all().halt().stream()
-                .filter(any -> !strategy.hold.stands())
-                .map(Entry.Halt::id)
-                .toList(),
+            // Those that still bind it travel with its own halts.
+            idsOf(strategy.hold).containsAll(ofAll) ? List.of() : ofAll,
             reduceAll.isPresent() && !strategy.reduceOnly,
             manualKeys.latestOf(strategy.number()),
             reduceAll.map(Entry.ReduceOnly::id).orElse(0L));
@@ -567,6 +566,10 @@ public final class LaneState {
         Stream.of(SITES).allMatch(site -> site == gone || strategy.held(site).trusted() > 0);
     return new LaneChangeMessage.Passage(
         strategy.describe(), strategy.worker(), strategy.crossing, baggage, saved);
+  }
+
+  private static List<Long> idsOf(HaltState state) {
+    return state.halt().stream().map(Entry.Halt::id).toList();
   }
 
   private void stopLane(String reason) {
