@@ -187,6 +187,19 @@ class ManualTest {
         .containsExactly("100 under 1", "-100 under 0");
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, FLAT", "true, ACCOUNT_UNKNOWN"})
+  void aBustAfterAnOrdersEndLeavesItsAccountInDoubtOnlyIfTheOrderIsGuessed(
+      boolean guessed, Fate end) {
+    trade(Side.BUY, 1000, 0);
+    trade(Side.BUY, 300, 0);
+    Order busted = rig.last();
+    busted.maxAgeNs = guessed ? 0 : busted.maxAgeNs;
+    rig.apply(rig.log.report(Report.Type.BUSTED, busted, rig.replica.epoch(), 300, 0));
+
+    assertThat(flattenAccounts(end)).containsExactly("SELL 1000 under 0");
+  }
+
   @Test
   void aFlattenEndsThoughItsOwnProfilesFindNoSlot() {
     trade(Side.BUY, 100, 2);

@@ -351,8 +351,8 @@ public final class Bookkeeper {
     if (!positions.fill(symbol, shares, report.fillPrice)) {
       runner.fault("booking a fill", new IllegalStateException("a cost or profit is out of range"));
     }
-    // A gateway may have forgotten the profile of an order that ended long ago.
-    if ((open || report.order.profile != 0) && fields.follows(Rule.ACCOUNTS_KEPT)) {
+    // A gateway guesses an order that it has forgotten, and gives it no profile and no age limit.
+    if ((open || report.order.maxAgeNs != 0) && fields.follows(Rule.ACCOUNTS_KEPT)) {
       ledger.accounts.onFill(
           symbol, report.order.profile, shares, report.order.cause == Order.Cause.MANUAL);
     }
