@@ -132,6 +132,23 @@ class ManualTest {
     assertThat(rig.replica.holdings()).map(Holding::quantity).contains(507L);
   }
 
+  @ParameterizedTest
+  @CsvSource({"71999, 507", "72000, 500"})
+  void theSameFiguresAreARepeatForTwentyHours(long seconds, long left) {
+    var typed = List.of(new Deployment.Carried(20, 500, PRICE));
+    give(new Entry.Session(Sequences.first(1), 1, false));
+    rig.change(Entry.Change.Action.SET_POSITIONS, draft -> draft.carry(typed));
+    give(new Entry.Session(Sequences.first(2), 2, true));
+    rig.market(TickKind.TRADE, 1, PRICE, 100);
+    trade(Side.BUY, 7, 0);
+    give(new Entry.Session(Sequences.first(2), 2, false));
+    rig.clock(TimeUnit.SECONDS.toNanos(seconds));
+
+    rig.change(Entry.Change.Action.SET_POSITIONS, draft -> draft.carry(typed));
+
+    assertThat(held()).isEqualTo(left);
+  }
+
   @Test
   void theSamePositionsCanBeSetEachNight() {
     var typed = List.of(new Deployment.Carried(20, 500, PRICE));
