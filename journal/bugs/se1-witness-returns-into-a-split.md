@@ -39,6 +39,6 @@ It had two causes.
    Now a provisional choice that has led a lane is kept while it is in touch.
 
 **Test.** `ElectionTest.witnessThatReturnsIntoANewSplitLetsOnlyOneSiteCommit` fails on its first seed without 1. `WitnessReturnsTest.onlyOneSiteTradesInANewSplit` keeps the three seeds that failed, of which 54 needed 2.
-Seeds 1 to 300 of that story hold. It was not run on real processes.
+Seeds 1 to 400 of that story hold. It was not run on real processes.
 
 **Cost.** After a site has not heard the witness for a failure timeout, its first commit by way of the witness can take one more round trip.

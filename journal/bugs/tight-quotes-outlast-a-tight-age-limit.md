@@ -6,6 +6,8 @@
 
 **Cause.** `ReplicaSlot.isTooLate` also asks for a lag of 0.5 s, because log time can stand that long when the feed is lost.
 
-**Fix.** None was tried. A lag beyond the age limit that lasts 0.75 s cannot be such a standstill, so that could pull the quotes too.
+**Fix.** Not in the product yet. A lag under 0.5 s can count as far as the replica trails `Replay.restingTimeNs`, less 10 ms, which no standstill can cause. With that, the marked test and
+the rest of `LateStrategyTest` passed. It changes every story with an age limit of 300 ms, and there was no time left to run those.
+Pulling after 0.75 s of any lag beyond the limit would be wrong, by reading: in a quiet market, log time lags a tight limit by itself.
 
 **Test.** `LateStrategyTest.itsQuotesArePulledWithinASecondUnderATightAgeLimitToo`, which is marked.
