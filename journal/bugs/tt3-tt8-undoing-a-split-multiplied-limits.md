@@ -10,4 +10,4 @@
 
 **Test.** `GroupSplitsTest.undoingASplitLeavesALimitThatWasGivenSince` and `ContractsTest.aRestoreThatUndoesASplitLeavesALimitThatWasGivenSince`.
 
-**Cost.** None.
+**Cost.** A limit that the split never met may be new, or restored in converted shares (TV1, found by a model reading this fix). It is corrected only if that tightens it, so it may have to be raised by hand.
