@@ -311,6 +311,35 @@ class GroupScriptsTest {
         .containsExactly(4);
   }
 
+  @Test
+  void aStrategyThatIsDeployedWithPositionsAfterTheCloseLeavesItsGroupJudged() {
+    Setting setting = Setting.longDay(1, false);
+    setting.leftOut = 2;
+    Script script = new Script(setting);
+    set(script, group(ALL, 0, AMPLE));
+    script.stage.operator.askExchange(new ExchangeControl.Close(1), status -> {});
+    script.runMs(3000);
+    long profit = books(script).get(0).dayPnl();
+    script.stage.operator.deploy(
+        script.stage.plan.deployments().get(2), Strategies.jar(), () -> {});
+    script.runMs(1500);
+    var held = List.of(new Deployment.Carried(0, 632, Prices.UNIT));
+    Deployment holding = script.change(2, draft -> draft.carry(held)).deployment();
+    script.submit(
+        new Entry.Change(Entry.Change.Action.SET_POSITIONS, holding, 1, "kim"),
+        Operator.Files.NONE);
+
+    for (int restarts = 0; restarts < 2; restarts++) {
+      script.runMs(6000);
+      assertThat(view(script, 0).losses().orElseThrow().unjudged()).isEmpty();
+      assertThat(books(script).get(0).members())
+          .noneMatch(GroupStake::held)
+          .anyMatch(one -> one.strategy() == 2 && one.used(Measures.GROSS) > 0);
+      assertThat(books(script).get(0).dayPnl()).isEqualTo(profit);
+      script.powerOff(300, Script.NORTH_LOG, Script.SOUTH_LOG);
+    }
+  }
+
   private static void stallLaneZero(Script script, long seconds) {
     Stream.of(Script.NORTH_LOG, Script.SOUTH_LOG)
         .forEach(node -> script.firstLane(node).slow(seconds * World.SECOND_NS));

@@ -52,8 +52,13 @@ final class LiveBook {
     return !fills.isEmpty();
   }
 
-  boolean isOf(int day) {
-    return usage != null && usage.day() == day;
+  /**
+   * Returns whether its usage is of a day. A replica that is past the close and knows no day was
+   * deployed since, so all that it has gained is of the day that has closed.
+   */
+  boolean isOf(int day, long closedAt) {
+    return usage != null
+        && (usage.day() == day || (usage.day() == 0 && usage.position() >= closedAt));
   }
 
   /** Returns whether a usage would tell it anything of what is held. */

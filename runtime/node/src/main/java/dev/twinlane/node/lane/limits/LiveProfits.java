@@ -95,7 +95,7 @@ final class LiveProfits {
     LiveBook book = book(strategy.number());
     if (!LimitAppender.hasBooks(strategy)) {
       return LimitMessage.Tally.NO_BOOKS;
-    } else if (stake.limited() && book.isOf(day)) {
+    } else if (stake.limited() && book.isOf(day, closedAt)) {
       return Math.max(
           LimitMessage.Tally.LEAST, book.dayPnl(strategy.current(), pricesFor(strategy)));
     }
@@ -133,7 +133,7 @@ final class LiveProfits {
   /** Returns by measure how much prices have added to a strategy's values since its usage. */
   Map<Integer, Long> rise(StrategyRecord strategy) {
     LiveBook book = book(strategy.number());
-    return book.isOf(day) ? book.rise(strategy.current(), pricesFor(strategy)) : Map.of();
+    return book.isOf(day, closedAt) ? book.rise(strategy.current(), pricesFor(strategy)) : Map.of();
   }
 
   /** Forgets the strategies that no group limits, and returns the symbols that the others hold. */
