@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.twinlane.admin.client.Operator;
 import dev.twinlane.node.admin.LaneChangeMessage;
 import dev.twinlane.wire.LaneChange;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -18,6 +19,8 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(300)
 class LaneChangeTest {
   private static final String NODE = "node --print-command";
+  private static final String RESTING = "order mover buy 1 S0 --limit 0.01 --key first";
+  private static final String ADJUSTMENT = "adjust mover FIRST=+2 --reason why --key second";
   private static final String BUYER =
       """
       import dev.twinlane.api.*;
@@ -48,6 +51,8 @@ class LaneChangeTest {
           .succeeded();
       cluster.run("open-market").succeeded();
       cluster.await("order mover buy 1 S0 --market", "is filled");
+      String rested = cluster.run(RESTING).succeeded().split(" ", -1)[1];
+      cluster.run("cancel " + rested).succeeded();
 
       loseAnIntent(cluster);
       cluster.run("close-market").succeeded();
@@ -72,7 +77,11 @@ class LaneChangeTest {
       assertThat(directory.resolve("replay/orders.csv")).content().contains(from + ",0,");
 
       splitsAndRenames(cluster);
+      cluster.run(ADJUSTMENT).succeeded();
       aDeskFinishesAMove(cluster);
+      assertThat(cluster.run(ADJUSTMENT).succeeded()).contains("from 8 to 10", "key was known");
+      assertThat(cluster.run(RESTING.replace("S0", "FIRST")).out())
+          .contains("Order " + rested + " of mover is cancelled", "key was known");
       retiresAwayFromHome(cluster);
     }
   }
@@ -93,6 +102,8 @@ class LaneChangeTest {
 
   private void aDeskFinishesAMove(LocalCluster cluster) throws Exception {
     Duration timeout = Duration.ofSeconds(60);
+    cluster.run("set-group firm --strategies * --max-gross 900000000").succeeded();
+    Files.writeString(directory.resolve("fleet.toml"), cluster.run("fleet").succeeded());
     cluster.stop("north.desk");
     try (Operator operator = new Operator(directory)) {
       operator.command(1, List.of(new LaneChange.Leave(1, 0, "ann")), timeout);
@@ -107,6 +118,8 @@ class LaneChangeTest {
     cluster.run("set mover --max-quantity 5").refused("between lanes");
     cluster.run("adjust mover FIRST=+1 --reason why").refused("between lanes");
     cluster.run("pause move?").refused("lane");
+    assertThat(cluster.run("flatten firm --yes").out()).contains("mover~1 is NOT KNOWN TO BE FLAT");
+    cluster.run("apply DIR/fleet.toml --prune --yes").refused("mover is between lanes");
     cluster.start(NODE, "north.desk");
     cluster.await("show mover", "north.desk");
   }

@@ -134,7 +134,9 @@ class RestoreTest {
           .containsPattern("DAMAGED .*data-.* does not match its name");
       restore += " --from %1$s/data/south.worker1 --from %1$s/archive/south.log".formatted(old);
       assertThat(cluster.run(restore).succeeded()).contains("the copy holds 0, the venue -300");
-      assertThat(cluster.run(restore).succeeded()).contains("To restore: 0.");
+      assertThat(cluster.run(restore).succeeded())
+          .contains("To restore: 0.", "Groups are left as they are")
+          .doesNotContain("Group firm comes back");
       assertThat(cluster.run("show keeper").succeeded())
           .contains("restored from a backup", "-300", "lots")
           .doesNotContain("twinlane-saved-state");

@@ -22,6 +22,7 @@ import dev.twinlane.wire.SignalBatch;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -199,6 +200,34 @@ class LaneChangeScriptsTest {
         mover.askLane(1, new LaneChangeMessage.GetPassage(4), LaneChangeMessage.Passage.class);
     assertThat(now.baggage().halts()).map(Entry.Halt::reason).containsExactly("own");
     assertThat(replica(script, 4).ledger().restraints.isHalted()).isTrue();
+  }
+
+  /** The halts 7 and 8 are of all, and 9 is its own. */
+  @ParameterizedTest(name = "{0} ended")
+  @CsvSource({"7 8, 9", "7, 8 9", "8, 7 9", "8 9, 7"})
+  void haltThatWasEndedForAStrategyStaysEndedBesideOthers(String ended, String left)
+      throws IOException {
+    Script script = afterTheClose(9, false);
+    ScriptedMover mover = new ScriptedMover(script, () -> {});
+    for (long id = 7; id <= 9; id++) {
+      var halt = new Entry.Halt(id, id == 9 ? NAME : Entry.Halt.ALL, false, "ann", "doubt " + id);
+      for (int lane = 0; lane < (id == 9 ? 1 : 2); lane++) {
+        mover.askLane(lane, new HaltMessage.Latch(halt, false), HaltMessage.Latched.class);
+      }
+    }
+    script.runMs(300);
+    mover.command(0, new Entry.EndHalts(NAME, ids(ended), "ann"), false);
+
+    moveUntilDone(script, mover, 0, 4);
+
+    var arrived =
+        mover.askLane(1, new LaneChangeMessage.GetPassage(4), LaneChangeMessage.Passage.class);
+    assertThat(arrived.baggage().halts()).extracting(Entry.Halt::id).isEqualTo(ids(left));
+    assertThat(replica(script, 4).ledger().restraints.isHalted()).isTrue();
+  }
+
+  private static List<Long> ids(String words) {
+    return Stream.of(words.split(" ")).map(Long::valueOf).toList();
   }
 
   @Test

@@ -7,6 +7,7 @@ import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.DeployMessage;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.LaneChange;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -34,8 +35,12 @@ record Difference(
   static Difference of(Roster roster, List<Spec> specs, boolean deployOnly) throws IOException {
     Set<String> names = check(specs, roster.symbols);
     List<Health.StrategyHealth> all = roster.all();
-    List<Health.StrategyHealth> listed =
-        all.stream().filter(one -> names.contains(one.name())).toList();
+    List<Health.StrategyHealth> listed = roster.goingBy(names);
+    for (Health.StrategyHealth one : listed) {
+      if (!names.contains(one.name())) {
+        throw new BadInputException(roster.whyNone(LaneChange.nameIn(one.name())));
+      }
+    }
     List<DeployMessage.Description> described = roster.describe(listed);
     Map<String, Integer> indexes = new HashMap<>();
     IntStream.range(0, listed.size()).forEach(i -> indexes.put(listed.get(i).name(), i));
@@ -65,7 +70,9 @@ record Difference(
     return new Difference(
         steps,
         described.stream().map(DeployMessage.Description::deployment).toList(),
-        all.stream().filter(one -> Roster.isLive(one) && !names.contains(one.name())).toList());
+        all.stream()
+            .filter(one -> Roster.isLive(one) && !names.contains(LaneChange.nameIn(one.name())))
+            .toList());
   }
 
   /** Refuses what is wrong in any cluster, with no wait for this one. Returns the names. */

@@ -71,7 +71,7 @@ public final class Flattening {
     if (names.isEmpty()) {
       throw new BadInputException("group " + group + " has no strategy");
     }
-    return roster.all().stream().filter(one -> names.contains(one.name())).toList();
+    return roster.goingBy(names);
   }
 
   /** Says what a flatten would find. */

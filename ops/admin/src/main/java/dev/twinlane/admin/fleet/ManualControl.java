@@ -1,5 +1,6 @@
 package dev.twinlane.admin.fleet;
 
+import dev.twinlane.admin.client.FormerRequests;
 import dev.twinlane.admin.client.Releases;
 import dev.twinlane.admin.client.ReplicaClient;
 import dev.twinlane.admin.health.Health.StrategyHealth;
@@ -10,6 +11,7 @@ import dev.twinlane.engine.sandbox.StrategyCode;
 import dev.twinlane.host.Failures;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.node.admin.BooksMessage;
+import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.ManualEntry;
 import dev.twinlane.wire.OrderIds;
@@ -20,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
@@ -64,6 +67,9 @@ public final class ManualControl {
   public record Answer(
       String message, boolean done, String state, @Nullable String orderId, long shares) {}
 
+  /** A result, with the deployment that made it if the strategy has changed lanes since. */
+  private record Carried(ManualResult result, boolean repeat, Optional<Deployment> former) {}
+
   private final Roster roster;
   private final Locator locator;
   private final Asker asker;
@@ -85,14 +91,16 @@ public final class ManualControl {
     int symbol = roster.symbols.number("symbol", terms.symbol);
     long price = price(symbol, terms.limit);
     boolean atOnce = terms.immediate || price == 0;
-    ManualResult result =
+    Carried carried =
         carryOut(
             one,
             request ->
                 new ManualEntry.ManualOrder(
                     request, symbol, terms.side, terms.quantity, price, atOnce, terms.shortSale),
             fate -> fate == Fate.SAVED || (atOnce && fate == Fate.RESTING));
-    String id = orderId(one, result.id());
+    ManualResult result = carried.result;
+    String id =
+        orderId(carried.former.isPresent() ? carried.former.get() : deployment(one), result.id());
     Fate fate = result.verdict().fate();
     // The venue may have busted a fill since, or cut the order down.
     boolean cut = fate == Fate.FILLED && result.shares() < terms.quantity;
@@ -109,18 +117,19 @@ public final class ManualControl {
                 roster.symbols.name(symbol),
                 terms.limit == null ? "any price" : terms.limit.toPlainString());
     boolean done = !cut && (fate == Fate.FILLED || (fate == Fate.RESTING && !atOnce));
-    return answer(one, result, text, done, id);
+    return answer(carried, text, done, id);
   }
 
   public Answer cancel(String orderId) throws IOException {
     OrderIds.Parts order = OrderIds.parse(orderId);
     StrategyHealth one = roster.ownerOf(order);
-    if (!orderId(one, order.id()).equals(order.text())) {
+    if (!orderId(deployment(one), order.id()).equals(order.text())) {
       throw new BadInputException("order " + order.text() + " is of another cluster");
     }
-    ManualResult result =
+    Carried carried =
         carryOut(
             one, request -> new ManualEntry.ManualCancel(request, order.id()), Fate.SAVED::equals);
+    ManualResult result = carried.result;
     boolean done = result.verdict().fate() == Fate.CANCELLED;
     String text =
         "%s %s of %s %s."
@@ -129,7 +138,7 @@ public final class ManualControl {
                 order.text(),
                 one.name(),
                 ManualText.ofIntent(result.verdict()));
-    return answer(one, result, text, done, order.text());
+    return answer(carried, text, done, order.text());
   }
 
   public Answer adjust(String name, String symbolName, long shares, @Nullable BigDecimal at)
@@ -137,17 +146,18 @@ public final class ManualControl {
     StrategyHealth one = roster.named(name);
     int symbol = roster.symbols.number("symbol", symbolName);
     long price = price(symbol, at);
-    ManualResult result =
+    Carried carried =
         carryOut(
             one, request -> new ManualEntry.Adjust(request, symbol, shares, price), fate -> false);
+    ManualResult result = carried.result;
     String text =
         "The position of %s in %s went from %d to %d."
             .formatted(
                 name, roster.symbols.name(symbol), result.shares() - shares, result.shares());
-    return answer(one, result, text, true, null);
+    return answer(carried, text, true, null);
   }
 
-  private ManualResult carryOut(
+  private Carried carryOut(
       StrategyHealth one,
       Function<ManualEntry.Request, ManualEntry> terms,
       Predicate<Fate> unfinished)
@@ -163,6 +173,13 @@ public final class ManualControl {
           "it may have been done, so repeat it only with the same key: " + Failures.reason(unsure),
           unsure);
     }
+    boolean repeat = isRepeat(one, result);
+    Optional<FormerRequests.Found> former =
+        result.verdict().fate() == Fate.FORGOTTEN
+            ? new FormerRequests(roster.operator, roster.timeout)
+                .find(one.lane(), one.number(), key(one))
+            : Optional.empty();
+    result = former.map(FormerRequests.Found::result).orElse(result);
     if (result.verdict().fate() == Fate.FORGOTTEN) {
       // A refusal would tell the caller that nothing was ever done, and invite a second order.
       throw new IOException(ManualText.obstacle(result.verdict()));
@@ -172,9 +189,9 @@ public final class ManualControl {
               + one.name()
               + ": "
               + ManualText.obstacle(result.verdict())
-              + (isRepeat(one, result) ? "; that was when this key was first used" : ""));
+              + (repeat ? "; that was when this key was first used" : ""));
     }
-    return result;
+    return new Carried(result, repeat, former.map(FormerRequests.Found::deployment));
   }
 
   /** Makes an entry that bears the present log time. */
@@ -224,11 +241,11 @@ public final class ManualControl {
     }
   }
 
-  private Answer answer(
-      StrategyHealth one, ManualResult result, String text, boolean done, @Nullable String orderId)
-      throws IOException {
+  private static Answer answer(
+      Carried carried, String text, boolean done, @Nullable String orderId) {
+    ManualResult result = carried.result;
     String state = result.verdict().fate().name().toLowerCase(Locale.ROOT).replace('_', '-');
-    String note = isRepeat(one, result) ? " " + KEY_KNOWN : "";
+    String note = carried.repeat ? " " + KEY_KNOWN : "";
     return new Answer(text + note, done, state, orderId, result.shares());
   }
 
@@ -237,12 +254,13 @@ public final class ManualControl {
         || OrderIds.position(result.id()) <= roster.led(one.lane()).position();
   }
 
-  private String orderId(StrategyHealth one, long id) throws IOException {
-    int series =
-        OrderIds.series(
-            roster.operator.config().topology().clusterId(),
-            roster.client(one).describe().deployment().series());
-    return OrderIds.text(series, one.lane(), one.number(), id);
+  private Deployment deployment(StrategyHealth one) throws IOException {
+    return roster.client(one).describe().deployment();
+  }
+
+  private String orderId(Deployment owner, long id) {
+    int series = OrderIds.series(roster.operator.config().topology().clusterId(), owner.series());
+    return OrderIds.text(series, owner.lane(), owner.strategy(), id);
   }
 
   /**

@@ -113,6 +113,13 @@ public final class Roster {
     return List.copyOf(chosen.values());
   }
 
+  /** Returns the strategies that have some names, or are taking them to another lane. */
+  List<Health.StrategyHealth> goingBy(Set<String> names) throws IOException {
+    List<Health.StrategyHealth> all = all();
+    Set<String> listed = namesOf(all);
+    return all.stream().filter(one -> names.contains(ownName(one, listed))).toList();
+  }
+
   private static Set<String> namesOf(List<Health.StrategyHealth> strategies) {
     return strategies.stream().map(Health.StrategyHealth::name).collect(Collectors.toSet());
   }
@@ -129,7 +136,7 @@ public final class Roster {
   }
 
   /** A strategy that has left one lane is listed under its name only once it is in the next. */
-  private String whyNone(String name) {
+  String whyNone(String name) {
     return known().stream()
             .anyMatch(one -> isLive(one) && LaneChange.nameIn(one.name()).equals(name))
         ? name + " is between lanes; try again shortly, or give its move again"

@@ -164,8 +164,12 @@ public final class RestoreCommand extends RolloutCommand {
     out.printf(
         "To restore: %d. Deployed already, and left as they are: %d.%n",
         absent.size() + unfinished.size(), all.size() - absent.size() - unfinished.size());
-    restraints.describeGroups().forEach(out::println);
     List<RiskGroup> groups = logged.policy().groups();
+    if (dryRun || !absent.isEmpty() || !unfinished.isEmpty()) {
+      restraints.describeGroups().forEach(out::println);
+    } else if (!groups.isEmpty()) {
+      out.println("Groups are left as they are too. Check them with twinlane groups.");
+    }
     if (!groups.isEmpty() && !absent.isEmpty()) {
       restoreGroups(groups, desk);
     }

@@ -8,6 +8,7 @@ import dev.twinlane.wire.EntryKinds;
 import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.PeakLoad;
 import dev.twinlane.wire.Report;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -134,7 +135,10 @@ final class StrategyEntries {
       change(
           number,
           strategy -> {
-            strategy.crossing = Crossing.ARRIVED;
+            strategy.crossing =
+                Crossing.arrivedFrom(
+                    Optional.of(arrive.predecessor())
+                        .filter(any -> state.version() >= LaneChange.FOLLOWED_SINCE));
             if (strategy.hold.standsOnlyBy(arrive.baggage().haltsLifted())) {
               strategy.hold = HaltState.NONE;
             }
