@@ -4,8 +4,8 @@ Three models tested `c2252b27` on real processes. Two of them ran little beyond 
 
 | Find | Seen | State |
 |---|---|---|
-| [TN1](bugs/tn1-a-missed-signal-was-heard.md): a signal that was called missed is heard after a rebuild | Twice, with a control | Open |
-| TO1: a cancel that is refused with 39=8 and no 102 never ends its order, since `ReportMapping.refusalOf` wants a reason | Twice, with a control | Open. One that is refused as too late now ends. |
+| [TN1](bugs/tn1-a-missed-signal-was-heard.md): a signal that was called missed is heard after a rebuild | Twice, with a control | Fixed |
+| TO1: a cancel that is refused with 39=8 and no 102 never ends its order, since `ReportMapping.refusalOf` wants a reason | Twice, with a control | Fixed |
 | TO2: a replace that is confirmed at another price is listed at the price asked | Three times, with a control | Fixed |
 | [TP1](bugs/tp1-undoing-a-split-multiplied-a-new-limit.md): undoing a split multiplies a newer limit | Once | Fixed |
 
@@ -18,7 +18,7 @@ With twins that differed in six ways, positions matched the venue's, and trading
 
 ## Leads
 
-- `adopt` gave 400 for all 12 suspended strategies. The runbook's upgrade step was skipped, and the text was not kept.
+- `adopt` gave 400 for all 12 suspended strategies. That proved to be the rig's fault: it sent no site.
 - Counts of denials differed in two storms, perhaps by the checker's fault.
 - Twice, one or two intents were cancelled unsent as a full disk got room, under an age limit of 3 s, on crowded cores.
 - Intents expired just after `READY`, once both twins had restarted.
