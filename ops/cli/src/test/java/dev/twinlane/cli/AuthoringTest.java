@@ -342,6 +342,25 @@ class AuthoringTest {
         .toList();
   }
 
+  @ParameterizedTest
+  @CsvSource({"-10.01, -9.99", "0.19, 0.20"})
+  void theCertifierTradesOnlyItsTwoLotsAtAnyPrice(String bid, String ask) throws IOException {
+    StringBuilder quotes = new StringBuilder("time,symbol,bid,bid_size,ask,ask_size\n");
+    for (int second = 10; second < 20; second++) {
+      quotes.append("9:30:%d,A,%s,%d,%s,500\n".formatted(second, bid, 500 + second, ask));
+    }
+    Files.writeString(directory.resolve("odd.csv"), quotes);
+
+    run("backtest --class dev.twinlane.examples.Certifier --negative-prices A --tick-size A=0.01 --data DIR/odd.csv --out DIR/odd --jar "
+            + EXAMPLES)
+        .succeeded();
+
+    assertThat(Files.readAllLines(directory.resolve("odd/trades.csv")).stream().skip(1))
+        .satisfiesExactly(
+            row -> assertThat(row).contains(",buy,1,"),
+            row -> assertThat(row).contains(",sell,1,"));
+  }
+
   @Test
   void aBacktestBooksEveryKindOfOrderThroughBustsAndCorrections() throws IOException {
     StringBuilder ticks = new StringBuilder("time,symbol,price,size\n");

@@ -41,6 +41,14 @@ class CheckedReportsTest extends ScriptedOrder {
   }
 
   @Test
+  void aCancelBearsTheOrderIdOfARestatement() {
+    report(FIRST);
+    report("37=V2|17=R1|150=D|39=1|14=30|151=50|");
+    rig.place(Order.Kind.CANCEL, id, 0);
+    assertThat(last().get(37)).isEqualTo("V2");
+  }
+
+  @Test
   void aNewFillThatFitsNoTotalStopsTheLogin() {
     report(FIRST);
     report(FIRST.replace("E1", "E2"));

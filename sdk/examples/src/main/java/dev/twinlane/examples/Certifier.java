@@ -20,7 +20,7 @@ import dev.twinlane.api.Ticket;
 public final class Certifier implements Strategy {
   private static final long PATIENCE_NS = 10_000_000_000L;
 
-  /** Orders that must not trade lie this many hundredths from the market. */
+  /** Orders that must not trade lie this many hundredths from the market, or two ticks. */
   private static final long AWAY_PERCENT = 2;
 
   private enum Step {
@@ -126,8 +126,8 @@ public final class Certifier implements Strategy {
 
   private void begin(Context context, Step step) {
     long lot = context.lotSize(0);
-    long low = away(context, -AWAY_PERCENT);
-    long high = away(context, AWAY_PERCENT);
+    long low = away(context, -1);
+    long high = away(context, 1);
     Ticket ticket =
         switch (step) {
           case CANCEL, REPLACE_CHAIN -> context.order(Side.BUY, 0, lot, low);
@@ -192,8 +192,10 @@ public final class Certifier implements Strategy {
     }
   }
 
-  private static long away(Context context, long percent) {
-    long price = context.lastPrice(0) * (100 + percent) / 100;
-    return price - price % context.tickSize(0);
+  private static long away(Context context, long sign) {
+    long last = context.lastPrice(0);
+    long tick = context.tickSize(0);
+    long price = last + sign * Math.max(Math.abs(last) * AWAY_PERCENT / 100, 2 * tick);
+    return price - Math.floorMod(price, tick);
   }
 }

@@ -369,6 +369,7 @@ public final class FixMarketData implements MarketData {
       BookSide side = sideOf(book);
       timeNs = side == null ? timeNs : entry.quoteTimeNs(sentNs);
       if (side != null) {
+        book = side.book;
         if (side.apply(entry) && entry.action != DataEntry.DELETE) {
           side.tell(timeNs, true);
         } else {

@@ -34,7 +34,10 @@ final class Transitions {
   /** Notes the venue's name for an order, and that it has consumed a request. */
   void onHeard(LiveOrder order, Execution news, @Nullable Request named) {
     String venueId = news.details().venueOrderId();
-    boolean taken = news.kind() == Execution.Kind.ACCEPTED || news.kind() == Execution.Kind.FILL;
+    boolean taken =
+        news.kind() == Execution.Kind.ACCEPTED
+            || news.kind() == Execution.Kind.FILL
+            || (news.kind() == Execution.Kind.RESTATED && !isFormer());
     boolean current =
         isFormer() || named != null || news.clientOrderId().equals(order.acceptedId());
     order.venueId = taken && current && !venueId.isEmpty() ? venueId : order.venueId;

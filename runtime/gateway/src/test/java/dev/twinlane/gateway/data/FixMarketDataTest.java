@@ -468,6 +468,15 @@ class FixMarketDataTest {
   }
 
   @Test
+  void entryWithNoSymbolFollowsAChangeThatOnlyAnIdPlaced() {
+    read("35=W 55=BBB 268=1 269=0 270=10 271=1 278=a");
+    assertThat(
+            read(
+                "35=X 268=3 279=0 269=2 55=AAA 270=7 271=2 279=1 278=a 270=10 271=3 279=0 269=2 270=10 271=4"))
+        .isEqualTo("TRADE 0 7 2, BID 1 10 3, TRADE 1 10 4");
+  }
+
+  @Test
   void newEntryThatRefersToAnotherTakesOnlyItsInstrument() {
     read("35=W 55=BBB 268=2 269=0 270=10 271=1 278=a 269=0 270=9 271=2 278=b");
     assertThat(read("35=X 262=MD1 268=1 279=0 269=0 278=c 280=a 270=8 271=3")).isEmpty();
