@@ -8,6 +8,7 @@ import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.lane.limits.LimitAppender;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
+import dev.twinlane.wire.AuditEntry;
 import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.LaneChange;
@@ -28,6 +29,7 @@ final class Leadership {
   private static final int HELD_TAG = Entry.CODEC.tagOf(Entry.SnapshotsHeld.class);
   private static final int OUTCOME_TAG = Entry.CODEC.tagOf(ChangeEntry.Outcome.class);
   private static final int UNANSWERED_TAG = Entry.CODEC.tagOf(Entry.Unanswered.class);
+  private static final int DENIED_TAG = Entry.CODEC.tagOf(AuditEntry.Denied.class);
   private static final int USAGE_TAG = Entry.CODEC.tagOf(LimitEntry.Usage.class);
   private static final int HALT_TAG = Entry.CODEC.tagOf(Entry.Halt.class);
 
@@ -45,6 +47,8 @@ final class Leadership {
 
   /** By site and strategy, the last snapshots whose unanswered intents this term has logged. */
   private final Map<Map.Entry<Site, Integer>, Entry.SnapshotsHeld> named = new HashMap<>();
+
+  private final Map<Map.Entry<Site, Integer>, AuditEntry.Denied> denied = new HashMap<>();
 
   /** By strategy, how far the last outcome of this term reaches. */
   private final Map<Integer, Long> outcomesThrough = new HashMap<>();
@@ -99,6 +103,8 @@ final class Leadership {
       propose((ChangeEntry.Outcome) Entry.CODEC.decode(buffer, offset, length));
     } else if (Codec.tag(buffer, offset) == UNANSWERED_TAG) {
       propose((Entry.Unanswered) Entry.CODEC.decode(buffer, offset, length));
+    } else if (Codec.tag(buffer, offset) == DENIED_TAG) {
+      propose((AuditEntry.Denied) Entry.CODEC.decode(buffer, offset, length));
     } else if (appender.hasRoom() && !wastesReserve(buffer, offset, length)) {
       if (Codec.tag(buffer, offset) == Report.TAG) {
         sequencer.addCancellation(buffer, offset, length);
@@ -124,6 +130,14 @@ final class Leadership {
         && outcomesThrough.getOrDefault(outcome.strategy(), 0L) < change) {
       outcomesThrough.put(outcome.strategy(), outcome.through());
       appender.add(outcome);
+    }
+  }
+
+  /** A worker whose log node is full or slow repeats the entry, which would use up the reserve. */
+  private void propose(AuditEntry.Denied counts) {
+    if (appender.hasRoom()
+        && !counts.equals(denied.put(Map.entry(counts.site(), counts.strategy()), counts))) {
+      appender.add(counts);
     }
   }
 

@@ -84,6 +84,7 @@ final class Sequencer {
   private long loggedReportNs;
 
   private long checkpointAtNs;
+  private boolean rested;
 
   Sequencer(
       LaneState state, WorkerHealth health, Appender appender, Inputs inputs, Settings settings) {
@@ -185,7 +186,10 @@ final class Sequencer {
     if (!appender.resting()) {
       tellTime();
     }
-    if (nowNs >= checkpointAtNs) {
+    // Only a checkpoint lets new snapshots free the log, and the disk may be full within a second.
+    boolean beginsToRest = appender.resting() && !rested;
+    rested = appender.resting();
+    if (nowNs >= checkpointAtNs || beginsToRest) {
       checkpointAtNs = nowNs + CHECKPOINT_INTERVAL_NS;
       if (!appender.resting() || health.couldAgreeAnew(state, nowNs)) {
         appender.add(new Entry.Checkpoint());
