@@ -203,8 +203,9 @@ class CancelDutyTest extends ScriptedOrder {
     assertThat(rig.session(login).heard("F")).hasSize(1);
   }
 
-  @Test
-  void itDoesNotIfTheVenueMeantOnlyTheCancel() {
+  @ParameterizedTest
+  @ValueSource(strings = {"0", "5", "6", "7", "9", "A", "D", "E"})
+  void itDoesNotIfTheVenueMeantOnlyTheCancel(String status) {
     accept();
     rig.place(Order.Kind.CANCEL, id, 0);
     for (int round = 1; round <= 3; round++) {
@@ -212,10 +213,24 @@ class CancelDutyTest extends ScriptedOrder {
       refuse(last(), "37=V1|39=8|434=1|");
       rig.await(() -> rig.session(login).heard("H").size() == cancels);
       rig.world.runFor(500 * MS);
-      report("150=I|39=0|14=0|151=100|");
+      report("150=I|39=" + status + "|14=0|151=100|");
       assertThat(rig.session(login).heard("F")).as("after a pause").hasSize(cancels);
       rig.await(() -> rig.session(login).heard("F").size() > cancels);
     }
+    assertThat(story).noneMatch(line -> line.startsWith("CANCELLED"));
+    assertThatItIsCancelled(id);
+  }
+
+  @Test
+  void norIfTheQuestionWasLostWithItsConnection() {
+    accept();
+    rig.place(Order.Kind.CANCEL, id, 0);
+    refuse(last(), "37=V1|39=8|434=1|");
+    rig.await(() -> rig.session(login).heard("H").size() == 1);
+    rig.venue.call(venue -> venue.session(login).disconnect());
+    rig.await(() -> rig.session(login).heard("H").size() == 2);
+    report("150=I|39=0|14=0|151=100|");
+    rig.await(() -> rig.session(login).heard("F").size() == 2);
     assertThat(story).noneMatch(line -> line.startsWith("CANCELLED"));
     assertThatItIsCancelled(id);
   }

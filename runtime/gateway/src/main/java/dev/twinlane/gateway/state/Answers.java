@@ -64,14 +64,15 @@ final class Answers {
         refused != null
             ? refused.request()
             : order == null ? null : order.awaited(news.clientOrderId());
+    boolean found = order != null && order.asked && news.answersThatItLives();
     if (order != null
         && order.vanishedNs != 0
-        && news.showsItResting()
+        && (found || news.showsItResting())
         && !transitions.isFormer()) {
       // A cancel has missed it, so it gets another.
       book.stopWaitingFor(order);
       order.doomed = true;
-      if (order.asked && news.kind() == Execution.Kind.FOUND_RESTING) {
+      if (found) {
         transitions.onCancelRefused(order);
       }
     }
@@ -205,7 +206,7 @@ final class Answers {
       for (LiveOrder order : book.unfinished().toList()) {
         if (order.login == login
             && order.root.causeTimeNs < login.openedNs()
-            && order.vanishedNs == 0) {
+            && (order.vanishedNs == 0 || order.asked)) {
           book.agenda.put(Agenda.Task.ASK, order, dueNs);
           dueNs += QUESTION_GAP_NS;
         }

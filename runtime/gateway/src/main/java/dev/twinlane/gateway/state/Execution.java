@@ -120,6 +120,17 @@ public record Execution(
     };
   }
 
+  /** Returns whether, as the answer to a question, it shows an order that can still fill. */
+  boolean answersThatItLives() {
+    return resting() != 0
+        && switch (kind) {
+          case FOUND_RESTING -> true;
+          case PENDING, INCONCLUSIVE ->
+              facts.status == Status.RESTING || facts.status == Status.PENDING;
+          default -> false;
+        };
+  }
+
   /** Returns whether its time may be that of an event which an earlier message told of. */
   boolean looksBack() {
     return switch (kind) {
