@@ -2,7 +2,7 @@
 
 **Found by** a model reading the operator's tools, as leads beside TT4.
 
-**Seen.** `flatten GROUP` succeeded without a member that was changing lanes. `apply` took such a strategy for a new one, and `--prune` for one that the file did not list.
+**Seen.** `flatten GROUP` said nothing of a member that was changing lanes, and left it out. `apply` took such a strategy for a new one, and `--prune` for one that the file did not list.
 
 **Cause.** Both went by its listed name, such as `mover~1`.
 
