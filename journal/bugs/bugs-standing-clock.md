@@ -31,3 +31,7 @@ as they arrive, before any is replayed.
 **What is left.** If both clocks stand still and only old data has arrived, the worker cannot tell that any time has passed. Only a
 round trip for each order would close that. The simulator's random fault therefore stops only the monotonic clock, and
 `StandingClockTest` stops both.
+
+**Why no fix is possible (K107).** Take a run with no fault, in which the worker sends an order. Now suspend its machine just before that, with both clocks standing, and hold back all newer data until it has sent.
+Up to the send it reads the same bytes and the same clock values in both runs, so any program that trades in the first sends in the second. A round trip for each order only moves the moment, since the suspension can
+follow the answer. So only the receiver can refuse the order, and the exchange does, by the age limit that it carries. `workerThatWakesToOldDataAloneSendsNothingStale` is expected to fail.

@@ -13,4 +13,16 @@ of earlier terms. It still waits one usual lease from the start of its term.
 
 **Test.** `StutterInASplitTest`: 52, 49 and 41 intents expired in its three cases before the fix, and none after. `GranterTest` and `ElectionTest` pin the two halves of the rule.
 
-**Cost.** A site that does not lead reads the clock once for each round in which its log grew. A lease that is longer than the age limit can still outlast it: a standstill of a second lengthens leases to 1.5 s, for about as long.
+**Cost.** A site that does not lead reads the clock once for each round in which its log grew.
+
+## A standstill that was over (open)
+
+**Seen,** in the simulator. All log disks stood still for a second, and North died 30 to 150 ms afterwards. South took over after 695 to 815 ms, and 44 to 51 more intents expired. Pauses of the processes did not show it.
+
+**Cause.** As the standstill ended, one renewal reported its length as the round trip. That earned a lease of about 850 ms, which nobody can take back.
+
+**Tried.** A worker reported a round trip of over 200 ms only once it had stood for 100 ms. Nothing more expired then. It changes every lease after a stall, and is left out until all tests have run with it.
+
+**Test.** `LateTakeoverTest.standstillThatIsOverDoesNotHoldUpTheTakeover` is expected to fail.
+
+**Its cost.** When commits really slow down to over 250 ms, leases would catch up 100 ms later. While they are that slow, a lease must be too, and a takeover waits for it.

@@ -13,3 +13,4 @@ Waiting at the worker for an agreed hash was weighed. It would add a checkpoint'
 
 **Cost.** While a twin is down, such a request gets 503 after 3 s, with what the other replica saw, in place of 409 or 400. A "no" takes three more round trips.
 A "yes" is still one replica's word. If a rebuild then takes the side of the twin that threw, the strategy is faulted, and the manual already says to publish again after a fault.
+If an operator adopts that twin, a repeat of a batch that had 200 gets 409, and the other twin's orders stay in the books.

@@ -27,3 +27,6 @@ Only a test at run time could tell. It was not built: it would fault running str
 the JVM from removing short-lived arrays.
 
 A test at only the stores that `LateWrites` cannot decide was weighed too, and not built. It would make that analysis a rule of replay, with its step limit, which could then never be improved without changing old hashes. No check of bytecode can be exact here, since the index may be any computed value.
+
+To see that, take `rows[f(tick)][0]++`, where row 0 is a field's array and row 1 a new one. The jar keeps state exactly if `f` ever returns 0, and to know that is to decide what any program computes. So a check either admits
+some such jar or refuses sound ones. The first form of the fix did the latter, and was undone. [The watch](../hidden-state.md) covers what is admitted.

@@ -143,7 +143,12 @@ class GroupScriptsTest {
     script.submit(
         new Entry.Change(Entry.Change.Action.RESUME, wider, 2, "kim"), Operator.Files.NONE);
 
-    await(script, books -> books.get(0).used(Measures.position(3, Side.BUY)) > 0);
+    // Either side needs a share, and it is chance which of them its fills leave it on.
+    await(
+        script,
+        books ->
+            Stream.of(Side.BUY, Side.SELL)
+                .anyMatch(side -> books.get(0).used(Measures.position(3, side)) > 0));
   }
 
   @Test

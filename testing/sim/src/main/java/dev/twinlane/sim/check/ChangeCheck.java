@@ -11,9 +11,11 @@ import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Each change is logged once, and every replica obeys it from exactly its position. */
@@ -24,6 +26,8 @@ public final class ChangeCheck {
 
   /** By strategy and the number of changes that it had by then, each logged outcome's failures. */
   private final Map<List<Long>, Integer> failures = new HashMap<>();
+
+  private final Set<List<Long>> confirmed = new HashSet<>();
 
   /** How a strategy stands after so many changes. */
   private record Terms(long count, Deployment deployment, boolean paused) {}
@@ -85,7 +89,8 @@ public final class ChangeCheck {
 
   void logged(ChangeEntry.Outcome outcome) {
     Integer said = failures.put(key(outcome), outcome.failures());
-    if (said == null || said != outcome.failures()) {
+    // The lane asks once more when the twins have agreed.
+    if (said == null || said != outcome.failures() || !confirmed.add(key(outcome))) {
       events.count(outcome.failures() == 0 ? "change took effect" : "change failed");
     }
   }
