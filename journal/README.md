@@ -194,6 +194,8 @@ so it may name classes and figures that have since changed. [The manual](../READ
 - [Making the simulator's checks strict](strict-simulator.md)
 - [The heavy storms, before and after K401's third cause](heavy-storms-again.md)
 - [Testing the fixes a third time](testing-the-fixes-a-third-time.md)
+- [Leads of the core](leads-of-the-core.md)
+- [Testing the fixes a fourth time](testing-the-fixes-a-fourth-time.md)
 
 ## Bugs
 

@@ -583,12 +583,53 @@ The same model later read the simulator's four new excuses, and the tests that c
 | `TighteningTest` moves the limit on the loss to a marked test | No | **No.** That is the known issue SWAP. |
 | `DeskTest` wants a viewer's halt recorded as refused | Yes | Stricter |
 
-## Changes that nobody has reviewed
+## The last fixes of 0.5.0
 
-These are from their authors' lists.
+A model that wrote none of these changes, but for the audit's two, read their diffs.
 
-- `DayScriptsTest`, `HaltsTest`, `GuestWorkerTest` and `ManualTest` lost the marks of UNLOGGED, Z12, K101 and SETPOS, and the audit its excuse for LISTED.
-- `TighteningTest` lost SWAP's mark, and asks for two groups.
-- `CheckedReportsTest` sends one replace 100 ms later, since it now waits for a bust.
-- `FixPlan` draws busts together with copies of fills, which deals those seeds anew.
-- The audit takes a halt's answer that names no node for `unconfirmed`, and `DashboardRig` waits for the logged halt before it presses Lift.
+| Change | Verdict |
+|---|---|
+| DayScriptsTest (UNLOGGED) | As strict: both cases want each log's time below the open. |
+| HaltsTest (Z12) | Stricter: the same 65,536, and the size too. |
+| GuestWorkerTest (K101) | Stricter: the P5 check still runs, and only South may send. |
+| ManualTest (SETPOS) | Stricter: the same 507, and the dry run's refusal. |
+| The audit's excuse for LISTED | Stricter, by its own area's reader. |
+| TighteningTest (SWAP) | As strict: the leaver stays under both limits. It shows only what `meanwhile` returns, not that `apply` uses it. |
+| CheckedReportsTest | **Narrower**. The old case wanted 38=100 with no bust ever; the new one gets the bust after 100 ms. With none in 3 s, a sibling test wants 38=30. No test has a bust that comes after that wait. |
+| FixPlan | Stricter: an exclusion is gone. Seeds are dealt anew, so old seed numbers mean other runs. |
+| The audit's halt with no `unreachable` | Such an answer counts as `done` unless it has a doubt. That matches HaltOutcome.bindsWorkers. Before, it was a KeyError. |
+| DashboardRig | No assertion lost. But no browser test now presses Lift before the halt is logged. |
+
+Another read these.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `FirmOverDaysTest`, `FirmModel` | The venue now busts and corrects fills, and the model takes the day's fills from the export. | Looser: each order's shares were compared with its answer after every command, and now only once. A false fill or bust that comes later passes if the books have it too, and on an earlier day's order even if they do not. The checks of sides and of lost or repeated rows are new. |
+| `WitnessReturnsTest` (SE1) | The mark is gone, and 3 seeds replace a search through 400. | Looser: the story and the claim are the same, but the bug took one seed in fifty, so other timing would leave these three blind. Only 300 seeds were played after the fix. The new `ElectionTest` case is shown to guard only the first of the two causes. |
+| `ManualTest.theSamePositionsCanBeSetEachNight` | A day passes between the nights. | Looser: the old timing is now refused by design. The tests refuse at 18 h and accept at 24 h, so nothing holds the promised 20 h. |
+| The simulator's `ChangeCheck` | An equal outcome that is logged again is not counted. | Looser, slightly: one confirmation is now by design, but any number of repeats escapes the two tests that count outcomes exactly. The comparison with the replicas is the same. |
+| `ManualTest.sharesThatWereSetAreClosedWhereTheyLie` (TM2) | The mark is gone, and the operator names the account. | As strict: all 150 shares must still be sold in the right account, and none in the wrong one. The old form asked for a guess. |
+| `ManualTest`, three cases that asserted the guess | They expect `ACCOUNT_UNKNOWN`. | As strict: the orders are still exact. Two go on to flat, and the third checks the one share that is left. |
+| `FullDiskAtAFixVenueTest` | The marked case adds four stories to its own. | Stricter: the old story is unchanged, and all five share its bound of 30. The passing case is the same. |
+| `SickLeaderTest` (FAR) | 50 ms must pass, and the mark moves to 100 ms. | Stricter: 50 ms allowed 30 expired intents and now none. The new case's bound of 100 is wide for the 42 that its author measured. |
+| The feed's `SessionsTest`, `Lane` | The story is also played with a moving lead, and NIGHT is marked. | Stricter: the old case keeps its steps and its claim. |
+| `FixMarketDataTest` | A rename makes 2 requests, not 1. | As strict: the count is still exact, and a new case checks what both say. |
+| The gateway's `SessionTest` | 3 resend requests, not 2. | As strict: the count is still exact, the fill must arrive, and the new connection must ask exactly once. |
+| `EntryKindsTest` (K113) | The marked case gives way to a check in `SuspendedStrategyTest`. | Stricter: the real trail must hold the standby's sale of 3. The old case read only a flag. |
+| `ChangeHistoryTest` (LD11) | The mark is gone. | Stricter: the same claim must hold, and one more. |
+| `ExplainedNotesTest` | It wants a longer note. | Stricter: the new words include the old. |
+| `RestoreTest` | A repeated restore must say that it leaves the groups alone. | Stricter: the old claim stays. |
+| `RolloutTest` | The scripted lanes do not count a trial as logged. | As strict: a trial logs nothing, and the old cases' claims are the same. |
+| `LateTakeoverTest` | Its helper is split. | As strict: the old cases have the same timing, and count expiries over the whole run. |
+| `CheckedReportsTest`, `DayScriptsTest`, `GroupSplitsTest`, `ItchDepthTest`, `LateReportsTest`, `OperatingTest`, `ThinWitnessLinkTest` | Helpers are extracted for new cases. | As strict: the old cases keep their inputs and claims. |
+| The engine's `Rig`, `FakeNetwork` | New hooks, and links that allow bursts. | As strict: unless a test asks for them, both act as before. |
+| The drill `exchange` | A partial export must exit with 1. | Stricter: 0 passed too. |
+| The change drills' agreed hashes | Retired rows are left out. | As strict: every live strategy must agree, their number is exact, and `HashMismatch` still fails the drill. |
+| The drill `grow` | The doubled timeout is capped at 1500 ms. | As strict: at full size it is still 80 ms. With `--small`, the product refused the old 2 s. |
+| The drill `upgrade` | It can start from a real former release. | As strict: without `--former`, its steps and checks are the same. |
+
+Since that review, `FirmOverDaysTest` plays its two seeds without busts again, with the old comparison, and one with them. `ManualTest` holds the bound of 20 hours, FAR's bound is 60, and seeds 1 to 400 of SE1's story were played once.
+
+`SlowClockTest.driftBetweenTwoEchoesSendsNoStaleOrder` no longer waits for South to lead before it begins. That wait passed by 0.4 s on its seed, and failed CI once the timing moved. A model that did not write the change found it as strict: the seed, the faults and the claims are the same, and none names the leader.
+
+`GroupScriptsTest.aSymbolThatAFailedChangeNamedGetsItsShareWhenItIsAddedAfterAll` waited for the strategy to use its share on the buying side. Its fills now leave it short, so the test takes either side. The same reader found that it still fails if the symbol gets no share, but no longer shows which side has one.

@@ -278,8 +278,13 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [A corrected split lost the profit of an earlier fraction](a-correction-after-a-bust-loses-profit.md)
 - [A deployment after the close left a run that could not be judged](a-deployment-after-the-close.md)
 - [A flatten traded until its timeout](a-flatten-traded-until-its-timeout.md)
+- [A lane with full disks waited for a checkpoint that no longer fitted](a-full-lane-waited-for-a-checkpoint.md)
+- [A group's flatten and `apply` overlooked a strategy between lanes](a-group-flatten-missed-a-mover.md)
 - [A group that was made at night counted an old loss](a-group-made-at-night-counted-an-old-loss.md)
+- [A rebuild renumbered denials](a-rebuild-renumbered-denials.md)
+- [A repeat after a change of lanes could not say how it stood](a-repeat-after-a-change-of-lanes.md)
 - [A restore loosened a limit that a split had converted](a-restore-loosens-a-split-limit.md)
+- [A shadow traded an auction's order at once](a-shadow-forgot-an-orders-terms.md)
 - [A stub stopped a newcomer's group](a-stub-stopped-a-newcomers-group.md)
 - [A command printed a stack trace as it exited](a-trace-as-a-command-exits.md)
 - [A stopped group could not close its hedged books](bk1-stopped-group-cannot-close.md)
@@ -334,6 +339,8 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [A stale quote rested while its strategy replayed](co7-quotes-rested-after-a-restart.md)
 - [Orders that answered missed reports had a wrong cause](co8-wrong-cause-after-a-fault.md)
 - [DEPTH: a level that had fallen off stood as the best](depth-a-dead-level-stood.md)
+- [`explain` said that a FIX venue had been sent an order which it never saw](explain-said-sent-at-a-fix-venue.md)
+- [FAR: a stalled disk in a split let intents expire (narrowed)](far-a-stalled-disk-in-a-split.md)
 - [A site with a full disk kept the venue from the other](full-site-keeps-its-logins.md)
 - [A refusal of market data showed the password](gd1-password-in-a-data-refusal.md)
 - [GD2: a shadow that replaced another order showed no difference](gd2-a-shadow-missed-another-replace.md)
@@ -378,6 +385,7 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [A corrected split lost the fraction that the first had closed](k110-fraction-lost-before-a-correction.md)
 - [Without one lane, no group was stopped for its loss](k111-no-loss-stop-without-a-lane.md)
 - [A backup could lack a group that had just been set](k112-backup-lacks-a-new-group.md)
+- [An intent that only the standby had left no record (K113)](k113-standbys-intent-left-no-record.md)
 - [A strategy that traded at night was listed as closed](k201-closed-strategy-trades.md)
 - [A change of the groups that took effect was called refused](k202-repeat-of-a-change-refused.md)
 - [A halt that was logged just before its strategy's deployment stopped nothing](k203-halt-races-a-deployment.md)
@@ -389,21 +397,26 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [A retired strategy was listed as away](k209-retired-strategy-is-away.md)
 - [Finalize did not check the other desk](k210-finalize-misses-a-desk.md)
 - [In a backtest, a quote that was used up counted as an unknown queue](k211-used-up-quote-counts-as-unknown.md)
+- [A takeover waited 3 s for one report](k401-a-replay-left-out-a-report.md)
 - [One late order cost its strategy the epoch](k401-lateness-revokes-the-epoch.md)
 - [A burst made a site lose its proposals again and again](k401-proposals-lost-at-a-full-link.md)
 - [A burst made the leader drop proposals again and again](k401-proposals-lost-at-a-full-log.md)
 - [A strategy with orders on two logins fell behind](k402-orders-on-two-logins.md)
 - [A cancel on a slow login held up its strategy](k404-cancel-on-a-slow-login.md)
 - [A hedge waited three heartbeats for a lost login](k405-hedge-waits-for-a-lost-login.md)
+- [K407 and K412 to K415: waits and expiries for want of CPU time](k407-k412-k415-short-of-time.md)
 - [One site's full disks stopped the sound site](k408-one-full-site-stopped-the-other.md)
 - [K409: the replay of a busy session never caught up](k409-a-replay-never-caught-up.md)
 - [K417: a feed that fell behind never counted as silent](k417-a-trickling-feed-was-never-silent.md)
 - [A strategy that sent rarely stayed `trading` while all its intents expired](k418-rare-sender-stays-trading.md)
 - [An open order, or one strategy, held up a split](k419-a-split-is-held-up.md)
+- [A standby behind a slow link was called ready](lagging-a-late-standby-was-ready.md)
 - [A slow member's gross and net values stood still](late-member-hides-its-value.md)
+- [The log kept one twin's outcome of a change (LD11)](ld11-one-twins-outcome.md)
 - [LISTED: a desk listed positions that the venue did not have](listed-positions-that-the-venue-lacked.md)
 - [A limit in shares removed the usual limit on value](max-position-removes-value-limit.md)
 - [NIGHT: ticks that were served past an unheard close came again](night-ticks-past-an-unheard-close.md)
+- [NX10: overlapping commands overfilled a worker, or left `apply` half done (partly open)](nx10-commands-that-overlap.md)
 - [An old price valued an order for its group](old-price-values-an-order-for-a-group.md)
 - [A late fill did not find its order](oldid-late-fill-of-a-forgotten-order.md)
 - [The record that a change of lanes left behind blocked new limits](ot1-vacated-record-blocks-a-group.md)
@@ -450,6 +463,7 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [A paused strategy's cancels starved the others](rc7-cancel-storm-starves-others.md)
 - [A refused cancel outlived a halt](rc8-refused-cancel-outlives-a-halt.md)
 - [A repeated cancel was refused during a suspension](rc9-repeated-cancel-is-refused.md)
+- [`restore` announced groups that it did not bring back](restore-announced-groups-that-it-skipped.md)
 - [A resume of several strategies freed a runaway that nobody had seen](resume-frees-an-unseen-runaway.md)
 - [Settling a later order cancelled a hedge](rv2-settle-cancels-a-hedge.md)
 - [A refused settle changed the state](rv3-refused-settle-changes-state.md)
@@ -457,6 +471,7 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [One strategy between lanes kept the market closed](rv5-one-strategy-blocks-the-open.md)
 - [A moving strategy escaped a new reduce-only of all](rv6-moving-strategy-escapes-reduce-only.md)
 - [Busy strategies passed the cap on reports](rv7-busy-strategies-pass-the-cap.md)
+- [S11 and SE14: one site's archive and data disk are both full (open)](s11-se14-one-full-site.md)
 - [SETPOS: a repeat after the close replaced the day's fills](setpos-a-repeat-after-the-close.md)
 - [Setting a position moved its accounts](setting-a-position-moved-its-accounts.md)
 - [Settling an unlogged intent cancelled earlier ones](settle-passes-over-earlier-intents.md)
@@ -465,8 +480,10 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [A fill's copy overtook a correction](sim2-copy-overtakes-a-correction.md)
 - [SIM3: a witness whose disk had grown stored nothing](sim3-a-witness-whose-disk-grew.md)
 - [A paused holder and its successor passed the rate](sim4-paused-holder-passes-the-rate.md)
+- [SIM5: a slow way to a FIX venue lets intents expire](sim5-slow-way-to-a-fix-venue.md)
 - [A rejected order rested in the books for good](sim6-a-rejected-order-rested-for-good.md)
 - [A late fill was booked to a replace, and not to its order](sim7-late-fill-of-an-emptied-replace.md)
+- [A clock that was 30 ms ahead voided the other site's leases](sim8-unequal-clocks-voided-leases.md)
 - [Two orders went out under one ID](st2-two-orders-under-one-id.md)
 - [An old reading set a gateway's clock](stale-reading-sets-the-clock.md)
 - [A stub quote could stop a group for its loss](stub-quote-stops-a-group.md)
@@ -526,12 +543,14 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [Reconcile refused files that it had read rightly](th1-signed-files-refused.md)
 - [Restore still forgot some splits](th2-restore-still-forgets-a-split.md)
 - [One odd cell hid a column of sides](th3-short-read-as-long.md)
+- [Three leads of the connectors](three-leads-of-the-connectors.md)
 - [TI1 and TI4: a mass cancel was dated too late](ti1-ti4-a-mass-cancel-was-dated-too-late.md)
 - [TI2: a halt said that the exchange was asked, though orders rested](ti2-a-halt-hid-resting-orders.md)
 - [A halt's late recall cancelled later hedges](ti3-late-recall.md)
 - [A cancel named the wrong operator](ti5-a-cancel-names-the-wrong-operator.md)
 - [TI6: a retired strategy kept a live one from its guest](ti6-a-retired-strategy-chose-the-side.md)
 - [TI7: a witness that crashed with no inodes called its disk old](ti7-a-full-witness-condemned-its-disk.md)
+- [TIGHT: quotes outlast a tight age limit (open)](tight-quotes-outlast-a-tight-age-limit.md)
 - [An order that its cancel had missed rested unseen](tj1-order-accepted-after-unknown.md)
 - [A cancel of a part hid the rest](tj2-partial-cancel.md)
 - [An order rested at a venue that had closed](tj3-order-after-one-venues-close.md)
@@ -553,11 +572,33 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [TL3, TL6: old quotes stood after both feed handlers restarted](tl3-tl6-old-quotes-after-a-restart.md)
 - [One bust made other replaces too small](tl4-a-bust-teaches-recounting.md)
 - [Orders at a closed venue stopped its login at the reset](tl5-orders-at-a-closed-venue.md)
-- [TM2: shares that no fill explains have no account (open)](tm2-unexplained-shares-have-no-account.md)
-- [A signal that was called missed was heard (TN1, open)](tn1-a-missed-signal-was-heard.md)
+- [TM2: shares that no fill explains had no account](tm2-unexplained-shares-have-no-account.md)
+- [A signal that was called missed was heard (TN1)](tn1-a-missed-signal-was-heard.md)
+- [An order that the venue called rejected stayed open](to1-cancel-refused-with-no-reason.md)
 - [An order was listed at a price that the venue had not accepted](to2-accepted-at-another-price.md)
 - [Undoing a split multiplied a newer limit (TP1)](tp1-undoing-a-split-multiplied-a-new-limit.md)
+- [A trade between a replace and a bust made other replaces too small](tq1-a-trade-hid-the-bust.md)
+- [The books missed what followed a replace](tq3-reports-after-a-replace.md)
+- [A strategy missed ticks, and heard of no gap (TR1, TR2)](tr1-ticks-missed-with-no-gap.md)
+- [A strategy's time was 0 after a change of lanes (TR3)](tr3-time-went-back-in-another-lane.md)
+- [TT1, TT2: a flatten slipped further than was allowed](tt1-tt2-flatten-slipped-too-far.md)
+- [TT3, TT8: undoing a split still multiplied newer limits](tt3-tt8-undoing-a-split-multiplied-limits.md)
+- [TT4: a pattern missed a strategy between lanes](tt4-a-pattern-missed-a-mover.md)
+- [TT5: a lifted halt came back in another lane](tt5-a-lifted-halt-came-back.md)
+- [TT6: a restore lost the restraints of a strategy's new lane](tt6-a-restore-missed-the-new-lane.md)
+- [TT7: retire left two accounts open](tt7-retire-left-offsetting-accounts.md)
+- [A deployment after the close left its group unjudged](tt9-night-deployment-unjudges-its-group.md)
+- [TU1: a bust put a position's account in doubt](tu1-a-bust-put-an-account-in-doubt.md)
+- [TU2: an order that still rested was ended in the books](tu2-a-resting-order-was-ended.md)
+- [TW1: a backtest kept a session that had closed](tw1-a-backtest-kept-an-old-session.md)
+- [TW2: depth never returned after a backtest lost its feed](tw2-depth-never-returned-in-a-backtest.md)
+- [TW3: the harness cancelled a market order for a far order of its own](tw3-the-harness-cancelled-a-market-order.md)
+- [Three legal FIX messages were misread](tw6-tw8-legal-messages-misread.md)
+- [TW9: Python 3.13 refused the desks' certificates](tw9-strict-clients-refused-the-certificates.md)
+- [A trade from before the open voided today's hedge (TW11)](tw11-late-print-dated-a-hedge.md)
+- [TW12: the trades of a renamed symbol were heard twice](tw12-a-renamed-symbol-traded-twice.md)
 - [UNLOGGED: log time passed an open that was not logged](unlogged-time-passes-an-open.md)
+- [WAITING: a desk showed trading strategies as waiting for the venue](waiting-while-a-login-moved.md)
 - [A flatten that was pressed again sold later shares](wb1-flatten-pressed-twice.md)
 - [An order traded twice by way of the other desk](wb2-order-at-the-other-desk.md)
 - [A dialog dropped its key while a try was in doubt](wb3-key-changes-after-a-refusal.md)
@@ -574,3 +615,4 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [Z11: the causes of denials died with both twins](z11-denials-died-with-both-twins.md)
 - [Z12: a very old halt came back](z12-a-very-old-halt-came-back.md)
 - [A poller of exports missed intents that were cancelled unsent](z15-poller-misses-cancelled-intents.md)
+- [Z16: a thin link that allows bursts passes for a wide one (open)](z16-a-link-that-allows-bursts.md)

@@ -29,12 +29,13 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Gives a real cluster an operator's commands in a random order, over days and through a restore,
  * and compares it with a {@link FirmModel} after each. Every command is repeated, and some are
- * first cut off. The venue busts or corrects some fills.
+ * first cut off. In the last run the venue busts or corrects some fills.
  */
 @Timeout(900)
 class FirmOverDaysTest {
@@ -51,18 +52,25 @@ class FirmOverDaysTest {
   private final List<String> story = new ArrayList<>();
   private final Map<Symbol, String> splitsOfTheNight = new LinkedHashMap<>();
   private final Set<String> exported = new HashSet<>();
+  private final Map<String, Long> answered = new TreeMap<>();
+  private boolean busts;
   private Random random;
   private Path directory;
   private LocalCluster cluster;
 
-  static LongStream seeds() {
+  static Stream<Arguments> seeds() {
     long first = Long.getLong("twinlane.firstSeed", 1);
-    return LongStream.range(first, first + Long.getLong("twinlane.seeds", 2));
+    return Stream.concat(
+        LongStream.range(first, first + Long.getLong("twinlane.seeds", 2))
+            .mapToObj(seed -> Arguments.of(seed, false)),
+        Stream.of(Arguments.of(first, true)));
   }
 
   @ParameterizedTest
   @MethodSource("seeds")
-  void theClusterAgreesWithAPlainModelAfterEveryCommand(long seed) throws Exception {
+  void theClusterAgreesWithAPlainModelAfterEveryCommand(long seed, boolean withBusts)
+      throws Exception {
+    busts = withBusts;
     random = new Random(seed * 7919);
     try {
       start("old");
@@ -143,6 +151,7 @@ class FirmOverDaysTest {
           JsonNode answer = new ObjectMapper().readTree(printed);
           String id = answer.get("orderId").asText();
           model.orders.put(id, new FirmModel.Sent(strategy, symbol, exportedAs, sign, model.day));
+          answered.put(id, answer.get("shares").asLong());
           return assertThat(bookFills().getOrDefault(id, 0L))
               .isEqualTo(answer.get("shares").asLong());
         });
@@ -251,6 +260,7 @@ class FirmOverDaysTest {
 
     Files.writeString(positions, model.restore());
     exported.clear();
+    answered.clear();
     start("new");
     List<String> said = give(restore).lines().toList();
     give(said.get(said.size() - 1).replace("  twinlane ", ""));
@@ -261,7 +271,11 @@ class FirmOverDaysTest {
   }
 
   private Void compare() throws Exception {
-    bookFills();
+    Map<String, Long> shares = bookFills();
+    if (!busts) {
+      answered.forEach(
+          (id, told) -> assertThat(shares.getOrDefault(id, 0L)).as(id).isEqualTo(told));
+    }
     Map<String, JsonNode> rows = new TreeMap<>();
     for (JsonNode row :
         new ObjectMapper()
@@ -352,11 +366,11 @@ class FirmOverDaysTest {
     cluster = new LocalCluster(directory);
     String toml = LocalCluster.toml(directory).replace("workers = [", "workers = [\"127.0.0.1\", ");
     String market = Files.readString(Path.of(Outcome.ROOT + "/scenarios/demo.toml"));
-    Path busting =
+    Path played =
         Files.writeString(
             directory.resolve("market.toml"),
-            market.replace("[exchange]", "[exchange]\nsurprise_ratio = 0.4"));
-    cluster.configure(toml + "market = '" + busting + "'").succeeded();
+            busts ? market.replace("[exchange]", "[exchange]\nsurprise_ratio = 0.4") : market);
+    cluster.configure(toml + "market = '" + played + "'").succeeded();
     cluster.startAll("node --print-command");
     cluster.awaitStatus("no strategy is deployed");
   }

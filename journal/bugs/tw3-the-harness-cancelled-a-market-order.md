@@ -1,4 +1,4 @@
-# TS3: the harness cancelled a market order for a far order of its own
+# TW3: the harness cancelled a market order for a far order of its own
 
 **Found by** a model testing the clients and connectors.
 

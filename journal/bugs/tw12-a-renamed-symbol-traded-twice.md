@@ -1,4 +1,4 @@
-# TS12: the trades of a renamed symbol were heard twice
+# TW12: the trades of a renamed symbol were heard twice
 
 **Found by** a model testing the clients and connectors.
 

@@ -1,4 +1,4 @@
-# TS9: Python 3.13 refused the desks' certificates
+# TW9: Python 3.13 refused the desks' certificates
 
 **Found by** a model testing the clients and connectors.
 

@@ -1,4 +1,4 @@
-# TS1: a backtest kept a session that had closed
+# TW1: a backtest kept a session that had closed
 
 **Found by** a model testing the clients and connectors.
 

@@ -1,4 +1,4 @@
-# A trade from before the open voided today's hedge (TS11)
+# A trade from before the open voided today's hedge (TW11)
 
 **Found by** a model testing the connectors.
 

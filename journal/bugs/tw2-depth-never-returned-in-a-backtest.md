@@ -1,4 +1,4 @@
-# TS2: depth never returned after a backtest lost its feed
+# TW2: depth never returned after a backtest lost its feed
 
 **Found by** a model testing the clients and connectors.
 
