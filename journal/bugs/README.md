@@ -402,6 +402,7 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [A burst made a site lose its proposals again and again](k401-proposals-lost-at-a-full-link.md)
 - [A burst made the leader drop proposals again and again](k401-proposals-lost-at-a-full-log.md)
 - [A strategy with orders on two logins fell behind](k402-orders-on-two-logins.md)
+- [A standby that was behind took over late (K403, K416, open)](k403-k416-a-standby-that-is-behind.md)
 - [A cancel on a slow login held up its strategy](k404-cancel-on-a-slow-login.md)
 - [A hedge waited three heartbeats for a lost login](k405-hedge-waits-for-a-lost-login.md)
 - [K407 and K412 to K415: waits and expiries for want of CPU time](k407-k412-k415-short-of-time.md)
