@@ -10,4 +10,6 @@
 
 **Test.** `GroupSplitsTest.undoingASplitLeavesALimitThatWasGivenSince` and `ContractsTest.aRestoreThatUndoesASplitLeavesALimitThatWasGivenSince`.
 
-**Cost.** A limit that the split never met may be new, or restored in converted shares (TV1, found by a model reading this fix). It is corrected only if that tightens it, so it may have to be raised by hand.
+**Cost.** None.
+
+**A wrong turn.** A lead from reading said that a restored group's limit would stay loose when its split was undone, and a change tightened such limits. A run then showed the lead false, so the change was taken back.

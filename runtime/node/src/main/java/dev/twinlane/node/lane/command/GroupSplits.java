@@ -78,13 +78,10 @@ final class GroupSplits {
     if (first != null && most == scale(first, undone.newShares(), undone.oldShares())) {
       return scale(first, split.newShares(), split.oldShares());
     }
-    long scaled =
-        scale(most, split.newShares() * undone.oldShares(), split.oldShares() * undone.newShares());
-    if (undone.reach() != Lineage.Reach.GROUPS_TOO) {
-      return scaled;
-    }
-    // A limit that the split did not meet may be new, or restored as converted. The tighter holds.
-    return first == null ? Math.min(most, scaled) : most;
+    return undone.reach() == Lineage.Reach.GROUPS_TOO
+        ? most
+        : scale(
+            most, split.newShares() * undone.oldShares(), split.oldShares() * undone.newShares());
   }
 
   private static long scale(long most, long newShares, long oldShares) {

@@ -33,18 +33,6 @@ class GroupSplitsTest {
     assertThat(after(state, new Lineage.Split(1, 1, 1, reach))).isEqualTo(limit);
   }
 
-  @ParameterizedTest
-  @CsvSource({"10, 1, 100", "1, 10, 1000"})
-  void undoingASplitThatALimitDidNotMeetLeavesNoLooseOne(
-      long newShares, long oldShares, long limit) {
-    LaneState state = stateWith(1000);
-    Lineage.Reach reach = Lineage.Reach.GROUPS_TOO;
-    state.symbols.put(
-        7, Lineage.NONE.at(1).with(new Lineage.Split(1, newShares, oldShares, reach)));
-
-    assertThat(after(state, new Lineage.Split(1, 1, 1, reach))).isEqualTo(limit);
-  }
-
   private static LaneState stateWith(long limit) {
     Class<?>[] listener = {LaneState.Listener.class};
     Object deaf =
