@@ -8,7 +8,8 @@ Three models tested `dac3ae05` on real processes, with mock venues and feeds. Ea
 | Clients and connectors | TW1 to TW12 | TW4 and TW10 are of TR1's kind. TW5 is [a shadow's lost terms](bugs/a-shadow-forgot-an-orders-terms.md). The others have [files](bugs/README.md) under their IDs. |
 | The operator's tools | TT1 to TT9 | Each has [a file](bugs/README.md) under its ID. |
 
-Two more models then attacked the fixes, and found three regressions: TU1 from TM2's fix, TU2 from TO1's and TV1 from TT3's. Each has a fix that nobody has attacked.
+Two more models then attacked the fixes, and found three regressions: TU1 and [TV1](bugs/tv1-a-split-leaves-a-share-in-doubt.md) from TM2's fix, and TU2 from TO1's. The scripts of TU1 and TU2 now pass, and TV1 is open.
+Their other tries held, once or twice each: FIX refusals and replays, `flatten`, refusals by both twins, gaps, parallel commands, renames, renewed certificates and a witness that returns into a split.
 
 ## The promises
 
@@ -19,7 +20,10 @@ The other two testers broke O2, O4, O6, I1, I7, T1, T4, T6, T8, G1, G4, C2, C6, 
 
 ## Leads
 
-- After a restore, `timeNs()` is 0 in `onRestore`. The Javadoc says so.
+- By reading, a group's limit that is set after a split was undone is not converted by a real split later that night.
+- By reading, a stub bid above half the mark still sets `flatten`'s start price.
+- Seen once: a venue that drops its link at night with no Logout raises `StrategyNotTrading` in the closed market.
+- A manual action's key gives no outcome once the strategy has changed lanes and its former workers are gone. It still does nothing.
 - By reading, a strategy that skips ticks can lose some untold while it catches up (`TickRation.giveTurn`).
 - By reading, pulled quotes and a suspension's mass cancel never reach a shadow's own orders.
 - Seen once: `export orders` for day 1 left out an order that a tick from before the open had caused.

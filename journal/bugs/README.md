@@ -591,6 +591,7 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [A deployment after the close left its group unjudged](tt9-night-deployment-unjudges-its-group.md)
 - [TU1: a bust put a position's account in doubt](tu1-a-bust-put-an-account-in-doubt.md)
 - [TU2: an order that still rested was ended in the books](tu2-a-resting-order-was-ended.md)
+- [TV1: a split leaves a share with no account (open)](tv1-a-split-leaves-a-share-in-doubt.md)
 - [TW1: a backtest kept a session that had closed](tw1-a-backtest-kept-an-old-session.md)
 - [TW2: depth never returned after a backtest lost its feed](tw2-depth-never-returned-in-a-backtest.md)
 - [TW3: the harness cancelled a market order for a far order of its own](tw3-the-harness-cancelled-a-market-order.md)

@@ -24,3 +24,4 @@
 **Test.** `CheckedReportsTest.theBooksAreNoNewerThanTheLastWordOnALoginThatHasTraded`.
 
 **Cost.** Such a login gets two TestRequests a second while it is quiet, and listings are up to 0.5 s older. While it is down, exports need `--partial`. The rule leaves out earlier days' fills, or one disused login would hold back every export for good.
+ `CheckedReportsTest.norThanTheLastWordOnALoginThatTradedYesterday` shows that, and is expected to fail.

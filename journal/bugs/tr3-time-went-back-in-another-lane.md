@@ -10,4 +10,4 @@
 
 **Test.** `TimeTest.timeDoesNotGoBackInAnotherLane`.
 
-**Left.** From a backup the time is still 0 in `onRestore`, as in `onStart`, and the API now says so. The backup's time would fire such a timer early too, and would hold time still in a cluster whose clock is earlier.
+**Left.** From a backup the time is still 0 in `onRestore`, as in `onStart`, and the API now says so. The backup's time would fire such a timer early too, and would hold time still in a cluster whose clock is earlier. `TimeTest.timeDoesNotGoBackInARestore` is expected to fail.

@@ -11,6 +11,7 @@ import dev.twinlane.engine.artifact.Artifacts;
 import dev.twinlane.engine.orders.Holding;
 import dev.twinlane.engine.orders.ManualResult;
 import dev.twinlane.engine.orders.Verdict.Fate;
+import dev.twinlane.fakes.KnownBug;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Guards;
@@ -28,6 +29,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ManualTest {
   private static final long PRICE = 1_000_000;
@@ -226,6 +228,27 @@ class ManualTest {
 
     assertThat(flattenAccounts())
         .containsExactly("SELL 30 under 1", "BUY 70 under 0", "SELL 70 under 1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "TV1: a split rounds each profile's shares down, and no account has what is left",
+      withExceptions = KnownBug.class)
+  void aSplitLeavesNoShareOfOneAccountInDoubt() {
+    trade(Side.BUY, 101, 1);
+    trade(Side.BUY, 101, 2);
+    give(new Entry.Session(Sequences.first(1), 1, false));
+    give(new Entry.Session(Sequences.first(2), 2, true));
+    var split = List.of(new Deployment.Carried(20, 303, PRICE * 2 / 3));
+    rig.change(Entry.Change.Action.SPLIT_POSITIONS, draft -> draft.carry(split));
+    rig.market(TickKind.TRADE, 1, PRICE, 100);
+    assertThat(held()).isEqualTo(303);
+
+    var accounts = List.of(new ManualEntry.Account(0, 1, 1), new ManualEntry.Account(0, 2, 1));
+    give(new ManualEntry.Flatten(request(), 30, 500, accounts, List.of()));
+    fillAll();
+
+    KnownBug.costs("shares left", held(), 1);
   }
 
   @Test

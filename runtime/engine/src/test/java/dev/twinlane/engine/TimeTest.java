@@ -3,13 +3,18 @@ package dev.twinlane.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.api.Context;
+import dev.twinlane.fakes.KnownBug;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Sequences;
+import dev.twinlane.wire.SymbolTable;
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TimeTest {
   private final Rig rig = new Rig();
@@ -93,5 +98,20 @@ class TimeTest {
     mover.changeLanes();
 
     assertThat(mover.heard).containsExactly("at 5000");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "TR3: a restore runs its hook before the new cluster has told the time",
+      withExceptions = KnownBug.class)
+  void timeDoesNotGoBackInARestore() throws IOException {
+    List<Long> timesNs = new ArrayList<>();
+    rig.clock(5000);
+    rig.onRestore = context -> timesNs.add(context.timeNs());
+
+    rig.restore(SymbolTable.EMPTY);
+
+    assertThat(timesNs).hasSize(1);
+    KnownBug.costs("time gone back", Math.max(0, 5000 - timesNs.get(0)), 5000);
   }
 }

@@ -552,6 +552,27 @@ class CheckedReportsTest extends ScriptedOrder {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "LISTED: a login that has traded only on earlier days does not date the books",
+      withExceptions = KnownBug.class)
+  void norThanTheLastWordOnALoginThatTradedYesterday() {
+    report("17=E1|150=F|39=2|32=100|31=99|14=100|151=0|");
+    rig.command(new GatewayControl.Close(1));
+    rig.world.runFor(2 * Rig.SECOND);
+    rig.command(new GatewayControl.Open(2));
+    rig.world.runFor(2 * Rig.SECOND);
+    rig.session(login).refusal = "down";
+    rig.venue.call(venue -> venue.session(login).disconnect());
+    long bustedNs = rig.timeNs();
+    report("17=B1|19=E1|150=H|39=4|14=0|151=0|");
+    rig.world.runFor(2 * Rig.SECOND);
+
+    assertThat(filled(id)).isEqualTo(100);
+    KnownBug.costs(
+        "false freshness", Math.max(0, rig.lane.reportedUpToNs - bustedNs), 3 * Rig.SECOND);
+  }
+
+  @Test
   void theyAreCurrentOnceTheVenueHasLoggedOutForTheNight() {
     report("17=E1|150=F|39=2|32=100|31=99|14=100|151=0|");
     rig.command(new GatewayControl.Close(1));
