@@ -108,3 +108,9 @@ It was cut to 8 s at 20,000 ticks a second and a measured peak of 16 s at 200,00
 
 The median wait is 13 times as long. Here the ticks also come as FIX messages, from the test venue, and a wait counts from when a tick was due. These runs do not say how much of it is the venue's and how much the gateway's.
 The next thing to try is the same rate of orders with few ticks.
+
+## 0.5.0 on real processes
+
+[Three short runs](../docs/performance.md#this-release) at `4f45aabb` are all that was timed, and none in turn with 0.4.0. The direct path's p50 and p99 lie within that release's spread.
+The wait when North died was 221 ms, against 80 to 123. At a FIX venue the p50 was 11.9 ms, against 4.7 and 11.4, and 5.3 ms of it lay between the emitter and the venue, against 1.3.
+The second commit explains about 2.2 ms of that. The rest of both differences was not traced.
