@@ -287,6 +287,7 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [A shadow traded an auction's order at once](a-shadow-forgot-an-orders-terms.md)
 - [A stub stopped a newcomer's group](a-stub-stopped-a-newcomers-group.md)
 - [A command printed a stack trace as it exited](a-trace-as-a-command-exits.md)
+- [The benchmark's client of Aeron waited for a reply that could not come](aerons-client-waited-for-ever.md)
 - [A stopped group could not close its hedged books](bk1-stopped-group-cannot-close.md)
 - [A repeated flatten said "is flat" with shares held](bk2-repeated-flatten-says-flat.md)
 - [A flatten under a cancel's key said "is flat"](bk3-flatten-with-a-cancels-key.md)

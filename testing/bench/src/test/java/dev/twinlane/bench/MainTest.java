@@ -102,9 +102,9 @@ class MainTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"kill, north", "pause, south"})
-  void theFaultHitsAeronsLeader(String action, String site) throws Exception {
-    scenario("loss", fault(action, site));
+  @CsvSource({"kill, north, 1s", "pause, south, 1s", "kill, north, 3s"})
+  void theFaultHitsAeronsLeader(String action, String site, String at) throws Exception {
+    scenario("loss", fault(action, site).replace("1s", at));
     assertThat(run("aeron DIR/loss.toml --out DIR/out")).as(this::logs).isZero();
     JsonNode aeron = json("out/report.json");
     assertThat(directory.resolve("out/logs/" + site + ".log")).content().contains("LEADER");

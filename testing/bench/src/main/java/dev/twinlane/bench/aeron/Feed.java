@@ -21,6 +21,7 @@ final class Feed {
   private final UnsafeBuffer batch;
   private long nextTick;
   private long keptAliveNs;
+  private long term;
 
   Feed(AeronCluster cluster, Market market, Replies replies) {
     this.cluster = cluster;
@@ -43,6 +44,11 @@ final class Feed {
     if (nowNs - keptAliveNs > KEEP_ALIVE_NS) {
       keptAliveNs = nowNs;
       cluster.sendKeepAlive();
+    }
+    if (term != cluster.leadershipTermId()) {
+      term = cluster.leadershipTermId();
+      // If the old leader took all the rest, no reply would ever end the wait.
+      nextTick = Math.min(nextTick, replies.lastAsking());
     }
     int due =
         (int) Math.min(batchTicks, Math.min(market.ticksBefore(nowNs), replies.ticks()) - nextTick);

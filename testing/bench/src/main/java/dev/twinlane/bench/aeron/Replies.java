@@ -35,6 +35,10 @@ final class Replies {
     return tick % stride == 0;
   }
 
+  long lastAsking() {
+    return Math.max(0, ticks - 1) / stride * stride;
+  }
+
   boolean isComplete() {
     return awaited >= ticks;
   }
