@@ -14,6 +14,15 @@ final class FeedItem {
 
   long end;
 
+  /** Restated quotes, and an open with many splits, can be longer than any run. */
+  void copy(byte[] from, int offset, int bytes) {
+    if (bytes > buffer.capacity()) {
+      buffer.wrap(new byte[bytes]);
+    }
+    buffer.putBytes(0, from, offset, bytes);
+    length = bytes;
+  }
+
   boolean isRun() {
     return Codec.tag(buffer, 0) == Ticks.TAG;
   }

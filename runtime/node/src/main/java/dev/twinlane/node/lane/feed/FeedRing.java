@@ -16,8 +16,8 @@ final class FeedRing {
   /** Entries start this far apart at least, which bounds their number. */
   private static final int STEP_BYTES = 256;
 
-  /** Room for a few of the longest runs. */
-  private static final int LEAST_BYTES = 512 << 10;
+  /** Room for a few of the longest runs, or for an open at which every listed symbol splits. */
+  static final int LEAST_BYTES = 512 << 10;
 
   private final byte[] bytes;
   private final long[] firsts;
@@ -121,8 +121,7 @@ final class FeedRing {
     int offset = offsetOf(places[slot]);
     into.first = firsts[slot];
     into.end = ends[slot];
-    into.length = Math.min(lengths[slot], bytes.length - offset);
-    into.buffer.putBytes(0, bytes, offset, into.length);
+    into.copy(bytes, offset, Math.min(lengths[slot], bytes.length - offset));
     VarHandle.loadLoadFence();
     return entry >= oldest;
   }
