@@ -1,7 +1,7 @@
 package dev.twinlane.gateway;
 
-import dev.twinlane.gateway.state.BookedFill;
-import dev.twinlane.gateway.state.FillSearch;
+import dev.twinlane.gateway.state.fill.BookedFill;
+import dev.twinlane.gateway.state.fill.FillSearch;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Disk;
 import dev.twinlane.io.DiskFile;

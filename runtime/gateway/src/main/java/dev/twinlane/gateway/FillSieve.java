@@ -1,9 +1,9 @@
 package dev.twinlane.gateway;
 
-import dev.twinlane.gateway.state.BookedFill;
-import dev.twinlane.gateway.state.FillSearch;
-import dev.twinlane.gateway.state.FillSearch.Place;
 import dev.twinlane.gateway.state.Input;
+import dev.twinlane.gateway.state.fill.BookedFill;
+import dev.twinlane.gateway.state.fill.FillSearch;
+import dev.twinlane.gateway.state.fill.FillSearch.Place;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

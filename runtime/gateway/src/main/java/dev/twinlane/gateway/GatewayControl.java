@@ -2,7 +2,7 @@ package dev.twinlane.gateway;
 
 import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.gateway.state.ReportStream;
-import dev.twinlane.gateway.state.Uncancelled;
+import dev.twinlane.gateway.state.order.Uncancelled;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Since;
 import dev.twinlane.io.Tag;

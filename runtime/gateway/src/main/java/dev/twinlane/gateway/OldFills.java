@@ -2,11 +2,11 @@ package dev.twinlane.gateway;
 
 import dev.twinlane.gateway.FillFiles.Chunk;
 import dev.twinlane.gateway.log.Proposer;
-import dev.twinlane.gateway.state.BookedFill;
-import dev.twinlane.gateway.state.FillSearch;
-import dev.twinlane.gateway.state.FillSearch.Place;
 import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.gateway.state.Input;
+import dev.twinlane.gateway.state.fill.BookedFill;
+import dev.twinlane.gateway.state.fill.FillSearch;
+import dev.twinlane.gateway.state.fill.FillSearch.Place;
 import dev.twinlane.io.Background;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.MalformedException;

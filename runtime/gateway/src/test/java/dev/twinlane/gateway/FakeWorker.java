@@ -1,6 +1,6 @@
 package dev.twinlane.gateway;
 
-import dev.twinlane.gateway.state.OrderBytes;
+import dev.twinlane.gateway.state.order.OrderBytes;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.Dialer;
 import dev.twinlane.io.Environment;

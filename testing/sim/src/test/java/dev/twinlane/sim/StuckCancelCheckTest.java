@@ -2,7 +2,7 @@ package dev.twinlane.sim;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.twinlane.gateway.state.Uncancelled;
+import dev.twinlane.gateway.state.order.Uncancelled;
 import dev.twinlane.sim.check.StuckCancelCheck;
 import dev.twinlane.wire.OrderIds;
 import java.util.List;

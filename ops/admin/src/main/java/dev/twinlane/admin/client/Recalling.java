@@ -1,7 +1,7 @@
 package dev.twinlane.admin.client;
 
 import dev.twinlane.gateway.GatewayControl;
-import dev.twinlane.gateway.state.Uncancelled;
+import dev.twinlane.gateway.state.order.Uncancelled;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.CancelScope;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.gateway.GatewayControl;
 import dev.twinlane.gateway.GatewayControl.LoginStage;
-import dev.twinlane.gateway.state.Uncancelled;
+import dev.twinlane.gateway.state.order.Uncancelled;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.MemberStatus;
 import dev.twinlane.node.admin.HaltMessage;

@@ -8,7 +8,7 @@ import dev.twinlane.engine.orders.Denials;
 import dev.twinlane.gateway.GatewayControl;
 import dev.twinlane.gateway.GatewayControl.LoginStage;
 import dev.twinlane.gateway.state.GatewayState;
-import dev.twinlane.gateway.state.Uncancelled;
+import dev.twinlane.gateway.state.order.Uncancelled;
 import dev.twinlane.io.Site;
 import dev.twinlane.io.Versions;
 import dev.twinlane.log.MemberStatus;

@@ -5,7 +5,7 @@ import dev.twinlane.gateway.GatewayClock;
 import dev.twinlane.gateway.log.GatewayReplica;
 import dev.twinlane.gateway.log.Proposer;
 import dev.twinlane.gateway.state.Input;
-import dev.twinlane.gateway.state.OrderBytes;
+import dev.twinlane.gateway.state.order.OrderBytes;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;

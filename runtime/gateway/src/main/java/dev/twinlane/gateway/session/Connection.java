@@ -8,7 +8,7 @@ import dev.twinlane.gateway.fix.FixWriter;
 import dev.twinlane.gateway.fix.MsgTypes;
 import dev.twinlane.gateway.fix.Tags;
 import dev.twinlane.gateway.state.Input;
-import dev.twinlane.gateway.state.Outgoing;
+import dev.twinlane.gateway.state.login.Outgoing;
 import dev.twinlane.io.ByteStream;
 import dev.twinlane.io.MalformedException;
 import java.util.List;

@@ -9,7 +9,7 @@ import dev.twinlane.gateway.fix.FixWriter;
 import dev.twinlane.gateway.fix.MsgTypes;
 import dev.twinlane.gateway.fix.Tags;
 import dev.twinlane.gateway.state.Input;
-import dev.twinlane.gateway.state.Outgoing;
+import dev.twinlane.gateway.state.login.Outgoing;
 import dev.twinlane.wire.SymbolTable;
 import dev.twinlane.wire.Ticks;
 import java.util.Arrays;

@@ -2,9 +2,9 @@ package dev.twinlane.gateway.session;
 
 import dev.twinlane.gateway.data.FixMarketData;
 import dev.twinlane.gateway.state.GatewayState;
-import dev.twinlane.gateway.state.Holding;
-import dev.twinlane.gateway.state.Login;
-import dev.twinlane.gateway.state.Outgoing;
+import dev.twinlane.gateway.state.login.Holding;
+import dev.twinlane.gateway.state.login.Login;
+import dev.twinlane.gateway.state.login.Outgoing;
 import dev.twinlane.io.Site;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -1,8 +1,8 @@
 package dev.twinlane.gateway.session;
 
 import dev.twinlane.gateway.state.GatewayState;
-import dev.twinlane.gateway.state.Holding;
 import dev.twinlane.gateway.state.Tenure;
+import dev.twinlane.gateway.state.login.Holding;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Site;
 import java.util.List;

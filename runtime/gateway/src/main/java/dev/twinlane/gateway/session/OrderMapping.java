@@ -11,7 +11,7 @@ import dev.twinlane.gateway.fix.FixValues;
 import dev.twinlane.gateway.fix.FixWriter;
 import dev.twinlane.gateway.fix.MsgTypes;
 import dev.twinlane.gateway.fix.Tags;
-import dev.twinlane.gateway.state.Outgoing;
+import dev.twinlane.gateway.state.login.Outgoing;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.Order;

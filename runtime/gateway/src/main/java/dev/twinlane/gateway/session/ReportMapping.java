@@ -8,7 +8,7 @@ import dev.twinlane.gateway.OrderSettings;
 import dev.twinlane.gateway.fix.FixValues;
 import dev.twinlane.gateway.fix.MsgTypes;
 import dev.twinlane.gateway.fix.Tags;
-import dev.twinlane.gateway.state.Execution;
+import dev.twinlane.gateway.state.report.Execution;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.Pricing;

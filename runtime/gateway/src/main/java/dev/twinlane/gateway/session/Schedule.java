@@ -4,10 +4,10 @@ import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.gateway.GatewayClock;
 import dev.twinlane.gateway.TradingCalendar;
 import dev.twinlane.gateway.log.Proposer;
-import dev.twinlane.gateway.state.Execution;
 import dev.twinlane.gateway.state.Feed;
 import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.gateway.state.Input;
+import dev.twinlane.gateway.state.report.Execution;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,10 +1,12 @@
 package dev.twinlane.gateway.state;
 
+import dev.twinlane.gateway.state.order.Book;
+import dev.twinlane.gateway.state.order.Router;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Sequences;
 
 /** Opens and closes the trading days, and ends the orders that may not outlast them. */
-final class Days {
+public final class Days {
   private final GatewayState state;
   private final Book book;
   private final Router router;
@@ -42,7 +44,7 @@ final class Days {
   }
 
   /** Returns whether no order may rest any more. */
-  boolean hasEndedTheDay() {
+  public boolean hasEndedTheDay() {
     return !state.feed().isOpen() && !awaitsAuction;
   }
 

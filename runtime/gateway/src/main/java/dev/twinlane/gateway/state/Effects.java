@@ -1,5 +1,8 @@
 package dev.twinlane.gateway.state;
 
+import dev.twinlane.gateway.state.fill.BookedFill;
+import dev.twinlane.gateway.state.fill.FillSearch;
+import dev.twinlane.gateway.state.login.Outgoing;
 import dev.twinlane.wire.VenueMessage;
 import java.util.Optional;
 

@@ -1,5 +1,7 @@
 package dev.twinlane.gateway.state;
 
+import dev.twinlane.gateway.state.login.Holding;
+import dev.twinlane.gateway.state.order.LiveOrder;
 import dev.twinlane.io.Since;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.FeedSilence;
@@ -103,7 +105,7 @@ public final class Feed {
     return hours.keySet().stream().mapToLong(this::dayEndedNs).reduce(turnedNs(), Math::min);
   }
 
-  long dayEndedNs(int venue) {
+  public long dayEndedNs(int venue) {
     return Math.max(hours(venue).closedNs, hours(venue).goesOn ? 0 : turnedNs());
   }
 
@@ -163,7 +165,7 @@ public final class Feed {
     lines.add(new Line(Holding.free(""), timeNs, false));
   }
 
-  void onHeard(int venue, long sentNs) {
+  public void onHeard(int venue, long sentNs) {
     lines.set(venue, new Line(holding(venue), Math.max(lines.get(venue).heardNs, sentNs), false));
   }
 
@@ -199,11 +201,11 @@ public final class Feed {
     return wanted;
   }
 
-  void onOpened(int venue) {
+  public void onOpened(int venue) {
     hold(venue, holding(venue).at(Holding.Stage.OPEN));
   }
 
-  void onGap(int venue) {
+  public void onGap(int venue) {
     lines.set(venue, new Line(holding(venue), lines.get(venue).heardNs, true));
     if (lines.size() > 1) {
       effects.onGap(next, venue);
@@ -212,7 +214,7 @@ public final class Feed {
   }
 
   /** The gap is told at once, so that no strategy trades on quotes that nothing keeps current. */
-  void disconnect(int venue, String problem) {
+  public void disconnect(int venue, String problem) {
     if (holding(venue).isOpen()) {
       onGap(venue);
     }
@@ -224,7 +226,7 @@ public final class Feed {
   }
 
   /** Numbers and publishes a run. Returns the time of its last tick. */
-  long publish(byte[] run) {
+  public long publish(byte[] run) {
     UnsafeBuffer buffer = new UnsafeBuffer(run);
     int count = Ticks.count(run.length);
     long baseNs = Ticks.baseTimeNs(buffer, 0);

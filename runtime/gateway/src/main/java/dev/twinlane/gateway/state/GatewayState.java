@@ -1,5 +1,22 @@
 package dev.twinlane.gateway.state;
 
+import dev.twinlane.gateway.former.EarlyWrites;
+import dev.twinlane.gateway.former.LostWriteCounts;
+import dev.twinlane.gateway.former.Strays;
+import dev.twinlane.gateway.state.fill.BookedFill;
+import dev.twinlane.gateway.state.fill.FillSearch;
+import dev.twinlane.gateway.state.login.Connections;
+import dev.twinlane.gateway.state.login.Holding;
+import dev.twinlane.gateway.state.login.Login;
+import dev.twinlane.gateway.state.login.LoginChoice;
+import dev.twinlane.gateway.state.order.Book;
+import dev.twinlane.gateway.state.order.LiveOrder;
+import dev.twinlane.gateway.state.order.OrderBytes;
+import dev.twinlane.gateway.state.order.Router;
+import dev.twinlane.gateway.state.order.StrategyTrack;
+import dev.twinlane.gateway.state.order.Uncancelled;
+import dev.twinlane.gateway.state.report.Answers;
+import dev.twinlane.gateway.state.report.Execution;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Site;
 import dev.twinlane.io.Versions;
@@ -104,7 +121,7 @@ public final class GatewayState {
     return version.number();
   }
 
-  boolean isAtLeast4() {
+  public boolean isAtLeast4() {
     return version.number() >= 4;
   }
 
@@ -124,7 +141,7 @@ public final class GatewayState {
     return timeNs;
   }
 
-  ReportStream.Occasion now(String reason) {
+  public ReportStream.Occasion now(String reason) {
     return new ReportStream.Occasion(timeNs, reason);
   }
 
@@ -155,7 +172,7 @@ public final class GatewayState {
     return venues;
   }
 
-  List<Login> loginsAt(int venue) {
+  public List<Login> loginsAt(int venue) {
     return venue < venues.size() ? loginsByVenue.get(venue) : List.of();
   }
 
@@ -171,11 +188,11 @@ public final class GatewayState {
     return known == null ? Holding.free(login) : known.holding();
   }
 
-  @Nullable Login knownLogin(String name) {
+  public @Nullable Login knownLogin(String name) {
     return logins.get(name);
   }
 
-  Login login(String name) {
+  public Login login(String name) {
     return Objects.requireNonNull(logins.get(name));
   }
 
@@ -196,15 +213,15 @@ public final class GatewayState {
     return new Waits(this, book, answers);
   }
 
-  Days days() {
+  public Days days() {
     return days;
   }
 
-  EarlyWrites earlyWrites() {
+  public EarlyWrites earlyWrites() {
     return earlyWrites;
   }
 
-  LostWriteCounts counts() {
+  public LostWriteCounts counts() {
     return counts;
   }
 
@@ -248,7 +265,7 @@ public final class GatewayState {
     onReached(leadersTimeNs);
   }
 
-  void onReached(long reachedNs) {
+  public void onReached(long reachedNs) {
     timeNs = Math.max(timeNs, reachedNs);
   }
 

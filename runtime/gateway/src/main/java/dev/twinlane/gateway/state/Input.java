@@ -1,6 +1,13 @@
 package dev.twinlane.gateway.state;
 
 import dev.twinlane.gateway.FixSettings;
+import dev.twinlane.gateway.former.EarlyWriteLicence;
+import dev.twinlane.gateway.former.EarlyWrites;
+import dev.twinlane.gateway.state.fill.BookedFill;
+import dev.twinlane.gateway.state.fill.FillSearch;
+import dev.twinlane.gateway.state.login.Outgoing;
+import dev.twinlane.gateway.state.order.OrderBytes;
+import dev.twinlane.gateway.state.report.Execution;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Since;
 import dev.twinlane.io.Tag;
@@ -96,7 +103,7 @@ public sealed interface Input {
       this(strategy, cancels, 0);
     }
 
-    long untilNs(long timeNs) {
+    public long untilNs(long timeNs) {
       return new VenueMessage.CancelAll(strategy, cancels, asOfNs).untilNs(timeNs);
     }
   }

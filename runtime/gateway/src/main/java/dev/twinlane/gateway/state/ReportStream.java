@@ -70,22 +70,22 @@ public final class ReportStream {
     return kept.size();
   }
 
-  boolean isFull() {
+  public boolean isFull() {
     return kept.size() >= MOST_KEPT;
   }
 
   /** When something happened, and why, in the words of whoever did it or in none. */
-  record Occasion(long timeNs, Reason reason, Report.Details details) {
+  public record Occasion(long timeNs, Reason reason, Report.Details details) {
     Occasion(long timeNs, String words) {
       this(timeNs, Reason.NONE, new Report.Details("", words));
     }
 
-    Occasion because(Reason other) {
+    public Occasion because(Reason other) {
       return new Occasion(timeNs, other, details);
     }
 
     /** Returns it for a report that a message only implies, beside the one that it makes. */
-    Occasion implied() {
+    public Occasion implied() {
       return new Occasion(
           timeNs,
           Reason.NONE,
@@ -93,7 +93,8 @@ public final class ReportStream {
     }
   }
 
-  void add(Report.Type type, Order order, long epoch, long leavesQuantity, Occasion occasion) {
+  public void add(
+      Report.Type type, Order order, long epoch, long leavesQuantity, Occasion occasion) {
     Report report = new Report();
     report.type = type;
     report.order.copyFrom(order);
@@ -102,7 +103,7 @@ public final class ReportStream {
     add(report, occasion);
   }
 
-  void add(Report report, Occasion occasion) {
+  public void add(Report report, Occasion occasion) {
     report.sequence = next;
     // What a strategy decides on a report bears its time, and would count as of an earlier day.
     report.timeNs =

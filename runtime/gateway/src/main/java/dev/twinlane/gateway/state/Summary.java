@@ -1,5 +1,8 @@
 package dev.twinlane.gateway.state;
 
+import dev.twinlane.gateway.former.LostWriteCount;
+import dev.twinlane.gateway.state.login.Login;
+import dev.twinlane.gateway.state.order.Book;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Versions;

@@ -1,6 +1,9 @@
 package dev.twinlane.gateway.state;
 
 import dev.twinlane.gateway.state.GatewayState.Held;
+import dev.twinlane.gateway.state.login.Login;
+import dev.twinlane.gateway.state.order.Book;
+import dev.twinlane.gateway.state.report.Answers;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;

@@ -7,7 +7,7 @@ import dev.twinlane.adapter.FixFields;
 import dev.twinlane.adapter.FixRequest;
 import dev.twinlane.adapter.StandardDialect;
 import dev.twinlane.gateway.FixSettings;
-import dev.twinlane.gateway.state.Outgoing;
+import dev.twinlane.gateway.state.login.Outgoing;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.Order;

@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.api.Reason;
 import dev.twinlane.api.Side;
+import dev.twinlane.gateway.former.EarlyWrites;
+import dev.twinlane.gateway.state.login.Outgoing;
+import dev.twinlane.gateway.state.order.OrderBytes;
+import dev.twinlane.gateway.state.report.Execution;
 import dev.twinlane.io.Site;
 import dev.twinlane.io.Versions;
 import dev.twinlane.wire.CancelScope;

@@ -2,6 +2,7 @@ package dev.twinlane.gateway.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.gateway.state.report.Execution;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 

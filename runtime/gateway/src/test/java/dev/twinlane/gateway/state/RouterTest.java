@@ -2,6 +2,10 @@ package dev.twinlane.gateway.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.gateway.state.login.Holding;
+import dev.twinlane.gateway.state.login.Login;
+import dev.twinlane.gateway.state.login.Outgoing;
+import dev.twinlane.gateway.state.order.OrderBytes;
 import dev.twinlane.io.Site;
 import dev.twinlane.io.Versions;
 import dev.twinlane.wire.CancelScope;

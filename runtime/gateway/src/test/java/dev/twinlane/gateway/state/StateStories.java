@@ -2,6 +2,10 @@ package dev.twinlane.gateway.state;
 
 import dev.twinlane.api.Reason;
 import dev.twinlane.api.Side;
+import dev.twinlane.gateway.state.login.Login;
+import dev.twinlane.gateway.state.login.Outgoing;
+import dev.twinlane.gateway.state.order.OrderBytes;
+import dev.twinlane.gateway.state.report.Execution;
 import dev.twinlane.io.Site;
 import dev.twinlane.io.Versions;
 import dev.twinlane.wire.Order;

@@ -1,6 +1,7 @@
 package dev.twinlane.node.lane;
 
 import dev.twinlane.io.Site;
+import dev.twinlane.node.lane.grant.WorkerHealth;
 import dev.twinlane.node.lane.state.LaneState;
 
 /**
@@ -11,7 +12,7 @@ import dev.twinlane.node.lane.state.LaneState;
  * each second, and never stays far above the slowest worker's delay. A site that gains more slowly,
  * or stops gaining, is soon beyond it.
  */
-final class CatchUp {
+public final class CatchUp {
   /**
    * In ready lags. A shorter one is an election or a slow write, which must not renew the excuse.
    */
@@ -32,7 +33,7 @@ final class CatchUp {
   private boolean underWay;
   private boolean unbroken;
 
-  CatchUp(Site here, WorkerHealth health) {
+  public CatchUp(Site here, WorkerHealth health) {
     this.here = here;
     this.health = health;
     slackNs = health.settings().readyLagNs();
@@ -51,7 +52,7 @@ final class CatchUp {
     return unbroken;
   }
 
-  void judge(LaneState state, long nowNs) {
+  public void judge(LaneState state, long nowNs) {
     allowedNs = Math.max(0, allowedNs - (nowNs - judgedNs) / 2);
     judgedNs = nowNs;
     if (state.position != position) {

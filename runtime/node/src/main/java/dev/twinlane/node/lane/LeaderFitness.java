@@ -3,6 +3,7 @@ package dev.twinlane.node.lane;
 import dev.twinlane.io.About;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Event;
+import dev.twinlane.node.lane.sequence.Inputs;
 
 /** Judges whether this site is fit to lead a lane. */
 final class LeaderFitness {

@@ -1,6 +1,8 @@
 package dev.twinlane.node.lane;
 
 import dev.twinlane.io.Site;
+import dev.twinlane.node.lane.grant.WorkerHealth;
+import dev.twinlane.node.lane.sequence.Appender;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.wire.Entry;

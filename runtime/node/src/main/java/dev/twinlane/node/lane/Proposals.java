@@ -3,6 +3,7 @@ package dev.twinlane.node.lane;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Site;
+import dev.twinlane.node.lane.sequence.Appender;
 import dev.twinlane.wire.AuditEntry;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.EntryKinds;
@@ -11,7 +12,7 @@ import dev.twinlane.wire.Report;
 import org.agrona.DirectBuffer;
 
 /** Checks what workers ask to have logged, before it can reach the log. */
-final class Proposals {
+public final class Proposals {
   /** Workers join a running lane, so this bounds their numbers in place of the topology. */
   private static final int MAX_WORKERS = 4096;
 
@@ -56,7 +57,7 @@ final class Proposals {
     return held.site() == site && fits(held.worker(), worker);
   }
 
-  static boolean fits(int named, int worker) {
+  public static boolean fits(int named, int worker) {
     return named >= 1 && named <= MAX_WORKERS && (worker == 0 || named == worker);
   }
 }

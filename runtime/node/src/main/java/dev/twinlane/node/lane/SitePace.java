@@ -1,6 +1,7 @@
 package dev.twinlane.node.lane;
 
 import dev.twinlane.io.Site;
+import dev.twinlane.node.lane.grant.WorkerHealth;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.node.link.Renewal;
@@ -15,7 +16,7 @@ import dev.twinlane.node.link.Renewal;
  * verdict is remembered. It is forgotten in the end, to try the site again if the chosen one is no
  * better, and each time that it comes back it is remembered for twice as long.
  */
-final class SitePace {
+public final class SitePace {
   private static final long FIRST_MEMORY_NS = 30_000_000_000L;
   private static final long LONGEST_MEMORY_NS = 16 * FIRST_MEMORY_NS;
 
@@ -33,7 +34,7 @@ final class SitePace {
   private long lateUntilNs;
   private long memoryNs = FIRST_MEMORY_NS;
 
-  SitePace(Site here, WorkerHealth health) {
+  public SitePace(Site here, WorkerHealth health) {
     this.here = here;
     this.health = health;
   }
@@ -42,7 +43,7 @@ final class SitePace {
     return !late;
   }
 
-  void judge(LaneState state, long nowNs) {
+  public void judge(LaneState state, long nowNs) {
     if (state.timeNs != logTimeNs) {
       // The log's first step after a standstill is as long as that was, and no worker's fault.
       boolean steady = state.timeNs - logTimeNs < health.settings().readyLagNs();

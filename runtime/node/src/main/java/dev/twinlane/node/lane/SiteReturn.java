@@ -2,6 +2,7 @@ package dev.twinlane.node.lane;
 
 import dev.twinlane.io.Site;
 import dev.twinlane.log.ReplicatedLog;
+import dev.twinlane.node.lane.sequence.Appender;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Settings;

@@ -2,6 +2,9 @@ package dev.twinlane.node.lane;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.node.lane.halt.HaltAppender;
+import dev.twinlane.node.lane.sequence.Sequencer;
+import dev.twinlane.node.lane.sequence.SequencerTest;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Entry.Halt;
 import dev.twinlane.wire.LimitEntry;

@@ -3,6 +3,7 @@ package dev.twinlane.node.lane;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.io.Site;
+import dev.twinlane.node.lane.grant.EmissionReport;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Report;

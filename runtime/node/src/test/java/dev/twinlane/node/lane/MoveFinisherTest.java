@@ -3,6 +3,8 @@ package dev.twinlane.node.lane;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.io.Site;
+import dev.twinlane.node.lane.grant.Renewals;
+import dev.twinlane.node.lane.grant.WorkerHealth;
 import dev.twinlane.node.lane.state.Placement;
 import dev.twinlane.wire.Entry;
 import java.util.List;

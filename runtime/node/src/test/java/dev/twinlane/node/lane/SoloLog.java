@@ -8,6 +8,9 @@ import dev.twinlane.log.MemberStatus;
 import dev.twinlane.log.ReplicatedLog;
 import dev.twinlane.node.lane.feed.LaneShare;
 import dev.twinlane.node.lane.feed.RecentFeed;
+import dev.twinlane.node.lane.grant.WorkerHealth;
+import dev.twinlane.node.lane.sequence.Appender;
+import dev.twinlane.node.lane.sequence.Inputs;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.node.venue.Source;
@@ -27,25 +30,26 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** A log that one member always leads, and whose batches a test commits when it likes. */
-final class SoloLog implements ReplicatedLog {
-  static final Settings SETTINGS = Settings.DEFAULTS.withFailureTimeoutMs(100);
+public final class SoloLog implements ReplicatedLog {
+  public static final Settings SETTINGS = Settings.DEFAULTS.withFailureTimeoutMs(100);
 
-  final List<Stored> batches = new ArrayList<>();
-  final List<String> alarms = new ArrayList<>();
+  public final List<Stored> batches = new ArrayList<>();
+  public final List<String> alarms = new ArrayList<>();
   final LaneState.Listener listener = new Alarms();
-  final LaneState state = new LaneState(new byte[0], listener);
-  final Appender appender = new Appender(this, SETTINGS);
+  public final LaneState state = new LaneState(new byte[0], listener);
+  public final Appender appender = new Appender(this, SETTINGS);
   int batchesRead;
-  boolean syncing;
-  PeerState peerState = PeerState.SERVING;
+  public boolean syncing;
+  public PeerState peerState = PeerState.SERVING;
   private int committed;
 
   /** One batch. */
-  record Stored(long firstPosition, long lastPosition, DirectBuffer buffer, int offset, int length)
+  public record Stored(
+      long firstPosition, long lastPosition, DirectBuffer buffer, int offset, int length)
       implements Batch {}
 
   /** Returns the deployment of a strategy that is at home in North and trades the symbol 1. */
-  static Entry.Deploy deploy(int strategy) {
+  public static Entry.Deploy deploy(int strategy) {
     return deploy(strategy, new int[] {1});
   }
 
@@ -65,7 +69,7 @@ final class SoloLog implements ReplicatedLog {
             Deployment.Limits.DEFAULTS));
   }
 
-  static UnsafeBuffer report(Report.Type type, int strategy, long epoch, long sequence) {
+  public static UnsafeBuffer report(Report.Type type, int strategy, long epoch, long sequence) {
     Report report = new Report();
     report.type = type;
     report.order.strategy = strategy;
@@ -77,7 +81,7 @@ final class SoloLog implements ReplicatedLog {
   }
 
   /** Adds entries, commits all that is pending, and returns the last position. */
-  long commit(Entry... entries) {
+  public long commit(Entry... entries) {
     Stream.of(entries).forEach(appender::add);
     appender.flush();
     while (committed < batches.size()) {
@@ -86,7 +90,7 @@ final class SoloLog implements ReplicatedLog {
     return state.position;
   }
 
-  void commitReport(Report.Type type, int strategy, long epoch) {
+  public void commitReport(Report.Type type, int strategy, long epoch) {
     appender.add(report(type, strategy, epoch, 0), 0, Report.BYTES);
     commit();
   }
@@ -116,12 +120,12 @@ final class SoloLog implements ReplicatedLog {
   }
 
   /** Commits, and returns the log's entries of one type. */
-  <T extends Entry> List<T> entries(Class<T> type) {
+  public <T extends Entry> List<T> entries(Class<T> type) {
     commit();
     return batches.stream().flatMap(batch -> entries(batch, type).stream()).toList();
   }
 
-  static <T extends Entry> List<T> entries(Stored batch, Class<T> type) {
+  public static <T extends Entry> List<T> entries(Stored batch, Class<T> type) {
     List<T> found = new ArrayList<>();
     for (int at = 0; at < batch.length; at += Records.length(batch.buffer, at)) {
       if (Records.tag(batch.buffer, at) == Entry.CODEC.tagOf(type)) {
@@ -131,15 +135,15 @@ final class SoloLog implements ReplicatedLog {
     return found;
   }
 
-  StrategyRecord strategy(int number) {
+  public StrategyRecord strategy(int number) {
     return Objects.requireNonNull(state.find(number));
   }
 
-  static WorkerHealth health() {
+  public static WorkerHealth health() {
     return new WorkerHealth(new Topology(1, 1, List.of(Site.SOUTH), SETTINGS));
   }
 
-  static Inputs inputs(Source feed, Source reports) {
+  public static Inputs inputs(Source feed, Source reports) {
     return new Inputs(
         input -> input == Input.FEED ? feed : reports,
         new LaneShare(new RecentFeed(SETTINGS), 0, () -> {}, 0));

@@ -2,7 +2,7 @@ package dev.twinlane.sim.check;
 
 import static dev.twinlane.sim.Events.violation;
 
-import dev.twinlane.gateway.state.Uncancelled;
+import dev.twinlane.gateway.state.order.Uncancelled;
 import dev.twinlane.wire.OrderIds;
 import java.util.HashMap;
 import java.util.List;

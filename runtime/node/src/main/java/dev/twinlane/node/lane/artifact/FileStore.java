@@ -16,7 +16,7 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /** Files of one kind that entries name by hash. Those that it lacks come from the other site. */
-abstract class FileStore implements Agent, LinkHandler, ArtifactSweeper.Shelf {
+public abstract class FileStore implements Agent, LinkHandler, ArtifactSweeper.Shelf {
   static final int MAX_READS = 64;
   private static final long PAUSE_NS = 5_000_000_000L;
 

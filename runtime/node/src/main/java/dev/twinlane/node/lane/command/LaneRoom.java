@@ -2,7 +2,7 @@ package dev.twinlane.node.lane.command;
 
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.node.admin.DeployMessage;
-import dev.twinlane.node.lane.Appender;
+import dev.twinlane.node.lane.sequence.Appender;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.wire.Deployment;

@@ -2,7 +2,7 @@ package dev.twinlane.node.lane.limits;
 
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.node.admin.AdminMessage;
-import dev.twinlane.node.lane.Appender;
+import dev.twinlane.node.lane.sequence.Appender;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.LimitEntry;
 import dev.twinlane.wire.RiskGroup;

@@ -1,0 +1,2 @@
+/** Applies the entries that a gateway logged under cluster version 3. */
+package dev.twinlane.gateway.former;

@@ -1,0 +1,170 @@
+package dev.twinlane.gateway.state.login;
+
+import dev.twinlane.gateway.state.Effects;
+import dev.twinlane.gateway.state.GatewayState;
+import dev.twinlane.gateway.state.Input;
+import dev.twinlane.gateway.state.order.Book;
+import dev.twinlane.gateway.state.order.Router;
+import dev.twinlane.gateway.state.report.Execution;
+import dev.twinlane.io.Site;
+
+/** Applies what begins, happens on and ends the connections of logins. */
+public final class Connections {
+  private static final String VOID = "it names a connection that has ended";
+
+  private final GatewayState state;
+  private final Book book;
+  private final Router router;
+  private final Effects effects;
+
+  public Connections(GatewayState state, Book book, Router router, Effects effects) {
+    this.state = state;
+    this.book = book;
+    this.router = router;
+    this.effects = effects;
+  }
+
+  /** Only a cancel can show which orders have outlived a reset. */
+  public String connect(Site site, Input.Connect connect) {
+    Login login = state.knownLogin(connect.login());
+    if (login == null || !login.holding().isFree() || login.licence != null) {
+      return "the login is not free";
+    } else if (login.countsFromBefore(connect.resetNs())) {
+      if (!login.followReset(connect.resetNs())) {
+        return "the login has stopped";
+      }
+      state.counts().onRenumbered(login);
+      doomAllOf(login);
+    }
+    login.connect(site, connect.connection(), connect.resetFlag());
+    return "";
+  }
+
+  private void doomAllOf(Login login) {
+    book.unfinished().filter(one -> one.login == login).forEach(router::doom);
+  }
+
+  /** A new incoming number may skip reports, so only a cancel can show which orders still rest. */
+  public String restart(Input.Restart restart) {
+    Login login = state.knownLogin(restart.login());
+    if (login == null) {
+      return "no order login is named " + restart.login();
+    }
+    boolean renumbered =
+        restart.nextIncoming() != 0 && restart.nextIncoming() != login.nextIncoming();
+    String refusal = login.restartRefusal(restart.nextOutgoing(), restart.nextIncoming());
+    if (!refusal.isEmpty()) {
+      return refusal;
+    } else if (state.isAtLeast4()
+        && login.holding().isOpen()
+        && (restart.nextOutgoing() > 0 || renumbered)) {
+      return login.name() + " is open, so the venue agrees with its numbers. They stay as they are";
+    } else if (state.isAtLeast4() && login.wouldGoBackBy(restart, state.timeNs())) {
+      return login.name()
+          + " was given these numbers before, and has gone on from them. To give them again, first restart it with none";
+    } else if (restart.nextOutgoing() > 0) {
+      state.counts().onLost(login);
+      state.counts().onRenumbered(login);
+    }
+    login.restart(restart.nextOutgoing(), restart.nextIncoming(), state.timeNs());
+    if (renumbered) {
+      doomAllOf(login);
+    }
+    return refusal;
+  }
+
+  public void free(Site site, String why) {
+    state.logins().stream()
+        .filter(login -> login.licence != null && login.licence.site() == site)
+        .forEach(state.counts()::onLost);
+    state.logins().stream()
+        .filter(login -> login.holding().isAt(site))
+        .forEach(login -> login.disconnect(why));
+    for (int venue = 0; venue < state.venues().size(); venue++) {
+      if (state.feed().holding(venue).isAt(site)) {
+        state.feed().disconnect(venue, why);
+      }
+    }
+  }
+
+  public String onConnection(Site site, Input.OnConnection news) {
+    for (int venue = 0; venue < state.venues().size(); venue++) {
+      if (state.feed().holding(venue).connection() == news.connection()) {
+        onDataConnection(venue, news);
+        return "";
+      }
+    }
+    for (Login login : state.logins()) {
+      state.earlyWrites().apply(site, login, news);
+      if (login.holding().connection() == news.connection()) {
+        onOrderConnection(login, news);
+        return "";
+      }
+    }
+    return VOID;
+  }
+
+  private void onDataConnection(int venue, Input.OnConnection news) {
+    if (news instanceof Input.Ticked ticked) {
+      state.onReached(state.feed().publish(ticked.run()));
+    } else if (news instanceof Input.TicksMissed) {
+      state.feed().onGap(venue);
+    } else if (news instanceof Input.Heard heard) {
+      state.onReached(heard.sentNs());
+      state.feed().onHeard(venue, heard.sentNs());
+    } else if (news instanceof Input.Opened) {
+      state.feed().onOpened(venue);
+      noteOpen(state.feed().holding(venue));
+    } else if (news instanceof Input.Disconnect end) {
+      state.feed().disconnect(venue, end.problem());
+    }
+  }
+
+  private void onOrderConnection(Login login, Input.OnConnection news) {
+    if (news instanceof Input.Received received) {
+      receive(login, received);
+    } else if (news instanceof Input.Say say) {
+      login.say(say.word(), say.argument());
+    } else if (news instanceof Input.Cut cut) {
+      login.cut(cut.firstUnconsumed());
+    } else if (news instanceof Input.Opened && login.holding().stage() == Holding.Stage.CUT) {
+      state.counts().open(login);
+      router.advanceAll();
+      noteOpen(login.holding());
+    } else if (news instanceof Input.Resend resend) {
+      login.resend(resend);
+    } else if (news instanceof Input.Echoed) {
+      login.onEchoed(state.timeNs());
+    } else if (news instanceof Input.Throttled) {
+      login.throttle.onExceeded(state.timeNs());
+    } else if (news instanceof Input.Withdraw withdraw) {
+      router.onWithdrawn(withdraw, login.withdraw(withdraw.strategy(), withdraw.number()));
+    } else if (news instanceof Input.Disconnect end && end.stop()) {
+      login.stop(end.problem());
+    } else if (news instanceof Input.Disconnect end) {
+      login.disconnect(end.problem());
+    }
+  }
+
+  private void receive(Login login, Input.Received received) {
+    if (!login.receive(received.number(), received.next())) {
+      login.disconnect("its holder passed on message " + received.number() + " out of turn");
+      return;
+    }
+    state.onReached(received.sentNs());
+    if (received.execution().isPresent()) {
+      Execution news = received.execution().get();
+      state.onReached(news.timeNs());
+      if (!state.isAtLeast4() || !news.looksBack()) {
+        login.onReport(news.timeNs(), received.sentNs());
+      }
+      state.counts().apply(login, news);
+    }
+    login.onReadUpTo(received.sentNs());
+  }
+
+  private void noteOpen(Holding holding) {
+    effects.onNote(
+        "the login " + holding.login() + " is open at " + holding.holder().orElseThrow().label());
+  }
+}

@@ -1,0 +1,91 @@
+package dev.twinlane.gateway.state.login;
+
+import dev.twinlane.gateway.state.GatewayState;
+import dev.twinlane.io.Site;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Judges which logins are prompt, and which one a new order should use. It changes nothing. */
+public final class LoginChoice {
+  /**
+   * New orders avoid a login whose holder has been silent for this long, or whose way to the venue
+   * takes as long, if another is open.
+   */
+  private static final long LIVELY_NS = 100_000_000L;
+
+  private final GatewayState state;
+
+  public LoginChoice(GatewayState state) {
+    this.state = state;
+  }
+
+  /** Returns how long the quickest open login's way to its venue and back seems to take, or 0. */
+  public long leastDelayNs() {
+    return state.logins().stream()
+        .filter(login -> login.holding().isOpen())
+        .mapToLong(login -> login.delayNs(state.timeNs()))
+        .min()
+        .orElse(0);
+  }
+
+  /** Returns whether a venue has just answered a site in good time. */
+  public boolean echoesAt(Site site, int venue) {
+    return state.loginsAt(venue).stream()
+        .anyMatch(
+            login ->
+                login.holding().isAt(site)
+                    && login.hasJustEchoed(state.timeNs())
+                    && login.delayNs(state.timeNs()) <= LIVELY_NS);
+  }
+
+  /** Returns whether an open login is slow beside a lively one, and the venue itself is not. */
+  public boolean isWorthLeaving(Login login) {
+    return !isLively(login)
+        && login.reportDelayNs() <= LIVELY_NS
+        && state.loginsAt(login.venue()).stream()
+            .anyMatch(one -> one.holding().isOpen() && isLively(one));
+  }
+
+  private boolean isLively(Login open) {
+    long holderSilentNs =
+        state.timeNs() - state.tenure(open.holding().holder().orElseThrow()).heardNs();
+    return Math.max(holderSilentNs, open.delayNs(state.timeNs())) <= LIVELY_NS;
+  }
+
+  /** Returns whether a site is back, and the other has orders on all of a venue's logins. */
+  public boolean awaitsLogin(Site site, int venue) {
+    return state.tenure(site).present()
+        && state.loginsAt(venue).stream()
+            .allMatch(login -> login.holding().isAt(site.other()) && login.hasOrders());
+  }
+
+  public boolean takesOrders() {
+    return IntStream.range(0, state.venues().size())
+        .anyMatch(venue -> loginForNewOrders(venue, any -> true, true) != null);
+  }
+
+  /** Returns the login for a strategy that has nothing unanswered, or null if none may be used. */
+  public @Nullable Login loginForNewOrders(int venue, Predicate<Login> preferred, boolean urgent) {
+    if (state.reports().isFull()) {
+      return null;
+    }
+    Login other = null;
+    Login full = null;
+    Login silent = null;
+    for (Login login : state.loginsAt(venue)) {
+      if (login.holding().isOpen() && !login.isSilent(state.timeNs())) {
+        if (!isLively(login)) {
+          silent = silent == null ? login : silent;
+        } else if (!login.throttle.hasRoom(urgent)) {
+          full = login;
+        } else if (preferred.test(login)) {
+          return login;
+        } else {
+          other = other == null ? login : other;
+        }
+      }
+    }
+    return other != null ? other : full != null ? full : silent;
+  }
+}

@@ -1,0 +1,98 @@
+package dev.twinlane.gateway.state.login;
+
+import java.util.ArrayDeque;
+import java.util.List;
+
+/**
+ * Counts one login's messages over a sliding window of log time. Room comes free only in {@link
+ * #onTime}, after which the queues take turns, so no newcomer passes those that wait.
+ */
+public final class Throttle {
+  /** A second, and a margin for messages that bunch up on their way. */
+  public static final long WINDOW_NS = 1_050_000_000L;
+
+  /** One part in this of the rate is kept for cancels and hedges. */
+  private static final int RESERVE = 10;
+
+  private final ArrayDeque<Batch> window = new ArrayDeque<>();
+  private int rate;
+  private int sinceLastBatch;
+  private int count;
+  private boolean pausing;
+  private long pausedNs;
+
+  /** Messages that were numbered by a time. */
+  record Batch(long timeNs, int count) {}
+
+  record Saved(int rate, List<Batch> window, int sinceLastBatch, boolean pausing, long pausedNs) {}
+
+  Throttle() {}
+
+  Throttle(Saved saved) {
+    rate = saved.rate;
+    window.addAll(saved.window);
+    sinceLastBatch = saved.sinceLastBatch;
+    count = sinceLastBatch + window.stream().mapToInt(Batch::count).sum();
+    pausing = saved.pausing;
+    pausedNs = saved.pausedNs;
+  }
+
+  Saved saved() {
+    return new Saved(rate, List.copyOf(window), sinceLastBatch, pausing, pausedNs);
+  }
+
+  /** A rate of 0 is no limit. */
+  public void setRate(int newRate) {
+    rate = newRate;
+  }
+
+  public int rate() {
+    return rate;
+  }
+
+  int count() {
+    return count;
+  }
+
+  public boolean hasRoom(boolean urgent) {
+    return !pausing && (rate == 0 || count < (urgent ? rate : rate - rate / RESERVE));
+  }
+
+  /** Returns whether the rate is too low for a reserve, and one more message would use it up. */
+  boolean isScarce() {
+    return rate > 0 && rate < RESERVE && count + 1 >= rate;
+  }
+
+  public boolean isHalfFree() {
+    return rate == 0 || 2 * count < rate;
+  }
+
+  void onSent() {
+    sinceLastBatch++;
+    count++;
+  }
+
+  /** So many of the latest messages may have left only now, as from a holder that was paused. */
+  void onWrittenLate(int messages) {
+    while (rate > 0 && sinceLastBatch < messages && !window.isEmpty()) {
+      sinceLastBatch += window.removeLast().count;
+    }
+  }
+
+  /** The venue has refused a message for its rate, so all of its window must pass. */
+  void onExceeded(long timeNs) {
+    pausing = true;
+    pausedNs = timeNs;
+  }
+
+  void onTime(long timeNs) {
+    if (sinceLastBatch > 0) {
+      window.add(new Batch(timeNs, sinceLastBatch));
+      sinceLastBatch = 0;
+    }
+    while (!window.isEmpty() && timeNs - window.element().timeNs >= WINDOW_NS) {
+      count -= window.remove().count;
+    }
+    pausing &= timeNs - pausedNs < WINDOW_NS;
+  }
+}

@@ -1,0 +1,2 @@
+/** The replicated state of logins: their holders, numbers, takeovers and throttles. */
+package dev.twinlane.gateway.state.login;

@@ -1,0 +1,366 @@
+package dev.twinlane.gateway.state.order;
+
+import dev.twinlane.gateway.former.InheritedIntents;
+import dev.twinlane.gateway.state.Effects;
+import dev.twinlane.gateway.state.Input;
+import dev.twinlane.gateway.state.fill.BookedFill;
+import dev.twinlane.gateway.state.fill.Executions;
+import dev.twinlane.gateway.state.fill.FillFinder;
+import dev.twinlane.gateway.state.login.AwaitedRequest;
+import dev.twinlane.gateway.state.login.Login;
+import dev.twinlane.gateway.state.report.Execution;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.io.Since;
+import dev.twinlane.wire.Order;
+import dev.twinlane.wire.OrderIds;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** All accounts and orders, and the ways to find an order: by strategy, by ID and by number. */
+public final class Book {
+  /** So many finished orders are remembered, to tell a fill that is repeated from a late one. */
+  private static final int FINISHED_KEPT = 1024;
+
+  private final Effects effects;
+  private final BooleanSupplier keepsOldIds;
+  private final TreeMap<Integer, Account> accounts = new TreeMap<>();
+  private final Map<String, LiveOrder> byId = new HashMap<>();
+  private final ArrayDeque<LiveOrder> finished = new ArrayDeque<>();
+
+  /** Those that may turn out to rest after all stay apart, so that no busy day displaces them. */
+  private final ArrayDeque<LiveOrder> presumedEnded = new ArrayDeque<>();
+
+  /** Some may have ended since they vanished. They are sorted by their first ID. */
+  private final TreeMap<String, LiveOrder> vanished = new TreeMap<>();
+
+  /** The strategies whose {@link InheritedIntents} has news parked. */
+  public final Set<Integer> parking = new TreeSet<>();
+
+  public final Executions executions;
+  public final Agenda agenda = new Agenda();
+
+  /** By login, when the last connection opened whose resting orders were asked after. */
+  public final Map<String, Long> surveyedNs = new TreeMap<>();
+
+  /** {@code orders} ends with the finished ones, oldest first. */
+  public record Saved(
+      List<Account.Saved> accounts,
+      List<LiveOrder.Saved> orders,
+      Executions.Saved executions,
+      @Since(2) Map<String, Long> surveyedNs) {
+    public static final Saved EMPTY =
+        new Saved(List.of(), List.of(), Executions.Saved.EMPTY, Map.of());
+  }
+
+  public Book(
+      Saved saved, Map<String, Login> logins, Effects effects, BooleanSupplier keepsOldIds) {
+    this.effects = effects;
+    this.keepsOldIds = keepsOldIds;
+    executions = new Executions(saved.executions, effects);
+    surveyedNs.putAll(saved.surveyedNs);
+    saved.accounts.forEach(account -> accounts.put(account.strategy(), new Account(account)));
+    accounts.values().stream()
+        .filter(one -> !one.inherited.parked.isEmpty())
+        .forEach(one -> parking.add(one.strategy));
+    for (LiveOrder.Saved stored : saved.orders) {
+      LiveOrder order = new LiveOrder(stored, Objects.requireNonNull(logins.get(stored.login())));
+      add(order);
+      order.requests.forEach(request -> index(order, request));
+      stored.agenda().forEach(due -> agenda.put(due.task(), order, due.timeNs()));
+      if (order.vanishedNs != 0) {
+        onVanished(order, order.vanishedNs);
+      }
+      retireIfFinished(order);
+    }
+  }
+
+  public Saved saved() {
+    return new Saved(
+        accounts.values().stream().map(Account::saved).toList(),
+        Stream.of(unfinished(), presumedEnded.stream(), finished.stream())
+            .flatMap(orders -> orders)
+            .map(LiveOrder::saved)
+            .toList(),
+        executions.saved(),
+        new TreeMap<>(surveyedNs));
+  }
+
+  public Collection<Account> accounts() {
+    return accounts.values();
+  }
+
+  public Stream<StrategyTrack> tracks() {
+    return accounts.values().stream().flatMap(account -> account.tracks.stream());
+  }
+
+  public StrategyTrack trackOf(LiveOrder order) {
+    return accountOf(order).trackOf(order.root);
+  }
+
+  public Stream<LiveOrder> unfinished() {
+    return accounts.values().stream().flatMap(account -> account.orders.values().stream());
+  }
+
+  public Stream<LiveOrder> endedBy(Input.CloseVenue close) {
+    return unfinished()
+        .filter(order -> order.login.venue() == close.venue())
+        .filter(order -> order.root.causeTimeNs <= Math.max(close.closedNs(), close.nightUntilNs()))
+        .filter(order -> close.auctionToo() || order.root.auction != Order.Auction.CLOSE);
+  }
+
+  public Account account(int strategy) {
+    return accounts.computeIfAbsent(strategy, Account::new);
+  }
+
+  public @Nullable Account knownAccount(int strategy) {
+    return accounts.get(strategy);
+  }
+
+  Account accountOf(LiveOrder order) {
+    return account(order.root.strategy);
+  }
+
+  public @Nullable LiveOrder find(String id) {
+    return byId.get(id);
+  }
+
+  /** Returns the order that some news concerns, under any of the names that it gives. */
+  public @Nullable LiveOrder find(Execution news) {
+    LiveOrder order = findById(news);
+    return order != null
+        ? order
+        : sentId(news).map(id -> find(news, account(id.strategy()))).orElse(null);
+  }
+
+  /** Like {@link #find(Execution)}, but no name that a venue has used anew leads it astray. */
+  public @Nullable LiveOrder find(Login login, Execution news) {
+    LiveOrder order = findById(news);
+    String venueId = news.details().venueOrderId();
+    if (order == null && !venueId.isEmpty()) {
+      OrderIds.Parts sent = sentId(news).orElse(null);
+      Stream<LiveOrder> candidates =
+          sent != null
+              ? account(sent.strategy()).orders.headMap(sent.id(), true).values().stream()
+              : news.clientOrderId().isEmpty() ? unfinished() : Stream.empty();
+      order =
+          candidates
+              .filter(live -> live.venueId.equals(venueId) && news.namesSymbolOf(live.root))
+              .findFirst()
+              .orElse(null);
+    }
+    return order != null && order.login.venue() == login.venue() ? order : null;
+  }
+
+  private @Nullable LiveOrder findById(Execution news) {
+    return byId.getOrDefault(news.clientOrderId(), byId.get(news.originalId()));
+  }
+
+  /** Like {@link #find(Execution)}, for news whose ID the log need not have. */
+  public @Nullable LiveOrder find(Execution news, Account account) {
+    LiveOrder order = findById(news);
+    String venueId = news.details().venueOrderId();
+    if (order != null || venueId.isEmpty()) {
+      return order;
+    }
+    return account.orders.values().stream()
+        .filter(live -> live.venueId.equals(venueId) && live.root.symbol == news.symbol())
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns the ID in some news that a strategy has sent through this gateway, if any. */
+  public Optional<OrderIds.Parts> sentId(Execution news) {
+    return sentId(news.clientOrderId()).or(() -> sentId(news.originalId()));
+  }
+
+  /** Returns whether a strategy's request, or one of the gateway's own, may have borne an ID. */
+  public boolean hasUsed(String id) {
+    return sentId(id).isPresent() || FillFinder.OWN_ID.matcher(id).matches();
+  }
+
+  private Optional<OrderIds.Parts> sentId(String text) {
+    return parse(text)
+        .filter(
+            id -> {
+              Account account = accounts.get(id.strategy());
+              return account != null
+                  && account.series == id.series()
+                  && account.lane == id.lane()
+                  && account.hasSent(id.id());
+            });
+  }
+
+  public static Optional<OrderIds.Parts> parse(String text) {
+    try {
+      return Optional.of(OrderIds.parse(text));
+    } catch (BadInputException foreign) {
+      return Optional.empty();
+    }
+  }
+
+  public void onVanished(LiveOrder order, long timeNs) {
+    order.vanishedNs = order.vanishedNs == 0 ? timeNs : order.vanishedNs;
+    vanished.put(order.ids.get(0), order);
+  }
+
+  /** Returns, once, each order of a login that vanished before a time, and needs no question. */
+  public List<LiveOrder> takeVanished(Login login, long beforeNs) {
+    List<LiveOrder> due =
+        vanished.values().stream()
+            .filter(order -> order.login == login && order.vanishedNs < beforeNs)
+            .filter(order -> !order.dueNs.containsKey(Agenda.Task.ASK))
+            .toList();
+    due.forEach(this::stopWaitingFor);
+    return due;
+  }
+
+  public void stopWaitingFor(LiveOrder order) {
+    order.vanishedNs = 0;
+    vanished.remove(order.ids.get(0));
+  }
+
+  /** Counts an order as unfinished again, whether or not it was still remembered. */
+  public void revive(LiveOrder order) {
+    if (!accountOf(order).orders.containsKey(order.root.id)) {
+      finished.remove(order);
+      presumedEnded.remove(order);
+      add(order);
+    }
+  }
+
+  /** Returns the order of a change, as an unfinished one. If it is forgotten, it has ended. */
+  LiveOrder reviveRoot(Order change, Login login) {
+    Account account = account(change.strategy);
+    LiveOrder order = account.orders.get(change.rootId);
+    if (order != null) {
+      // If the gateway's own cancel has missed it, this change may be why.
+      order.doomed |= order.vanishedNs != 0;
+      return order;
+    }
+    Order root = new Order();
+    root.copyFrom(change);
+    root.id = change.rootId;
+    root.kind = Order.Kind.NEW;
+    order = find(account.clientOrderId(root));
+    if (order == null) {
+      order = ended(root, login);
+    }
+    revive(order);
+    return order;
+  }
+
+  /** Makes a stand-in for an order that is forgotten, and so has ended. */
+  private LiveOrder ended(Order root, Login login) {
+    Account account = account(root.strategy);
+    LiveOrder order = new LiveOrder(root, account.clientOrderId(root), account.name, login);
+    order.setLeaves(0);
+    order.recounted = true;
+    return order;
+  }
+
+  /** Returns the order of a late trade, and brings it back if it is forgotten. */
+  public LiveOrder recall(Order root, Login login, Consumer<LiveOrder> ifForgotten) {
+    LiveOrder order = find(account(root.strategy).clientOrderId(root));
+    if (order == null) {
+      order = ended(root, login);
+      add(order);
+      ifForgotten.accept(order);
+    }
+    return order;
+  }
+
+  void add(LiveOrder order) {
+    accountOf(order).orders.put(order.root.id, order);
+    order.login.liveOrders++;
+    trackOf(order).liveOrders++;
+    order.ids.forEach(id -> byId.put(id, order));
+  }
+
+  /** Notes that a request has its number. */
+  void await(LiveOrder order, LiveOrder.Request request) {
+    order.requests.add(request);
+    index(order, request);
+  }
+
+  /** Notes a request that was written before any that the order has, which thus refer amiss. */
+  void awaitFirst(LiveOrder order, LiveOrder.Request request) {
+    order.chainBroken = !order.requests.isEmpty();
+    order.requests.add(0, request);
+    index(order, request);
+  }
+
+  private void index(LiveOrder order, LiveOrder.Request request) {
+    order.login.unanswered.put(request.number(), new AwaitedRequest(order, request));
+    byId.put(request.id(), order);
+    if (!request.isOwn()) {
+      StrategyTrack track = trackOf(order);
+      track.unanswered.put(request.intentId(), order.login);
+      if (!request.id().equals(order.ids.get(0)) && request.kind() == Order.Kind.REPLACE) {
+        track.replacedNs = Math.max(track.replacedNs, request.sentNs());
+      }
+    }
+  }
+
+  public void stopAwaiting(LiveOrder order, LiveOrder.Request request) {
+    order.requests.remove(request);
+    order.chainBroken &= !order.requests.isEmpty();
+    order.login.unanswered.remove(request.number());
+    if (!order.ids.contains(request.id())) {
+      byId.remove(request.id());
+    }
+    if (!request.isOwn()) {
+      trackOf(order).unanswered.remove(request.intentId());
+    }
+  }
+
+  /** Makes an ID that the venue has accepted the one that later changes refer to. */
+  public void moveChain(LiveOrder order, String id) {
+    byId.put(id, order);
+    order.moveTo(id).ifPresent(old -> leaveToTheDisks(order, old));
+  }
+
+  private void leaveToTheDisks(LiveOrder order, String id) {
+    byId.remove(id, order);
+    if (keepsOldIds.getAsBoolean() && !order.recalled) {
+      effects.onForgotten(BookedFill.naming(order, id), Optional.empty());
+    }
+  }
+
+  public void retireIfFinished(LiveOrder order) {
+    if (order.isFinished() && unlist(order)) {
+      stopWaitingFor(order);
+      agenda.clear(order);
+      ArrayDeque<LiveOrder> kept = order.presumedEnded ? presumedEnded : finished;
+      kept.add(order);
+      if (kept.size() > FINISHED_KEPT) {
+        LiveOrder oldest = kept.remove();
+        oldest.ids.forEach(id -> leaveToTheDisks(oldest, id));
+        forget(oldest);
+      }
+    }
+  }
+
+  private boolean unlist(LiveOrder order) {
+    boolean listed = accountOf(order).orders.remove(order.root.id, order);
+    order.login.liveOrders -= listed ? 1 : 0;
+    trackOf(order).liveOrders -= listed ? 1 : 0;
+    return listed;
+  }
+
+  void forget(LiveOrder order) {
+    unlist(order);
+    order.ids.forEach(id -> byId.remove(id, order));
+  }
+}

@@ -1,0 +1,341 @@
+package dev.twinlane.gateway.state.order;
+
+import dev.twinlane.gateway.state.login.Login;
+import dev.twinlane.gateway.state.login.Outgoing;
+import dev.twinlane.gateway.state.report.Execution;
+import dev.twinlane.io.Since;
+import dev.twinlane.wire.Order;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** An order that has a number. */
+public final class LiveOrder {
+  public static final long ANY = Long.MAX_VALUE;
+
+  /** Besides its first ID, so many of the latest find it. */
+  private static final int RECENT_IDS = 3;
+
+  public final Order root;
+  final String strategy;
+  public final Login login;
+
+  /** Its first ID, and then the latest that the venue has accepted. */
+  public final List<String> ids = new ArrayList<>();
+
+  public String venueId = "";
+  public long filledQuantity;
+  public long leavesQuantity;
+  public long price;
+
+  /**
+   * Once a bust has crossed a replace: what that replace was to leave resting, less the fills
+   * since.
+   */
+  public long wantedLeaves = ANY;
+
+  /** Whether the gateway is to cancel it on its own account, as soon as it can. */
+  public boolean doomed;
+
+  /**
+   * Whether its strategy has been told that it ended. What rests after that is the gateway's to
+   * end.
+   */
+  public boolean ended;
+
+  /** Whether the quantity filled can no longer tell a new fill from a repeat, as after a bust. */
+  public boolean recounted;
+
+  /** When the venue said that it has no such order, while the books have it resting; or 0. */
+  public long vanishedNs;
+
+  /** Whether the venue has said that it has the order, before it accepted it. */
+  public boolean pendingNew;
+
+  /** Its unanswered requests, oldest first. Each refers to the one before. */
+  public final List<Request> requests = new ArrayList<>(1);
+
+  /** Whether one of those refers to an ID that the venue has refused or replaced. */
+  public boolean chainBroken;
+
+  /** Whether its terms are guessed from a late report, since the books had forgotten it. */
+  public boolean recalled;
+
+  /** Whether it has ended with no report that proves it. */
+  public boolean presumedEnded;
+
+  /** How the venue first wrote its symbol, or empty. */
+  public String spelling = "";
+
+  /** The last cancel that the venue has called pending, or replace that a fill has borne. */
+  public String shownId = "";
+
+  /** How much of {@link #filledQuantity} no fill has been reported for. */
+  public long owedQuantity;
+
+  /** A total that the answer to a question has shown, and that fills have yet to reach; or 0. */
+  public long promisedQuantity;
+
+  /** Whether the venue was asked after it while it rested, and has not answered. */
+  public boolean asked;
+
+  /** How often in a row the venue has refused the gateway's cancel. */
+  int refusals;
+
+  /** How many of its strategy's cancels have a number and are not dead. */
+  int cancelsSent;
+
+  /** Its Account and its Symbol, if the venue has confirmed them as they were written; or empty. */
+  String account = "";
+
+  String ticker = "";
+
+  /** The time of its latest fill, while only another login than its own has told of that; or 0. */
+  public long copiedUpToNs;
+
+  /** The ID of the last fill whose totals it took from another login, until its own tells it. */
+  public String copiedId = "";
+
+  /** Its last request that an operator has settled, or empty. */
+  public String settledId = "";
+
+  /** See {@link Agenda}. */
+  final Map<Agenda.Task, Long> dueNs = new EnumMap<>(Agenda.Task.class);
+
+  /**
+   * A request that has a number and no answer.
+   *
+   * @param epoch {@link #OWN} if no strategy has asked for it
+   */
+  public record Request(long number, String id, byte[] intent, long epoch, long sentNs) {
+    static final long OWN = 0;
+
+    public boolean isOwn() {
+      return epoch == OWN;
+    }
+
+    public Order.Kind kind() {
+      return OrderBytes.read(intent).kind;
+    }
+
+    public long intentId() {
+      return OrderBytes.read(intent).id;
+    }
+  }
+
+  record Saved(
+      byte[] root,
+      String strategy,
+      String login,
+      List<String> ids,
+      String venueId,
+      long filledQuantity,
+      long leavesQuantity,
+      long price,
+      long wantedLeaves,
+      boolean doomed,
+      boolean ended,
+      boolean recounted,
+      long vanishedNs,
+      boolean pendingNew,
+      List<Request> requests,
+      boolean chainBroken,
+      @Since(2) boolean recalled,
+      @Since(2) boolean presumedEnded,
+      @Since(2) String spelling,
+      @Since(2) String shownId,
+      @Since(2) long owedQuantity,
+      @Since(2) long promisedQuantity,
+      @Since(2) boolean asked,
+      @Since(2) int refusals,
+      @Since(2) List<Agenda.Due> agenda,
+      @Since(2) int cancelsSent,
+      @Since(2) String account,
+      @Since(2) String ticker,
+      @Since(2) long copiedUpToNs,
+      @Since(2) String copiedId,
+      @Since(2) String settledId) {}
+
+  LiveOrder(Order root, String id, String strategy, Login login) {
+    this.strategy = strategy;
+    this.root = root;
+    this.login = login;
+    ids.add(id);
+    leavesQuantity = root.quantity;
+    price = root.price;
+  }
+
+  LiveOrder(Saved saved, Login login) {
+    this.login = login;
+    root = OrderBytes.read(saved.root);
+    strategy = saved.strategy;
+    ids.addAll(saved.ids);
+    venueId = saved.venueId;
+    filledQuantity = saved.filledQuantity;
+    leavesQuantity = saved.leavesQuantity;
+    price = saved.price;
+    wantedLeaves = saved.wantedLeaves;
+    doomed = saved.doomed;
+    ended = saved.ended;
+    recounted = saved.recounted;
+    vanishedNs = saved.vanishedNs;
+    pendingNew = saved.pendingNew;
+    requests.addAll(saved.requests);
+    chainBroken = saved.chainBroken;
+    recalled = saved.recalled;
+    presumedEnded = saved.presumedEnded;
+    spelling = saved.spelling;
+    shownId = saved.shownId;
+    owedQuantity = saved.owedQuantity;
+    promisedQuantity = saved.promisedQuantity;
+    asked = saved.asked;
+    refusals = saved.refusals;
+    cancelsSent = saved.cancelsSent;
+    account = saved.account;
+    ticker = saved.ticker;
+    copiedUpToNs = saved.copiedUpToNs;
+    copiedId = saved.copiedId;
+    settledId = saved.settledId;
+  }
+
+  Saved saved() {
+    return new Saved(
+        OrderBytes.of(root),
+        strategy,
+        login.name(),
+        List.copyOf(ids),
+        venueId,
+        filledQuantity,
+        leavesQuantity,
+        price,
+        wantedLeaves,
+        doomed,
+        ended,
+        recounted,
+        vanishedNs,
+        pendingNew,
+        List.copyOf(requests),
+        chainBroken,
+        recalled,
+        presumedEnded,
+        spelling,
+        shownId,
+        owedQuantity,
+        promisedQuantity,
+        asked,
+        refusals,
+        dueNs.entrySet().stream().map(due -> new Agenda.Due(due.getKey(), due.getValue())).toList(),
+        cancelsSent,
+        account,
+        ticker,
+        copiedUpToNs,
+        copiedId,
+        settledId);
+  }
+
+  public boolean rests() {
+    return leavesQuantity > 0;
+  }
+
+  long allowedLeaves() {
+    return doomed ? 0 : wantedLeaves;
+  }
+
+  /** Returns whether more rests than should, and nothing that is on its way can change that. */
+  boolean needsOwnRequest() {
+    return leavesQuantity > allowedLeaves()
+        && requests.isEmpty()
+        && !dueNs.containsKey(Agenda.Task.CANCEL_AGAIN);
+  }
+
+  /** Returns whether a fill on another login has given later totals than a report does. */
+  public boolean isAheadOf(Execution news) {
+    return copiedUpToNs != 0 && news.timeNs() <= copiedUpToNs;
+  }
+
+  public boolean lacksFills() {
+    return owedQuantity > 0 || promisedQuantity > filledQuantity;
+  }
+
+  /** Hears the answer to its first request, which holds that request as it was written. */
+  void onFirstAnswer(Execution news) {
+    String sent = news.details().sent();
+    account =
+        sent.contains("|1=" + news.details().account() + "|") ? news.details().account() : account;
+    ticker = sent.contains("|55=" + news.facts().ticker() + "|") ? news.facts().ticker() : ticker;
+  }
+
+  /** Returns the ID of its chain that the venue has accepted last. */
+  public String acceptedId() {
+    return ids.get(ids.size() - 1);
+  }
+
+  public void onFill(long quantity) {
+    wantedLeaves -= wantedLeaves == ANY ? 0 : Math.min(quantity, wantedLeaves);
+  }
+
+  /** The gateway asks no more of it. */
+  public void leaveAlone() {
+    doomed = false;
+    wantedLeaves = ANY;
+  }
+
+  void setLeaves(long quantity) {
+    leavesQuantity = quantity;
+    ended |= quantity == 0;
+  }
+
+  /** Returns what rests as far as its strategy is concerned. */
+  long reportedLeaves() {
+    return ended ? 0 : leavesQuantity;
+  }
+
+  public boolean isFinished() {
+    return !rests() && requests.isEmpty() && !lacksFills();
+  }
+
+  /** Returns its unanswered request with an ID, if it has one. */
+  public @Nullable Request awaited(String id) {
+    for (Request request : requests) {
+      if (request.id.equals(id)) {
+        return request;
+      }
+    }
+    return null;
+  }
+
+  /** Returns whether a further change could succeed before its last request is answered. */
+  boolean mayChain() {
+    return !chainBroken && requests.get(requests.size() - 1).kind() != Order.Kind.CANCEL;
+  }
+
+  private String lastId() {
+    // The venue may never have got the replace that a refused cancel has named.
+    boolean passesOver = requests.isEmpty() || (doomed && refusals % 2 == 1);
+    return passesOver ? acceptedId() : requests.get(requests.size() - 1).id;
+  }
+
+  /** Moves the chain on. Returns the ID that no longer finds it, if one does not. */
+  Optional<String> moveTo(String id) {
+    ids.add(id);
+    return ids.size() > RECENT_IDS + 1 ? Optional.of(ids.remove(1)) : Optional.empty();
+  }
+
+  /** Returns whether a change's quantity depends on a habit of the venue's that is in doubt. */
+  boolean cannotBeSized(Order change) {
+    return change.kind == Order.Kind.REPLACE && filledQuantity > 0 && login.mayCountAnew();
+  }
+
+  Outgoing.Request request(long number, String id, Order intent) {
+    long toRest = intent.kind == Order.Kind.CANCEL ? leavesQuantity : intent.quantity;
+    long counted = intent.kind == Order.Kind.REPLACE && login.countsAnew ? 0 : filledQuantity;
+    return new Outgoing.Request(number, id, subject(), intent, counted + toRest);
+  }
+
+  public Outgoing.Subject subject() {
+    return new Outgoing.Subject(lastId(), venueId, strategy, root, account, ticker);
+  }
+}

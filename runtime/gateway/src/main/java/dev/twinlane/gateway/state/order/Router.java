@@ -1,0 +1,586 @@
+package dev.twinlane.gateway.state.order;
+
+import dev.twinlane.api.Reason;
+import dev.twinlane.gateway.state.Effects;
+import dev.twinlane.gateway.state.GatewayState;
+import dev.twinlane.gateway.state.Input;
+import dev.twinlane.gateway.state.login.AwaitedRequest;
+import dev.twinlane.gateway.state.login.Login;
+import dev.twinlane.gateway.state.login.Throttle;
+import dev.twinlane.gateway.state.report.Answers;
+import dev.twinlane.io.Site;
+import dev.twinlane.wire.CancelScope;
+import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Order;
+import dev.twinlane.wire.Report;
+import dev.twinlane.wire.VenueMessage;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes strategies' fences and intents, and gives each intent a number, a refusal, or back.
+ *
+ * <p>An intent goes back to its emitter only if it never had a number or the venue can no longer
+ * consume it. It does so by way of a new epoch, whose holder is told which intents still await
+ * their answers.
+ */
+public final class Router {
+  /** After this a queue goes back to its emitter, where halts and leases can reach it. */
+  static final long LONGEST_WAIT_NS = 1_000_000_000L;
+
+  private static final Comparator<StrategyTrack> WHOSE_TURN =
+      Comparator.comparing((StrategyTrack one) -> !one.queue.isUrgent())
+          .thenComparingLong(one -> one.turn)
+          .thenComparingInt(one -> one.account.strategy)
+          .thenComparingInt(one -> one.venue);
+
+  private final GatewayState state;
+  private final Book book;
+  private final Effects effects;
+  private final StuckChanges stuck;
+  private final TreeSet<Integer> waiting = new TreeSet<>();
+  private long ownCancels;
+  private long turns;
+
+  record Objection(Reason reason, String words) {}
+
+  public Router(GatewayState state, Book book, long ownCancels, Effects effects) {
+    this.state = state;
+    this.book = book;
+    this.ownCancels = ownCancels;
+    this.effects = effects;
+    stuck = new StuckChanges(state);
+    book.accounts().stream().filter(Account::waits).forEach(one -> waiting.add(one.strategy));
+    turns = book.tracks().mapToLong(one -> one.turn).max().orElse(0);
+    book.unfinished()
+        .filter(LiveOrder::needsOwnRequest)
+        .forEach(order -> order.login.ownRequestsDue.add(order));
+  }
+
+  public long ownCancels() {
+    return ownCancels;
+  }
+
+  public void fence(Site site, Input.Fence fence) {
+    Account account = book.account(fence.strategy());
+    if (fence.epoch() > account.epoch) {
+      if (account.series != fence.series()) {
+        account.tracks.forEach(track -> track.answeredId = -1);
+      }
+      account.lane = fence.lane();
+      account.series = fence.series();
+      account.name = fence.name();
+      account.profiles = fence.profiles();
+      account.epoch = fence.epoch();
+      account.site = site;
+      account.right = Account.Right.FENCING;
+      account.clearQueues();
+      state.counts().onFence(account);
+      state.counts().bookParked(account);
+      advance(account);
+    }
+  }
+
+  public void submit(Input.Submit submit) {
+    Order intent = OrderBytes.read(submit.order());
+    Account account = book.account(intent.strategy);
+    if (submit.epoch() != account.epoch || account.right != Account.Right.TRADING) {
+      return;
+    } else if (intent.id <= account.trackOf(intent).seenId) {
+      effects.onAlarm(
+          "dropped " + account.clientOrderId(intent) + ", which is not its strategy's newest ID");
+      return;
+    }
+    if (intent.linked && state.isAtLeast4()) {
+      account.onLaterLeg(intent);
+    }
+    if (intent.kind != Order.Kind.CANCEL && state.isAtLeast4()) {
+      state
+          .loginsAt(account.trackOf(intent).venue)
+          .forEach(login -> login.ownShare.onWanted(intent.strategy, state.timeNs()));
+    }
+    account.enqueue(intent, submit.order(), state.timeNs());
+    advance(account);
+  }
+
+  /**
+   * What is queued would go out after the halt, so it goes back to the emitter. A strategy that is
+   * only late keeps its queue: the quotes there are too old to go out, and the hedges must.
+   */
+  public void halt(Input.Halt halt) {
+    Account account = book.account(halt.strategy());
+    account.inherited.onCancel(halt.cancels());
+    state.logins().forEach(login -> login.ownShare.onHalted(halt.strategy()));
+    long untilNs = halt.untilNs(state.timeNs());
+    boolean queued = untilNs == 0 ? account.hasQueued() : account.hasQueuedCausedBy(untilNs);
+    if (queued && halt.cancels() != CancelScope.QUOTES) {
+      revoke(account);
+    }
+    account.orders.values().stream()
+        .filter(
+            order ->
+                state.isAtLeast4()
+                    ? !order.doomed && account.isTaken(order, halt.cancels(), untilNs)
+                    : halt.cancels().covers(order.root))
+        .forEach(this::doom);
+  }
+
+  /** It revokes even an empty queue, since intents may be on their way from a worker or a site. */
+  public void recall(Input.Recall recall) {
+    for (Account account : book.accounts()) {
+      if (Entry.names(recall.strategy(), account.name)) {
+        revoke(account);
+        state.logins().forEach(login -> login.recall(account.strategy));
+        halt(new Input.Halt(account.strategy, recall.cancels(), recall.asOfNs()));
+      }
+    }
+  }
+
+  public void doom(LiveOrder order) {
+    order.doomed = true;
+    askIfDue(order);
+  }
+
+  /** Does what the end of an order's request has made possible. */
+  public void onSettled(LiveOrder order) {
+    if (state.isAtLeast4()
+        && !order.rests()
+        && !order.requests.isEmpty()
+        && order.login.hasQueried(order.requests.get(0))) {
+      book.agenda.put(Agenda.Task.ASK, order, state.timeNs() + Answers.OVERDUE_NS);
+    }
+    askIfDue(order);
+    book.retireIfFinished(order);
+    advance(book.accountOf(order));
+  }
+
+  /** Takes back requests that the venue will never consume. Their IDs stay unused. */
+  public void giveBack(List<AwaitedRequest> dead) {
+    for (AwaitedRequest one : dead) {
+      takeBack(one.order(), one.request());
+      if (!one.request().isOwn()) {
+        revoke(book.accountOf(one.order()));
+      }
+    }
+    dead.forEach(one -> onSettled(one.order()));
+  }
+
+  /**
+   * Takes back one track's unwritten requests. The first was too old, or is refused. The others
+   * return to their queue if they can, since a new epoch would make them older still.
+   */
+  public void onWithdrawn(Input.Withdraw why, List<AwaitedRequest> dead) {
+    if (!state.isAtLeast4() || dead.isEmpty() || dead.get(0).request().number() != why.number()) {
+      giveBack(dead);
+      return;
+    }
+    StrategyTrack track = book.trackOf(dead.get(0).order());
+    List<Unwritten> unwritten = Unwritten.toQueueAgain(track, dead, state.timeNs());
+    if (unwritten.isEmpty()) {
+      giveBack(dead);
+      return;
+    }
+    dead.forEach(one -> takeBack(one.order(), one.request()));
+    unwritten.forEach(one -> one.addTo(track.queue));
+    IntentQueue.Queued first = track.queue.first();
+    track.queue.remove(first);
+    if (why.refusal().isEmpty()) {
+      onLate(track.account, first.id());
+    } else {
+      refuse(track, first, new Objection(Reason.NONE, why.refusal()));
+    }
+    long delayNs = state.timeNs() - first.sinceNs();
+    for (IntentQueue.Queued one : track.queue.newestFirst().toList()) {
+      if (wouldBeTooOld(OrderBytes.read(one.intent()), 2 * delayNs)) {
+        track.queue.remove(one);
+        onLate(track.account, one.id());
+      }
+    }
+    dead.forEach(one -> onSettled(one.order()));
+  }
+
+  private void takeBack(LiveOrder order, LiveOrder.Request request) {
+    book.stopAwaiting(order, request);
+    if (request.kind() == Order.Kind.NEW) {
+      order.leavesQuantity = 0;
+      book.forget(order);
+    }
+    if (!request.isOwn()) {
+      order.cancelsSent -= order.cancelsSent > 0 && request.kind() == Order.Kind.CANCEL ? 1 : 0;
+      long id = request.intentId();
+      book.trackOf(order).refusals.removeIf(later -> later.id() > id);
+    }
+  }
+
+  /** Gives each queue that waits one intent's turn at a time, the urgent ones first. */
+  public void advanceAll() {
+    state.logins().forEach(this::sendOwnRequests);
+    if (waiting.isEmpty()) {
+      return;
+    }
+    PriorityQueue<StrategyTrack> line = new PriorityQueue<>(WHOSE_TURN);
+    waiting.forEach(strategy -> line.addAll(book.account(strategy).tracks));
+    while (!line.isEmpty()) {
+      StrategyTrack track = line.remove();
+      if (step(track)) {
+        line.add(track);
+      }
+    }
+    List.copyOf(waiting).forEach(strategy -> rest(book.account(strategy)));
+  }
+
+  private void advance(Account account) {
+    for (StrategyTrack track : account.tracks) {
+      while (step(track)) {}
+    }
+    rest(account);
+  }
+
+  private boolean step(StrategyTrack track) {
+    boolean moves = !track.queue.isEmpty() && handle(track, track.queue.first());
+    if (moves) {
+      track.queue.remove(track.queue.first());
+    }
+    return moves;
+  }
+
+  /** Does what is due once a queue can move no further. */
+  private void rest(StrategyTrack track) {
+    reportRefusals(track);
+    track.queue.takeExpired(state.timeNs()).forEach(one -> onLate(track.account, one.id()));
+    long overNs = track.queue.waitedNs(state.timeNs()) - LONGEST_WAIT_NS;
+    // A login that is at its rate has room again within one window.
+    track.queue.stale |=
+        overNs > Throttle.WINDOW_NS
+            || (overNs > 0 && state.loginsAt(track.venue).stream().noneMatch(Login::isThrottled));
+    // A new epoch would interrupt what still trades, so it is put off until the queue can move.
+    if (track.queue.stale
+        && state.venues().size() == 1
+        && !(state.isAtLeast4() && state.choice().takesOrders())) {
+      revoke(track.account);
+    }
+  }
+
+  private void rest(Account account) {
+    account.tracks.forEach(this::rest);
+    // While no login is open the intents are best left with the emitter. At night it has none.
+    boolean idle = !state.feed().isOpen() && !account.gaveBack;
+    if (account.right == Account.Right.FENCING
+        && (idle || state.choice().takesOrders())
+        && !state.earlyWrites().holds(account)
+        && !state.counts().holds(account)) {
+      state.counts().onTrading(account);
+      effects.onAnswer(account.beginTrading());
+      Order named = new Order();
+      named.strategy = account.strategy;
+      state.reports().add(Report.Type.FENCED, named, account.epoch, 0, state.now(""));
+    }
+    if (account.waits()) {
+      waiting.add(account.strategy);
+    } else {
+      waiting.remove(account.strategy);
+    }
+  }
+
+  /** Deals with the head of a queue, or returns false if that must wait. */
+  private boolean handle(StrategyTrack track, IntentQueue.Queued head) {
+    Account account = track.account;
+    Order intent = OrderBytes.read(head.intent());
+    boolean bygone = intent.causeTimeNs < state.feed().dayEndedNs(track.venue);
+    // The head of a long queue is nearly too old, and would waste its number on a withdrawal.
+    long marginNs = Math.min(track.queue.waitedNs(state.timeNs()), intent.maxAgeNs) / 5;
+    long ageNs = state.timeNs() - intent.causeTimeNs + marginNs;
+    if (!intent.linked && !bygone && Order.tooOldToSend(ageNs, intent.maxAgeNs)) {
+      onLate(account, intent.id);
+      return true;
+    } else if (intent.linked && account.isInDoubtElsewhere(head.firstId(), track)) {
+      return false;
+    }
+
+    LiveOrder order = account.orders.get(intent.rootId);
+    if (order != null && state.isAtLeast4()) {
+      StuckChanges.Obstacle obstacle = stuck.toStepAsideFor(track, intent, order);
+      if (obstacle != null) {
+        boolean ends = intent.kind == Order.Kind.CANCEL;
+        if (ends && order.vanishedNs == 0) {
+          doom(order);
+        }
+        return refuse(track, head, new Objection(Reason.NONE, obstacle.words(ends)));
+      } else if (StuckChanges.isOneCancelTooMany(intent, order) || order.cannotBeSized(intent)) {
+        return false;
+      }
+    }
+    boolean chained = order != null && !order.requests.isEmpty();
+    // Some venues refuse a change to an order that is pending, so it waits while it can afford to.
+    if (order != null && chained && !(track.queue.isPressed(state.timeNs()) && order.mayChain())) {
+      return false;
+    }
+    Objection objection = objection(track, intent, order);
+    if (objection != null) {
+      return refuse(track, head, objection);
+    }
+    Login login = loginFor(track, intent, order);
+    if (login == null) {
+      return false;
+    } else if (wouldBeTooOld(intent, login.writeDelayNs())) {
+      onLate(account, intent.id);
+      return true;
+    } else if (track.queue.stale && needsItsEmittersWord(track, intent)) {
+      revoke(account);
+      return false;
+    }
+
+    String id = account.clientOrderId(intent);
+    order = order == null ? open(intent, id, login) : order;
+    // This cancel fails if the request before it does, and the order must end all the same.
+    order.doomed |= chained && intent.kind == Order.Kind.CANCEL;
+    order.cancelsSent += state.isAtLeast4() && intent.kind == Order.Kind.CANCEL ? 1 : 0;
+    send(order, id, intent, head.intent(), account.epoch);
+    track.turn = ++turns;
+    return true;
+  }
+
+  /** A withdrawal delays all that follows, and so brings on the next. This keeps clear of one. */
+  private boolean wouldBeTooOld(Order intent, long delayNs) {
+    long ageNs = state.timeNs() - intent.causeTimeNs + Math.min(delayNs, intent.maxAgeNs / 3);
+    return !intent.linked && Order.tooOldToSend(ageNs, intent.maxAgeNs);
+  }
+
+  /** Neither a halt nor a lease takes a cancel, so that would only come back. */
+  private boolean needsItsEmittersWord(StrategyTrack track, Order head) {
+    return !state.isAtLeast4()
+        || (head.kind != Order.Kind.CANCEL
+            && track.queue.waitedNs(state.timeNs()) > LONGEST_WAIT_NS);
+  }
+
+  private static boolean refuse(StrategyTrack track, IntentQueue.Queued head, Objection why) {
+    return track.refusals.add(
+        new StrategyTrack.Refusal(
+            head.id(), head.intent(), track.account.epoch, why.reason, why.words));
+  }
+
+  /** Returns why the gateway itself rejects an intent, if it does. It changes nothing. */
+  private @Nullable Objection objection(
+      StrategyTrack track, Order intent, @Nullable LiveOrder order) {
+    Account account = track.account;
+    if (intent.kind == Order.Kind.CANCEL && order != null && state.isAtLeast4()) {
+      return null;
+    } else if (intent.causeTimeNs < state.feed().dayEndedNs(track.venue)) {
+      return new Objection(Reason.NONE, "the gateway found its day over");
+    } else if ((intent.kind == Order.Kind.NEW) != (order == null)) {
+      return new Objection(Reason.NONE, "the gateway knows no such resting order");
+    } else if (track.venue >= state.venues().size()) {
+      return new Objection(Reason.NONE, "the gateway has no venue for its symbol");
+    } else if (!account.hasProfile(track.venue, intent.profile)) {
+      String words = "the venue's settings give " + account.name + " no profile " + intent.profile;
+      return new Objection(Reason.NONE, words);
+    } else if (intent.auction == Order.Auction.CLOSE && !state.feed().isOpenAt(track.venue)) {
+      return new Objection(Reason.AUCTION_OVER, "the market has closed");
+    } else if (intent.kind == Order.Kind.NEW
+        && !intent.immediate
+        && state.timeNs() < state.feed().shutUntilNs(track.venue)) {
+      Reason reason = intent.auction == Order.Auction.CLOSE ? Reason.AUCTION_OVER : Reason.NONE;
+      return new Objection(reason, "its venue has closed");
+    }
+    return null;
+  }
+
+  private LiveOrder open(Order intent, String id, Login login) {
+    LiveOrder order = new LiveOrder(intent, id, book.account(intent.strategy).name, login);
+    order.doomed = !state.feed().isOpenAt(login.venue());
+    book.add(order);
+    return order;
+  }
+
+  /** Books a request that is written already, whatever has become of its order since. */
+  public LiveOrder addWritten(Login login, LiveOrder.Request request) {
+    Order intent = OrderBytes.read(request.intent());
+    LiveOrder order =
+        intent.kind == Order.Kind.NEW
+            ? open(intent, request.id(), login)
+            : book.reviveRoot(intent, login);
+    book.awaitFirst(order, request);
+    book.trackOf(order).turn = ++turns;
+    return order;
+  }
+
+  /** Returns the login that could take an intent now, if any. It changes nothing. */
+  private @Nullable Login loginFor(StrategyTrack track, Order intent, @Nullable LiveOrder order) {
+    boolean bound = !track.unanswered.isEmpty();
+    boolean urgent = track.queue.isUrgent();
+    Login login =
+        order != null
+            ? order.login
+            : bound
+                ? track.login()
+                : state.choice().loginForNewOrders(track.venue, preference(track), urgent);
+    // Two logins share no order of arrival.
+    if (login == null || !login.holding().isOpen() || (bound && login != track.login())) {
+      return null;
+    }
+    if ((order == null && bound && isLeaving(track, login, urgent))
+        || (state.isAtLeast4() && isHeldBack(track, intent, login))) {
+      return null;
+    }
+    boolean heard = intent.kind == Order.Kind.CANCEL || !login.isSilent(state.timeNs());
+    boolean blocked = bound && state.counts().blocks(track);
+    return heard && !blocked && login.throttle.hasRoom(urgent) ? login : null;
+  }
+
+  private boolean isHeldBack(StrategyTrack track, Order intent, Login login) {
+    if (intent.kind == Order.Kind.NEW) {
+      return state.reports().isFull();
+    }
+    boolean inBulk = intent.kind == Order.Kind.CANCEL && track.unanswered.size() >= Login.WINDOW;
+    // A number on a lost holder's login would bind the track until the takeover.
+    return (inBulk && login.isCrowded(state.timeNs())) || !track.reaches(login, state.timeNs());
+  }
+
+  /**
+   * Returns whether a new order should wait for a track's answers, and then use another login. A
+   * busy strategy always has a request unanswered, and would otherwise never leave.
+   */
+  private boolean isLeaving(StrategyTrack track, Login login, boolean urgent) {
+    Login newest = track.loginOfNewestOrder();
+    if (newest != null && newest != login) {
+      // With orders on two logins it waits at each change between them, so the older must drain.
+      return newest == state.choice().loginForNewOrders(track.venue, preference(track), urgent)
+          && !(state.isAtLeast4() && stuck.staysPending(track, login));
+    }
+    // One that keeps replacing its orders would have to come back, and wait again each time.
+    return state.timeNs() - track.replacedNs > LONGEST_WAIT_NS
+        && state.choice().isWorthLeaving(login)
+        && !(state.isAtLeast4() && stuck.staysPending(track, login));
+  }
+
+  /**
+   * A login at the emitter's site fails only with it. But each change of login costs a round trip,
+   * so a strategy stays where its orders rest, unless that holder has missed its pulses, or must
+   * drain a login to hand it back.
+   */
+  private Predicate<Login> preference(StrategyTrack track) {
+    Login last = track.loginOfNewestOrder();
+    Site holder = last == null ? null : punctualHolder(track, last);
+    if (holder != null && !state.choice().awaitsLogin(holder.other(), track.venue)) {
+      return login -> login == last;
+    }
+    return login -> login.holding().isAt(track.account.site);
+  }
+
+  private @Nullable Site punctualHolder(StrategyTrack track, Login login) {
+    if (state.isAtLeast4()) {
+      return track.reaches(login, state.timeNs()) ? login.holding().holder().orElseThrow() : null;
+    }
+    return login.licence == null || login.licence.hasLapsed(state.timeNs())
+        ? null
+        : login.licence.site();
+  }
+
+  private void onLate(Account account, long id) {
+    effects.onAnswer(new VenueMessage.TooLate(account.strategy, account.epoch, id));
+    account.dropLaterLegs(id);
+  }
+
+  /** A refusal counts as taken. An earlier request that then died would be sent behind it. */
+  private void reportRefusals(StrategyTrack track) {
+    while (!track.refusals.isEmpty() && !mayLoseOneBefore(track, track.refusals.element())) {
+      StrategyTrack.Refusal refusal = track.refusals.remove();
+      Order intent = OrderBytes.read(refusal.intent());
+      LiveOrder order = track.account.orders.get(intent.rootId);
+      long leaves = intent.kind == Order.Kind.NEW || order == null ? 0 : order.reportedLeaves();
+      track.answeredId = Math.max(track.answeredId, intent.id);
+      state
+          .reports()
+          .add(
+              Report.Type.REJECTED,
+              intent,
+              refusal.epoch(),
+              leaves,
+              state.now(refusal.words()).because(refusal.reason()));
+    }
+  }
+
+  private boolean mayLoseOneBefore(StrategyTrack track, StrategyTrack.Refusal refusal) {
+    Map.Entry<Long, Login> last = track.unanswered.lowerEntry(refusal.id());
+    return last != null
+        && (state.mayLackWrites()
+            || last.getValue().mayLoseOneBefore(OrderBytes.read(refusal.intent())));
+  }
+
+  private void askIfDue(LiveOrder order) {
+    if (order.needsOwnRequest()) {
+      order.login.ownRequestsDue.add(order);
+      sendOwnRequests(order.login);
+    }
+  }
+
+  private void sendOwnRequests(Login login) {
+    while (!login.ownRequestsDue.isEmpty()
+        && login.holding().isOpen()
+        && login.throttle.hasRoom(true)
+        && !(state.feed().isOpen() && login.ownShare.isUsedUp(login.throttle.rate()))
+        && !(state.isAtLeast4() && login.isCrowded(state.timeNs()))) {
+      LiveOrder order = Objects.requireNonNull(login.ownRequestsDue.pollFirst());
+      if (order.needsOwnRequest()) {
+        cancelOrTrim(order);
+      }
+    }
+  }
+
+  /** An order that must end does not wait for good for the answer to its replace. */
+  public void cancelPastAReplace(LiveOrder order) {
+    if (state.isAtLeast4()
+        && order.doomed
+        && order.rests()
+        && !order.requests.isEmpty()
+        && order.requests.get(order.requests.size() - 1).kind() == Order.Kind.REPLACE
+        && !order.dueNs.containsKey(Agenda.Task.CANCEL_AGAIN)
+        && order.login.throttle.hasRoom(true)) {
+      order.chainBroken = false; // So a refusal is followed by a pause.
+      cancelOrTrim(order);
+    }
+  }
+
+  private void cancelOrTrim(LiveOrder order) {
+    if (state.isAtLeast4()) {
+      order.login.ownShare.onSent();
+    }
+    Order own = new Order();
+    own.strategy = order.root.strategy;
+    own.kind = order.allowedLeaves() == 0 ? Order.Kind.CANCEL : Order.Kind.REPLACE;
+    own.quantity = order.allowedLeaves();
+    own.price = order.price;
+    own.maxAgeNs = Order.NEVER_EXPIRES;
+    send(order, nextOwnId(), own, OrderBytes.of(own), LiveOrder.Request.OWN);
+  }
+
+  /** It is shorter than any strategy's ID, and the time sets it apart from another log's. */
+  public String nextOwnId() {
+    return "X"
+        + Long.toString(state.timeNs() / 1_000_000, Character.MAX_RADIX)
+        + Long.toString(ownCancels++, Character.MAX_RADIX);
+  }
+
+  private void send(LiveOrder order, String id, Order intent, byte[] bytes, long epoch) {
+    long number = order.login.send(next -> order.request(next, id, intent));
+    order.login.onAsked(state.timeNs());
+    book.await(order, new LiveOrder.Request(number, id, bytes, epoch, state.timeNs()));
+  }
+
+  /** An epoch that awaits {@code FENCED} has sent nothing, and will find all in its outbox. */
+  public void revoke(Account account) {
+    if (account.right == Account.Right.TRADING) {
+      account.right = Account.Right.REVOKED;
+      account.inherited.onStopped(state.position());
+      account.gaveBack = true;
+      account.clearQueues();
+      effects.onAnswer(new VenueMessage.Revoked(account.strategy, account.epoch));
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package dev.twinlane.gateway.state.order;
+
+import dev.twinlane.api.Reason;
+import dev.twinlane.gateway.state.login.Login;
+import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** One strategy's intents for one venue. They keep their order, and need not wait for others. */
+public final class StrategyTrack {
+  public final Account account;
+  public final int venue;
+  public final IntentQueue queue;
+
+  /** What the gateway itself rejects, once all intents before it are answered. */
+  final ArrayDeque<Refusal> refusals = new ArrayDeque<>();
+
+  /**
+   * By ID, the logins of its intents that have a number and no answer. Only an undeclared intent
+   * can be on another login than the rest.
+   */
+  final TreeMap<Long, Login> unanswered = new TreeMap<>();
+
+  /** How many of its orders are not finished. */
+  int liveOrders;
+
+  /** The highest ID that has an outcome. */
+  public long answeredId = -1;
+
+  /** The highest ID that this epoch has sent, or that an earlier one had taken. */
+  public long seenId = -1;
+
+  /** Its place in the order in which tracks last sent a request. */
+  long turn;
+
+  /** When it last sent a replace. */
+  long replacedNs;
+
+  record Refusal(long id, byte[] intent, long epoch, Reason reason, String words) {}
+
+  record Saved(
+      int venue,
+      long answeredId,
+      long seenId,
+      long turn,
+      long replacedNs,
+      IntentQueue.Saved queue,
+      List<Refusal> refusals) {}
+
+  StrategyTrack(Account account, int venue) {
+    this.account = account;
+    this.venue = venue;
+    queue = new IntentQueue();
+  }
+
+  StrategyTrack(Account account, Saved saved) {
+    this.account = account;
+    venue = saved.venue;
+    answeredId = saved.answeredId;
+    seenId = saved.seenId;
+    turn = saved.turn;
+    replacedNs = saved.replacedNs;
+    queue = new IntentQueue(saved.queue);
+    refusals.addAll(saved.refusals);
+  }
+
+  Saved saved() {
+    return new Saved(
+        venue, answeredId, seenId, turn, replacedNs, queue.saved(), List.copyOf(refusals));
+  }
+
+  /** Returns the login of its last unanswered intent, if it has one. */
+  @Nullable Login login() {
+    return unanswered.isEmpty() ? null : unanswered.get(unanswered.lastKey());
+  }
+
+  @Nullable Login loginOfNewestOrder() {
+    return loginOfNewestOrder(Integer.MAX_VALUE);
+  }
+
+  @Nullable Login loginOfNewestOrder(int mostSearched) {
+    Iterator<LiveOrder> newestFirst = account.orders.descendingMap().values().iterator();
+    for (int i = 0; liveOrders > 0 && i < mostSearched && newestFirst.hasNext(); i++) {
+      Login login = newestFirst.next().login;
+      if (login.venue() == venue) {
+        return login;
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Returns whether a login is open, and no late pulse speaks against it. One does not count if the
+   * track depends on that holder anyway.
+   */
+  boolean reaches(Login login, long timeNs) {
+    return login.isAttended(timeNs)
+        || (login.holding().isOpen() && (login.holding().isAt(account.site) || login == login()));
+  }
+
+  /** Returns the IDs that have left the queue, and whose outcomes are still to come. */
+  LongStream awaited() {
+    return LongStream.concat(
+        unanswered.keySet().stream().mapToLong(id -> id), refusals.stream().mapToLong(Refusal::id));
+  }
+
+  /** Returns whether it has an intent that is without an outcome. */
+  boolean holds(long id) {
+    return queue.holds(id)
+        || unanswered.containsKey(id)
+        || refusals.stream().anyMatch(refusal -> refusal.id == id);
+  }
+}

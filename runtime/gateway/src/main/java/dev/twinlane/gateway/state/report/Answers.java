@@ -1,0 +1,281 @@
+package dev.twinlane.gateway.state.report;
+
+import dev.twinlane.gateway.former.FormerReading;
+import dev.twinlane.gateway.state.Effects;
+import dev.twinlane.gateway.state.GatewayState;
+import dev.twinlane.gateway.state.Input;
+import dev.twinlane.gateway.state.ReportStream.Occasion;
+import dev.twinlane.gateway.state.fill.BookedFill;
+import dev.twinlane.gateway.state.login.AwaitedRequest;
+import dev.twinlane.gateway.state.login.Login;
+import dev.twinlane.gateway.state.login.Outgoing;
+import dev.twinlane.gateway.state.order.Agenda;
+import dev.twinlane.gateway.state.order.Book;
+import dev.twinlane.gateway.state.order.LiveOrder;
+import dev.twinlane.gateway.state.order.LiveOrder.Request;
+import dev.twinlane.gateway.state.order.OrderBytes;
+import dev.twinlane.gateway.state.order.Router;
+import dev.twinlane.gateway.state.order.Transitions;
+import dev.twinlane.wire.Order;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Hands what the venue says to its reading, and follows up what the venue has yet to say. */
+public final class Answers {
+  /** A request that has no answer for this long is asked after, and shown to the operator. */
+  public static final long OVERDUE_NS = 2_000_000_000L;
+
+  /** So many of a login's repeated cancels may be on their way, so a throttle refuses only few. */
+  private static final int RETRIES_AT_ONCE = 16;
+
+  private static final long QUESTION_GAP_NS = 100_000_000L;
+
+  private final GatewayState state;
+  private final Book book;
+  private final Router router;
+  private final Effects effects;
+  private final Transitions transitions;
+  private final Totals totals;
+  private final Trades trades;
+  private final Reading reading;
+  private final FormerReading former;
+
+  public Answers(GatewayState state, Book book, Router router, Effects effects) {
+    this.state = state;
+    this.book = book;
+    this.router = router;
+    this.effects = effects;
+    transitions = new Transitions(state, book, effects);
+    totals = new Totals(state, book, transitions);
+    trades = new Trades(state, book, transitions, totals, router::onSettled);
+    reading = new Reading(state, book, transitions, totals, effects);
+    former = new FormerReading(state, book, transitions, effects);
+  }
+
+  public void apply(Login login, Execution news) {
+    boolean ofMessage = news.kind() == Execution.Kind.MESSAGE_REJECTED;
+    boolean byNumber = ofMessage && news.refusedNumber() > 0;
+    AwaitedRequest refused = byNumber ? login.unanswered.get(news.refusedNumber()) : null;
+    LiveOrder order = refused != null ? refused.order() : byNumber ? null : find(login, news);
+    if (ofMessage) {
+      effects.onAlarm(
+          "the venue refused message "
+              + (byNumber ? String.valueOf(news.refusedNumber()) : news.clientOrderId())
+              + " of "
+              + login.name()
+              + ": "
+              + news.details().reason());
+    } else if (order == null
+        && !news.resent()
+        && !news.isTrade()
+        && news.kind() != Execution.Kind.INCONCLUSIVE
+        && !isALateAnswer(news)) {
+      effects.onAlarm(
+          "%s got %s for %s, which is no order known here"
+              .formatted(login.name(), news.kind(), news.clientOrderId()));
+    }
+    Request named =
+        refused != null
+            ? refused.request()
+            : order == null ? null : order.awaited(news.clientOrderId());
+    boolean found = order != null && order.asked && news.answersThatItLives();
+    if (order != null
+        && order.vanishedNs != 0
+        && (found || news.showsItResting())
+        && !transitions.isFormer()) {
+      // A cancel has missed it, so it gets another.
+      book.stopWaitingFor(order);
+      order.doomed = true;
+      if (found) {
+        transitions.onCancelRefused(order);
+      }
+    }
+    if (transitions.isFormer()) {
+      order = former.read(login, news, order, named);
+    } else if (!Reading.admits(login, order, news)) {
+      if (order != null && order.rests() && news.facts().leg()) {
+        // Its total will show if the spread's own fill never comes.
+        book.agenda.put(Agenda.Task.ASK, order, state.timeNs() + OVERDUE_NS);
+      }
+      return;
+    } else if (news.isTrade()) {
+      trades.read(login, news);
+    } else if (order != null) {
+      reading.read(login, order, news, named);
+    }
+    if (order != null) {
+      router.onSettled(order);
+    }
+  }
+
+  private boolean isALateAnswer(Execution news) {
+    return !transitions.isFormer()
+        && news.kind() == Execution.Kind.FOUND_CANCELLED
+        && book.hasUsed(news.clientOrderId());
+  }
+
+  private @Nullable LiveOrder find(Login login, Execution news) {
+    return transitions.isFormer() ? book.find(news) : book.find(login, news);
+  }
+
+  public void onFound(Login login, BookedFill fill) {
+    if (transitions.isFormer()) {
+      former.onFound(login, fill, router::onSettled);
+    }
+  }
+
+  public void onSearched(Input.Searched searched) {
+    trades.onSearched(searched.results());
+  }
+
+  /** Returns the time of the oldest trade that the venue has shown and the books still lack. */
+  public long bookedUpToNs() {
+    return transitions.isFormer()
+        ? Long.MAX_VALUE
+        : Math.min(trades.waitingSinceNs(), totals.lackingSinceNs());
+  }
+
+  private void endVanished(LiveOrder order) {
+    String why = "the venue no longer has " + order.ids.get(0) + ", and never reported its end";
+    if (!order.ended) {
+      effects.onAlarm(why + ". It counts as cancelled; check its fills");
+    }
+    order.presumedEnded = !transitions.isFormer();
+    transitions.cancel(order, state.now(why));
+    router.onSettled(order);
+  }
+
+  /**
+   * Asks once after each request that an open login has left unanswered. A new order that the venue
+   * keeps pending, as brokers do before the open, counts as accepted, so that it can be cancelled.
+   */
+  public void query(Login login) {
+    if (!transitions.isFormer()) {
+      trades.onTime();
+      cancelAgain(login);
+    }
+    if (!login.holding().isOpen() || state.timeNs() - login.openedNs() < OVERDUE_NS) {
+      return;
+    }
+    if (transitions.isFormer()) {
+      book.executions
+          .take(bust -> bust.fill().login().equals(login.name()) && bust.isOverdue(state.timeNs()))
+          .forEach(bust -> Trades.giveUp(login, bust.news()));
+    } else if (totals.stopsForMissingFills(login)) {
+      return;
+    } else {
+      survey(login);
+    }
+    book.takeVanished(login, state.timeNs() - OVERDUE_NS).forEach(this::endVanished);
+    for (AwaitedRequest one : overdue(login).toList()) {
+      LiveOrder order = one.order();
+      if (order.pendingNew && one.request().kind() == Order.Kind.NEW) {
+        transitions.acceptIfNew(order, state.now("the venue keeps it pending"));
+        router.onSettled(order);
+      } else if (isShownByAFill(one)) {
+        transitions.accept(
+            order, one.request(), order.leavesQuantity, state.now("the venue has filled it"));
+        router.onSettled(order);
+      } else {
+        login.query(one);
+        router.cancelPastAReplace(order);
+      }
+    }
+  }
+
+  private static boolean isShownByAFill(AwaitedRequest one) {
+    return one.request().id().equals(one.order().shownId)
+        && one.request().kind() == Order.Kind.REPLACE
+        && one.order().requests.indexOf(one.request()) == 0;
+  }
+
+  private void cancelAgain(Login login) {
+    LiveOrder order;
+    while ((order = book.agenda.due(Agenda.Task.CANCEL_AGAIN, login, state.timeNs())) != null
+        && login.holding().isOpen()
+        && login.throttle.hasRoom(true)
+        && ownRequestsOnTheirWay(login) < RETRIES_AT_ONCE) {
+      book.agenda.remove(Agenda.Task.CANCEL_AGAIN, order);
+      router.onSettled(order);
+    }
+  }
+
+  private long ownRequestsOnTheirWay(Login login) {
+    return login.unanswered.descendingMap().values().stream()
+        .map(AwaitedRequest::request)
+        .takeWhile(request -> state.timeNs() - request.sentNs() < OVERDUE_NS)
+        .filter(Request::isOwn)
+        .limit(RETRIES_AT_ONCE)
+        .count();
+  }
+
+  /**
+   * A venue may drop a lost connection's orders without a report, so each is asked after. The
+   * questions are spread out, so that they leave the venue's rate to orders.
+   */
+  private void survey(Login login) {
+    if (book.surveyedNs.getOrDefault(login.name(), 0L) != login.openedNs()) {
+      book.surveyedNs.put(login.name(), login.openedNs());
+      long dueNs = state.timeNs();
+      for (LiveOrder order : book.unfinished().toList()) {
+        if (order.login == login
+            && order.root.causeTimeNs < login.openedNs()
+            && (order.vanishedNs == 0 || order.asked)) {
+          book.agenda.put(Agenda.Task.ASK, order, dueNs);
+          dueNs += QUESTION_GAP_NS;
+        }
+      }
+    }
+    LiveOrder order = book.agenda.due(Agenda.Task.ASK, login, state.timeNs());
+    if (order != null && login.throttle.hasRoom(false)) {
+      book.agenda.remove(Agenda.Task.ASK, order);
+      if (order.rests() && order.requests.isEmpty()) {
+        order.asked = true;
+        if (order.vanishedNs != 0) {
+          order.vanishedNs = Math.max(order.vanishedNs, state.timeNs() - OVERDUE_NS / 2);
+        }
+        login.send(
+            number -> new Outgoing.StatusRequest(number, order.acceptedId(), order.subject()));
+      } else if (!order.rests() && !order.requests.isEmpty()) {
+        String id = order.requests.get(0).id();
+        login.send(number -> new Outgoing.StatusRequest(number, id, order.subject()));
+      }
+    }
+  }
+
+  /** Returns a login's requests that should have been answered by now, oldest first. */
+  public Stream<AwaitedRequest> overdue(Login login) {
+    return login.unansweredBefore(state.timeNs() - OVERDUE_NS);
+  }
+
+  /** Reports an outcome on an operator's word, and sends nothing again. Returns a refusal. */
+  public String settle(String id, boolean accepted) {
+    LiveOrder order = book.find(id);
+    if (order == null || order.isFinished()) {
+      return "the gateway has no unanswered request or resting order " + id;
+    }
+    Occasion at = state.now("an operator settled it");
+    Request request = order.awaited(id);
+    if (order.requests.isEmpty() && !accepted) {
+      transitions.cancel(order, at);
+    } else if (request == null) {
+      return id + " is answered already";
+    } else if (state.timeNs() - request.sentNs() <= OVERDUE_NS) {
+      return id + " was sent a moment ago, and the venue may yet answer";
+    } else if (!request.equals(order.requests.get(0))) {
+      return "settle "
+          + order.requests.get(0).id()
+          + " first, which was sent before it for the same order";
+    } else if (accepted) {
+      long quantity = OrderBytes.read(request.intent()).quantity;
+      transitions.accept(order, request, quantity, at);
+    } else {
+      transitions.reject(order, request, at);
+    }
+    order.settledId = transitions.isFormer() ? "" : id;
+    order.presumedEnded = !order.rests() && !transitions.isFormer();
+    effects.onNote("an operator settled " + id + " as " + (accepted ? "accepted" : "not accepted"));
+    router.onSettled(order);
+    return "";
+  }
+}

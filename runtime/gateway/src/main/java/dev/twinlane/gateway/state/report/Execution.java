@@ -1,0 +1,202 @@
+package dev.twinlane.gateway.state.report;
+
+import dev.twinlane.api.Reason;
+import dev.twinlane.api.Side;
+import dev.twinlane.gateway.state.ReportStream;
+import dev.twinlane.io.Since;
+import dev.twinlane.wire.Order;
+import dev.twinlane.wire.Report;
+import java.util.List;
+
+/**
+ * What a message of the venue says about an order, in no dialect.
+ *
+ * @param originalId the ID that a change refers to, or empty
+ * @param refusedNumber for {@link Kind#MESSAGE_REJECTED}, the number of our message, or 0 if the
+ *     venue gave only its ID
+ * @param resent whether the venue says that it may have sent this before, under another number
+ * @param symbol its number, or -1 if it is not listed or the side is not given
+ * @param lastPrice a fill's price, or the limit after a restatement, or 0
+ * @param filledQuantity all that has filled of the order, with this
+ * @param leavesQuantity or {@link #UNSTATED}
+ * @param facts {@link Facts#NONE} before cluster version {@link #CHECKED_FROM}
+ */
+public record Execution(
+    Kind kind,
+    String clientOrderId,
+    String originalId,
+    long refusedNumber,
+    long timeNs,
+    boolean resent,
+    int symbol,
+    Side side,
+    long lastQuantity,
+    long lastPrice,
+    long filledQuantity,
+    long leavesQuantity,
+    Reason reason,
+    Report.Details details,
+    @Since(2) Facts facts) {
+  public static final long UNSTATED = -1;
+
+  /** The cluster version from which every report is checked against the books. */
+  public static final int CHECKED_FROM = 4;
+
+  /**
+   * What the books are checked against.
+   *
+   * @param ticker as the venue wrote it, or empty
+   * @param bearers each symbol that has or had that ticker
+   * @param sided whether it gives a side
+   * @param leg whether it is about one leg of a spread
+   * @param replaced whether it says that the order has new terms
+   * @param duplicate whether it refuses a request as one that the venue has had before
+   * @param timed whether it gives the time of its event, and not just its own
+   * @param repriced whether it accepts a request at another price than was written
+   * @param uncompared whether it accepts a request whose wording its connection does not know
+   * @param anew whether the settings say that the venue counts from 0 after a replace
+   */
+  public record Facts(
+      Status status,
+      String ticker,
+      List<Bearer> bearers,
+      boolean sided,
+      boolean leg,
+      boolean replaced,
+      boolean duplicate,
+      boolean timed,
+      boolean repriced,
+      boolean uncompared,
+      boolean anew) {
+    public static final Facts NONE =
+        new Facts(
+            Status.UNSTATED, "", List.of(), false, false, false, false, false, false, false, false);
+  }
+
+  /** A symbol, and the message's price as that symbol stores it, or 0. */
+  public record Bearer(int symbol, long price) {}
+
+  /** Where the venue has the order after the event. The log stores these by position. */
+  public enum Status {
+    UNSTATED,
+    RESTING,
+    /** A request for it is not decided. */
+    PENDING,
+    FILLED,
+    /** Cancelled, expired or done for the day. */
+    ENDED,
+    /** Rejected, or unknown to the venue. */
+    REJECTED
+  }
+
+  /** Returns {@link #lastPrice} in the scale of an order's own symbol. */
+  public long priceFor(Order order) {
+    for (Bearer bearer : facts.bearers) {
+      if (bearer.symbol == order.symbol) {
+        return bearer.price;
+      }
+    }
+    return lastPrice;
+  }
+
+  public boolean namesSymbolOf(Order order) {
+    return facts.bearers.stream().anyMatch(bearer -> bearer.symbol == order.symbol);
+  }
+
+  /** Returns whether it names neither the other side nor another listed symbol. */
+  public boolean fits(Order order) {
+    return (!facts.sided || side == order.side)
+        && (facts.bearers.isEmpty() || namesSymbolOf(order));
+  }
+
+  /** A venue may go on stating what was left of an order that has ended. */
+  long resting() {
+    return facts.status == Status.ENDED ? 0 : leavesQuantity;
+  }
+
+  boolean showsItResting() {
+    return switch (kind) {
+      case ACCEPTED, FILL, RESTATED, FOUND_RESTING -> resting() != 0;
+      default -> false;
+    };
+  }
+
+  /** Returns whether, as the answer to a question, it shows an order that can still fill. */
+  boolean answersThatItLives() {
+    return resting() != 0
+        && switch (kind) {
+          case FOUND_RESTING -> true;
+          case PENDING, INCONCLUSIVE ->
+              facts.status == Status.RESTING || facts.status == Status.PENDING;
+          default -> false;
+        };
+  }
+
+  /** Returns whether its time may be that of an event which an earlier message told of. */
+  public boolean looksBack() {
+    return switch (kind) {
+      case BUSTED, CORRECTED, FOUND_RESTING, FOUND_CANCELLED, INCONCLUSIVE -> true;
+      default -> resent;
+    };
+  }
+
+  public boolean isTrade() {
+    return kind == Kind.FILL || kind == Kind.BUSTED || kind == Kind.CORRECTED;
+  }
+
+  /** Returns it for a message whose number the log does not know exactly. */
+  public Execution withoutNumber() {
+    return new Execution(
+        kind,
+        clientOrderId,
+        originalId,
+        0,
+        timeNs,
+        resent,
+        symbol,
+        side,
+        lastQuantity,
+        lastPrice,
+        filledQuantity,
+        leavesQuantity,
+        reason,
+        details,
+        facts);
+  }
+
+  public ReportStream.Occasion occasion() {
+    return new ReportStream.Occasion(timeNs, reason, details);
+  }
+
+  /** What happened. The log stores these by position, so new ones go last. */
+  public enum Kind {
+    /** A new order or a replace has taken effect. */
+    ACCEPTED,
+    /** The request has arrived, and is not decided. */
+    PENDING,
+    REJECTED,
+    /** A cancel or a replace is refused, and the order stays as it was. */
+    CHANGE_REJECTED,
+    /** A whole message is refused. */
+    MESSAGE_REJECTED,
+    FILL,
+    /** The order rests no more, whether or not that was asked for. */
+    CANCELLED,
+    /** In answer to a question: the order rests. */
+    FOUND_RESTING,
+    /** In answer to a question: the order was cancelled. */
+    FOUND_CANCELLED,
+    /** In answer to a question, something that proves nothing. */
+    INCONCLUSIVE,
+    /** A fill is taken back. */
+    BUSTED,
+    /** A fill gets another quantity or price. */
+    CORRECTED,
+    /** The venue has changed the order unasked. */
+    RESTATED,
+    /** Something that no report can express. */
+    OTHER,
+    /** A cancel or a replace is refused, since the venue has no such order, or has ended it. */
+    NOTHING_TO_CHANGE
+  }
+}

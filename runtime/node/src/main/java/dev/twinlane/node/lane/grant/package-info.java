@@ -1,0 +1,2 @@
+/** Gives workers their leases, and chooses each strategy's emitter. */
+package dev.twinlane.node.lane.grant;

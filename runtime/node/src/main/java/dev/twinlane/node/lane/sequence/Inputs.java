@@ -1,0 +1,90 @@
+package dev.twinlane.node.lane.sequence;
+
+import dev.twinlane.io.Agent;
+import dev.twinlane.node.lane.feed.LaneShare;
+import dev.twinlane.node.venue.Source;
+import dev.twinlane.wire.FeedSilence;
+import dev.twinlane.wire.Input;
+import dev.twinlane.wire.TradingHours;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+
+/** A lane's source of each {@link Input}, and its part of the node's feed. */
+public final class Inputs implements Agent {
+
+  /** A gap in the feed from about this length on shows in the status. */
+  private static final long GAP_NS = FeedSilence.AFTER_NS * 2 / 5;
+
+  private final Source[] sources;
+  public final LaneShare share;
+  public final WantedSymbols wanted;
+  LongFunction<TradingHours> hours = timeNs -> TradingHours.NONE;
+  private boolean feedInGap;
+  private long burstyUntilNs;
+
+  public Inputs(Function<Input, Source> open, LaneShare share) {
+    this.sources = Input.ALL.stream().map(open).toArray(Source[]::new);
+    this.share = share;
+    wanted = new WantedSymbols(share);
+  }
+
+  public Source source(Input input) {
+    return sources[input.ordinal()];
+  }
+
+  /** Returns whether none is silent. A site that lacks one lets the other site lead. */
+  public boolean heard(long nowNs) {
+    for (Source source : sources) {
+      if (source.identity(nowNs) == null) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  long feedUnheardNs(long nowNs) {
+    return source(Input.FEED).unheardNs(nowNs);
+  }
+
+  /**
+   * Returns how long the present gap has lasted if the feed is coming in bursts, and otherwise 0.
+   * Such a gap only delays orders, until it is logged as a silence or should have been.
+   */
+  public long gapBetweenBurstsNs(long nowNs) {
+    return nowNs < burstyUntilNs ? feedUnheardNs(nowNs) : 0;
+  }
+
+  public boolean venueHasOneCopy(long nowNs) {
+    Source reports = source(Input.REPORTS);
+    return reports.identity(nowNs) != null && reports.hasOneCopy();
+  }
+
+  /** Returns how late the slowest is. */
+  public long delayNs(long nowNs) {
+    long delayNs = Long.MIN_VALUE;
+    for (Source source : sources) {
+      delayNs = Math.max(delayNs, source.delayNs(nowNs));
+    }
+    return delayNs;
+  }
+
+  @Override
+  public long poll(long nowNs) {
+    boolean inGap = feedUnheardNs(nowNs) >= GAP_NS;
+    if (feedInGap && !inGap) {
+      burstyUntilNs = nowNs + 3 * FeedSilence.AFTER_NS;
+    }
+    feedInGap = inGap;
+    long deadlineNs = Long.MAX_VALUE;
+    for (Source source : sources) {
+      deadlineNs = Math.min(deadlineNs, source.poll(nowNs));
+    }
+    return deadlineNs;
+  }
+
+  /** Gives the venues' hours at any time. Call it before the lane starts. */
+  public Inputs withHours(LongFunction<TradingHours> calendars) {
+    hours = calendars;
+    return this;
+  }
+}
