@@ -2,10 +2,8 @@ package dev.twinlane.node.lane;
 
 import dev.twinlane.io.About;
 import dev.twinlane.io.Agent;
-import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Event;
-import dev.twinlane.io.Link;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Network;
 import dev.twinlane.io.Site;
@@ -19,15 +17,8 @@ import dev.twinlane.node.LaneHooks;
 import dev.twinlane.node.ReplayedAlarms;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.AdminService;
-import dev.twinlane.node.admin.DeployMessage;
-import dev.twinlane.node.admin.HaltMessage;
-import dev.twinlane.node.admin.LaneChangeMessage;
-import dev.twinlane.node.admin.SignalMessage;
 import dev.twinlane.node.admin.StatusMessage;
 import dev.twinlane.node.lane.command.CommandNotes;
-import dev.twinlane.node.lane.command.Commands;
-import dev.twinlane.node.lane.command.LaneRoom;
-import dev.twinlane.node.lane.command.Turns;
 import dev.twinlane.node.lane.feed.SitePacking;
 import dev.twinlane.node.lane.grant.GrantEvents;
 import dev.twinlane.node.lane.grant.GuestPolicy;
@@ -46,7 +37,6 @@ import dev.twinlane.node.lane.sequence.Inputs;
 import dev.twinlane.node.lane.sequence.LateReportRelay;
 import dev.twinlane.node.lane.sequence.ReportWatch;
 import dev.twinlane.node.lane.state.LaneState;
-import dev.twinlane.node.lane.state.SignalSources;
 import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.node.lane.stream.WorkerStreams;
 import dev.twinlane.node.link.Control;
@@ -87,7 +77,6 @@ public final class LogLane implements Agent {
   private final Proposals proposals;
   private final Events events = new Events();
   private final ReportWatch reportWatch = new ReportWatch();
-  private final Turns turns = new Turns();
   private final LeaderFitness fitness;
   private final CommandNotes notes;
   private final LimitService limits;
@@ -166,7 +155,10 @@ public final class LogLane implements Agent {
     network.listen(JarClient.SERVICE, workers.or(peer::equals).or(Names::mayOperate), files.jars());
     network.listen(
         DataMessage.SERVICE, workers.or(peer::equals).or(Names::mayOperate), files.data());
-    AdminService.listen(environment, this::onRequest);
+    OperatorRequests requests =
+        new OperatorRequests(topology, site, lane, log, files, halts, new Operated());
+    AdminService.listen(
+        environment, (link, request) -> requests.onRequest(link, request, environment.nowNs()));
   }
 
   /**
@@ -312,127 +304,45 @@ public final class LogLane implements Agent {
     return true;
   }
 
-  private void onRequest(Link link, AdminMessage request) {
-    long nowNs = environment.nowNs();
-    if (request instanceof StatusMessage.GetStatus get) {
-      AdminMessage.CODEC.send(
-          link,
-          LaneReport.of(
-              get,
-              log,
-              fitness.aside,
-              inputs,
-              reportWatch.reported(state),
-              fitness.caughtUp(),
-              state,
-              traffic,
-              housekeeping.retention,
-              nowNs));
-    } else if (request instanceof DeployMessage.Describe describe) {
-      StrategyRecord strategy = state.find(describe.strategy());
-      AdminMessage.CODEC.send(
-          link,
-          strategy == null
-              ? new AdminMessage.Answer("it knows no such strategy", true)
-              : strategy.describe());
-    } else if (request instanceof LaneChangeMessage.GetPassage get) {
-      AdminMessage.CODEC.send(link, passage(get.strategy()));
-    } else if (request instanceof LaneChangeMessage.GetStandingOrders) {
-      AdminMessage.CODEC.send(link, state.standingOrders(topology.lanes()));
-    } else if (request instanceof AdminMessage.GetVersion) {
-      AdminMessage.CODEC.send(link, new AdminMessage.Version(state.versionToLead()));
-    } else if (request instanceof SignalMessage.GetSignals) {
-      AdminMessage.CODEC.send(link, new SignalMessage.Signals(state.signals.lastOfEachStrategy()));
-    } else if (request instanceof LaneChangeMessage.GetSources get) {
-      AdminMessage.CODEC.send(
-          link,
-          new SignalMessage.Signals(
-              state.signals.latestOf(get.strategy(), SignalSources.MOST_IN_A_MESSAGE)));
-    } else if (request instanceof SignalMessage.Publish publish) {
-      onPublish(link, publish);
-    } else if (request instanceof DeployMessage.TakeTurn wish) {
-      AdminMessage.CODEC.send(link, turns.onRequest(wish, leadership != null, nowNs));
-    } else if (request instanceof DeployMessage.GetRoom) {
-      AdminMessage.CODEC.send(link, new LaneRoom(state).taken());
-    } else if (request instanceof DeployMessage.GetClaims get) {
-      AdminMessage.CODEC.send(
-          link,
-          new DeployMessage.Claims(
-              get.names().stream().map(state.claims::get).filter(Objects::nonNull).toList()));
-    } else if (request instanceof HaltMessage.Latch latch) {
-      halts.onRequest(
-          latch,
-          leadership != null,
-          answer -> AdminMessage.CODEC.send(link, answer.withLanes(topology.lanes())));
-    } else if (request instanceof HaltMessage.GetFreed get) {
-      AdminMessage.CODEC.send(link, halts.freed(get.strategy()));
-    } else if (request instanceof AdminMessage.Vouch vouch) {
-      AdminMessage.CODEC.send(link, new AdminMessage.Answer(log.vouch(vouch.moved()), false));
-    } else if (request instanceof AdminMessage.ReadBack wish) {
-      housekeeping.readBack(wish.withArchivedLog());
-      AdminMessage.CODEC.send(link, AdminMessage.Answer.DONE);
-
-    } else if (request instanceof DeployMessage.PutJar put) {
-      if (put.jar().length > AdminMessage.MAX_JAR_BYTES) {
-        throw new BadInputException(
-            "a jar may have at most " + AdminMessage.MAX_JAR_BYTES + " bytes");
-      }
-      files
-          .jars()
-          .put(
-              put.jar(),
-              refusal -> AdminMessage.CODEC.send(link, new AdminMessage.Answer(refusal, false)));
-    } else if (!(request instanceof AdminMessage.Command command)) {
-      throw new BadInputException("a log node does not take that request");
-    } else {
-      onCommand(link, command);
+  private final class Operated implements OperatorRequests.Owner {
+    @Override
+    public LaneState state() {
+      return state;
     }
-  }
 
-  /**
-   * Returns what a change of lanes needs to know. Only a leader answers, since a node that has just
-   * restarted may not have applied all confirmed steps.
-   */
-  private AdminMessage passage(int number) {
-    StrategyRecord strategy = state.find(number);
-    if (leadership == null) {
-      return new AdminMessage.Answer("lane " + lane + " is not led from " + site.label(), true);
+    @Override
+    public @Nullable Leadership leadership() {
+      return leadership;
     }
-    return strategy == null
-        ? new AdminMessage.Answer("no such strategy in lane " + lane, false)
-        : state.passage(strategy);
-  }
 
-  private void onPublish(Link link, SignalMessage.Publish publish) {
-    if (leadership == null || !leadership.current()) {
-      String why = "lane " + lane + " is not led from " + site.label();
-      AdminMessage.CODEC.send(link, new AdminMessage.Answer(why, true));
-    } else {
-      leadership.signals().publish(publish, link);
+    @Override
+    public AdminMessage status(StatusMessage.GetStatus get) {
+      return LaneReport.of(
+          get,
+          log,
+          fitness.aside,
+          inputs,
+          reportWatch.reported(state),
+          fitness.caughtUp(),
+          state,
+          traffic,
+          housekeeping.retention,
+          environment.nowNs());
     }
-  }
 
-  private void onCommand(Link link, AdminMessage.Command command) {
-    if (Commands.declaresGone(command, state, site.other())) {
-      if (log.storesLessThanPeer()) {
-        String why = site.label() + "'s own disk is failing, so it gives up no other site";
-        AdminMessage.CODEC.send(link, new AdminMessage.Answer(why, true));
-        return;
-      }
+    @Override
+    public int workers() {
+      return health.workers();
+    }
+
+    @Override
+    public void declarePeerGone() {
       peerDeclaredGoneInTerm = log.term();
     }
-    if (leadership == null || !leadership.takesCommands()) {
-      String why = leadership == null ? "is not led from " + site.label() : "is busy";
-      AdminMessage.CODEC.send(link, new AdminMessage.Answer("lane " + lane + " " + why, true));
-      return;
-    }
-    try {
-      leadership.command(
-          new Commands(health.workers(), lane, files.jars(), files.data())
-              .check(command, state, site),
-          link);
-    } catch (BadInputException e) {
-      leadership.refuse(String.valueOf(e.getMessage()), link);
+
+    @Override
+    public void readBack(boolean withArchivedLog) {
+      housekeeping.readBack(withArchivedLog);
     }
   }
 
