@@ -107,7 +107,8 @@ public record Scenario(
       long reportDelayNs,
       double rejectRatio,
       double surpriseRatio,
-      Days days) {}
+      Days days,
+      FeedBooks books) {}
 
   /** The trading days that share the duration: each is open for {@code openNs}. */
   public record Days(int count, long openNs, long nightNs) {}

@@ -98,7 +98,8 @@ final class ScenarioReader {
             reportDelayNs,
             rejectRatio,
             exchange.number("surprise_ratio", 0, 1, 0),
-            days);
+            days,
+            FeedBooks.read(market, ticks.symbols().size(), feed));
     List<PlannedFault> faults = FaultReader.read(top, cluster, durationNs);
     Scenario scenario =
         new Scenario(
@@ -203,8 +204,9 @@ final class ScenarioReader {
 
   private static MarketConfig recorded(Section market, Reading reading) {
     market.allow(
-        "file,speed,orders_per_second,columns,time_format,time_zone,decimal_mark,price_scale,size_scale,only,listings"
-            .split(","));
+        FeedBooks.besides(
+            "file,speed,orders_per_second,columns,time_format,time_zone,decimal_mark,price_scale,size_scale,only,listings"
+                .split(",")));
     Section table = market.table("columns");
     Map<String, String> columns =
         table.keys().stream().collect(Collectors.toMap(key -> key, table::scalar));
@@ -227,7 +229,9 @@ final class ScenarioReader {
   }
 
   private static MarketConfig generated(Section market) {
-    market.allow("symbols", "zipf", "rates", "bursts", "reshuffle_every", "listings", "file");
+    market.allow(
+        FeedBooks.besides(
+            "symbols", "zipf", "rates", "bursts", "reshuffle_every", "listings", "file"));
     int symbols = (int) market.whole("symbols", 1, Ticks.MAX_SYMBOLS);
     double zipf = market.number("zipf", 0, 10, 1);
     List<MarketConfig.Rate> rates = new ArrayList<>();
