@@ -15,8 +15,6 @@ import org.junit.jupiter.api.Timeout;
 /** Answers are lost or late, and others act while a dialog is open. */
 @Timeout(600)
 class DashboardRetriesTest extends DashboardRig {
-  private Credentials admin;
-
   @Override
   void deploy() throws IOException {
     String jar =
@@ -27,15 +25,16 @@ class DashboardRetriesTest extends DashboardRig {
   @Test
   void eachWishCountsOnceAndReplacesNothingUnseen() throws Exception {
     cluster.await("order book buy 1 S3 --market", "is filled");
-    admin = Credentials.read(directory.resolve(Credentials.FILE));
     page = chromium.window();
-    signIn(page, "north.desk", admin);
+    signIn(page, "north.desk", Credentials.read(directory.resolve(Credentials.FILE)));
     openBook();
 
     aFlattenIsPressedAgain();
     anAdjustmentIsEditedAndPutBack();
-    anOrderGoesOnAtTheOtherDeskAndThroughASignIn();
+    anOrderGoesOnAtTheOtherDeskUnderAnotherUser();
     aLateAnswerIsShownAndACancelNamesItsTerms();
+    aClosedDialogKeepsItsKey();
+    anOrderIsCorrectedAfterALateRefusal();
     aSymbolIsChangedMeanwhile();
     anotherGroupIsChangedMeanwhile();
 
@@ -67,15 +66,16 @@ class DashboardRetriesTest extends DashboardRig {
     confirm("Adjust", "from 300 to 1300. The key was known");
   }
 
-  private void anOrderGoesOnAtTheOtherDeskAndThroughASignIn() {
-    button("Send an order for book").click();
-    page.locator("select[name=side]").selectOption("buy");
-    fill("quantity", "70", "symbol", "S3", "limit", ".25");
+  private void anOrderGoesOnAtTheOtherDeskUnderAnotherUser() {
+    Credentials colleague =
+        Credentials.parse(cluster.run("user add colleague --role operator").succeeded())
+            .orElseThrow();
+    enterPurchase("70", ".25");
     loseTheAnswer("Send", "order");
 
     page.locator("#confirmation .detour a").click();
-    page.getByLabel("Name").fill(admin.name());
-    page.getByLabel("Secret").fill(admin.secret());
+    page.getByLabel("Name").fill(colleague.name());
+    page.getByLabel("Secret").fill(colleague.secret());
     press("Enter");
     awaitText("dialog [role=status]", "An earlier try");
     page.reload();
@@ -99,6 +99,53 @@ class DashboardRetriesTest extends DashboardRig {
     awaitText("dialog [role=status]", "is cancelled");
     button("Close").click();
     button("Close view").click();
+  }
+
+  private void aClosedDialogKeepsItsKey() {
+    openBook();
+    enterPurchase("71", ".25");
+    loseTheAnswer("Send", "order");
+    press("Enter");
+    awaitText(".unsettled", "Send an order for book");
+    page.reload();
+    awaitText(".unsettled", "may have been done");
+
+    openBook();
+    enterPurchase("71", ".25");
+    confirm("Send", "buy 71 S3 at 0.25. The key was known");
+    assertThat(cluster.run("orders book").succeeded()).containsOnlyOnce("resting");
+    assertThat(page.locator(".unsettled").count()).isZero();
+
+    enterPurchase("72", ".25");
+    loseTheAnswer("Send", "order");
+    button("Start a new one instead").click();
+    fill("quantity", "73");
+    confirm("Send", "buy 73 S3 at 0.25.");
+    assertThat(page.locator(".unsettled").count()).isZero();
+  }
+
+  private void anOrderIsCorrectedAfterALateRefusal() {
+    List<Route> held = new ArrayList<>();
+    page.route("**/api/order?*", held::add);
+    enterPurchase("900,000,000", "100");
+    button("Send").click();
+    page.waitForCondition(() -> !held.isEmpty());
+    press("Escape");
+    page.waitForCondition(() -> page.locator("#confirmation").count() == 0);
+    held.get(0).resume();
+
+    awaitText("dialog [role=status]", "Refused: nothing was done");
+    page.unroute("**/api/order?*");
+    assertThat(page.locator("#confirmation").textContent()).doesNotContain("An earlier try");
+    fill("quantity", "74", "limit", ".25");
+    confirm("Send", "buy 74 S3 at 0.25.");
+    button("Close view").click();
+  }
+
+  private void enterPurchase(String shares, String limit) {
+    button("Send an order for book").click();
+    page.locator("select[name=side]").selectOption("buy");
+    fill("quantity", shares, "symbol", "S3", "limit", limit);
   }
 
   private void aSymbolIsChangedMeanwhile() {

@@ -20,6 +20,23 @@ import org.jspecify.annotations.Nullable;
 
 /** The actions by which an operator trades and corrects a strategy's books by hand. */
 public record ManualRoutes(Desk desk) {
+  /** A request that counts once under its key. */
+  private interface Keyed {
+    String reason();
+
+    int timeoutSeconds();
+
+    String key();
+
+    /** Returns the user whose request this repeats, if that is not the sender. */
+    @Nullable String keyOwner();
+
+    default ManualControl.Asker asker(String user, String key) {
+      String owner = Objects.requireNonNullElse(keyOwner(), "");
+      return new ManualControl.Asker(owner.isEmpty() ? Request.userOf(user) : owner, user, reason(), key);
+    }
+  }
+
   /** It has a {@code limit}, or says that it is for the {@code market}. */
   public record Order(
       String strategy,
@@ -31,9 +48,11 @@ public record ManualRoutes(Desk desk) {
       boolean immediate,
       String reason,
       String key,
-      int timeoutSeconds) {}
+      int timeoutSeconds,
+      @Nullable String keyOwner)
+      implements Keyed {}
 
-  public record Cancel(String orderId, String reason, String key, int timeoutSeconds) {}
+  public record Cancel(String orderId, String reason, String key, int timeoutSeconds, @Nullable String keyOwner) implements Keyed {}
 
   /**
    * {@code strategy} holds names or patterns, with commas between, or failing that a group's name.
@@ -46,7 +65,9 @@ public record ManualRoutes(Desk desk) {
       boolean dryRun,
       String reason,
       String key,
-      int timeoutSeconds) {}
+      int timeoutSeconds,
+      @Nullable String keyOwner)
+      implements Keyed {}
 
   /** {@code shares} are added to the position. */
   public record Adjust(
@@ -56,7 +77,9 @@ public record ManualRoutes(Desk desk) {
       @Nullable BigDecimal price,
       String reason,
       String key,
-      int timeoutSeconds) {}
+      int timeoutSeconds,
+      @Nullable String keyOwner)
+      implements Keyed {}
 
   /** {@code done} says that every strategy is flat. */
   record Flattened(String message, boolean done) {}
@@ -69,7 +92,7 @@ public record ManualRoutes(Desk desk) {
             Cancel.class,
             (body, user) ->
                 reply(
-                    control(user, body.reason, body.key, body.timeoutSeconds)
+                    control(user, body)
                         .cancel(body.orderId))),
         Route.action("/api/flatten", Flatten.class, this::flatten),
         Route.action(
@@ -77,7 +100,7 @@ public record ManualRoutes(Desk desk) {
             Adjust.class,
             (body, user) ->
                 reply(
-                    control(user, body.reason, body.key, body.timeoutSeconds)
+                    control(user, body)
                         .adjust(
                             body.strategy,
                             Tickers.checked(desk, body.symbol),
@@ -101,7 +124,7 @@ public record ManualRoutes(Desk desk) {
             body.immediate,
             side.equals("short"));
     return reply(
-        control(user, body.reason, body.key, body.timeoutSeconds).order(body.strategy, terms));
+        control(user, body).order(body.strategy, terms));
   }
 
   private Reply flatten(Flatten body, String user) throws IOException {
@@ -114,7 +137,7 @@ public record ManualRoutes(Desk desk) {
         new Flattening(
             roster(body.timeoutSeconds),
             desk::whereabouts,
-            new ManualControl.Asker(Request.userOf(user), user, body.reason, key));
+            body.asker(user, key));
     List<Health.StrategyHealth> chosen =
         body.group.isBlank() ? flattening.select(body.strategy) : flattening.members(body.group);
     Outcome outcome =
@@ -130,11 +153,11 @@ public record ManualRoutes(Desk desk) {
         outcome.good());
   }
 
-  private ManualControl control(String user, String reason, String key, int timeoutSeconds) {
+  private ManualControl control(String user, Keyed body) {
     return new ManualControl(
-        new FleetRoutes(desk).freshRoster(timeoutSeconds),
+        new FleetRoutes(desk).freshRoster(body.timeoutSeconds()),
         desk::whereabouts,
-        new ManualControl.Asker(Request.userOf(user), user, reason, key));
+        body.asker(user, body.key()));
   }
 
   private Roster roster(int timeoutSeconds) {

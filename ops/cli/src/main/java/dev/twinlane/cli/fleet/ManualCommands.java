@@ -118,7 +118,7 @@ public final class ManualCommands {
               immediate,
               reason,
               key,
-              timeoutSeconds));
+              timeoutSeconds, null));
     }
   }
 
@@ -134,7 +134,7 @@ public final class ManualCommands {
     @Override
     protected int run(ApiClients desks) throws IOException {
       return actOnce(
-          desks, "/api/cancel", new ManualRoutes.Cancel(orderId, reason, key, timeoutSeconds));
+          desks, "/api/cancel", new ManualRoutes.Cancel(orderId, reason, key, timeoutSeconds, null));
     }
   }
 
@@ -196,7 +196,7 @@ public final class ManualCommands {
               dryRun,
               reason,
               key,
-              timeoutSeconds);
+              timeoutSeconds, null);
       return actOnce(desks, "/api/flatten", body);
     }
   }
@@ -245,7 +245,7 @@ public final class ManualCommands {
               price,
               reason,
               key,
-              timeoutSeconds));
+              timeoutSeconds, null));
     }
   }
 

@@ -118,7 +118,7 @@ const haltWith = (strategy, { reason, cancelOrders }) => ({
   path: "/api/halt",
   // A halt that is late is still carried out, unless another was lifted since this click.
   startMs: 200,
-  body: (form, board, key) => ({
+  body: (form, board, { key }) => ({
     ...which(strategy),
     cancelOrders: form.has("cancel"),
     reason: form.get("reason"),

@@ -1,8 +1,9 @@
 // The dialog that stands before each action.
 import { Component, h } from "./preact.js";
 import { Feed, Refusal, act, startBy } from "./api.js";
-import { plain } from "./format.js";
+import { plain, preciseClock } from "./format.js";
 import { line, note, otherDesks } from "./parts.js";
+import { Wish, isRefusal } from "./wishes.js";
 
 /** After this long without an answer, the dialog points to the other desk while it waits on. */
 const SLOW_MS = 1000;
@@ -10,26 +11,20 @@ const SLOW_MS = 1000;
 /** A desk that gets to an action later than this was held up, and the operator may have gone on. */
 const START_MS = 5000;
 
-function failureText(failure, board) {
+function failureText(failure, unsure, board) {
   if (typeof failure === "string") return line("bad", failure);
   if (failure instanceof Refusal) {
-    return line(
-      "bad",
-      `${failure.status < 500 ? "Refused" : "Not confirmed"}: ${plain(failure.message)}`,
-    );
+    const refused = unsure ? "This try was refused" : "Refused";
+    const verdict = isRefusal(failure) ? refused : "Not confirmed";
+    return line("bad", `${verdict}: ${plain(failure.message)}`);
   }
   return line("bad", `${board.desk} did not answer, so this may or may not have been done.`);
 }
 
-const newKey = () => crypto.getRandomValues(new BigUint64Array(2)).join("-");
-
 /** A reload, also one that leads through the sign-in, opens what the address names. */
 const remember = (hash) => history.replaceState(null, "", `${location.origin}/${hash}`);
 
-/**
- * An action that has a `link` counts once under its key, and its `earlier` try gives the `key`, the
- * `form` and perhaps the `state` to go on from.
- */
+/** An action may bring the `wish` to go on with, and the `state` that its last dialog ended in. */
 export class Confirmation extends Component {
   state = {
     busy: false,
@@ -37,15 +32,10 @@ export class Confirmation extends Component {
     outcome: null,
     failure: null,
     body: undefined,
-    ...this.props.action.earlier?.state,
+    ...this.props.action.state,
   };
 
-  /** It makes an action count once, however often it is sent, and to whichever desk. */
-  #key = this.props.action.earlier?.key ?? newKey();
-
-  /** Whether a try under that key may have been carried out. */
-  #unsure = this.props.action.earlier !== undefined;
-
+  #wish = this.props.action.wish ?? Wish.behind(this.props.action);
   #form = new URLSearchParams();
   #closed = false;
 
@@ -53,14 +43,14 @@ export class Confirmation extends Component {
     this.base.showModal();
     // A stray Enter must not confirm.
     this.base.querySelector(".dismiss").focus();
-    const filledIn = this.props.action.earlier?.form;
-    for (const input of filledIn ? this.base.querySelectorAll("[name]") : []) {
+    const filledIn = this.#wish.form;
+    for (const input of filledIn.size ? this.base.querySelectorAll("[name]") : []) {
       if (input.type === "checkbox") input.checked = filledIn.has(input.name);
       else input.value = filledIn.get(input.name) ?? "";
     }
     if (this.state.outcome !== null) return;
     this.#readForm();
-    if (this.#unsure) remember(this.#link());
+    if (this.#wish.unsure) remember(this.#link());
   }
 
   componentWillUnmount() {
@@ -69,14 +59,15 @@ export class Confirmation extends Component {
   }
 
   #link() {
-    return this.props.action.link?.(this.#key, this.#form) ?? "";
+    return this.#wish.repeat ? `#${this.#wish.text(this.#form)}` : "";
   }
 
   /** The way by the other desk takes along what has been filled in. */
   #readForm() {
     const { action, board } = this.props;
     const form = new FormData(this.base.querySelector("form"));
-    const body = action.body(form, board, this.#key);
+    this.#wish.owner ||= board.user;
+    const body = action.body(form, board, { key: this.#wish.key, keyOwner: this.#wish.owner });
     this.#form = new URLSearchParams(form);
     this.setState({ body });
     return body;
@@ -91,35 +82,56 @@ export class Confirmation extends Component {
     if (objection) return this.setState({ failure: objection });
     this.setState({ busy: true, slow: false, failure: null });
     const timer = setTimeout(() => this.setState({ slow: true }), SLOW_MS);
-    remember(this.#link());
+    const wish = this.#wish;
     const state = { busy: false };
     try {
-      const sent = action.renew ? await action.renew(body) : body;
-      const query = action.local ? "" : startBy(feed, action.startMs ?? START_MS);
-      const answer = await act(action.path + query, sent);
+      const answer = await wish.attempt(this.#form, async () => {
+        remember(this.#link());
+        const sent = action.renew ? await action.renew(body) : body;
+        const query = action.local ? "" : startBy(feed, action.startMs ?? START_MS);
+        return act(action.path + query, sent);
+      });
       if (action.changes) await Feed.refresh(action.changes);
       state.outcome = action.outcome(answer, body, board);
-      this.#unsure = false;
     } catch (failure) {
       state.failure = failure;
-      this.#unsure ||= !(failure instanceof Refusal && failure.status < 500);
-      // Only if every try was refused is the next one a new wish.
-      if (!this.#unsure) this.#key = newKey();
     }
     clearTimeout(timer);
     if (!this.#closed) {
-      if (!this.#unsure) remember("");
+      if (!state.failure || !wish.unsure) remember("");
       this.setState(state);
       this.base.querySelector(".dismiss").focus();
-    } else if (action.link) {
-      this.props.onLate({ ...action, earlier: { key: this.#key, form: this.#form, state } });
+    } else if (action.repeat) {
+      this.props.onLate({ ...action, wish, state });
     }
+  }
+
+  #giveUp() {
+    this.#wish.drop();
+    this.#wish = new Wish(this.props.action);
+    remember("");
+    this.#readForm();
+    this.setState({ failure: null });
+    this.base.querySelector(".dismiss").focus();
+  }
+
+  /** Says that the wish may have been done, and how to go on. */
+  #doubt() {
+    const { repeat, key, sinceMs } = this.#wish;
+    const earlier = `An earlier try, at ${preciseClock(sinceMs)}, may have been done.`;
+    if (!repeat) return note(earlier);
+    return [
+      line("warning", `${earlier} Sent again from here, it counts once.`),
+      note(
+        `Its key is ${key}. `,
+        h("button", { type: "button", onClick: () => this.#giveUp() }, "Start a new one instead"),
+      ),
+    ];
   }
 
   /** Returns the way by the other desk, whenever this one may not get the action done. */
   #detour({ action, board, silent }, { busy, slow, failure, body }) {
-    const unanswered =
-      failure instanceof Error && !(failure instanceof Refusal && failure.status < 500);
+    const unanswered = failure instanceof Error && !isRefusal(failure);
     if (!silent && !unanswered && !(busy && slow && action.elsewhere)) return null;
     const why = silent ? `${board.desk} is silent. ` : "Or ask the other site: ";
     return h(
@@ -149,14 +161,8 @@ export class Confirmation extends Component {
           { role: "status" },
           busy && "Waiting for the cluster…",
           outcome,
-          failure && failureText(failure, board),
-          asking &&
-            !busy &&
-            this.#unsure &&
-            action.link &&
-            note(
-              `An earlier try may have been done. Sent again from here, it counts once, under the key ${this.#key}.`,
-            ),
+          failure && failureText(failure, this.#wish.unsure, board),
+          asking && !busy && this.#wish.unsure && this.#doubt(),
         ),
         h(
           "div",

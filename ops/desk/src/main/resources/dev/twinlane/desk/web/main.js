@@ -15,17 +15,18 @@ import { Cancelled } from "./cancelled.js";
 import { charts } from "./charts.js";
 import { Confirmation } from "./confirmation.js";
 import { exposureDetails, fillDetails, strategyDetails, symbolDetails } from "./details.js";
-import { duration, plain } from "./format.js";
+import { duration, plain, preciseClock } from "./format.js";
 import { groups } from "./groups.js";
 import { Timeline, alertList } from "./lists.js";
 import { logins } from "./logins.js";
-import { linkedRepeat } from "./manual.js";
+import { linkedRepeat, repeatOf } from "./manual.js";
 import { Shadows } from "./shadows.js";
 import { Signals } from "./signals.js";
 import { actionButton, badge, otherDesks } from "./parts.js";
 import { lanes, sites } from "./sites.js";
 import { StrategyTable } from "./strategies.js";
 import { summary } from "./summary.js";
+import { Wish } from "./wishes.js";
 
 /** A desk looks once a second, and waits a while for nodes that are silent. */
 const STALE_MS = 6000;
@@ -94,6 +95,22 @@ function current(feed) {
   return feed.ageMs - feeds.board.ageMs > STALE_MS ? null : feed.value;
 }
 
+/** Lists what may have been done and has no dialog open, so that nobody enters it a second time. */
+function unsettled(confirm) {
+  const actions = pending ? [] : Wish.unsettled().map(repeatOf).filter(Boolean);
+  return actions.map((action) =>
+    h(
+      "p",
+      { class: "unsettled", role: "alert" },
+      badge(
+        "warning",
+        `${action.title}: the try at ${preciseClock(action.wish.sinceMs)} may have been done.`,
+      ),
+      actionButton(confirm, action, "Settle…", { "aria-label": `Settle: ${action.title}` }),
+    ),
+  );
+}
+
 function header(board, ageMs, problem, confirm) {
   const any = (restraint) => board && under(restraint, null, board).length > 0;
   const freshness = problem ? badge("bad", "Not live") : badge("good", "Live");
@@ -133,6 +150,7 @@ function header(board, ageMs, problem, confirm) {
         otherDesks(board),
         confirm && haltAtOtherDesk(board),
       ),
+    unsettled(confirm),
   );
 }
 

@@ -3,6 +3,7 @@ import { h } from "./preact.js";
 import { capital, preciseClock, whole } from "./format.js";
 import { shares, table, text } from "./listing.js";
 import { line, note } from "./parts.js";
+import { Wish } from "./wishes.js";
 
 /** A browser's own words for a pattern that is missed do not say what is wanted. */
 function explain({ target }) {
@@ -55,41 +56,44 @@ const standing = (answer) => [
     note(`That was at ${preciseClock(Date.now())}. The strategy's view shows what follows.`),
 ];
 
-/** Makes the end of an address at which either desk opens an action again, filled in. */
-const link = (repeat, of) => (key, form) => `#${new URLSearchParams({ repeat, of, key, form })}`;
-
-/** Returns the action that such an address names, or null. */
-export function linkedRepeat(hash) {
-  const { repeat, of, key, form } = Object.fromEntries(new URLSearchParams(hash.slice(1)));
+/** Returns the action that goes on with a wish, or null. */
+export function repeatOf(wish) {
   const actions = { flatten, flattenGroup, order, cancel, adjust };
-  if (!Object.hasOwn(actions, repeat) || !of || !key) return null;
-  return { ...actions[repeat](of), earlier: { key, form: new URLSearchParams(form) } };
+  return Object.hasOwn(actions, wish?.repeat) ? { ...actions[wish.repeat](wish.of), wish } : null;
 }
 
-const flattening = (title, which, link) => ({
+/** Returns the action that a link from the other desk, or a reload, brings. */
+export function linkedRepeat(hash) {
+  const action = repeatOf(Wish.parse(hash.slice(1)));
+  action?.wish.keep();
+  return action;
+}
+
+const flattening = (title, which, repeat, of) => ({
   title,
   verb: "Flatten",
   effect:
     "This pauses, cancels all orders, and closes every position within 5% of its present price. It tries for 30 s, and says what is left.",
   fields: () => [reason(), field("Accounts (only if a flatten has asked for them)", "accounts")],
   path: "/api/flatten",
-  link,
-  body: (form, board, key) => ({
+  repeat,
+  of,
+  body: (form, board, once) => ({
     ...which,
     accounts: (form.get("accounts") ?? "")
       .split(",")
       .map((one) => one.trim())
       .filter(Boolean),
     reason: form.get("reason"),
-    key,
+    ...once,
   }),
   outcome,
 });
 
 export const flatten = (strategy) =>
-  flattening(`Flatten ${strategy}`, { strategy }, link("flatten", strategy));
+  flattening(`Flatten ${strategy}`, { strategy }, "flatten", strategy);
 export const flattenGroup = (group) =>
-  flattening(`Flatten group ${group}`, { group }, link("flattenGroup", group));
+  flattening(`Flatten group ${group}`, { group }, "flattenGroup", group);
 
 export const order = (strategy) => ({
   title: `Send an order for ${strategy}`,
@@ -114,8 +118,9 @@ export const order = (strategy) => ({
     reason(),
   ],
   path: "/api/order",
-  link: link("order", strategy),
-  body: (form, board, key) => ({
+  repeat: "order",
+  of: strategy,
+  body: (form, board, once) => ({
     strategy,
     side: form.get("side"),
     quantity: number(form, "quantity"),
@@ -124,7 +129,7 @@ export const order = (strategy) => ({
     market: form.has("market"),
     immediate: form.has("immediate"),
     reason: form.get("reason"),
-    key,
+    ...once,
   }),
   objection: ({ limit, market }) =>
     market === (limit !== undefined) && "Give a limit, or tick At any price, but not both.",
@@ -141,8 +146,9 @@ export const cancel = (orderId, row) => ({
     reason(),
   ],
   path: "/api/cancel",
-  link: link("cancel", orderId),
-  body: (form, board, key) => ({ orderId, reason: form.get("reason"), key }),
+  repeat: "cancel",
+  of: orderId,
+  body: (form, board, once) => ({ orderId, reason: form.get("reason"), ...once }),
   outcome: standing,
 });
 
@@ -161,14 +167,15 @@ export const adjust = (strategy) => ({
     field("Reason", "reason", { required: true }),
   ],
   path: "/api/adjust",
-  link: link("adjust", strategy),
-  body: (form, board, key) => ({
+  repeat: "adjust",
+  of: strategy,
+  body: (form, board, once) => ({
     strategy,
     symbol: form.get("symbol"),
     shares: number(form, "shares"),
     price: number(form, "price"),
     reason: form.get("reason"),
-    key,
+    ...once,
   }),
   outcome,
 });

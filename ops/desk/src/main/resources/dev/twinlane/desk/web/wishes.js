@@ -1,0 +1,108 @@
+// What an operator wants done, through every try that it takes. An answer can be lost, so a wish
+// that trades stays in the browser until a desk has answered it, or the operator gives it up.
+import { Refusal } from "./api.js";
+
+const STORED = "wish ";
+
+const newKey = () => crypto.getRandomValues(new BigUint64Array(2)).join("-");
+
+/** Whether a failure proves that its try did nothing. */
+export const isRefusal = (failure) => failure instanceof Refusal && failure.status < 500;
+
+export class Wish {
+  /** By key, those that this page knows, so that a late answer reaches every dialog of its wish. */
+  static #known = new Map();
+
+  /** It makes the wish count once, however often it is sent, by whomever, and to whichever desk. */
+  key = newKey();
+
+  /** The user to whom the cluster counts the key. */
+  owner = "";
+
+  /** How many tries have not been refused, and when the first of those was sent. */
+  tries = 0;
+  sinceMs = 0;
+
+  /** What was filled in at the last of those tries. */
+  form = new URLSearchParams();
+
+  /** An action that must count once is named by `repeat`, and is about `of`. No other is stored. */
+  constructor({ repeat, of }) {
+    Object.assign(this, { repeat, of });
+  }
+
+  /** Returns the wish that `text` wrote, or null. Another page may have tried it. */
+  static parse(text) {
+    const fields = Object.fromEntries(new URLSearchParams(text));
+    const { repeat, of, key, owner = "", sinceMs, form } = fields;
+    if (!repeat || !of || !key) return null;
+    const wish = Wish.#known.get(key) ?? Object.assign(new Wish(fields), { key });
+    wish.tries ||= 1;
+    wish.sinceMs ||= Number(sinceMs) || Date.now();
+    wish.owner ||= owner;
+    wish.form = new URLSearchParams(form);
+    Wish.#known.set(key, wish);
+    return wish;
+  }
+
+  /** Returns the wishes that may or may not have been done, the oldest first. */
+  static unsettled() {
+    return Object.keys(localStorage)
+      .filter((name) => name.startsWith(STORED))
+      .map((name) => Wish.parse(localStorage.getItem(name)))
+      .sort((a, b) => a.sinceMs - b.sinceMs);
+  }
+
+  /** Returns the unsettled wish for an action, or else a new one. */
+  static behind(action) {
+    const same = ({ repeat, of }) => repeat === action.repeat && of === action.of;
+    return (action.repeat && Wish.unsettled().find(same)) || new Wish(action);
+  }
+
+  get unsure() {
+    return this.tries > 0;
+  }
+
+  text(form = this.form) {
+    const { repeat, of, key, owner, sinceMs } = this;
+    return `${new URLSearchParams({ repeat, of, key, owner, sinceMs, form })}`;
+  }
+
+  /** Makes one try, with what `form` holds. */
+  async attempt(form, send) {
+    const before = this.form;
+    if (this.tries++ === 0) this.sinceMs = Date.now();
+    this.form = form;
+    this.keep();
+    try {
+      const answer = await send();
+      this.drop();
+      return answer;
+    } catch (failure) {
+      if (isRefusal(failure)) this.#onRefused(before);
+      throw failure;
+    }
+  }
+
+  /** Only if every try was refused is the next one a new wish. */
+  #onRefused(earlierForm) {
+    if (--this.tries > 0) {
+      this.form = earlierForm;
+      this.keep();
+    } else {
+      this.drop();
+      Wish.#known.delete(this.key);
+      this.key = newKey();
+    }
+  }
+
+  keep() {
+    if (!this.repeat || !this.unsure) return;
+    Wish.#known.set(this.key, this);
+    localStorage.setItem(STORED + this.key, this.text());
+  }
+
+  drop() {
+    if (this.repeat) localStorage.removeItem(STORED + this.key);
+  }
+}
