@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.microsoft.playwright.Route;
+import com.microsoft.playwright.options.BoundingBox;
 import dev.twinlane.admin.client.Credentials;
 import java.io.IOException;
 import java.util.List;
@@ -42,6 +43,17 @@ class DashboardFiguresTest extends DashboardRig {
     cluster.await("order book short 7 S3 --market", "is filled");
     awaitText("#requests", "short7market");
     button("Close view").click();
+
+    BoundingBox haltButton = button("Halt all strategies").boundingBox();
+    cluster.run("reduce-only other").succeeded();
+    cluster.run("halt other").succeeded();
+    button("Lift the halt of all strategies").waitFor();
+    assertThat(button("Halt all strategies").boundingBox())
+        .usingRecursiveComparison()
+        .isEqualTo(haltButton);
+    cluster.run("close-market").succeeded();
+    awaitText("#trading", "1 closed");
+    assertThat(page.locator("#trading").getAttribute("class")).isEqualTo("tile warning");
 
     ObjectNode board =
         (ObjectNode) json.readTree(page.request().get(url("north.desk") + "api/board").text());

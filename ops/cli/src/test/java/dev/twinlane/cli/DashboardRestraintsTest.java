@@ -215,17 +215,24 @@ class DashboardRestraintsTest extends DashboardRig {
     String older = byLane.get(1);
     String newer = byLane.get(0);
     expire(older, 1);
-    expire(newer, 101);
+    expire(newer, 401);
 
     assertThat(page.locator("#cancelled tbody tr").first()).containsText(older);
     assertThat(page.locator("#cancelled tbody tr").first())
         .containsText(Pattern.compile("expired|refused as late"));
+    awaitText("#cancelled", "1–100 of");
     List<String> firstPage = page.locator(ORDER_IDS).allTextContents();
     button("Newer").click();
     awaitText("#cancelled", "101–");
     assertThat(page.locator(ORDER_IDS).allTextContents())
         .isNotEmpty()
         .doesNotContainAnyElementsOf(firstPage);
+    button("Acknowledge 200 intents cancelled unsent").click();
+    loseTheAnswer("Acknowledge", "acknowledge");
+    confirm("Acknowledge", "acknowledged already");
+    awaitText("#cancelled", "1–100 of");
+    awaitText("#cancelled", "Scroll for all 100 rows");
+    expire(older, 1);
 
     page.getByLabel("Cancelled intents of").selectOption(newer);
     awaitText("#cancelled", "1–100 of");

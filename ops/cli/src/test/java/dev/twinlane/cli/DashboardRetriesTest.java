@@ -2,7 +2,6 @@ package dev.twinlane.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.microsoft.playwright.Page;
 import com.microsoft.playwright.Route;
 import dev.twinlane.admin.client.Credentials;
 import java.io.IOException;
@@ -36,6 +35,7 @@ class DashboardRetriesTest extends DashboardRig {
     aClosedDialogKeepsItsKey();
     anOrderIsCorrectedAfterALateRefusal();
     aSymbolIsChangedMeanwhile();
+    aRenameIsPressedAgain();
     anotherGroupIsChangedMeanwhile();
 
     assertThat(chromium.mishaps).isEmpty();
@@ -157,11 +157,24 @@ class DashboardRetriesTest extends DashboardRig {
     awaitText("#symbols", "1,000");
     confirm("Change", "changed meanwhile", "Go back");
 
+    page.getByLabel("Find tickers").fill("nothing");
+    awaitText("#symbols", "No ticker");
     for (String multiplier : List.of("50", "60")) {
       button("Change a symbol").click();
       fill("symbol", "S5", "multiplier", multiplier);
       confirm("Change", "the multiplier " + multiplier);
     }
+  }
+
+  private void aRenameIsPressedAgain() {
+    button("Rename a symbol").click();
+    fill("symbol", "S5", "to", "META");
+    loseTheAnswer("Rename", "symbol/rename");
+    confirm("Rename", "S5 is named META");
+
+    page.getByLabel("Find tickers").fill("met");
+    awaitText("#symbols", "formerly S5");
+    assertThat(page.locator("#symbols tbody tr").count()).isOne();
     button("Close view").click();
   }
 
@@ -184,17 +197,5 @@ class DashboardRetriesTest extends DashboardRig {
 
   private void openBook() {
     row("book").getByText("book").first().click();
-  }
-
-  private void loseTheAnswer(String verb, String action) {
-    page.route(
-        url -> url.contains("/api/" + action + "?"),
-        route -> {
-          assertThat(route.fetch().status()).isEqualTo(200);
-          route.abort();
-        },
-        new Page.RouteOptions().setTimes(1));
-    button(verb).click();
-    awaitText("dialog [role=status]", "did not answer");
   }
 }

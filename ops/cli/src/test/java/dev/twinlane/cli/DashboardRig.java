@@ -147,6 +147,18 @@ abstract class DashboardRig {
     button(dismissal).click();
   }
 
+  void loseTheAnswer(String verb, String action) {
+    page.route(
+        url -> url.contains("/api/" + action + "?"),
+        route -> {
+          assertThat(route.fetch().status()).isEqualTo(200);
+          route.abort();
+        },
+        new Page.RouteOptions().setTimes(1));
+    button(verb).click();
+    awaitText("dialog [role=status]", "did not answer");
+  }
+
   void fill(String... namesAndValues) {
     for (int i = 0; i < namesAndValues.length; i += 2) {
       page.locator("#confirmation [name=" + namesAndValues[i] + "]").fill(namesAndValues[i + 1]);

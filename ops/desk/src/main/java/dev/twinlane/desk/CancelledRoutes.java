@@ -176,9 +176,9 @@ public final class CancelledRoutes {
       desk.operator().command(lane.getKey(), entries, timeout);
     }
     return Reply.message(
-        "Acknowledged "
-            + done
-            + " intents."
+        (done == 0 && body.seen != null
+                ? "Those intents were acknowledged already."
+                : "Acknowledged " + done + " intents.")
             + (left == 0 ? "" : " " + left + " others stay listed."));
   }
 

@@ -33,7 +33,8 @@ public record ManualRoutes(Desk desk) {
 
     default ManualControl.Asker asker(String user, String key) {
       String owner = Objects.requireNonNullElse(keyOwner(), "");
-      return new ManualControl.Asker(owner.isEmpty() ? Request.userOf(user) : owner, user, reason(), key);
+      return new ManualControl.Asker(
+          owner.isEmpty() ? Request.userOf(user) : owner, user, reason(), key);
     }
   }
 
@@ -52,7 +53,9 @@ public record ManualRoutes(Desk desk) {
       @Nullable String keyOwner)
       implements Keyed {}
 
-  public record Cancel(String orderId, String reason, String key, int timeoutSeconds, @Nullable String keyOwner) implements Keyed {}
+  public record Cancel(
+      String orderId, String reason, String key, int timeoutSeconds, @Nullable String keyOwner)
+      implements Keyed {}
 
   /**
    * {@code strategy} holds names or patterns, with commas between, or failing that a group's name.
@@ -90,10 +93,7 @@ public record ManualRoutes(Desk desk) {
         Route.action(
             "/api/cancel",
             Cancel.class,
-            (body, user) ->
-                reply(
-                    control(user, body)
-                        .cancel(body.orderId))),
+            (body, user) -> reply(control(user, body).cancel(body.orderId))),
         Route.action("/api/flatten", Flatten.class, this::flatten),
         Route.action(
             "/api/adjust",
@@ -123,8 +123,7 @@ public record ManualRoutes(Desk desk) {
             body.limit,
             body.immediate,
             side.equals("short"));
-    return reply(
-        control(user, body).order(body.strategy, terms));
+    return reply(control(user, body).order(body.strategy, terms));
   }
 
   private Reply flatten(Flatten body, String user) throws IOException {
@@ -134,10 +133,7 @@ public record ManualRoutes(Desk desk) {
     // A second flatten cannot overshoot, so a caller need not give a key.
     String key = body.key.isEmpty() ? UUID.randomUUID().toString() : body.key;
     Flattening flattening =
-        new Flattening(
-            roster(body.timeoutSeconds),
-            desk::whereabouts,
-            body.asker(user, key));
+        new Flattening(roster(body.timeoutSeconds), desk::whereabouts, body.asker(user, key));
     List<Health.StrategyHealth> chosen =
         body.group.isBlank() ? flattening.select(body.strategy) : flattening.members(body.group);
     Outcome outcome =

@@ -25,7 +25,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The instruments, and the actions that list and change them. */
@@ -103,7 +106,7 @@ public record SymbolRoutes(Desk desk) {
 
   List<Route> routes() {
     return List.of(
-        Route.report("/api/symbols", this::list, "symbol", "limit", "fresh"),
+        Route.report("/api/symbols", this::list, "symbol", "find", "limit", "fresh"),
         Route.get("/api/symbol/changed", request -> changed()),
         Route.action(
             "/api/symbol/add",
@@ -130,7 +133,7 @@ public record SymbolRoutes(Desk desk) {
             "/api/symbol/restore",
             Restore.class,
             (body, user) ->
-                act(user, body.timeoutSeconds, it -> it.restore(body.number, body.saved()))));
+                reply(relisting(user, body.timeoutSeconds).restore(body.number, body.saved()))));
   }
 
   private Response changed() throws IOException {
@@ -140,6 +143,11 @@ public record SymbolRoutes(Desk desk) {
   }
 
   Relisting relisting(String user, int timeoutSeconds) throws IOException {
+    return relisting(user, timeoutSeconds, Long.MAX_VALUE);
+  }
+
+  private Relisting relisting(String user, int timeoutSeconds, long seenRevision)
+      throws IOException {
     int closedDay = desk.knownSymbols().ask(Timeouts.of(timeoutSeconds, 30));
     Roster roster = new FleetRoutes(desk).roster(timeoutSeconds);
     Venue venue =
@@ -147,35 +155,17 @@ public record SymbolRoutes(Desk desk) {
             .market()
             .orElseThrow(
                 () -> new BadInputException("this desk does not know the cluster's market"));
-    return new Relisting(roster, venue, closedDay, user);
+    return new Relisting(roster, venue, closedDay, user, seenRevision);
   }
 
   private Reply act(String user, Wish wish, Work work) throws IOException {
-    return act(
-        user,
-        wish.timeoutSeconds(),
-        relisting -> {
-          requireAsSeen(Tickers.checked(desk, wish.symbol()).strip(), wish.seenRevision());
-          return work.run(relisting);
-        });
+    long seen = Objects.requireNonNullElse(wish.seenRevision(), Long.MAX_VALUE);
+    Relisting relisting = relisting(user, wish.timeoutSeconds(), seen);
+    Tickers.checked(desk, wish.symbol());
+    return reply(work.run(relisting));
   }
 
-  private void requireAsSeen(String name, @Nullable Long seen) {
-    SymbolNames symbols = desk.symbols();
-    if (seen != null
-        && (name.startsWith("#") || symbols.ticker(name).isPresent())
-        && symbols
-            .table()
-            .after(seen)
-            .instruments()
-            .containsKey(symbols.number("symbol", symbols.ticker(name).orElse(name)))) {
-      throw new BadInputException(
-          name + " was changed meanwhile; look at it again, and then decide");
-    }
-  }
-
-  private Reply act(String user, int timeoutSeconds, Work work) throws IOException {
-    Outcome outcome = work.run(relisting(user, timeoutSeconds));
+  private Reply reply(Outcome outcome) {
     desk.knownSymbols().fresh();
     return new Reply(
         Map.of("message", String.join("\n", outcome.lines()), "done", outcome.good()),
@@ -208,9 +198,15 @@ public record SymbolRoutes(Desk desk) {
         Comparator.comparingLong(
             number -> changed.containsKey(number) ? -changed.get(number).lineage().revision() : 0);
     String wanted = request.text("symbol");
+    List<String> find =
+        List.of(request.text("find").toUpperCase(Locale.ROOT).strip().split("\\s*,\\s*"));
     (wanted.isEmpty() ? symbols.all() : symbols.everywhere("symbol", List.of(wanted)))
         .boxed()
-        .sorted(latestFirst)
+        .filter(number -> finds(find, symbols.name(number), String::contains))
+        .sorted(
+            Comparator.comparing(
+                    (Integer number) -> !finds(find, symbols.name(number), String::equals))
+                .thenComparing(latestFirst))
         .limit(request.number("limit", 1, Ticks.MAX_SYMBOLS, Ticks.MAX_SYMBOLS))
         .forEach(
             number ->
@@ -223,6 +219,11 @@ public record SymbolRoutes(Desk desk) {
                                 .toList()));
     return listing.reply(
         "symbols", Map.of("total", symbols.all().count(), "revision", symbols.table().revision()));
+  }
+
+  private static boolean finds(
+      List<String> words, String ticker, BiPredicate<String, String> fits) {
+    return words.stream().anyMatch(word -> fits.test(ticker.toUpperCase(Locale.ROOT), word));
   }
 
   private static @Nullable Object[] row(Instrument one, String venue) {

@@ -40,8 +40,9 @@ import java.util.function.Function;
  * @param roster its symbols must be as the venue has just told them
  * @param closedDay see {@link SymbolTable.News}
  * @param who the name that the log records
+ * @param seenRevision no change that is later than this revision of the table is replaced
  */
-public record Relisting(Roster roster, Venue venue, int closedDay, String who) {
+public record Relisting(Roster roster, Venue venue, int closedDay, String who, long seenRevision) {
   private static final Set<StrategyState> STOPPED =
       Set.of(
           StrategyState.RETIRED,
@@ -241,7 +242,7 @@ public record Relisting(Roster roster, Venue venue, int closedDay, String who) {
     Roster present =
         new Roster(
             operator, operator.surveyWhenLed(roster.timeout), roster.symbols, roster.timeout);
-    return new Relisting(present, venue, closedDay, who);
+    return new Relisting(present, venue, closedDay, who, seenRevision);
   }
 
   private List<Step> stepsLeft() throws IOException {
@@ -252,6 +253,9 @@ public record Relisting(Roster roster, Venue venue, int closedDay, String who) {
       throws IOException {
     SymbolNames before = roster.symbols;
     boolean isNew = !before.instrument(symbol).equals(Optional.of(wanted));
+    require(
+        !isNew || before.instrument(symbol).stream().allMatch(this::wasSeen),
+        before.name(symbol) + " was changed meanwhile; look at it again, and then decide");
     Instrument next =
         isNew ? wanted.with(wanted.lineage().at(before.table().revision() + 1)) : wanted;
     SymbolNames after = isNew ? before.with(SymbolTable.EMPTY.plus(symbol, next)) : before;
@@ -272,6 +276,10 @@ public record Relisting(Roster roster, Venue venue, int closedDay, String who) {
               + failure.getMessage(),
           failure);
     }
+  }
+
+  private boolean wasSeen(Instrument one) {
+    return one.lineage().revision() <= seenRevision;
   }
 
   private List<Step> steps(Map<Integer, Instrument> changed, SymbolNames symbols)

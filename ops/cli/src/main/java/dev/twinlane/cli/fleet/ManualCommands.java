@@ -118,7 +118,8 @@ public final class ManualCommands {
               immediate,
               reason,
               key,
-              timeoutSeconds, null));
+              timeoutSeconds,
+              null));
     }
   }
 
@@ -134,7 +135,9 @@ public final class ManualCommands {
     @Override
     protected int run(ApiClients desks) throws IOException {
       return actOnce(
-          desks, "/api/cancel", new ManualRoutes.Cancel(orderId, reason, key, timeoutSeconds, null));
+          desks,
+          "/api/cancel",
+          new ManualRoutes.Cancel(orderId, reason, key, timeoutSeconds, null));
     }
   }
 
@@ -196,7 +199,8 @@ public final class ManualCommands {
               dryRun,
               reason,
               key,
-              timeoutSeconds, null);
+              timeoutSeconds,
+              null);
       return actOnce(desks, "/api/flatten", body);
     }
   }
@@ -245,7 +249,8 @@ public final class ManualCommands {
               price,
               reason,
               key,
-              timeoutSeconds, null));
+              timeoutSeconds,
+              null));
     }
   }
 

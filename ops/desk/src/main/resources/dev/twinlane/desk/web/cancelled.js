@@ -8,6 +8,9 @@ import { LIMIT, SIDE_OR_SHORT } from "./terms.js";
 
 const PAGE_ROWS = 100;
 
+/** How many fit in the table's box, whose height is in tables.css. */
+const ROWS_IN_SIGHT = 6;
+
 /** The desk lists at most 10,000. */
 const MAX_PAGES = 100;
 
@@ -28,6 +31,9 @@ const sum = (strategies) => strategies.reduce((all, one) => all + one.unacknowle
 export class Cancelled extends Component {
   /** `only` is a strategy's name, or empty for all. */
   state = { only: "", page: 0 };
+
+  /** The IDs up to the end of the page that was last drawn. Each of them has been shown. */
+  #shown = new Set();
 
   /** A filter that has nothing left to show must not hide the rows of the next incident. */
   static getDerivedStateFromProps({ board }, { only }) {
@@ -55,6 +61,14 @@ export class Cancelled extends Component {
     );
   }
 
+  /** Turns back if rows have moved to an earlier page, as they do when others are acknowledged. */
+  #turnsBack(orders, first) {
+    const unseen = orders.slice(0, first).findIndex(({ orderId }) => !this.#shown.has(orderId));
+    if (unseen >= 0) this.setState({ page: Math.floor(unseen / PAGE_ROWS) });
+    else this.#shown = new Set(orders.map(({ orderId }) => orderId));
+    return unseen >= 0;
+  }
+
   render({ board, confirm }) {
     const concerned = board.strategies.filter((strategy) => strategy.unacknowledged > 0);
     if (concerned.length === 0) return null;
@@ -69,18 +83,20 @@ export class Cancelled extends Component {
     const first = page * PAGE_ROWS;
     // The counts come with the rows, so that the button acknowledges exactly those. It cannot leave
     // out a strategy's older intents, so it takes the earlier pages too.
-    const show = ({ orders, seen, gaps }) => [
+    const rows = ({ orders, seen, gaps }) => [
       table(COLUMNS, orders.slice(first), gaps, "The audit trail does not have them yet."),
       h(
         "div",
         { class: "heading" },
         note(
           all.count > PAGE_ROWS &&
-            `${whole(first + 1)}–${whole(orders.length)} of ${whole(all.count)}, the oldest first.`,
+            `${whole(first + 1)}–${whole(orders.length)} of ${whole(all.count)}, the oldest first. `,
+          orders.length - first > ROWS_IN_SIGHT && `Scroll for all ${orders.length - first} rows.`,
         ),
         actionButton(confirm, acknowledge({ count: orders.length, seen }, all), "Acknowledge…"),
       ),
     ];
+    const show = (answer) => (this.#turnsBack(answer.orders, first) ? null : rows(answer));
     const query = new URLSearchParams({ oldest: true, limit: first + PAGE_ROWS, strategy: only });
     const path = `/api/unacknowledged?${query}`;
     const whose = counted(concerned.length, "strategy", "strategies");

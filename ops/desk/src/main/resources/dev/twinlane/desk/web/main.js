@@ -134,12 +134,13 @@ function header(board, ageMs, problem, confirm) {
       board && h("button", { class: "view", onClick: () => open(EXPOSURE) }, "Exposure"),
       board && h("button", { class: "view", onClick: () => open(FILLS) }, "Fills"),
       board && h("button", { class: "view", onClick: () => open(SYMBOLS) }, "Symbols"),
-      any("reduce-only") && actionButton(confirm, endReduceOnly(null, board), "End reduce-only…"),
       actionButton(confirm, reduceOnly(null), "Reduce only…"),
+      any("reduce-only") && actionButton(confirm, endReduceOnly(null, board), "End reduce-only…"),
       (any("halted") || board?.idleHalts.length > 0) &&
         actionButton(confirm, lift(null, board), "Lift all halts…"),
-      actionButton(confirm, halt(null), "Halt all…", { class: "danger" }),
     ),
+    // It has a column of its own, so that no other button can move it.
+    actionButton(confirm, halt(null), "Halt all…", { id: "halt-all", class: "danger" }),
     problem &&
       h(
         "div",

@@ -31,7 +31,8 @@ function trading(board, stale) {
   const denied = active.filter((strategy) => strategy.denied).length;
   const awaitsNew = board.idleHalts.length > 0;
   let tone = idle.length || exposed || denied || awaitsNew ? "warning" : "good";
-  if (active.length === 0) tone = "bad";
+  const night = live.length > 0 && board.lanes.every((lane) => lane.leader && !lane.marketOpen);
+  if (active.length === 0 && !night) tone = "bad";
   const closed = live.length > 0 && live.every((strategy) => strategy.state === "closed");
   if (closed && !awaitsNew) tone = "info";
   if (stale || unseen) tone = "unknown";

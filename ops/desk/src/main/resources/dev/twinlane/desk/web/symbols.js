@@ -99,7 +99,7 @@ export function symbolButtons(confirm) {
 function show({ symbols, total, revision }, wanted) {
   shownRevision = revision;
   return [
-    table(COLUMNS, symbols, [], "None."),
+    table(COLUMNS, symbols, [], wanted ? "No ticker has that in it." : "None."),
     !wanted &&
       total > symbols.length &&
       note(`These are ${whole(symbols.length)} of ${whole(total)}. Find any other by its ticker.`),
@@ -110,11 +110,11 @@ class SymbolTable extends Component {
   state = { wanted: "" };
 
   render(props, { wanted }) {
-    const path = `/api/symbols?${new URLSearchParams({ limit: 200, symbol: wanted })}`;
-    const onChange = ({ target }) => this.setState({ wanted: target.value.trim() });
+    const path = `/api/symbols?${new URLSearchParams({ limit: 200, find: wanted })}`;
+    const onInput = ({ target }) => this.setState({ wanted: target.value.trim() });
     const words = "Find tickers";
     return [
-      h("input", { type: "search", "aria-label": words, placeholder: words, onChange }),
+      h("input", { type: "search", "aria-label": words, placeholder: words, onInput }),
       h(Live, { key: path, path, show: (answer) => show(answer, wanted) }),
     ];
   }
