@@ -7,11 +7,9 @@ import dev.twinlane.gateway.state.fill.FillSearch.Place;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 
 /** One pass over a site's old fills, for all that the state is seeking. */
@@ -27,12 +25,8 @@ final class FillSieve {
   private final TreeMap<Place, Long> read =
       new TreeMap<>(Comparator.comparingLong(Place::number).reversed());
 
-  // At cluster version 3 the state asks by key, and wants the latest fill of each.
-  private final Set<BookedFill.Key> keys;
-  private final Map<BookedFill.Key, BookedFill> foundByKey = new LinkedHashMap<>();
+  FillSieve(List<FillSearch> wanted) {
 
-  FillSieve(List<FillSearch> wanted, List<BookedFill.Key> keys) {
-    this.keys = new HashSet<>(keys);
     wanted.forEach(
         one -> searches.computeIfAbsent(one.sought().id(), id -> new ArrayList<>()).add(one));
   }
@@ -43,8 +37,6 @@ final class FillSieve {
       List<FillSearch> interested = searches.get(fill.id());
       if (interested != null) {
         interested.replaceAll(search -> search.with(fill));
-      } else if (!keys.isEmpty() && keys.contains(fill.key())) {
-        foundByKey.put(fill.key(), fill);
       }
     }
   }
@@ -54,16 +46,15 @@ final class FillSieve {
    * does not satisfy the state, the next reads all.
    */
   boolean hasEnough() {
-    keys.removeAll(foundByKey.keySet());
-    return keys.isEmpty()
-        && searches.values().stream()
-            .flatMap(List::stream)
-            .noneMatch(search -> search.begun() || search.found().isEmpty());
+
+    return searches.values().stream()
+        .flatMap(List::stream)
+        .noneMatch(search -> search.begun() || search.found().isEmpty());
   }
 
   List<Input> answers() {
     List<Input> inputs = new ArrayList<>();
-    foundByKey.values().forEach(fill -> inputs.add(new Input.Found(fill)));
+
     Map<Place, Place> reached = new HashMap<>();
     List<FillSearch.Result> batch = new ArrayList<>();
     int items = 0;

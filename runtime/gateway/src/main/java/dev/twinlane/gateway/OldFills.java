@@ -50,7 +50,7 @@ final class OldFills {
   private long durable;
 
   private final Set<Step> searched = new HashSet<>();
-  private final Set<BookedFill.Key> searchedKeys = new HashSet<>();
+
   private List<FillSearch> lastWanted = List.of();
   private boolean busy;
   private boolean failing;
@@ -98,8 +98,8 @@ final class OldFills {
       return;
     }
     List<FillSearch> searches = unsearched(proposer.joined() ? state.fillSearches() : List.of());
-    List<BookedFill.Key> keys = unsearchedKeys(proposer.joined() ? state.soughtFills() : List.of());
-    if (searches.isEmpty() && keys.isEmpty() && due <= durable && taken - durable < CHUNK_FILLS) {
+
+    if (searches.isEmpty() && due <= durable && taken - durable < CHUNK_FILLS) {
       return;
     }
     List<Chunk> chunks = List.copyOf(unwritten);
@@ -107,7 +107,7 @@ final class OldFills {
     sealed = chunks.size();
     busy = true;
     background.submit(
-        () -> writeAndSearch(chunks, new FillSieve(searches, keys)), done -> onDone(done, upTo));
+        () -> writeAndSearch(chunks, new FillSieve(searches)), done -> onDone(done, upTo));
   }
 
   @SuppressWarnings(
@@ -130,14 +130,6 @@ final class OldFills {
     return unsearched;
   }
 
-  private List<BookedFill.Key> unsearchedKeys(List<BookedFill.Key> sought) {
-    if (sought.isEmpty()) {
-      searchedKeys.clear();
-      return sought;
-    }
-    return sought.stream().filter(key -> kind.has(key.id()) && searchedKeys.add(key)).toList();
-  }
-
   private void onDone(Outcome outcome, long upTo) {
     busy = false;
     if (outcome.written) {
@@ -156,7 +148,6 @@ final class OldFills {
     if (failing) {
       retryAtNs = environment.nowNs() + RETRY_NS;
       unsearched(List.of());
-      searchedKeys.clear();
     }
     if (proposer.joined()) {
       outcome.answers.forEach(proposer::propose);

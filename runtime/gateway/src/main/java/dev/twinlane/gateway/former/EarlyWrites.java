@@ -7,7 +7,6 @@ import dev.twinlane.gateway.state.order.Account;
 import dev.twinlane.gateway.state.order.Book;
 import dev.twinlane.gateway.state.order.LiveOrder;
 import dev.twinlane.gateway.state.order.OrderBytes;
-import dev.twinlane.gateway.state.order.Router;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.Order;
 
@@ -22,9 +21,9 @@ public final class EarlyWrites {
 
   private final GatewayState state;
   private final Book book;
-  private final Router router;
+  private final EarlyWriteRouter router;
 
-  public EarlyWrites(GatewayState state, Book book, Router router) {
+  public EarlyWrites(GatewayState state, Book book, EarlyWriteRouter router) {
     this.state = state;
     this.book = book;
     this.router = router;
@@ -71,7 +70,8 @@ public final class EarlyWrites {
         new LiveOrder.Request(
             wrote.number(), wrote.id(), wrote.order(), wrote.epoch(), state.timeNs()));
     Order intent = OrderBytes.read(wrote.order());
-    book.account(intent.strategy).onWrittenEarly(intent);
+    Account account = book.account(intent.strategy);
+    account.inherited.onWrittenEarly(account, intent);
   }
 
   /** Returns whether an account's {@code FENCED} must wait. */

@@ -129,7 +129,7 @@ public final class InheritedIntents {
       Order intent = OrderBytes.read(one.order());
       if (one.epoch() >= account.epoch
           && ((first && intent.id > account.trackOf(intent).seenId)
-              || account.isUndeclared(intent))) {
+              || isUndeclared(account, intent))) {
         doubtful.put(intent.id, one.order());
       }
     }
@@ -141,6 +141,20 @@ public final class InheritedIntents {
     for (int i = 0; i < undeclared.size(); i++) {
       undeclared.get(i).remove(series, id);
     }
+  }
+
+  /** All that the emitter sent before an early write is logged too. */
+  void onWrittenEarly(Account account, Order intent) {
+    account.see(intent);
+    onLogged(account.series, intent.id);
+    doubtful
+        .headMap(intent.id, true)
+        .values()
+        .removeIf(one -> !isUndeclared(account, OrderBytes.read(one)));
+  }
+
+  private boolean isUndeclared(Account account, Order intent) {
+    return undeclared.stream().anyMatch(ids -> ids.has(account, intent));
   }
 
   boolean isUndeclared(long connection, int series, long id) {

@@ -8,7 +8,6 @@ import dev.twinlane.gateway.state.order.Account;
 import dev.twinlane.gateway.state.order.Book;
 import dev.twinlane.gateway.state.order.LiveOrder;
 import dev.twinlane.gateway.state.order.OrderBytes;
-import dev.twinlane.gateway.state.order.Router;
 import dev.twinlane.gateway.state.order.StrategyTrack;
 import dev.twinlane.gateway.state.report.Answers;
 import dev.twinlane.gateway.state.report.Execution;
@@ -37,7 +36,8 @@ public final class LostWriteCounts {
 
   private final GatewayState state;
   private final Book book;
-  private final Router router;
+  private final EarlyWriteRouter router;
+  private final EarlyWrites earlyWrites;
   private final Answers answers;
   private final Effects effects;
   private final List<LostWriteCount> counts = new ArrayList<>();
@@ -56,13 +56,15 @@ public final class LostWriteCounts {
   public LostWriteCounts(
       GatewayState state,
       Book book,
-      Router router,
+      EarlyWriteRouter router,
+      EarlyWrites earlyWrites,
       Answers answers,
       Effects effects,
       List<LostWriteCount.Saved> saved) {
     this.state = state;
     this.book = book;
     this.router = router;
+    this.earlyWrites = earlyWrites;
     this.answers = answers;
     this.effects = effects;
     saved.forEach(one -> counts.add(new LostWriteCount(one)));
@@ -131,7 +133,7 @@ public final class LostWriteCounts {
   /** A site logs its early writes before any fence that it passes on. */
   private boolean isOpen(UndeclaredIds.Span span, Site fencedFrom) {
     return counts.stream().anyMatch(count -> count.connection == span.connection())
-        || (state.earlyWrites().mayYetLog(span)
+        || (earlyWrites.mayYetLog(span)
             && Objects.requireNonNull(state.login(span.login()).licence).site() != fencedFrom);
   }
 
@@ -346,8 +348,8 @@ public final class LostWriteCounts {
     return null;
   }
 
-  /** Reports an outcome on an operator's word, and sends nothing again. Returns a refusal. */
-  public String settle(String id, boolean accepted) {
+  /** Books an intent in doubt that an operator is about to settle. Returns a refusal, or empty. */
+  public String adoptToSettle(String id) {
     for (Doubt doubt : doubts().filter(one -> one.id().equals(id)).toList()) {
       if (state.isAtLeast4() && state.timeNs() - doubt.sinceNs() <= Answers.OVERDUE_NS) {
         return id + " came into doubt a moment ago, and the venue may yet answer";
@@ -355,7 +357,7 @@ public final class LostWriteCounts {
       adopt(doubt.account, doubt.intent, state.login(doubt.count.login));
       doubt.count.logged.add(id);
     }
-    return answers.settle(id, accepted);
+    return "";
   }
 
   private List<LostWriteCount> of(Login login) {

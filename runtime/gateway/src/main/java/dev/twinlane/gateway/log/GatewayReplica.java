@@ -313,8 +313,8 @@ public final class GatewayReplica implements Agent, GatewayLog {
     if (!pulsing && nowNs >= readingAtNs) {
       readingAtNs = nowNs + READING_GAP_NS;
       GatewayClock clock = member.clock();
-      long ownNs = state.version() >= 4 ? clock.ownNs() : 0;
-      proposer.propose(new Input.Reading(clock.readingNs(), clock.isSet(), ownNs));
+
+      proposer.propose(new Input.Reading(clock.readingNs(), clock.isSet(), clock.ownNs()));
     }
     if (!pulsing && nowNs >= pulseAtNs) {
       pulsing = true;

@@ -1,7 +1,6 @@
 package dev.twinlane.gateway.state;
 
 import dev.twinlane.gateway.state.order.Book;
-import dev.twinlane.gateway.state.order.Router;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Sequences;
 
@@ -9,16 +8,16 @@ import dev.twinlane.wire.Sequences;
 public final class Days {
   private final GatewayState state;
   private final Book book;
-  private final Router router;
+
   private final Effects effects;
 
   /** Whether orders for the closing auction are yet to be cancelled. */
   private boolean awaitsAuction;
 
-  Days(GatewayState state, Book book, Router router, Effects effects, boolean awaitsAuction) {
+  Days(GatewayState state, Book book, Effects effects, boolean awaitsAuction) {
     this.state = state;
     this.book = book;
-    this.router = router;
+
     this.effects = effects;
     this.awaitsAuction = awaitsAuction;
   }
@@ -36,7 +35,7 @@ public final class Days {
   }
 
   void closeVenue(Input.CloseVenue close) {
-    book.endedBy(close).forEach(router::doom);
+    book.endedBy(close).forEach(state.router()::doom);
     state.feed().shut(close.venue(), close.shutUntilNs());
     if (close.auctionToo()) {
       state.feed().onSessionOver(close.venue(), close.closedNs());
@@ -77,7 +76,7 @@ public final class Days {
       book.unfinished()
           .filter(order -> !state.feed().outlastsTheDay(order))
           .filter(order -> !awaitsAuction || order.root.auction != Order.Auction.CLOSE)
-          .forEach(router::doom);
+          .forEach(state.router()::doom);
       effects.onNote("day " + day + " has closed");
     }
     return "";
@@ -89,6 +88,6 @@ public final class Days {
         .filter(
             order ->
                 order.root.auction == Order.Auction.CLOSE && !state.feed().outlastsTheDay(order))
-        .forEach(router::doom);
+        .forEach(state.router()::doom);
   }
 }

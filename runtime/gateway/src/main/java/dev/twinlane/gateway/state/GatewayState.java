@@ -1,9 +1,7 @@
 package dev.twinlane.gateway.state;
 
-import dev.twinlane.gateway.former.EarlyWrites;
-import dev.twinlane.gateway.former.LostWriteCounts;
-import dev.twinlane.gateway.former.Strays;
-import dev.twinlane.gateway.state.fill.BookedFill;
+import dev.twinlane.gateway.former.FormerRelease;
+import dev.twinlane.gateway.former.LostWriteCount;
 import dev.twinlane.gateway.state.fill.FillSearch;
 import dev.twinlane.gateway.state.login.Connections;
 import dev.twinlane.gateway.state.login.Holding;
@@ -11,12 +9,11 @@ import dev.twinlane.gateway.state.login.Login;
 import dev.twinlane.gateway.state.login.LoginChoice;
 import dev.twinlane.gateway.state.order.Book;
 import dev.twinlane.gateway.state.order.LiveOrder;
-import dev.twinlane.gateway.state.order.OrderBytes;
 import dev.twinlane.gateway.state.order.Router;
 import dev.twinlane.gateway.state.order.StrategyTrack;
+import dev.twinlane.gateway.state.order.Transitions;
 import dev.twinlane.gateway.state.order.Uncancelled;
 import dev.twinlane.gateway.state.report.Answers;
-import dev.twinlane.gateway.state.report.Execution;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Site;
 import dev.twinlane.io.Versions;
@@ -27,6 +24,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** All that the gateway knows, as of one position of its log. */
@@ -43,14 +41,13 @@ public final class GatewayState {
   private final Feed feed;
   private final ReportStream reports;
   private final Book book;
-  private final Router router;
-  private final Answers answers;
-  private final EarlyWrites earlyWrites;
-  private final LostWriteCounts counts;
-  private final Strays strays;
-  private final Connections connections;
   private final Days days;
   private final LoginChoice choice = new LoginChoice(this);
+  private Appliers appliers;
+
+  /** Null unless the log is at version 3, or a holder of that time has left writes in doubt. */
+  private @Nullable FormerRelease former;
+
   private long position;
   private long timeNs;
   private long identity;
@@ -74,20 +71,33 @@ public final class GatewayState {
     saved
         .logins()
         .forEach(
-            login ->
-                logins.put(login.holding().login(), new Login(login, effects, this::isAtLeast4)));
+            login -> logins.put(login.holding().login(), new Login(login, effects, this::version)));
     venues.addAll(saved.venues());
     sortLogins();
     feed = new Feed(saved.feed(), effects);
     reports = new ReportStream(saved.reports(), feed, this::isAtLeast4);
     book = new Book(saved.book(), logins, effects, this::isAtLeast4);
-    router = new Router(this, book, saved.ownCancels(), effects);
-    answers = new Answers(this, book, router, effects);
-    earlyWrites = new EarlyWrites(this, book, router);
-    counts = new LostWriteCounts(this, book, router, answers, effects, saved.counts());
-    strays = new Strays(this, book, router);
-    connections = new Connections(this, book, router, effects);
-    days = new Days(this, book, router, effects, saved.awaitsAuction());
+    days = new Days(this, book, effects, saved.awaitsAuction());
+    appliers = chooseAppliers(saved.ownCancels(), saved.counts());
+  }
+
+  private Appliers chooseAppliers(long ownCancels, List<LostWriteCount.Saved> counts) {
+    if (FormerRelease.hasLeftSomething(this, book, !counts.isEmpty())) {
+      former = new FormerRelease(this, book, ownCancels, counts, effects);
+      return former.appliers();
+    }
+    former = null;
+    Router router = new Router(this, book, ownCancels, effects);
+    Answers answers =
+        new Answers(this, book, router, new Transitions(this, book, effects), effects);
+    return new Appliers(router, answers, new Connections(this, book, router, answers, effects));
+  }
+
+  /** Chooses anew, once the version has risen or the last early write is accounted for. */
+  private void reviewAppliers() {
+    if (former != null && former.isOutdated()) {
+      appliers = chooseAppliers(router().ownCancels(), former.savedCounts());
+    }
   }
 
   /** Throws {@link MalformedException} if a summary cannot be read. */
@@ -109,8 +119,8 @@ public final class GatewayState {
             feed.saved(),
             reports.saved(),
             book.saved(),
-            counts.saved(),
-            router.ownCancels(),
+            former == null ? List.of() : former.savedCounts(),
+            router().ownCancels(),
             days.awaitsAuction(),
             symbols);
     return copy::pack;
@@ -129,6 +139,7 @@ public final class GatewayState {
     if (number > version.number()) {
       Versions.OWN.requireKnown(number, release);
       version = new Summary.Version(number, release);
+      reviewAppliers();
     }
   }
 
@@ -196,13 +207,14 @@ public final class GatewayState {
     return Objects.requireNonNull(logins.get(name));
   }
 
-  /**
-   * Returns whether a holder may have written {@linkplain EarlyWrites early} what is not logged.
-   */
+  /** Returns whether a holder of release 0.4 may have written what is not logged. */
   public boolean mayLackWrites() {
-    return !isAtLeast4()
-        || !counts.isEmpty()
-        || logins.values().stream().anyMatch(login -> login.licence != null);
+    return former != null;
+  }
+
+  /** Returns the intents that such a holder may have written. */
+  Stream<Waits.Unanswered> unlogged() {
+    return former == null ? Stream.empty() : former.doubts();
   }
 
   public LoginChoice choice() {
@@ -210,19 +222,15 @@ public final class GatewayState {
   }
 
   public Waits waits() {
-    return new Waits(this, book, answers);
+    return new Waits(this, book, appliers.answers());
   }
 
   public Days days() {
     return days;
   }
 
-  public EarlyWrites earlyWrites() {
-    return earlyWrites;
-  }
-
-  public LostWriteCounts counts() {
-    return counts;
+  Router router() {
+    return appliers.router();
   }
 
   public Feed feed() {
@@ -233,19 +241,14 @@ public final class GatewayState {
     return reports;
   }
 
-  /** Returns the forgotten fills that busts are waiting for. */
-  public List<BookedFill.Key> soughtFills() {
-    return version() < Execution.CHECKED_FROM ? book.executions.sought() : List.of();
-  }
-
-  /** Takes the place of {@link #soughtFills} from version 4. */
+  /** Returns the searches for forgotten fills that reports are waiting for. */
   public List<FillSearch> fillSearches() {
     return book.executions.wanted();
   }
 
   /** Returns what still rests though the gateway is to cancel it. */
   public List<Uncancelled> uncancelled() {
-    return version() < Execution.CHECKED_FROM ? List.of() : Uncancelled.in(book);
+    return Uncancelled.in(book);
   }
 
   public long restingOrders() {
@@ -255,7 +258,7 @@ public final class GatewayState {
   /** Returns whether no intent is queued, unanswered or resting. */
   public boolean isIdle() {
     return book.parking.isEmpty()
-        && counts.doubts().findAny().isEmpty()
+        && unlogged().findAny().isEmpty()
         && book.accounts().stream().allMatch(one -> !one.hasQueued() && one.orders.isEmpty());
   }
 
@@ -287,7 +290,7 @@ public final class GatewayState {
     raiseVersion(
         join.versions().toLead(version.number(), identity == 0), join.versions().release());
     identity = identity == 0 ? life : identity;
-    connections.free(site, "its holder, " + site.label() + ", began anew");
+    appliers.connections().free(site, "its holder, " + site.label() + ", began anew");
     tenures[site.ordinal()] = tenure(site).begun(life, timeNs);
     for (int number = 0; number < join.venues().size(); number++) {
       list(number, join.venues().get(number));
@@ -301,8 +304,7 @@ public final class GatewayState {
     }
     venue
         .logins()
-        .forEach(
-            name -> logins.putIfAbsent(name, new Login(number, name, effects, this::isAtLeast4)));
+        .forEach(name -> logins.putIfAbsent(name, new Login(number, name, effects, this::version)));
     sortLogins();
     for (Login login : loginsAt(number)) {
       login.listed = venue.logins().contains(login.name());
@@ -312,31 +314,37 @@ public final class GatewayState {
 
   /** Applies an input that was {@linkplain #admit admitted}. Returns a refusal, or empty. */
   public String apply(Site site, Input input) {
+    String refusal =
+        former == null ? dispatch(site, input) : former.apply(site, input, this::dispatch);
+    reviewAppliers();
+    return refusal;
+  }
+
+  private String dispatch(Site site, Input input) {
     if (input instanceof Input.OnConnection news) {
-      return connections.onConnection(site, news);
+      return appliers.connections().onConnection(news);
     } else if (input instanceof Input.Submit submit) {
-      router.submit(submit);
+      router().submit(submit);
     } else if (input instanceof Input.Pulse pulse) {
-      earlyWrites.raiseCeiling(site, pulse.nextDueNs());
+
       onPulse(site, pulse);
     } else if (input instanceof Input.Fence fence) {
-      router.fence(site, fence);
-    } else if (input instanceof Input.Declare intent) {
-      book.account(OrderBytes.read(intent.order()).strategy).inherited.declare(intent);
+      router().fence(site, fence);
+    } else if (input instanceof Input.Declare || input instanceof Input.Found) {
+      return ""; // Only a FormerRelease has a use for these.
     } else if (input instanceof Input.Halt halt) {
-      router.halt(halt);
+      router().halt(halt);
     } else if (input instanceof Input.Recall recall) {
-      router.recall(recall);
-    } else if (input instanceof Input.Found found) {
-      answers.onFound(login(found.fill().login()), found.fill());
+      router().recall(recall);
+
     } else if (input instanceof Input.Searched searched) {
-      answers.onSearched(searched);
+      appliers.answers().onSearched(searched);
     } else if (input instanceof Input.CloseVenue close) {
       days.closeVenue(close);
     } else if (input instanceof Input.Evict evict) {
       evict(site.other(), evict.generation());
     } else if (input instanceof Input.Connect connect) {
-      return connections.connect(site, connect);
+      return appliers.connections().connect(site, connect);
     } else if (input instanceof Input.ConnectData connect) {
       return feed.connect(connect, site) ? "" : "no data is wanted";
     } else if (input instanceof Input.Reading reading) {
@@ -352,18 +360,17 @@ public final class GatewayState {
     long readUpToNs = timeNs;
     boolean anyUnheard = logins.values().stream().anyMatch(login -> login.isUnheard(timeNs));
     for (Login login : logins.values()) {
-      if (isAtLeast4() && login.holding().isAt(site)) {
+      if (login.holding().isAt(site)) {
         login.onHoldersPulse(timeNs, pulse.nextDueNs());
       }
-      answers.query(login);
+      appliers.answers().query(login);
       login.onTime(timeNs, feed, anyUnheard);
       readUpToNs = Math.min(readUpToNs, login.readUpToNs());
     }
-    reports.onCompleteUpTo(Math.min(readUpToNs, answers.bookedUpToNs()));
+    reports.onCompleteUpTo(Math.min(readUpToNs, appliers.answers().bookedUpToNs()));
     feed.onTime(timeNs);
     days.onTime();
-    router.advanceAll();
-    strays.cancelWhereDue();
+    router().advanceAll();
   }
 
   private String command(Input input) {
@@ -374,7 +381,7 @@ public final class GatewayState {
     } else if (input instanceof Input.Settle settle) {
       return settle(settle.clientOrderId(), settle.accepted());
     } else if (input instanceof Input.Restart restart) {
-      return connections.restart(restart);
+      return appliers.connections().restart(restart);
     } else if (input instanceof Input.Finalize order) {
       raiseVersion(order.version(), order.release());
       return "";
@@ -390,15 +397,14 @@ public final class GatewayState {
   private String settle(String id, boolean accepted) {
     LiveOrder order = book.find(id);
     LiveOrder.Request request = order == null ? null : order.awaited(id);
-    if (!isAtLeast4()
-        || order == null
+    if (order == null
         || request == null
         || !order.login.mayLoseOneBefore(request.number(), order.root.strategy)) {
-      return counts.settle(id, accepted);
+      return appliers.answers().settle(id, accepted);
     }
     StrategyTrack track = book.trackOf(order);
     long answeredId = track.answeredId;
-    String refusal = counts.settle(id, accepted);
+    String refusal = appliers.answers().settle(id, accepted);
     track.answeredId = answeredId;
     return refusal;
   }
@@ -406,7 +412,7 @@ public final class GatewayState {
   private void evict(Site site, long generation) {
     if (tenure(site).present() && tenure(site).generation() == generation) {
       tenures[site.ordinal()] = tenure(site).ended();
-      connections.free(site, "its holder, " + site.label() + ", fell silent");
+      appliers.connections().free(site, "its holder, " + site.label() + ", fell silent");
       effects.onNote(site.label() + " has fallen silent, and holds no login now");
     }
   }

@@ -108,7 +108,7 @@ public sealed interface Input {
     }
   }
 
-  /** A member has found on its disk a fill that a bust is waiting for. */
+  /** A member of release 0.4 has found on its disk a fill that a bust is waiting for. */
   @Tag(19)
   record Found(BookedFill fill) implements Input {}
 

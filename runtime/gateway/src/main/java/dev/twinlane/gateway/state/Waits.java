@@ -51,30 +51,16 @@ public final class Waits {
       }
     }
     state
-        .counts()
-        .doubts()
-        .filter(doubt -> state.timeNs() - doubt.sinceNs() > HELD_NS)
-        .forEach(
-            doubt ->
-                held.add(
-                    new Held(doubt.account().strategy, state.login(doubt.count().login).venue())));
+        .unlogged()
+        .filter(one -> state.timeNs() - one.sentNs > HELD_NS)
+        .forEach(one -> held.add(new Held(one.strategy, state.login(one.login).venue())));
     return List.copyOf(held);
   }
 
   /** Returns the requests that the venue should have answered by now. */
   public Stream<Unanswered> overdue() {
     Stream<Unanswered> unlogged =
-        state
-            .counts()
-            .doubts()
-            .filter(doubt -> state.timeNs() - doubt.sinceNs() > Answers.OVERDUE_NS)
-            .map(
-                doubt ->
-                    new Unanswered(
-                        doubt.id(),
-                        doubt.account().strategy,
-                        doubt.count().login,
-                        doubt.sinceNs()));
+        state.unlogged().filter(one -> state.timeNs() - one.sentNs > Answers.OVERDUE_NS);
     Stream<Unanswered> logged =
         state.logins().stream()
             .flatMap(answers::overdue)

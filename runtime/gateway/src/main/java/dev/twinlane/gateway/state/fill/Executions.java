@@ -245,10 +245,6 @@ public final class Executions {
     return wanted;
   }
 
-  public List<BookedFill.Key> sought() {
-    return waiting.isEmpty() ? List.of() : waiting.stream().map(Waiting::fill).toList();
-  }
-
   public List<Waiting> take(Predicate<Waiting> which) {
     List<Waiting> taken = waiting.stream().filter(which).toList();
     waiting.removeIf(which);

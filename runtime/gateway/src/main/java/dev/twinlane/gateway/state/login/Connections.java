@@ -5,40 +5,54 @@ import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.gateway.state.Input;
 import dev.twinlane.gateway.state.order.Book;
 import dev.twinlane.gateway.state.order.Router;
+import dev.twinlane.gateway.state.report.Answers;
 import dev.twinlane.gateway.state.report.Execution;
 import dev.twinlane.io.Site;
 
-/** Applies what begins, happens on and ends the connections of logins. */
-public final class Connections {
+/**
+ * Applies what begins, happens on and ends the connections of logins. A {@link FormerRelease}
+ * overrides the protected methods.
+ */
+public class Connections {
   private static final String VOID = "it names a connection that has ended";
 
-  private final GatewayState state;
+  protected final GatewayState state;
   private final Book book;
   private final Router router;
+  private final Answers answers;
   private final Effects effects;
 
-  public Connections(GatewayState state, Book book, Router router, Effects effects) {
+  public Connections(
+      GatewayState state, Book book, Router router, Answers answers, Effects effects) {
     this.state = state;
     this.book = book;
     this.router = router;
+    this.answers = answers;
     this.effects = effects;
   }
 
   /** Only a cancel can show which orders have outlived a reset. */
   public String connect(Site site, Input.Connect connect) {
     Login login = state.knownLogin(connect.login());
-    if (login == null || !login.holding().isFree() || login.licence != null) {
+    if (login == null || !isFree(login)) {
       return "the login is not free";
     } else if (login.countsFromBefore(connect.resetNs())) {
       if (!login.followReset(connect.resetNs())) {
         return "the login has stopped";
       }
-      state.counts().onRenumbered(login);
+      onRenumbered(login);
       doomAllOf(login);
     }
     login.connect(site, connect.connection(), connect.resetFlag());
     return "";
   }
+
+  protected boolean isFree(Login login) {
+    return login.holding().isFree();
+  }
+
+  /** A login's outgoing numbers begin anew. */
+  protected void onRenumbered(Login login) {}
 
   private void doomAllOf(Login login) {
     book.unfinished().filter(one -> one.login == login).forEach(router::doom);
@@ -53,30 +67,31 @@ public final class Connections {
     boolean renumbered =
         restart.nextIncoming() != 0 && restart.nextIncoming() != login.nextIncoming();
     String refusal = login.restartRefusal(restart.nextOutgoing(), restart.nextIncoming());
+    refusal = refusal.isEmpty() ? whyItLooksMistaken(login, restart, renumbered) : refusal;
     if (!refusal.isEmpty()) {
       return refusal;
-    } else if (state.isAtLeast4()
-        && login.holding().isOpen()
-        && (restart.nextOutgoing() > 0 || renumbered)) {
-      return login.name() + " is open, so the venue agrees with its numbers. They stay as they are";
-    } else if (state.isAtLeast4() && login.wouldGoBackBy(restart, state.timeNs())) {
-      return login.name()
-          + " was given these numbers before, and has gone on from them. To give them again, first restart it with none";
     } else if (restart.nextOutgoing() > 0) {
-      state.counts().onLost(login);
-      state.counts().onRenumbered(login);
+      onRenumbered(login);
     }
     login.restart(restart.nextOutgoing(), restart.nextIncoming(), state.timeNs());
     if (renumbered) {
       doomAllOf(login);
     }
-    return refusal;
+    return "";
+  }
+
+  protected String whyItLooksMistaken(Login login, Input.Restart restart, boolean renumbered) {
+    if (login.holding().isOpen() && (restart.nextOutgoing() > 0 || renumbered)) {
+      return login.name() + " is open, so the venue agrees with its numbers. They stay as they are";
+    } else if (login.wouldGoBackBy(restart, state.timeNs())) {
+      return login.name()
+          + " was given these numbers before, and has gone on from them. To give them again, first restart it with none";
+    }
+    return "";
   }
 
   public void free(Site site, String why) {
-    state.logins().stream()
-        .filter(login -> login.licence != null && login.licence.site() == site)
-        .forEach(state.counts()::onLost);
+
     state.logins().stream()
         .filter(login -> login.holding().isAt(site))
         .forEach(login -> login.disconnect(why));
@@ -87,7 +102,7 @@ public final class Connections {
     }
   }
 
-  public String onConnection(Site site, Input.OnConnection news) {
+  public String onConnection(Input.OnConnection news) {
     for (int venue = 0; venue < state.venues().size(); venue++) {
       if (state.feed().holding(venue).connection() == news.connection()) {
         onDataConnection(venue, news);
@@ -95,7 +110,7 @@ public final class Connections {
       }
     }
     for (Login login : state.logins()) {
-      state.earlyWrites().apply(site, login, news);
+
       if (login.holding().connection() == news.connection()) {
         onOrderConnection(login, news);
         return "";
@@ -128,7 +143,7 @@ public final class Connections {
     } else if (news instanceof Input.Cut cut) {
       login.cut(cut.firstUnconsumed());
     } else if (news instanceof Input.Opened && login.holding().stage() == Holding.Stage.CUT) {
-      state.counts().open(login);
+      open(login);
       router.advanceAll();
       noteOpen(login.holding());
     } else if (news instanceof Input.Resend resend) {
@@ -155,12 +170,25 @@ public final class Connections {
     if (received.execution().isPresent()) {
       Execution news = received.execution().get();
       state.onReached(news.timeNs());
-      if (!state.isAtLeast4() || !news.looksBack()) {
+      if (showsTheDelay(news)) {
         login.onReport(news.timeNs(), received.sentNs());
       }
-      state.counts().apply(login, news);
+      read(login, news);
     }
     login.onReadUpTo(received.sentNs());
+  }
+
+  /** Ends a takeover. */
+  protected void open(Login login) {
+    router.giveBack(login.open(state.timeNs()));
+  }
+
+  protected boolean showsTheDelay(Execution news) {
+    return !news.looksBack();
+  }
+
+  protected void read(Login login, Execution news) {
+    answers.apply(login, news);
   }
 
   private void noteOpen(Holding holding) {

@@ -18,7 +18,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,8 +56,10 @@ public final class Login {
   public final OwnShare ownShare;
   private final int venue;
   private final Effects effects;
-  private final BooleanSupplier isAtLeast4;
+
   private Holding holding;
+
+  /** Only a {@link FormerRelease} uses it. */
   public @Nullable EarlyWriteLicence licence;
 
   /** Whether the last site to join has it in its settings. */
@@ -164,17 +166,17 @@ public final class Login {
       @Since(2) long filledNs,
       @Since(2) boolean loggedOut) {}
 
-  public Login(int venue, String name, Effects effects, BooleanSupplier isAtLeast4) {
-    this.isAtLeast4 = isAtLeast4;
+  public Login(int venue, String name, Effects effects, IntSupplier version) {
+
     this.venue = venue;
     this.effects = effects;
     holding = Holding.free(name);
-    throttle = new Throttle();
-    ownShare = new OwnShare(Optional.empty());
+    throttle = new Throttle(version);
+    ownShare = new OwnShare(Optional.empty(), version);
   }
 
-  public Login(Saved saved, Effects effects, BooleanSupplier isAtLeast4) {
-    this.isAtLeast4 = isAtLeast4;
+  public Login(Saved saved, Effects effects, IntSupplier version) {
+
     this.effects = effects;
     venue = saved.venue;
     holding = saved.holding;
@@ -201,12 +203,12 @@ public final class Login {
     countsAnew = saved.countsAnew;
     countedAnewNs = saved.countedAnewNs;
     consumedSinceConnect = saved.consumedSinceConnect;
-    ownShare = new OwnShare(saved.ownShare);
+    ownShare = new OwnShare(saved.ownShare, version);
     readsPrices = saved.readsPrices;
     filledNs = saved.filledNs;
     loggedOut = saved.loggedOut;
     licence = saved.licence.orElse(null);
-    throttle = new Throttle(saved.throttle);
+    throttle = new Throttle(saved.throttle, version);
   }
 
   public Saved saved() {
@@ -335,13 +337,17 @@ public final class Login {
     return unanswered.values().stream().takeWhile(one -> one.request().sentNs() < timeNs);
   }
 
-  /** Asks the venue what became of a request, unless that was done. */
+  /** Asks the venue what became of a request, unless that was done or the rate has no room. */
   public void query(AwaitedRequest awaited) {
-    LiveOrder.Request request = awaited.request();
-    if (!hasQueried(request) && hasRoomToAsk(request)) {
-      queriedBelow = request.number() + 1;
-      send(number -> new Outgoing.StatusRequest(number, request.id(), awaited.order().subject()));
+    if (!hasQueried(awaited.request()) && hasRoomToAsk(awaited.request())) {
+      askAfter(awaited);
     }
+  }
+
+  public void askAfter(AwaitedRequest awaited) {
+    LiveOrder.Request request = awaited.request();
+    queriedBelow = request.number() + 1;
+    send(number -> new Outgoing.StatusRequest(number, request.id(), awaited.order().subject()));
   }
 
   public boolean hasQueried(LiveOrder.Request request) {
@@ -350,9 +356,8 @@ public final class Login {
 
   /** Questions leave half of the rate to orders, but a busy login still asks after its oldest. */
   private boolean hasRoomToAsk(LiveOrder.Request request) {
-    return !isAtLeast4.getAsBoolean()
-        || (throttle.hasRoom(false)
-            && (throttle.isHalfFree() || request.number() == unanswered.firstKey()));
+    return throttle.hasRoom(false)
+        && (throttle.isHalfFree() || request.number() == unanswered.firstKey());
   }
 
   public long openedNs() {
@@ -408,7 +413,7 @@ public final class Login {
     holding = holding.claimed(name(), site, connection);
     pulseDueNs = 0;
     consumedSinceConnect = 0;
-    if (isAtLeast4.getAsBoolean() && hole == NONE) {
+    if (hole == NONE) {
       throttle.onWrittenLate(unanswered.tailMap(consumedBelow).size());
     }
     if (unused && resetFlag) {
@@ -469,7 +474,7 @@ public final class Login {
     if (holding.stage() != Holding.Stage.LOGGING_ON) {
       send(number -> new Outgoing.Said(number, word, argument));
       holding = word == Outgoing.Word.LOGOUT ? holding.at(Holding.Stage.LEAVING) : holding;
-      loggedOut |= word == Outgoing.Word.LOGOUT && isAtLeast4.getAsBoolean();
+      loggedOut |= word == Outgoing.Word.LOGOUT;
     }
   }
 
@@ -499,6 +504,16 @@ public final class Login {
   public void loseLicence() {
     licence = null;
     nextOutgoing += EarlyWrites.MOST_UNLOGGED;
+  }
+
+  /** Drops what release 0.4 did not note, and so did not act on. */
+  public void forgetWhatVersion3Lacks() {
+    pulseDueNs = 0;
+    pulseLeadNs = 0;
+    givenOutgoing = 0;
+    consumedSinceConnect = 0;
+    loggedOut = false;
+    ownShare.clear();
   }
 
   /** Ends a takeover. Returns the requests that the venue can no longer consume. */
@@ -631,10 +646,7 @@ public final class Login {
             || (feed.isOpen() && timeNs - lastAnswerNs() > QUIET_NS)
             || Math.max(silentNs(timeNs), probe.roundTripNs()) > DOUBT_NS
             || unansweredBefore(timeNs - DOUBT_NS).findAny().isPresent();
-    boolean spares =
-        isAtLeast4.getAsBoolean()
-            && throttle.isScarce()
-            && timeNs - probe.sentNs() < SPARING_PROBE_GAP_NS;
+    boolean spares = throttle.isScarce() && timeNs - probe.sentNs() < SPARING_PROBE_GAP_NS;
     if (holding.isOpen()
         && doubtful
         && !spares
@@ -661,7 +673,7 @@ public final class Login {
   /** The venue has shown that it has one of our messages. */
   public void onConsumed(long number) {
     onAnswered();
-    consumedSinceConnect += isAtLeast4.getAsBoolean() ? Math.max(0, number + 1 - consumedBelow) : 0;
+    consumedSinceConnect += Math.max(0, number + 1 - consumedBelow);
     consumedBelow = Math.max(consumedBelow, number + 1);
   }
 
@@ -698,7 +710,7 @@ public final class Login {
   }
 
   void restart(long newOutgoing, long newIncoming, long timeNs) {
-    givenOutgoing = isAtLeast4.getAsBoolean() ? newOutgoing : 0;
+    givenOutgoing = newOutgoing;
     if (newOutgoing > 0) {
       countFrom(newOutgoing, nextIncoming);
       numberedNs = timeNs;

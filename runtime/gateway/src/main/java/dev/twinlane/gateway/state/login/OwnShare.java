@@ -3,6 +3,7 @@ package dev.twinlane.gateway.state.login;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.IntSupplier;
 
 /** Holds the gateway's own cancels to half of a login's rate, while any strategy trades on. */
 public final class OwnShare {
@@ -15,8 +16,8 @@ public final class OwnShare {
 
   record Saved(Throttle.Saved sent, Map<Integer, Long> wantedNs) {}
 
-  OwnShare(Optional<Saved> saved) {
-    sent = saved.map(one -> new Throttle(one.sent)).orElseGet(Throttle::new);
+  OwnShare(Optional<Saved> saved, IntSupplier version) {
+    sent = saved.map(one -> new Throttle(one.sent, version)).orElseGet(() -> new Throttle(version));
     saved.ifPresent(one -> wantedNs.putAll(one.wantedNs));
   }
 
@@ -47,5 +48,10 @@ public final class OwnShare {
 
   public boolean isUsedUp(int rate) {
     return rate > 0 && !wantedNs.isEmpty() && 2 * sent.count() >= rate;
+  }
+
+  void clear() {
+    sent.clear();
+    wantedNs.clear();
   }
 }

@@ -2,6 +2,7 @@ package dev.twinlane.gateway.state.login;
 
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.IntSupplier;
 
 /**
  * Counts one login's messages over a sliding window of log time. Room comes free only in {@link
@@ -15,6 +16,7 @@ public final class Throttle {
   private static final int RESERVE = 10;
 
   private final ArrayDeque<Batch> window = new ArrayDeque<>();
+  private final IntSupplier version;
   private int rate;
   private int sinceLastBatch;
   private int count;
@@ -26,9 +28,12 @@ public final class Throttle {
 
   record Saved(int rate, List<Batch> window, int sinceLastBatch, boolean pausing, long pausedNs) {}
 
-  Throttle() {}
+  Throttle(IntSupplier version) {
+    this.version = version;
+  }
 
-  Throttle(Saved saved) {
+  Throttle(Saved saved, IntSupplier version) {
+    this(version);
     rate = saved.rate;
     window.addAll(saved.window);
     sinceLastBatch = saved.sinceLastBatch;
@@ -60,7 +65,7 @@ public final class Throttle {
 
   /** Returns whether the rate is too low for a reserve, and one more message would use it up. */
   boolean isScarce() {
-    return rate > 0 && rate < RESERVE && count + 1 >= rate;
+    return version.getAsInt() >= 4 && rate > 0 && rate < RESERVE && count + 1 >= rate;
   }
 
   public boolean isHalfFree() {
@@ -74,7 +79,7 @@ public final class Throttle {
 
   /** So many of the latest messages may have left only now, as from a holder that was paused. */
   void onWrittenLate(int messages) {
-    while (rate > 0 && sinceLastBatch < messages && !window.isEmpty()) {
+    while (version.getAsInt() >= 4 && rate > 0 && sinceLastBatch < messages && !window.isEmpty()) {
       sinceLastBatch += window.removeLast().count;
     }
   }
@@ -94,5 +99,11 @@ public final class Throttle {
       count -= window.remove().count;
     }
     pausing &= timeNs - pausedNs < WINDOW_NS;
+  }
+
+  void clear() {
+    window.clear();
+    sinceLastBatch = 0;
+    count = 0;
   }
 }

@@ -27,6 +27,7 @@ public final class Account {
   /** By the ID of their first intent. */
   public final TreeMap<Long, LiveOrder> orders = new TreeMap<>();
 
+  /** Only a {@link FormerRelease} uses it. */
   public final InheritedIntents inherited;
 
   /** Where its last fence came from. */
@@ -143,7 +144,7 @@ public final class Account {
   /** Lets the epoch trade, and returns what it takes over from earlier ones. */
   VenueMessage.Inherited beginTrading() {
     right = Right.TRADING;
-    inherited.begin(epoch, site);
+
     gaveBack = false;
     lateId = -1;
     tracks.forEach(track -> track.seenId = track.awaited().reduce(track.answeredId, Math::max));
@@ -183,30 +184,14 @@ public final class Account {
                     .anyMatch(one -> OrderBytes.read(one.intent()).causeTimeNs <= timeNs));
   }
 
-  /** All that its emitter sent before this is logged too. */
-  public void onWrittenEarly(Order intent) {
-    see(intent);
-    if (!inherited.doubtful.isEmpty()) {
-      inherited
-          .doubtful
-          .headMap(intent.id, true)
-          .values()
-          .removeIf(one -> !isUndeclared(OrderBytes.read(one)));
-    }
-  }
-
-  public boolean isUndeclared(Order intent) {
-    return inherited.undeclared.stream().anyMatch(ids -> ids.has(this, intent));
-  }
-
   /** Notes its emitter's next intent, and returns the ID of that one's first leg. */
-  private long see(Order intent) {
+  public long see(Order intent) {
     long firstId =
         intent.linked ? Objects.requireNonNullElse(firsts.lower(intent.id), intent.id) : intent.id;
     firsts.headSet(firstId).clear();
     firsts.add(firstId);
     trackOf(intent).seenId = intent.id;
-    inherited.onLogged(series, intent.id);
+
     return firstId;
   }
 

@@ -241,7 +241,7 @@ public final class Book {
   }
 
   /** Returns the order of a change, as an unfinished one. If it is forgotten, it has ended. */
-  LiveOrder reviveRoot(Order change, Login login) {
+  public LiveOrder reviveRoot(Order change, Login login) {
     Account account = account(change.strategy);
     LiveOrder order = account.orders.get(change.rootId);
     if (order != null) {
@@ -295,7 +295,7 @@ public final class Book {
   }
 
   /** Notes a request that was written before any that the order has, which thus refer amiss. */
-  void awaitFirst(LiveOrder order, LiveOrder.Request request) {
+  public void awaitFirst(LiveOrder order, LiveOrder.Request request) {
     order.chainBroken = !order.requests.isEmpty();
     order.requests.add(0, request);
     index(order, request);

@@ -29,8 +29,10 @@ import org.jspecify.annotations.Nullable;
  * <p>An intent goes back to its emitter only if it never had a number or the venue can no longer
  * consume it. It does so by way of a new epoch, whose holder is told which intents still await
  * their answers.
+ *
+ * <p>The protected methods are the rules that a {@link FormerRelease} overrides.
  */
-public final class Router {
+public class Router {
   /** After this a queue goes back to its emitter, where halts and leases can reach it. */
   static final long LONGEST_WAIT_NS = 1_000_000_000L;
 
@@ -40,8 +42,8 @@ public final class Router {
           .thenComparingInt(one -> one.account.strategy)
           .thenComparingInt(one -> one.venue);
 
-  private final GatewayState state;
-  private final Book book;
+  protected final GatewayState state;
+  protected final Book book;
   private final Effects effects;
   private final StuckChanges stuck;
   private final TreeSet<Integer> waiting = new TreeSet<>();
@@ -70,21 +72,23 @@ public final class Router {
   public void fence(Site site, Input.Fence fence) {
     Account account = book.account(fence.strategy());
     if (fence.epoch() > account.epoch) {
-      if (account.series != fence.series()) {
-        account.tracks.forEach(track -> track.answeredId = -1);
-      }
-      account.lane = fence.lane();
-      account.series = fence.series();
-      account.name = fence.name();
-      account.profiles = fence.profiles();
-      account.epoch = fence.epoch();
-      account.site = site;
-      account.right = Account.Right.FENCING;
-      account.clearQueues();
-      state.counts().onFence(account);
-      state.counts().bookParked(account);
+      beginEpoch(account, site, fence);
       advance(account);
     }
+  }
+
+  protected void beginEpoch(Account account, Site site, Input.Fence fence) {
+    if (account.series != fence.series()) {
+      account.tracks.forEach(track -> track.answeredId = -1);
+    }
+    account.lane = fence.lane();
+    account.series = fence.series();
+    account.name = fence.name();
+    account.profiles = fence.profiles();
+    account.epoch = fence.epoch();
+    account.site = site;
+    account.right = Account.Right.FENCING;
+    account.clearQueues();
   }
 
   public void submit(Input.Submit submit) {
@@ -97,16 +101,20 @@ public final class Router {
           "dropped " + account.clientOrderId(intent) + ", which is not its strategy's newest ID");
       return;
     }
-    if (intent.linked && state.isAtLeast4()) {
+    onSubmitted(account, intent);
+    account.enqueue(intent, submit.order(), state.timeNs());
+    advance(account);
+  }
+
+  protected void onSubmitted(Account account, Order intent) {
+    if (intent.linked) {
       account.onLaterLeg(intent);
     }
-    if (intent.kind != Order.Kind.CANCEL && state.isAtLeast4()) {
+    if (intent.kind != Order.Kind.CANCEL) {
       state
           .loginsAt(account.trackOf(intent).venue)
           .forEach(login -> login.ownShare.onWanted(intent.strategy, state.timeNs()));
     }
-    account.enqueue(intent, submit.order(), state.timeNs());
-    advance(account);
   }
 
   /**
@@ -115,7 +123,7 @@ public final class Router {
    */
   public void halt(Input.Halt halt) {
     Account account = book.account(halt.strategy());
-    account.inherited.onCancel(halt.cancels());
+
     state.logins().forEach(login -> login.ownShare.onHalted(halt.strategy()));
     long untilNs = halt.untilNs(state.timeNs());
     boolean queued = untilNs == 0 ? account.hasQueued() : account.hasQueuedCausedBy(untilNs);
@@ -123,12 +131,13 @@ public final class Router {
       revoke(account);
     }
     account.orders.values().stream()
-        .filter(
-            order ->
-                state.isAtLeast4()
-                    ? !order.doomed && account.isTaken(order, halt.cancels(), untilNs)
-                    : halt.cancels().covers(order.root))
+        .filter(order -> isToBeDoomed(account, order, halt.cancels(), untilNs))
         .forEach(this::doom);
+  }
+
+  protected boolean isToBeDoomed(
+      Account account, LiveOrder order, CancelScope scope, long untilNs) {
+    return !order.doomed && account.isTaken(order, scope, untilNs);
   }
 
   /** It revokes even an empty queue, since intents may be on their way from a worker or a site. */
@@ -149,15 +158,18 @@ public final class Router {
 
   /** Does what the end of an order's request has made possible. */
   public void onSettled(LiveOrder order) {
-    if (state.isAtLeast4()
-        && !order.rests()
+    askAgainIfEnded(order);
+    askIfDue(order);
+    book.retireIfFinished(order);
+    advance(book.accountOf(order));
+  }
+
+  protected void askAgainIfEnded(LiveOrder order) {
+    if (!order.rests()
         && !order.requests.isEmpty()
         && order.login.hasQueried(order.requests.get(0))) {
       book.agenda.put(Agenda.Task.ASK, order, state.timeNs() + Answers.OVERDUE_NS);
     }
-    askIfDue(order);
-    book.retireIfFinished(order);
-    advance(book.accountOf(order));
   }
 
   /** Takes back requests that the venue will never consume. Their IDs stay unused. */
@@ -176,7 +188,7 @@ public final class Router {
    * return to their queue if they can, since a new epoch would make them older still.
    */
   public void onWithdrawn(Input.Withdraw why, List<AwaitedRequest> dead) {
-    if (!state.isAtLeast4() || dead.isEmpty() || dead.get(0).request().number() != why.number()) {
+    if (dead.isEmpty() || dead.get(0).request().number() != why.number()) {
       giveBack(dead);
       return;
     }
@@ -259,33 +271,37 @@ public final class Router {
     track.queue.stale |=
         overNs > Throttle.WINDOW_NS
             || (overNs > 0 && state.loginsAt(track.venue).stream().noneMatch(Login::isThrottled));
-    // A new epoch would interrupt what still trades, so it is put off until the queue can move.
-    if (track.queue.stale
-        && state.venues().size() == 1
-        && !(state.isAtLeast4() && state.choice().takesOrders())) {
+    if (track.queue.stale && !mayTradeMeanwhile()) {
       revoke(track.account);
     }
+  }
+
+  /**
+   * A new epoch would interrupt what still trades, so it is put off until a stale queue can move.
+   */
+  protected boolean mayTradeMeanwhile() {
+    return state.venues().size() != 1 || state.choice().takesOrders();
   }
 
   private void rest(Account account) {
     account.tracks.forEach(this::rest);
     // While no login is open the intents are best left with the emitter. At night it has none.
     boolean idle = !state.feed().isOpen() && !account.gaveBack;
-    if (account.right == Account.Right.FENCING
-        && (idle || state.choice().takesOrders())
-        && !state.earlyWrites().holds(account)
-        && !state.counts().holds(account)) {
-      state.counts().onTrading(account);
-      effects.onAnswer(account.beginTrading());
-      Order named = new Order();
-      named.strategy = account.strategy;
-      state.reports().add(Report.Type.FENCED, named, account.epoch, 0, state.now(""));
+    if (account.right == Account.Right.FENCING && (idle || state.choice().takesOrders())) {
+      beginTrading(account);
     }
     if (account.waits()) {
       waiting.add(account.strategy);
     } else {
       waiting.remove(account.strategy);
     }
+  }
+
+  protected void beginTrading(Account account) {
+    effects.onAnswer(account.beginTrading());
+    Order named = new Order();
+    named.strategy = account.strategy;
+    state.reports().add(Report.Type.FENCED, named, account.epoch, 0, state.now(""));
   }
 
   /** Deals with the head of a queue, or returns false if that must wait. */
@@ -304,7 +320,7 @@ public final class Router {
     }
 
     LiveOrder order = account.orders.get(intent.rootId);
-    if (order != null && state.isAtLeast4()) {
+    if (order != null && watchesForStuckChanges()) {
       StuckChanges.Obstacle obstacle = stuck.toStepAsideFor(track, intent, order);
       if (obstacle != null) {
         boolean ends = intent.kind == Order.Kind.CANCEL;
@@ -340,9 +356,22 @@ public final class Router {
     order = order == null ? open(intent, id, login) : order;
     // This cancel fails if the request before it does, and the order must end all the same.
     order.doomed |= chained && intent.kind == Order.Kind.CANCEL;
-    order.cancelsSent += state.isAtLeast4() && intent.kind == Order.Kind.CANCEL ? 1 : 0;
+
     send(order, id, intent, head.intent(), account.epoch);
-    track.turn = ++turns;
+    onSent(order, intent);
+    return true;
+  }
+
+  protected void onSent(LiveOrder order, Order intent) {
+    order.cancelsSent += intent.kind == Order.Kind.CANCEL ? 1 : 0;
+    takeTurn(order);
+  }
+
+  protected final void takeTurn(LiveOrder order) {
+    book.trackOf(order).turn = ++turns;
+  }
+
+  protected boolean watchesForStuckChanges() {
     return true;
   }
 
@@ -353,10 +382,12 @@ public final class Router {
   }
 
   /** Neither a halt nor a lease takes a cancel, so that would only come back. */
-  private boolean needsItsEmittersWord(StrategyTrack track, Order head) {
-    return !state.isAtLeast4()
-        || (head.kind != Order.Kind.CANCEL
-            && track.queue.waitedNs(state.timeNs()) > LONGEST_WAIT_NS);
+  protected boolean needsItsEmittersWord(StrategyTrack track, Order head) {
+    return head.kind != Order.Kind.CANCEL && track.queue.waitedNs(state.timeNs()) > LONGEST_WAIT_NS;
+  }
+
+  protected boolean isBeyondObjection(Order intent, @Nullable LiveOrder order) {
+    return intent.kind == Order.Kind.CANCEL && order != null;
   }
 
   private static boolean refuse(StrategyTrack track, IntentQueue.Queued head, Objection why) {
@@ -369,7 +400,7 @@ public final class Router {
   private @Nullable Objection objection(
       StrategyTrack track, Order intent, @Nullable LiveOrder order) {
     Account account = track.account;
-    if (intent.kind == Order.Kind.CANCEL && order != null && state.isAtLeast4()) {
+    if (isBeyondObjection(intent, order)) {
       return null;
     } else if (intent.causeTimeNs < state.feed().dayEndedNs(track.venue)) {
       return new Objection(Reason.NONE, "the gateway found its day over");
@@ -391,22 +422,10 @@ public final class Router {
     return null;
   }
 
-  private LiveOrder open(Order intent, String id, Login login) {
+  protected final LiveOrder open(Order intent, String id, Login login) {
     LiveOrder order = new LiveOrder(intent, id, book.account(intent.strategy).name, login);
     order.doomed = !state.feed().isOpenAt(login.venue());
     book.add(order);
-    return order;
-  }
-
-  /** Books a request that is written already, whatever has become of its order since. */
-  public LiveOrder addWritten(Login login, LiveOrder.Request request) {
-    Order intent = OrderBytes.read(request.intent());
-    LiveOrder order =
-        intent.kind == Order.Kind.NEW
-            ? open(intent, request.id(), login)
-            : book.reviveRoot(intent, login);
-    book.awaitFirst(order, request);
-    book.trackOf(order).turn = ++turns;
     return order;
   }
 
@@ -425,15 +444,15 @@ public final class Router {
       return null;
     }
     if ((order == null && bound && isLeaving(track, login, urgent))
-        || (state.isAtLeast4() && isHeldBack(track, intent, login))) {
+        || isHeldBack(track, intent, login)) {
       return null;
     }
     boolean heard = intent.kind == Order.Kind.CANCEL || !login.isSilent(state.timeNs());
-    boolean blocked = bound && state.counts().blocks(track);
-    return heard && !blocked && login.throttle.hasRoom(urgent) ? login : null;
+
+    return heard && login.throttle.hasRoom(urgent) ? login : null;
   }
 
-  private boolean isHeldBack(StrategyTrack track, Order intent, Login login) {
+  protected boolean isHeldBack(StrategyTrack track, Order intent, Login login) {
     if (intent.kind == Order.Kind.NEW) {
       return state.reports().isFull();
     }
@@ -451,12 +470,12 @@ public final class Router {
     if (newest != null && newest != login) {
       // With orders on two logins it waits at each change between them, so the older must drain.
       return newest == state.choice().loginForNewOrders(track.venue, preference(track), urgent)
-          && !(state.isAtLeast4() && stuck.staysPending(track, login));
+          && !(watchesForStuckChanges() && stuck.staysPending(track, login));
     }
     // One that keeps replacing its orders would have to come back, and wait again each time.
     return state.timeNs() - track.replacedNs > LONGEST_WAIT_NS
         && state.choice().isWorthLeaving(login)
-        && !(state.isAtLeast4() && stuck.staysPending(track, login));
+        && !(watchesForStuckChanges() && stuck.staysPending(track, login));
   }
 
   /**
@@ -473,13 +492,8 @@ public final class Router {
     return login -> login.holding().isAt(track.account.site);
   }
 
-  private @Nullable Site punctualHolder(StrategyTrack track, Login login) {
-    if (state.isAtLeast4()) {
-      return track.reaches(login, state.timeNs()) ? login.holding().holder().orElseThrow() : null;
-    }
-    return login.licence == null || login.licence.hasLapsed(state.timeNs())
-        ? null
-        : login.licence.site();
+  protected @Nullable Site punctualHolder(StrategyTrack track, Login login) {
+    return track.reaches(login, state.timeNs()) ? login.holding().holder().orElseThrow() : null;
   }
 
   private void onLate(Account account, long id) {
@@ -508,9 +522,11 @@ public final class Router {
 
   private boolean mayLoseOneBefore(StrategyTrack track, StrategyTrack.Refusal refusal) {
     Map.Entry<Long, Login> last = track.unanswered.lowerEntry(refusal.id());
-    return last != null
-        && (state.mayLackWrites()
-            || last.getValue().mayLoseOneBefore(OrderBytes.read(refusal.intent())));
+    return last != null && mayLoseOneBefore(last.getValue(), OrderBytes.read(refusal.intent()));
+  }
+
+  protected boolean mayLoseOneBefore(Login login, Order intent) {
+    return login.mayLoseOneBefore(intent);
   }
 
   private void askIfDue(LiveOrder order) {
@@ -525,7 +541,7 @@ public final class Router {
         && login.holding().isOpen()
         && login.throttle.hasRoom(true)
         && !(state.feed().isOpen() && login.ownShare.isUsedUp(login.throttle.rate()))
-        && !(state.isAtLeast4() && login.isCrowded(state.timeNs()))) {
+        && !isCrowded(login)) {
       LiveOrder order = Objects.requireNonNull(login.ownRequestsDue.pollFirst());
       if (order.needsOwnRequest()) {
         cancelOrTrim(order);
@@ -533,10 +549,13 @@ public final class Router {
     }
   }
 
+  protected boolean isCrowded(Login login) {
+    return login.isCrowded(state.timeNs());
+  }
+
   /** An order that must end does not wait for good for the answer to its replace. */
   public void cancelPastAReplace(LiveOrder order) {
-    if (state.isAtLeast4()
-        && order.doomed
+    if (order.doomed
         && order.rests()
         && !order.requests.isEmpty()
         && order.requests.get(order.requests.size() - 1).kind() == Order.Kind.REPLACE
@@ -548,9 +567,7 @@ public final class Router {
   }
 
   private void cancelOrTrim(LiveOrder order) {
-    if (state.isAtLeast4()) {
-      order.login.ownShare.onSent();
-    }
+    order.login.ownShare.onSent();
     Order own = new Order();
     own.strategy = order.root.strategy;
     own.kind = order.allowedLeaves() == 0 ? Order.Kind.CANCEL : Order.Kind.REPLACE;
@@ -577,7 +594,7 @@ public final class Router {
   public void revoke(Account account) {
     if (account.right == Account.Right.TRADING) {
       account.right = Account.Right.REVOKED;
-      account.inherited.onStopped(state.position());
+
       account.gaveBack = true;
       account.clearQueues();
       effects.onAnswer(new VenueMessage.Revoked(account.strategy, account.epoch));

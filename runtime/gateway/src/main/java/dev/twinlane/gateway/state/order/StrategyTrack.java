@@ -73,7 +73,7 @@ public final class StrategyTrack {
   }
 
   /** Returns the login of its last unanswered intent, if it has one. */
-  @Nullable Login login() {
+  public @Nullable Login login() {
     return unanswered.isEmpty() ? null : unanswered.get(unanswered.lastKey());
   }
 

@@ -1,6 +1,5 @@
 package dev.twinlane.gateway.state.order;
 
-import dev.twinlane.gateway.former.FormerReading;
 import dev.twinlane.gateway.state.Effects;
 import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.gateway.state.ReportStream.Occasion;
@@ -12,7 +11,7 @@ import dev.twinlane.wire.Report;
 import org.jspecify.annotations.Nullable;
 
 /** The steps that an order can take, each with the report that tells its strategy. */
-public final class Transitions {
+public class Transitions {
   private static final long FIRST_RETRY_NS = 500_000_000L;
 
   /** The pause before a refused cancel goes again doubles so often. */
@@ -31,24 +30,18 @@ public final class Transitions {
     this.effects = effects;
   }
 
-  /** Returns whether the log is still read by {@link FormerReading}. */
-  public boolean isFormer() {
-    return state.version() < Execution.CHECKED_FROM;
-  }
-
   /** Notes the venue's name for an order, and that it has consumed a request. */
   public void onHeard(LiveOrder order, Execution news, @Nullable Request named) {
     String venueId = news.details().venueOrderId();
     boolean taken =
         news.kind() == Execution.Kind.ACCEPTED
             || news.kind() == Execution.Kind.FILL
-            || (news.kind() == Execution.Kind.RESTATED && !isFormer());
-    boolean current =
-        isFormer() || named != null || news.clientOrderId().equals(order.acceptedId());
+            || news.kind() == Execution.Kind.RESTATED;
+    boolean current = named != null || news.clientOrderId().equals(order.acceptedId());
     order.venueId = taken && current && !venueId.isEmpty() ? venueId : order.venueId;
     if (named != null) {
       order.login.onConsumed(named.number());
-      if (!isFormer() && named.id().equals(order.ids.get(0))) {
+      if (named.id().equals(order.ids.get(0))) {
         order.onFirstAnswer(news);
       }
     }
@@ -72,12 +65,7 @@ public final class Transitions {
       long wanted = request.isOwn() ? 0 : intent.quantity;
       order.wantedLeaves = venueLeaves > intent.quantity ? wanted : LiveOrder.ANY;
     }
-    if (!isFormer()) {
-      book.stopWaitingFor(order);
-      if (intent.kind == Order.Kind.REPLACE && !order.rests()) {
-        setLeaves(order, venueLeaves);
-      }
-    }
+    onShownToLive(order, intent, venueLeaves);
     if (request.isOwn()) {
       restate(order, order.rests() ? venueLeaves : 0, 0, at);
       return;
@@ -92,6 +80,24 @@ public final class Transitions {
     if (intent.kind == Order.Kind.REPLACE && venueLeaves == 0) {
       cancel(order, at);
     }
+  }
+
+  protected void onShownToLive(LiveOrder order, Order accepted, long venueLeaves) {
+    book.stopWaitingFor(order);
+    if (accepted.kind == Order.Kind.REPLACE && !order.rests()) {
+      setLeaves(order, venueLeaves);
+    }
+  }
+
+  /** Notes that an order has ended with no report that proves it. */
+  public void presumeEnded(LiveOrder order) {
+    order.presumedEnded = true;
+  }
+
+  /** Notes that an operator has settled one of an order's requests. */
+  public void onSettledByHand(LiveOrder order, String id) {
+    order.settledId = id;
+    order.presumedEnded = !order.rests();
   }
 
   public void reject(LiveOrder order, Request request, Occasion at) {
@@ -118,10 +124,10 @@ public final class Transitions {
     if (order.refusals == 0) {
       effects.onAlarm("the venue refused to cancel " + order.ids.get(0) + ", which may still rest");
     }
-    if (isFormer()) {
-      order.leaveAlone();
-      return;
-    }
+    cancelLater(order);
+  }
+
+  protected void cancelLater(LiveOrder order) {
     order.doomed = true;
     long dueNs = state.timeNs() + (FIRST_RETRY_NS << order.refusals);
     if (order.refusals < DOUBLINGS) {

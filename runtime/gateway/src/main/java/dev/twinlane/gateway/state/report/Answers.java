@@ -1,11 +1,9 @@
 package dev.twinlane.gateway.state.report;
 
-import dev.twinlane.gateway.former.FormerReading;
 import dev.twinlane.gateway.state.Effects;
 import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.gateway.state.Input;
 import dev.twinlane.gateway.state.ReportStream.Occasion;
-import dev.twinlane.gateway.state.fill.BookedFill;
 import dev.twinlane.gateway.state.login.AwaitedRequest;
 import dev.twinlane.gateway.state.login.Login;
 import dev.twinlane.gateway.state.login.Outgoing;
@@ -21,7 +19,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Hands what the venue says to its reading, and follows up what the venue has yet to say. */
-public final class Answers {
+public class Answers {
   /** A request that has no answer for this long is asked after, and shown to the operator. */
   public static final long OVERDUE_NS = 2_000_000_000L;
 
@@ -38,18 +36,17 @@ public final class Answers {
   private final Totals totals;
   private final Trades trades;
   private final Reading reading;
-  private final FormerReading former;
 
-  public Answers(GatewayState state, Book book, Router router, Effects effects) {
+  public Answers(
+      GatewayState state, Book book, Router router, Transitions transitions, Effects effects) {
     this.state = state;
     this.book = book;
     this.router = router;
     this.effects = effects;
-    transitions = new Transitions(state, book, effects);
+    this.transitions = transitions;
     totals = new Totals(state, book, transitions);
     trades = new Trades(state, book, transitions, totals, router::onSettled);
     reading = new Reading(state, book, transitions, totals, effects);
-    former = new FormerReading(state, book, transitions, effects);
   }
 
   public void apply(Login login, Execution news) {
@@ -78,11 +75,14 @@ public final class Answers {
         refused != null
             ? refused.request()
             : order == null ? null : order.awaited(news.clientOrderId());
+    read(login, news, order, named);
+  }
+
+  /** {@code order} and {@code named} are the order and the request that the news bears, if any. */
+  protected void read(
+      Login login, Execution news, @Nullable LiveOrder order, @Nullable Request named) {
     boolean found = order != null && order.asked && news.answersThatItLives();
-    if (order != null
-        && order.vanishedNs != 0
-        && (found || news.showsItResting())
-        && !transitions.isFormer()) {
+    if (order != null && order.vanishedNs != 0 && (found || news.showsItResting())) {
       // A cancel has missed it, so it gets another.
       book.stopWaitingFor(order);
       order.doomed = true;
@@ -90,9 +90,7 @@ public final class Answers {
         transitions.onCancelRefused(order);
       }
     }
-    if (transitions.isFormer()) {
-      order = former.read(login, news, order, named);
-    } else if (!Reading.admits(login, order, news)) {
+    if (!Reading.admits(login, order, news)) {
       if (order != null && order.rests() && news.facts().leg()) {
         // Its total will show if the spread's own fill never comes.
         book.agenda.put(Agenda.Task.ASK, order, state.timeNs() + OVERDUE_NS);
@@ -108,20 +106,12 @@ public final class Answers {
     }
   }
 
-  private boolean isALateAnswer(Execution news) {
-    return !transitions.isFormer()
-        && news.kind() == Execution.Kind.FOUND_CANCELLED
-        && book.hasUsed(news.clientOrderId());
+  protected boolean isALateAnswer(Execution news) {
+    return news.kind() == Execution.Kind.FOUND_CANCELLED && book.hasUsed(news.clientOrderId());
   }
 
-  private @Nullable LiveOrder find(Login login, Execution news) {
-    return transitions.isFormer() ? book.find(news) : book.find(login, news);
-  }
-
-  public void onFound(Login login, BookedFill fill) {
-    if (transitions.isFormer()) {
-      former.onFound(login, fill, router::onSettled);
-    }
+  protected @Nullable LiveOrder find(Login login, Execution news) {
+    return book.find(login, news);
   }
 
   public void onSearched(Input.Searched searched) {
@@ -130,17 +120,15 @@ public final class Answers {
 
   /** Returns the time of the oldest trade that the venue has shown and the books still lack. */
   public long bookedUpToNs() {
-    return transitions.isFormer()
-        ? Long.MAX_VALUE
-        : Math.min(trades.waitingSinceNs(), totals.lackingSinceNs());
+    return Math.min(trades.waitingSinceNs(), totals.lackingSinceNs());
   }
 
-  private void endVanished(LiveOrder order) {
+  protected final void endVanished(LiveOrder order) {
     String why = "the venue no longer has " + order.ids.get(0) + ", and never reported its end";
     if (!order.ended) {
       effects.onAlarm(why + ". It counts as cancelled; check its fills");
     }
-    order.presumedEnded = !transitions.isFormer();
+    transitions.presumeEnded(order);
     transitions.cancel(order, state.now(why));
     router.onSettled(order);
   }
@@ -150,22 +138,15 @@ public final class Answers {
    * keeps pending, as brokers do before the open, counts as accepted, so that it can be cancelled.
    */
   public void query(Login login) {
-    if (!transitions.isFormer()) {
-      trades.onTime();
-      cancelAgain(login);
-    }
+    trades.onTime();
+    cancelAgain(login);
     if (!login.holding().isOpen() || state.timeNs() - login.openedNs() < OVERDUE_NS) {
       return;
     }
-    if (transitions.isFormer()) {
-      book.executions
-          .take(bust -> bust.fill().login().equals(login.name()) && bust.isOverdue(state.timeNs()))
-          .forEach(bust -> Trades.giveUp(login, bust.news()));
-    } else if (totals.stopsForMissingFills(login)) {
+    if (totals.stopsForMissingFills(login)) {
       return;
-    } else {
-      survey(login);
     }
+    survey(login);
     book.takeVanished(login, state.timeNs() - OVERDUE_NS).forEach(this::endVanished);
     for (AwaitedRequest one : overdue(login).toList()) {
       LiveOrder order = one.order();
@@ -272,8 +253,7 @@ public final class Answers {
     } else {
       transitions.reject(order, request, at);
     }
-    order.settledId = transitions.isFormer() ? "" : id;
-    order.presumedEnded = !order.rests() && !transitions.isFormer();
+    transitions.onSettledByHand(order, id);
     effects.onNote("an operator settled " + id + " as " + (accepted ? "accepted" : "not accepted"));
     router.onSettled(order);
     return "";
