@@ -108,12 +108,23 @@ final class KeptFixCluster {
     cluster.awaitStatus("3 of 3");
     KeptHistory.run(cluster, "signal book AAA=300", "restrict firm CCC");
     cluster.await("export fills", ",bust,");
+    tradeUntilOrdersAreForgotten(cluster, directory);
     KeptCluster.archiveSegments(cluster, directory);
     cluster.awaitStatus("READY");
     KeptHistory.run(cluster, "order book buy 5 AAA --limit 1 --key kept-resting");
     // The gateway makes a summary every five seconds.
     Thread.sleep(7_000);
     NODES.forEach(cluster::stop);
+  }
+
+  private static void tradeUntilOrdersAreForgotten(LocalCluster cluster, Path directory)
+      throws Exception {
+    KeptHistory.run(cluster, "set maker2 --param orders_per_second=0:200");
+    while (KeptCluster.names(directory.resolve("archive/north.log/gateway")).stream()
+        .noneMatch(name -> name.startsWith("old-orders-"))) {
+      Thread.sleep(300);
+    }
+    KeptHistory.run(cluster, "set maker2 --param orders_per_second=0:10");
   }
 
   private static String toml(Path directory) {
