@@ -50,6 +50,70 @@ class BacktestContractsTest {
         .contains("ZN,buy,3,-0.0078125,", "ZN,sell,2,0,");
   }
 
+  private static final String AUCTIONS =
+      """
+      import dev.twinlane.api.*;
+      public class Auctions implements Strategy {
+        public void declare(Setup setup) {}
+        public void onStart(Context c) { c.setTimer(0, 1); }
+        public void onOpen(Context c) { c.setTimer(2, c.sessionCloseNs(0) - 1_000_000_000L); }
+        public void onClose(Context c) { c.setTimer(0, c.timeNs() + 3_600_000_000_000L); }
+        public void onQuote(Context c, Tick t) { c.log("quote {}", t.price()); }
+        public void onTrade(Context c, Tick t) { c.log("trade {}", t.price()); }
+        public void onTimer(Context c, int timer) {
+          if (timer == 0) {
+            c.setTimer(1, c.sessionOpenNs(0) - 120_000_000_000L);
+          } else if (timer == 1) {
+            c.order(Side.BUY, 0, 10, Prices.of(103)).atOpen().send();
+          } else {
+            c.marketOrder(Side.SELL, 0, 10).atClose().send();
+          }
+        }
+      }
+      """;
+
+  @Test
+  void auctionsAreHeldAtTheHoursAndOtherTicksOnlyBuildTheBook() throws IOException {
+    Files.writeString(
+        directory.resolve("trades.csv"),
+        """
+        time,symbol,price,size
+        2024-01-30 04:00:00,X,90,1
+        2024-01-30 09:29:00,X,91,1
+        2024-01-30 09:30:00,X,100,1
+        2024-01-30 16:00:00,X,101,1
+        2024-01-30 19:59:00,X,120,1
+        2024-01-31 09:30:02,X,102,1
+        2024-01-31 15:59:00,X,103,1
+        """);
+    Files.writeString(
+        directory.resolve("quotes.csv"),
+        """
+        time,symbol,bid,bid_size,ask,ask_size
+        2024-01-30 09:28:30,X,95,1,105,1
+        2024-01-30 09:29:30,X,99,1,101,1
+        """);
+    String backtest =
+        "backtest --data DIR/trades.csv --data DIR/quotes.csv --out DIR/out"
+            + new LocalCluster(directory).jar("auctions", "Auctions", AUCTIONS);
+
+    assertThat(Outcome.of(backtest + " --hours 09:30-16:00", directory).succeeded())
+        .contains("7 ticks outside the hours", "trading days 2");
+
+    assertThat(Files.readAllLines(directory.resolve("out/trades.csv")).stream().skip(1))
+        .extracting(row -> row.replaceFirst("(,[^,]*){2}$", ""))
+        .containsExactly(
+            "2024-01-30T09:30:00Z,X,buy,10,100",
+            "2024-01-30T16:00:00Z,X,sell,10,101",
+            "2024-01-31T09:30:02Z,X,buy,10,102",
+            "2024-01-31T16:00:00Z,X,sell,10,103");
+    assertThat(directory.resolve("out/log.csv"))
+        .content()
+        .contains("09:30:00Z,quote 990000", "09:30:00Z,quote 1010000")
+        .doesNotContain("quote 950000", "trade 9", "trade 12");
+    Outcome.of(backtest + " --hours 21:00-22:00", directory).refused("no tick lies within --hours");
+  }
+
   @Test
   void aSessionThatOpensWithinADayOfTheFileIsTold() throws IOException {
     Files.writeString(

@@ -150,6 +150,73 @@ class CalendarTest {
     assertThat(rig.session("A").heard("A")).last().extracting(FakeFixMessage::number).isEqualTo(2L);
   }
 
+  /** Saves a must-send order, and gives the venue time to hear it and any cancel. */
+  private static void send(Rig rig, Order.Auction auction, long causeNs) {
+    rig.lane.save(0, Order.Kind.NEW, 0, 100, causeNs, Order.NEVER_EXPIRES).auction = auction;
+    rig.world.runFor(300 * MS);
+  }
+
+  @Test
+  void onlyAnOrderForTheComingAuctionRestsBeforeTheOpenAndItEndsWithThatDay() {
+    Rig rig = daily(false);
+    rig.awaitLogins();
+    rig.grant(0, Site.NORTH);
+    send(rig, Order.Auction.NONE, rig.timeNs());
+    send(rig, Order.Auction.OPEN, rig.timeNs() - 86_400 * SECOND);
+    assertThat(rig.session("A").heard("D")).hasSize(2);
+    assertThat(rig.market().restingOrders()).isZero();
+
+    send(rig, Order.Auction.OPEN, rig.timeNs());
+    assertThat(rig.status(Site.NORTH).open()).isFalse();
+    assertThat(rig.market().restingOrders()).isOne();
+    runTo(rig, 6);
+    assertThat(rig.market().restingOrders()).isOne();
+
+    runTo(rig, 8);
+    assertThat(rig.market().restingOrders()).isZero();
+    send(rig, Order.Auction.OPEN, rig.timeNs());
+    assertThat(rig.session("A").heard("D")).hasSize(4);
+    assertThat(rig.market().restingOrders()).as("before the reset").isZero();
+  }
+
+  @Test
+  void anOrderForAnOpeningAuctionOutlastsAnotherVenuesCloseAndARestart() {
+    FixSettings earlier =
+        VenuesTest.FAR_VENUE.with(
+            new SessionRules(0, List.of(), List.of(), hours(2, 9, 900), false));
+    TradingCalendar usual = hours(30, 40, 900);
+    TradingCalendar later =
+        new TradingCalendar(
+            usual.zone(),
+            usual.days(),
+            usual.open(),
+            usual.close(),
+            List.of(),
+            List.of(),
+            usual.until(),
+            new TradingCalendar.Logins(25 * SECOND, SECOND, usual.logins().reset(), ALL_DAYS));
+    Rig rig =
+        new Rig(
+            1,
+            OrderSettings.STANDARD,
+            new SessionRules(0, List.of(), List.of(), later, false),
+            List.of(earlier),
+            "A");
+    rig.market().fillRatio = 0;
+    rig.market().quoteRatio = 0;
+    runTo(rig, 7);
+    rig.grant(0, Site.NORTH);
+    send(rig, Order.Auction.OPEN, rig.timeNs());
+    runTo(rig, 16);
+    assertThat(rig.status(Site.NORTH).open()).isFalse();
+    assertThat(rig.market().restingOrders()).isOne();
+
+    List.of(Site.values()).forEach(site -> rig.node(site).crash());
+    List.of(Site.values()).forEach(site -> rig.node(site).restart());
+    runTo(rig, 32);
+    assertThat(rig.market().restingOrders()).isOne();
+  }
+
   @Test
   void aResetThatMayHideReportsWaitsForAnOperator() {
     Rig rig = daily(false);

@@ -47,7 +47,9 @@ class KeptFillsTest extends ScriptedOrder {
     rig.venue.call(
         venue -> {
           for (int i = 1; i <= IN_MEMORY + ON_DISK; i++) {
-            venue.session(login).send("8", "17=E%d|150=F|32=1|31=99|14=%<d|151=1|".formatted(i) + terms);
+            venue
+                .session(login)
+                .send("8", "17=E%d|150=F|32=1|31=99|14=%<d|151=1|".formatted(i) + terms);
           }
         });
     rig.await(() -> filled(id) == IN_MEMORY + ON_DISK);

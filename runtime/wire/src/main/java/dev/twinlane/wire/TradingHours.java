@@ -21,6 +21,14 @@ public record TradingHours(List<Span> sessions) implements Entry {
   /** Both times are 0 if no session is known. */
   public record Span(long openNs, long closeNs) {
     public static final Span UNKNOWN = new Span(0, 0);
+
+    /** For this long before an open, a venue's logins are connected by default. */
+    private static final long DAWN_NS = 1_800_000_000_000L;
+
+    /** Returns from when a backtest or the harness takes orders for the opening auction. */
+    public long dawnNs() {
+      return openNs - DAWN_NS;
+    }
   }
 
   public Span at(int venue) {

@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
@@ -35,6 +36,9 @@ public final class Backtest {
   /** How long orders and timers go on after the close. */
   private static final long SETTLE_NS = 1_000_000_000;
 
+  /** A recording that lacks more than this at one end of a session holds only a part of it. */
+  private static final long LONGEST_UNRECORDED_NS = 3_600_000_000_000L;
+
   private final RecordedMarket market;
   private final Replica replica;
   private final long latencyNs;
@@ -46,6 +50,15 @@ public final class Backtest {
   private final Int2ObjectHashMap<Instrument> instruments = new Int2ObjectHashMap<>();
   private final List<SignalFile.Timed> signals;
   private final LongFunction<TradingHours> calendar;
+  private final boolean hasHours;
+  private final UnheardTicks unheard = new UnheardTicks();
+
+  /** The session that is under way, or else the next that has ticks. */
+  private TradingHours.Span session;
+
+  private boolean isOpen;
+  private boolean awaitsOpen;
+  private long lastTickNs;
   private int signalsSent;
   private long nowNs;
   private long hoursEndNs = Long.MAX_VALUE;
@@ -59,7 +72,13 @@ public final class Backtest {
     calendar = conditions.calendar();
     signals = conditions.signals();
     latencyNs = conditions.latencyNs();
-    nowNs = market.openTimeNs();
+    lastTickNs = market.openTimeNs();
+    hasHours = !calendar.apply(lastTickNs).equals(TradingHours.NONE);
+    session = sessionOf(lastTickNs);
+    nowNs =
+        hasHours && !beginsMidSession(lastTickNs)
+            ? Math.max(0, Math.min(lastTickNs, session.dawnNs()))
+            : lastTickNs;
     instruments.putAll(replica.deployment().instrumentsBySymbol());
     exchange =
         new LocalExchange(
@@ -100,41 +119,53 @@ public final class Backtest {
     try (Blotter blotter = new Blotter(market, replica.deployment(), conditions.fees(), directory);
         TableWriter log = new TableWriter(directory.resolve("log.csv"), List.of("time", "text"))) {
       replica.log().follow(line -> log.row(Instant.EPOCH.plusNanos(line.timeNs()), line.text()));
-      new Backtest(market, replica, conditions, blotter).play(conditions.outage());
+      Backtest backtest = new Backtest(market, replica, conditions, blotter);
+      backtest.play(conditions.outage());
       replica
           .hiddenState()
           .ifPresent(
               problem -> {
                 throw new BadInputException(replica.deployment().className() + " " + problem);
               });
-      return blotter.finish(replica);
+      List<String> summary = new ArrayList<>(blotter.finish(replica));
+      if (backtest.unheard.count() > 0) {
+        summary.add(
+            1, Blotter.line("Unheard", "%,d ticks outside the hours", backtest.unheard.count()));
+      }
+      return summary;
     }
   }
 
   private void play(FeedOutage outage) {
     LongConsumer advance = this::advanceTo;
-    long openNs = nowNs;
-    open();
+    long firstNs = market.openTimeNs();
+    if (hasHours) {
+      exchange.close(nowNs);
+      tellHours();
+    } else {
+      open();
+    }
     for (long tick = 0; tick < market.tickCount() && replica.fault().isEmpty(); tick++) {
       long sinceNs = market.timeNs(tick);
       long firstWord = market.firstWord(tick, sinceNs);
       long size = market.size(tick);
-      if (market.isNight(nowNs, openNs + sinceNs)) {
-        boolean held = market.holdsQuotes(nowNs, openNs + sinceNs);
-        close();
-        advanceTo(openNs + sinceNs);
-        if (!held) {
-          exchange.forgetQuotes();
+      turnDays(firstNs + sinceNs);
+      if (!isOpen) {
+        if (unheard.take(firstWord, size)) {
+          exchange.onTick(nowNs, firstWord, size);
         }
-        open();
+        continue;
       }
-      boolean lost = outage.loses(openNs, sinceNs, lane, advance);
-      advanceTo(openNs + sinceNs);
+      boolean lost = outage.loses(firstNs, sinceNs, lane, advance);
+      advanceTo(firstNs + sinceNs);
       boolean priced = !BookNews.is(firstWord);
       if (priced) {
         blotter.onTick(nowNs, firstWord, size);
       } else {
         outage.onNews(firstWord, size);
+        if (hasHours) {
+          unheard.onHeardNews(firstWord, size);
+        }
       }
       if (!lost) {
         lane.appendTick(nowNs, firstWord, size);
@@ -144,15 +175,79 @@ public final class Backtest {
       }
       deliverReports(Fee.Liquidity.MAKER);
     }
-    close();
+    if (isOpen) {
+      closeAfterTheLastTick();
+    } else if (day == 0 && replica.fault().isEmpty()) {
+      throw new BadInputException("no tick lies within --hours. Is --time-zone right?");
+    }
     advanceTo(nowNs + latencyNs + SETTLE_NS);
   }
 
+  /** Closes and opens the market as is due before a tick. */
+  private void turnDays(long tickNs) {
+    boolean afterNight = market.isNight(lastTickNs, tickNs);
+    boolean quotesGo = afterNight && !market.holdsQuotes(lastTickNs, tickNs);
+    lastTickNs = tickNs;
+    if (isOpen && (hasHours ? tickNs <= session.closeNs() : !afterNight)) {
+      return;
+    } else if (isOpen && afterNight) {
+      closeAfterTheLastTick();
+    } else if (isOpen) {
+      advanceTo(session.closeNs());
+      close();
+    }
+    long openNs = hasHours ? awaitOpen(tickNs) : tickNs;
+    advanceTo(Math.min(openNs, tickNs));
+    if (quotesGo) {
+      forgetQuotes();
+    }
+    if (openNs <= tickNs) {
+      open();
+    }
+  }
+
+  /** Passes the night until the dawn of a tick's session, and returns when that session opens. */
+  private long awaitOpen(long tickNs) {
+    if (tickNs > session.closeNs()) {
+      session = sessionOf(tickNs);
+    }
+    if (!awaitsOpen && tickNs >= session.dawnNs()) {
+      advanceTo(session.dawnNs());
+      exchange.awaitOpen();
+      awaitsOpen = true;
+    }
+    return day == 0 && beginsMidSession(tickNs) ? tickNs : session.openNs();
+  }
+
+  /** A tick at the very close is the closing auction's, and so belongs to that session. */
+  private TradingHours.Span sessionOf(long tickNs) {
+    return calendar.apply(tickNs - 1).at(0);
+  }
+
+  private boolean beginsMidSession(long tickNs) {
+    return tickNs == market.openTimeNs() && tickNs - session.openNs() > LONGEST_UNRECORDED_NS;
+  }
+
+  private void closeAfterTheLastTick() {
+    if (hasHours && session.closeNs() - nowNs <= LONGEST_UNRECORDED_NS) {
+      advanceTo(session.closeNs());
+    }
+    close();
+  }
+
+  private void forgetQuotes() {
+    exchange.forgetQuotes();
+    unheard.forgetQuotes();
+  }
+
   private void open() {
+    isOpen = true;
+    awaitsOpen = false;
     exchange.openKeepingQuotes(nowNs);
     blotter.onOpen(nowNs, replica);
     tellHours();
     lane.append(new Entry.Session(Sequences.first(++day), nowNs, true));
+    unheard.restate(lane, blotter, nowNs);
   }
 
   private void tellHours() {
@@ -164,6 +259,7 @@ public final class Backtest {
   }
 
   private void close() {
+    isOpen = false;
     lane.append(new Entry.Session(Sequences.first(day), nowNs, false));
     exchange.close(nowNs);
     deliverReports(Fee.Liquidity.AUCTION);
@@ -191,7 +287,7 @@ public final class Backtest {
       }
       lane.advanceTo(nowNs);
       for (; market.lapseTimeNs(lapses) <= nowNs; lapses++) {
-        exchange.forgetQuotes();
+        forgetQuotes();
       }
       if (nowNs == arrivalNs) {
         land(orders.remove());

@@ -221,7 +221,7 @@ final class Blotter implements Closeable {
     return String.format(Locale.ROOT, "%,." + decimals + "f", money);
   }
 
-  private static String line(String label, String format, Object... values) {
+  static String line(String label, String format, Object... values) {
     return "%-8s".formatted(label) + String.format(Locale.ROOT, format, values);
   }
 

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -26,9 +27,12 @@ final class Counterparty {
   /** Today's latest price of each symbol and kind of tick. */
   private final Map<List<?>, Long> prices = new HashMap<>();
 
+  private final BooleanSupplier atDawn;
   private boolean open;
 
-  Counterparty(Consumer<Report> reports) {
+  /** {@code atDawn} says whether a session's open is near enough to take orders for its auction. */
+  Counterparty(Consumer<Report> reports, BooleanSupplier atDawn) {
+    this.atDawn = atDawn;
     this.reports = reports;
   }
 
@@ -78,12 +82,22 @@ final class Counterparty {
     }
   }
 
+  private boolean awaitsOpen(Order root) {
+    return !open && root.auction == Order.Auction.OPEN && atDawn.getAsBoolean();
+  }
+
+  /** Returns whether the exchange cancels an order as soon as time moves. */
+  boolean mayNotRest(Resting one) {
+    return one.order.immediate || (!open && !awaitsOpen(one.order));
+  }
+
   private Reason objection(Order request, Order root) {
     Long facing = facing(root);
     boolean traded = prices.containsKey(List.of(root.symbol, TickKind.TRADE));
     if (request.kind == Order.Kind.CANCEL) {
       return Reason.NONE;
     } else if (request.auction != Order.Auction.NONE
+        && !awaitsOpen(root)
         && (!open || (traded && request.auction == Order.Auction.OPEN))) {
       return Reason.AUCTION_OVER;
     } else if (root.postOnly
@@ -119,8 +133,8 @@ final class Counterparty {
             .anyMatch(other -> price == 0 || order.side.sign() * (price - other.price) >= 0);
   }
 
-  boolean hasResting() {
-    return !resting.isEmpty();
+  boolean hasOrdersToCancel() {
+    return resting.values().stream().anyMatch(this::mayNotRest);
   }
 
   Resting resting(SentOrder order) {

@@ -56,7 +56,7 @@ public final class Harness implements AutoCloseable {
   private final Class<? extends Strategy> type;
   private final List<String> symbols;
   private final Map<String, DataSet> data;
-  private final Counterparty exchange = new Counterparty(this::report);
+  private final Counterparty exchange = new Counterparty(this::report, this::isDawn);
   private final List<SentOrder> unread = new ArrayList<>();
   private final GroupLimits group = new GroupLimits(this::number, this::limit);
   private Replica replica;
@@ -68,6 +68,7 @@ public final class Harness implements AutoCloseable {
   private long nowNs;
   private long signals;
   private long dayEndedNs;
+  private TradingHours.Span session = TradingHours.Span.UNKNOWN;
   private boolean siteLost;
 
   private Harness(Builder setup) {
@@ -191,7 +192,7 @@ public final class Harness implements AutoCloseable {
     }
     long endNs = Math.addExact(nowNs, duration.toNanos());
     do {
-      exchange.cancelAll(resting -> resting.order.immediate || !open);
+      exchange.cancelAll(exchange::mayNotRest);
       settle();
       if (nowNs < endNs) {
         nowNs = Math.min(endNs, lane.nextTimerNs(endNs));
@@ -209,6 +210,7 @@ public final class Harness implements AutoCloseable {
   public Harness closeMarket() {
     lane.append(new Entry.Session(Sequences.first(day), nowNs, false));
     open = false;
+    session = session.openNs() > nowNs ? session : TradingHours.Span.UNKNOWN;
     exchange.setOpen(false);
     exchange.cancelAll(resting -> true);
     return settle();
@@ -228,11 +230,16 @@ public final class Harness implements AutoCloseable {
 
   /**
    * Sets the hours of the session that is under way, or else of the next. It opens and closes
-   * nothing.
+   * nothing. An order for the opening auction can rest from 30 minutes before {@code open}.
    */
   public Harness hours(Instant open, Instant close) {
-    lane.append(new TradingHours(List.of(new TradingHours.Span(nanos(open), nanos(close)))));
+    session = new TradingHours.Span(nanos(open), nanos(close));
+    lane.append(new TradingHours(List.of(session)));
     return this;
+  }
+
+  private boolean isDawn() {
+    return nowNs >= session.dawnNs() && nowNs <= session.openNs();
   }
 
   private static long nanos(Instant time) {
@@ -418,7 +425,7 @@ public final class Harness implements AutoCloseable {
     // A strategy may answer a cancellation with another order.
     do {
       advance(Duration.ZERO);
-    } while (exchange.hasResting());
+    } while (exchange.hasOrdersToCancel());
     // What an outage holds back must be older than the new day, though time has stood still.
     nowNs += replica.outbox().size() == 0 ? 0 : 1;
     dayEndedNs = nowNs;

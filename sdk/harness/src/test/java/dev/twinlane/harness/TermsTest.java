@@ -8,6 +8,8 @@ import dev.twinlane.api.Prices;
 import dev.twinlane.api.Side;
 import dev.twinlane.api.Strategy;
 import dev.twinlane.api.Tick;
+import java.time.Duration;
+import java.time.Instant;
 import org.junit.jupiter.api.Test;
 
 class TermsTest {
@@ -54,6 +56,39 @@ class TermsTest {
       assertThat(order.profile()).isEqualTo(2);
       assertThat(market.log()).containsExactly("bust of 20, holding 30", "bust of 5, holding 30");
       assertThat(market.realizedPnl("A")).isZero();
+    }
+  }
+
+  /** Sends an order for the opening auction at the close, and another a minute before the open. */
+  public static class EarlyBird implements Strategy {
+    @Override
+    public void onClose(Context context) {
+      onTimer(context, 0);
+      context.setTimer(0, context.timeNs() + 59 * 60_000_000_000L);
+    }
+
+    @Override
+    public void onTimer(Context context, int timer) {
+      context.order(Side.BUY, 0, 100, Prices.of(10)).atOpen().send();
+    }
+
+    @Override
+    public void onRejected(Context context, OrderEvent event) {
+      context.log(event.reason().name());
+    }
+  }
+
+  @Test
+  void anOrderRestsForTheAuctionOnlyShortlyBeforeTheOpen() {
+    Instant close = Instant.parse("2027-01-05T13:30:00Z");
+    try (Harness market = Harness.of(EarlyBird.class).symbols("A").time(close).start()) {
+      market.closeMarket().expectOrder("BUY 100 A at 10 ON OPEN");
+      market.hours(close.plusSeconds(3600), close.plusSeconds(7200)).advance(Duration.ofHours(1));
+
+      market.openMarket().fill(market.expectOrder("BUY 100 A at 10 ON OPEN"));
+
+      assertThat(market.log()).containsExactly("AUCTION_OVER");
+      assertThat(market.position("A")).isEqualTo(100);
     }
   }
 

@@ -38,8 +38,8 @@ final class AuctionPrices {
   }
 
   /**
-   * No order can be sent before the open, so one that was decided without knowing the first trade
-   * is in time for it.
+   * A feed's open and its first trade can coincide, so an order that was decided without knowing
+   * that trade is in time for it.
    */
   boolean missedTheOpening(Order order) {
     long knownNs = order.causeTimeNs + (order.cause == Order.Cause.TICK ? 1 : 0);

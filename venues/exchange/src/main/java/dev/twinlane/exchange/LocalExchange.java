@@ -78,6 +78,11 @@ public final class LocalExchange {
     matcher.keepQueues();
   }
 
+  /** Takes orders for the next opening auction, although the market is still closed. */
+  public void awaitOpen() {
+    matcher.awaitOpen();
+  }
+
   /** Begins another day, with no quotes. An order that was decided before then is rejected. */
   public void open(long timeNs) {
     matcher.open(timeNs);

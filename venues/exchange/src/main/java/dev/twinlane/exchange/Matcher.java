@@ -54,6 +54,7 @@ final class Matcher {
   private final Event unasked = new Event();
   private boolean closed;
   private long dayEndedNs = Long.MIN_VALUE;
+  private boolean awaitsOpen;
 
   Matcher(ExchangeConfig config, int symbols, Ledger ledger, EventSink recorder) {
     this.config = config;
@@ -218,6 +219,12 @@ final class Matcher {
     cancelAll(order -> true);
   }
 
+  /** Takes orders for the next opening auction, although the market is still closed. */
+  void awaitOpen() {
+    awaitsOpen = true;
+    auctions.beginDay();
+  }
+
   /**
    * Begins a day, with no quotes. An intent decided before {@code lastEndedNs} was for a day that
    * is over, and is rejected.
@@ -229,6 +236,7 @@ final class Matcher {
 
   void openKeepingQuotes(long lastEndedNs) {
     closed = false;
+    awaitsOpen = false;
     dayEndedNs = lastEndedNs;
     auctions.beginDay();
   }
@@ -293,7 +301,8 @@ final class Matcher {
     if (request.kind == Order.Kind.CANCEL) {
       return Reason.NONE;
     } else if (root.auction != Order.Auction.NONE) {
-      return closed || auctions.missedTheOpening(root) ? Reason.AUCTION_OVER : Reason.NONE;
+      boolean taken = !closed || (awaitsOpen && root.auction == Order.Auction.OPEN);
+      return !taken || auctions.missedTheOpening(root) ? Reason.AUCTION_OVER : Reason.NONE;
     } else if (root.postOnly
         && tops.quoteSize(facing) > 0
         && root.side.sign() * (request.price - tops.quotePrice(facing)) >= 0) {

@@ -129,7 +129,7 @@ public final class BacktestCommand implements Callable<Integer> {
       names = "--hours",
       paramLabel = "OPEN-CLOSE",
       description =
-          "The session that the strategy is told of, such as 09:30-16:00, in the file's zone.")
+          "When the market opens and closes each day, such as 09:30-16:00, in the file's zone.")
   String hours = "";
 
   @Option(

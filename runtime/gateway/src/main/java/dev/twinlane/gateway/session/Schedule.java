@@ -55,6 +55,7 @@ public final class Schedule {
   private int closedDay;
   private long closeAloneAtNs;
   private long closedAloneNs;
+  private long awaitOpenAtNs;
 
   /** Returns one for each venue. */
   public static List<Schedule> of(List<FixSettings> venues, GatewayClock clock, Proposer proposer) {
@@ -88,6 +89,7 @@ public final class Schedule {
   public void poll(GatewayState state, long nowNs) {
     Feed feed = state.feed();
     closeAlone(state, nowNs);
+    awaitOpen(state, nowNs);
     askVenueAtNs = Math.min(askVenueAtNs, nowNs + CONFIRMATION_NS);
     asksVenue = nowNs >= askVenueAtNs;
     if (all.indexOf(this) != 0 || !clock.isSet() || nowNs < proposeAtNs) {
@@ -163,10 +165,8 @@ public final class Schedule {
     }
     long closedNs = phase().close().lastNs();
     long timeNs = clock.timeNs();
-    // Later orders may be meant for the next session's opening auction.
-    long openNs = phase().open().nextNs();
     long resetNs = phase().reset().nextNs();
-    long dawnNs = Math.max(openNs - calendar.logins().beforeNs(), resetNs < openNs ? resetNs : 0);
+    long dawnNs = dawnNs();
     boolean night = timeNs < dawnNs;
     boolean shut =
         night && (timeNs >= logoutNs() || resetNs - timeNs < RESET_MARGIN_NS + LAST_CALL_NS);
@@ -185,6 +185,32 @@ public final class Schedule {
               night ? timeNs : 0,
               shut ? Math.min(dawnNs, timeNs + SHUT_NS) : 0),
           refusal -> closedAloneNs = auctionToo ? closedNs : closedAloneNs);
+    }
+  }
+
+  /**
+   * Returns from when orders may be meant for the next session's opening auction. An earlier order
+   * would rest through the venue's reset, which can lose its reports.
+   */
+  private long dawnNs() {
+    long openNs = phase().open().nextNs();
+    long resetNs = phase().reset().nextNs();
+    return Math.max(openNs - calendar.logins().beforeNs(), resetNs < openNs ? resetNs : 0);
+  }
+
+  private void awaitOpen(GatewayState state, long nowNs) {
+    if (!calendar.exists()
+        || !clock.isSet()
+        || nowNs < awaitOpenAtNs
+        || phase().inSession()
+        || clock.timeNs() < dawnNs()
+        || state.version() < Input.AwaitOpen.SINCE) {
+      return;
+    }
+    awaitOpenAtNs = nowNs + REPEAT_NS;
+    var opening = new Input.AwaitOpen(venue, phase().close().lastNs(), phase().open().nextNs());
+    if (!state.feed().awaits(opening)) {
+      proposer.propose(opening);
     }
   }
 

@@ -75,6 +75,7 @@ public final class Days {
       awaitsAuction = close.byCalendar();
       book.unfinished()
           .filter(order -> !state.feed().outlastsTheDay(order))
+          .filter(order -> !state.feed().isForComingOpen(order, state.timeNs()))
           .filter(order -> !awaitsAuction || order.root.auction != Order.Auction.CLOSE)
           .forEach(state.router()::doom);
       effects.onNote("day " + day + " has closed");

@@ -5,6 +5,7 @@ import dev.twinlane.gateway.state.order.LiveOrder;
 import dev.twinlane.io.Since;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.FeedSilence;
+import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.Ticks;
 import java.util.ArrayList;
@@ -28,6 +29,7 @@ public final class Feed {
   private final List<Day> days = new ArrayList<>();
   private final List<Line> lines = new ArrayList<>();
   private final Map<Integer, Hours> hours = new TreeMap<>();
+  private final Map<Integer, Input.AwaitOpen> openings = new TreeMap<>();
   private long next;
   private long ticks;
 
@@ -57,8 +59,9 @@ public final class Feed {
       List<Line> lines,
       long next,
       long ticks,
-      @Since(2) Map<Integer, Hours> hours) {
-    static final Saved EMPTY = new Saved(List.of(), List.of(), 0, 0, Map.of());
+      @Since(2) Map<Integer, Hours> hours,
+      @Since(8) List<Input.AwaitOpen> openings) {
+    static final Saved EMPTY = new Saved(List.of(), List.of(), 0, 0, Map.of(), List.of());
   }
 
   Feed(Saved saved, Effects effects) {
@@ -66,12 +69,19 @@ public final class Feed {
     days.addAll(saved.days);
     lines.addAll(saved.lines);
     hours.putAll(saved.hours);
+    saved.openings.forEach(this::await);
     next = saved.next;
     ticks = saved.ticks;
   }
 
   Saved saved() {
-    return new Saved(List.copyOf(days), List.copyOf(lines), next, ticks, new TreeMap<>(hours));
+    return new Saved(
+        List.copyOf(days),
+        List.copyOf(lines),
+        next,
+        ticks,
+        new TreeMap<>(hours),
+        List.copyOf(openings.values()));
   }
 
   /** Returns the data login that is in use at a venue, or was last. */
@@ -125,6 +135,23 @@ public final class Feed {
   boolean outlastsTheDay(LiveOrder order) {
     Hours own = hours(order.login.venue());
     return own.goesOn && order.root.causeTimeNs > own.closedNs;
+  }
+
+  void await(Input.AwaitOpen opening) {
+    openings.put(opening.venue(), opening);
+  }
+
+  public boolean awaits(Input.AwaitOpen opening) {
+    return opening.equals(openings.get(opening.venue()));
+  }
+
+  /** Returns whether an order is for an opening auction that its venue is about to hold. */
+  public boolean isForComingOpen(LiveOrder order, long timeNs) {
+    Input.AwaitOpen opening = openings.get(order.login.venue());
+    return opening != null
+        && order.root.auction == Order.Auction.OPEN
+        && order.root.causeTimeNs > opening.closedNs()
+        && timeNs < opening.opensNs();
   }
 
   /** Returns until when no order may come to rest at a venue. */

@@ -341,6 +341,8 @@ public final class GatewayState {
       appliers.answers().onSearched(searched);
     } else if (input instanceof Input.CloseVenue close) {
       days.closeVenue(close);
+    } else if (input instanceof Input.AwaitOpen opening) {
+      feed.await(opening);
     } else if (input instanceof Input.Evict evict) {
       evict(site.other(), evict.generation());
     } else if (input instanceof Input.Connect connect) {

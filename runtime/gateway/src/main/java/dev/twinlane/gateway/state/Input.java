@@ -132,6 +132,16 @@ public sealed interface Input {
       implements Input {}
 
   /**
+   * Lets orders for a venue's opening auction rest there, although the market is closed.
+   *
+   * @param closedNs the venue's last close. An order that was decided earlier is for another day
+   */
+  @Tag(122)
+  record AwaitOpen(int venue, long closedNs, long opensNs) implements Input {
+    public static final int SINCE = 5;
+  }
+
+  /**
    * Claims a free order login, which leaves a hole and numbers the Logon.
    *
    * @param resetNs when the venue last started its numbers anew, or 0

@@ -264,7 +264,8 @@ public final class FakeFixMarket {
       return;
     }
     resting.put(order.id, order);
-    boolean immediate = !order.first.get(59).equals("0");
+    // An order for the opening auction rests like a day order.
+    boolean immediate = !order.first.get(59).matches("[02]");
     boolean unanswered = quirks.shows(Quirk.FILLS_UNANSWERED, 10);
     if (!unanswered) {
       report(order, "0", "");

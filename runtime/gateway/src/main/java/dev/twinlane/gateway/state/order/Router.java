@@ -424,7 +424,9 @@ public class Router {
 
   protected final LiveOrder open(Order intent, String id, Login login) {
     LiveOrder order = new LiveOrder(intent, id, book.account(intent.strategy).name, login);
-    order.doomed = !state.feed().isOpenAt(login.venue());
+    order.doomed =
+        !state.feed().isOpenAt(login.venue())
+            && !state.feed().isForComingOpen(order, state.timeNs());
     book.add(order);
     return order;
   }
