@@ -10,7 +10,9 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import java.io.ByteArrayInputStream;
 import java.io.File;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import javax.net.ssl.SSLException;
@@ -80,7 +82,7 @@ final class SocketStreams {
   }
 
   private static Route prepare(ByteStream.Target target) {
-    InetSocketAddress address = new InetSocketAddress(target.host(), target.port());
+    InetSocketAddress address = resolve(target);
     if (!target.tls()) {
       return new Route(address, null, "");
     }
@@ -101,6 +103,18 @@ final class SocketStreams {
     } catch (SSLException | IllegalArgumentException e) {
       return new Route(address, null, "the certificates are unusable: " + e.getMessage());
     }
+  }
+
+  private static InetSocketAddress resolve(ByteStream.Target target) {
+    try {
+      return pick(InetAddress.getAllByName(target.host()), target);
+    } catch (UnknownHostException e) {
+      return InetSocketAddress.createUnresolved(target.host(), target.port());
+    }
+  }
+
+  static InetSocketAddress pick(InetAddress[] all, ByteStream.Target target) {
+    return new InetSocketAddress(all[Math.floorMod(target.turn(), all.length)], target.port());
   }
 
   private static @Nullable SslHandler encryption(

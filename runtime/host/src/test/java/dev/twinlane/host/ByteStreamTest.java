@@ -101,6 +101,15 @@ class ByteStreamTest extends TwoPeers implements ByteStream.Handler {
   }
 
   @Test
+  void successiveTurnsGoRoundTheAddressesOfAName() throws Exception {
+    InetAddress[] all = {InetAddress.getByName("127.0.0.2"), LOOPBACK};
+    ByteStream.Target target = ByteStream.Target.plain("venue", 7900);
+    assertThat(List.of(0, 1, 2))
+        .map(turn -> SocketStreams.pick(all, target.atTurn(turn)).getAddress())
+        .containsExactly(all[0], all[1], all[0]);
+  }
+
+  @Test
   void malformedInputClosesOnlyItsStream() throws Exception {
     try (ServerSocket server = new ServerSocket(0, 1, LOOPBACK)) {
       open(plain(server));

@@ -32,8 +32,18 @@ public interface ByteStream {
    *     the JDK's own authorities. The host's name is always checked.
    * @param identityFile a PEM file with the certificates and the key to show if the host asks, or
    *     empty. Each connection reads it anew
+   * @param turn picks one of the addresses that the host's name has. Counting up goes round them
    */
-  record Target(String host, int port, boolean tls, String trustedPem, String identityFile) {
+  record Target(
+      String host, int port, boolean tls, String trustedPem, String identityFile, int turn) {
+    public Target(String host, int port, boolean tls, String trustedPem, String identityFile) {
+      this(host, port, tls, trustedPem, identityFile, 0);
+    }
+
+    public Target atTurn(int otherTurn) {
+      return new Target(host, port, tls, trustedPem, identityFile, otherTurn);
+    }
+
     public static Target plain(String host, int port) {
       return new Target(host, port, false, "", "");
     }

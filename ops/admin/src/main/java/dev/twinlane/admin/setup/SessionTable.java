@@ -21,6 +21,11 @@ final class SessionTable {
   private static final long USUAL_MARGIN_NS = 1800 * Section.SECOND_NS;
   private static final long LONGEST_MARGIN_NS = 7 * 86_400 * Section.SECOND_NS;
 
+  private static final int DAY_S = 86_400;
+
+  /** The logins leave 10 s before a reset, and the cancels of the close get as long again. */
+  private static final int WIND_UP_S = 20;
+
   private SessionTable() {}
 
   static SessionRules read(Section venue) {
@@ -61,31 +66,51 @@ final class SessionTable {
             .map(key -> new TradingCalendar.EarlyClose(date(early, key, key), time(early, key)))
             .toList();
     LocalDate until = date(table, "until", table.text("until"));
-    TradingCalendar.Logins logins = logins(table, open, close);
+    TradingCalendar.Logins logins = logins(table);
+    checkResets(table, logins, days, open, close);
     return table.at(
         "early_closes",
         () -> new TradingCalendar(zone, days, open, close, holidays, earlyCloses, until, logins));
   }
 
-  private static TradingCalendar.Logins logins(Section table, LocalTime open, LocalTime close) {
+  private static TradingCalendar.Logins logins(Section table) {
     boolean resets = table.has("reset");
     for (String key : List.of("reset_days", "reset_flag")) {
       table.require(resets || !table.has(key), key, key + " needs reset");
     }
     LocalTime reset = resets ? time(table, "reset") : LocalTime.MIDNIGHT;
-    boolean whileClosed =
-        open.isBefore(close)
-            ? reset.isAfter(close) || reset.isBefore(open)
-            : reset.isAfter(close) && reset.isBefore(open);
-    table.require(
-        !resets || whileClosed || table.has("reset_days"),
-        "reset",
-        "a daily reset must lie between the close and the open");
     return new TradingCalendar.Logins(
         table.duration("logon_before", 0, LONGEST_MARGIN_NS, USUAL_MARGIN_NS),
         table.duration("logout_after", 0, LONGEST_MARGIN_NS, USUAL_MARGIN_NS),
         reset,
         resets ? days(table, "reset_days", DAYS) : List.of());
+  }
+
+  /** A login that has orders at a reset stops, and the gateway cancels them only at the close. */
+  private static void checkResets(
+      Section table,
+      TradingCalendar.Logins logins,
+      List<DayOfWeek> days,
+      LocalTime open,
+      LocalTime close) {
+    int sessionS = Math.floorMod(close.toSecondOfDay() - open.toSecondOfDay() - 1, DAY_S) + 1;
+    for (DayOfWeek resetDay : logins.resetDays()) {
+      for (DayOfWeek day : days) {
+        int openS = secondOfWeek(day, close) - sessionS;
+        int afterOpenS = Math.floorMod(secondOfWeek(resetDay, logins.reset()) - openS, 7 * DAY_S);
+        table.require(
+            afterOpenS == 0 || afterOpenS >= sessionS + WIND_UP_S,
+            "reset",
+            ("a reset must lie between the close and the open, and at least %d s after the close, so"
+                    + " that the orders are cancelled first. The one on %s does not; if it follows the"
+                    + " venue's close at once, set close that much earlier")
+                .formatted(WIND_UP_S, DAYS.get(resetDay.ordinal())));
+      }
+    }
+  }
+
+  private static int secondOfWeek(DayOfWeek day, LocalTime time) {
+    return day.ordinal() * DAY_S + time.toSecondOfDay();
   }
 
   private static List<DayOfWeek> days(Section table, String key, List<String> usual) {

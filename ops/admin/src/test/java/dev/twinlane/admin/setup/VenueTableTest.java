@@ -115,6 +115,22 @@ class VenueTableTest {
         .containsExactly(65_536, 65_536);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          open = "09:00", close = "15:30", reset = "12:00", reset_days = ["Sat"]
+          open = "09:00", close = "15:30", reset = "15:30:20"
+          open = "17:00", close = "16:59:40", reset = "17:00"
+          open = "17:00", close = "17:00", reset = "17:00", reset_days = ["Sun"]
+          """)
+  void aResetMayLieAnywhereOutsideTheSessions(String hours) throws IOException {
+    String toml = TOML.replace("open = \"09:00\", close = \"15:30\", reset = \"06:00\"", hours);
+
+    assertThat(apply(toml).config().calendars().get(0).logins().resetDays()).isNotEmpty();
+  }
+
   @Test
   void aVenueIsAddedAndOnlyWhatItSharesBearsItsName() throws IOException {
     apply(TOML);
@@ -251,7 +267,10 @@ class VenueTableTest {
           Asia/Tokyo|Tokyo|18: "Tokyo" is not of the kind of "America/New_York"
           2027-01-11|2027-02-30|18: "2027-02-30" is not of the kind of
           "11:30"|"16:00"|18: the early close of 2027-12-30 lies outside the hours
-          "06:00"|"12:00"|18: a daily reset must lie between the close and the open
+          "06:00"|"12:00"|18: a reset must lie between the close and the open
+          "06:00"|"15:30:19"|18: a reset must lie between the close and the open, and at least 20 s after
+          "06:00"|"15:30", reset_days = ["Sun", "Fri"]|18: a reset must lie between the close and the open
+          "06:00"|"12:00", reset_days = ["Wed"]|18: a reset must lie between the close and the open
           until = "2027-12-31",|''|18: [calendar] needs until
           8013|554|17: tag 554 is secret
           8013|141|17: tag 141 is the gateway's to set

@@ -69,7 +69,8 @@ abstract class Connection implements ByteStream.Handler {
 
   record Ending(Cause cause, String problem) {}
 
-  Connection(SiteContext context, String login) {
+  /** Successive values of {@code turn} lead to each of the login's addresses. */
+  Connection(SiteContext context, String login, int turn) {
     this.context = context;
     this.login = login;
     compId = context.venue().plain(login);
@@ -77,7 +78,10 @@ abstract class Connection implements ByteStream.Handler {
     heartbeatNs = context.venue().heartbeatSeconds() * SECOND_NS;
     heardNs = context.environment().nowNs();
     context.venue().session().headerTags().forEach(field -> header.add(field.tag(), field.value()));
-    stream = context.environment().openStream(context.venue().address(context.passwords()), this);
+    stream =
+        context
+            .environment()
+            .openStream(context.venue().address(context.passwords()).atTurn(turn), this);
   }
 
   /** Returns the input that asks for the login. */
@@ -333,9 +337,7 @@ abstract class Connection implements ByteStream.Handler {
       }
       case TEST_REQUEST -> MsgTypes.begin(MsgTypes.TEST_REQUEST).add(Tags.TEST_REQ_ID, argument);
       case RESEND_REQUEST ->
-          MsgTypes.begin(MsgTypes.RESEND_REQUEST)
-              .add(Tags.BEGIN_SEQ_NO, argument)
-              .add(Tags.END_SEQ_NO, 0L);
+          MsgTypes.begin(MsgTypes.RESEND_REQUEST).add(Tags.BEGIN_SEQ_NO, argument);
       case LOGOUT -> MsgTypes.begin(MsgTypes.LOGOUT);
     };
   }

@@ -74,8 +74,9 @@ final class DataConnection extends Connection implements MarketData.TickSink {
   private long stampAtNs = Long.MIN_VALUE;
   private long testAtNs = Long.MAX_VALUE;
 
-  DataConnection(SiteContext context, String login, MarketData mapping, Lateness lateness) {
-    super(context, login);
+  DataConnection(
+      SiteContext context, String login, int turn, MarketData mapping, Lateness lateness) {
+    super(context, login, turn);
     this.lateness = lateness;
     this.mapping = mapping;
     if (context.venue().session().fullBook()) {

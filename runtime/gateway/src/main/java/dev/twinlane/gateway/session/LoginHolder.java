@@ -50,13 +50,14 @@ public final class LoginHolder {
     Site home = usualLeader;
     for (String login : new TreeSet<>(context.venue().logins())) {
       home = home.other();
+      Replay replay = new Replay();
       orderSlots.put(
           login,
           new LoginSlot(
               dialling,
               home,
               state -> state.holding(login),
-              last -> new OrderConnection(context, login, last.problem())));
+              (last, turn) -> new OrderConnection(context, login, turn, replay, last.problem())));
     }
     dataSlot =
         new LoginSlot(
@@ -69,13 +70,14 @@ public final class LoginHolder {
   }
 
   /** The data logins take turns, since the venue may still count the last one as connected. */
-  private Connection dialData(Holding last) {
+  private Connection dialData(Holding last, int turn) {
     List<String> logins = context.venue().dataLogins();
     String login = logins.get((logins.indexOf(last.login()) + 1) % logins.size());
     Transcript transcript = new Transcript(context.secrets());
     return new DataConnection(
         context,
         login,
+        turn,
         new FixMarketData(
             context.venue().tickers(), text -> context.environment().alarm(transcript.text(text))),
         lateness);

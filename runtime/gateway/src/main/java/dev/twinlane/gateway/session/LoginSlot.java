@@ -45,7 +45,7 @@ final class LoginSlot {
   private final Dialling dialling;
   private final Site site;
   private final Site home;
-  private final Function<Holding, Connection> dial;
+  private final Dial dial;
   private long takenNs;
   private long servedNs;
   private boolean otherHeldLast;
@@ -57,6 +57,14 @@ final class LoginSlot {
 
   /** How often the venue has been too slow since the login was last open. */
   private int timeouts;
+
+  /** Counts the attempts that got no session, so that the next goes to another address. */
+  private int turn;
+
+  /** Makes a login's next connection. */
+  interface Dial {
+    Connection open(Holding last, int turn);
+  }
 
   /** What a site's slots at one venue share. */
   static final class Dialling {
@@ -71,11 +79,7 @@ final class LoginSlot {
     }
   }
 
-  LoginSlot(
-      Dialling dialling,
-      Site home,
-      Function<GatewayState, Holding> holdingIn,
-      Function<Holding, Connection> dial) {
+  LoginSlot(Dialling dialling, Site home, Function<GatewayState, Holding> holdingIn, Dial dial) {
     this.dialling = dialling;
     this.site = dialling.site;
     this.home = home;
@@ -105,10 +109,10 @@ final class LoginSlot {
       }
       tend(connection, holding, nowNs);
     } else if (free && nowNs >= retryAtNs && isItsTurn(state, nowNs)) {
-      connection = dial.apply(holding);
+      connection = dial.open(holding, turn);
       yielded = false;
     } else if (wanted && nowNs >= dialAheadAtNs && isOnOffer(holding)) {
-      connection = dial.apply(holding);
+      connection = dial.open(holding, turn);
       connection.holdBack();
     }
   }
@@ -171,6 +175,7 @@ final class LoginSlot {
       retryAtNs = nowNs + 2 * RETRY_NS;
     } else if (ending.cause() != Connection.Cause.RELEASED
         && ending.cause() != Connection.Cause.NEEDS_OPERATOR) {
+      turn += present.loggedOn() && !present.timedOut ? 0 : 1;
       onFailed(present.login, ending, nowNs);
     }
   }

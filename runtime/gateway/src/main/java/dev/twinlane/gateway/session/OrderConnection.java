@@ -43,6 +43,7 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
 
   private final String lastProblem;
   private final Transcript transcript;
+  private final Replay replay;
   private final ArrayDeque<Outgoing> numbered = new ArrayDeque<>();
   private Arrivals<Arrival> arrivals = new Arrivals<>(1, this);
   private final WrittenRequests written = new WrittenRequests();
@@ -55,12 +56,6 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
   private long logonNumber;
   private Stage stage = Stage.AWAITING_CUT;
   private long progressNs;
-
-  /** The highest of the venue's numbers that a ResendRequest of this connection has covered. */
-  private long askedThrough;
-
-  /** The last number that was asked for a second time, since a replay had passed over it. */
-  private long askedTwice;
 
   /** How many withdrawals the log has yet to commit. Nothing is written meanwhile. */
   private int withdrawing;
@@ -91,8 +86,10 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
    */
   record Arrival(long sentNs, Optional<Execution> execution, boolean isEcho, String flaw) {}
 
-  OrderConnection(SiteContext context, String login, String lastProblem) {
-    super(context, login);
+  OrderConnection(SiteContext context, String login, int turn, Replay replay, String lastProblem) {
+    super(context, login, turn);
+    this.replay = replay;
+    replay.onNewConnection();
     this.lastProblem = lastProblem;
     transcript = new Transcript(context.secrets());
   }
@@ -178,6 +175,9 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
     }
     withdrawalNs = numbered.isEmpty() ? 0 : withdrawalNs;
     flush();
+    if (arrivals.hasGap() && replay.testsPause(arrivals.expected(), nowNs - progressNs)) {
+      say(Outgoing.Word.TEST_REQUEST, Replay.testId(arrivals.expected()));
+    }
     if (nowNs >= closeAtNs) {
       end(Cause.LEFT, "");
     } else if (!loggedOn() || nowNs - progressNs <= stepLimitNs) {
@@ -361,7 +361,10 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
     if (message instanceof Outgoing.Request request) {
       return context.requests().encode(request, context.clock().timeNs());
     } else if (message instanceof Outgoing.Said said) {
-      return encode(said.word(), said.argument());
+      FixWriter out = encode(said.word(), said.argument());
+      return said.word() == Outgoing.Word.RESEND_REQUEST
+          ? out.add(Tags.END_SEQ_NO, replay.end(Long.parseLong(said.argument()), said.number()))
+          : out;
     } else if (message instanceof Outgoing.Unawaited unawaited) {
       return encode(unawaited.cancel());
     } else if (message instanceof Outgoing.StatusRequest request) {
@@ -401,12 +404,11 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
     if (hadGap ? arrivals.expected() > expected : arrivals.hasGap()) {
       progressNs = context.environment().nowNs();
     }
-    // An engine can lose a message of its replay, as when it sends a new one at the same moment.
-    if (message.flag(Tags.POSS_DUP_FLAG)
-        && number > arrivals.expected()
-        && askedTwice != arrivals.expected()) {
-      askedTwice = arrivals.expected();
-      askedThrough = 0;
+    if (arrivals.expected() > expected) {
+      replay.onProgress(!arrivals.hasGap());
+    }
+    if (message.flag(Tags.POSS_DUP_FLAG) && number > arrivals.expected()) {
+      replay.onPassedOver(arrivals.expected());
     }
     askForGap();
   }
@@ -414,7 +416,7 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
   private void onSequenceReset(Fields message, long number) {
     long next = message.count(Tags.NEW_SEQ_NO);
     if (message.flag(Tags.GAP_FILL_FLAG)) {
-      arrivals.fillGap(number, next);
+      arrivals.fillGap(number, replay.vouchedFor(next));
     } else if (next > arrivals.expected()) {
       end(
           Cause.NEEDS_OPERATOR,
@@ -444,10 +446,19 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
         if (!message.text(Tags.TEST_REQ_ID).isEmpty()) {
           context.proposer().propose(new Input.Echoed(id));
         }
+        if (message.is(Tags.TEST_REQ_ID, Replay.testId(arrivals.expected()))) {
+          replay.onOver(arrivals.expected());
+        }
       }
-      case MsgTypes.BUSINESS_REJECT -> {
+      case MsgTypes.REJECT, MsgTypes.BUSINESS_REJECT -> {
         if (THROTTLED.contains(message.text(Tags.BUSINESS_REJECT_REASON))) {
           context.proposer().propose(new Input.Throttled(id));
+        }
+        if (arrivals.hasGap() && replay.isRefusedBy(message) && !replay.retriesRefusal()) {
+          end(
+              Cause.REFUSED,
+              "the venue refuses to send its message %d again: %s"
+                  .formatted(arrivals.expected(), message.remark()));
         }
       }
       case MsgTypes.TEST_REQUEST -> {
@@ -497,8 +508,9 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
   }
 
   private void askForGap() {
-    if (stage != Stage.AWAITING_CUT && arrivals.hasGap() && arrivals.expected() > askedThrough) {
-      askedThrough = arrivals.highest();
+    if (stage != Stage.AWAITING_CUT
+        && arrivals.hasGap()
+        && replay.asksFor(arrivals.expected(), arrivals.highest())) {
       say(Outgoing.Word.RESEND_REQUEST, Long.toString(arrivals.expected()));
     }
   }

@@ -35,6 +35,11 @@ public final class FakeFixSession {
 
   public Consumer<FakeFixMessage> onTestRequest = test -> send("0", "112=" + test.get(112) + "|");
 
+  /** How many messages it replays at a time, and what it does when it is asked for more. */
+  public long longestReplay = Long.MAX_VALUE / 2;
+
+  public Excess excess = Excess.REJECTS;
+
   public long expected = 1;
   public long next = 1;
 
@@ -52,6 +57,16 @@ public final class FakeFixSession {
   private @Nullable Line current;
   private long spokenNs;
   private long woundUpNs;
+
+  /** What a venue does with a ResendRequest that asks for too much. */
+  public enum Excess {
+    REJECTS,
+    IGNORES,
+    LOGS_OUT,
+    SENDS_THE_START,
+    /** It ends every replay with a GapFill up to its next number. */
+    SKIPS_THE_REST
+  }
 
   /** One connection. An earlier one goes on delivering beside the present one. */
   static final class Line {
@@ -150,7 +165,7 @@ public final class FakeFixSession {
       return;
     }
     if (message.type().equals("2")) {
-      replay(message.whole(7));
+      onResendRequest(message);
     }
     if (message.number() > expected && line.early.isEmpty() && line == current) {
       send("2", "7=" + expected + "|16=0|");
@@ -195,11 +210,27 @@ public final class FakeFixSession {
     }
   }
 
-  private void replay(long from) {
-    for (long number = from; number < next; ) {
+  private void onResendRequest(FakeFixMessage request) {
+    long from = request.whole(7);
+    long end = request.whole(16) == 0 ? next : Math.min(next, request.whole(16) + 1);
+    String limit = "58=ask for at most " + longestReplay + "|";
+    if (end - from <= longestReplay || excess == Excess.SENDS_THE_START) {
+      replay(from, Math.min(end, from + longestReplay));
+      if (excess == Excess.SKIPS_THE_REST && end < next) {
+        write(headed("4", end, "43=Y|123=Y|36=" + next + "|").toBytes());
+      }
+    } else if (excess == Excess.LOGS_OUT) {
+      send("5", limit);
+    } else if (excess != Excess.IGNORES) {
+      send("3", "45=" + request.number() + "|" + limit);
+    }
+  }
+
+  private void replay(long from, long end) {
+    for (long number = from; number < end; ) {
       FakeFixMessage original = stored.get(number);
       Long kept = stored.ceilingKey(number);
-      long after = original != null ? number + 1 : kept == null ? next : kept;
+      long after = original != null ? number + 1 : kept == null ? end : Math.min(end, kept);
       FakeFixMessage again =
           original != null
               ? new FakeFixMessage(original.text() + "43=Y|122=" + original.get(52) + "|")
