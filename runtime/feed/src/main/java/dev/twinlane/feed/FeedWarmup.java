@@ -56,7 +56,7 @@ public final class FeedWarmup {
       for (int i = 0; i < MESSAGES_A_PACKET; i++) {
         flow.write(first + i);
       }
-      flow.writer.drainTo(sent);
+      flow.writer.drainTo(sent::add);
       sent.copy(
           MoldPacket.start(packet, SESSION, first, MESSAGES_A_PACKET), first, MESSAGES_A_PACKET);
       receiver.take(new UnsafeBuffer(packet), 0, packet.position());

@@ -49,7 +49,7 @@ public final class FeedBenchmark {
       for (int i = 0; i < 32; i++) {
         flow.writeOne();
       }
-      flow.writer.drainTo(messages);
+      flow.writer.drainTo(messages::add);
       ByteBuffer packet = MoldPacket.start(ByteBuffer.allocate(1400), SESSION, first, 32);
       messages.copy(packet, first, 32);
       packets.add(new UnsafeBuffer(Arrays.copyOf(packet.array(), packet.position())));

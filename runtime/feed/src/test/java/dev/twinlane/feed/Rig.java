@@ -208,7 +208,7 @@ final class Rig {
           flow.writeOne();
         }
         onStep.accept(environment.wallClockNs() + timeErrorNs);
-        flow.writer.drainTo(messages);
+        flow.writer.drainTo(messages::add);
         lines.forEach(
             line -> sendAfter(line.equals(B) ? lineBLateNs : 0, line, packet(first, 100)));
       }

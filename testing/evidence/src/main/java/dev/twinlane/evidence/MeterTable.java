@@ -9,9 +9,10 @@ import java.util.function.Consumer;
 /** The CSV files that explain a run's speed. No promise rests on them, so they may be absent. */
 public enum MeterTable {
   BUSY("busy.csv", "from_ns,to_ns,process,thread,busy_ns"),
-  DISTURBANCES("disturbances.csv", "from_ns,to_ns,kind,process");
+  DISTURBANCES("disturbances.csv", "from_ns,to_ns,kind,process"),
+  FEED("feed.csv", "from_ns,to_ns,handler,messages,late_messages,worst_late_ns");
 
-  final String file;
+  public final String file;
   final String header;
 
   MeterTable(String file, String header) {

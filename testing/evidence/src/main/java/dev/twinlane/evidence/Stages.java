@@ -50,6 +50,7 @@ public final class Stages {
       }
       if (Files.exists(directory.resolve(MeterTable.BUSY.file))) {
         BusyTime.writeTo(report, directory, window);
+        FeedFigures.writeTo(report, directory, window);
         List<String> names = stages.nanosByColumn.keySet().stream().map(Stages::name).toList();
         new SlowOrders(directory, window).writeTo(report, stages.traced(), names);
       }

@@ -113,6 +113,31 @@ class StagesTest {
     assertThat(report().at("/processes/witness/busy_cpu_seconds").asDouble()).isEqualTo(0.12);
   }
 
+  @Test
+  void aHandlersCostIsItsBusyTimeOverTheMessagesSentMeanwhile() throws IOException {
+    Files.writeString(
+        directory.resolve(MeterTable.DISTURBANCES.file), MeterTable.DISTURBANCES.header);
+    Files.writeString(
+        directory.resolve(MeterTable.BUSY.file),
+        """
+        from_ns,to_ns,process,thread,busy_ns
+        50000000,150000000,north.log,north.log/63,1500000
+        50000000,150000000,north.log,north.log/0,9000000
+        """);
+    Files.writeString(
+        directory.resolve(MeterTable.FEED.file),
+        """
+        from_ns,to_ns,handler,messages,late_messages,worst_late_ns
+        0,100000000,north.log/63,1000,0,50000
+        100000000,200000000,north.log/63,3000,200,7000000
+        """);
+
+    assertThat(s.judge(directory).summary())
+        .anyMatch(line -> line.matches(".* north.log/63 .* spent 750 ns on each."))
+        .anyMatch(
+            line -> line.matches("The lab itself fell behind: its feed sent 5.00% .* 7.*ms.*"));
+  }
+
   private Judgement judge(String stages) throws IOException {
     Files.writeString(directory.resolve(Stages.FILE), stages);
     return s.judge(directory);

@@ -3,6 +3,8 @@ package dev.twinlane.lab;
 import dev.twinlane.admin.client.Operator;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.admin.fleet.GroupStanding;
+import dev.twinlane.io.Site;
+import dev.twinlane.lab.feed.MoldFeed;
 import dev.twinlane.lab.scenario.Workload;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.LimitEntry;
@@ -53,6 +55,20 @@ record Opening(Workload workload, Operator operator, Console console) {
                 ? notReady.apply(survey)
                 : "lanes and emitters are moving home");
     console.print("Every strategy is ready at both sites. The market opens.");
+  }
+
+  /** Sends a feed's resting orders, and waits until every handler has them. */
+  void fillBooks(MoldFeed feed) throws IOException, InterruptedException {
+    long next = feed.fillBooks();
+    await(
+        START_PATIENCE,
+        survey ->
+            survey.feeds().values().stream()
+                        .filter(handler -> handler.nextMessage() >= next)
+                        .count()
+                    < Site.values().length
+                ? "a feed handler lacks some of the resting orders"
+                : "");
   }
 
   private void limitGroups() throws IOException, InterruptedException {

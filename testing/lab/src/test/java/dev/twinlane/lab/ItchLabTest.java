@@ -15,10 +15,15 @@ class ItchLabTest extends LabFixture {
     Path file =
         scenario(
             "[exchange]\nfeed = 'moldudp64'\n[[faults]]\nat = '1s'\ndo = 'kill'\ntarget = 'north'\nfor = '2s'\n");
+    Files.writeString(
+        file,
+        Files.readString(file)
+            .replace("[market]", "[market]\nbook_orders = 20000\ndeep_ratio = 0.5"));
 
     int exitCode = Lab.run(file, out, false, console);
 
     assertThat(exitCode).as(output.toString(StandardCharsets.UTF_8)).isZero();
+    assertThat(output.toString(StandardCharsets.UTF_8)).contains("The feed handler south.log");
     assertThat(Files.readAllLines(out.resolve("exchange.csv")))
         .anyMatch(
             row -> row.matches("\\d+,order,market-maker-\\d,\\d+,south,.*,tick,\\d+,accepted"));

@@ -1,6 +1,5 @@
 package dev.twinlane.feed.book;
 
-import dev.twinlane.feed.mold.RecentMessages;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -11,6 +10,11 @@ import org.agrona.ExpandableArrayBuffer;
  * specification lists them.
  */
 public final class ItchWriter {
+  /** Takes a message of so many bytes, of which the first two are its own length. */
+  public interface Store {
+    void add(byte[] from, int offset, int length);
+  }
+
   private final ExpandableArrayBuffer file = new ExpandableArrayBuffer();
   private final byte[] padded = new byte[ItchDecoder.SYMBOL_BYTES];
   private final ByteBuffer message = ByteBuffer.allocate(300);
@@ -83,7 +87,7 @@ public final class ItchWriter {
   }
 
   /** Moves the messages written so far into a store. */
-  public void drainTo(RecentMessages store) {
+  public void drainTo(Store store) {
     ByteBuffer all = ByteBuffer.wrap(file.byteArray(), 0, length);
     length = 0;
     for (int at = 0; at < all.limit(); at += Short.BYTES + all.getChar(at)) {

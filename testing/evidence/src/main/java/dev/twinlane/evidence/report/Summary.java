@@ -41,6 +41,7 @@ public final class Summary {
     }
     lines.addAll(stages(report));
     lines.addAll(slowOrders(report));
+    lines.addAll(FeedSummary.costs(report));
     lines.addAll(faults(report));
     lines.addAll(warnings(report));
     lines.add("Plots and more figures are in " + ReportFiles.PAGE + ".");
@@ -98,6 +99,7 @@ public final class Summary {
     if (late.asDouble() > SHAPER_LATE_US) {
       signs.add("its shaper was " + Words.waited(late) + " late at p99");
     }
+    FeedSummary.lateness(report).ifPresent(signs::add);
     JsonNode delayed = report.at("/slow_orders/0/by_cause/lab");
     if (delayed.asDouble() > LAB_DELAYED_SHARE) {
       signs.add("its stalls met " + percent(delayed) + "% of the orders");

@@ -3,61 +3,126 @@ package dev.twinlane.lab.feed;
 import dev.twinlane.api.TickKind;
 import dev.twinlane.feed.book.ItchDecoder;
 import dev.twinlane.feed.book.ItchWriter;
-import dev.twinlane.feed.mold.RecentMessages;
 import dev.twinlane.io.BadInputException;
+import dev.twinlane.lab.faults.Timeline;
 import dev.twinlane.market.Market;
 import dev.twinlane.wire.Ticks;
+import java.util.BitSet;
 
-/** Tells a market's ticks as ITCH messages, in which one order stands for each quote. */
+/**
+ * Tells one feed's share of a market as ITCH messages: first the orders that rest at the open, and
+ * then each tick, followed by its share of messages that change no best price.
+ */
 final class ItchMarket {
+  /** Messages leave in turns, since each packet costs a handler a system call. */
+  static final long TURN_NS = 250_000;
+
+  /** Half a million a second, which a handler takes even while its table of orders grows. */
+  private static final int RESTING_ORDERS_A_TURN = 125;
+
+  /** One call writes about so many messages at most. */
+  private static final int SLICE_MESSAGES = 2000;
+
   private final Market market;
-  private final String[] symbols;
-  private final long openNs;
+  private final BookPlan plan;
+  private final BitSet own;
+  private final double deepPerTick;
+  private final PacketRing ring;
   private final ItchWriter writer = new ItchWriter();
-
-  /** For each symbol, the order behind its bid and that behind its ask, or 0. */
-  private final long[] orders;
-
+  private final ItchWriter.Store store;
+  private final ItchBooks books;
+  private int filledSides;
+  private int filledOfSide;
   private long tick;
+  private double deepOwed;
 
-  ItchMarket(Market market, long openNs) {
+  /** {@code own} has the symbols that this feed carries. */
+  ItchMarket(
+      Market market, BookPlan plan, BitSet own, double deepRatio, long seed, PacketRing ring) {
     this.market = market;
-    this.openNs = openNs;
-    symbols = market.symbols().toArray(String[]::new);
-    orders = new long[2 * symbols.length];
+    this.plan = plan;
+    this.own = own;
+    this.ring = ring;
+    store = ring::add;
+    deepPerTick = deepRatio / (1 - deepRatio);
+    int[] orders = new int[plan.orders.length];
+    own.stream()
+        .forEach(symbol -> System.arraycopy(plan.orders, 2 * symbol, orders, 2 * symbol, 2));
+    books = new ItchBooks(writer, market.symbols(), orders, seed);
   }
 
   /**
-   * Adds the messages of up to {@code most} ticks that are scheduled before a time since the open.
+   * Writes one turn's resting orders, and returns whether more are to come.
+   *
+   * @param timeNs the exchange's time at the {@link System#nanoTime} {@code dueNs}
    */
-  void tell(long beforeNs, int most, RecentMessages messages) {
-    for (long end = Math.min(tick + most, market.ticksBefore(beforeNs)); tick < end; tick++) {
-      long timeNs = market.timeNs(tick);
-      writer.timeNs = (openNs + timeNs) % ItchDecoder.DAY_NS;
-      write(market.firstWord(tick, timeNs), (int) market.size(tick));
+  boolean fillBooks(long timeNs, long dueNs) {
+    ring.dueAt(dueNs);
+    writer.timeNs = timeNs % ItchDecoder.DAY_NS;
+    for (int left = RESTING_ORDERS_A_TURN; left > 0 && filledSides < plan.orders.length; left--) {
+      if (!own.get(filledSides / 2) || filledOfSide == plan.orders[filledSides]) {
+        filledSides++;
+        filledOfSide = 0;
+      } else if (filledOfSide++ == 0) {
+        // Its size differs from the first quote's, so that strategies hear that one.
+        long first = plan.firstTicks[filledSides];
+        long word = market.firstWord(first, market.timeNs(first));
+        books.quote(filledSides, priceOf(word), market.size(first) == 1 ? 2 : 1);
+      } else {
+        books.changeDeep(filledSides);
+      }
     }
-    writer.drainTo(messages);
+    writer.drainTo(store);
+    ring.flush();
+    return filledSides < plan.orders.length;
+  }
+
+  /**
+   * Writes some of the ticks that are scheduled before a time since the open, and returns whether
+   * any are left.
+   *
+   * @param openNs the exchange's time of the open
+   */
+  boolean tell(long beforeNs, long openNs, Timeline timeline) {
+    long end = market.ticksBefore(beforeNs);
+    for (long full = ring.nextMessage() + SLICE_MESSAGES; tick < end; tick++) {
+      if (ring.nextMessage() >= full) {
+        return true;
+      }
+      long timeNs = market.timeNs(tick);
+      long word = market.firstWord(tick, timeNs);
+      if (own.get(Ticks.symbol(word))) {
+        ring.dueAt(timeline.openNanoTime() + (timeNs / TURN_NS + 1) * TURN_NS);
+        writer.timeNs = (openNs + timeNs) % ItchDecoder.DAY_NS;
+        write(word, (int) market.size(tick));
+        writer.drainTo(store);
+      }
+    }
+    ring.flush();
+    return false;
   }
 
   private void write(long word, int size) {
-    String symbol = symbols[Ticks.symbol(word)];
-    int price = (int) Ticks.price(word);
-    if (Integer.toUnsignedLong(price) != Ticks.price(word)) {
-      throw new BadInputException(symbol + " has a price above 429,496, which ITCH cannot hold");
-    } else if (Ticks.kind(word) == TickKind.TRADE) {
-      writer.hiddenTrade(size, symbol, price);
-      return;
+    int side = BookPlan.sideOf(word);
+    if (Ticks.kind(word) == TickKind.TRADE) {
+      books.trade(Ticks.symbol(word), priceOf(word), size);
+      side ^= (int) tick & 1;
+    } else {
+      deepOwed -= books.quote(side, priceOf(word), size);
     }
-    boolean bid = Ticks.kind(word) == TickKind.BID;
-    int quote = 2 * Ticks.symbol(word) + (bid ? 0 : 1);
-    long former = orders[quote];
-    orders[quote] = size == 0 || price == 0 ? 0 : tick + 1;
-    if (former != 0 && orders[quote] != 0) {
-      writer.replace(former, orders[quote], size, price);
-    } else if (former != 0) {
-      writer.delete(former);
-    } else if (orders[quote] != 0) {
-      writer.add(orders[quote], bid ? 'B' : 'S', size, symbol, price);
+    // What a side without room cannot take is left to the next ticks, up to a slice of it.
+    deepOwed = Math.min(deepOwed + deepPerTick, SLICE_MESSAGES);
+    for (int written = 1; deepOwed >= 1 && written > 0; deepOwed -= written) {
+      written = books.changeDeep(side);
     }
+  }
+
+  private long priceOf(long word) {
+    if (!ItchBooks.canHold(Ticks.price(word))) {
+      throw new BadInputException(
+          market.symbols().get(Ticks.symbol(word))
+              + " has a price above 429,496, which ITCH cannot hold");
+    }
+    return Ticks.price(word);
   }
 }

@@ -2,69 +2,57 @@ package dev.twinlane.lab.feed;
 
 import dev.twinlane.feed.FeedSettings;
 import dev.twinlane.feed.mold.MoldPacket;
-import dev.twinlane.feed.mold.RecentMessages;
 import dev.twinlane.io.Datagrams;
+import dev.twinlane.output.TableWriter;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.PortUnreachableException;
 import java.net.SocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SplittableRandom;
+import java.util.function.ToLongFunction;
 import org.agrona.CloseHelper;
 
-/**
- * One site's lines and re-request server. Each line drops packets by chance, and now and then all
- * drop the same one, so that every run has repairs in it.
- */
+/** One site's lines and re-request server. */
 final class MoldSite implements AutoCloseable {
-  private static final String SESSION = "LAB       ";
-  private static final int LOST_ON_ONE_LINE = 100;
-  private static final int LOST_ON_ALL_LINES = 2000;
-  private static final int PACKETS_PER_TURN = 16;
-  private static final long HEARTBEAT_NS = 1_000_000_000;
-
-  /** A jumbo frame. In ordinary ones, the reference load takes 200,000 system calls a second. */
-  private static final int PACKET_BYTES = 8972;
-
-  private final RecentMessages messages;
-  private final SplittableRandom random;
-  private final List<DatagramChannel> lines = new ArrayList<>();
+  final List<MoldLine> lines = new ArrayList<>();
+  private final PacketRing ring;
   private final DatagramChannel requests;
-  private final ByteBuffer packet = ByteBuffer.allocateDirect(PACKET_BYTES);
-  private long next = 1;
-  private long sentNs = System.nanoTime();
+  private final ByteBuffer packet = ByteBuffer.allocateDirect(PacketRing.PACKET_BYTES);
 
-  MoldSite(FeedSettings.Access access, RecentMessages messages, long seed) throws IOException {
-    this.messages = messages;
-    random = new SplittableRandom(seed);
+  MoldSite(FeedSettings.Access access, PacketRing ring, long delayNs, long key, long durationNs)
+      throws IOException {
+    this.ring = ring;
     for (Datagrams.Place line : access.lines()) {
-      lines.add(DatagramChannel.open().connect(address(line)));
+      lines.add(new MoldLine(ring, line, delayNs, key, lines.size(), new Tally(durationNs)));
     }
-    requests = DatagramChannel.open().bind(address(access.rerequest().get(0)));
-    requests.configureBlocking(false);
+    Datagrams.Place server = access.rerequest().get(0);
+    requests = DatagramChannel.open().bind(new InetSocketAddress(server.address(), server.port()));
   }
 
-  /** Answers requests, and sends some of the messages below {@code end}. */
-  void sendBelow(long end, long nowNs) throws IOException {
-    answerRequests();
-    if (next >= end && nowNs - sentNs < HEARTBEAT_NS) {
-      return;
+  /** Waits for a request. As MoldUDP64 has it, that gets one packet, however much it asks for. */
+  void answerRequest() throws IOException {
+    SocketAddress asker = requests.receive(packet.clear());
+    if (packet.position() == MoldPacket.HEADER_BYTES) {
+      long from = packet.getLong(MoldPacket.NUMBER_AT);
+      int most = packet.getChar(MoldPacket.COUNT_AT);
+      // The ring also holds packets that are not due yet.
+      requests.send(ring.repeat(from, most, mostOf(MoldLine::nextPacket), packet), asker);
     }
-    next = Math.max(next, messages.oldest());
-    for (int packets = 0;
-        packets < PACKETS_PER_TURN && (next < end || nowNs - sentNs >= HEARTBEAT_NS);
-        packets++) {
-      next += fill(next, (int) (end - next));
-      sentNs = nowNs;
-      boolean lost = random.nextInt(LOST_ON_ALL_LINES) == 0;
-      for (DatagramChannel line : lines) {
-        if (!lost && random.nextInt(LOST_ON_ONE_LINE) != 0) {
-          send(line);
-        }
-      }
+  }
+
+  /** Adds a row for each second, with the figures of the line that was latest. */
+  void writeTallies(String handler, TableWriter table) {
+    for (int i = 0; i < lines.get(0).tally.seconds(); i++) {
+      int second = i;
+      table.row(
+          second * Tally.SECOND_NS,
+          (second + 1) * Tally.SECOND_NS,
+          handler,
+          mostOf(line -> line.tally.messages(second)),
+          mostOf(line -> line.tally.lateMessages(second)),
+          mostOf(line -> line.tally.worstLateNs(second)));
     }
   }
 
@@ -74,35 +62,7 @@ final class MoldSite implements AutoCloseable {
     CloseHelper.quietClose(requests);
   }
 
-  /** As MoldUDP64 has it, a request gets one packet, however much it asks for. */
-  private void answerRequests() throws IOException {
-    for (int packets = 0; packets < PACKETS_PER_TURN; packets++) {
-      SocketAddress asker = requests.receive(packet.clear());
-      if (asker == null) {
-        return;
-      } else if (packet.position() == MoldPacket.HEADER_BYTES) {
-        fill(packet.getLong(MoldPacket.NUMBER_AT), packet.getChar(MoldPacket.COUNT_AT));
-        requests.send(packet, asker);
-      }
-    }
-  }
-
-  /** Makes a packet, and returns how many messages fit it. */
-  private int fill(long from, int most) {
-    int count = messages.copy(MoldPacket.start(packet, SESSION, from, 0), from, most);
-    packet.putShort(MoldPacket.COUNT_AT, (short) count).flip();
-    return count;
-  }
-
-  private void send(DatagramChannel line) throws IOException {
-    try {
-      line.write(packet.rewind());
-    } catch (PortUnreachableException down) {
-      // A feed goes on whether or not anyone listens.
-    }
-  }
-
-  private static InetSocketAddress address(Datagrams.Place place) {
-    return new InetSocketAddress(place.address(), place.port());
+  private long mostOf(ToLongFunction<MoldLine> figure) {
+    return lines.stream().mapToLong(figure).max().orElseThrow();
   }
 }

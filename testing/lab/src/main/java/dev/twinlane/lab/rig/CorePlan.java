@@ -6,6 +6,7 @@ import dev.twinlane.host.SocketThreads;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
+import dev.twinlane.lab.feed.FeedLoad;
 import dev.twinlane.lab.scenario.Scenario;
 import dev.twinlane.lab.shaper.Shaper;
 import dev.twinlane.lab.shaper.ShaperPlan;
@@ -89,8 +90,10 @@ final class CorePlan implements AutoCloseable {
       }
     }
     if (!groups.isEmpty() && topology.hasFeed() && spare > 0) {
-      spare--;
-      ofFeed.or(take(1, shared));
+      // One core is left for a FIX venue, unless that is the last.
+      int lines = Math.min(new FeedLoad(scenario, 1).lineThreads(), Math.max(1, spare - 1));
+      spare -= lines;
+      ofFeed.or(take(lines, shared));
     }
     if (!groups.isEmpty() && topology.hasGateway() && spare > 0) {
       // The FIX engine makes its own threads. They have one core, and spill over to the shared
@@ -113,7 +116,7 @@ final class CorePlan implements AutoCloseable {
     return cores;
   }
 
-  /** Returns the core of the lab's own feed, or none. */
+  /** Returns the cores of the lab's own feed, which may be none. */
   BitSet ofFeed() {
     return ofFeed;
   }
