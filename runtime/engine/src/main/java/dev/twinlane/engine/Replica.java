@@ -23,6 +23,7 @@ import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.ReportsLate;
+import dev.twinlane.wire.TradingHours;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -569,6 +570,11 @@ public final class Replica implements Stateful {
 
   public Ledger ledger() {
     return ledger;
+  }
+
+  /** Returns the session that is under way at a symbol's venue, or else the next. */
+  public TradingHours.Span session(int symbolId) {
+    return new TradingHours.Span(ledger.hours.openNs(symbolId), ledger.hours.closeNs(symbolId));
   }
 
   public Runner runner() {

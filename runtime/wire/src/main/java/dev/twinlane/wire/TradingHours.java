@@ -25,9 +25,13 @@ public record TradingHours(List<Span> sessions) implements Entry {
     /** For this long before an open, a venue's logins are connected by default. */
     private static final long DAWN_NS = 1_800_000_000_000L;
 
-    /** Returns from when a backtest or the harness takes orders for the opening auction. */
+    /** Returns from when a simulated venue takes orders for the opening auction. */
     public long dawnNs() {
       return openNs - DAWN_NS;
+    }
+
+    public boolean isDawn(long timeNs) {
+      return timeNs >= dawnNs() && timeNs <= openNs;
     }
   }
 

@@ -239,7 +239,7 @@ public final class Harness implements AutoCloseable {
   }
 
   private boolean isDawn() {
-    return nowNs >= session.dawnNs() && nowNs <= session.openNs();
+    return session.isDawn(nowNs);
   }
 
   private static long nanos(Instant time) {

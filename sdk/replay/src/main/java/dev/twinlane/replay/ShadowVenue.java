@@ -10,6 +10,7 @@ import dev.twinlane.wire.ReplicaEntries;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Staleness;
 import dev.twinlane.wire.Ticks;
+import dev.twinlane.wire.TradingHours;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Queue;
@@ -31,13 +32,15 @@ final class ShadowVenue {
   private final Queue<Report> reports = new ArrayDeque<>();
   private final Set<Long> awaited = new HashSet<>();
   private final IntFunction<@Nullable Instrument> instruments;
+  private final IntFunction<TradingHours.Span> hours;
   private final LocalExchange exchange;
   private long nowNs;
   private long adoptedId;
   private boolean open = true;
 
   /** {@code instruments} gives null for a symbol that is not the shadow's. */
-  ShadowVenue(IntFunction<@Nullable Instrument> instruments) {
+  ShadowVenue(IntFunction<@Nullable Instrument> instruments, IntFunction<TradingHours.Span> hours) {
+    this.hours = hours;
     this.instruments = instruments;
     exchange = new LocalExchange(Ticks.MAX_SYMBOLS, instruments, 0, this::keep);
   }
@@ -126,6 +129,9 @@ final class ShadowVenue {
       if (sent.stale) {
         cancelUnsent(sent.order, sent.arrivalNs);
       } else {
+        if (!open && hours.apply(sent.order.symbol).isDawn(sent.arrivalNs)) {
+          exchange.awaitOpen();
+        }
         exchange.onOrder(Math.max(nowNs, sent.arrivalNs), sent.order);
       }
     }

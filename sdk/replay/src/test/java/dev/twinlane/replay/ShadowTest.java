@@ -20,6 +20,7 @@ import dev.twinlane.wire.Records;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.Ticks;
+import dev.twinlane.wire.TradingHours;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -50,6 +51,8 @@ class ShadowTest {
         context.order(Side.BUY, 0, 100, 990).send();
       } else if (trade.size() == 4) {
         context.order(Side.BUY, 0, 100, 990).atClose().send();
+      } else if (trade.size() == 6 && moveTo > 0) {
+        context.order(Side.BUY, 0, 100, moveTo).atOpen().send();
       } else if (trade.size() == 5 && moveTo > 0) {
         context.cancel(context.openOrder(0).orderId());
       } else if (trade.size() == 3) {
@@ -123,6 +126,21 @@ class ShadowTest {
     assertThat(shadow.replica().orElseThrow().holdings()).allMatch(held -> held.quantity() == 0);
     assertThat(shadow.replica().orElseThrow().openOrderCount()).isEqualTo(1);
     assertThat(finish()).endsWith("1 only live, 0 only new");
+  }
+
+  @Test
+  void anOrderThatOnlyTheShadowSendsBeforeTheOpenRestsForTheAuction() throws IOException {
+    start(Map.of("move", "0"), Map.of("move", "995"), true);
+    long openNs = 1000 * MS;
+    log(new Entry.Session(Sequences.first(1), nowNs, false));
+    log(new TradingHours(List.of(new TradingHours.Span(openNs, 2 * openNs))));
+    trade(1000, 6);
+    nowNs = openNs;
+    log(new Entry.Session(Sequences.first(2), nowNs, true));
+    trade(992, 500);
+
+    assertThat(position()).isEqualTo(100);
+    assertThat(finish()).endsWith("0 only live, 1 only new");
   }
 
   @Test
@@ -233,8 +251,12 @@ class ShadowTest {
             new Entry.Rules(Entry.Rules.LATEST, nowNs),
             new Entry.Grant(0, Site.NORTH, 1),
             new Entry.Session(Sequences.first(1), nowNs, true))) {
-      apply(Entry.CODEC.encode(entry, record, Records.body(0)));
+      log(entry);
     }
+  }
+
+  private void log(Entry entry) {
+    apply(Entry.CODEC.encode(entry, record, Records.body(0)));
   }
 
   private static byte @Nullable [] classFile(String name) {
