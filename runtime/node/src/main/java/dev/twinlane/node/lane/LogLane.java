@@ -190,7 +190,7 @@ public final class LogLane implements Agent {
       traffic.poll(state, leadership != null, nowNs);
       deadlineNs = Math.min(deadlineNs, streams.pump(state, nowNs));
     }
-    sideLinks.poll(state.version(), nowNs);
+    sideLinks.poll(nowNs);
     if (applying) {
       reportWatch.poll(
           inputs.source(Input.REPORTS), state.cursors.next(Input.REPORTS), state.position);

@@ -21,9 +21,6 @@ import org.jspecify.annotations.Nullable;
  * also sends its counts through the {@link SideRelay}.
  */
 public final class SideLinks implements LinkHandler {
-  /** The first cluster version that has the service. */
-  private static final int SINCE = 4;
-
   private static final Codec<TradingSide.Count> CODEC = Codec.of(TradingSide.Count.class);
 
   private final SoleSite soleSite;
@@ -67,11 +64,11 @@ public final class SideLinks implements LinkHandler {
         soleSite.onCount(CODEC.decode(buffer, offset, length), way, environment.nowNs());
   }
 
-  public void poll(int version, long nowNs) {
-    for (int i = 0; version >= SINCE && i < otherLanes.size(); i++) {
+  public void poll(long nowNs) {
+    for (int i = 0; i < otherLanes.size(); i++) {
       otherLanes.get(i).poll(nowNs);
     }
-    if (version >= SINCE && witness != null) {
+    if (witness != null) {
       witness.poll(nowNs);
     }
     TradingSide.Count count = soleSite.takeCount();
@@ -81,7 +78,7 @@ public final class SideLinks implements LinkHandler {
     for (int i = 0; i < listeners.size(); i++) {
       send(listeners.get(i), count);
     }
-    if (witness != null && (nowNs >= relayAtNs || !count.equals(relayed))) {
+    if (witness != null && !count.inTouch() && (nowNs >= relayAtNs || !count.equals(relayed))) {
       relayed = count;
       relayAtNs = nowNs + relayPeriodNs;
       send(witness.link(), count);

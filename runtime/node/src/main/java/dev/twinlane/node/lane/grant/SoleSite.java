@@ -83,15 +83,15 @@ public final class SoleSite {
     boolean wasApart = apart;
     apart = peer == PeerState.DOWN || peer == PeerState.APART;
     if (wasApart && !apart) {
-      side.withdraw(lane);
       hasGuests = false;
       countAtNs = 0;
       oneLateSinceNs = Long.MAX_VALUE;
     }
     if (!apart) {
+      sayInTouch(state, nowNs);
       return;
     }
-    if (nowNs >= countAtNs) {
+    if (!wasApart || nowNs >= countAtNs) {
       long restNs = SlicedPass.restAfterNs(state.strategies().size());
       countAtNs = nowNs + Math.max(settings.renewalNs() / 2, restNs);
       count(state, nowNs);
@@ -103,7 +103,17 @@ public final class SoleSite {
       allCleared = !wasApart && !guestsTrade();
     }
     cleared |= !leads || get() == null;
-    allCleared = allCleared || side.isClearFor(turn, nowNs);
+    allCleared = allCleared || side.isClearFor(turn, settings.longestLeaseNs(), nowNs);
+  }
+
+  /** Without this, the other lanes could not tell a lane that is in touch from one that is silent. */
+  private void sayInTouch(LaneState state, long nowNs) {
+    if (nowNs >= countAtNs) {
+      countAtNs = nowNs + settings.readyLagNs() / 2;
+      TradingSide.Count count = TradingSide.Count.inTouch(lane);
+      side.report(count, TradingSide.Way.LOCAL, nowNs, staleAtNs(nowNs));
+      untold = state.version() >= TradingSide.Count.IN_TOUCH_SINCE ? count : null;
+    }
   }
 
   private boolean guestsTrade() {
@@ -140,7 +150,7 @@ public final class SoleSite {
       }
     }
     oneLateSinceNs = oneIsLate ? Math.min(oneLateSinceNs, nowNs) : Long.MAX_VALUE;
-    untold = new TradingSide.Count(lane, own, guests, turn, cleared);
+    untold = new TradingSide.Count(lane, own, guests, turn, cleared, false);
     side.report(untold, TradingSide.Way.LOCAL, nowNs, staleAtNs(nowNs));
   }
 

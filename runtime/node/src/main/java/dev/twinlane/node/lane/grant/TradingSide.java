@@ -1,5 +1,6 @@
 package dev.twinlane.node.lane.grant;
 
+import dev.twinlane.io.Since;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -19,8 +20,20 @@ public final class TradingSide {
    * @param guests the same for the guests
    * @param turn the last turn that it knows of
    * @param cleared whether nobody can send in it for the side that must rest in that turn
+   * @param inTouch whether it hears the other site, and so takes no part in the choice
    */
-  record Count(int lane, long own, long guests, long turn, boolean cleared) {}
+  record Count(int lane, long own, long guests, long turn, boolean cleared, @Since(8) boolean inTouch) {
+    /** The first cluster version in which a lane says that it is in touch. */
+    static final int IN_TOUCH_SINCE = 5;
+
+    static Count inTouch(int lane) {
+      return new Count(lane, 0, 0, 0, false, true);
+    }
+
+    private boolean isClearedFor(long wanted) {
+      return turn == wanted && cleared;
+    }
+  }
 
   /** How a count has come. */
   enum Way {
@@ -32,6 +45,10 @@ public final class TradingSide {
   private record Heard(Count count, Way way, long atNs, long staleAtNs) {}
 
   private final Map<Integer, Heard> byLane = new HashMap<>();
+
+  /** Each lane's last word, however old. A lane that falls silent may have given long leases. */
+  private final Map<Integer, Heard> lastWords = new HashMap<>();
+
   private volatile long turn;
 
   static boolean guestsTradeIn(long turn) {
@@ -53,6 +70,11 @@ public final class TradingSide {
         && nowNs - last.atNs < (last.staleAtNs - last.atNs) / 2) {
       return;
     }
+    lastWords.put(count.lane, new Heard(count, way, nowNs, staleAtNs));
+    if (count.inTouch) {
+      byLane.remove(count.lane);
+      return;
+    }
     // Each parting begins with the site's own workers.
     boolean begins = way == Way.LOCAL && byLane.isEmpty() && guestsTradeIn(turn);
     long present = Math.max(begins ? turn + 1 : turn, count.turn);
@@ -67,15 +89,16 @@ public final class TradingSide {
     turn = passes ? present + 1 : present;
   }
 
-  /** Returns whether the resting side has stopped in every lane. A silent lane gives no leases. */
-  synchronized boolean isClearFor(long wanted, long nowNs) {
-    return byLane.values().stream()
-        .filter(heard -> nowNs < heard.staleAtNs)
-        .allMatch(heard -> heard.count.turn == wanted && heard.count.cleared);
-  }
-
-  /** A lane is in touch with the other site again. */
-  synchronized void withdraw(int lane) {
-    byLane.remove(lane);
+  /**
+   * Returns whether the resting side has stopped in every lane. A silent lane gives no new leases,
+   * so it has stopped once the longest possible lease has run out.
+   */
+  synchronized boolean isClearFor(long wanted, long longestLeaseNs, long nowNs) {
+    return lastWords.values().stream()
+        .filter(heard -> nowNs < heard.staleAtNs + longestLeaseNs)
+        .allMatch(
+            heard ->
+                heard.count.isClearedFor(wanted)
+                    || (heard.count.inTouch && nowNs < heard.staleAtNs));
   }
 }
