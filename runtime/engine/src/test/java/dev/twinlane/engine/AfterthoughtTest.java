@@ -82,7 +82,7 @@ class AfterthoughtTest {
             Deployment.Limits.DEFAULTS,
             Guards.DEFAULTS.withBand(Guards.MOST_BPS),
             Rig.SYMBOL_IDS,
-            LaneChange.SINCE);
+            LaneChange.FOLLOWED_SINCE - 1);
     trade(rig, Side.BUY, 30, 700);
     Order doomed = trade(rig, Side.BUY, 100, 500);
     int strategy = rig.replica.strategy();

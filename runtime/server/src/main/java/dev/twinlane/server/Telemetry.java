@@ -46,7 +46,5 @@ public sealed interface Telemetry {
       Versions versions,
       @Since(6) Map<String, Integer> deskVersions)
       implements Telemetry {
-    /** An asker that knows only earlier cluster versions gets no {@code deskVersions}. */
-    static final int DESK_VERSIONS_SINCE = 4;
   }
 }

@@ -65,10 +65,7 @@ final class TelemetryService implements LinkHandler {
     deskHeardNs.values().removeIf(heardNs -> nowNs - heardNs > DESK_SILENCE_NS);
     List<String> desks = List.copyOf(deskHeardNs.keySet());
     deskVersions.keySet().retainAll(deskHeardNs.keySet());
-    Map<String, Integer> versions =
-        link.dialersVersion() < Telemetry.Reading.DESK_VERSIONS_SINCE
-            ? Map.of()
-            : Map.copyOf(deskVersions);
+    Map<String, Integer> versions = Map.copyOf(deskVersions);
     long count = environment.events().count();
     List<Event> events = environment.events().after(ask.life() == life ? ask.events() : 0);
     byte[] latency = environment.tickToOrderUs();

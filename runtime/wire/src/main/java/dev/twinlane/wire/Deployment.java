@@ -53,8 +53,6 @@ public record Deployment(
     @Since(2) Instruments instruments,
     @Since(3) int series,
     @Since(4) long maxPositionValue) {
-  /** The cluster version from which a running strategy can get more room for orders. */
-  public static final int ROOM_GROWS_SINCE = 3;
 
   private static final Codec<Deployment> CODEC = Codec.of(Deployment.class);
   private static final long LIGHT_STATE_BYTES = 8 << 20;

@@ -155,8 +155,6 @@ public sealed interface Entry
   @Handling(from = LEADER, replicas = ONE, laneState = true, audited = true)
   record Grant(int strategy, Site site, long holder, @Since(2) MoveReason reason)
       implements Entry, Addressed {
-    /** The version of the rules from which grants bear a reason. */
-    public static final int REASONS_SINCE = 3;
 
     public Grant(int strategy, Site site, long holder) {
       this(strategy, site, holder, MoveReason.NONE);
@@ -341,8 +339,6 @@ public sealed interface Entry
   record ReduceOnly(
       String strategy, boolean on, boolean cancelOrders, String operator, @Since(6) long id)
       implements Entry {
-    /** The cluster version from which an order for all has an ID. */
-    public static final int ID_SINCE = 4;
 
     public ReduceOnly(String strategy, boolean on, boolean cancelOrders, String operator) {
       this(strategy, on, cancelOrders, operator, 0);

@@ -11,8 +11,6 @@ import java.math.BigDecimal;
  */
 public record Instrument(
     String name, long tickSize, long lotSize, Pricing pricing, Lineage lineage) {
-  /** The cluster version from which a deployment can have one that is not {@link #plain}. */
-  public static final int PRICING_SINCE = 3;
 
   /** Makes a {@link #plain} one. */
   public Instrument(String name, long tickSize, long lotSize) {

@@ -15,8 +15,6 @@ import java.util.Optional;
  * name, a new number and a new series, which starts from its state and books.
  */
 public sealed interface LaneChange extends Entry {
-  /** The cluster version that brought these entries. */
-  int SINCE = 3;
 
   /** The cluster version from which halts and reports follow a strategy to its new lane. */
   int FOLLOWED_SINCE = 4;

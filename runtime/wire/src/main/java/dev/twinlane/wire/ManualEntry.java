@@ -14,8 +14,6 @@ import java.util.stream.Collectors;
 
 /** What an operator does by hand in a strategy's books. Symbols are feed numbers. */
 public sealed interface ManualEntry extends Entry, Entry.Addressed {
-  /** The cluster version that brought these entries. */
-  int SINCE = 3;
 
   /**
    * From this cluster version a key is the proven user's, whoever they act for, and a lane

@@ -8,8 +8,6 @@ import java.util.Map;
  * What publishers tell strategies. A batch is its {@link Signal}s and then one {@link Published}.
  */
 public sealed interface SignalEntry extends Entry {
-  /** The cluster version that brought these entries. */
-  int SINCE = 3;
 
   int MAX_KEY_CHARS = 64;
   int MAX_VALUE_CHARS = 1024;

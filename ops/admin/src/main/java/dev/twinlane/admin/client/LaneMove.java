@@ -176,19 +176,10 @@ public final class LaneMove {
 
   private void arrive(Deployment successor) throws IOException {
     Passage old = passage(from, strategy);
-    if (old.baggage().signals().size() == LaneChange.Baggage.MOST_SOURCES
-        && takesAllSources(from)
-        && takesAllSources(to)) {
+    if (old.baggage().signals().size() == LaneChange.Baggage.MOST_SOURCES) {
       carrySources(successor.strategy());
     }
     cluster.command(to, new LaneChange.Arrive(successor, strategy, old.baggage(), user), false);
-  }
-
-  private boolean takesAllSources(int lane) throws IOException {
-    return cluster
-            .askLane(lane, new AdminMessage.GetVersion(), AdminMessage.Version.class)
-            .version()
-        >= LaneChange.FOLLOWED_SINCE;
   }
 
   private void carrySources(int successor) throws IOException {

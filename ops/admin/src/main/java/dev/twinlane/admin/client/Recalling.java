@@ -107,7 +107,6 @@ final class Recalling {
       long asOfNs =
           question.await(GatewayControl.CODEC) instanceof GatewayControl.Status status
                   && status.current()
-                  && status.version() >= VenueMessage.DATES_SINCE
               ? status.timeNs() + STATUS_AGE_NS
               : 0;
       ask(site, new GatewayControl.Recall(recall.strategy(), recall.cancels(), asOfNs));

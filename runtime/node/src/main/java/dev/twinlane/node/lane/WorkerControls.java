@@ -121,10 +121,7 @@ final class WorkerControls implements LinkHandler {
   /** If the log stood before this node started, only the wall clock knows for how long. */
   private void tellOfStandstill(Link link, LaneState state, long nowNs) {
     long stoodNs = state.timeNs == logTimeNs ? nowNs - logMovedNs : 0;
-    long likelyNs =
-        state.version() >= Control.LogTime.LIKELY_SINCE
-            ? Math.max(state.timeNs + stoodNs, wallClockNs.getAsLong())
-            : 0;
+    long likelyNs = Math.max(state.timeNs + stoodNs, wallClockNs.getAsLong());
     if (state.timeNs != 0 && Math.max(stoodNs, likelyNs - state.timeNs) > STANDING_NS) {
       // This clock may run a tenth faster than the venue's.
       Control.CODEC.send(link, new Control.LogTime(state.timeNs + stoodNs / 8 * 7, likelyNs));

@@ -133,8 +133,6 @@ public sealed interface Control {
    */
   @Tag(22)
   record LogTime(long timeNs, @Since(6) long likelyNs) implements Control {
-    /** The cluster version from which workers can read {@link #likelyNs}. */
-    public static final int LIKELY_SINCE = 4;
   }
 
   /**

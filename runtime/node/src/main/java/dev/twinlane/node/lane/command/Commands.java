@@ -156,7 +156,7 @@ public final class Commands {
             "no such strategy in lane " + lane);
         if (order.strategy().equals(Entry.Halt.ALL)) {
           long id = order.id() == 0 ? command.id() : order.id();
-          entry = order.withId(state.version() >= Entry.ReduceOnly.ID_SINCE ? id : 0);
+          entry = order.withId(id);
         }
       } else if (entry instanceof LimitEntry.Policy policy) {
         require(command.entries().size() == 1, "a change of groups is a command by itself");
@@ -236,10 +236,6 @@ public final class Commands {
     checkOperator(change.operator());
     next.checkFollows(strategy.current());
     SymbolRevisions.requireCurrent(next, strategy.current().symbols().length, state);
-    require(
-        next.limits().openOrders() == strategy.current().limits().openOrders()
-            || state.versionToLead() >= Deployment.ROOM_GROWS_SINCE,
-        "more room for orders needs the cluster's new version; run cluster finalize first");
     room.change(strategy, next);
     if (change.action().revises()) {
       check(next, state);
@@ -261,11 +257,6 @@ public final class Commands {
 
   private void check(Deployment deployment, LaneState state) {
     String name = "strategy " + deployment.name();
-    require(
-        deployment.instruments().plain() || state.versionToLead() >= Instrument.PRICING_SINCE,
-        "the instruments of "
-            + name
-            + " need the cluster's new version; run cluster finalize first");
     require(deployment.lane() == lane, name + " belongs to another lane");
     require(
         deployment.strategy() >= 0 && deployment.strategy() < OrderIds.MAX_STRATEGIES,
@@ -306,9 +297,6 @@ public final class Commands {
 
   private void check(LimitEntry.Policy policy, LaneState state) {
     require(lane == LimitEntry.Policy.LANE, "groups are set in lane " + LimitEntry.Policy.LANE);
-    require(
-        state.versionToLead() >= LimitEntry.SINCE,
-        "groups need the cluster's new version; run cluster finalize first");
     require(!policy.operator().isBlank(), "a change of groups needs its operator's name");
     checkOperator(policy.operator());
     PolicyCheck.requireSeen(

@@ -38,16 +38,10 @@ final class LaneChanges {
 
   /** Returns the entries to log. */
   static List<Entry> check(LaneChange step, LaneState state) {
-    require(
-        state.versionToLead() >= LaneChange.SINCE,
-        "a change of lanes needs the cluster's new version; run cluster finalize first");
     if (step instanceof LaneChange.Arrive arrive) {
       return arrival(arrive, state);
     } else if (step instanceof LaneChange.CarriedSources sources) {
-      boolean wanted =
-          state.versionToLead() >= LaneChange.FOLLOWED_SINCE
-              && state.find(sources.successor()) == null;
-      return wanted ? List.of(sources) : List.of();
+      return state.find(sources.successor()) == null ? List.of(sources) : List.of();
     }
     StrategyRecord strategy = state.find(((Entry.Addressed) step).strategy());
     if (strategy == null) {

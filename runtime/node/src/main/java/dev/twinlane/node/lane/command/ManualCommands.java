@@ -18,10 +18,6 @@ final class ManualCommands {
   /** Returns the entries to log. Throws {@link BadInputException} to refuse. */
   static List<Entry> check(ManualEntry manual, LaneState state) {
     ManualEntry.Request request = manual.request();
-    require(
-        state.versionToLead()
-            >= (request.formerKey() == 0 ? ManualEntry.SINCE : ManualEntry.USERS_KEYS_SINCE),
-        "manual control needs the cluster's new version; run cluster finalize first");
     require(!request.operator().isBlank(), "a manual request needs its operator's name");
     manual.check();
     StrategyRecord strategy = state.find(manual.strategy());

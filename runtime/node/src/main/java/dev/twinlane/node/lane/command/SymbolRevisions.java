@@ -15,9 +15,6 @@ final class SymbolRevisions {
   private SymbolRevisions() {}
 
   static boolean isNew(ChangeEntry.Relisted news, LaneState state) {
-    require(
-        state.versionToLead() >= ChangeEntry.Relisted.SINCE,
-        "that needs the cluster's new version; run cluster finalize first");
     return news.changes().instruments().entrySet().stream()
         .anyMatch(
             one ->

@@ -24,8 +24,6 @@ import org.jspecify.annotations.Nullable;
  * A holder that is silent or slow keeps its right for as long as its twin would do no better.
  */
 public final class Granter {
-  /** The first cluster version whose grants may give {@link MoveReason#ONE_SITE}. */
-  private static final int ONE_SITE_SINCE = 4;
 
   private final LaneState state;
   private final EmitterChoice choice;
@@ -201,10 +199,8 @@ public final class Granter {
         suspended || leases.deaf() ? null : choice.successor(strategy, toward, leases, nowNs);
     if (site != null) {
       MoveReason why = events.onGrant(strategy, site, nowNs);
-      int since = why == MoveReason.ONE_SITE ? ONE_SITE_SINCE : Entry.Grant.REASONS_SINCE;
-      MoveReason stored = state.version() >= since ? why : MoveReason.NONE;
       long holder = choice.vitals(strategy, site).holder();
-      log(strategy, new Entry.Grant(strategy.number(), site, holder, stored));
+      log(strategy, new Entry.Grant(strategy.number(), site, holder, why));
       recalls.remove(strategy.number());
     } else if (!suspended && !leases.deaf() && mustEndUnreplaced(strategy, nowNs)) {
       recall(strategy, nowNs, null);

@@ -22,8 +22,6 @@ import org.jspecify.annotations.Nullable;
  * workers. It lasts through all terms, and so does what it has learnt of the workers.
  */
 public final class LeaseTraffic {
-  /** The first cluster version whose witness is told of a handover. */
-  private static final int DRAINS_TOLD_SINCE = 4;
 
   public final WorkerHealth health;
   public final EmitterChoice choice;
@@ -122,7 +120,7 @@ public final class LeaseTraffic {
   public boolean drainedHere(LaneState state) {
     for (int worker = 1; worker <= health.workers(); worker++) {
       if (state.drained(here, worker) && !state.drained(here.other(), worker)) {
-        return state.version() >= DRAINS_TOLD_SINCE;
+        return true;
       }
     }
     return false;

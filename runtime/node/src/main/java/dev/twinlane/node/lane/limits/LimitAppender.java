@@ -154,7 +154,6 @@ public final class LimitAppender {
 
   public void take(LimitMessage.Allot allot) {
     if (!allot.round().isAfter(round)
-        || state.versionToLead() < LimitEntry.SINCE
         || !log.isOpen()) {
       return;
     }

@@ -140,10 +140,7 @@ public final class SignalAppender {
 
   private void requireAddressee(int number) {
     StrategyRecord strategy = state.find(number);
-    if (state.versionToLead() < SignalEntry.SINCE) {
-      throw new BadInputException(
-          "signals need the cluster's new version; run cluster finalize first");
-    } else if (strategy == null) {
+    if (strategy == null) {
       throw new BadInputException("no such strategy in this lane");
     } else if (strategy.crossing.isFrozen()) {
       throw new BadInputException(strategy.deployment.name() + " " + strategy.describeCrossing());

@@ -47,7 +47,7 @@ class LateReportRelayTest {
 
   @Test
   void aLaneOfTheFormerVersionKeepsTheBust() {
-    move(LaneChange.SINCE);
+    move(LaneChange.FOLLOWED_SINCE - 1);
     lanes.get(0).commitReport(Report.Type.BUSTED, 0, 0);
 
     assertThat(lanes.get(0).strategy(0).lateReports.waiting()).isEmpty();
