@@ -45,6 +45,5 @@ public sealed interface Telemetry {
       List<String> desks,
       Versions versions,
       @Since(6) Map<String, Integer> deskVersions)
-      implements Telemetry {
-  }
+      implements Telemetry {}
 }

@@ -33,7 +33,8 @@ final class Shadow {
   private final ReplayGroup live;
   private final Candidate candidate;
   private final Comparison comparison;
-  private final ShadowVenue venue = new ShadowVenue(this::instrument, symbolId -> liveReplica().session(symbolId));
+  private final ShadowVenue venue =
+      new ShadowVenue(this::instrument, symbolId -> liveReplica().session(symbolId));
   private final List<Order> liveIntents = new ArrayList<>();
   private final List<Order> liveUnsent = new ArrayList<>();
   private final List<Order> ownIntents = new ArrayList<>();

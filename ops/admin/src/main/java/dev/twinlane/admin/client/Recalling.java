@@ -7,7 +7,6 @@ import dev.twinlane.io.Site;
 import dev.twinlane.wire.CancelScope;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Topology;
-import dev.twinlane.wire.VenueMessage;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.EnumMap;

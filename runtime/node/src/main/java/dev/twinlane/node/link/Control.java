@@ -132,8 +132,7 @@ public sealed interface Control {
    * @param likelyNs what that clock probably shows, or 0. No order may be timed by it.
    */
   @Tag(22)
-  record LogTime(long timeNs, @Since(6) long likelyNs) implements Control {
-  }
+  record LogTime(long timeNs, @Since(6) long likelyNs) implements Control {}
 
   /**
    * The log node has no lease to give, but runs, so the worker is not to turn to the other site.

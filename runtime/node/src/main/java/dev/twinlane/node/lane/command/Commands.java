@@ -19,7 +19,6 @@ import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.EntryKinds;
 import dev.twinlane.wire.Finalize;
 import dev.twinlane.wire.Handling;
-import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.LimitEntry;
 import dev.twinlane.wire.ManualEntry;

@@ -106,7 +106,9 @@ public final class SoleSite {
     allCleared = allCleared || side.isClearFor(turn, settings.longestLeaseNs(), nowNs);
   }
 
-  /** Without this, the other lanes could not tell a lane that is in touch from one that is silent. */
+  /**
+   * Without this, the other lanes could not tell a lane that is in touch from one that is silent.
+   */
   private void sayInTouch(LaneState state, long nowNs) {
     if (nowNs >= countAtNs) {
       countAtNs = nowNs + settings.readyLagNs() / 2;

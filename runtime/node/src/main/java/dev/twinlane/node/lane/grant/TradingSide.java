@@ -22,7 +22,8 @@ public final class TradingSide {
    * @param cleared whether nobody can send in it for the side that must rest in that turn
    * @param inTouch whether it hears the other site, and so takes no part in the choice
    */
-  record Count(int lane, long own, long guests, long turn, boolean cleared, @Since(8) boolean inTouch) {
+  record Count(
+      int lane, long own, long guests, long turn, boolean cleared, @Since(8) boolean inTouch) {
     /** The first cluster version in which a lane says that it is in touch. */
     static final int IN_TOUCH_SINCE = 5;
 

@@ -153,8 +153,7 @@ public final class LimitAppender {
   }
 
   public void take(LimitMessage.Allot allot) {
-    if (!allot.round().isAfter(round)
-        || !log.isOpen()) {
+    if (!allot.round().isAfter(round) || !log.isOpen()) {
       return;
     }
     round = allot.round();
