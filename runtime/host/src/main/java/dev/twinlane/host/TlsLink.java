@@ -110,17 +110,20 @@ public final class TlsLink implements Link {
 
   @Override
   public void send(DirectBuffer buffer, int offset, int length) {
-    if (length <= 0 || length > MAX_FRAME_BYTES) {
+    if (length <= 0) {
       throw new IllegalArgumentException("cannot send a frame of " + length + " bytes");
     }
     if (state != State.OPEN || !connection.channel.isActive()) {
       return;
     }
-    if (connection.writer.backlogBytes() + length > MAX_BACKLOG_BYTES) {
+    if (length > MAX_FRAME_BYTES) {
+      // The twin node would make the same frame, so stopping here would stop both sites.
+      loseWithAlarm("a message has " + length + " bytes, and at most " + MAX_FRAME_BYTES + " fit");
+    } else if (connection.writer.backlogBytes() + length > MAX_BACKLOG_BYTES) {
       loseWithAlarm("it fell " + (MAX_BACKLOG_BYTES >> 20) + " MiB behind");
-      return;
+    } else {
+      queue(buffer, offset, length);
     }
-    queue(buffer, offset, length);
   }
 
   @Override

@@ -86,6 +86,20 @@ class LinkTest extends TwoPeers {
   }
 
   @Test
+  void aFrameThatIsTooLongClosesOnlyItsLink() throws Exception {
+    Link link = north.open(witness, "record");
+    UnsafeBuffer frame = new UnsafeBuffer(new byte[Link.MAX_FRAME_BYTES + 1]);
+    north.call(
+        () -> {
+          link.send(frame, 0, frame.capacity());
+          return link;
+        });
+
+    assertThat(next(north.closed)).contains("a message has 16777217 bytes");
+    assertThat(north.open(witness, "record").peer()).isEqualTo("witness");
+  }
+
+  @Test
   void aLinkClosesRatherThanPassTheBacklogLimit() throws Exception {
     Link link = north.open(witness, "record");
     freeze(witness, Peer.PATIENCE_SECONDS);
