@@ -4,7 +4,9 @@ import org.agrona.DirectBuffer;
 
 /** One connection. Its frames arrive in order with none missing, until it closes. */
 public interface Link {
-  /** A link closes with an alarm rather than send a longer frame. In the simulator that is a bug. */
+  /**
+   * A link closes with an alarm rather than send a longer frame. In the simulator that is a bug.
+   */
   int MAX_FRAME_BYTES = 16 << 20;
 
   /** A link closes rather than queue more than this. */

@@ -83,16 +83,21 @@ public final class GroupStanding {
   private static GroupStanding read(Operator operator, List<String> endpoints, Duration timeout)
       throws IOException {
     return new GroupStanding(
-        Parallel.map(
-            endpoints,
-            endpoint ->
-                (LimitMessage.View)
-                    operator.ask(
-                        endpoint,
-                        LimitMessage.SERVICE,
-                        LimitMessage.CODEC,
-                        LimitMessage.Look.AT_ALL,
-                        timeout)));
+        Parallel.map(endpoints, endpoint -> view(operator, endpoint, timeout)));
+  }
+
+  private static LimitMessage.View view(Operator operator, String endpoint, Duration timeout)
+      throws IOException {
+    LimitMessage.View view = null;
+    while (view == null || !view.page().isLast()) {
+      var look =
+          new LimitMessage.Look(0, LimitEntry.Round.FIRST, view == null ? 0 : view.page().next());
+      var page =
+          (LimitMessage.View)
+              operator.ask(endpoint, LimitMessage.SERVICE, LimitMessage.CODEC, look, timeout);
+      view = view == null ? page : view.plus(page);
+    }
+    return view;
   }
 
   public LimitEntry.Policy policy() {

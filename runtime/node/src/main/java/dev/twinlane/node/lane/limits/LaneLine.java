@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The allotter's dealings with one lane. A round must be seen committed before the next is sent.
@@ -32,6 +33,9 @@ final class LaneLine implements LinkHandler {
    * A lane may drop a round's shares, and a step down from one of those could then be a step up.
    */
   private boolean stockIsCertain;
+
+  /** The pages so far of an answer that is not yet whole. */
+  private LimitMessage.@Nullable View partial;
 
   private long repeatAtNs;
   private long position;
@@ -92,6 +96,7 @@ final class LaneLine implements LinkHandler {
       LimitEntry.Round next = new LimitEntry.Round(sent.round().term(), sent.round().number() + 1);
       sent = new LimitMessage.Allot(next, lacking, policy.number(), own);
       committed = false;
+      partial = null;
       repeatAtNs = 0;
       return true;
     }
@@ -107,9 +112,14 @@ final class LaneLine implements LinkHandler {
           LimitMessage.CODEC.send(link, sent);
           repeatAtNs = nowNs + REPEAT_NS;
         }
-        LimitMessage.CODEC.send(link, new LimitMessage.Look(position, sent.round()));
+        LimitMessage.CODEC.send(link, look());
       }
     }
+  }
+
+  LimitMessage.Look look() {
+    return new LimitMessage.Look(
+        position, sent.round(), partial == null ? 0 : partial.page().next());
   }
 
   @Override
@@ -119,18 +129,33 @@ final class LaneLine implements LinkHandler {
 
   @Override
   public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
-    if (LimitMessage.CODEC.decode(buffer, offset, length) instanceof LimitMessage.View view
-        && view.round().equals(sent.round())
-        && view.position() > position) {
-      hasNews |= !committed || policyNumber != view.policyNumber();
-      committed = true;
-      position = view.position();
-      policyNumber = view.policyNumber();
-      strategies = view.strategies();
-      judgesLosses = view.losses().isPresent();
-      for (GroupStake stake : view.stakes()) {
-        hasNews |= !stake.equals(stakes.put(stake.strategy(), stake));
+    if (LimitMessage.CODEC.decode(buffer, offset, length) instanceof LimitMessage.View view) {
+      onView(view);
+    }
+  }
+
+  /** Both members answer each look, so a page from a member that is behind the first is refused. */
+  void onView(LimitMessage.View page) {
+    if (page.round().equals(sent.round())
+        && page.page().from() == look().from()
+        && (partial == null ? page.position() > position : page.position() >= partial.position())) {
+      LimitMessage.View view = partial == null ? page : partial.plus(page);
+      partial = view.page().isLast() ? null : view;
+      if (partial == null) {
+        take(view);
       }
+    }
+  }
+
+  private void take(LimitMessage.View view) {
+    hasNews |= !committed || policyNumber != view.policyNumber();
+    committed = true;
+    position = view.position();
+    policyNumber = view.policyNumber();
+    strategies = view.strategies();
+    judgesLosses = view.losses().isPresent();
+    for (GroupStake stake : view.stakes()) {
+      hasNews |= !stake.equals(stakes.put(stake.strategy(), stake));
     }
   }
 }

@@ -5,8 +5,10 @@ import dev.twinlane.io.Since;
 import dev.twinlane.io.Tag;
 import dev.twinlane.node.lane.state.GroupStake;
 import dev.twinlane.wire.LimitEntry;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** What other lanes and operators say to a lane's log nodes, and hear from them. */
 public sealed interface LimitMessage {
@@ -29,14 +31,16 @@ public sealed interface LimitMessage {
 
   /**
    * Asks for what has changed after a position. A node answers only if it has applied the round.
+   *
+   * @param from 0, or the {@link Page#next} of the page before
    */
   @Tag(2)
-  record Look(long after, LimitEntry.Round round) implements LimitMessage {
-    public static final Look AT_ALL = new Look(0, LimitEntry.Round.FIRST);
+  record Look(long after, LimitEntry.Round round, @Since(8) int from) implements LimitMessage {
+    public static final Look AT_ALL = new Look(0, LimitEntry.Round.FIRST, 0);
   }
 
   /**
-   * The lane's committed state.
+   * The lane's committed state, with one page of the stakes that were asked for.
    *
    * @param policy only in the answer to a look from the start
    * @param strategies how many the lane has, with a stake or not
@@ -53,8 +57,65 @@ public sealed interface LimitMessage {
       boolean preventsSelfTrade,
       int strategies,
       List<GroupStake> stakes,
-      @Since(6) Optional<LimitEntry.Losses> losses)
-      implements LimitMessage {}
+      @Since(6) Optional<LimitEntry.Losses> losses,
+      @Since(8) Page page)
+      implements LimitMessage {
+    /**
+     * Returns it with the stakes of the next page too. All are as new as its position, or newer.
+     */
+    public View plus(View later) {
+      return new View(
+          position,
+          leads,
+          round,
+          policyNumber,
+          policyAt,
+          policy,
+          preventsSelfTrade,
+          strategies,
+          Stream.concat(stakes.stream(), later.stakes.stream()).toList(),
+          losses,
+          new Page(page.from, later.page.next));
+    }
+  }
+
+  /**
+   * The strategies whose stakes a view has, by their numbers. A stake can take 100 KB, so a large
+   * lane's would neither fit one frame nor be encoded without holding its ticks up.
+   *
+   * @param next where the next page begins, or 0 if this is the last
+   */
+  record Page(int from, int next) {
+    /** The first cluster version in which a view can end before the last strategy. */
+    static final int SINCE = 5;
+
+    /** About half a megabyte. */
+    static final int MOST_AMOUNTS = 40_000;
+
+    /** Returns the page that begins at a strategy. */
+    static Page of(List<GroupStake> stakes, int from) {
+      long amounts = 0;
+      for (GroupStake stake :
+          stakes.stream()
+              .filter(stake -> stake.strategy() >= from)
+              .sorted(Comparator.comparingInt(GroupStake::strategy))
+              .toList()) {
+        if (amounts > MOST_AMOUNTS) {
+          return new Page(from, stake.strategy());
+        }
+        amounts += stake.amountCount();
+      }
+      return new Page(from, 0);
+    }
+
+    boolean has(GroupStake stake) {
+      return stake.strategy() >= from && (isLast() || stake.strategy() < next);
+    }
+
+    public boolean isLast() {
+      return next == 0;
+    }
+  }
 
   /**
    * The day's profit of each of a lane's strategies at one time, which its leader tells all lanes.

@@ -124,7 +124,7 @@ public final class LimitService implements LinkHandler {
       tallies.add(tally);
     } else if (message instanceof LimitMessage.Look look
         && !look.round().isAfter(state.get().stakes.round)) {
-      LimitMessage.CODEC.send(link, view(state.get(), limitAppender != null, look.after()));
+      LimitMessage.CODEC.send(link, view(state.get(), limitAppender != null, look));
     }
   }
 
@@ -187,21 +187,29 @@ public final class LimitService implements LinkHandler {
     return background;
   }
 
-  private LimitMessage.View view(LaneState state, boolean leads, long after) {
+  private LimitMessage.View view(LaneState state, boolean leads, LimitMessage.Look look) {
     GroupStakes stakes = state.stakes;
+    boolean fromStart = look.after() == 0;
+    List<GroupStake> changed = late.changedAfter(state, look.after());
+    LimitMessage.Page page =
+        state.version() >= LimitMessage.Page.SINCE
+            ? LimitMessage.Page.of(changed, look.from())
+            : new LimitMessage.Page(0, 0);
     return new LimitMessage.View(
         state.position,
         leads,
         stakes.round,
         stakes.policy.number(),
         stakes.policyAt,
-        Optional.of(stakes.policy).filter(any -> after == 0),
+        Optional.of(stakes.policy).filter(any -> fromStart && look.from() == 0),
         state.preventsSelfTrade(),
         state.strategies().size(),
-        after == 0
-            ? late.changedAfter(state, 0).stream().map(this::current).toList()
-            : late.changedAfter(state, after),
-        Optional.of(stakes.losses).filter(any -> state.version() >= LimitEntry.TALLIES_SINCE));
+        changed.stream()
+            .filter(page::has)
+            .map(stake -> fromStart ? current(stake) : stake)
+            .toList(),
+        Optional.of(stakes.losses).filter(any -> state.version() >= LimitEntry.TALLIES_SINCE),
+        page);
   }
 
   /** Returns a stake with the profit that it has now, if that is known. */

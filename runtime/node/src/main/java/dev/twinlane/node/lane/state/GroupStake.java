@@ -39,6 +39,11 @@ public record GroupStake(
     return usage.strategy();
   }
 
+  /** Returns how many amounts it holds, which decides its size in a message. */
+  public int amountCount() {
+    return shares.size() + unreleased.size() + usage.used().size() + usage.wanted().size();
+  }
+
   public long share(int measure) {
     return shares.getOrDefault(measure, 0L);
   }
