@@ -61,6 +61,7 @@ public final class CarriedState {
   private final long groupsAt;
   private final long splitsAt;
   private final long accountsAt;
+  private final List<Region> accounts;
   private final long lateFieldsAt;
   private final long stateAt;
 
@@ -73,7 +74,14 @@ public final class CarriedState {
     long splitWords = Splitter.words(replica.deployment());
     accountsAt = splitsAt + (ledger.fields.follows(Rule.SPLITS_CONVERT_ALL) ? splitWords : 0);
     boolean keepsAccounts = ledger.fields.follows(Rule.ACCOUNTS_KEPT);
-    lateFieldsAt = accountsAt + (keepsAccounts ? ledger.accounts.slots.length() : 0);
+    accounts =
+        ledger.fields.follows(Rule.ONE_START_OF_DAY)
+            ? List.of(
+                ledger.accounts.heldWords(),
+                ledger.accounts.unroundedWords(),
+                ledger.lastSetting.rows)
+            : keepsAccounts ? List.of(ledger.accounts.heldWords()) : List.of();
+    lateFieldsAt = accountsAt + accounts.stream().mapToLong(Region::length).sum();
     stateAt = lateFieldsAt + (keepsAccounts ? LATE_FIELDS.size() : 0);
   }
 
@@ -127,7 +135,7 @@ public final class CarriedState {
         default -> ledger.fields.get(field);
       };
     } else if (index >= accountsAt) {
-      return ledger.accounts.slots.get(index - accountsAt);
+      return Region.wordAmong(accounts, index - accountsAt);
     } else if (index >= splitsAt) {
       return ledger.splits.portableWord(index - splitsAt);
     } else if (index >= groupsAt) {
@@ -210,9 +218,7 @@ public final class CarriedState {
       ledger.fields.set(LATE_FIELDS.get((int) (i - lateFieldsAt)), word(saved, i));
     }
     replica.runner().advanceToReport(ledger.fields.get(Field.TIME_NS));
-    for (long i = accountsAt; i < lateFieldsAt; i++) {
-      ledger.accounts.slots.update(i - accountsAt, word(saved, i));
-    }
+    Region.fillAll(accounts, index -> word(saved, accountsAt + index));
     for (long i = stateAt; i < saved.bytes() / Long.BYTES; i++) {
       state.update(i - stateAt, saved.longAt(i));
     }

@@ -70,11 +70,13 @@ public final class Ledger {
   public final SignalTally signals;
   public final ManualBooks manual;
   public final Accounts accounts;
+  public final LastSetting lastSetting;
 
   private final List<Region> regions = new ArrayList<>();
   private final Groups formerGroups;
   private long headAt;
   private long tailAt;
+  private long dayAt;
 
   Ledger(Deployment deployment, SubscribedSymbols subscription, Memory memory) {
     Deployment.Limits limits = deployment.limits();
@@ -85,8 +87,8 @@ public final class Ledger {
     headAt += DeploymentRecord.words(deployment) * Long.BYTES;
     timers = new Timers(take(Timers.WORDS));
     int symbols = deployment.symbols().length;
-    // These lie last in the tail, but the books need them first.
-    long end = tailOffset(deployment) + tailBytes(deployment);
+    // These lie behind the accounts, but the books need them first.
+    long end = tailOffset(deployment) + tailBytes(deployment) - dayWords(symbols) * Long.BYTES;
     Region marks = regionBefore(end, symbols);
     Region corrections =
         regionBefore(end - marks.length() * Long.BYTES, Positions.correctionWords(symbols));
@@ -124,7 +126,9 @@ public final class Ledger {
             takeFromTail(HeldTicks.rowWords(symbols)), takeFromTail(HeldTicks.markWords(symbols)));
     hours = new SessionHours(takeFromTail(SessionHours.WORDS));
     splits = new Splitter(this, deployment, this::takeFromTail);
-    accounts = new Accounts(this, symbols, this::takeFromTail);
+    dayAt = end;
+    accounts = new Accounts(this, symbols, this::takeFromTail, this::takeFromEnd);
+    lastSetting = new LastSetting(takeFromEnd(LastSetting.words(symbols)), fields, subscription);
     usageReporter = new UsageReporter(this);
     subscription.parameterUse.refuseLateReadsWhile(() -> fields.follows(Rule.EXACT_PARAMETERS));
   }
@@ -166,7 +170,13 @@ public final class Ledger {
             + symbols
             + SignalTally.COUNT_WORDS
             + SignalTally.RUN_WORDS
-            + ManualBooks.words(symbols, deployment.limits().openOrders()));
+            + ManualBooks.words(symbols, deployment.limits().openOrders())
+            + dayWords(symbols));
+  }
+
+  /** Returns what {@link Rule#ONE_START_OF_DAY} adds to the end of the tail. */
+  private static long dayWords(int symbols) {
+    return Accounts.dayWords(symbols) + LastSetting.words(symbols);
   }
 
   static long headBytes(Deployment deployment) {
@@ -234,6 +244,9 @@ public final class Ledger {
     if (!fields.follows(Rule.GROUPS_KEEP_FACTS) && version >= Rule.GROUPS_KEEP_FACTS.since()) {
       groupTable.startFrom(formerGroups.list());
     }
+    if (!fields.follows(Rule.ONE_START_OF_DAY) && version >= Rule.ONE_START_OF_DAY.since()) {
+      IntStream.range(0, subscription.symbolCount()).forEach(accounts::countAllAsToday);
+    }
     if (fields.raise(ReplicaFields.Field.RULES, version) && first) {
       // Earlier rules did not store quotes, so a twin that resumed from a snapshot lacks them.
       prices.forgetQuotes();
@@ -299,6 +312,7 @@ public final class Ledger {
     }
     for (int symbol = 0; symbol < subscription.symbolCount(); symbol++) {
       positions.beginDay(symbol, prices.last(symbol));
+      accounts.foldFills(symbol);
       if (!subscription.isSubscribed(symbol)) {
         leavePriceBehind(symbol);
       }
@@ -311,7 +325,7 @@ public final class Ledger {
    * Makes these the positions with which the day began, and the others as the action says. While
    * the market is closed they are for the day to come, which has no fills yet.
    */
-  void setStartOfDay(List<Deployment.Carried> typed, Entry.Change.Action action) {
+  void setStartOfDay(List<Deployment.Carried> typed, Entry.Change.Action action, long nowNs) {
     boolean alone = action.setsOnlyNamedPositions();
     boolean open = fields.get(ReplicaFields.Field.MARKET_OPEN) != 0;
     if (open && fields.get(ReplicaFields.Field.DAYS_FILLS_UNKNOWN) != 0) {
@@ -327,18 +341,25 @@ public final class Ledger {
         continue;
       }
       Deployment.Carried held = byId.getOrDefault(id, new Deployment.Carried(id, 0, 0));
+      lastSetting.note(held, nowNs);
       if (!open) {
         positions.foldFills(symbol, prices.last(symbol));
+        accounts.foldFills(symbol);
       }
       long before = positions.held(symbol);
+      long began = positions.startShares(symbol);
       positions.undoCorrections(symbol);
       if (action == Entry.Change.Action.SPLIT_POSITIONS) {
         bookSplit(symbol, held, open);
       } else {
         positions.setStartOfDay(symbol, held.quantity(), held.price());
       }
-      if (positions.held(symbol) == 0) {
-        accounts.forget(symbol);
+      if (!fields.follows(Rule.ONE_START_OF_DAY)) {
+        if (positions.held(symbol) == 0) {
+          accounts.forget(symbol);
+        }
+      } else if (began != 0 && held.quantity() == 0) {
+        accounts.forgetStartOfDay(symbol);
       }
       added[symbol] = positions.held(symbol) - before;
       if (added[symbol] != 0 || !fields.follows(Rule.SPLITS_CONVERT_ALL)) {
@@ -350,6 +371,7 @@ public final class Ledger {
     } else {
       groups().forgetEnded();
     }
+    lastSetting.note(nowNs);
     hedgeCheck.renewAllowance();
     shareCheck.forgetSums();
   }
@@ -365,7 +387,11 @@ public final class Ledger {
       throw new IllegalArgumentException(
           "no split turns " + before + " shares into " + held.quantity());
     }
-    accounts.split(symbol, old -> (double) old * held.quantity() / before);
+    if (fields.follows(Rule.ONE_START_OF_DAY)) {
+      accounts.splitTo(symbol, before, held.quantity());
+    } else {
+      accounts.splitAll(symbol, old -> (double) old * held.quantity() / before);
+    }
     if (mark == 0 || before == held.quantity()) {
       positions.setStartOfDay(symbol, held.quantity(), held.price());
       return;
@@ -402,6 +428,11 @@ public final class Ledger {
   private Region takeFromTail(long words) {
     tailAt += words * Long.BYTES;
     return regionBefore(tailAt, words);
+  }
+
+  private Region takeFromEnd(long words) {
+    dayAt += words * Long.BYTES;
+    return regionBefore(dayAt, words);
   }
 
   private Region regionBefore(long end, long words) {

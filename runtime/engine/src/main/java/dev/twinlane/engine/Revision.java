@@ -3,7 +3,6 @@ package dev.twinlane.engine;
 import dev.twinlane.api.Context;
 import dev.twinlane.api.Strategy;
 import dev.twinlane.engine.artifact.Artifacts;
-import dev.twinlane.engine.orders.Holding;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.state.Memory;
 import dev.twinlane.wire.Deployment;
@@ -14,10 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.LongFunction;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * One attempt to put a replica under another deployment. Until {@link #keep}, the old replica is
@@ -34,8 +30,7 @@ final class Revision {
   private final boolean started;
   private final boolean upgrade;
   private final long position;
-  private final List<Holding> heldBefore;
-  private final boolean lateRepeat;
+  private final Setting setting;
 
   /** The new replica, or the old one until there is another. */
   private Replica made;
@@ -66,8 +61,7 @@ final class Revision {
     position = old.position() + 1;
     this.artifacts = artifacts;
     made = old;
-    heldBefore = action.setsPositions() ? old.holdings() : List.of();
-    lateRepeat = isLateRepeat();
+    setting = new Setting(old, action, next.carried());
     started = old.ledger().fields.get(ReplicaFields.Field.STARTED) != 0;
     upgrade = !next.hasSameCode(old.deployment());
     former = new FormerState(started ? old.state() : List.of());
@@ -89,24 +83,6 @@ final class Revision {
       throw e;
     }
     made.subscription().parameterUse.stopWatching();
-  }
-
-  /**
-   * Returns whether it repeats the positions of a day that has closed. As those of the next day,
-   * they would replace what has filled since.
-   */
-  private boolean isLateRepeat() {
-    if (!action.setsPositions()
-        || !new LastSetting(old.ledger().fields, old.timeNs()).wouldRepeatLate()
-        || !next.carried().equals(old.deployment().carried())) {
-      return false;
-    }
-    Map<Integer, Long> typed =
-        next.carried().stream()
-            .collect(Collectors.toMap(Deployment.Carried::symbol, Deployment.Carried::quantity));
-    return heldBefore.stream()
-        .filter(held -> typed.containsKey(held.symbolId()) || !action.setsOnlyNamedPositions())
-        .anyMatch(held -> held.quantity() != typed.getOrDefault(held.symbolId(), 0L));
   }
 
   private void attempt() {
@@ -185,11 +161,11 @@ final class Revision {
           if (!made.ledger().fields.follows(Rule.DAYS_BOOKS)) {
             step = hook;
             made.ledger().carry(old.deployment().carried(), next.carried());
-          } else if (setsPositions() && !lateRepeat) {
+          } else if (setsPositions() && !setting.isLateRepeat()) {
             step = "setting positions";
             booking = true;
-            made.ledger().setStartOfDay(next.carried(), action);
-            new LastSetting(made.ledger().fields, old.timeNs()).note();
+            setting.review(made.ledger());
+            made.ledger().setStartOfDay(next.carried(), action, old.timeNs());
             booking = false;
           }
           step = hook;
@@ -279,21 +255,14 @@ final class Revision {
         new Replica.Rehearsal(
             bug.map(this::describe)
                 .or(this::newFault)
-                .or(this::repeated)
+                .or(setting::refusal)
                 .orElseGet(this::unusedParameters),
             former.fate(made.state()),
             setsPositions() ? made.holdings() : List.of(),
             !sharesMemory(),
-            erased());
+            setting.erased(made.ledger()));
     release();
     return outcome;
-  }
-
-  private Optional<String> repeated() {
-    return Optional.of(
-            "these positions were set already, before the last close, and that day's fills have added to"
-                + " them. If you mean them for the next day, use adjust, or give another price")
-        .filter(any -> lateRepeat);
   }
 
   /** A strategy that does not trade anyway holds up no change of a symbol. */
@@ -316,17 +285,6 @@ final class Revision {
     return booking && thrown.getMessage() != null
         ? thrown.getMessage()
         : step + " " + Runner.describe(thrown);
-  }
-
-  /** Returns the positions, as they were, that it changes without naming them. */
-  private List<Holding> erased() {
-    Set<Integer> named =
-        next.carried().stream().map(Deployment.Carried::symbol).collect(Collectors.toSet());
-    return IntStream.range(0, heldBefore.size())
-        .filter(symbol -> made.ledger().positions.held(symbol) != heldBefore.get(symbol).quantity())
-        .mapToObj(heldBefore::get)
-        .filter(held -> !named.contains(held.symbolId()))
-        .toList();
   }
 
   private void release() {

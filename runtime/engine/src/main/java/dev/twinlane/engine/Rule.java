@@ -129,6 +129,12 @@ public enum Rule {
   ORDER_TERMS_KEPT(4),
   /** A flatten's slippage counts from the prices as it begins, and from no stub quote. */
   SLIPPAGE_FROM_THE_START(4),
+  /** Accounts, splits and repeats all act on each symbol's start of day, and spare its fills. */
+  ONE_START_OF_DAY(5),
+  /** A flatten takes the same quotes for stubs as a mark does, and a lone odd trade is no mark. */
+  PRICES_GO_BY_THE_BOOK(5),
+  /** Held ticks that a strategy cannot hear in their turn count as a gap. */
+  HELD_TICKS_ARE_A_GAP(5),
   ;
 
   private final int since;

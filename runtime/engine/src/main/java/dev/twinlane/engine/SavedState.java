@@ -81,11 +81,7 @@ public final class SavedState {
       out.writeLong(Long.reverseBytes(owed.map(OwedSplit::newShares).orElse(1L)));
       out.writeLong(
           Long.reverseBytes(
-              owed.map(
-                      one ->
-                          one.corrected().equals(Lineage.Split.NONE)
-                              ? one.oldShares()
-                              : -one.oldShares())
+              owed.map(one -> one.corrected().changesShares() ? -one.oldShares() : one.oldShares())
                   .orElse(1L)));
     }
     Region limits = ledger.splits.limits.converted;

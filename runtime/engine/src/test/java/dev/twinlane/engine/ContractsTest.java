@@ -27,6 +27,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Multipliers, negative prices, splits and hours, as one replica books them. */
 class ContractsTest {
@@ -388,6 +390,37 @@ class ContractsTest {
     assertThat(buy(201, Prices.of(30))).isEqualTo(Denial.QUANTITY);
     assertThat(buy(151, Prices.of(30))).isEqualTo(Denial.POSITION);
     assertThat(buy(150, Prices.of(30))).isEqualTo(Denial.NONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSplitConvertsALimitThatWasGivenAfterAnotherWasUndone(boolean restores) throws Exception {
+    holdOvernight(100);
+    split(1, 1, 2, 1);
+    split(2, 1, 1, 1);
+    limitShares(200, 300);
+
+    if (restores) {
+      Lineage real = Lineage.NONE.at(3).with(new Lineage.Split(1, 1, 10));
+      rig.restore(SymbolTable.EMPTY.plus(Rig.SYMBOL_IDS[1], SHARE.with(real)));
+    } else {
+      split(3, 1, 1, 10);
+    }
+
+    assertThat(rig.replica.ledger().splits.limits.maxOrderQuantity(1)).isEqualTo(20);
+    assertThat(rig.replica.ledger().splits.limits.maxPosition(1)).isEqualTo(30);
+  }
+
+  @Test
+  void aRepeatedSettingDoesNotUndoTheNightsSplit() {
+    holdOvernight(100);
+    var typed = List.of(new Deployment.Carried(Rig.SYMBOL_IDS[1], 70, Prices.of(30)));
+    rig.change(Entry.Change.Action.SET_POSITIONS, draft -> draft.carry(typed));
+    split(1, 1, 2, 1);
+
+    rig.change(Entry.Change.Action.SET_POSITIONS, draft -> draft.carry(typed));
+
+    assertThat(books().quantity()).isEqualTo(140);
   }
 
   @Test

@@ -11,7 +11,6 @@ import dev.twinlane.engine.artifact.Artifacts;
 import dev.twinlane.engine.orders.Holding;
 import dev.twinlane.engine.orders.ManualResult;
 import dev.twinlane.engine.orders.Verdict.Fate;
-import dev.twinlane.fakes.KnownBug;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Guards;
@@ -29,7 +28,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ManualTest {
   private static final long PRICE = 1_000_000;
@@ -231,9 +230,6 @@ class ManualTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "TV1: a split rounds each profile's shares down, and no account has what is left",
-      withExceptions = KnownBug.class)
   void aSplitLeavesNoShareOfOneAccountInDoubt() {
     trade(Side.BUY, 101, 1);
     trade(Side.BUY, 101, 2);
@@ -248,7 +244,93 @@ class ManualTest {
     give(new ManualEntry.Flatten(request(), 30, 500, accounts, List.of()));
     fillAll();
 
-    KnownBug.costs("shares left", held(), 1);
+    assertThat(held()).isZero();
+  }
+
+  @Test
+  void aLateSplitLeavesTodaysFillsInTheirAccounts() {
+    trade(Side.BUY, 100, 1);
+    nextDay();
+    trade(Side.SELL, 60, 1);
+    trade(Side.BUY, 60, 0);
+
+    set(Entry.Change.Action.SPLIT_POSITIONS, 20, 200, PRICE / 2);
+
+    assertThat(flattenAccounts()).containsExactly("SELL 60 under 0", "SELL 140 under 1");
+  }
+
+  @Test
+  void aLateSplitWhoseRatioIsRoundedAwayGuessesNoAccountsThatOffsetEachOther() {
+    trade(Side.BUY, 1000, 1);
+    trade(Side.SELL, 899, 0);
+    nextDay();
+
+    set(Entry.Change.Action.SPLIT_POSITIONS, 20, 151, PRICE * 2 / 3);
+
+    assertThat(flattenAccounts(Fate.ACCOUNT_UNKNOWN)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"70, false", "70, true", "20, false", "20, true"})
+  void aSettingThatLeavesASumOfZeroAsItIsLeavesItsAccounts(int named, boolean ofYesterday) {
+    trade(Side.BUY, 100, 1);
+    trade(Side.SELL, 100, 0);
+    if (ofYesterday) {
+      nextDay();
+    }
+
+    set(Entry.Change.Action.SET_POSITIONS, named, 0, PRICE);
+
+    assertThat(flattenAccounts()).containsExactly("BUY 100 under 0", "SELL 100 under 1");
+  }
+
+  @Test
+  void settingAPositionToZeroForgetsOnlyTheAccountsWithWhichTheDayBegan() {
+    trade(Side.BUY, 50, 1);
+    nextDay();
+    trade(Side.BUY, 7, 1);
+    trade(Side.SELL, 7, 0);
+
+    set(Entry.Change.Action.SET_POSITIONS, 20, 0, PRICE);
+
+    assertThat(flattenAccounts()).containsExactly("BUY 7 under 0", "SELL 7 under 1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"CORRECT_POSITIONS, false", "CORRECT_POSITIONS, true", "SET_POSITIONS, false"})
+  void aRepeatIsKnownThoughAnotherSymbolWasSetSince(Entry.Change.Action action, boolean moves) {
+    set(action, 20, 500, PRICE);
+    set(Entry.Change.Action.CORRECT_POSITIONS, 70, 200, PRICE);
+    trade(Side.BUY, 7, 0);
+    give(new Entry.Session(Sequences.first(1), 1, false));
+    if (moves) {
+      rig.changeLanes();
+    }
+
+    assertThat(set(action, 20, 500, PRICE)).contains("were set already");
+
+    assertThat(rig.replica.holdings()).map(Holding::quantity).containsExactly(200L, 507L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "200, 0.5, true",
+    "200, 0.53, true",
+    "10, 10, true",
+    "200, 1, false",
+    "200, 0.7, false",
+    "105, 0.95, false"
+  })
+  void figuresThatLookLikeASplitMustSayThatTheyAreOne(long shares, double price, boolean refused) {
+    trade(Side.BUY, 100, 0);
+    nextDay();
+    var typed = new Deployment.Carried(20, shares, Math.round(PRICE * price));
+
+    assertThat(tryOut(Entry.Change.Action.SET_POSITIONS, typed).contains("give --split"))
+        .isEqualTo(refused);
+    assertThat(tryOut(Entry.Change.Action.SPLIT_POSITIONS, typed)).isEmpty();
+    assertThat(set(Entry.Change.Action.SET_POSITIONS, 20, shares, PRICE)).isEmpty();
+    assertThat(tryOut(Entry.Change.Action.SET_POSITIONS, typed)).isEmpty();
   }
 
   @Test
@@ -439,6 +521,37 @@ class ManualTest {
     assertLeft(Fate.TIME_UP, Fate.PRICE_TOO_FAR);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {50, -50})
+  void aFlattenTakesNoQuoteThatItsMarkTakesForAStub(long shares) {
+    adjust(20, shares);
+    rig.market(TickKind.ASK, 1, PRICE * 250 / 100, 100);
+    rig.market(TickKind.BID, 1, PRICE * 55 / 100, 100);
+    rig.market(TickKind.ASK, 1, PRICE * 150 / 100, 100);
+    flatten();
+    fillAll();
+
+    assertThat(rig.intents).isEmpty();
+    assertThat(fate()).isEqualTo(Fate.TIME_UP);
+  }
+
+  @Test
+  void aFlattenThatHasSeenOnlyStubsCountsFromThePositionsCost() {
+    rig = new Rig();
+    rig.grant();
+    give(new Entry.Session(Sequences.first(1), 1, true));
+    set(Entry.Change.Action.SET_POSITIONS, 20, 50, PRICE);
+    rig.market(TickKind.BID, 1, 100, 100);
+    rig.market(TickKind.ASK, 1, PRICE + 100, 100);
+    flatten();
+    round();
+    assertThat(rig.intents).isEmpty();
+
+    rig.market(TickKind.BID, 1, PRICE - 100, 100);
+    fillAll();
+    assertThat(fate()).isEqualTo(Fate.FLAT);
+  }
+
   @Test
   void aFlattenWaitsOutAStubThatStandsAtItsStart() {
     adjust(20, 50);
@@ -564,6 +677,25 @@ class ManualTest {
     assertThat(result().left())
         .map(left -> left.quantity() + " " + left.why().fate())
         .containsExactly("-50 " + inSymbol);
+  }
+
+  private void nextDay() {
+    give(new Entry.Session(Sequences.first(1), 1, false));
+    give(new Entry.Session(Sequences.first(2), 2, true));
+    rig.market(TickKind.TRADE, 1, PRICE, 100);
+  }
+
+  /** Logs a setting, and returns what a dry run had against it. */
+  private String set(Entry.Change.Action action, int symbol, long shares, long price) {
+    var typed = new Deployment.Carried(symbol, shares, price);
+    String problem = tryOut(action, typed);
+    rig.change(action, draft -> draft.carry(List.of(typed)));
+    return problem;
+  }
+
+  private String tryOut(Entry.Change.Action action, Deployment.Carried typed) {
+    Deployment next = rig.replica.deployment().with(draft -> draft.carry(List.of(typed)));
+    return rig.rehearse(action, next).problem();
   }
 
   private void trade(Side side, long quantity, int profile) {

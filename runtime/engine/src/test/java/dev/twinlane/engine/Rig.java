@@ -125,8 +125,11 @@ final class Rig implements Replayer.Listener {
   }
 
   Replica.Rehearsal rehearse(Deployment next) {
-    return replica.rehearse(
-        Entry.Change.Action.REVISE, next, new Artifacts(Scripted::new, Map.of()));
+    return rehearse(Entry.Change.Action.REVISE, next);
+  }
+
+  Replica.Rehearsal rehearse(Entry.Change.Action action, Deployment next) {
+    return replica.rehearse(action, next, new Artifacts(Scripted::new, Map.of()));
   }
 
   /** Goes on with a replica that starts from this one's luggage. */

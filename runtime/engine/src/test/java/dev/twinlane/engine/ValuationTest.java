@@ -140,6 +140,22 @@ class ValuationTest {
   }
 
   @Test
+  void aTradeFarOutsideASoundBookIsAMarkOnlyIfAnotherFollowsIt() {
+    rig.market(TickKind.BID, 1, 1_999, 300);
+    rig.market(TickKind.ASK, 1, 2_000, 300);
+    trade(Side.BUY, 1, 10, 2_000);
+    rig.priceSecond(1_800);
+    assertThat(Valuation.of(rig.replica).dayPnl()).isEqualTo(0);
+    rig.priceSecond(1_990);
+    assertThat(Valuation.of(rig.replica).dayPnl()).isEqualTo(-100);
+
+    rig.priceSecond(1_800);
+    rig.priceSecond(1_790);
+
+    assertThat(Valuation.of(rig.replica).dayPnl()).isEqualTo(-2_100);
+  }
+
+  @Test
   void aDayDoesNotCountFromAStubThatWasTheFirstTickOfAll() {
     rig.change(
         Entry.Change.Action.SET_POSITIONS,

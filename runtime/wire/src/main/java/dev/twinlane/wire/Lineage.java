@@ -55,6 +55,11 @@ public record Lineage(
       this(day, newShares, oldShares, Reach.STRATEGIES);
     }
 
+    /** Returns false for none, and for one that only undoes another. */
+    public boolean changesShares() {
+      return newShares != oldShares;
+    }
+
     public Split with(Reach other) {
       return new Split(day, newShares, oldShares, other);
     }

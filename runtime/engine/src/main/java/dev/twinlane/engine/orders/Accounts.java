@@ -1,8 +1,12 @@
 package dev.twinlane.engine.orders;
 
+import static dev.twinlane.engine.orders.ProfileShares.PROFILE_BITS;
+import static dev.twinlane.engine.orders.ProfileShares.PROFILE_MASK;
+
 import dev.twinlane.api.Ticket;
 import dev.twinlane.engine.Ledger;
 import dev.twinlane.engine.Region;
+import dev.twinlane.engine.Rule;
 import dev.twinlane.wire.ManualEntry;
 import dev.twinlane.wire.VenueSymbols;
 import java.util.List;
@@ -11,21 +15,16 @@ import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.function.LongToDoubleFunction;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 
 /**
  * In which of a venue's accounts a position lies. It adds fills up by their orders' profiles, and
  * learns from each flatten which profiles share an account. Shares that no fill explains, such as
  * an operator's, may lie in any of the strategy's accounts, until an operator says where.
+ *
+ * <p>As in {@link Positions}, a profile's shares are those with which the day began, plus today's
+ * fills. A split or a setting acts only on the first part.
  */
 public final class Accounts {
-  /** The fills of further profiles in one symbol count as unexplained. */
-  private static final int SLOTS = ManualEntry.Held.MOST_A_SYMBOL + 1;
-
-  /** A slot has a profile in these low bits, and its shares above them. */
-  private static final int PROFILE_BITS = Integer.bitCount(Ticket.MAX_PROFILE);
-
-  private static final int PROFILE_MASK = (1 << PROFILE_BITS) - 1;
   private static final int PROFILES = Ticket.MAX_PROFILE;
   private static final int PER_WORD = Long.SIZE / PROFILE_BITS;
   private static final int CLOSER_WORDS = VenueSymbols.MAX_VENUES * PROFILES / PER_WORD + 1;
@@ -36,48 +35,94 @@ public final class Accounts {
   /** What the fills under a profile add up to, in a symbol of the feed. */
   public record Part(int symbolId, int profile, long shares) {}
 
-  public final Region slots;
+  /** The fills of profiles that find no room here count as unexplained. */
+  private final ProfileShares held;
+
+  private final ProfileShares today;
+
+  /**
+   * What the latest split made of each profile's shares before they were rounded, as {@link #pack}
+   * keeps it. A broker rounds each account once, and only a flatten says what those are.
+   */
+  private final ProfileShares unrounded;
 
   /** For each venue and profile, the profile under which its account is closed. */
   private final Region closers;
 
   private final Ledger ledger;
 
-  /** {@code memory} hands out {@link #words} in all. */
-  public Accounts(Ledger ledger, int symbols, LongFunction<Region> memory) {
+  /** {@code memory} hands out {@link #words} in all, and {@code dayMemory} {@link #dayWords}. */
+  public Accounts(
+      Ledger ledger, int symbols, LongFunction<Region> memory, LongFunction<Region> dayMemory) {
     this.ledger = ledger;
     closers = memory.apply(CLOSER_WORDS);
-    slots = memory.apply(first(symbols));
+    held = new ProfileShares(memory.apply(ProfileShares.words(symbols)));
+    today = new ProfileShares(dayMemory.apply(ProfileShares.words(symbols)));
+    unrounded = new ProfileShares(dayMemory.apply(ProfileShares.words(symbols)));
   }
 
   public static long words(int symbols) {
-    return CLOSER_WORDS + first(symbols);
+    return CLOSER_WORDS + ProfileShares.words(symbols);
   }
 
-  /** With no slot free, a flatten's fill goes to another of its account, or it would never end. */
+  public static long dayWords(int symbols) {
+    return 2 * ProfileShares.words(symbols);
+  }
+
+  /** Returns the words of each profile's shares, for a change of lanes. */
+  public Region heldWords() {
+    return held.slots;
+  }
+
+  /** Likewise for what the latest split has rounded. */
+  public Region unroundedWords() {
+    return unrounded.slots;
+  }
+
   void onFill(int symbol, int profile, long bought, boolean manual) {
-    long free = -1;
-    long shared = -1;
-    for (long slot = first(symbol); slot < first(symbol + 1); slot++) {
-      if (profile(slot) == profile && shares(slot) != 0) {
-        put(slot, profile, shares(slot) + bought);
-        return;
-      }
-      free = free < 0 && shares(slot) == 0 ? slot : free;
-      shared = manual && closer(symbol, profile(slot)) == closer(symbol, profile) ? slot : shared;
-    }
-    if (free >= 0) {
-      put(free, profile, bought);
-    } else if (shared >= 0) {
-      put(shared, profile(shared), shares(shared) + bought);
+    int booked = add(symbol, profile, bought, manual);
+    if (booked != ProfileShares.NO_ROOM && ledger.fields.follows(Rule.ONE_START_OF_DAY)) {
+      today.add(symbol, booked, bought);
     }
   }
 
-  /** The position is none any more, or an operator has stated its accounts anew. */
-  public void forget(int symbol) {
-    for (long slot = first(symbol); slot < first(symbol + 1); slot++) {
-      slots.update(slot, 0);
+  /**
+   * Returns the profile that got the shares. With no slot free, an operator's go to another profile
+   * of their account, or a flatten would never end.
+   */
+  private int add(int symbol, int profile, long shares, boolean manual) {
+    if (held.add(symbol, profile, shares)) {
+      return profile;
     }
+    int shared =
+        held.lastProfile(
+            symbol, other -> manual && closer(symbol, other) == closer(symbol, profile));
+    if (shared != ProfileShares.NO_ROOM) {
+      held.add(symbol, shared, shares);
+    }
+    return shared;
+  }
+
+  /** Makes all of a symbol's shares those with which the day began. */
+  public void foldFills(int symbol) {
+    today.clear(symbol);
+  }
+
+  /** Earlier rules did not keep today's fills apart, so no share is known to be older. */
+  public void countAllAsToday(int symbol) {
+    today.set(symbol, held.of(symbol));
+  }
+
+  /** Forgets where the shares lay with which the day began. Today's fills keep their accounts. */
+  public void forgetStartOfDay(int symbol) {
+    held.set(symbol, today.of(symbol));
+    unrounded.clear(symbol);
+  }
+
+  public void forget(int symbol) {
+    held.clear(symbol);
+    today.clear(symbol);
+    unrounded.clear(symbol);
   }
 
   /** Takes an operator's word for the positions that are in doubt, so a repeat changes nothing. */
@@ -86,13 +131,14 @@ public final class Accounts {
       int id = ledger.subscription.symbolId(symbol);
       List<ManualEntry.Held> parts = stated.stream().filter(one -> one.concerns(id)).toList();
       if (!parts.isEmpty() && isInDoubt(symbol)) {
-        forget(symbol);
+        held.clear(symbol);
+        unrounded.clear(symbol);
         int rest = 0;
         for (ManualEntry.Held part : parts) {
           rest = part.isRest() ? part.profile() : rest;
-          onFill(symbol, part.profile(), part.shares(), true);
+          add(symbol, part.profile(), part.shares(), true);
         }
-        onFill(symbol, rest, unexplained(symbol), true);
+        add(symbol, rest, unexplained(symbol), true);
       }
     }
   }
@@ -104,12 +150,13 @@ public final class Accounts {
         .boxed()
         .flatMap(
             symbol ->
-                LongStream.range(first(symbol), first(symbol + 1))
-                    .filter(slot -> shares(slot) != 0)
-                    .mapToObj(
-                        slot ->
+                held.of(symbol).entrySet().stream()
+                    .map(
+                        part ->
                             new Part(
-                                ledger.subscription.symbolId(symbol), profile(slot), shares(slot))))
+                                ledger.subscription.symbolId(symbol),
+                                part.getKey(),
+                                part.getValue())))
         .toList();
   }
 
@@ -119,10 +166,59 @@ public final class Accounts {
         && IntStream.rangeClosed(1, PROFILES).anyMatch(profile -> closer(symbol, profile) != 0);
   }
 
-  public void split(int symbol, LongToDoubleFunction scale) {
-    for (long slot = first(symbol); slot < first(symbol + 1); slot++) {
-      put(slot, profile(slot), ShareSplits.whole(scale.applyAsDouble(shares(slot))));
+  /** Splits today's fills too, as the rules before {@link Rule#ONE_START_OF_DAY} do. */
+  public void splitAll(int symbol, LongToDoubleFunction scale) {
+    held.replaceAll(symbol, shares -> ShareSplits.whole(scale.applyAsDouble(shares)));
+  }
+
+  /**
+   * Splits the shares with which the day began.
+   *
+   * @param corrects whether it amends the latest split, whose fractions then come back
+   */
+  void split(int symbol, double factor, boolean corrects) {
+    Map<Integer, Long> before = startOfDay(symbol);
+    Map<Integer, Double> exact = new TreeMap<>();
+    before.forEach((profile, shares) -> exact.put(profile, (double) shares));
+    if (corrects) {
+      unrounded
+          .of(symbol)
+          .forEach((profile, packed) -> exact.merge(profile, fraction(packed), Double::sum));
     }
+    unrounded.clear(symbol);
+    exact.forEach(
+        (profile, shares) -> {
+          long more = ShareSplits.whole(shares * factor) - before.getOrDefault(profile, 0L);
+          if (held.add(symbol, profile, more)) {
+            unrounded.add(symbol, profile, pack(shares * factor));
+          }
+        });
+  }
+
+  /**
+   * Splits the shares with which the day began, given only their sum before and after. A sum that
+   * was rounded hides the ratio from a profile that is larger than it, so such accounts are lost.
+   */
+  public void splitTo(int symbol, long sumBefore, long sumAfter) {
+    if (sumAfter == sumBefore) {
+      return;
+    }
+    double factor = (double) sumAfter / (double) sumBefore;
+    if (startOfDay(symbol).values().stream()
+        .anyMatch(
+            shares ->
+                Math.abs(shares) > Math.abs(sumBefore)
+                    && !ShareSplits.isWhole((double) shares * factor))) {
+      forgetStartOfDay(symbol);
+    } else {
+      split(symbol, factor, false);
+    }
+  }
+
+  private Map<Integer, Long> startOfDay(int symbol) {
+    Map<Integer, Long> parts = held.of(symbol);
+    today.of(symbol).forEach((profile, bought) -> parts.merge(profile, -bought, Long::sum));
+    return parts;
   }
 
   /** Notes the profiles that have accounts of their own. All others trade in the usual one. */
@@ -137,22 +233,42 @@ public final class Accounts {
     }
   }
 
+  /** Gives each account the shares that a split took by rounding its profiles one by one. */
+  void roundByAccount(int symbol) {
+    Map<Integer, Double> exact = new TreeMap<>();
+    Map<Integer, Long> given = new TreeMap<>();
+    unrounded
+        .of(symbol)
+        .forEach(
+            (profile, packed) -> {
+              exact.merge(closer(symbol, profile), unpack(packed), Double::sum);
+              given.merge(closer(symbol, profile), ShareSplits.whole(unpack(packed)), Long::sum);
+            });
+    exact.forEach(
+        (account, shares) ->
+            add(
+                symbol,
+                account,
+                ShareSplits.whole(shares) - given.getOrDefault(account, 0L),
+                true));
+    unrounded.clear(symbol);
+  }
+
   /**
    * Returns what to close next, which has no shares if no account is known to hold any. The whole
    * position goes to zero first, and then the accounts that offset each other.
    */
   Lot next(int symbol) {
-    long held = ledger.positions.held(symbol);
+    long sum = ledger.positions.held(symbol);
     boolean inDoubt = isInDoubt(symbol);
     long unexplained = unexplained(symbol);
     Map<Integer, Long> accounts = new TreeMap<>(Map.of(0, inDoubt ? 0 : unexplained));
-    for (long slot = first(symbol); slot < first(symbol + 1); slot++) {
-      accounts.merge(closer(symbol, profile(slot)), shares(slot), Long::sum);
-    }
+    held.of(symbol)
+        .forEach((profile, shares) -> accounts.merge(closer(symbol, profile), shares, Long::sum));
     for (Map.Entry<Integer, Long> account : accounts.entrySet()) {
       // The shares in doubt may offset any account, so only what exceeds them is sure.
       long sure = account.getValue() + (inDoubt ? common(unexplained, -account.getValue()) : 0);
-      long shares = held == 0 && !inDoubt ? sure : common(held, sure);
+      long shares = sum == 0 && !inDoubt ? sure : common(sum, sure);
       if (shares != 0) {
         return new Lot(account.getKey(), shares);
       }
@@ -162,7 +278,7 @@ public final class Accounts {
 
   private long unexplained(int symbol) {
     return ledger.positions.held(symbol)
-        - LongStream.range(first(symbol), first(symbol + 1)).map(this::shares).sum();
+        - held.of(symbol).values().stream().mapToLong(Long::longValue).sum();
   }
 
   /** Returns the smaller of two positions on one side, and 0 if they are on two. */
@@ -178,19 +294,16 @@ public final class Accounts {
     return (int) (closers.get(at / PER_WORD) >>> (at % PER_WORD * PROFILE_BITS)) & PROFILE_MASK;
   }
 
-  private int profile(long slot) {
-    return (int) slots.get(slot) & PROFILE_MASK;
+  /** Returns a double's bits without the lowest, in whose place a slot has its profile. */
+  private static long pack(double shares) {
+    return Double.doubleToLongBits(shares) >> PROFILE_BITS;
   }
 
-  private long shares(long slot) {
-    return slots.get(slot) >> PROFILE_BITS;
+  private static double unpack(long packed) {
+    return Double.longBitsToDouble(packed << PROFILE_BITS);
   }
 
-  private void put(long slot, int profile, long shares) {
-    slots.update(slot, shares << PROFILE_BITS | profile);
-  }
-
-  private static long first(int symbol) {
-    return (long) symbol * SLOTS;
+  private static double fraction(long packed) {
+    return unpack(packed) - (double) ShareSplits.whole(unpack(packed));
   }
 }

@@ -3,12 +3,14 @@ package dev.twinlane.engine.orders;
 import dev.twinlane.api.Denial;
 import dev.twinlane.api.Side;
 import dev.twinlane.engine.Ledger;
+import dev.twinlane.engine.ReplicaFields;
 import dev.twinlane.engine.Rule;
 import dev.twinlane.engine.Runner;
 import dev.twinlane.engine.orders.Verdict.Fate;
 import dev.twinlane.wire.ManualEntry;
 import dev.twinlane.wire.Ticks;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /**
  * Closes a paused strategy's positions, in rounds. It sends an order only in a symbol in which
@@ -51,6 +53,11 @@ final class Flattener {
     state.begin(
         id, order.slippageBps(), runner.timeNs() + TimeUnit.SECONDS.toNanos(order.seconds()));
     ledger.accounts.setClosers(order.accounts());
+    // At night, a correction of the split still needs the fractions.
+    if (ledger.fields.get(ReplicaFields.Field.MARKET_OPEN) != 0) {
+      IntStream.range(0, ledger.subscription.symbolCount())
+          .forEach(ledger.accounts::roundByAccount);
+    }
     ledger.accounts.state(order.held());
     if (ledger.fields.follows(Rule.SLIPPAGE_FROM_THE_START)) {
       noteStartPrices();
@@ -85,12 +92,15 @@ final class Flattener {
   /** Likewise, but the position's own price in place of a stub quote. */
   private long soundPrice(int symbol, Side side) {
     long market = market(symbol, side);
-    long mark = ledger.prices.last(symbol);
-    boolean stub =
-        ledger.fields.follows(Rule.SLIPPAGE_FROM_THE_START)
-            && (side == Side.SELL ? mark > 2 * market : market > 2 * mark)
-            && Math.abs(market - mark) > USUAL_SPREAD_TICKS * ledger.subscription.tickSize(symbol);
-    return stub ? mark : market;
+    long sound = market;
+    if (ledger.fields.follows(Rule.PRICES_GO_BY_THE_BOOK)) {
+      sound = ledger.prices.soundFacing(symbol, side);
+    } else if (ledger.fields.follows(Rule.SLIPPAGE_FROM_THE_START)) {
+      long mark = ledger.prices.last(symbol);
+      sound = (side == Side.SELL ? mark > 2 * market : market > 2 * mark) ? mark : market;
+    }
+    long usualSpread = USUAL_SPREAD_TICKS * ledger.subscription.tickSize(symbol);
+    return Math.abs(market - sound) > usualSpread ? sound : market;
   }
 
   /** Ends it, as flat if it is. */

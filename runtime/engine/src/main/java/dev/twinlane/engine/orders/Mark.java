@@ -1,18 +1,41 @@
 package dev.twinlane.engine.orders;
 
 /**
- * The price at which a position is valued: that of the last tick, unless that is a stub quote. A
- * mark is negated while it is in doubt, which it is until a trade or a close book has borne it out.
+ * The price at which a position is valued: that of the last tick, unless that is a stub quote or an
+ * odd trade. A mark is negated while it is in doubt, which it is until a trade or a sound book has
+ * borne it out. Marks, flattens and groups all take their idea of a stub from here.
  */
 public final class Mark {
+  /** A trade may lie this part of the price outside the book, besides the spread. */
+  private static final long ODD_BEYOND_ONE_IN = 100;
+
   private Mark() {}
+
+  /** Returns whether a book has both sides, and an offer of at most twice the bid. */
+  public static boolean isSound(long bid, long ask) {
+    return ask != 0 && ask <= 2 * bid;
+  }
 
   /** Returns the mark after a tick, given the book that it leaves. 0 is no mark, or no quote. */
   public static long after(long mark, boolean trade, long price, long bid, long ask) {
-    if (trade || (ask != 0 && ask <= 2 * bid)) {
+    if (trade || isSound(bid, ask)) {
       return price;
     }
     return mark == 0 ? -price : Long.signum(mark) * amidStubs(Math.abs(mark), bid, ask);
+  }
+
+  /**
+   * Returns whether a trade lies so far outside a sound book that it is taken for a late or a wrong
+   * print. If the tick before it lay out there too, it is rather the book that is out of date.
+   */
+  public static boolean isOddTrade(long price, long tickBefore, long bid, long ask) {
+    int side = sideFarOutside(price, bid, ask);
+    return side != 0 && side != sideFarOutside(tickBefore, bid, ask) && isSound(bid, ask);
+  }
+
+  private static int sideFarOutside(long price, long bid, long ask) {
+    long slack = Math.abs(ask - bid) + ask / ODD_BEYOND_ONE_IN;
+    return price < bid - slack ? -1 : price > ask + slack ? 1 : 0;
   }
 
   /**

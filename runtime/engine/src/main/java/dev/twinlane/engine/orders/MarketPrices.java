@@ -87,7 +87,10 @@ public final class MarketPrices {
     rows[row + kind] = price;
     if (price != 0) {
       long before = rows[row + MARK];
-      long mark = Mark.after(before, kind == TRADE, price, rows[row + BID], rows[row + ASK]);
+      long mark =
+          kind == TRADE && isOddTrade(row, price)
+              ? before
+              : Mark.after(before, kind == TRADE, price, rows[row + BID], rows[row + ASK]);
       rows[row + LAST] = price;
       rows[row + MARK] = mark;
       rows[row + PRICED_NS] = timeNs;
@@ -95,6 +98,11 @@ public final class MarketPrices {
         noteFirstSound(symbol, -before, mark);
       }
     }
+  }
+
+  private boolean isOddTrade(int row, long price) {
+    return Mark.isOddTrade(price, rows[row + LAST], rows[row + BID], rows[row + ASK])
+        && fields.follows(Rule.PRICES_GO_BY_THE_BOOK);
   }
 
   /** If the quote from which the day has counted turns out a stub, it counts from this price. */
@@ -183,6 +191,22 @@ public final class MarketPrices {
   long facing(int symbol, Side side) {
     long quote = rows[symbol * WIDTH + (side == Side.BUY ? ASK : BID)];
     return Math.abs(quote != 0 ? quote : rows[symbol * WIDTH + TRADE]);
+  }
+
+  /**
+   * Returns the quote that an order on this side would meet, unless the book has a stub. Then it is
+   * the mark, or if nothing has borne that out, what the quotes leave of the position's cost price.
+   */
+  long soundFacing(int symbol, Side side) {
+    long bid = Math.abs(rows[symbol * WIDTH + BID]);
+    long ask = Math.abs(rows[symbol * WIDTH + ASK]);
+    if (Mark.isSound(bid, ask)) {
+      return side == Side.BUY ? ask : bid;
+    }
+    long paid = positions.averagePrice(symbol);
+    return soundLast(symbol) == 0 && bid + ask != 0 && paid > 0
+        ? Mark.amidStubs(paid, bid, ask)
+        : last(symbol);
   }
 
   /** Returns whether every symbol has a price that is not old. */

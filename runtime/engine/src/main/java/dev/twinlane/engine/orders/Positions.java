@@ -198,6 +198,10 @@ public final class Positions {
     return held(symbol) - tail.get(tailRow(symbol) + TODAY_HELD);
   }
 
+  public long startCost(int symbol) {
+    return tail.get(tailRow(symbol) + START_COST);
+  }
+
   /** Fills in the tail of a replica that has had none. */
   public void startCounting(int symbol, boolean allFilledToday, long markPrice) {
     addFilled(symbol, held(symbol));

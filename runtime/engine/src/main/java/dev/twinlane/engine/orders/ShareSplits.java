@@ -74,6 +74,10 @@ final class ShareSplits {
     return (long) (shares + Math.copySign(SLACK, shares));
   }
 
+  static boolean isWhole(double shares) {
+    return Math.abs(shares - (double) whole(shares)) < SLACK;
+  }
+
   private void remember(int symbol, double fraction, long cost, long profit) {
     long row = words(symbol);
     closed.update(row, Double.doubleToLongBits(fraction));

@@ -57,22 +57,12 @@ public final class Splitter {
 
   /** Returns one of its {@link #words}, for a change of lanes. */
   public long portableWord(long index) {
-    long at = index;
-    int region = 0;
-    for (; at >= regions.get(region).length(); region++) {
-      at -= regions.get(region).length();
-    }
-    return regions.get(region).get(at);
+    return Region.wordAmong(regions, index);
   }
 
   /** Goes on from the {@link #portableWord}s of a replica in another lane. */
   public void takeOver(LongUnaryOperator portable) {
-    long index = 0;
-    for (Region region : regions) {
-      for (long at = 0; at < region.length(); at++) {
-        region.update(at, portable.applyAsLong(index++));
-      }
-    }
+    Region.fillAll(regions, portable);
     past.onLaneChanged();
   }
 
@@ -119,12 +109,19 @@ public final class Splitter {
         past.begin(symbol, ledger.fields.firstIdAt(position), timeNs, books.held(symbol));
       }
       past.multiply(symbol, newShares, oldShares, ledger.prices.last(symbol));
-      if (corrects) {
+      boolean byDay = ledger.fields.follows(Rule.ONE_START_OF_DAY);
+      if (byDay ? corrected.changesShares() : corrects) {
         limits.correct(symbol, factor);
       } else {
         limits.split(symbol, factor);
       }
-      ledger.accounts.split(symbol, scale(symbol, Part.ACCOUNTS, factor));
+      if (byDay) {
+        ledger.accounts.foldFills(symbol);
+        ledger.accounts.split(symbol, factor, corrects);
+        ledger.lastSetting.onSplit(symbol);
+      } else {
+        ledger.accounts.splitAll(symbol, scale(symbol, Part.ACCOUNTS, factor));
+      }
       ledger.excuseWrites(ledger.missed.rows.size() * MissedReports.WRITES_TO_SPLIT);
       ledger.missed.split(
           symbol,

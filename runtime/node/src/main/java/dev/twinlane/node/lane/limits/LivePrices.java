@@ -9,7 +9,8 @@ final class LivePrices implements LiveBook.Pricer {
   private static final int MARK = 0;
   private static final int BID = 1;
   private static final int ASK = 2;
-  private static final int WIDTH = 3;
+  private static final int LAST_TICK = 3;
+  private static final int WIDTH = 4;
 
   private long[] rows = {};
 
@@ -23,10 +24,15 @@ final class LivePrices implements LiveBook.Pricer {
     if (!trade) {
       rows[row + (kind == TickKind.BID ? BID : ASK)] = price;
     }
-    if (price != 0) {
-      rows[row + MARK] =
-          Mark.after(rows[row + MARK], trade, price, rows[row + BID], rows[row + ASK]);
+    if (price == 0) {
+      return;
     }
+    long bid = rows[row + BID];
+    long ask = rows[row + ASK];
+    if (!trade || !Mark.isOddTrade(price, rows[row + LAST_TICK], bid, ask)) {
+      rows[row + MARK] = Mark.after(rows[row + MARK], trade, price, bid, ask);
+    }
+    rows[row + LAST_TICK] = price;
   }
 
   /** Until the day has had a sound price, the replica's own shows which quotes are stubs. */

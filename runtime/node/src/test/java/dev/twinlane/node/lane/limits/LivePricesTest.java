@@ -20,6 +20,16 @@ class LivePricesTest {
   }
 
   @Test
+  void aTradeFarOutsideASoundBookIsAPriceOnlyIfAnotherFollowsIt() {
+    after(TickKind.ASK, 101);
+    after(TickKind.BID, 100);
+    assertThat(after(TickKind.TRADE, 90)).isEqualTo(100);
+    assertThat(after(TickKind.BID, 100)).isEqualTo(100);
+    assertThat(after(TickKind.TRADE, 90)).isEqualTo(100);
+    assertThat(after(TickKind.TRADE, 89)).isEqualTo(89);
+  }
+
+  @Test
   void aStubThatCameAloneIsNoPrice() {
     after(TickKind.TRADE, 100);
     prices.clear();
