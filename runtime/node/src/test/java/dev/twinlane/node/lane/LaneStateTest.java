@@ -1,5 +1,7 @@
 package dev.twinlane.node.lane;
 
+import org.agrona.concurrent.UnsafeBuffer;
+import dev.twinlane.wire.OrderIds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -104,6 +106,26 @@ class LaneStateTest {
   }
 
   @Test
+  void anOrderFromBeforeTheCloseIsNotAfterHoursThoughItsTickBearsALaterTime() {
+    long open = log.commit(new Entry.Rules(Entry.Rules.LATEST, 9), new Entry.Session(0, 10, true));
+    long close = log.commit(new Entry.Checkpoint(), new Entry.Session(1, 20, false));
+
+    accept(open + 1, 21);
+    assertThat(log.state.tradesAfterHours(log.strategy(0))).isFalse();
+    accept(close + 1, 22);
+    assertThat(log.state.tradesAfterHours(log.strategy(0))).isTrue();
+  }
+
+  private void accept(long position, long causeNs) {
+    Report report = new Report();
+    report.epoch = epoch;
+    report.order.id = OrderIds.of(position, 0);
+    report.order.causeTimeNs = causeNs;
+    log.appender.add(new UnsafeBuffer(report.toBytes()), 0, Report.BYTES);
+    log.commit();
+  }
+
+  @Test
   void summaryRestoresEveryField() {
     StreamMessage.Source source = new StreamMessage.Source(5);
     log.commit(
@@ -119,7 +141,7 @@ class LaneStateTest {
 
     assertThat(new LaneState(log.state.summary().get(), log.listener))
         .usingRecursiveComparison()
-        .ignoringFields("listener", "report", "byNumber")
+        .ignoringFields("listener", "report", "byNumber", "sessionAt", "strategyEntries.state.sessionAt")
         .isEqualTo(log.state);
   }
 

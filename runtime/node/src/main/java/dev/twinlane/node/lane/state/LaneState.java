@@ -1,5 +1,6 @@
 package dev.twinlane.node.lane.state;
 
+import dev.twinlane.wire.OrderIds;
 import dev.twinlane.io.About;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Since;
@@ -160,6 +161,9 @@ public final class LaneState {
   public Halts halts = Halts.NONE;
   public Entry.@Nullable Sources sources;
   public Entry.@Nullable Session session;
+
+  /** Where that was logged, or 0. Summaries do not store it. */
+  private long sessionAt;
   public @Nullable Site gone;
 
   /** The order that makes strategies reduce-only as they are deployed, while it stands. */
@@ -312,12 +316,14 @@ public final class LaneState {
   }
 
   /**
-   * Returns whether the venue has lately accepted an order that a strategy made since the close.
+   * Returns whether the venue has lately accepted an order that a strategy made since the close. A
+   * tick that is logged before the close can bear a later time, so the log's order counts too.
    */
   public boolean tradesAfterHours(StrategyRecord strategy) {
     return version() >= AFTER_HOURS_TOLD_SINCE
         && session != null
         && !session.open()
+        && strategy.acceptedFrom > sessionAt
         && strategy.acceptedCauseNs > Math.max(session.timeNs(), timeNs - LATELY_NS);
   }
 
@@ -389,6 +395,7 @@ public final class LaneState {
       onReportAfterLeaving(strategy, report);
     }
     if (report.type == Report.Type.ACCEPTED && report.order.kind != Order.Kind.CANCEL) {
+      strategy.acceptedFrom = OrderIds.position(report.order.id);
       strategy.acceptedCauseNs = report.order.causeTimeNs;
     }
 
@@ -454,6 +461,7 @@ public final class LaneState {
       leaseLimits.apply(limit);
     } else if (entry instanceof Entry.Session news) {
       session = news;
+      sessionAt = position;
       int day = Sequences.day(news.feedSequence());
       cursors.raise(Input.REPORTS, Sequences.first(day));
       cursors.raise(Input.FEED, news.feedSequence() + 1);

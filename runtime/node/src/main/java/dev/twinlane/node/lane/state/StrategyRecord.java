@@ -45,8 +45,10 @@ public final class StrategyRecord {
   public LateReports lateReports = LateReports.NONE;
   public boolean reduceOnly;
 
-  /** When it decided on its last accepted order. Summaries do not store it. */
+  /** When it decided on its last accepted order, and where. Summaries do not store these. */
   long acceptedCauseNs;
+
+  long acceptedFrom;
 
   /** How many fills were logged under version 3 or later. */
   public long fills;
