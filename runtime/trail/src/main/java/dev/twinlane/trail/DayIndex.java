@@ -1,5 +1,8 @@
 package dev.twinlane.trail;
 
+import dev.twinlane.wire.OrderIds;
+import dev.twinlane.wire.Order;
+import java.util.Objects;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Sequences;
 import java.util.Collection;
@@ -14,6 +17,7 @@ public final class DayIndex {
   public record Restraint(long position, long timeNs, Entry entry) {}
 
   private final NavigableMap<Long, Integer> daysByOpenNs = new TreeMap<>();
+  private final NavigableMap<Long, Entry.Session> sessions = new TreeMap<>();
   private final NavigableMap<Long, Restraint> restraints = new TreeMap<>();
 
   static boolean takes(Entry entry) {
@@ -24,9 +28,12 @@ public final class DayIndex {
   }
 
   public void add(long position, long timeNs, Entry entry) {
-    if (entry instanceof Entry.Session session && session.open()) {
-      daysByOpenNs.put(session.timeNs(), Sequences.day(session.feedSequence()));
-    } else if (takes(entry) && !(entry instanceof Entry.Session)) {
+    if (entry instanceof Entry.Session session) {
+      sessions.put(position, session);
+      if (session.open()) {
+        daysByOpenNs.put(session.timeNs(), dayOf(session));
+      }
+    } else if (takes(entry)) {
       restraints.put(position, new Restraint(position, timeNs, entry));
     }
   }
@@ -35,6 +42,38 @@ public final class DayIndex {
   public @Nullable Integer dayAt(long timeNs) {
     Map.Entry<Long, Integer> open = daysByOpenNs.floorEntry(timeNs);
     return open == null ? null : open.getValue();
+  }
+
+  /**
+   * Returns the trading day of an intent, or null before the first. Its cause can be older than that
+   * day's open: a feed may report an earlier trade, and an order may be for the coming opening auction.
+   */
+  public @Nullable Integer dayOf(Order intent) {
+    Map.Entry<Long, Entry.Session> last = sessions.floorEntry(OrderIds.position(intent.id));
+    int logged = last == null ? 0 : dayOf(last.getValue());
+    boolean early = intent.auction == Order.Auction.OPEN && (last == null || !last.getValue().open());
+    int day =
+        Math.max(
+            early ? dayAfter(logged) : logged,
+            Objects.requireNonNullElse(dayAt(intent.causeTimeNs), 0));
+    return day == 0 ? null : day;
+  }
+
+  private int dayAfter(int day) {
+    return daysByOpenNs.getOrDefault(openAfterNs(day), day + 1);
+  }
+
+  /** Returns the position from which an intent of a day can have a cause before that day's open. */
+  public long eveOf(int day) {
+    return sessions.entrySet().stream()
+        .filter(one -> dayOf(one.getValue()) < day)
+        .mapToLong(Map.Entry::getKey)
+        .max()
+        .orElse(1);
+  }
+
+  private static int dayOf(Entry.Session session) {
+    return Sequences.day(session.feedSequence());
   }
 
   /** Returns when the first day after {@code day} opened, or {@code Long.MAX_VALUE}. */

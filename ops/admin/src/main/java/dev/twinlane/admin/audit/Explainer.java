@@ -77,7 +77,7 @@ final class Explainer {
         id.lane(),
         position,
         OrderIds.ordinal(id.id()),
-        own == null ? null : known.dayIndex.dayAt(own.order.causeTimeNs),
+        own == null ? null : known.dayIndex.dayOf(own.order),
         own == null
             ? Explanation.UNKNOWN
             : Spelling.of(outcome == null ? Report.Type.ACCEPTED : outcome.type),

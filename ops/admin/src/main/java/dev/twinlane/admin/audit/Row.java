@@ -1,5 +1,7 @@
 package dev.twinlane.admin.audit;
 
+import java.util.ArrayList;
+import java.util.List;
 import dev.twinlane.admin.client.SymbolLookup;
 import dev.twinlane.api.Reason;
 import dev.twinlane.output.Spelling;
@@ -60,6 +62,11 @@ public final class Row {
     return Objects.requireNonNullElse(index.dayIndex.dayAt(causeNs()), 0);
   }
 
+  /** An order from before the first open counts to the first day. */
+  boolean isOfAnOrderOf(int day) {
+    return Objects.requireNonNullElse(index.dayIndex.dayOf(report.order), 1) == day;
+  }
+
   public long intent() {
     return report.order.id;
   }
@@ -110,9 +117,34 @@ public final class Row {
       orNull(symbols.venue(report.order.symbol)),
       pricing().multiplier() == 1 ? null : pricing().exactMultiplier()
     };
-    @Nullable Object[] all = Arrays.copyOf(own, own.length + shared.length);
-    System.arraycopy(shared, 0, all, own.length, shared.length);
-    return all;
+    return joined(own, shared, terms(report.order));
+  }
+
+  private @Nullable Object[] terms(Order order) {
+    @Nullable Object[] all = {
+      order.shortSale,
+      order.postOnly,
+      order.fillOrKill,
+      order.auction == Order.Auction.NONE ? null : Spelling.of(order.auction),
+      order.profile == 0 ? null : order.profile,
+      order.selfTradeGroup == 0 ? null : order.selfTradeGroup
+    };
+    if (table() != Table.ORDERS) {
+      return all;
+    }
+    @Nullable Object[] ofIntent = {
+      order.maxAgeNs == Order.NEVER_EXPIRES ? null : order.maxAgeNs,
+      Spelling.time(VenueTime.ofSendingNs(report))
+    };
+    return joined(all, ofIntent);
+  }
+
+  private static @Nullable Object[] joined(@Nullable Object[]... parts) {
+    List<@Nullable Object> all = new ArrayList<>();
+    for (@Nullable Object[] part : parts) {
+      all.addAll(Arrays.asList(part));
+    }
+    return all.toArray();
   }
 
   private @Nullable Object[] order(Order order) {
@@ -140,7 +172,7 @@ public final class Row {
       grant == null ? null : Spelling.of(grant.site()),
       version == null ? null : version.number(),
       version == null ? null : version.jarHash(),
-      index.dayIndex.dayAt(order.causeTimeNs)
+      index.dayIndex.dayOf(order)
     };
   }
 

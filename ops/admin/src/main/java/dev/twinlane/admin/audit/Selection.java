@@ -1,5 +1,6 @@
 package dev.twinlane.admin.audit;
 
+import dev.twinlane.admin.audit.LaneReader.Steps;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.output.CsvWriter;
 import dev.twinlane.output.Spelling;
@@ -171,12 +172,42 @@ public final class Selection {
   /** Likewise, but soon leaves a lane of which the reader has had {@code enough}. */
   public void readUntil(Rows rows, IntPredicate enough) throws IOException {
     for (LaneReader lane : chosen()) {
-      lane.read(
-          query(lane, filter.types(), false),
-          visitor(lane, rows),
-          (from, tallied) -> !enough.test(lane.lane));
+      Steps steps = (from, tallied) -> !enough.test(lane.lane);
+      if (filter.tradingDay() == 0 || filter.table() == Table.FILLS) {
+        lane.read(query(lane, filter.types(), false), visitor(lane, rows), steps);
+      } else {
+        readOrdersOfDay(lane, rows, steps);
+      }
     }
     requireWhole();
+  }
+
+  /** Up to the day's eve, the times of the causes let the log nodes pass over nearly all. */
+  private void readOrdersOfDay(LaneReader lane, Rows rows, Steps steps) throws IOException {
+    int day = filter.tradingDay();
+    long eve = lane.index.dayIndex.eveOf(day);
+    Trail.Query byCause = query(lane, filter.types(), false);
+    Trail.Visitor ofDay =
+        visitor(
+            lane,
+            row -> {
+              if (row.isOfAnOrderOf(day)) {
+                rows.take(row);
+              }
+            });
+    lane.read(
+        byCause,
+        (timeNs, buffer, record) -> {
+          if (Records.position(buffer, record) < eve) {
+            ofDay.visit(timeNs, buffer, record);
+          }
+        },
+        (from, tallied) -> from < eve && steps.onStep(from, tallied));
+    lane.read(
+        new Trail.Query(
+            eve, byCause.strategies(), filter.fromNs(), byCause.toNs(), byCause.types(), false),
+        ofDay,
+        steps);
   }
 
   /**

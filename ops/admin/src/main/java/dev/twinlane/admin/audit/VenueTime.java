@@ -14,8 +14,15 @@ import java.util.regex.Pattern;
 final class VenueTime {
   private static final long LATE_NS = 1_000_000_000L;
   private static final Pattern TRANSACT_TIME = Pattern.compile("\\|60=([^|]+)\\|");
+  private static final Pattern SENDING_TIME = Pattern.compile("\\|52=([^|]+)\\|");
 
   private VenueTime() {}
+
+  /** Returns the SendingTime of the request that a report answers, or 0 if that is not kept. */
+  static long ofSendingNs(Report report) {
+    Matcher field = SENDING_TIME.matcher(report.details.sent());
+    return field.find() ? FixValues.timestampNs(field.group(1)) : 0;
+  }
 
   /** Returns a report's TransactTime if it came late, and else its own time. */
   static long ofEventNs(Report report) {

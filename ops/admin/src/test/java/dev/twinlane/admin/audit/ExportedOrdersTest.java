@@ -1,0 +1,82 @@
+package dev.twinlane.admin.audit;
+
+import static dev.twinlane.wire.Report.Type.ACCEPTED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.api.Side;
+import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Order;
+import dev.twinlane.wire.Report;
+import dev.twinlane.wire.Sequences;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Exports have every order, with all its terms. */
+class ExportedOrdersTest extends AuditFixture {
+  @Test
+  void aDayHasItsOrdersWhoseCausesAreOlderThanItsOpen() throws IOException {
+    List<List<String>> days = List.of(tradeDay(1), tradeDay(2), tradeDay(3));
+    lane.settle();
+
+    for (int day = 1; day <= days.size(); day++) {
+      String number = Integer.toString(day);
+      Filter filter = Filter.parse("orders", "", "", number, "", "");
+      assertThat(ids(filter, archive)).isEqualTo(days.get(day - 1));
+      assertThat(export(filter, archive)).allMatch(row -> row.get("day").equals(number));
+    }
+  }
+
+  /** Logs an order for the opening auction, one on an old trade, some more, and one after hours. */
+  private List<String> tradeDay(int day) {
+    Order forAuction = order(lane.ticks(1), 0);
+    forAuction.auction = Order.Auction.OPEN;
+    log(ACCEPTED, forAuction, 100);
+    lane.timeNs += DAY_NS / 2;
+    lane.add(new Entry.Session(Sequences.first(day), lane.timeNs, true));
+    Order onOldTrade = order(lane.ticks(1), 0);
+    onOldTrade.causeTimeNs -= DAY_NS;
+    log(ACCEPTED, onOldTrade, 100);
+    List<String> ids = new ArrayList<>(List.of(id(forAuction).text(), id(onOldTrade).text()));
+    ids.addAll(trade(100));
+    lane.timeNs += DAY_NS / 2;
+    lane.add(new Entry.Session(Sequences.first(day) + 9999, lane.timeNs, false));
+    ids.addAll(trade(1));
+    return ids;
+  }
+
+  @Test
+  void ordersAndFillsBearAllTerms() throws IOException {
+    Order order = order(lane.ticks(1), 0);
+    order.side = Side.SELL;
+    order.shortSale = true;
+    order.postOnly = true;
+    order.auction = Order.Auction.CLOSE;
+    order.profile = 2;
+    order.selfTradeGroup = 7;
+    order.maxAgeNs = 500;
+    Report accepted = report(ACCEPTED, order);
+    accepted.details =
+        new Report.Details("", "", "", "", "", "", "35=D|52=20310314-00:00:00.001|", "");
+    lane.report(accepted);
+    fill(order, 100, 123_400, 0);
+    lane.settle();
+
+    Map<String, String> terms =
+        Map.of(
+            "short_sale", "true",
+            "post_only", "true",
+            "fill_or_kill", "false",
+            "auction", "close",
+            "profile", "2",
+            "self_trade_group", "7");
+    assertThat(export(everything(), archive).get(0).toMap())
+        .containsAllEntriesOf(terms)
+        .containsEntry("max_age_ns", "500")
+        .containsEntry("sent_time", "2031-03-14T00:00:00.001000000Z");
+    assertThat(export(Filter.parse("fills", "", "", "", "", ""), archive).get(0).toMap())
+        .containsAllEntriesOf(terms);
+  }
+}
