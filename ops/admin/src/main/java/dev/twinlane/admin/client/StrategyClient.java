@@ -1,5 +1,6 @@
 package dev.twinlane.admin.client;
 
+import org.jspecify.annotations.Nullable;
 import dev.twinlane.admin.health.Health;
 import dev.twinlane.admin.health.StrategyState;
 import dev.twinlane.io.BadInputException;
@@ -45,16 +46,33 @@ public final class StrategyClient {
   private final int lane;
   private final int worker;
   private final Duration timeout;
+  private final @Nullable SharedLane shared;
 
   /** The survey says which nodes are in reach. */
   public StrategyClient(
       Operator operator, Survey survey, int strategy, int lane, int worker, Duration timeout) {
+    this(operator, survey, strategy, lane, worker, timeout, null);
+  }
+
+  private StrategyClient(
+      Operator operator, Survey survey, int strategy, int lane, int worker, Duration timeout,
+      @Nullable SharedLane shared) {
+    this.shared = shared;
     this.operator = operator;
     this.survey = survey;
     this.strategy = strategy;
     this.lane = lane;
     this.worker = worker;
     this.timeout = timeout;
+  }
+
+  /** Returns a client that reaches the leader together with those of other strategies. */
+  public StrategyClient through(SharedLane way) {
+    return new StrategyClient(operator, survey, strategy, lane, worker, timeout, way);
+  }
+
+  private SharedLane way() {
+    return shared == null ? new SharedLane(operator, lane, timeout) : shared;
   }
 
   /** Finds a strategy by its name. */
@@ -96,7 +114,7 @@ public final class StrategyClient {
    * from this: a log node that is cut off could make it seem that there is nothing to do.
    */
   public DeployMessage.Description describeLatest() throws IOException {
-    return describe(provenLeader());
+    return way().atLeader(this::describe);
   }
 
   /** Returns its lane's leader, once that has shown by a commit that no other has succeeded it. */
@@ -200,7 +218,7 @@ public final class StrategyClient {
 
   /** Commits a deployment or a change. */
   public void commit(Entry entry) throws IOException {
-    operator.command(lane, List.of(entry), timeout);
+    way().commit(entry);
   }
 
   /** Commits the change that follows {@code before}, and returns what the log then says. */
@@ -260,7 +278,7 @@ public final class StrategyClient {
    */
   public DeployMessage.Description resume(LogSeen seen, List<String> shown, String who)
       throws IOException {
-    DeployMessage.Description now = settled(provenLeader(), true);
+    DeployMessage.Description now = way().atLeader(leader -> settled(leader, true));
     String name = now.deployment().name();
     if (now.deployment().retired()) {
       throw new BadInputException(name + " is retired");

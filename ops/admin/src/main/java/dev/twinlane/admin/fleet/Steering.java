@@ -1,5 +1,6 @@
 package dev.twinlane.admin.fleet;
 
+import dev.twinlane.admin.client.SharedLane;
 import dev.twinlane.admin.client.LogSeen;
 import dev.twinlane.admin.client.Parallel;
 import dev.twinlane.admin.client.StrategyClient;
@@ -29,8 +30,7 @@ public record Steering(Roster roster, LogSeen seen, String who) {
     return each(
         roster.select(selection),
         false,
-        one -> {
-          StrategyClient client = roster.client(one);
+        (one, client) -> {
           DeployMessage.Description now = client.describeLatest();
           // Even over a pause, so that a resume which has not seen this one cannot end it.
           if (!now.paused() || !now.deployment().retired()) {
@@ -58,8 +58,7 @@ public record Steering(Roster roster, LogSeen seen, String who) {
     return each(
         roster.select(selection),
         false,
-        one -> {
-          StrategyClient client = roster.client(one);
+        (one, client) -> {
           DeployMessage.Description now = client.resume(seen, shownFor(one, shown), who);
           String suspended = roster.suspensions.reason(one.number());
           String runs =
@@ -113,8 +112,7 @@ public record Steering(Roster roster, LogSeen seen, String who) {
     return each(
         chosen,
         begun,
-        one -> {
-          StrategyClient client = roster.client(one);
+        (one, client) -> {
           DeployMessage.Description retired = client.retirement().retire(seen, who, keepPositions);
           return roster.suspensions.reason(one.number()).isEmpty()
               ? Outcome.of(one.name() + " is retired, and has no open orders.")
@@ -146,29 +144,34 @@ public record Steering(Roster roster, LogSeen seen, String who) {
         .cancelAsked();
   }
 
+  /** What is done to one strategy. */
+  private interface Action {
+    Outcome make(Health.StrategyHealth one, StrategyClient client) throws IOException;
+  }
+
   /**
-   * A lane's leader takes one command at a time, so only lanes are dealt with side by side.
+   * Deals with several strategies of each lane at a time, since most of the time goes in waiting for
+   * replicas.
    *
    * @param begun whether the request has changed something already, and so cannot be refused
    */
-  private static Outcome each(
-      List<Health.StrategyHealth> chosen,
-      boolean begun,
-      Parallel.Call<Health.StrategyHealth, Outcome> action)
+  private Outcome each(List<Health.StrategyHealth> chosen, boolean begun, Action action)
       throws IOException {
     if (chosen.size() == 1 && !begun) {
-      return action.make(chosen.get(0));
+      return action.make(chosen.get(0), roster.client(chosen.get(0)));
     }
     return Outcome.join(
         Parallel.map(
-            chosen.stream().collect(Collectors.groupingBy(Health.StrategyHealth::lane)).values(),
-            lane -> Outcome.join(lane.stream().map(one -> attempt(one, action)).toList())));
+            chosen.stream().collect(Collectors.groupingBy(Health.StrategyHealth::lane)).entrySet(),
+            lane -> {
+              SharedLane way = new SharedLane(roster.operator, lane.getKey(), roster.timeout);
+              return Outcome.join(Parallel.map(lane.getValue(), one -> attempt(one, way, action)));
+            }));
   }
 
-  private static Outcome attempt(
-      Health.StrategyHealth one, Parallel.Call<Health.StrategyHealth, Outcome> action) {
+  private Outcome attempt(Health.StrategyHealth one, SharedLane way, Action action) {
     try {
-      return action.make(one);
+      return action.make(one, roster.client(one).through(way));
     } catch (IOException | BadInputException failure) {
       return new Outcome(
           List.of("NOT DONE for " + one.name() + ": " + Failures.reason(failure)), false);

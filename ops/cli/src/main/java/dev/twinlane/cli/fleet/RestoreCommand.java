@@ -1,5 +1,6 @@
 package dev.twinlane.cli.fleet;
 
+import java.util.stream.Stream;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.twinlane.admin.backup.ClusterCopy;
 import dev.twinlane.admin.backup.CopiedSymbols;
@@ -62,6 +63,8 @@ public final class RestoreCommand extends RolloutCommand {
 
   /** Half of what a desk takes in one request. */
   private static final int REQUEST_BYTES = 4 << 20;
+
+  private static final int NAMES_A_REQUEST = 500;
 
   private static final String SAME_CLUSTER =
       "the copy is of this very cluster, whose old nodes could still join; move its directory"
@@ -282,15 +285,19 @@ public final class RestoreCommand extends RolloutCommand {
     } finally {
       Files.delete(jar);
     }
-    for (Spec spec : fleet(desk)) {
-      if (spec.className().equals(RetiredBooks.CLASS_NAME)) {
-        require(
-            act(
-                desk,
-                "/api/retire",
-                new FleetRoutes.Steer(spec.name(), false, true, timeoutSeconds),
-                patience().plus(timeout())));
-      }
+    steer(
+        "/api/retire",
+        fleet(desk).stream().filter(spec -> spec.className().equals(RetiredBooks.CLASS_NAME)),
+        desk);
+  }
+
+  /** Pauses or retires strategies, many in a request. Their positions stay. */
+  private void steer(String route, Stream<Spec> specs, ApiClient desk) throws IOException {
+    List<String> names = specs.map(Spec::name).toList();
+    for (int from = 0; from < names.size(); from += NAMES_A_REQUEST) {
+      String some = String.join(",", names.subList(from, Math.min(names.size(), from + NAMES_A_REQUEST)));
+      FleetRoutes.Steer body = new FleetRoutes.Steer(some, false, true, timeoutSeconds);
+      require(act(desk, route, body, patience().plus(timeout())));
     }
   }
 
@@ -407,6 +414,7 @@ public final class RestoreCommand extends RolloutCommand {
     for (Spec spec : specs) {
       restrain(spec.name(), restraints, desks);
     }
+    steer("/api/pause", specs.stream().filter(spec -> restraints.isPaused(spec.name())), desks.best());
     List<Spec> detached =
         specs.stream()
             .filter(RestoreCommand::hasSavedState)
@@ -417,14 +425,11 @@ public final class RestoreCommand extends RolloutCommand {
     }
   }
 
-  /** Brings back the restraints of one strategy, or those that were given for all. */
+  /** Brings back the halts and the reduce-only of one strategy, or those that were given for all. */
   private void restrain(String scope, CopiedRestraints restraints, ApiClients desks)
       throws IOException {
     for (String reason : restraints.haltReasons(scope)) {
       halt(scope, reason, desks);
-    }
-    if (restraints.isPaused(scope)) {
-      require(act(desks, "/api/pause", new FleetRoutes.Steer(scope, false, false, timeoutSeconds)));
     }
     if (restraints.isReduceOnly(scope)) {
       require(
