@@ -88,7 +88,7 @@ public record HaltRoutes(Desk desk) {
   }
 
   private Reply halt(Request request) throws IOException {
-    Halt body = Json.parse(request.body(), Halt.class);
+    Halt body = read(request.body());
     String user = request.author();
     Duration timeout = Timeouts.of(body.timeoutSeconds, 2);
     String strategy = named(body.strategy);
@@ -117,6 +117,16 @@ public record HaltRoutes(Desk desk) {
         new Entry.Halt(
             id.getLeastSignificantBits(), strategy, body.cancelOrders, user, body.reason);
     return reply(desk.operator().halt(order, body.newKey, timeout), body.cancelOrders);
+  }
+
+  /** JSON must be UTF-8, but a letter of Latin-1 in the reason must not keep a halt back. */
+  private static Halt read(byte[] body) {
+    try {
+      return Json.parse(body, Halt.class);
+    } catch (BadInputException unread) {
+      String text = new String(body, StandardCharsets.ISO_8859_1);
+      return Json.parse(text.getBytes(StandardCharsets.UTF_8), Halt.class);
+    }
   }
 
   private Reply lift(Lift body, String user) throws IOException {

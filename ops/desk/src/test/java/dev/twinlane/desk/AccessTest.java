@@ -188,6 +188,16 @@ class AccessTest {
     assertThat(actions()).map(ActionLog.Action::outcome).containsOnly("refused");
   }
 
+  @Test
+  void aHaltIsTakenThoughItsReasonIsInLatin1() throws Exception {
+    String body = "{\"strategy\": \"*\", \"reason\": \"B\u00f6rse\"}";
+    HttpRequest.Builder halt =
+        request(ann, "POST", "/api/halt", "")
+            .POST(HttpRequest.BodyPublishers.ofString(body, StandardCharsets.ISO_8859_1));
+
+    assertThat(send(halt).body()).contains("unreachable").doesNotContain("bad JSON");
+  }
+
   /** The cluster is not there, so a request that the desk takes ends in a 503. */
   @ParameterizedTest
   @CsvSource(

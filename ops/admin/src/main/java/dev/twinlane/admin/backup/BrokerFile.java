@@ -1,5 +1,8 @@
 package dev.twinlane.admin.backup;
 
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
+import java.util.Objects;
 import dev.twinlane.io.BadInputException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -30,6 +33,9 @@ public final class BrokerFile {
   private static final Pattern SUM =
       Pattern.compile("(?i)(grand |sub-? ?)?totals?\\b.*|.* (sub-?)?totals?:?");
   private static final Pattern SUMMARY = Pattern.compile("(?i)(summary|sum|(sub-? ?)?totals?):?");
+  private static final Pattern ALL = Pattern.compile("(?i)all( accounts)?|consolidated|[-*]+");
+  private static final Pattern ACCOUNT_HEADING =
+      Pattern.compile("(client_?|sub_?)?(account|acct|portfolio)(_?(id|no|number|name|code))?");
 
   /**
    * All rows of one symbol and strategy.
@@ -49,14 +55,48 @@ public final class BrokerFile {
 
   private record Place(String strategy, String symbol) {}
 
+  /** One place's rows, by account. A summary stands for its account's lots, or else for all. */
+  private static final class Rows {
+    final Map<String, Position> lots = new LinkedHashMap<>(2);
+    final Map<String, Position> summaries = new LinkedHashMap<>(2);
+
+    Position sum(String file) {
+      summaries.forEach(
+          (account, summary) -> {
+            if (!account.isEmpty()) {
+              requireSum(file, summary, lots.put(account, summary));
+            }
+          });
+      Position parts = lots.values().stream().reduce(Position::plus).orElse(null);
+      Position whole = summaries.get("");
+      if (whole == null) {
+        return Objects.requireNonNull(parts);
+      }
+      requireSum(file, whole, parts);
+      return whole;
+    }
+
+    private static void requireSum(String file, Position summary, @Nullable Position parts) {
+      if (parts != null && parts.quantity.compareTo(summary.quantity) != 0) {
+        throw new BadInputException(
+            "%s:%d: it sums %s up as %s, but its other rows make %s"
+                .formatted(
+                    file,
+                    summary.line,
+                    summary.symbol,
+                    summary.quantity.toPlainString(),
+                    parts.quantity.toPlainString()));
+      }
+    }
+  }
+
   private final Function<String, Optional<String>> tickers;
   private final List<String> columns;
   private final long most;
   private final StatedSides sides = new StatedSides(READ);
-  private final Map<Place, Position> lots = new LinkedHashMap<>();
-
-  /** From the rows that call themselves a summary, which a file may have beside its lots. */
-  private final Map<Place, Position> summaries = new LinkedHashMap<>();
+  private @Nullable List<String> accountColumns;
+  private final StatedDates dates = new StatedDates();
+  private final Map<Place, Rows> places = new LinkedHashMap<>();
 
   private BrokerFile(Function<String, Optional<String>> tickers, List<String> columns, long most) {
     this.tickers = tickers;
@@ -85,21 +125,7 @@ public final class BrokerFile {
   private List<Position> positions(String name, byte[] content) {
     VenueFile.read(name, content, columns, SYNONYMS, sides::onCaption, this::add);
     sides.finish(name);
-    summaries.forEach(
-        (place, summary) -> {
-          Position parts = lots.put(place, summary);
-          if (parts != null && parts.quantity.compareTo(summary.quantity) != 0) {
-            throw new BadInputException(
-                "%s:%d: it sums %s up as %s, but its other rows make %s"
-                    .formatted(
-                        name,
-                        summary.line,
-                        place.symbol,
-                        summary.quantity.toPlainString(),
-                        parts.quantity.toPlainString()));
-          }
-        });
-    return new ArrayList<>(lots.values());
+    return places.values().stream().map(rows -> rows.sum(name)).toList();
   }
 
   private void add(VenueFile.Row row) {
@@ -111,12 +137,24 @@ public final class BrokerFile {
         ? row.cells().stream().noneMatch(SUM.asMatchPredicate())
         : (ticker.isPresent() || !SUM.matcher(symbol).matches())) {
       Position one = position(row, ticker.orElse(symbol));
-      (isSummary(row) ? summaries : lots)
-          .merge(new Place(one.strategy, one.symbol), one, Position::plus);
-      if (lots.size() > most || summaries.size() > most) {
+      dates.add(row);
+      Rows rows = places.computeIfAbsent(new Place(one.strategy, one.symbol), any -> new Rows());
+      (isSummary(row) ? rows.summaries : rows.lots).merge(account(row), one, Position::plus);
+      if (places.size() > most) {
         throw new BadInputException("it has over " + most + " positions, far more than the books");
       }
     }
+  }
+
+  /** Returns empty if the row names none, or calls itself a total in that column. */
+  private String account(VenueFile.Row row) {
+    if (accountColumns == null) {
+      accountColumns = row.columns().stream().filter(ACCOUNT_HEADING.asMatchPredicate()).toList();
+    }
+    return accountColumns.stream()
+        .map(row::text)
+        .filter(text -> !text.isEmpty() && !SUMMARY.matcher(text).matches() && !ALL.matcher(text).matches())
+        .collect(Collectors.joining("\n"));
   }
 
   private static boolean isSummary(VenueFile.Row row) {

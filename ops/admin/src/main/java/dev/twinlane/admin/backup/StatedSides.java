@@ -42,6 +42,13 @@ final class StatedSides {
   private static final Pattern SHORT_CAPTION =
       Pattern.compile(
           "(?i)\\bshorts?(\\W*+$|\\)| (position|holding|stock|sale|equit|securit|book|side))");
+
+  /** Such as "Equity Short" or "Short stock", but not "Short-term" or "UltraShort". */
+  private static final Pattern SHORT_KIND =
+      Pattern.compile(
+          "short[ _-]+(position|holding|stock|sale|equit|securit|option|future|call|put|margin)\\w*|"
+              + "((common|preferred|equit\\w+|stocks?|securit\\w+|options?|futures?|margin|sold|cash|net|etfs?|adrs?)[ _/:(-]+)*short\\)?");
+
   private static final Pattern LONG_CAPTION = Pattern.compile("(?i)\\b(longs?|negative|minus)\\b");
 
   private enum Column {
@@ -99,7 +106,7 @@ final class StatedSides {
     for (int i = 0; i < Math.min(columns.size(), row.cells().size()); i++) {
       String word = word(row, i);
       boolean other = columns.get(i) == Column.OTHER || columns.get(i) == Column.POSITION;
-      if (side == 0 && other && (word.equals("short") || word.startsWith("short position"))) {
+      if (side == 0 && other && callsShort(word)) {
         throw new BadInputException(doubt(row, i));
       } else if (side == 0 && columns.get(i) == Column.SHORTS && !NOTHING.matcher(word).matches()) {
         doubtUnlessSigned(row, doubt(row, i));
@@ -167,6 +174,10 @@ final class StatedSides {
   private static String doubt(VenueFile.Row row, int column) {
     return "'%s' in the column '%s' may mean a short; write shorts as negative or in a column side, or take that column out"
         .formatted(row.cells().get(column), row.columns().get(column));
+  }
+
+  private static boolean callsShort(String word) {
+    return word.startsWith("short position") || (word.contains("short") && SHORT_KIND.matcher(word).matches());
   }
 
   private static String word(VenueFile.Row row, int column) {

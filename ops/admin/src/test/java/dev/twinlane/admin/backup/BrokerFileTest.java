@@ -73,6 +73,31 @@ class BrokerFileTest {
   }
 
   @Test
+  void theRowsOfTwoDaysAreNotAddedUp() {
+    assertThatThrownBy(() -> read("Report Date,symbol,qty\n2031-03-13,A,100\n2031-03-14,A,100"))
+        .hasMessageContainingAll("f:3", "2031-03-13 and 2031-03-14");
+    assertThat(held("date,symbol,qty,Open Date\n3/14,A,100,3/1\n3/14,A,200,3/2"))
+        .containsExactly("A 300");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Equity Short", "SHORT STOCK", "Equities - Short", "Margin (Short)"})
+  void aKindThatCallsAPositiveQuantityShortIsRefusedThoughOtherRowsHaveSigns(String kind) {
+    assertThatThrownBy(() -> read("symbol,qty,type\nB,-1,Cash\nA,5," + kind))
+        .hasMessageContainingAll("f:3", "may mean a short");
+    assertThat(held("symbol,qty,name\nA,-5," + kind + "\nB,1,Short-Term Bond\nC,2,Funds Short S&P"))
+        .containsExactly("A -5", "B 1", "C 2");
+  }
+
+  @Test
+  void aSummaryStandsOnlyForItsOwnAccount() {
+    assertThat(held("account,level,symbol,qty\nX,Summary,A,100\nY,Lot,A,100"))
+        .containsExactly("A 200");
+    assertThat(held("account,level,symbol,qty\nX,Summary,A,3\nX,Lot,A,3\nY,Lot,A,4\nAll,Total,A,7"))
+        .containsExactly("A 7");
+  }
+
+  @Test
   void aFileWithSignsIsNotDoubtedForItsTitleOrItsGrossShorts() {
     assertThat(held("Positions (- = short)\nsymbol,long,short,net\nA,150,50,100\nB,0,5,-5"))
         .containsExactly("A 100", "B -5");
