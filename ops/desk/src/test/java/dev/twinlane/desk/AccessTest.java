@@ -195,7 +195,7 @@ class AccessTest {
         request(ann, "POST", "/api/halt", "")
             .POST(HttpRequest.BodyPublishers.ofString(body, StandardCharsets.ISO_8859_1));
 
-    assertThat(send(halt).body()).contains("unreachable").doesNotContain("bad JSON");
+    assertThat(send(halt).body()).contains("no node answers");
   }
 
   /** The cluster is not there, so a request that the desk takes ends in a 503. */

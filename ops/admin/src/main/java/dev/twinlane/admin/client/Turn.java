@@ -13,7 +13,7 @@ import java.util.concurrent.locks.LockSupport;
 /**
  * A command's turn to change the fleet. No lane sees all that a worker holds or a file changes, so
  * commands take turns over their last checks and their entries. If the lane that hands turns out
- * has no leader, or is of the former release, a command goes ahead without one.
+ * has no leader, a command goes ahead without one.
  */
 public final class Turn implements AutoCloseable {
   private static final Duration ATTEMPT = Duration.ofSeconds(1);
@@ -24,7 +24,10 @@ public final class Turn implements AutoCloseable {
   private final long id = UUID.randomUUID().getLeastSignificantBits();
   private final CountDownLatch ended = new CountDownLatch(1);
 
+  private final Thread keeper = new Thread(this::keep, "turn");
+
   private Turn(Operator operator) {
+    keeper.setDaemon(true);
     this.operator = operator;
   }
 
@@ -46,9 +49,6 @@ public final class Turn implements AutoCloseable {
   }
 
   private boolean await(Duration patience, Duration forAnswers) {
-    if (!isOffered(forAnswers)) {
-      return true;
-    }
     long startNs = System.nanoTime();
     while (isAnothers(false, forAnswers)) {
       if (System.nanoTime() - startNs > patience.toNanos()
@@ -57,20 +57,8 @@ public final class Turn implements AutoCloseable {
       }
       LockSupport.parkNanos(RETRY_NS);
     }
-    Thread keeper = new Thread(this::keep, "turn");
-    keeper.setDaemon(true);
     keeper.start();
     return true;
-  }
-
-  private boolean isOffered(Duration timeout) {
-    try {
-      AdminMessage ask = new AdminMessage.GetVersion();
-      return operator.askBoth(TakeTurn.LANE, ask, AdminMessage.Version.class, timeout).version()
-          >= TakeTurn.SINCE;
-    } catch (IOException silent) {
-      return false;
-    }
   }
 
   /** Renewals also tell a new leader whose turn it is. */
@@ -95,8 +83,14 @@ public final class Turn implements AutoCloseable {
     }
   }
 
+  /** Waits until the turn is given back, since the process may end right after. */
   @Override
   public void close() {
     ended.countDown();
+    try {
+      keeper.join(ATTEMPT.toMillis());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 }

@@ -345,17 +345,39 @@ final class Rollout {
   }
 
   private boolean logInOneCommand(List<Step> part, Progress<String> progress) {
+    return progress.attempt(part.stream().map(Step::name).toList(), () -> logPastStops(part));
+  }
+
+  /**
+   * A pause or a flatten waits for no turn, and takes a change's number. No step ends a pause, so
+   * the steps are then logged behind it, and the command is not left half done.
+   */
+  private void logPastStops(List<Step> part) throws IOException {
     List<Entry> entries = part.stream().map(step -> step.entry(who)).toList();
     int lane = part.get(0).next().lane();
-    return progress.attempt(
-        part.stream().map(Step::name).toList(),
-        () -> {
-          if (begun == null) {
-            roster.operator.command(lane, entries, roster.timeout);
-          } else {
-            roster.operator.command(Map.of(lane, entries), begun, roster.timeout);
-          }
-        });
+    try {
+      if (begun == null) {
+        roster.operator.command(lane, entries, roster.timeout);
+      } else {
+        roster.operator.command(Map.of(lane, entries), begun, roster.timeout);
+      }
+    } catch (BadInputException refused) {
+      List<Step> renumbered = part.stream().map(this::renumbered).toList();
+      if (renumbered.equals(part)) {
+        throw refused;
+      }
+      logPastStops(renumbered);
+    }
+  }
+
+  private Step renumbered(Step step) {
+    try {
+      return step.before() == null
+          ? step
+          : step.following(roster.client(step).describeLatest()).orElse(step);
+    } catch (IOException unknown) {
+      return step;
+    }
   }
 
   private static Outcome deployed(Step step) {

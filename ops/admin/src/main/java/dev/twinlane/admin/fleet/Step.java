@@ -49,6 +49,16 @@ record Step(
         now, upgrades ? Entry.Change.Action.UPGRADE : asked, next, worker, where, false);
   }
 
+  /** Returns it as the next change, if those that came between have left the deployment as it was. */
+  Optional<Step> following(DeployMessage.Description now) {
+    boolean fits =
+        before != null
+            && now.changes() > before.changes()
+            && !now.pending()
+            && now.deployment().isSameAs(before.deployment());
+    return Optional.of(new Step(now, action, next, worker, where, known)).filter(any -> fits);
+  }
+
   Scrutiny scrutiny() {
     if (before == null) {
       boolean restores = next.data().containsKey(SavedState.DATA_SET);

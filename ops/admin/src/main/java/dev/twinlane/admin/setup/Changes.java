@@ -63,7 +63,9 @@ final class Changes {
         !before.topology().settings().equals(after.topology().settings())
             || !before.topology().preferredLeaders().equals(after.topology().preferredLeaders());
     if (Names.isDesk(node)) {
-      return settingsDiffer
+      // A desk takes new lanes as it runs, and of the settings uses only this one.
+      return before.topology().settings().failureTimeoutMs()
+              != after.topology().settings().failureTimeoutMs()
           || !before.venues().equals(after.venues())
           || !Objects.equals(exchangeBefore, exchangeAfter)
           || !before.desk(node).equals(after.desk(node));

@@ -1,5 +1,6 @@
 package dev.twinlane.admin.fleet;
 
+import dev.twinlane.admin.client.Turn;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -80,9 +81,7 @@ class RolloutTest extends ScriptedNodes {
     serve(
         "south.log/0",
         request ->
-            request instanceof AdminMessage.GetVersion
-                ? new AdminMessage.Version(DeployMessage.TakeTurn.SINCE)
-                : request instanceof DeployMessage.TakeTurn
+            request instanceof DeployMessage.TakeTurn
                     ? new DeployMessage.Turn(false)
                     : REFUSAL);
     serveLane(1, Answer.DONE);
@@ -91,12 +90,49 @@ class RolloutTest extends ScriptedNodes {
     assertThat(logged).isEmpty();
   }
 
-  /** A pause waits for no turn, and a change that may have traded cannot be taken back. */
+  @Test
+  void aChangeIsLoggedBehindAPauseThatCameAfterTheLastCheck() throws Exception {
+    serveLane(0, Answer.DONE);
+    var paused =
+        new DeployMessage.Description(
+            step(0).before().deployment(), 1, 9, "", true, "", Optional.empty(), false, 0);
+    List<Long> numbers = new CopyOnWriteArrayList<>();
+    serve(
+        "south.log/1",
+        request -> {
+          if (request instanceof AdminMessage.Command command && !command.trial() && !command.entries().isEmpty()) {
+            numbers.add(((Entry.Change) Entry.CODEC.fromBytes(command.entries().get(0))).number());
+            return numbers.size() == 1 ? REFUSAL : Answer.DONE;
+          }
+          return request instanceof DeployMessage.Describe ? paused : Answer.DONE;
+        });
+
+    // No worker is scripted, so the command ends once it has logged its first changes.
+    assertThatThrownBy(this::commitInTurn).hasMessageNotContaining(REFUSAL.refusal());
+    assertThat(numbers).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void theTurnIsGivenBackBeforeTheCommandEnds() throws Exception {
+    List<Boolean> ends = new CopyOnWriteArrayList<>();
+    serve(
+        "south.log/0",
+        request -> {
+          ends.add(((DeployMessage.TakeTurn) request).ends());
+          return new DeployMessage.Turn(true);
+        });
+
+    Turn.take(operator, Duration.ofSeconds(30)).close();
+
+    assertThat(ends).endsWith(true);
+  }
+
+  /** A retirement waits for no turn, and a change that may have traded cannot be taken back. */
   @Test
   @ExpectedToFail(
-      value = "NX10: a pause that comes while apply logs its changes leaves it half done",
+      value = "NX10: a rival change that comes while apply logs its own leaves it half done",
       withExceptions = KnownBug.class)
-  void aPauseAfterTheLastCheckLeavesAllDoneOrAllUndone() throws Exception {
+  void aRivalChangeAfterTheLastCheckLeavesAllDoneOrAllUndone() throws Exception {
     serveLane(0, Answer.DONE);
     serve(
         "south.log/1",

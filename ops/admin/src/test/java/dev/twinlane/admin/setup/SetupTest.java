@@ -99,6 +99,17 @@ class SetupTest {
         .containsExactlyInAnyOrder("ca.crt", "south.desk.crt", "south.desk.key");
   }
 
+  @Test
+  void desksTakeNewLanesWithNoRestart() throws Exception {
+    apply(TOML);
+    String grown =
+        TOML.replace("lanes = 4", "lanes = 6")
+            .replace("\"n2\"]", "\"n2\", \"n4\"]")
+            .replace("::2\"]", "::2\", \"s4\"]");
+
+    assertThat(apply(grown).toRestart()).contains("witness").doesNotContain("north.desk", "south.desk");
+  }
+
   @ParameterizedTest
   @CsvSource({"north_desk", "north-desk.", "north-.example"})
   void aDeskIsNotGivenANameThatHttpsRefuses(String host) {
