@@ -56,6 +56,26 @@ class UnconfirmedRefusalTest {
   }
 
   @Test
+  void aSignalThatOneTwinHeardIsNotCalledMissedOnceTheOtherIsAdopted() throws Exception {
+    try (LocalCluster cluster = new LocalCluster(directory)) {
+      deployWithAnOddSouth(cluster);
+      cluster.run("handover south").succeeded();
+      cluster.awaitStatus("1 from north");
+      String signal = "signal one box=1000 --source model --timeout 60 --sequence ";
+      cluster.run(signal + 1).succeeded();
+
+      cluster.await("strategies", "not deterministic");
+      cluster.run("adopt one south").succeeded();
+      cluster.await("strategies", "halted");
+
+      assertThat(cluster.run(signal + 1).err())
+          .contains("may have heard")
+          .doesNotContain("for good");
+      assertThat(cluster.run(signal + 2).err()).contains("missed signal 2 for good");
+    }
+  }
+
+  @Test
   void changeThatFailedInOneTwinAloneCanBeRolledBack() throws Exception {
     try (LocalCluster cluster = new LocalCluster(directory)) {
       String jar = deployWithAnOddSouth(cluster);

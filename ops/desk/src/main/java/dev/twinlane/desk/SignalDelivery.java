@@ -4,6 +4,7 @@ import dev.twinlane.admin.client.SignalClient;
 import dev.twinlane.admin.health.Health;
 import dev.twinlane.host.Failures;
 import dev.twinlane.io.BadInputException;
+import dev.twinlane.node.admin.SignalMessage;
 import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.SignalBatch;
 import java.io.IOException;
@@ -14,8 +15,7 @@ import java.util.concurrent.locks.LockSupport;
 record SignalDelivery(Desk desk, Duration timeout) {
   private static final long PAUSE_NS = 100_000_000L;
 
-  /** {@code last} is the number of the batch's last signal. */
-  record Logged(Health.StrategyHealth strategy, long last) {}
+  record Logged(Health.StrategyHealth strategy, SignalMessage.Signalled batch) {}
 
   Logged publish(SignalRoutes.Batch given, String user) throws IOException {
     long endNs = System.nanoTime() + timeout.toNanos();

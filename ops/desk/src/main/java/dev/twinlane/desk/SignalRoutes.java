@@ -80,13 +80,18 @@ public final class SignalRoutes {
     SignalDelivery.Logged logged =
         new SignalDelivery(desk, timeout).publish(given, request.user().name());
     Health.StrategyHealth strategy = logged.strategy();
-    long last = logged.last();
+    long last = logged.batch().through();
     long first = last - given.signals.size() + 1;
     List<Long> missed =
         missed(strategy, first, last, timeout.minusNanos(System.nanoTime() - startNs));
     if (missed.isEmpty()) {
       String text = given.strategy + " heard " + numbers(first, last);
       return new Reply(new Heard(first, last), () -> List.of(text), true).to(request);
+    } else if (logged.batch().disputed()) {
+      throw new Refusal(
+          410,
+          "%s lacks %s, but was rebuilt since. A former replica may have heard that and sent orders, so check its orders before you send any again"
+              .formatted(given.strategy, describe(missed)));
     }
     String why =
         "%s missed %s for good, since it was faulted or retired, or threw on a signal. To send any again, use a new sequence"

@@ -1,13 +1,13 @@
 package dev.twinlane.trail;
 
-import dev.twinlane.wire.OrderIds;
-import dev.twinlane.wire.Order;
-import java.util.Objects;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Order;
+import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Sequences;
 import java.util.Collection;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -45,13 +45,15 @@ public final class DayIndex {
   }
 
   /**
-   * Returns the trading day of an intent, or null before the first. Its cause can be older than that
-   * day's open: a feed may report an earlier trade, and an order may be for the coming opening auction.
+   * Returns the trading day of an intent, or null before the first. Its cause can be older than
+   * that day's open: a feed may report an earlier trade, and an order may be for the coming opening
+   * auction.
    */
   public @Nullable Integer dayOf(Order intent) {
     Map.Entry<Long, Entry.Session> last = sessions.floorEntry(OrderIds.position(intent.id));
     int logged = last == null ? 0 : dayOf(last.getValue());
-    boolean early = intent.auction == Order.Auction.OPEN && (last == null || !last.getValue().open());
+    boolean early =
+        intent.auction == Order.Auction.OPEN && (last == null || !last.getValue().open());
     int day =
         Math.max(
             early ? dayAfter(logged) : logged,

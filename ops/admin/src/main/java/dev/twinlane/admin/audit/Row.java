@@ -1,7 +1,5 @@
 package dev.twinlane.admin.audit;
 
-import java.util.ArrayList;
-import java.util.List;
 import dev.twinlane.admin.client.SymbolLookup;
 import dev.twinlane.api.Reason;
 import dev.twinlane.output.Spelling;
@@ -11,7 +9,9 @@ import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Pricing;
 import dev.twinlane.wire.Report;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

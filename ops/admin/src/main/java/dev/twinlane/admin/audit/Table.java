@@ -11,17 +11,22 @@ public enum Table {
   /** The outcome of each intent. */
   ORDERS(
       "order_id,strategy,lane,position,ordinal,kind,root_order_id,symbol,side,quantity,price,"
-          + "immediate,cause,cause_time,outcome,outcome_time,epoch,site,change,jar,day" + Table.SHARED + ",max_age_ns,sent_time"),
+          + "immediate,cause,cause_time,outcome,outcome_time,epoch,site,change,jar,day"
+          + Table.SHARED
+          + ",max_age_ns,sent_time"),
   /** Fills and busts. */
   FILLS(
       "order_id,strategy,lane,fill_position,symbol,side,quantity,price,leaves,time,day,"
-          + "execution_id,kind,refers_to" + Table.SHARED),
+          + "execution_id,kind,refers_to"
+          + Table.SHARED),
   /** What the venue did to a resting order unasked. */
-  UPDATES("order_id,strategy,lane,update_position,symbol,side,kind,price,leaves,time,day" + Table.SHARED);
+  UPDATES(
+      "order_id,strategy,lane,update_position,symbol,side,kind,price,leaves,time,day"
+          + Table.SHARED);
 
   private static final String SHARED =
       ",reason,venue_text,account,tag,venue_order_id,venue_fields,operator,venue,multiplier,"
- + "short_sale,post_only,fill_or_kill,auction,profile,self_trade_group";
+          + "short_sale,post_only,fill_or_kill,auction,profile,self_trade_group";
 
   @SuppressWarnings("ImmutableEnumChecker") // List.of makes it unmodifiable.
   private final List<String> columns;

@@ -1,18 +1,17 @@
 package dev.twinlane.admin.backup;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Collectors;
-import java.util.Objects;
 import dev.twinlane.io.BadInputException;
 import java.math.BigDecimal;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** A statement of positions, as both {@code reconcile} and {@code restore} read it. */
 public final class BrokerFile {
@@ -153,7 +152,9 @@ public final class BrokerFile {
     }
     return accountColumns.stream()
         .map(row::text)
-        .filter(text -> !text.isEmpty() && !SUMMARY.matcher(text).matches() && !ALL.matcher(text).matches())
+        .filter(
+            text ->
+                !text.isEmpty() && !SUMMARY.matcher(text).matches() && !ALL.matcher(text).matches())
         .collect(Collectors.joining("\n"));
   }
 

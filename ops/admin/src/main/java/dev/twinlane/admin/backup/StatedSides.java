@@ -177,7 +177,8 @@ final class StatedSides {
   }
 
   private static boolean callsShort(String word) {
-    return word.startsWith("short position") || (word.contains("short") && SHORT_KIND.matcher(word).matches());
+    return word.startsWith("short position")
+        || (word.contains("short") && SHORT_KIND.matcher(word).matches());
   }
 
   private static String word(VenueFile.Row row, int column) {

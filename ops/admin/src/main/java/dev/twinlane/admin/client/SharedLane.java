@@ -44,7 +44,9 @@ public final class SharedLane {
     this.timeout = timeout;
   }
 
-  /** Asks a leader that has shown by a commit, since the request began, that none had succeeded it. */
+  /**
+   * Asks a leader that has shown by a commit, since the request began, that none had succeeded it.
+   */
   <T> T atLeader(Question<T> question) throws IOException {
     String known = leader;
     if (!known.isEmpty()) {

@@ -9,12 +9,11 @@ import java.util.List;
 
 /** Publishes signals, and reads what was published. */
 public record SignalClient(Operator operator, Duration timeout) {
-  /** Returns the number of the batch's last signal, once that is committed. */
-  public long publish(int lane, SignalBatch batch) throws IOException {
+  /** Returns once the batch is committed. */
+  public SignalMessage.Signalled publish(int lane, SignalBatch batch) throws IOException {
     batch.check();
-    return operator
-        .askBoth(lane, new SignalMessage.Publish(batch), SignalMessage.Signalled.class, timeout)
-        .through();
+    return operator.askBoth(
+        lane, new SignalMessage.Publish(batch), SignalMessage.Signalled.class, timeout);
   }
 
   /** Returns the last batch of each of a lane's strategies that has had one. */

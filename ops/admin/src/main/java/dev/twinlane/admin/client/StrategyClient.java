@@ -1,6 +1,5 @@
 package dev.twinlane.admin.client;
 
-import org.jspecify.annotations.Nullable;
 import dev.twinlane.admin.health.Health;
 import dev.twinlane.admin.health.StrategyState;
 import dev.twinlane.io.BadInputException;
@@ -28,6 +27,7 @@ import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The steps by which an operator deploys or changes one strategy. Each is safe to repeat, and
@@ -55,7 +55,12 @@ public final class StrategyClient {
   }
 
   private StrategyClient(
-      Operator operator, Survey survey, int strategy, int lane, int worker, Duration timeout,
+      Operator operator,
+      Survey survey,
+      int strategy,
+      int lane,
+      int worker,
+      Duration timeout,
       @Nullable SharedLane shared) {
     this.shared = shared;
     this.operator = operator;

@@ -1,6 +1,5 @@
 package dev.twinlane.admin.client;
 
-import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.DeployMessage;
 import dev.twinlane.node.admin.DeployMessage.TakeTurn;
 import java.io.IOException;

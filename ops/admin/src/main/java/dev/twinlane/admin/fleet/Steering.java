@@ -1,8 +1,8 @@
 package dev.twinlane.admin.fleet;
 
-import dev.twinlane.admin.client.SharedLane;
 import dev.twinlane.admin.client.LogSeen;
 import dev.twinlane.admin.client.Parallel;
+import dev.twinlane.admin.client.SharedLane;
 import dev.twinlane.admin.client.StrategyClient;
 import dev.twinlane.admin.health.Health;
 import dev.twinlane.admin.health.StrategyState;
@@ -150,8 +150,8 @@ public record Steering(Roster roster, LogSeen seen, String who) {
   }
 
   /**
-   * Deals with several strategies of each lane at a time, since most of the time goes in waiting for
-   * replicas.
+   * Deals with several strategies of each lane at a time, since most of the time goes in waiting
+   * for replicas.
    *
    * @param begun whether the request has changed something already, and so cannot be refused
    */

@@ -49,7 +49,9 @@ record Step(
         now, upgrades ? Entry.Change.Action.UPGRADE : asked, next, worker, where, false);
   }
 
-  /** Returns it as the next change, if those that came between have left the deployment as it was. */
+  /**
+   * Returns it as the next change, if those that came between have left the deployment as it was.
+   */
   Optional<Step> following(DeployMessage.Description now) {
     boolean fits =
         before != null

@@ -1,6 +1,5 @@
 package dev.twinlane.admin.fleet;
 
-import dev.twinlane.admin.client.Turn;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +7,7 @@ import dev.twinlane.admin.client.LogSeen;
 import dev.twinlane.admin.client.ScriptedNodes;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.admin.client.SymbolNames;
+import dev.twinlane.admin.client.Turn;
 import dev.twinlane.fakes.KnownBug;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Site;
@@ -81,9 +81,7 @@ class RolloutTest extends ScriptedNodes {
     serve(
         "south.log/0",
         request ->
-            request instanceof DeployMessage.TakeTurn
-                    ? new DeployMessage.Turn(false)
-                    : REFUSAL);
+            request instanceof DeployMessage.TakeTurn ? new DeployMessage.Turn(false) : REFUSAL);
     serveLane(1, Answer.DONE);
 
     assertThatThrownBy(this::commitInTurn).hasMessageContaining("still changing the fleet");
@@ -100,7 +98,9 @@ class RolloutTest extends ScriptedNodes {
     serve(
         "south.log/1",
         request -> {
-          if (request instanceof AdminMessage.Command command && !command.trial() && !command.entries().isEmpty()) {
+          if (request instanceof AdminMessage.Command command
+              && !command.trial()
+              && !command.entries().isEmpty()) {
             numbers.add(((Entry.Change) Entry.CODEC.fromBytes(command.entries().get(0))).number());
             return numbers.size() == 1 ? REFUSAL : Answer.DONE;
           }

@@ -107,7 +107,9 @@ class SetupTest {
             .replace("\"n2\"]", "\"n2\", \"n4\"]")
             .replace("::2\"]", "::2\", \"s4\"]");
 
-    assertThat(apply(grown).toRestart()).contains("witness").doesNotContain("north.desk", "south.desk");
+    assertThat(apply(grown).toRestart())
+        .contains("witness")
+        .doesNotContain("north.desk", "south.desk");
   }
 
   @ParameterizedTest

@@ -1,6 +1,5 @@
 package dev.twinlane.cli.fleet;
 
-import java.util.stream.Stream;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.twinlane.admin.backup.ClusterCopy;
 import dev.twinlane.admin.backup.CopiedSymbols;
@@ -45,6 +44,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.agrona.IoUtil;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -295,7 +295,8 @@ public final class RestoreCommand extends RolloutCommand {
   private void steer(String route, Stream<Spec> specs, ApiClient desk) throws IOException {
     List<String> names = specs.map(Spec::name).toList();
     for (int from = 0; from < names.size(); from += NAMES_A_REQUEST) {
-      String some = String.join(",", names.subList(from, Math.min(names.size(), from + NAMES_A_REQUEST)));
+      String some =
+          String.join(",", names.subList(from, Math.min(names.size(), from + NAMES_A_REQUEST)));
       FleetRoutes.Steer body = new FleetRoutes.Steer(some, false, true, timeoutSeconds);
       require(act(desk, route, body, patience().plus(timeout())));
     }
@@ -414,7 +415,10 @@ public final class RestoreCommand extends RolloutCommand {
     for (Spec spec : specs) {
       restrain(spec.name(), restraints, desks);
     }
-    steer("/api/pause", specs.stream().filter(spec -> restraints.isPaused(spec.name())), desks.best());
+    steer(
+        "/api/pause",
+        specs.stream().filter(spec -> restraints.isPaused(spec.name())),
+        desks.best());
     List<Spec> detached =
         specs.stream()
             .filter(RestoreCommand::hasSavedState)
@@ -425,7 +429,9 @@ public final class RestoreCommand extends RolloutCommand {
     }
   }
 
-  /** Brings back the halts and the reduce-only of one strategy, or those that were given for all. */
+  /**
+   * Brings back the halts and the reduce-only of one strategy, or those that were given for all.
+   */
   private void restrain(String scope, CopiedRestraints restraints, ApiClients desks)
       throws IOException {
     for (String reason : restraints.haltReasons(scope)) {

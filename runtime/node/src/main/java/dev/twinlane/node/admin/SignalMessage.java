@@ -1,6 +1,7 @@
 package dev.twinlane.node.admin;
 
 import dev.twinlane.io.BadInputException;
+import dev.twinlane.io.Since;
 import dev.twinlane.io.Tag;
 import dev.twinlane.wire.SignalBatch;
 import dev.twinlane.wire.SignalEntry;
@@ -13,9 +14,17 @@ public sealed interface SignalMessage extends AdminMessage {
   @Tag(105)
   record Publish(SignalBatch batch) implements SignalMessage {}
 
-  /** The batch is committed, and its last signal has the number {@code through}. */
+  /**
+   * The batch is committed, and its last signal has the number {@code through}.
+   *
+   * @param disputed whether its strategy's replicas have been rebuilt since. One of the former ones
+   *     may have heard the batch and sent orders for it, whatever the present ones say
+   */
   @Tag(106)
-  record Signalled(long through) implements SignalMessage {}
+  record Signalled(long through, @Since(8) boolean disputed) implements SignalMessage {
+    /** The cluster version that brought {@code disputed}. */
+    public static final int DISPUTES_SINCE = 5;
+  }
 
   /** Asks a log node for each strategy's last batch of signals. */
   @Tag(107)

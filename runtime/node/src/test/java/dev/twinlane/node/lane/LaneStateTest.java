@@ -1,7 +1,5 @@
 package dev.twinlane.node.lane;
 
-import org.agrona.concurrent.UnsafeBuffer;
-import dev.twinlane.wire.OrderIds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,11 +9,13 @@ import dev.twinlane.io.Site;
 import dev.twinlane.node.lane.state.GrantState;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.StreamMessage;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 class LaneStateTest {
@@ -141,7 +141,8 @@ class LaneStateTest {
 
     assertThat(new LaneState(log.state.summary().get(), log.listener))
         .usingRecursiveComparison()
-        .ignoringFields("listener", "report", "byNumber", "sessionAt", "strategyEntries.state.sessionAt")
+        .ignoringFields(
+            "listener", "report", "byNumber", "sessionAt", "strategyEntries.state.sessionAt")
         .isEqualTo(log.state);
   }
 

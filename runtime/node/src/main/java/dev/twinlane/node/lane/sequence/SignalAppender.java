@@ -93,7 +93,9 @@ public final class SignalAppender {
     SignalEntry.Published last =
         appended.last(batch.strategy(), batch.publisher(), batch.source()).orElse(null);
     if (last != null && batch.sequence() == last.sequence() && digest == last.digest()) {
-      return new SignalMessage.Signalled(last.through());
+      StrategyRecord strategy = state.find(batch.strategy());
+      return new SignalMessage.Signalled(
+          last.through(), strategy != null && last.through() <= strategy.disputedSignals);
     } else if (last != null && batch.sequence() == last.sequence()) {
       throw new BadInputException(
           "source "
@@ -135,7 +137,7 @@ public final class SignalAppender {
             shown(batch.signals().get(count - 1)));
     appender.add(end);
     appended.apply(end);
-    return new SignalMessage.Signalled(end.through());
+    return new SignalMessage.Signalled(end.through(), false);
   }
 
   private void requireAddressee(int number) {

@@ -1,6 +1,5 @@
 package dev.twinlane.node.lane.state;
 
-import dev.twinlane.wire.OrderIds;
 import dev.twinlane.io.About;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Since;
@@ -18,6 +17,7 @@ import dev.twinlane.wire.LimitEntry;
 import dev.twinlane.wire.Lineage;
 import dev.twinlane.wire.ManualEntry;
 import dev.twinlane.wire.Order;
+import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Records;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Sequences;
@@ -164,6 +164,7 @@ public final class LaneState {
 
   /** Where that was logged, or 0. Summaries do not store it. */
   private long sessionAt;
+
   public @Nullable Site gone;
 
   /** The order that makes strategies reduce-only as they are deployed, while it stands. */

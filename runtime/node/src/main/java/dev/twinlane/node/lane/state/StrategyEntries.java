@@ -1,6 +1,7 @@
 package dev.twinlane.node.lane.state;
 
 import dev.twinlane.io.About;
+import dev.twinlane.node.admin.SignalMessage;
 import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Crossing;
 import dev.twinlane.wire.Entry;
@@ -178,6 +179,9 @@ final class StrategyEntries {
               || strategy.trustedAlone(hashes.site())
               || strategy.isAdopting(hashes.site());
       agree(strategy, strategy.agreement.with(state.position, published, alone, state.version()));
+      if (!before.settled() && state.version() >= SignalMessage.Signalled.DISPUTES_SINCE) {
+        strategy.disputedSignals = state.signals.count(strategy.number());
+      }
       if (strategy.agreement.rebuild() != before.rebuild()) {
         strategy.mishaps = strategy.mishaps.withMismatch(state.timeNs);
       }

@@ -53,6 +53,9 @@ public final class StrategyRecord {
   /** How many fills were logged under version 3 or later. */
   public long fills;
 
+  /** Up to this number, a signal may have been heard by a twin whose state has been replaced. */
+  public long disputedSignals;
+
   public final Expiries expiries = new Expiries();
   private Placement hosting;
   private long memoryBytes;
@@ -95,7 +98,8 @@ public final class StrategyRecord {
       @Since(4) Optional<PeakLoad> peak,
       @Since(4) long fills,
       @Since(4) Crossing crossing,
-      @Since(6) LateReports lateReports) {}
+      @Since(6) LateReports lateReports,
+      @Since(8) long disputedSignals) {}
 
   StrategyRecord(Entry.Deploy deploy, long deployedAt) {
     deployment = deploy.deployment();
@@ -121,6 +125,7 @@ public final class StrategyRecord {
     fills = saved.fills();
     crossing = saved.crossing();
     lateReports = saved.lateReports();
+    disputedSignals = saved.disputedSignals();
 
     replaced.addAll(saved.replaced());
     reduceOnly = saved.reduceOnly();
@@ -144,7 +149,8 @@ public final class StrategyRecord {
         peak,
         fills,
         crossing,
-        lateReports);
+        lateReports,
+        disputedSignals);
   }
 
   /** Returns the deployment in force, or that of a change that is pending. */
