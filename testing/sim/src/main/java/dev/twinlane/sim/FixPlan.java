@@ -25,6 +25,7 @@ import java.util.stream.Stream;
  * @param sessionRejectRatio the share of orders that draw a Reject, which is never sent again
  * @param fillRatio the chance of a fill in each millisecond. Orders rest long only if it is low
  * @param rate the venue's {@code messages_per_second}, or 0
+ * @param symbols how many the venues list in all
  */
 public record FixPlan(
     int venues,
@@ -34,7 +35,8 @@ public record FixPlan(
     double sessionRejectRatio,
     double fillRatio,
     int rate,
-    Set<Quirk> quirks) {
+    Set<Quirk> quirks,
+    int symbols) {
   /** Makes plain venues, which fill often. */
   FixPlan(
       int venues,
@@ -42,7 +44,16 @@ public record FixPlan(
       List<String> dataLogins,
       boolean oneLineOnly,
       double sessionRejectRatio) {
-    this(venues, logins, dataLogins, oneLineOnly, sessionRejectRatio, 0.1, 0, Set.of());
+    this(
+        venues,
+        logins,
+        dataLogins,
+        oneLineOnly,
+        sessionRejectRatio,
+        0.1,
+        0,
+        Set.of(),
+        Plan.SYMBOLS);
   }
 
   static FixPlan draw(Dice dice) {
@@ -59,7 +70,8 @@ public record FixPlan(
         dice.oneIn(2) ? 0 : 0.01,
         dice.pick(List.of(0.1, 0.1, 0.02, 0.004)),
         dice.oneIn(4) ? (int) dice.anyScale(100, 400) : 0,
-        quirks);
+        quirks,
+        Plan.SYMBOLS);
   }
 
   /**
@@ -90,7 +102,7 @@ public record FixPlan(
             logins.stream().map(login -> login + suffix).toList(),
             dataLogins.stream().map(login -> login + suffix).toList(),
             1,
-            IntStream.range(first, first + Plan.SYMBOLS / venues)
+            IntStream.range(first, first + symbols / venues)
                 .mapToObj(Instrument::numbered)
                 .toList())
         .with(new SessionRules(rate, List.of(), List.of(), TradingCalendar.NONE, false))

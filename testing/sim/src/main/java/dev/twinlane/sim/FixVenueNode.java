@@ -5,6 +5,7 @@ import dev.twinlane.exchange.ExchangeControl;
 import dev.twinlane.fakes.FakeStreams;
 import dev.twinlane.fakes.World;
 import dev.twinlane.fakes.fix.FakeFixMessage;
+import dev.twinlane.fakes.fix.FakeFixOrder;
 import dev.twinlane.fakes.fix.FakeFixSession;
 import dev.twinlane.fakes.fix.FakeFixVenue;
 import dev.twinlane.gateway.FixSettings;
@@ -19,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * A FIX venue, of which the first stands in the exchange's place. Its numbers, books and clock are
@@ -26,6 +28,8 @@ import java.util.Map;
  * nothing.
  */
 final class FixVenueNode {
+  /** Far above any seed's book. Of a larger book, each status is held only against the oldest. */
+  private static final int MOST_COMPARED = 5000;
 
   final FakeFixVenue venue;
   final FixSettings settings;
@@ -92,13 +96,16 @@ final class FixVenueNode {
     for (GatewayControl.LoginStatus login : status.logins()) {
       if (settings.logins().contains(login.name())) {
         String name = settings.plain(login.name());
-        venue
-            .market
-            .resting()
+        comparedOrders()
             .filter(order -> order.first.get(49).equals(name))
             .forEach(order -> checks.fix().onResting(order, login, status));
       }
     }
+  }
+
+  /** Returns the resting orders that each status of a gateway is held against. */
+  Stream<FakeFixOrder> comparedOrders() {
+    return venue.market.resting().limit(MOST_COMPARED);
   }
 
   /** At the end: the log has each order's trades at the venue's prices. */

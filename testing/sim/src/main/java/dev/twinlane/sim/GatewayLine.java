@@ -181,7 +181,7 @@ final class GatewayLine implements VenueLine {
         status.nextReportSequence(),
         status.uncancelled(),
         venues.stream()
-            .flatMap(one -> one.venue.market.resting())
+            .flatMap(FixVenueNode::comparedOrders)
             .filter(order -> !order.reopened) // The gateway may not have heard of that yet.
             .map(order -> order.first.get(11)));
     if (status.current() && (latest == null || status.timeNs() >= latest.timeNs())) {

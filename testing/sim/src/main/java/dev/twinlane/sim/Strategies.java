@@ -29,6 +29,7 @@ public final class Strategies {
           "market-maker", MarketMaker::new,
           "momentum", Momentum::new,
           "pairs-hedger", PairsHedger::new,
+          "stacker", Stacker::new,
           "twap", Twap::new);
   private static final List<String> EXAMPLES =
       List.of("market-maker", "momentum", "pairs-hedger", "twap");

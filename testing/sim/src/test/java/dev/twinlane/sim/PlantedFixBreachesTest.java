@@ -136,7 +136,9 @@ class PlantedFixBreachesTest {
 
   private static Setting setting() {
     Setting setting = Setting.longDay(1, true);
-    setting.fix = new FixPlan(1, List.of("ORDERS"), List.of("DATA"), true, 0, 0.02, RATE, Set.of());
+    setting.fix =
+        new FixPlan(
+            1, List.of("ORDERS"), List.of("DATA"), true, 0, 0.02, RATE, Set.of(), Plan.SYMBOLS);
     return setting;
   }
 

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +67,9 @@ final class Setting {
 
   /** How many further strategies there are, in the first lane, whose symbol never ticks. */
   int quiet;
+
+  /** Makes something else of each of those. */
+  UnaryOperator<Deployment> fromQuiet = UnaryOperator.identity();
 
   int subscribed = SYMBOLS;
   IntFunction<int[]> symbols = strategy -> IntStream.range(0, subscribed).toArray();
@@ -131,7 +135,7 @@ final class Setting {
     int busy = KINDS.size() + successorLanes.size();
     List<Deployment> deployments =
         IntStream.range(0, busy + quiet)
-            .mapToObj(n -> n < busy ? deployment(n) : quiet(n))
+            .mapToObj(n -> n < busy ? deployment(n) : fromQuiet.apply(quiet(n)))
             .toList();
     ExchangeConfig exchange =
         new ExchangeConfig(

@@ -137,8 +137,8 @@ public final class FixCheck {
         || order.reopened
         || ending.contains(order)
         || facts.days.isClosing(root.causeTimeNs)
-        || orders.hasCancelOf(root)
-        || massCancels.stream().anyMatch(all -> takes(all, root));
+        || massCancels.stream().anyMatch(all -> takes(all, root))
+        || orders.hasCancelOf(root);
   }
 
   private static boolean takes(VenueMessage.CancelAll all, Order root) {
