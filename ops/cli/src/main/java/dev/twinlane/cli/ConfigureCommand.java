@@ -1,5 +1,9 @@
 package dev.twinlane.cli;
 
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import dev.twinlane.gateway.Passwords;
+import dev.twinlane.io.Site;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.twinlane.admin.client.Credentials;
 import dev.twinlane.admin.client.Users;
@@ -81,9 +85,7 @@ final class ConfigureCommand implements Callable<Integer> {
       out.println("  %-16s %-24s %s".formatted(node, address, news).stripTrailing());
     }
     for (FixSettings venue : config.venues()) {
-      out.printf(
-          "It trades at %s, %s:%d, %s TLS.%n",
-          venue.name(), venue.host(), venue.port(), venue.tls() ? "with" : "without");
+      describe(venue);
     }
     if (config.venues().size() > 1 && !result.created()) {
       out.println("If another venue now lists a restricted ticker, restrict that ticker again.");
@@ -101,6 +103,24 @@ final class ConfigureCommand implements Callable<Integer> {
           Users.FIRST, cluster.resolve(Credentials.FILE));
     }
     return 0;
+  }
+
+  private void describe(FixSettings venue) {
+    String places =
+        Stream.of(Site.values())
+            .flatMap(site -> venue.addresses(site, Passwords.NONE).stream())
+            .distinct()
+            .map(Object::toString)
+            .collect(Collectors.joining(" and "));
+    out.printf(
+        "It trades at %s, %s, %s TLS.%n", venue.name(), places, venue.tls() ? "with" : "without");
+    List<String> retired = new ArrayList<>(venue.loginsWithRetired());
+    retired.removeAll(venue.logins());
+    if (!retired.isEmpty()) {
+      out.printf(
+          "Retired there: %s. Each leaves the status once its orders have ended.%n",
+          String.join(", ", retired));
+    }
   }
 
   private static String address(ClusterConfig config, String node) {

@@ -1,5 +1,6 @@
 package dev.twinlane.gateway;
 
+import dev.twinlane.io.Site;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.ByteStream;
 import dev.twinlane.wire.Instrument;
@@ -9,7 +10,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * How to reach a FIX 4.4 venue. The sites may differ in the address alone. The name of a login or a
+ * How to reach a FIX venue. The name of a login or a
  * symbol is unique in the cluster, and may end in {@code @} and the venue's name to be so.
  *
  * @param number its place among the cluster's venues, from 0
@@ -20,6 +21,7 @@ import java.util.stream.Stream;
  *     feed
  * @param symbols by their numbers, so the list may only grow
  * @param trustedPem with TLS, the certificates that vouch for the venue, or empty for the JDK's
+ * @param ownSettings of the logins that differ from the venue, and of the retired ones
  */
 public record FixSettings(
     int number,
@@ -34,7 +36,8 @@ public record FixSettings(
     List<Instrument> symbols,
     String trustedPem,
     OrderSettings orders,
-    SessionRules session) {
+    SessionRules session,
+    List<LoginSettings> ownSettings) {
   public static final int MAX_LOGINS = 16;
   public static final int MAX_NAME_LENGTH = 32;
   public static final int MAX_HEARTBEAT_SECONDS = 300;
@@ -43,6 +46,7 @@ public record FixSettings(
     logins = List.copyOf(logins);
     dataLogins = List.copyOf(dataLogins);
     symbols = List.copyOf(symbols);
+    ownSettings = List.copyOf(ownSettings);
     check(
         number >= 0 && number < VenueSymbols.MAX_VENUES,
         "a cluster has at most " + VenueSymbols.MAX_VENUES + " venues");
@@ -90,24 +94,63 @@ public record FixSettings(
         symbols,
         "",
         OrderSettings.STANDARD,
-        SessionRules.NONE);
+        SessionRules.NONE,
+        List.of());
   }
 
-  public ByteStream.Target address() {
-    return address(Passwords.NONE);
+  /** Returns a login's settings, with the venue's where it has none of its own. */
+  public LoginSettings settingsOf(String login) {
+    LoginSettings.AtSite usual =
+        new LoginSettings.AtSite(List.of(new LoginSettings.Place(host, port)), session.headerTags());
+    return ownSettings.stream()
+        .filter(own -> own.name().equals(login))
+        .findAny()
+        .orElse(LoginSettings.usual(login))
+        .over(new LoginSettings(login, target, session.logonTags(), usual, usual));
   }
 
-  public ByteStream.Target address(Passwords secrets) {
-    return new ByteStream.Target(host, port, tls, trustedPem, secrets.identityFile(name));
+  /** Returns the logins for orders, and then those that once were. */
+  public List<String> loginsWithRetired() {
+    return Stream.concat(logins.stream(), ownSettings.stream().map(LoginSettings::name))
+        .filter(login -> !dataLogins.contains(login))
+        .distinct()
+        .toList();
+  }
+
+  /** Returns the logins that are listed, for orders and for data. */
+  public List<String> loginsInUse() {
+    return Stream.concat(logins.stream(), dataLogins.stream()).toList();
+  }
+
+  /** Returns every login that may connect. */
+  public List<String> allLogins() {
+    return Stream.concat(loginsWithRetired().stream(), dataLogins.stream()).toList();
+  }
+
+  public List<ByteStream.Target> addresses(String login, Site site, Passwords secrets) {
+    return settingsOf(login).at(site).places().stream()
+        .map(
+            one ->
+                new ByteStream.Target(
+                    one.host(), one.port(), tls, trustedPem, secrets.identityFile(name)))
+        .toList();
+  }
+
+  /** Returns the addresses at which a site reaches any login that is in use. */
+  public List<ByteStream.Target> addresses(Site site, Passwords secrets) {
+    return loginsInUse().stream()
+        .flatMap(login -> addresses(login, site, secrets).stream())
+        .distinct()
+        .toList();
   }
 
   /** Returns the same venue as a site that has its own way to it sees it. */
   public FixSettings at(String otherHost, int otherPort) {
-    return with(number, otherHost, otherPort, orders, session);
+    return with(number, otherHost, otherPort, orders, session, ownSettings);
   }
 
   public FixSettings with(OrderSettings otherOrders) {
-    return with(number, host, port, otherOrders, session);
+    return with(number, host, port, otherOrders, session, ownSettings);
   }
 
   private FixSettings with(
@@ -115,7 +158,8 @@ public record FixSettings(
       String otherHost,
       int otherPort,
       OrderSettings otherOrders,
-      SessionRules rules) {
+      SessionRules rules,
+      List<LoginSettings> own) {
     return new FixSettings(
         otherNumber,
         name,
@@ -129,15 +173,20 @@ public record FixSettings(
         symbols,
         trustedPem,
         otherOrders,
-        rules);
+        rules,
+        own);
   }
 
   public FixSettings with(SessionRules rules) {
-    return with(number, host, port, orders, rules);
+    return with(number, host, port, orders, rules, ownSettings);
+  }
+
+  public FixSettings with(List<LoginSettings> own) {
+    return with(number, host, port, orders, session, own);
   }
 
   public FixSettings numbered(int otherNumber) {
-    return with(otherNumber, host, port, orders, session);
+    return with(otherNumber, host, port, orders, session, ownSettings);
   }
 
   /** Returns what the venue itself calls one of its logins or symbols. */

@@ -1,5 +1,6 @@
 package dev.twinlane.gateway;
 
+import java.util.function.UnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.fakes.FakeEndpoint;
@@ -165,7 +166,11 @@ final class Rig {
 
   /** Restarts one site with other settings. */
   void restart(Site site, OrderSettings orders) {
-    venues = venues.stream().map(one -> one.with(orders)).toList();
+    restart(site, one -> one.with(orders));
+  }
+
+  void restart(Site site, UnaryOperator<FixSettings> change) {
+    venues = venues.stream().map(change).toList();
     node(site).crash();
     node(site).restart();
     world.runFor(2 * SECOND);

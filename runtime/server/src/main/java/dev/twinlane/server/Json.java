@@ -1,5 +1,6 @@
 package dev.twinlane.server;
 
+import dev.twinlane.gateway.LoginSettings;
 import com.fasterxml.jackson.annotation.JacksonInject;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
@@ -74,6 +75,7 @@ public final class Json {
           .addMixIn(Topology.class, AddedTopology.class)
           .addMixIn(ClusterConfig.class, AddedConfig.class)
           .addMixIn(Instrument.class, AddedInstrument.class)
+          .addMixIn(FixSettings.class, AddedFixSettings.class)
           .addMixIn(SessionRules.class, AddedSessionRules.class)
           .addMixIn(OrderSettings.class, AddedOrderSettings.class)
           .injectableValues(
@@ -141,6 +143,13 @@ public final class Json {
     @JacksonInject(value = NO_LINEAGE, useInput = OptBoolean.TRUE)
     @JsonInclude(value = JsonInclude.Include.CUSTOM, valueFilter = Usual.class)
     Lineage lineage();
+  }
+
+  /** Likewise. */
+  interface AddedFixSettings {
+    @JacksonInject(value = EMPTY_LIST, useInput = OptBoolean.TRUE)
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    List<LoginSettings> ownSettings();
   }
 
   /** Likewise. */

@@ -76,9 +76,7 @@ public final class PasswordFile {
       }
       String[] parts = line.split("\\s*=\\s*", 2);
       String place = file + ":" + (i + 1) + ": ";
-      if (venues.stream()
-          .noneMatch(
-              one -> one.logins().contains(parts[0]) || one.dataLogins().contains(parts[0]))) {
+      if (venues.stream().noneMatch(one -> one.allLogins().contains(parts[0]))) {
         String names = venues.stream().map(FixSettings::name).collect(Collectors.joining(" or "));
         throw new BadInputException(place + "a line starts with a login of " + names);
       } else if (parts.length < 2 || !parts[1].matches("[ -~]+")) {

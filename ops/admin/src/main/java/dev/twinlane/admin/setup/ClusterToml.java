@@ -80,7 +80,7 @@ public final class ClusterToml {
     checkWorkable(top.table("cluster"), table);
     top.table("witness").allow("host");
     top.table("exchange").allow("host", "market", "closes");
-    List<FixSettings> venues = VenueTable.read(top);
+    List<FixSettings> venues = VenueTable.read(top, before == null ? List.of() : before.venues());
     top.require(
         top.has("exchange") || !venues.isEmpty(),
         "exchange",

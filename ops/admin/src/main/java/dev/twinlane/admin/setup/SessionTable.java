@@ -39,7 +39,7 @@ final class SessionTable {
         venue.flag("full_book", false));
   }
 
-  private static List<SessionRules.Field> fields(Section tags) {
+  static List<SessionRules.Field> fields(Section tags) {
     return tags.keys().stream().map(key -> field(tags, key)).toList();
   }
 

@@ -28,7 +28,9 @@ import java.util.stream.Stream;
 /** Reads {@code [venues.NAME]}, and checks an edit of it against the cluster that exists. */
 final class VenueTable {
   private static final String KEYS =
-      "kind,host,port,tls,trust,target,logins,data_logins,heartbeat,symbols,"
+      "kind,"
+          + LoginLists.KEYS
+          + ",tls,trust,heartbeat,symbols,"
           + Listings.KEYS
           + ",listings,"
           + SessionTable.KEYS;
@@ -39,7 +41,7 @@ final class VenueTable {
   private VenueTable() {}
 
   /** Returns the venues of a file, or none if it has {@code [exchange]}. */
-  static List<FixSettings> read(Section top) {
+  static List<FixSettings> read(Section top, List<FixSettings> before) {
     if (!top.has("venues")) {
       return List.of();
     }
@@ -61,18 +63,18 @@ final class VenueTable {
         last,
         "a cluster with a [feed] has one venue; several need data_logins instead");
     List<FixSettings> all = new ArrayList<>();
-    names.forEach(name -> all.add(read(top, name, all)));
+    names.forEach(name -> all.add(read(top, name, all, before)));
     return all;
   }
 
-  private static FixSettings read(Section top, String name, List<FixSettings> earlier) {
+  private static FixSettings read(Section top, String name, List<FixSettings> earlier, List<FixSettings> before) {
     Section venues = top.table("venues");
     venues.require(
         name.matches("[\\w-]{1,32}"), name, "a venue's name is 1 to 32 letters, digits, - or _");
     Section table = venues.table(name).allow((KEYS + "," + OrderKeys.KEYS).split(","));
     table.choice("kind", List.of("fix"));
-    String host = ClusterToml.host(table, "host", table.text("host"));
-    Address address = new Address(host, (int) table.whole("port", 1, ClusterToml.MAX_PORT));
+    Naming loginNames = new Naming(name, earlier.stream().flatMap(one -> one.allLogins().stream()));
+    LoginLists logins = new LoginLists(table, loginNames, top.has("feed"));
     long heartbeatNs =
         table.duration(
             "heartbeat",
@@ -80,33 +82,29 @@ final class VenueTable {
             FixSettings.MAX_HEARTBEAT_SECONDS * SECOND_NS,
             USUAL_HEARTBEAT_NS);
     table.require(heartbeatNs % SECOND_NS == 0, "heartbeat", "FIX counts heartbeats in seconds");
-    boolean tls = table.flag("tls", !address.staysOnMachine() && !host.equals("localhost"));
+    boolean tls = table.flag("tls", !logins.staysOnMachine());
     table.require(tls || !table.has("trust"), "trust", "trust needs tls = true");
-    Naming loginNames =
-        new Naming(
-            name,
-            earlier.stream()
-                .flatMap(one -> Stream.concat(one.logins().stream(), one.dataLogins().stream())));
     Naming symbolNames =
         new Naming(
             name, earlier.stream().flatMap(one -> one.symbols().stream().map(Instrument::name)));
     return new FixSettings(
         earlier.size(),
         name,
-        host,
-        address.port(),
+        logins.place().host(),
+        logins.place().port(),
         tls,
-        checked(table, "target", table.text("target")),
-        loginNames.read(table, "logins", FixSettings.MAX_LOGINS),
-        top.has("feed") ? List.of() : loginNames.read(table, "data_logins", FixSettings.MAX_LOGINS),
+        logins.target(),
+        logins.forOrders,
+        logins.forData,
         (int) (heartbeatNs / SECOND_NS),
-        instruments(table, name, symbolNames.read(table, "symbols", VenueSymbols.PER_VENUE)),
+        instruments(table, name, symbols(table, symbolNames)),
         table.has("trust") ? certificates(table) : "",
         OrderKeys.read(table),
-        SessionTable.read(table));
+        SessionTable.read(table),
+        logins.ownSettings(before.stream().filter(was -> was.name().equals(name)).findAny()));
   }
 
-  /** The gateway's log counts symbols and logins by their places in these lists. */
+  /** The gateway's log counts venues and symbols by their places in these lists. */
   static void checkChange(Section top, List<FixSettings> before, List<FixSettings> after) {
     top.require(
         before.isEmpty() == after.isEmpty(),
@@ -118,19 +116,13 @@ final class VenueTable {
           "venues",
           "venues can only be added at the end; keep [venues.%s] in place %d"
               .formatted(was.name(), was.number() + 1));
-      checkChange(top.table("venues").table(was.name()), was, after.get(was.number()));
+      Section table = top.table("venues").table(was.name());
+      LoginLists.checkChange(table, was, after);
+      checkChange(table, was, after.get(was.number()));
     }
   }
 
   private static void checkChange(Section table, FixSettings was, FixSettings is) {
-    table.require(
-        was.target().equals(is.target()), "target", "target" + Changes.fixedAt(was.target()));
-    table.require(
-        was.logins().equals(is.logins()), "logins", "logins" + Changes.fixedAt(was.logins()));
-    table.require(
-        was.dataLogins().equals(is.dataLogins()),
-        "data_logins",
-        "data_logins" + Changes.fixedAt(was.dataLogins()));
     for (int number = 0; number < was.symbols().size(); number++) {
       String symbol = was.symbols().get(number).name();
       String now = number < is.symbols().size() ? is.symbols().get(number).name() : "";
@@ -191,37 +183,12 @@ final class VenueTable {
     return symbols.stream().map(s -> listed.getOrDefault(s, usual.called(s))).toList();
   }
 
-  /** Gives a login or a symbol its venue's name too, if an earlier venue has one like it. */
-  private static final class Naming {
-    private final String venue;
-    private final Set<String> elsewhere;
-    private final Set<String> here = new HashSet<>();
-
-    Naming(String venue, Stream<String> earlier) {
-      this.venue = venue;
-      elsewhere = earlier.collect(Collectors.toSet());
-    }
-
-    List<String> read(Section table, String key, int most) {
-      List<String> given = table.texts(key);
-      table.require(
-          !given.isEmpty() && given.size() <= most,
-          key,
-          "the venue needs " + key + ": a list of 1 to " + most + " names in quotes");
-      List<String> names = new ArrayList<>();
-      for (String one : given) {
-        String plain = checked(table, key, FixSettings.plain(venue, one));
-        String name = elsewhere.contains(one) ? FixSettings.qualified(venue, plain) : one;
-        table.require(here.add(plain) && !elsewhere.contains(name), key, one + " is listed twice");
-        names.add(name);
-      }
-      return names;
-    }
-  }
-
-  private static String checked(Section table, String key, String name) {
-    table.check(key, () -> FixSettings.checkNames("name", List.of(name)));
-    table.require(name.equals(name.strip()), key, Section.quote(name) + " has a space at one end");
-    return name;
+  private static List<String> symbols(Section table, Naming naming) {
+    List<String> given = table.texts("symbols");
+    table.require(
+        !given.isEmpty() && given.size() <= VenueSymbols.PER_VENUE,
+        "symbols",
+        "the venue needs symbols: a list of 1 to " + VenueSymbols.PER_VENUE + " names in quotes");
+    return given.stream().map(one -> naming.name(table, "symbols", one)).toList();
   }
 }

@@ -1,5 +1,6 @@
 package dev.twinlane.admin.toml;
 
+import java.util.ArrayList;
 import dev.twinlane.io.BadInputException;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -255,6 +256,29 @@ public final class Section {
                 new Section(
                     file, "[[" + key + "]]", array.inputPositionOf(i).line(), tables.get(i)))
         .toList();
+  }
+
+  /** Like {@link #tables}, where a text stands for a table that has it under {@code nameKey}. */
+  public List<Section> namesOrTables(String key, String nameKey) {
+    String form = "a list of names in quotes, or of tables";
+    List<Object> values = elements(key, Object.class, form);
+    TomlArray array = table.getArrayOrEmpty(List.of(key));
+    List<Section> sections = new ArrayList<>();
+    for (Object value : values) {
+      require(value instanceof String || value instanceof TomlTable, key, key + " must be " + form);
+      int place = array.inputPositionOf(sections.size()).line();
+      sections.add(
+          value instanceof TomlTable given
+              ? new Section(file, "an entry of " + key, place, given)
+              : holding(nameKey, (String) value, place));
+    }
+    return sections;
+  }
+
+  /** Returns a table of one text, as if that stood at a line of the file. */
+  private Section holding(String key, String text, int place) {
+    String entry = "\n".repeat(place - 1) + key + " = \"" + Toml.tomlEscape(text) + "\"";
+    return new Section(file, title, place, Toml.parse(entry));
   }
 
   public static String plain(double value) {

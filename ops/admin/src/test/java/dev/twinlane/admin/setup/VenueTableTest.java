@@ -1,5 +1,9 @@
 package dev.twinlane.admin.setup;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.twinlane.server.Json;
+import dev.twinlane.gateway.Passwords;
+import dev.twinlane.gateway.LoginSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -187,6 +191,56 @@ class VenueTableTest {
   }
 
   @Test
+  void aLoginHasItsOwnAddressesTargetAndTagsAtEachSite() throws IOException {
+    String own =
+        """
+        ["ORDERS1",
+          { name = "ORDERS2", target = "B", north = ["one.example:1", "[::1]:2"], logon_tags = { 8013 = "N" }, header_tags = { 50 = "DESK", 142 = "NY" }, south_tags = { 142 = "CH" } }]
+        south = ["192.0.2.1:3"]""";
+    ClusterConfig config = apply(TOML.replace("[\"ORDERS1\", \"ORDERS2\"]", own)).config();
+    FixSettings venue = config.venues().get(0);
+    LoginSettings second = venue.settingsOf("ORDERS2");
+
+    assertThat(venue.addresses(Site.NORTH, Passwords.NONE))
+        .hasToString("[127.0.0.1:7900, one.example:1, ::1:2]");
+    assertThat(venue.addresses(Site.SOUTH, Passwords.NONE)).hasToString("[192.0.2.1:3]");
+    assertThat(venue.tls()).isTrue();
+    assertThat(List.of(venue.settingsOf("ORDERS1").target(), second.target()))
+        .containsExactly("VENUE", "B");
+    assertThat(List.of(second.logonTags(), second.north().headerTags(), second.south().headerTags()))
+        .map(tags -> tags.stream().map(one -> one.tag() + "=" + one.value()).toList().toString())
+        .containsExactly("[8013=N]", "[142=NY, 50=DESK]", "[50=DESK, 142=CH]");
+    assertThat(ClusterFiles.read(directory.resolve("prod"))).isEqualTo(config);
+  }
+
+  @Test
+  void aFileWithNoNewSettingGivesNoKeyThatEarlierReleasesRefuse() throws IOException {
+    JsonNode venue = Json.tree(apply(TOML).config().venues().get(0));
+
+    assertThat(venue.fieldNames()).toIterable().hasSize(13);
+    assertThat(venue.get("session").fieldNames()).toIterable().hasSize(5);
+  }
+
+  @Test
+  void aRetiredLoginKeepsItsAddressAndItsName() throws IOException {
+    apply(TOML + SECOND);
+    String edited = TOML.replace("\"ORDERS1\", ", "'NEW', ").replace("7900", "7950") + SECOND;
+    assertThat(apply(edited).toRestart()).contains("north.log", "south.log");
+    List<FixSettings> venues = apply(edited).config().venues();
+
+    assertThat(venues.get(0).loginsWithRetired()).containsExactly("NEW", "ORDERS2", "ORDERS1");
+    assertThat(venues.get(0).addresses("ORDERS1", Site.SOUTH, Passwords.NONE))
+        .hasToString("[127.0.0.1:7900]");
+    assertThat(venues.get(1).logins()).containsExactly("ORDERS1@b", "OTHER");
+    assertThatThrownBy(() -> apply(edited.replace("'NEW'", "'OTHER'")))
+        .hasMessageContaining("OTHER@VENUE");
+    assertThatThrownBy(() -> apply(edited.replaceFirst("DATA1", "ORDERS1")))
+        .hasMessageContaining("cannot become one for data");
+    assertThat(apply(TOML + SECOND).config().venues().get(0).loginsWithRetired())
+        .containsExactly("ORDERS1", "ORDERS2", "NEW");
+  }
+
+  @Test
   void feedTakesThePlaceOfTheDataLogins() throws IOException {
     ClusterConfig config = apply(TOML + FEED).config();
 
@@ -253,7 +307,7 @@ class VenueTableTest {
     ClusterConfig config =
         apply(TOML + "tls = true\ntrust = 'prod/certificates/ca.crt'\n").config();
 
-    assertThat(config.venues().get(0).address().trustedPem())
+    assertThat(config.venues().get(0).trustedPem())
         .isEqualToIgnoringWhitespace(Files.readString(authority));
     assertThatThrownBy(() -> apply(TOML + "tls = true\ntrust = 'cluster.toml'\n"))
         .hasMessageContaining("cannot be read as certificates");
@@ -280,6 +334,11 @@ class VenueTableTest {
           7900|79000|9: port must be from 1 to 65535
           "DATA1"|"ORDERS2"|12: ORDERS2 is listed twice
           ["DATA1"]|[]|12: the venue needs data_logins
+          "ORDERS2"|{ name = "ORDERS2", north = ["venue"] }|11: "venue" is not a host and a port
+          "ORDERS2"|{ name = "ORDERS2", north = [] }|11: north takes 1 to 8 addresses
+          "ORDERS2"|{ name = "ORDERS2", port = 1 }|11: unknown key "port"
+          "ORDERS2"|{ target = "B" }|11: an entry of logins needs name
+          "ORDERS2"|2|11: logins must be a list of names in quotes, or of tables
           "1s"|"1500ms"|13: FIX counts heartbeats in seconds
           "AAA"|"AAA "|14: "AAA " has a space at one end
           "VENUE"|"BÖRSE"|10: the name "BÖRSE" must be 1 to 32 printable ASCII characters
@@ -288,8 +347,7 @@ class VenueTableTest {
           witness =|exchange.host = "x"\\nwitness =|a cluster has [exchange] or [venues.NAME], not both
           [venues.broker]|[venues.other]|keep [venues.broker] in place 1
           "AAA", "7203"|"7203", "AAA"|14: symbols can only be added at the end; keep AAA in place 1
-          , "ORDERS2"|''|11: logins cannot change once a cluster is made
-          "VENUE"|"OTHER"|10: target cannot change once a cluster is made
+          "VENUE"|"OTHER"|10: the target of ORDERS1 cannot change once a cluster is made
           listings|tags = ["554=secret"]\\nlistings|15: only the gateway writes the field 554
           listings|tags = ["54=1"]\\nlistings|15: each order has its own quantity, price, side and symbol
           listings|tags = ["SMART"]\\nlistings|15: each of tags is a number and a value

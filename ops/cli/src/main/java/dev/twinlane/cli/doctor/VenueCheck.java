@@ -1,5 +1,6 @@
 package dev.twinlane.cli.doctor;
 
+import dev.twinlane.io.Names;
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.gateway.Passwords;
 import dev.twinlane.host.Host;
@@ -42,7 +43,9 @@ final class VenueCheck implements ByteStream.Handler {
       findings.add(Finding.fail(SUBJECT, String.valueOf(e.getMessage())));
     }
     for (FixSettings venue : config.venuesOf(node)) {
-      findings.add(new VenueCheck(venue.name(), venue.address(secrets)).connect(node, identity));
+      for (ByteStream.Target target : venue.addresses(Names.siteOf(node).orElseThrow(), secrets)) {
+        findings.add(new VenueCheck(venue.name(), target).connect(node, identity));
+      }
       if (venue.orders().selfTradeTag() == 0) {
         findings.add(
             Finding.warn(

@@ -130,7 +130,7 @@ public final class OperatorLinks implements LinkHandler {
     Feed feed = state.feed();
     List<GatewayControl.LoginStatus> logins = new ArrayList<>();
     for (Login login : state.logins()) {
-      if (login.venue() < venues.size() && (login.listed() || login.unansweredCount() > 0)) {
+      if (login.venue() < venues.size() && (login.isNeeded(feed) || !login.holding().isFree())) {
         logins.add(status(login));
       }
     }

@@ -30,7 +30,8 @@ abstract class Connection implements ByteStream.Handler {
 
   final SiteContext context;
   final String login;
-  private final String compId;
+  final Route route;
+  private final ByteStream.Target address;
   final long id;
   long stepLimitNs = STEP_LIMIT_NS;
 
@@ -69,19 +70,16 @@ abstract class Connection implements ByteStream.Handler {
 
   record Ending(Cause cause, String problem) {}
 
-  /** Successive values of {@code turn} lead to each of the login's addresses. */
-  Connection(SiteContext context, String login, int turn) {
+  Connection(SiteContext context, Route route) {
     this.context = context;
-    this.login = login;
-    compId = context.venue().plain(login);
+    this.route = route;
+    login = route.login;
+    address = route.address();
     id = context.environment().random().nextLong() | 1;
     heartbeatNs = context.venue().heartbeatSeconds() * SECOND_NS;
     heardNs = context.environment().nowNs();
-    context.venue().session().headerTags().forEach(field -> header.add(field.tag(), field.value()));
-    stream =
-        context
-            .environment()
-            .openStream(context.venue().address(context.passwords()).atTurn(turn), this);
+    route.headerTags.forEach(field -> header.add(field.tag(), field.value()));
+    stream = context.environment().openStream(address, this);
   }
 
   /** Returns the input that asks for the login. */
@@ -151,9 +149,9 @@ abstract class Connection implements ByteStream.Handler {
     if (!loggedOn) {
       // While the claim is on its way to the log, the tenure's own limit applies.
       if (claimed && silentNs > stepLimitNs) {
-        giveUp(Cause.UNREACHABLE, context.venue().address() + " did not answer the Logon");
+        giveUp(Cause.UNREACHABLE, address + " did not answer the Logon");
       } else if (!claiming && silentNs > STEP_LIMIT_NS) {
-        end(Cause.UNREACHABLE, context.venue().address() + " did not answer");
+        end(Cause.UNREACHABLE, address + " did not answer");
       }
     } else if (silentNs > heartbeatNs * 3) {
       end(Cause.UNREACHABLE, "the venue was silent for " + silentNs / SECOND_NS + " s");
@@ -221,9 +219,9 @@ abstract class Connection implements ByteStream.Handler {
     Fields fields = new Fields(message);
     heardNs = context.environment().nowNs();
     tested = false;
-    if (!fields.is(Tags.SENDER_COMP_ID, context.venue().target())
-        || !fields.is(Tags.TARGET_COMP_ID, compId)) {
-      throw new MalformedException("it is not from " + context.venue().target() + " to " + compId);
+    if (!fields.is(Tags.SENDER_COMP_ID, route.target)
+        || !fields.is(Tags.TARGET_COMP_ID, route.compId)) {
+      throw new MalformedException("it is not from " + route.target + " to " + route.compId);
     }
     if (!loggedOn) {
       context
@@ -297,7 +295,7 @@ abstract class Connection implements ByteStream.Handler {
     byte[] bytes =
         message
             .behind(header)
-            .frame(compId, context.venue().target(), number, context.clock().readingNs());
+            .frame(route.compId, route.target, number, context.clock().readingNs());
     stream.write(new UnsafeBuffer(bytes), 0, bytes.length);
     spokenNs = context.environment().nowNs();
     return bytes;
@@ -312,7 +310,7 @@ abstract class Connection implements ByteStream.Handler {
   }
 
   final FixWriter logon(boolean resets) {
-    List<SessionRules.Field> more = context.venue().session().logonTags();
+    List<SessionRules.Field> more = route.logonTags;
     FixWriter out =
         MsgTypes.begin(MsgTypes.LOGON)
             .add(Tags.ENCRYPT_METHOD, 0L)
@@ -323,7 +321,7 @@ abstract class Connection implements ByteStream.Handler {
     more.forEach(field -> out.add(field.tag(), field.value()));
     Optional<String> password = context.passwords().of(login);
     if (password.isPresent() && more.stream().noneMatch(field -> field.tag() == Tags.USERNAME)) {
-      out.add(Tags.USERNAME, compId);
+      out.add(Tags.USERNAME, route.compId);
     }
     password.ifPresent(secret -> out.add(Tags.PASSWORD, secret));
     return out;

@@ -75,8 +75,8 @@ final class DataConnection extends Connection implements MarketData.TickSink {
   private long testAtNs = Long.MAX_VALUE;
 
   DataConnection(
-      SiteContext context, String login, int turn, MarketData mapping, Lateness lateness) {
-    super(context, login, turn);
+      SiteContext context, Route route, MarketData mapping, Lateness lateness) {
+    super(context, route);
     this.lateness = lateness;
     this.mapping = mapping;
     if (context.venue().session().fullBook()) {

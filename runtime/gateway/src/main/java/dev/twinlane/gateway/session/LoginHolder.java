@@ -35,6 +35,12 @@ public final class LoginHolder {
   private final List<LoginSlot> slots = new ArrayList<>();
   private final Lateness lateness = new Lateness();
   private final LoginSlot.Dialling dialling;
+  private final List<Route> dataRoutes;
+
+  /** The data login that was held last, and how many this site has dialled since. */
+  private String lastForData = "";
+
+  private int dataDials;
   private int nextToLeave;
   private long offerAtNs;
   private long offerGapNs = FIRST_OFFER_NS;
@@ -48,8 +54,9 @@ public final class LoginHolder {
     this.site = site;
     dialling = new LoginSlot.Dialling(context.environment(), site);
     Site home = usualLeader;
-    for (String login : new TreeSet<>(context.venue().logins())) {
-      home = home.other();
+    for (String login : new TreeSet<>(context.venue().loginsWithRetired())) {
+      home = context.venue().logins().contains(login) ? home.other() : home;
+      Route route = new Route(context, login, site);
       Replay replay = new Replay();
       orderSlots.put(
           login,
@@ -57,8 +64,10 @@ public final class LoginHolder {
               dialling,
               home,
               state -> state.holding(login),
-              (last, turn) -> new OrderConnection(context, login, turn, replay, last.problem())));
+              last -> new OrderConnection(context, route, replay, last.problem())));
     }
+    dataRoutes =
+        context.venue().dataLogins().stream().map(name -> new Route(context, name, site)).toList();
     dataSlot =
         new LoginSlot(
             dialling,
@@ -70,14 +79,14 @@ public final class LoginHolder {
   }
 
   /** The data logins take turns, since the venue may still count the last one as connected. */
-  private Connection dialData(Holding last, int turn) {
-    List<String> logins = context.venue().dataLogins();
-    String login = logins.get((logins.indexOf(last.login()) + 1) % logins.size());
+  private Connection dialData(Holding last) {
+    dataDials = last.login().equals(lastForData) ? dataDials % dataRoutes.size() + 1 : 1;
+    lastForData = last.login();
+    int next = context.venue().dataLogins().indexOf(lastForData) + dataDials;
     Transcript transcript = new Transcript(context.secrets());
     return new DataConnection(
         context,
-        login,
-        turn,
+        dataRoutes.get(next % dataRoutes.size()),
         new FixMarketData(
             context.venue().tickers(), text -> context.environment().alarm(transcript.text(text))),
         lateness);
@@ -119,7 +128,8 @@ public final class LoginHolder {
 
   /** Returns whether the calendar lets an order login be connected now. */
   public boolean wants(Login login, GatewayState state) {
-    return context
+    return login.isNeeded(state.feed())
+        && context
         .schedule()
         .wantsLogin(context.schedule().trades(state.feed()) || login.hasOrders());
   }
@@ -182,14 +192,14 @@ public final class LoginHolder {
     LoginSlot spare = null;
     for (Login login : state.logins()) {
       LoginSlot slot = orderSlots.get(login.name());
-      if (slot != null && login.holding().isOpen()) {
+      if (slot != null && login.holding().isOpen() && !login.isRetired()) {
         boolean here = login.holding().isAt(site);
         offerGapNs = here ? offerGapNs : FIRST_OFFER_NS;
         held += here ? 1 : 0;
         spare = login.hasOrders() ? spare : slot;
       }
     }
-    if (held < Math.max(2, orderSlots.size()) || !isAvailable(site.other(), state)) {
+    if (held < Math.max(2, context.venue().logins().size()) || !isAvailable(site.other(), state)) {
       offerAtNs = nowNs + offerGapNs;
     } else if (nowNs >= offerAtNs && spare != null && spare.connection != null) {
       spare.connection.leave();

@@ -1,5 +1,7 @@
 package dev.twinlane.gateway.session;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.gateway.state.Tenure;
 import dev.twinlane.gateway.state.login.Holding;
@@ -31,6 +33,7 @@ final class LoginSlot {
   private static final long LONGEST_RETRY_NS = 30 * Connection.SECOND_NS;
 
   private static final int MOST_TIMEOUTS = 5;
+  private static final int MOST_TOLD = 256;
   private static final long FAILURE_REMEMBERED_NS = 10 * Connection.SECOND_NS;
 
   /** A site that is slow or in maintenance waits until a login has not been open for this long. */
@@ -45,7 +48,7 @@ final class LoginSlot {
   private final Dialling dialling;
   private final Site site;
   private final Site home;
-  private final Dial dial;
+  private final Function<Holding, Connection> dial;
   private long takenNs;
   private long servedNs;
   private boolean otherHeldLast;
@@ -58,13 +61,8 @@ final class LoginSlot {
   /** How often the venue has been too slow since the login was last open. */
   private int timeouts;
 
-  /** Counts the attempts that got no session, so that the next goes to another address. */
-  private int turn;
-
-  /** Makes a login's next connection. */
-  interface Dial {
-    Connection open(Holding last, int turn);
-  }
+  /** The problems that alarms have named since then. Each address may have its own. */
+  private final Set<String> told = new HashSet<>();
 
   /** What a site's slots at one venue share. */
   static final class Dialling {
@@ -79,7 +77,7 @@ final class LoginSlot {
     }
   }
 
-  LoginSlot(Dialling dialling, Site home, Function<GatewayState, Holding> holdingIn, Dial dial) {
+  LoginSlot(Dialling dialling, Site home, Function<GatewayState, Holding> holdingIn, Function<Holding, Connection> dial) {
     this.dialling = dialling;
     this.site = dialling.site;
     this.home = home;
@@ -96,6 +94,7 @@ final class LoginSlot {
     if (holding.isOpen()) {
       yielded &= holding.isAt(site);
       problem = "";
+      told.clear();
       refusals = 0;
       timeouts = 0;
       retryNs = RETRY_NS;
@@ -109,10 +108,10 @@ final class LoginSlot {
       }
       tend(connection, holding, nowNs);
     } else if (free && nowNs >= retryAtNs && isItsTurn(state, nowNs)) {
-      connection = dial.open(holding, turn);
+      connection = dial.apply(holding);
       yielded = false;
     } else if (wanted && nowNs >= dialAheadAtNs && isOnOffer(holding)) {
-      connection = dial.open(holding, turn);
+      connection = dial.apply(holding);
       connection.holdBack();
     }
   }
@@ -173,9 +172,12 @@ final class LoginSlot {
       dialAheadAtNs = nowNs + LAST_RESORT_NS;
     } else if (ending.cause() == Connection.Cause.LEFT) {
       retryAtNs = nowNs + 2 * RETRY_NS;
+      present.route.startOver();
     } else if (ending.cause() != Connection.Cause.RELEASED
         && ending.cause() != Connection.Cause.NEEDS_OPERATOR) {
-      turn += present.loggedOn() && !present.timedOut ? 0 : 1;
+      if (!present.loggedOn() || present.timedOut) {
+        present.route.onNoSession();
+      }
       onFailed(present.login, ending, nowNs);
     }
   }
@@ -196,8 +198,11 @@ final class LoginSlot {
     if (ending.cause() == Connection.Cause.UNREACHABLE) {
       dialling.unreachableUntilNs = nowNs + FAILURE_REMEMBERED_NS;
     }
-    if (!ending.problem().equals(problem)) {
-      problem = ending.problem();
+    problem = ending.problem();
+    if (told.size() > MOST_TOLD) {
+      told.clear();
+    }
+    if (told.add(problem)) {
       dialling.environment.alarm("the login " + login + " is not connected: " + problem);
     }
   }

@@ -86,8 +86,8 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
    */
   record Arrival(long sentNs, Optional<Execution> execution, boolean isEcho, String flaw) {}
 
-  OrderConnection(SiteContext context, String login, int turn, Replay replay, String lastProblem) {
-    super(context, login, turn);
+  OrderConnection(SiteContext context, Route route, Replay replay, String lastProblem) {
+    super(context, route);
     this.replay = replay;
     replay.onNewConnection();
     this.lastProblem = lastProblem;

@@ -11,7 +11,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /** What all of a site's connections share. */
 public record SiteContext(
@@ -50,7 +49,7 @@ public record SiteContext(
 
   /** Returns the passwords of all of the venue's logins. One that holds another comes first. */
   List<String> secrets() {
-    return Stream.concat(venue.logins().stream(), venue.dataLogins().stream())
+    return venue.allLogins().stream()
         .flatMap(login -> passwords.of(login).stream())
         .distinct()
         .sorted(Comparator.comparingInt(String::length).reversed())

@@ -21,6 +21,9 @@ public final class FakeFixSession {
   /** All that has arrived, whether or not it was consumed. */
   public final List<FakeFixMessage> heard = new ArrayList<>();
 
+  /** The venue's name in this session. */
+  public String compId = FakeFixVenue.COMP_ID;
+
   /** What it numbers and stores but does not write, as if that had been garbled on the way. */
   public Predicate<FakeFixMessage> losing = message -> false;
 
@@ -115,7 +118,7 @@ public final class FakeFixSession {
   public FakeFixMessage headed(String type, long number, String body) {
     String exact = FakeFixMessage.time(environment.wallClockNs() + strayNs);
     String now = wholeSeconds ? exact.substring(0, exact.indexOf('.')) : exact;
-    String route = "|49=" + FakeFixVenue.COMP_ID + "|56=" + login;
+    String route = "|49=" + compId + "|56=" + login;
     return new FakeFixMessage("35=" + type + "|34=" + number + route + "|52=" + now + "|" + body);
   }
 

@@ -34,6 +34,11 @@ public final class FakeFixVenue implements Agent, ByteStream.Handler {
     FakeStreams.listen(environment, PORT, this);
   }
 
+  /** Takes connections at a further port, for the same sessions. */
+  public void listenAt(int port) {
+    FakeStreams.listen(environment, port, this);
+  }
+
   public FakeFixSession session(String login) {
     return sessions.computeIfAbsent(
         login, name -> new FakeFixSession(environment, name, market.quirks, market::consume));

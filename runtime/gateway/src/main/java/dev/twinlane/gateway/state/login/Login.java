@@ -56,6 +56,7 @@ public final class Login {
   public final OwnShare ownShare;
   private final int venue;
   private final Effects effects;
+  private final IntSupplier version;
 
   private Holding holding;
 
@@ -171,6 +172,7 @@ public final class Login {
     this.venue = venue;
     this.effects = effects;
     holding = Holding.free(name);
+    this.version = version;
     throttle = new Throttle(version);
     ownShare = new OwnShare(Optional.empty(), version);
   }
@@ -208,6 +210,7 @@ public final class Login {
     filledNs = saved.filledNs;
     loggedOut = saved.loggedOut;
     licence = saved.licence.orElse(null);
+    this.version = version;
     throttle = new Throttle(saved.throttle, version);
   }
 
@@ -258,8 +261,16 @@ public final class Login {
     return holding;
   }
 
-  public boolean listed() {
-    return listed;
+  /** Returns whether the settings list it no longer, so that it takes no new orders. */
+  public boolean isRetired() {
+    return !listed && version.getAsInt() >= 5;
+  }
+
+  /** A retired login is needed while it has orders, and for busts until the day of its fills ends. */
+  public boolean isNeeded(Feed feed) {
+    return !isRetired()
+        || hasOrders()
+        || (feed.isOpen() && filledNs >= feed.day(feed.today()).openNs());
   }
 
   public long nextOutgoing() {

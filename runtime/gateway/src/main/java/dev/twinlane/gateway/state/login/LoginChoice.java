@@ -57,6 +57,7 @@ public final class LoginChoice {
   public boolean awaitsLogin(Site site, int venue) {
     return state.tenure(site).present()
         && state.loginsAt(venue).stream()
+            .filter(login -> !login.isRetired())
             .allMatch(login -> login.holding().isAt(site.other()) && login.hasOrders());
   }
 
@@ -74,7 +75,7 @@ public final class LoginChoice {
     Login full = null;
     Login silent = null;
     for (Login login : state.loginsAt(venue)) {
-      if (login.holding().isOpen() && !login.isSilent(state.timeNs())) {
+      if (login.holding().isOpen() && !login.isSilent(state.timeNs()) && !login.isRetired()) {
         if (!isLively(login)) {
           silent = silent == null ? login : silent;
         } else if (!login.throttle.hasRoom(urgent)) {

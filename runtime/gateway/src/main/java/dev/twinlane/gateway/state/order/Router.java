@@ -469,7 +469,9 @@ public class Router {
    */
   private boolean isLeaving(StrategyTrack track, Login login, boolean urgent) {
     Login newest = track.loginOfNewestOrder();
-    if (newest != null && newest != login) {
+    if (login.isRetired()) {
+      return !stuck.staysPending(track, login);
+    } else if (newest != null && newest != login) {
       // With orders on two logins it waits at each change between them, so the older must drain.
       return newest == state.choice().loginForNewOrders(track.venue, preference(track), urgent)
           && !(watchesForStuckChanges() && stuck.staysPending(track, login));
