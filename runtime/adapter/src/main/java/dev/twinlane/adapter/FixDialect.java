@@ -14,6 +14,12 @@ public interface FixDialect {
   /** Edits a standard request, which has its configured account and tags already. */
   void encode(FixRequest request);
 
+  /**
+   * Edits or signs the Logon of any login, which has its configured tags already. If this throws,
+   * the login stays down with an alert, and is tried again.
+   */
+  default void logon(FixLogon logon) {}
+
   /** Returns a report or a reject as standard FIX 4.4 would word it. */
   FixFields decode(FixFields message);
 

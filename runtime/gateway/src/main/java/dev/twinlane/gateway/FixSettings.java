@@ -210,6 +210,11 @@ public record FixSettings(
     return symbols.stream().map(one -> one.called(plain(one.name()))).toList();
   }
 
+  /** Returns whether this venue only takes orders, and its symbols get another's ticks. */
+  public boolean borrowsPricesOf(FixSettings other) {
+    return session.pricesFrom().equals(other.name);
+  }
+
   public int firstSymbol() {
     return VenueSymbols.first(number);
   }

@@ -64,13 +64,13 @@ public final class Gateway implements Agent {
       Schedule schedule = schedules.get(venue.number());
       SiteContext context =
           SiteContext.of(
-              environment, venue, passwords, replica::state, clock, schedule, replica.proposer());
+              environment, venue, venues, passwords, replica::state, clock, schedule, replica.proposer());
       holders.add(new LoginHolder(context, site, usualLeader));
     }
     oldFills = new OldFills(environment, replica.proposer(), FillFiles.Kind.FILLS);
     oldOrders = new OldFills(environment, replica.proposer(), FillFiles.Kind.ORDERS);
     workers = new WorkerLinks(replica, clock, venues);
-    feed = new FeedServer(replica, topology, clock);
+    feed = new FeedServer(replica, topology, clock, venues);
     reports = new ReportServer(replica, topology);
     operators = new OperatorLinks(replica, holders, clock, venues);
 

@@ -1,5 +1,6 @@
 package dev.twinlane.gateway;
 
+import dev.twinlane.gateway.fix.FixVersion;
 import dev.twinlane.gateway.fix.Tags;
 import dev.twinlane.io.BadInputException;
 import java.util.List;
@@ -13,6 +14,10 @@ import java.util.Set;
  * @param headerTags added to the header of every message
  * @param resetFlag whether the first Logon after a reset must carry ResetSeqNumFlag
  * @param fullBook whether market data is asked for in full depth, and not as the top of the book
+ * @param logonGapNs the least time between two Logons of one login, or 0
+ * @param forgetsSessionMessages whether a new connection may count on from the last application
+ *     message of each direction, as at a backup address that hears only of those
+ * @param pricesFrom the venue whose ticks stand in for those of one that only takes orders, or empty
  */
 public record SessionRules(
     int rate,
@@ -20,7 +25,16 @@ public record SessionRules(
     List<Field> headerTags,
     TradingCalendar calendar,
     boolean resetFlag,
-    boolean fullBook) {
+    boolean fullBook,
+    FixVersion version,
+    long logonGapNs,
+    boolean forgetsSessionMessages,
+    String pricesFrom) {
+  public static final String WHY_NUMBERS_MUST_LAST =
+      "a venue that starts its numbers anew at each Logon cannot show which orders it received before"
+          + " a connection broke, so an order could be lost or sent twice. Ask it for numbers that last"
+          + " all day";
+
   public static final int MAX_RATE = 1_000_000;
   public static final SessionRules NONE =
       new SessionRules(0, List.of(), List.of(), TradingCalendar.NONE, false);
@@ -44,8 +58,7 @@ public record SessionRules(
             Tags.POSS_RESEND,
             Tags.ENCRYPT_METHOD,
             Tags.HEART_BT_INT,
-            Tags.ORIG_SENDING_TIME,
-            Tags.RESET_SEQ_NUM_FLAG);
+            Tags.ORIG_SENDING_TIME);
 
     public Field {
       if (SECRET.contains(tag)) {
@@ -53,6 +66,9 @@ public record SessionRules(
             "tag "
                 + tag
                 + " is secret, and every user can read these settings; use venue-passwords");
+      } else if (tag == Tags.RESET_SEQ_NUM_FLAG) {
+        throw new BadInputException(
+            "tag " + tag + " is the gateway's to set: " + WHY_NUMBERS_MUST_LAST);
       } else if (tag < 1 || RESERVED.contains(tag)) {
         throw new BadInputException("tag " + tag + " is the gateway's to set");
       } else if (!value.matches("[ -~]{1," + MAX_VALUE_LENGTH + "}")) {
@@ -80,6 +96,6 @@ public record SessionRules(
       List<Field> headerTags,
       TradingCalendar calendar,
       boolean resetFlag) {
-    this(rate, logonTags, headerTags, calendar, resetFlag, false);
+    this(rate, logonTags, headerTags, calendar, resetFlag, false, FixVersion.FIX_4_4, 0, false, "");
   }
 }

@@ -39,7 +39,9 @@ final class FakeLane {
   long nextReport;
   long nextTick;
   long ticks;
+  final TreeSet<Integer> tickedSymbols = new TreeSet<>();
   long lastTicksNs;
+  long feedTimeNs;
   long reportedUpToNs;
 
   private final Map<Integer, Strategy> strategies = new TreeMap<>();

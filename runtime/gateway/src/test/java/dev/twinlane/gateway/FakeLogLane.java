@@ -85,6 +85,9 @@ final class FakeLogLane implements Agent, ReplicatedLog.Owner {
       } else if (Codec.tag(buffer, offset) == Ticks.TAG) {
         assertThat(Ticks.firstSequence(buffer, offset)).isLessThanOrEqualTo(next());
         lane.lastTicksNs = Ticks.baseTimeNs(buffer, offset);
+        for (int i = 0; i < Ticks.count(length); i++) {
+          lane.tickedSymbols.add(Ticks.symbol(buffer.getLong(Ticks.at(offset, i))));
+        }
         lane.ticks += Math.max(0, Ticks.nextSequence(buffer, offset) - next());
         moveTo(Math.max(next(), Ticks.nextSequence(buffer, offset)));
       } else {
@@ -102,6 +105,8 @@ final class FakeLogLane implements Agent, ReplicatedLog.Owner {
         moveTo(next() + 1);
       } else if (message instanceof StreamMessage.Heartbeat beat && this != feed) {
         lane.reportedUpToNs = Math.max(lane.reportedUpToNs, beat.timeNs());
+      } else if (message instanceof StreamMessage.Heartbeat beat) {
+        lane.feedTimeNs = Math.max(lane.feedTimeNs, beat.timeNs());
       } else if (message instanceof StreamMessage.DayEnd end) {
         moveTo(end.next() == next() ? Sequences.first(Sequences.day(next()) + 1) : next());
         onOpen(link);

@@ -1,5 +1,6 @@
 package dev.twinlane.gateway;
 
+import dev.twinlane.gateway.fix.FixVersion;
 import java.util.function.UnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -143,6 +144,16 @@ final class Rig {
     rig.grant(0, Site.SOUTH);
     rig.await(() -> rig.lane.strategy(0).isFenced());
     return rig;
+  }
+
+  static SessionRules rules(
+      FixVersion version, long logonGapNs, boolean forgetsSessionMessages, String pricesFrom) {
+    return new SessionRules(
+        0, List.of(), List.of(), TradingCalendar.NONE, false, false, version, logonGapNs, forgetsSessionMessages, pricesFrom);
+  }
+
+  static SessionRules speaking(FixVersion version) {
+    return rules(version, 0, false, "");
   }
 
   static OrderSettings withProfiles(OrderSettings.Profile... profiles) {

@@ -11,11 +11,23 @@ import java.util.List;
 
 /** An order of 100 that a silent venue has received, and the means to answer it. */
 abstract class ScriptedOrder {
-  final Rig rig = Rig.scripted("A", "B");
-  final List<String> story = rig.lane.story;
-  final String id = rig.place(Order.Kind.NEW, "", 100);
-  final String login = loginOf(id);
-  final String otherLogin = login.equals("A") ? "B" : "A";
+  final Rig rig;
+  final List<String> story;
+  final String id;
+  final String login;
+  final String otherLogin;
+
+  ScriptedOrder() {
+    this(SessionRules.NONE);
+  }
+
+  ScriptedOrder(SessionRules rules) {
+    rig = Rig.scripted(rules, "A", "B");
+    story = rig.lane.story;
+    id = rig.place(Order.Kind.NEW, "", 100);
+    login = loginOf(id);
+    otherLogin = login.equals("A") ? "B" : "A";
+  }
 
   private FakeFixMessage request(String requestId) {
     return rig.market().consumed.stream()

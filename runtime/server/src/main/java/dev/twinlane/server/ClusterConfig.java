@@ -132,7 +132,7 @@ public record ClusterConfig(
     feeds = List.copyOf(feeds);
     check(feeds.size() == (topology.hasFeed() ? 1 : 0), "feed handlers read one feed");
     check(
-        venues.stream().allMatch(venue -> venue.dataLogins().isEmpty() == topology.hasFeed()),
+        !topology.hasFeed() || venues.stream().allMatch(venue -> venue.dataLogins().isEmpty()),
         "ticks come either from a venue's logins for data or from a feed");
     check(
         topology.hasGateway() ? !venues.isEmpty() && exchange == null : venues.isEmpty(),

@@ -1,5 +1,6 @@
 package dev.twinlane.server;
 
+import dev.twinlane.gateway.fix.FixVersion;
 import dev.twinlane.gateway.LoginSettings;
 import com.fasterxml.jackson.annotation.JacksonInject;
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -61,6 +62,10 @@ public final class Json {
   private static final String USUAL_PRICING = "usual pricing";
   private static final String NO_LINEAGE = "no lineage";
   private static final String TOP_OF_BOOK = "top of book";
+  private static final String USUAL_VERSION = "usual version";
+  private static final String NO_LOGON_GAP = "no logon gap";
+  private static final String KEEPS_ALL_NUMBERS = "keeps all numbers";
+  private static final String OWN_PRICES = "own prices";
   private static final String WHOLE_REPLACES = "whole replaces";
   private static final String NO_GATEWAY = "no gateway";
   private static final String NO_FEED_HANDLER = "no feed handler";
@@ -83,6 +88,10 @@ public final class Json {
                   .addValue(WHOLE_DISK, Settings.WHOLE_DISK)
                   .addValue(NO_GATEWAY, false)
                   .addValue(TOP_OF_BOOK, false)
+                  .addValue(USUAL_VERSION, FixVersion.FIX_4_4)
+                  .addValue(NO_LOGON_GAP, 0L)
+                  .addValue(KEEPS_ALL_NUMBERS, false)
+                  .addValue(OWN_PRICES, "")
                   .addValue(WHOLE_REPLACES, false)
                   .addValue(NO_FEED_HANDLER, false)
                   .addValue(USUAL_PRICING, Pricing.USUAL)
@@ -157,6 +166,22 @@ public final class Json {
     @JacksonInject(value = TOP_OF_BOOK, useInput = OptBoolean.TRUE)
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     boolean fullBook();
+
+    @JacksonInject(value = USUAL_VERSION, useInput = OptBoolean.TRUE)
+    @JsonInclude(value = JsonInclude.Include.CUSTOM, valueFilter = Usual.class)
+    FixVersion version();
+
+    @JacksonInject(value = NO_LOGON_GAP, useInput = OptBoolean.TRUE)
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    long logonGapNs();
+
+    @JacksonInject(value = KEEPS_ALL_NUMBERS, useInput = OptBoolean.TRUE)
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    boolean forgetsSessionMessages();
+
+    @JacksonInject(value = OWN_PRICES, useInput = OptBoolean.TRUE)
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    String pricesFrom();
   }
 
   /** Likewise. */
@@ -170,7 +195,7 @@ public final class Json {
   static final class Usual {
     @Override
     public boolean equals(Object value) {
-      return Pricing.USUAL.equals(value) || Lineage.NONE.equals(value);
+      return Pricing.USUAL.equals(value) || Lineage.NONE.equals(value) || value == FixVersion.FIX_4_4;
     }
 
     @Override

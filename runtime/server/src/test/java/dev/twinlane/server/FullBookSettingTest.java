@@ -1,5 +1,6 @@
 package dev.twinlane.server;
 
+import dev.twinlane.gateway.fix.FixVersion;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,7 +20,7 @@ class FullBookSettingTest {
   void itIsWrittenOnlyIfSetSinceEarlierReleasesRefuseIt(boolean set, @TempDir Path directory)
       throws IOException {
     SessionRules rules =
-        new SessionRules(0, List.of(), List.of(), TradingCalendar.NONE, false, set);
+        new SessionRules(0, List.of(), List.of(), TradingCalendar.NONE, false, set, FixVersion.FIX_4_4, 0, false, "");
     byte[] json = Json.compact(rules);
 
     assertThat(new String(json, UTF_8).contains("fullBook")).isEqualTo(set);

@@ -43,7 +43,11 @@ final class LoginLists {
                     (int) venue.whole("port", 1, ClusterToml.MAX_PORT)))
             : Optional.empty();
     forOrders = read("logins");
-    forData = hasFeed ? List.of() : read("data_logins");
+    forData = hasFeed || !hasData(venue) ? List.of() : read("data_logins");
+  }
+
+  static boolean hasData(Section venue) {
+    return !venue.namesOrTables("data_logins", "name").isEmpty();
   }
 
   /** Returns the venue's address, or else its first login's. */

@@ -1,5 +1,7 @@
 package dev.twinlane.admin.setup;
 
+import java.util.stream.Stream;
+import dev.twinlane.gateway.fix.FixVersion;
 import dev.twinlane.admin.toml.Section;
 import dev.twinlane.gateway.SessionRules;
 import dev.twinlane.gateway.TradingCalendar;
@@ -13,7 +15,8 @@ import java.util.function.Function;
 
 /** Reads the keys of {@code [venues.NAME]} that concern its sessions, and its calendar. */
 final class SessionTable {
-  static final String KEYS = "messages_per_second,logon_tags,header_tags,calendar,full_book";
+  static final String KEYS = "messages_per_second,logon_tags,header_tags,calendar,full_book,"
+      + "version,logon_gap,forgets_session_messages,reset_on_logon,prices_from";
 
   private static final String CALENDAR_KEYS =
       "zone,days,open,close,holidays,early_closes,until,logon_before,logout_after,reset,reset_days,reset_flag";
@@ -21,6 +24,7 @@ final class SessionTable {
   private static final long USUAL_MARGIN_NS = 1800 * Section.SECOND_NS;
   private static final long LONGEST_MARGIN_NS = 7 * 86_400 * Section.SECOND_NS;
 
+  private static final long LONGEST_LOGON_GAP_NS = 300 * Section.SECOND_NS;
   private static final int DAY_S = 86_400;
 
   /** The logins leave 10 s before a reset, and the cancels of the close get as long again. */
@@ -28,7 +32,11 @@ final class SessionTable {
 
   private SessionTable() {}
 
-  static SessionRules read(Section venue) {
+  static SessionRules read(Section venue, String pricesFrom) {
+    venue.require(
+        !venue.flag("reset_on_logon", false),
+        "reset_on_logon",
+        "Twinlane cannot trade there: " + SessionRules.WHY_NUMBERS_MUST_LAST);
     Section calendar = venue.table("calendar").allow(CALENDAR_KEYS.split(","));
     return new SessionRules(
         venue.count("messages_per_second", 1, SessionRules.MAX_RATE, 0),
@@ -36,7 +44,18 @@ final class SessionTable {
         fields(venue.table("header_tags")),
         venue.has("calendar") ? calendar(calendar) : TradingCalendar.NONE,
         calendar.flag("reset_flag", false),
-        venue.flag("full_book", false));
+        venue.flag("full_book", false),
+        version(venue),
+        venue.duration("logon_gap", 0, LONGEST_LOGON_GAP_NS, 0),
+        venue.flag("forgets_session_messages", false),
+        pricesFrom);
+  }
+
+  private static FixVersion version(Section venue) {
+    List<String> names = Stream.of(FixVersion.values()).map(FixVersion::beginString).toList();
+    return venue.has("version")
+        ? FixVersion.values()[names.indexOf(venue.choice("version", names))]
+        : FixVersion.FIX_4_4;
   }
 
   static List<SessionRules.Field> fields(Section tags) {

@@ -64,7 +64,42 @@ final class VenueTable {
         "a cluster with a [feed] has one venue; several need data_logins instead");
     List<FixSettings> all = new ArrayList<>();
     names.forEach(name -> all.add(read(top, name, all, before)));
+    for (FixSettings venue : all) {
+      all.stream()
+          .filter(source -> source.name().equals(venue.session().pricesFrom()))
+          .forEach(source -> checkPricings(venues.table(venue.name()), venue, source));
+    }
     return all;
+  }
+
+  /** Returns the venue that lends its ticks to one without data, by default the first that can. */
+  private static String pricesFrom(Section top, String name) {
+    Section venues = top.table("venues");
+    Section table = venues.table(name);
+    List<String> sources =
+        venues.keys().stream()
+            .filter(one -> !top.has("feed") && LoginLists.hasData(venues.table(one)))
+            .toList();
+    if (sources.isEmpty() || sources.contains(name)) {
+      table.require(
+          !table.has("prices_from"),
+          "prices_from",
+          "prices_from is for a venue without data_logins, and names one that has them");
+      return "";
+    }
+    return table.has("prices_from") ? table.choice("prices_from", sources) : sources.get(0);
+  }
+
+  private static void checkPricings(Section table, FixSettings venue, FixSettings source) {
+    Map<String, Instrument> lent =
+        source.tickers().stream().collect(Collectors.toMap(Instrument::name, one -> one));
+    for (Instrument own : venue.tickers()) {
+      table.require(
+          lent.getOrDefault(own.name(), own).pricing().storesAs(own.pricing()),
+          "symbols",
+          "%s takes its prices from %s, so it needs the same decimals and negative_prices as there"
+              .formatted(own.name(), source.name()));
+    }
   }
 
   private static FixSettings read(Section top, String name, List<FixSettings> earlier, List<FixSettings> before) {
@@ -100,7 +135,7 @@ final class VenueTable {
         instruments(table, name, symbols(table, symbolNames)),
         table.has("trust") ? certificates(table) : "",
         OrderKeys.read(table),
-        SessionTable.read(table),
+        SessionTable.read(table, pricesFrom(top, name)),
         logins.ownSettings(before.stream().filter(was -> was.name().equals(name)).findAny()));
   }
 
@@ -123,6 +158,10 @@ final class VenueTable {
   }
 
   private static void checkChange(Section table, FixSettings was, FixSettings is) {
+    table.require(
+        was.session().version() == is.session().version(),
+        "version",
+        "version" + Changes.fixedAt(was.session().version().beginString()));
     for (int number = 0; number < was.symbols().size(); number++) {
       String symbol = was.symbols().get(number).name();
       String now = number < is.symbols().size() ? is.symbols().get(number).name() : "";

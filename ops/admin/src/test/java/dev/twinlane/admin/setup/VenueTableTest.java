@@ -1,5 +1,6 @@
 package dev.twinlane.admin.setup;
 
+import dev.twinlane.gateway.fix.FixVersion;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.twinlane.server.Json;
 import dev.twinlane.gateway.Passwords;
@@ -241,6 +242,22 @@ class VenueTableTest {
   }
 
   @Test
+  void aVenueThatOnlyTakesOrdersBorrowsTheFirstPricesThatThereAre() throws IOException {
+    String bare = "version = 'FIXT.1.1'\nlogon_gap = '3s'\nforgets_session_messages = true\n";
+    String second = SECOND.replace("data_logins = [\"DATA1\"]\n", bare);
+    ClusterConfig config = apply(TOML + second).config();
+
+    assertThat(config.venues().get(1).session())
+        .extracting("version", "logonGapNs", "forgetsSessionMessages", "pricesFrom")
+        .containsExactly(FixVersion.FIXT_1_1, 3_000_000_000L, true, "broker");
+    assertThat(ClusterFiles.read(directory.resolve("prod"))).isEqualTo(config);
+    assertThatThrownBy(() -> apply(TOML + second + "decimals = 6"))
+        .hasMessageContaining("AAA takes its prices from broker");
+    assertThat(apply(TOML.replace("[\"DATA1\"]", "[]") + second).config().venues())
+        .allMatch(venue -> venue.session().pricesFrom().isEmpty());
+  }
+
+  @Test
   void feedTakesThePlaceOfTheDataLogins() throws IOException {
     ClusterConfig config = apply(TOML + FEED).config();
 
@@ -333,7 +350,11 @@ class VenueTableTest {
           port =|prot =|9: unknown key "prot"
           7900|79000|9: port must be from 1 to 65535
           "DATA1"|"ORDERS2"|12: ORDERS2 is listed twice
-          ["DATA1"]|[]|12: the venue needs data_logins
+          ["ORDERS1", "ORDERS2"]|[]|11: the venue needs logins
+          listings|version = "FIX.4.3"\\nlistings|15: version cannot be "FIX.4.3"; choose from FIX.4.2, FIX.4.4, FIXT.1.1
+          listings|version = "FIX.4.2"\\nlistings|15: version cannot change once a cluster is made
+          listings|reset_on_logon = true\\nlistings|15: Twinlane cannot trade there: a venue that starts its numbers anew
+          listings|prices_from = "broker"\\nlistings|15: prices_from is for a venue without data_logins
           "ORDERS2"|{ name = "ORDERS2", north = ["venue"] }|11: "venue" is not a host and a port
           "ORDERS2"|{ name = "ORDERS2", north = [] }|11: north takes 1 to 8 addresses
           "ORDERS2"|{ name = "ORDERS2", port = 1 }|11: unknown key "port"

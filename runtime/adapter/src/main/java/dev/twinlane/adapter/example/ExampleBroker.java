@@ -1,5 +1,12 @@
 package dev.twinlane.adapter.example;
 
+import java.security.GeneralSecurityException;
+import javax.crypto.spec.SecretKeySpec;
+import javax.crypto.Mac;
+import java.util.Base64;
+import java.util.Set;
+import dev.twinlane.adapter.FixLogon;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import dev.twinlane.adapter.FixDialect;
 import dev.twinlane.adapter.FixField;
 import dev.twinlane.adapter.FixFields;
@@ -12,6 +19,7 @@ import java.util.Map;
 /**
  * A made-up broker. It wants a locate on each short sale, has the order types of FIX 4.2 for the
  * close, leaves LeavesQty off its fills, and has a code of its own for a refused post-only order.
+ * With the option {@code api_key}, it also wants each Logon signed.
  */
 public final class ExampleBroker implements VenueAdapter {
   private static final int CUM_QTY = 14;
@@ -19,10 +27,13 @@ public final class ExampleBroker implements VenueAdapter {
   private static final int ORD_TYPE = 40;
   private static final int SIDE = 54;
   private static final int TIME_IN_FORCE = 59;
+  private static final int RAW_DATA_LENGTH = 95;
+  private static final int RAW_DATA = 96;
   private static final int ORD_REJ_REASON = 103;
   private static final int LOCATE_REQUIRED = 114;
   private static final int EXEC_TYPE = 150;
   private static final int LEAVES_QTY = 151;
+  private static final int PASSWORD = 554;
   private static final int LOCATE_BROKER = 5700;
 
   @Override
@@ -33,17 +44,44 @@ public final class ExampleBroker implements VenueAdapter {
   @Override
   public FixDialect dialect(Map<String, String> options) {
     String lender = options.get("lender");
-    if (lender == null || options.size() > 1) {
-      throw new IllegalArgumentException("example-broker needs the option lender, and no other");
+    if (lender == null || !Set.of("lender", "api_key").containsAll(options.keySet())) {
+      throw new IllegalArgumentException(
+          "example-broker needs the option lender, and takes only api_key besides");
     }
-    return new Dialect(new FixField(LOCATE_BROKER, lender));
+    return new Dialect(new FixField(LOCATE_BROKER, lender), options.getOrDefault("api_key", ""));
   }
 
   private static final class Dialect extends StandardDialect {
     private final FixField lender;
+    private final String apiKey;
 
-    Dialect(FixField lender) {
+    Dialect(FixField lender, String apiKey) {
       this.lender = lender;
+      this.apiKey = apiKey;
+    }
+
+    /** The signature covers SendingTime, MsgSeqNum and both CompIDs. */
+    @Override
+    public void logon(FixLogon logon) {
+      if (!apiKey.isEmpty()) {
+        String covered =
+            String.join("\u0001", logon.text(52), logon.text(34), logon.text(49), logon.text(56));
+        String signature = sign(logon.takeSecret().orElseThrow(), covered);
+        logon
+            .set(RAW_DATA_LENGTH, Integer.toString(signature.length()))
+            .set(RAW_DATA, signature)
+            .set(PASSWORD, apiKey);
+      }
+    }
+
+    private static String sign(String secret, String text) {
+      try {
+        Mac mac = Mac.getInstance("HmacSHA256");
+        mac.init(new SecretKeySpec(secret.getBytes(US_ASCII), mac.getAlgorithm()));
+        return Base64.getUrlEncoder().encodeToString(mac.doFinal(text.getBytes(US_ASCII)));
+      } catch (GeneralSecurityException e) {
+        throw new IllegalStateException(e);
+      }
     }
 
     @Override

@@ -16,7 +16,7 @@ final class DataFields {
 
   /** A tag, its number, and the tag that follows. */
   private static final Pattern LENGTH =
-      Pattern.compile("\\x01(\\d{2,3})=(\\d{1,9})(?=(\\x01\\d+=))");
+      Pattern.compile("\\x01(\\d{2,4})=(\\d{1,9})(?=(\\x01\\d+=))");
 
   private DataFields() {}
 
@@ -61,6 +61,7 @@ final class DataFields {
   private static boolean givesLength(int tag) {
     return switch (tag) {
       case 90, 93, 95, 212, 348, 350, 352, 354, 356, 358, 360, 362, 364, 445, 618, 621 -> true;
+      case 1184, 1277, 1280, 1282, 1397, 1401, 1403, 1468 -> true;
       default -> false;
     };
   }

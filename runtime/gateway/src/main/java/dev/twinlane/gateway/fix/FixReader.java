@@ -21,9 +21,10 @@ public final class FixReader {
   public static final int MAX_MESSAGE_BYTES = 256 << 10;
 
   private static final char SEPARATOR = 1;
-  private static final String HEAD = "8=FIX.4.4" + SEPARATOR + "9=";
   private static final int TRAILER_BYTES = "10=000|".length();
 
+  private final String head;
+  private final String otherHead;
   private final int maxFields;
   private final int maxValueBytes;
   private final FIXMessageParser parser;
@@ -38,7 +39,12 @@ public final class FixReader {
     boolean onMessage(FIXMessage message);
   }
 
-  public FixReader(int maxFields, int maxValueBytes) {
+  public FixReader(FixVersion version, int maxFields, int maxValueBytes) {
+    head = "8=" + version.beginString() + SEPARATOR + "9=";
+    otherHead =
+        "a message does not begin as "
+            + version.beginString()
+            + " does; check the venue's version in cluster.toml";
     this.maxFields = maxFields;
     this.maxValueBytes = maxValueBytes;
     // A value's capacity includes its separator.
@@ -87,10 +93,9 @@ public final class FixReader {
     int body = 0;
     for (int at = 0; at < bytes.remaining(); at++) {
       int next = bytes.get(bytes.position() + at);
-      if (at < HEAD.length()) {
-        MalformedException.check(
-            next == HEAD.charAt(at), "a message does not begin as FIX 4.4 does");
-      } else if (next == SEPARATOR && at > HEAD.length()) {
+      if (at < head.length()) {
+        MalformedException.check(next == head.charAt(at), otherHead);
+      } else if (next == SEPARATOR && at > head.length()) {
         return at + 1 + body + TRAILER_BYTES;
       } else {
         MalformedException.check(next >= '0' && next <= '9', "a BodyLength is no number");

@@ -41,7 +41,7 @@ public final class FixWriter {
   }
 
   /** Returns the whole message. The body may start with further fields of the header. */
-  public byte[] frame(String sender, String target, long number, long timeNs) {
+  public byte[] frame(FixVersion version, String sender, String target, long number, long timeNs) {
     StringBuilder rest =
         new FixWriter(type)
             .add(Tags.MSG_TYPE, type)
@@ -53,7 +53,7 @@ public final class FixWriter {
             .append(fields);
     StringBuilder all =
         new FixWriter(type)
-            .add(Tags.BEGIN_STRING, "FIX.4.4")
+            .add(Tags.BEGIN_STRING, version.beginString())
             .add(Tags.BODY_LENGTH, rest.length())
             .fields
             .append(rest);

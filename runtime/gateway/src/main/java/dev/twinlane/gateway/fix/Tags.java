@@ -37,6 +37,7 @@ public final class Tags {
   public static final int TIME_IN_FORCE = 59;
   public static final int TRANSACT_TIME = 60;
   public static final int SYMBOL_SFX = 65;
+  public static final int RAW_DATA_LENGTH = 95;
   public static final int RAW_DATA = 96;
   public static final int POSS_RESEND = 97;
 
@@ -60,6 +61,7 @@ public final class Tags {
   public static final int USERNAME = 553;
   public static final int PASSWORD = 554;
   public static final int NEW_PASSWORD = 925;
+  public static final int DEFAULT_APPL_VER_ID = 1137;
 
   private Tags() {}
 }

@@ -305,7 +305,7 @@ public final class GatewayReplica implements Agent, GatewayLog {
     if (!proposer.joined()) {
       if (nowNs >= joinAtNs && log.serving() && state.position() >= log.commitPosition()) {
         joinAtNs = nowNs + settings.failureTimeoutNs();
-        Input.Join join = Input.Join.of(state.tenure(site).generation(), venues);
+        Input.Join join = Input.Join.of(state.tenure(site).generation(), state.version(), venues);
         toLeader(Proposal.of(site, joiningLife, Proposal.JOIN, join));
       }
       return nowNs + PULSE_GAP_NS;

@@ -1,5 +1,7 @@
 package dev.twinlane.gateway.serve;
 
+import dev.twinlane.gateway.FixSettings;
+import java.util.List;
 import dev.twinlane.gateway.GatewayClock;
 import dev.twinlane.gateway.log.GatewayReplica;
 import dev.twinlane.gateway.state.Feed;
@@ -26,22 +28,24 @@ public final class FeedServer extends StreamServer {
 
   private final TreeMap<Long, DirectBuffer> runs = new TreeMap<>();
 
-  /** Whether it has no ticks, and gives a feed handler only the days and the time. */
+  /** Whether it has no ticks, and gives only the days and the time. */
   private final boolean onlyDays;
 
   /** By their numbers, the latest gaps that concern only one of several venues. */
   private final TreeMap<Long, Integer> venueOfGap = new TreeMap<>();
 
   private final GatewayClock clock;
+  private final List<FixSettings> venues;
   private long bytes;
 
   /** How far the time that it last told lay behind the clock. */
   private long lagNs;
 
-  public FeedServer(GatewayReplica replica, Topology topology, GatewayClock clock) {
+  public FeedServer(GatewayReplica replica, Topology topology, GatewayClock clock, List<FixSettings> venues) {
     super(replica, topology.settings());
     this.clock = clock;
-    onlyDays = topology.hasFeed();
+    this.venues = venues;
+    onlyDays = venues.stream().allMatch(venue -> venue.dataLogins().isEmpty());
   }
 
   public void onGap(long sequence, int venue) {
@@ -112,13 +116,21 @@ public final class FeedServer extends StreamServer {
     }
     Integer venue = venueOfGap.get(sequence);
     if (venue != null) {
-      StreamMessage.CODEC.send(link, new StreamMessage.Gap(sequence, sequence + 1, 1 << venue));
+      StreamMessage.CODEC.send(link, new StreamMessage.Gap(sequence, sequence + 1, withBorrowers(venue)));
       return sequence + 1;
     }
     long kept = Objects.requireNonNullElse(runs.ceilingKey(sequence), published());
     long end = Math.min(kept, day.closeSequence());
     StreamMessage.CODEC.send(link, new StreamMessage.Gap(sequence, end));
     return end;
+  }
+
+  /** Returns, as bits, a venue and those that take their prices from it. */
+  private int withBorrowers(int venue) {
+    return venues.stream()
+        .filter(other -> venue < venues.size() && other.borrowsPricesOf(venues.get(venue)))
+        .mapToInt(other -> 1 << other.number())
+        .reduce(1 << venue, (all, one) -> all | one);
   }
 
   @Override

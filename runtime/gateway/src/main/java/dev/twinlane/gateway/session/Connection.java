@@ -123,6 +123,11 @@ abstract class Connection implements ByteStream.Handler {
     return claimed;
   }
 
+  /** Returns whether it has asked the log for the login. */
+  final boolean isClaiming() {
+    return claiming;
+  }
+
   final boolean loggedOn() {
     return loggedOn;
   }
@@ -292,10 +297,14 @@ abstract class Connection implements ByteStream.Handler {
 
   /** Returns the bytes written. */
   final byte[] write(FixWriter message, long number) {
+    return write(message, number, context.clock().readingNs());
+  }
+
+  private byte[] write(FixWriter message, long number, long timeNs) {
     byte[] bytes =
         message
             .behind(header)
-            .frame(route.compId, route.target, number, context.clock().readingNs());
+            .frame(context.venue().session().version(), route.compId, route.target, number, timeNs);
     stream.write(new UnsafeBuffer(bytes), 0, bytes.length);
     spokenNs = context.environment().nowNs();
     return bytes;
@@ -309,22 +318,13 @@ abstract class Connection implements ByteStream.Handler {
     stream.flush();
   }
 
-  final FixWriter logon(boolean resets) {
-    List<SessionRules.Field> more = route.logonTags;
-    FixWriter out =
-        MsgTypes.begin(MsgTypes.LOGON)
-            .add(Tags.ENCRYPT_METHOD, 0L)
-            .add(Tags.HEART_BT_INT, (long) context.venue().heartbeatSeconds());
-    if (resets) {
-      out.add(Tags.RESET_SEQ_NUM_FLAG, 'Y');
+  final void writeLogon(boolean resets, long number) {
+    long timeNs = context.clock().readingNs();
+    try {
+      write(LogonMapping.encode(context, route, resets, number, timeNs), number, timeNs);
+    } catch (MalformedException e) {
+      end(Cause.REFUSED, String.valueOf(e.getMessage()));
     }
-    more.forEach(field -> out.add(field.tag(), field.value()));
-    Optional<String> password = context.passwords().of(login);
-    if (password.isPresent() && more.stream().noneMatch(field -> field.tag() == Tags.USERNAME)) {
-      out.add(Tags.USERNAME, route.compId);
-    }
-    password.ifPresent(secret -> out.add(Tags.PASSWORD, secret));
-    return out;
   }
 
   static FixWriter encode(Outgoing.Word word, String argument) {

@@ -91,13 +91,13 @@ final class DataConnection extends Connection implements MarketData.TickSink {
 
   @Override
   FixReader newReader() {
-    return new FixReader(MAX_FIELDS, MAX_VALUE_BYTES);
+    return new FixReader(context.venue().session().version(), MAX_FIELDS, MAX_VALUE_BYTES);
   }
 
   @Override
   void onClaimed() {
     claimedNs = context.environment().nowNs();
-    write(logon(true), nextOutgoing++);
+    writeLogon(true, nextOutgoing++);
   }
 
   @Override
@@ -235,12 +235,23 @@ final class DataConnection extends Connection implements MarketData.TickSink {
   @Override
   public void onTick(long venueNs, TickKind kind, int symbol, long price, long size) {
     long timeNs = believe(venueNs);
+    int own = context.venue().firstSymbol() + symbol;
+    addTick(timeNs, kind, own, price, size);
+    for (int i = 0; i < context.borrowers().venues().size(); i++) {
+      int twin = context.borrowers().twinAt(i, own);
+      if (twin >= 0) {
+        addTick(timeNs, kind, twin, price, size);
+      }
+    }
+  }
+
+  private void addTick(long timeNs, TickKind kind, int symbol, long price, long size) {
     if (ticks == Ticks.MAX_COUNT || timeNs < runNs || timeNs - runNs > Ticks.MAX_SPAN_NS) {
       proposeRun();
     }
     runNs = ticks == 0 ? timeNs : runNs;
     int at = Ticks.at(0, ticks);
-    run.putLong(at, Ticks.firstWord(kind, context.venue().firstSymbol() + symbol, price));
+    run.putLong(at, Ticks.firstWord(kind, symbol, price));
     run.putLong(at + Long.BYTES, Ticks.secondWord(size, (int) (timeNs - runNs), ticks++));
   }
 

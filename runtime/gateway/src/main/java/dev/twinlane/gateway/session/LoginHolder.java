@@ -52,7 +52,7 @@ public final class LoginHolder {
   public LoginHolder(SiteContext context, Site site, Site usualLeader) {
     this.context = context;
     this.site = site;
-    dialling = new LoginSlot.Dialling(context.environment(), site);
+    dialling = new LoginSlot.Dialling(context.environment(), context.venue(), site);
     Site home = usualLeader;
     for (String login : new TreeSet<>(context.venue().loginsWithRetired())) {
       home = context.venue().logins().contains(login) ? home.other() : home;

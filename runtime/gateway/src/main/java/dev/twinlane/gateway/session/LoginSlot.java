@@ -1,5 +1,6 @@
 package dev.twinlane.gateway.session;
 
+import dev.twinlane.gateway.FixSettings;
 import java.util.HashSet;
 import java.util.Set;
 import dev.twinlane.gateway.state.GatewayState;
@@ -49,6 +50,7 @@ final class LoginSlot {
   private final Site site;
   private final Site home;
   private final Function<Holding, Connection> dial;
+  private final LogonBudget budget;
   private long takenNs;
   private long servedNs;
   private boolean otherHeldLast;
@@ -67,11 +69,13 @@ final class LoginSlot {
   /** What a site's slots at one venue share. */
   static final class Dialling {
     private final Environment environment;
+    private final FixSettings venue;
     private final Site site;
     List<Site> inMaintenance = List.of();
     long unreachableUntilNs;
 
-    Dialling(Environment environment, Site site) {
+    Dialling(Environment environment, FixSettings venue, Site site) {
+      this.venue = venue;
       this.environment = environment;
       this.site = site;
     }
@@ -83,6 +87,7 @@ final class LoginSlot {
     this.home = home;
     this.holdingIn = holdingIn;
     this.dial = dial;
+    budget = new LogonBudget(dialling.venue);
   }
 
   void poll(GatewayState state, boolean wanted, long nowNs) {
@@ -100,13 +105,18 @@ final class LoginSlot {
       retryNs = RETRY_NS;
     }
     retryNs = isOnOffer(holding) ? SETTLE_NS : retryNs;
+    budget.watch(holding, nowNs);
     if (connection != null) {
       if (!wanted) {
         connection.leave();
+      } else if (!budget.allowsLogon(nowNs) && !connection.isClaiming()) {
+        connection.end(Connection.Cause.RELEASED, "");
       } else if (free && connection.isHeldBack() && nowNs - takenNs >= SETTLE_NS) {
         connection.proceed();
       }
       tend(connection, holding, nowNs);
+    } else if (!budget.allowsLogon(nowNs)) {
+      takenNs = nowNs; // The head starts count from the time when a Logon is allowed.
     } else if (free && nowNs >= retryAtNs && isItsTurn(state, nowNs)) {
       connection = dial.apply(holding);
       yielded = false;

@@ -1,5 +1,6 @@
 package dev.twinlane.gateway.session;
 
+import dev.twinlane.gateway.SessionRules;
 import dev.twinlane.gateway.fix.Fields;
 import dev.twinlane.gateway.fix.FixReader;
 import dev.twinlane.gateway.fix.FixValues;
@@ -31,6 +32,10 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
 
   /** The values of BusinessRejectReason that speak of a throttle. */
   private static final Set<String> THROTTLED = Set.of("8", "9", "10");
+
+  private static final String ANEW =
+      ". Unless that was its daily reset, Twinlane cannot trade there: "
+          + SessionRules.WHY_NUMBERS_MUST_LAST;
 
   /** A venue may leave it to the one who logged out to close the socket. */
   private static final long CLOSE_LIMIT_NS = 10_000_000L;
@@ -97,7 +102,9 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
   @Override
   Input claim() {
     resetNs = lastResetNs();
-    return new Input.Connect(login, id, resetNs, context.venue().session().resetFlag());
+    SessionRules rules = context.venue().session();
+    boolean forgets = rules.forgetsSessionMessages() && context.version().getAsInt() >= 5;
+    return new Input.Connect(login, id, resetNs, rules.resetFlag(), forgets);
   }
 
   private long lastResetNs() {
@@ -106,7 +113,7 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
 
   @Override
   FixReader newReader() {
-    return new FixReader(MAX_FIELDS, MAX_VALUE_BYTES);
+    return new FixReader(context.venue().session().version(), MAX_FIELDS, MAX_VALUE_BYTES);
   }
 
   @Override
@@ -257,6 +264,9 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
     if (message instanceof Outgoing.Resend resend) {
       writeAgain(resend);
       return;
+    } else if (message instanceof Outgoing.Logon) {
+      writeLogon(message.number() == 1, message.number());
+      return;
     }
     try {
       FixWriter encoded = encode(message);
@@ -369,12 +379,10 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
       return encode(unawaited.cancel());
     } else if (message instanceof Outgoing.StatusRequest request) {
       return context.requests().encode(request);
-    } else if (message instanceof Outgoing.GapFill fill) {
-      return possibleDuplicate(context.clock().timeNs())
-          .add(Tags.GAP_FILL_FLAG, 'Y')
-          .add(Tags.NEW_SEQ_NO, fill.next());
     }
-    return logon(message.number() == 1);
+    return possibleDuplicate(context.clock().timeNs())
+        .add(Tags.GAP_FILL_FLAG, 'Y')
+        .add(Tags.NEW_SEQ_NO, ((Outgoing.GapFill) message).next());
   }
 
   @Override
@@ -398,7 +406,8 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
           (loggedOn() || context.schedule().excusesNewNumbers())
               ? Cause.BROKEN
               : Cause.NEEDS_OPERATOR,
-          "the venue has lost its numbers: it sent " + number + " where " + expected + " was next");
+          "the venue has lost its numbers: it sent %d where %d was next%s"
+              .formatted(number, expected, number == 1 ? ANEW : ""));
     }
     // Heartbeats that come in turn are no sign that a takeover gets anywhere.
     if (hadGap ? arrivals.expected() > expected : arrivals.hasGap()) {

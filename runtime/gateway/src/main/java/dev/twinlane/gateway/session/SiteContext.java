@@ -1,5 +1,6 @@
 package dev.twinlane.gateway.session;
 
+import dev.twinlane.gateway.fix.FixVersion;
 import dev.twinlane.adapter.FixDialect;
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.gateway.GatewayClock;
@@ -18,6 +19,8 @@ public record SiteContext(
     FixSettings venue,
     Passwords passwords,
     Tickers tickers,
+    Borrowers borrowers,
+    FixDialect dialect,
     OrderMapping requests,
     ReportMapping reports,
     GatewayClock clock,
@@ -27,18 +30,27 @@ public record SiteContext(
   public static SiteContext of(
       Environment environment,
       FixSettings venue,
+      List<FixSettings> venues,
       Passwords passwords,
       Supplier<GatewayState> state,
       GatewayClock clock,
       Schedule schedule,
       Proposer proposer) {
-    FixDialect dialect = venue.orders().loadDialect();
+    FixDialect own = venue.orders().loadDialect();
+    FixDialect dialect = venue.session().version() == FixVersion.FIX_4_2 ? new Fix42(own) : own;
     Tickers tickers = new Tickers(venue, () -> state.get().symbols());
     return new SiteContext(
         environment,
         venue,
         passwords,
         tickers,
+        new Borrowers(
+            tickers,
+            venues.stream()
+                .filter(other -> other.borrowsPricesOf(venue))
+                .map(other -> new Tickers(other, () -> state.get().symbols()))
+                .toList()),
+        own,
         new OrderMapping(venue, tickers, dialect),
         new ReportMapping(venue, tickers, dialect, () -> state.get().version()),
         clock,

@@ -30,6 +30,10 @@ public final class Feed {
   private final List<Line> lines = new ArrayList<>();
   private final Map<Integer, Hours> hours = new TreeMap<>();
   private final Map<Integer, Input.AwaitOpen> openings = new TreeMap<>();
+
+  /** As bits, the venues whose ticks and gaps are those of another. */
+  private int borrowers;
+
   private long next;
   private long ticks;
 
@@ -60,8 +64,9 @@ public final class Feed {
       long next,
       long ticks,
       @Since(2) Map<Integer, Hours> hours,
-      @Since(8) List<Input.AwaitOpen> openings) {
-    static final Saved EMPTY = new Saved(List.of(), List.of(), 0, 0, Map.of(), List.of());
+      @Since(8) List<Input.AwaitOpen> openings,
+      @Since(8) int borrowers) {
+    static final Saved EMPTY = new Saved(List.of(), List.of(), 0, 0, Map.of(), List.of(), 0);
   }
 
   Feed(Saved saved, Effects effects) {
@@ -70,6 +75,7 @@ public final class Feed {
     lines.addAll(saved.lines);
     hours.putAll(saved.hours);
     saved.openings.forEach(this::await);
+    borrowers = saved.borrowers;
     next = saved.next;
     ticks = saved.ticks;
   }
@@ -81,7 +87,8 @@ public final class Feed {
         next,
         ticks,
         new TreeMap<>(hours),
-        List.copyOf(openings.values()));
+        List.copyOf(openings.values()),
+        borrowers);
   }
 
   /** Returns the data login that is in use at a venue, or was last. */
@@ -185,11 +192,16 @@ public final class Feed {
   public boolean isSilent(int venue, long logTimeNs) {
     return isOpen()
         && venue < lines.size()
+        && (borrowers & 1 << venue) == 0
         && logTimeNs - lines.get(venue).heardNs > GRACE_NS + FeedSilence.AFTER_NS;
   }
 
   void addVenue(long timeNs) {
     lines.add(new Line(Holding.free(""), timeNs, false));
+  }
+
+  void setBorrowsPrices(int venue, boolean borrows) {
+    borrowers = borrows ? borrowers | 1 << venue : borrowers & ~(1 << venue);
   }
 
   public void onHeard(int venue, long sentNs) {

@@ -302,6 +302,7 @@ public final class GatewayState {
       venues.add(venue.name());
       feed.addVenue(timeNs);
     }
+    feed.setBorrowsPrices(number, venue.borrowsPrices());
     venue
         .logins()
         .forEach(name -> logins.putIfAbsent(name, new Login(number, name, effects, this::version)));

@@ -29,12 +29,14 @@ public sealed interface Input {
   /** Begins a site's tenure and ends its last one, unless the site has left that generation. */
   @Tag(1)
   record Join(long generation, Versions versions, List<Venue> venues) implements Input {
-    public static Join of(long generation, List<FixSettings> settings) {
+    /** {@code version} is that of the log, or 0 if nobody has joined it yet. */
+    public static Join of(long generation, int version, List<FixSettings> settings) {
+      boolean mayBorrow = version == 0 || version >= 5;
       return new Join(
           generation,
           Versions.OWN,
           settings.stream()
-              .map(one -> new Venue(one.name(), one.logins(), one.session().rate()))
+              .map(one -> new Venue(one.name(), one.logins(), one.session().rate(), mayBorrow && !one.session().pricesFrom().isEmpty()))
               .toList());
     }
 
@@ -44,7 +46,11 @@ public sealed interface Input {
      * @param logins those for orders
      * @param rate see {@link SessionRules#rate}
      */
-    public record Venue(String name, List<String> logins, int rate) {}
+    public record Venue(String name, List<String> logins, int rate, @Since(8) boolean borrowsPrices) {
+      public Venue(String name, List<String> logins, int rate) {
+        this(name, logins, rate, false);
+      }
+    }
   }
 
   /** Raises the log's version. A member of a release that does not know it stops here. */
@@ -148,7 +154,11 @@ public sealed interface Input {
    * @param resetFlag see {@link SessionRules#resetFlag}
    */
   @Tag(20)
-  record Connect(String login, long connection, long resetNs, boolean resetFlag) implements Input {}
+  record Connect(String login, long connection, long resetNs, boolean resetFlag, @Since(8) boolean forgetsSessionMessages) implements Input {
+    public Connect(String login, long connection, long resetNs, boolean resetFlag) {
+      this(login, connection, resetNs, resetFlag, false);
+    }
+  }
 
   /** Claims a venue's market data, if nobody holds it. */
   @Tag(21)

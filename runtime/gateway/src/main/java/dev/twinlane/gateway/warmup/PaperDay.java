@@ -64,13 +64,13 @@ final class PaperDay implements Effects {
   }
 
   private Member join(Site site) {
-    GatewayLog atSite = log.join(site, Input.Join.of(0, List.of(VENUE)));
+    GatewayLog atSite = log.join(site, Input.Join.of(0, 0, List.of(VENUE)));
     GatewayClock clock = new GatewayClock(world);
     clock.onReading(world.wallClockNs(), 0, true);
     Schedule schedule = Schedule.of(List.of(VENUE), clock, atSite.proposer()).get(0);
     SiteContext context =
         SiteContext.of(
-            world, VENUE, Passwords.NONE, atSite::state, clock, schedule, atSite.proposer());
+            world, VENUE, List.of(VENUE), Passwords.NONE, atSite::state, clock, schedule, atSite.proposer());
     LoginHolder holder = new LoginHolder(context, site, Site.NORTH);
     Member member = new Member(atSite, holder);
     members.add(member);

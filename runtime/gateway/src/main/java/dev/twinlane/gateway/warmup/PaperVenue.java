@@ -1,5 +1,6 @@
 package dev.twinlane.gateway.warmup;
 
+import dev.twinlane.gateway.fix.FixVersion;
 import dev.twinlane.gateway.fix.Fields;
 import dev.twinlane.gateway.fix.FixReader;
 import dev.twinlane.gateway.fix.FixValues;
@@ -93,7 +94,7 @@ final class PaperVenue {
 
   private final class Line implements ByteStream {
     private final Handler gateway;
-    private final FixReader reader = new FixReader(MOST_FIELDS, MOST_VALUE_BYTES);
+    private final FixReader reader = new FixReader(FixVersion.FIX_4_4, MOST_FIELDS, MOST_VALUE_BYTES);
     private Session session = new Session();
     private String login = "";
     private boolean closed;
@@ -219,7 +220,7 @@ final class PaperVenue {
     }
 
     private void sendAs(long number, FixWriter message) {
-      byte[] bytes = message.frame(COMP_ID, login, number, clock.getAsLong());
+      byte[] bytes = message.frame(FixVersion.FIX_4_4, COMP_ID, login, number, clock.getAsLong());
       underWay.add(
           () -> {
             if (!closed) {

@@ -1,5 +1,6 @@
 package dev.twinlane.gateway.data;
 
+import dev.twinlane.gateway.fix.FixVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -34,7 +35,7 @@ class FixMarketDataTest {
   void eachSymbolIsAskedForAlone() {
     List<FixWriter> requests = new ArrayList<>();
     data.requests().forEachRemaining(requests::add);
-    byte[] second = requests.get(1).frame("US", "VENUE", 1, 0);
+    byte[] second = requests.get(1).frame(FixVersion.FIX_4_4, "US", "VENUE", 1, 0);
     assertThat(requests).hasSize(2);
     assertThat(new String(second, StandardCharsets.US_ASCII).replace('\1', ' '))
         .contains("262=MD1 263=1 264=1 265=1 267=3 269=0 269=1 269=2 146=1 55=BBB ");
@@ -259,7 +260,7 @@ class FixMarketDataTest {
     data.list(0, Instrument.named("AAA").with(Lineage.NONE.at(2)));
     assertThat(data.requests())
         .toIterable()
-        .map(asked -> new String(asked.frame("US", "VENUE", 1, 0), StandardCharsets.US_ASCII))
+        .map(asked -> new String(asked.frame(FixVersion.FIX_4_4, "US", "VENUE", 1, 0), StandardCharsets.US_ASCII))
         .satisfiesExactly(
             text -> assertThat(text).contains("262=MD0\001263=2"),
             text -> assertThat(text).contains("262=MD0.2\001263=1"));
@@ -277,7 +278,7 @@ class FixMarketDataTest {
     data.list(0, Instrument.named("ZZZ").with(Lineage.NONE.at(1)));
     assertThat(data.requests())
         .toIterable()
-        .map(asked -> new String(asked.frame("US", "VENUE", 1, 0), StandardCharsets.US_ASCII))
+        .map(asked -> new String(asked.frame(FixVersion.FIX_4_4, "US", "VENUE", 1, 0), StandardCharsets.US_ASCII))
         .satisfiesExactly(
             text -> assertThat(text).contains("262=MD0\001263=2", "55=AAA"),
             text -> assertThat(text).contains("262=MD0.1\001263=1", "55=ZZZ"));
@@ -439,7 +440,7 @@ class FixMarketDataTest {
         .forEachRemaining(
             one ->
                 requests.add(
-                    new String(one.frame("US", "VENUE", 1, 0), StandardCharsets.US_ASCII)
+                    new String(one.frame(FixVersion.FIX_4_4, "US", "VENUE", 1, 0), StandardCharsets.US_ASCII)
                         .replace('\1', ' ')));
     return requests;
   }

@@ -19,7 +19,7 @@ class FixReaderTest {
   private static final String SOUND =
       new String(new FakeFixMessage("35=0|34=1|").toBytes(), StandardCharsets.ISO_8859_1);
 
-  private final FixReader reader = new FixReader(16, 64);
+  private final FixReader reader = new FixReader(FixVersion.FIX_4_4, 16, 64);
   private final List<String> read = new ArrayList<>();
 
   private void read(String text) {

@@ -54,7 +54,11 @@ public record FakeFixMessage(String text) {
   }
 
   public byte[] toBytes() {
-    String head = "8=FIX.4.4|9=" + text.length() + "|" + text;
+    return toBytes("8=FIX.4.4");
+  }
+
+  byte[] toBytes(String beginString) {
+    String head = beginString + "|9=" + text.length() + "|" + text;
     return (head + "10=" + checksum(head) + "|")
         .replace('|', '\u0001')
         .getBytes(StandardCharsets.ISO_8859_1);
@@ -68,12 +72,16 @@ public record FakeFixMessage(String text) {
   static FakeFixMessage parse(String framed) {
     int body = framed.indexOf("|35=") + 1;
     FakeFixMessage message = new FakeFixMessage(framed.substring(body, framed.length() - 7));
-    if (!new String(message.toBytes(), StandardCharsets.ISO_8859_1)
+    if (!new String(message.toBytes(beginStringOf(framed)), StandardCharsets.ISO_8859_1)
         .replace('\u0001', '|')
         .equals(framed)) {
       throw new AssertionError("badly framed: " + framed);
     }
     return message;
+  }
+
+  static String beginStringOf(String framed) {
+    return framed.substring(0, framed.indexOf('|'));
   }
 
   private static String checksum(String head) {

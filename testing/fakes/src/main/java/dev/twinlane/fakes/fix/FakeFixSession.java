@@ -1,5 +1,6 @@
 package dev.twinlane.fakes.fix;
 
+import java.util.function.Function;
 import dev.twinlane.io.ByteStream;
 import dev.twinlane.io.Environment;
 import java.util.ArrayList;
@@ -23,6 +24,12 @@ public final class FakeFixSession {
 
   /** The venue's name in this session. */
   public String compId = FakeFixVenue.COMP_ID;
+
+  /** The first field of the last message that arrived. It answers in kind. */
+  public String beginString = "8=FIX.4.4";
+
+  /** Why it refuses a Logon, or empty. */
+  public Function<FakeFixMessage, String> checkingLogons = logon -> refusal();
 
   /** What it numbers and stores but does not write, as if that had been garbled on the way. */
   public Predicate<FakeFixMessage> losing = message -> false;
@@ -58,6 +65,7 @@ public final class FakeFixSession {
   private final BiConsumer<FakeFixSession, FakeFixMessage> application;
   private final TreeMap<Long, FakeFixMessage> stored = new TreeMap<>();
   private @Nullable Line current;
+  private long lastRequest;
   private long spokenNs;
   private long woundUpNs;
 
@@ -111,7 +119,7 @@ public final class FakeFixSession {
       stored.put(message.number(), message);
     }
     if (!losing.test(message)) {
-      write(message.toBytes());
+      write(message.toBytes(beginString));
     }
   }
 
@@ -133,7 +141,19 @@ public final class FakeFixSession {
   public void reset() {
     expected = 1;
     next = 1;
+    lastRequest = 0;
     stored.clear();
+  }
+
+  private String refusal() {
+    return refusal;
+  }
+
+  /** Its backup takes over, which has heard only of the application messages. */
+  public void failOver() {
+    disconnect();
+    expected = lastRequest + 1;
+    next = stored.isEmpty() ? 1 : stored.lastKey() + 1;
   }
 
   public void disconnect() {
@@ -193,7 +213,7 @@ public final class FakeFixSession {
       return false;
     }
     current = line;
-    String why = logon.number() < expected ? "MsgSeqNum too low" : refusal;
+    String why = logon.number() < expected ? "MsgSeqNum too low" : checkingLogons.apply(logon);
     send(why.isEmpty() ? "A" : "5", why.isEmpty() ? "98=0|108=1|" : "58=" + why + "|");
     if (why.isEmpty() && quirks.shows(Quirk.TESTS_AT_LOGON, 1)) {
       send("1", "112=welcome|");
@@ -209,7 +229,10 @@ public final class FakeFixSession {
         close(line);
       }
       case "0", "2", "4", "A" -> {}
-      default -> application.accept(this, message);
+      default -> {
+ lastRequest = message.number();
+ application.accept(this, message);
+ }
     }
   }
 
@@ -220,7 +243,7 @@ public final class FakeFixSession {
     if (end - from <= longestReplay || excess == Excess.SENDS_THE_START) {
       replay(from, Math.min(end, from + longestReplay));
       if (excess == Excess.SKIPS_THE_REST && end < next) {
-        write(headed("4", end, "43=Y|123=Y|36=" + next + "|").toBytes());
+        write(headed("4", end, "43=Y|123=Y|36=" + next + "|").toBytes(beginString));
       }
     } else if (excess == Excess.LOGS_OUT) {
       send("5", limit);
@@ -239,7 +262,7 @@ public final class FakeFixSession {
               ? new FakeFixMessage(original.text() + "43=Y|122=" + original.get(52) + "|")
               : headed("4", number, "43=Y|123=Y|36=" + after + "|");
       if (!losing.test(again)) {
-        write(again.toBytes());
+        write(again.toBytes(beginString));
       }
       number = after;
     }

@@ -72,7 +72,9 @@ public final class FakeFixVenue implements Agent, ByteStream.Handler {
         !line.closed
             && (at = line.unread.indexOf("|10=")) >= 0
             && at + TRAILER_LENGTH <= line.unread.length(); ) {
-      FakeFixMessage message = FakeFixMessage.parse(line.unread.substring(0, at + TRAILER_LENGTH));
+      String framed = line.unread.substring(0, at + TRAILER_LENGTH);
+      FakeFixMessage message = FakeFixMessage.parse(framed);
+      session(message.get(49)).beginString = FakeFixMessage.beginStringOf(framed);
       line.unread.delete(0, at + TRAILER_LENGTH);
       session(message.get(49)).receive(line, message, oneLineOnly);
     }

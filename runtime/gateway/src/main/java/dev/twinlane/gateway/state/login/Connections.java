@@ -43,6 +43,7 @@ public class Connections {
       onRenumbered(login);
       doomAllOf(login);
     }
+    login.goBackToKeptNumbers(connect.forgetsSessionMessages());
     login.connect(site, connect.connection(), connect.resetFlag());
     return "";
   }
@@ -169,6 +170,9 @@ public class Connections {
     state.onReached(received.sentNs());
     if (received.execution().isPresent()) {
       Execution news = received.execution().get();
+      if (news.kind() != Execution.Kind.MESSAGE_REJECTED) {
+        login.onApplicationMessage();
+      }
       state.onReached(news.timeNs());
       if (showsTheDelay(news)) {
         login.onReport(news.timeNs(), received.sentNs());

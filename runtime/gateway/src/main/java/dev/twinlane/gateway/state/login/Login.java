@@ -90,6 +90,9 @@ public final class Login {
   /** Every number below this is known to be consumed or skipped. */
   private long consumedBelow = 1;
 
+  /** Empty unless the venue forgets session messages. */
+  private Optional<KeptNumbers> kept = Optional.empty();
+
   /** How much of that has become known since its present connection began. */
   private long consumedSinceConnect;
 
@@ -165,7 +168,8 @@ public final class Login {
       @Since(2) Optional<OwnShare.Saved> ownShare,
       @Since(2) boolean readsPrices,
       @Since(2) long filledNs,
-      @Since(2) boolean loggedOut) {}
+      @Since(2) boolean loggedOut,
+      @Since(8) Optional<KeptNumbers> kept) {}
 
   public Login(int venue, String name, Effects effects, IntSupplier version) {
 
@@ -209,6 +213,7 @@ public final class Login {
     readsPrices = saved.readsPrices;
     filledNs = saved.filledNs;
     loggedOut = saved.loggedOut;
+    kept = saved.kept;
     licence = saved.licence.orElse(null);
     this.version = version;
     throttle = new Throttle(saved.throttle, version);
@@ -246,7 +251,8 @@ public final class Login {
         ownShare.saved(),
         readsPrices,
         filledNs,
-        loggedOut);
+        loggedOut,
+        kept);
   }
 
   public String name() {
@@ -416,6 +422,24 @@ public final class Login {
     return true;
   }
 
+  /** A venue that forgets session messages may use their numbers again, in both directions. */
+  void goBackToKeptNumbers(boolean venueForgets) {
+    KeptNumbers numbers = kept.orElse(new KeptNumbers(consumedBelow, nextIncoming));
+    kept = venueForgets ? Optional.of(numbers) : Optional.empty();
+    if (venueForgets) {
+      consumedBelow = numbers.outgoing();
+      nextIncoming = numbers.incoming();
+    }
+  }
+
+  void onApplicationMessage() {
+    kept = kept.map(numbers -> numbers.withIncoming(nextIncoming));
+  }
+
+  private void keepConsumed(@Nullable Long request) {
+    kept = request == null ? kept : kept.map(numbers -> numbers.withOutgoing(request + 1));
+  }
+
   /**
    * The unused number makes the Logon too high whatever the venue has consumed, so the venue must
    * say how far it got.
@@ -530,6 +554,7 @@ public final class Login {
   /** Ends a takeover. Returns the requests that the venue can no longer consume. */
   public List<AwaitedRequest> open(long timeNs) {
     List<AwaitedRequest> dead = List.copyOf(unanswered.tailMap(firstUnconsumed()).values());
+    keepConsumed(unanswered.lowerKey(firstUnconsumed()));
     consumedBelow = filledTo + 1;
     hole = NONE;
     cut = NONE;
@@ -686,6 +711,7 @@ public final class Login {
     onAnswered();
     consumedSinceConnect += Math.max(0, number + 1 - consumedBelow);
     consumedBelow = Math.max(consumedBelow, number + 1);
+    keepConsumed(number);
   }
 
   public void disconnect(String problem) {
@@ -729,6 +755,7 @@ public final class Login {
     }
     restartedNs = timeNs;
     nextIncoming = newIncoming > 0 ? newIncoming : nextIncoming;
+    kept = newIncoming > 0 ? kept.map(numbers -> numbers.withIncoming(newIncoming)) : kept;
     disconnect("an operator restarted it");
   }
 
@@ -736,6 +763,7 @@ public final class Login {
     nextOutgoing = outgoing;
     nextIncoming = incoming;
     consumedBelow = 1;
+    kept = Optional.empty();
     queriedBelow = 0;
     hole = NONE;
     cut = NONE;

@@ -1,0 +1,57 @@
+package dev.twinlane.gateway.session;
+
+import dev.twinlane.gateway.FixSettings;
+import dev.twinlane.gateway.state.login.Holding;
+
+/**
+ * Spaces out the Logons of one login, since venues lock out one that logs on too often. Each site
+ * counts the Logons of both, as the log shows them.
+ */
+final class LogonBudget {
+  /** So many may follow each other at the usual pace. Each further one waits a tenth longer. */
+  private static final int PROMPT_LOGONS = 20;
+
+  private static final double GROWTH = 1.1;
+  private static final long FIRST_GAP_NS = 400_000_000L;
+  private static final long LONGEST_GAP_NS = 30 * Connection.SECOND_NS;
+
+  /** A connection that has lasted this long ends a run of Logons. */
+  private static final long LASTING_NS = 10 * Connection.SECOND_NS;
+
+  private final long leastGapNs;
+  private final long heartbeatNs;
+  private long connection;
+  private int logons;
+  private long firstNs;
+  private long lastNs;
+  private long nextNs = Long.MIN_VALUE;
+
+  LogonBudget(FixSettings venue) {
+    leastGapNs = venue.session().logonGapNs();
+    heartbeatNs = venue.heartbeatSeconds() * Connection.SECOND_NS;
+  }
+
+  void watch(Holding holding, long nowNs) {
+    if (holding.connection() != connection && holding.connection() != 0) {
+      connection = holding.connection();
+      firstNs = logons++ == 0 ? nowNs : firstNs;
+      lastNs = nowNs;
+      nextNs = nowNs + Math.max(leastGapNs, gapNs(nowNs));
+    } else if (holding.isOpen() && nowNs - lastNs > LASTING_NS) {
+      logons = 0;
+      nextNs = lastNs + leastGapNs;
+    }
+  }
+
+  boolean allowsLogon(long nowNs) {
+    return nowNs >= nextNs;
+  }
+
+  /** A venue frees a silent login within about three heartbeats, which must not be missed by far. */
+  private long gapNs(long nowNs) {
+    long longestNs = nowNs - firstNs < 4 * heartbeatNs ? heartbeatNs / 10 : LONGEST_GAP_NS;
+    return logons < PROMPT_LOGONS
+        ? 0
+        : (long) Math.min(longestNs, FIRST_GAP_NS * StrictMath.pow(GROWTH, logons - PROMPT_LOGONS));
+  }
+}
