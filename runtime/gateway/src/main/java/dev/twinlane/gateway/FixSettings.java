@@ -1,8 +1,8 @@
 package dev.twinlane.gateway;
 
-import dev.twinlane.io.Site;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.ByteStream;
+import dev.twinlane.io.Site;
 import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.VenueSymbols;
 import java.util.HashSet;
@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * How to reach a FIX venue. The name of a login or a
- * symbol is unique in the cluster, and may end in {@code @} and the venue's name to be so.
+ * How to reach a FIX venue. The name of a login or a symbol is unique in the cluster, and may end
+ * in {@code @} and the venue's name to be so.
  *
  * @param number its place among the cluster's venues, from 0
  * @param name what operators call the venue
@@ -101,12 +101,13 @@ public record FixSettings(
   /** Returns a login's settings, with the venue's where it has none of its own. */
   public LoginSettings settingsOf(String login) {
     LoginSettings.AtSite usual =
-        new LoginSettings.AtSite(List.of(new LoginSettings.Place(host, port)), session.headerTags());
+        new LoginSettings.AtSite(
+            List.of(new LoginSettings.Place(host, port)), session.headerTags());
     return ownSettings.stream()
         .filter(own -> own.name().equals(login))
         .findAny()
         .orElse(LoginSettings.usual(login))
-        .over(new LoginSettings(login, target, session.logonTags(), usual, usual));
+        .over(new LoginSettings(login, plain(login), target, session.logonTags(), usual, usual));
   }
 
   /** Returns the logins for orders, and then those that once were. */

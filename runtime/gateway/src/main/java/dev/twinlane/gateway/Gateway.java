@@ -64,7 +64,14 @@ public final class Gateway implements Agent {
       Schedule schedule = schedules.get(venue.number());
       SiteContext context =
           SiteContext.of(
-              environment, venue, venues, passwords, replica::state, clock, schedule, replica.proposer());
+              environment,
+              venue,
+              venues,
+              passwords,
+              replica::state,
+              clock,
+              schedule,
+              replica.proposer());
       holders.add(new LoginHolder(context, site, usualLeader));
     }
     oldFills = new OldFills(environment, replica.proposer(), FillFiles.Kind.FILLS);

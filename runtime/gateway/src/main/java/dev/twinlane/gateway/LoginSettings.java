@@ -11,10 +11,11 @@ import java.util.stream.Stream;
  *
  * @param name as in {@link FixSettings#logins}. A login that is in neither of the venue's lists is
  *     retired, and connects only until its orders have ended
+ * @param sender our CompID, if that is not the name
  * @param target the venue's CompID
  */
 public record LoginSettings(
-    String name, String target, List<Field> logonTags, AtSite north, AtSite south) {
+    String name, String sender, String target, List<Field> logonTags, AtSite north, AtSite south) {
   public static final int MAX_ADDRESSES = 8;
 
   /** A host name or an IP address, and a port. */
@@ -53,7 +54,7 @@ public record LoginSettings(
 
   /** Returns those of a login that has nothing of its own. */
   public static LoginSettings usual(String name) {
-    return new LoginSettings(name, "", List.of(), AtSite.USUAL, AtSite.USUAL);
+    return new LoginSettings(name, "", "", List.of(), AtSite.USUAL, AtSite.USUAL);
   }
 
   public AtSite at(Site site) {
@@ -64,6 +65,7 @@ public record LoginSettings(
   public LoginSettings over(LoginSettings usual) {
     return new LoginSettings(
         name,
+        sender.isEmpty() ? usual.sender : sender,
         target.isEmpty() ? usual.target : target,
         merge(usual.logonTags, logonTags),
         north.over(usual.north),

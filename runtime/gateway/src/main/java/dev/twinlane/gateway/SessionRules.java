@@ -17,7 +17,8 @@ import java.util.Set;
  * @param logonGapNs the least time between two Logons of one login, or 0
  * @param forgetsSessionMessages whether a new connection may count on from the last application
  *     message of each direction, as at a backup address that hears only of those
- * @param pricesFrom the venue whose ticks stand in for those of one that only takes orders, or empty
+ * @param pricesFrom the venue whose ticks stand in for those of one that only takes orders, or
+ *     empty
  */
 public record SessionRules(
     int rate,
@@ -39,7 +40,7 @@ public record SessionRules(
   public static final SessionRules NONE =
       new SessionRules(0, List.of(), List.of(), TradingCalendar.NONE, false);
 
-  /** A field with a fixed value. */
+  /** A field with a fixed value, which is empty if a Logon is to lack the field. */
   public record Field(int tag, String value) {
     private static final int MAX_VALUE_LENGTH = 256;
     private static final Set<Integer> SECRET =
@@ -71,11 +72,11 @@ public record SessionRules(
             "tag " + tag + " is the gateway's to set: " + WHY_NUMBERS_MUST_LAST);
       } else if (tag < 1 || RESERVED.contains(tag)) {
         throw new BadInputException("tag " + tag + " is the gateway's to set");
-      } else if (!value.matches("[ -~]{1," + MAX_VALUE_LENGTH + "}")) {
+      } else if (!value.matches("[ -~]{0," + MAX_VALUE_LENGTH + "}")) {
         throw new BadInputException(
             "the value of tag "
                 + tag
-                + " must be 1 to "
+                + " must be at most "
                 + MAX_VALUE_LENGTH
                 + " printable ASCII characters");
       }

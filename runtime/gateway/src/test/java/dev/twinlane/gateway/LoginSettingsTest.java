@@ -57,7 +57,12 @@ class LoginSettingsTest {
     rig.session("A").compId = "OTHER";
     LoginSettings own =
         new LoginSettings(
-            "A", "OTHER", List.of(), at("NY", NOBODY, BACKUP), at("CH", NOBODY, NOBODY + 1, BACKUP));
+            "A",
+            "",
+            "OTHER",
+            List.of(new Field(142, "")),
+            at("NY", NOBODY, BACKUP),
+            at("CH", NOBODY, NOBODY + 1, BACKUP));
     restartBoth(venue -> venue.with(List.of(own)));
     rig.resting();
     rig.node(Site.NORTH).crash();
@@ -67,13 +72,14 @@ class LoginSettingsTest {
     assertThat(rig.market().consumed)
         .map(order -> order.get(56) + " " + order.get(142))
         .containsExactly("OTHER NY", "OTHER CH");
+    assertThat(rig.session("A").heard("A")).noneMatch(logon -> logon.text().contains("|142="));
   }
 
   @Test
   void aDataLoginThatCannotBeReachedGivesWayToTheNext() {
     rig.session("DATA2").refusal = "not now";
     AtSite nowhere = at("NY", NOBODY);
-    LoginSettings own = new LoginSettings("DATA1", "", List.of(), nowhere, nowhere);
+    LoginSettings own = new LoginSettings("DATA1", "", "", List.of(), nowhere, nowhere);
     restartBoth(venue -> venue.with(List.of(own)));
     rig.session("DATA2").refusal = "";
     rig.await(() -> rig.login("DATA2").stage() == LoginStage.OPEN);

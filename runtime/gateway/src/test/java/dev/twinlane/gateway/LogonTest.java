@@ -58,7 +58,8 @@ class LogonTest {
           .hasSize(login.equals("A") ? 2 : 1)
           .allSatisfy(
               logon -> {
-                String covered = "%s\1%d\1%s\1VENUE".formatted(logon.get(52), logon.number(), login);
+                String covered =
+                    "%s\1%d\1%s\1VENUE".formatted(logon.get(52), logon.number(), login);
                 assertThat(Base64.getUrlDecoder().decode(logon.get(96)))
                     .isEqualTo(mac.doFinal(covered.getBytes(US_ASCII)));
                 assertThat(logon.text()).contains("|554=KEY|").doesNotContain(Rig.PASSWORD);

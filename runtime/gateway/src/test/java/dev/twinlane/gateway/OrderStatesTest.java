@@ -1,18 +1,10 @@
 package dev.twinlane.gateway;
 
 import dev.twinlane.gateway.fix.FixVersion;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import dev.twinlane.io.Site;
-import dev.twinlane.wire.Order;
-import java.util.ArrayList;
-import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/**
- * The cases of FIX 4.4's order state matrices that a day order can meet, by their groups.
- */
+/** The cases of FIX 4.4's order state matrices that a day order can meet, by their groups. */
 class OrderStatesTest extends OrderMatrix {
   OrderStatesTest() {
     super(FixVersion.FIX_4_4);

@@ -16,7 +16,8 @@ import org.junit.jupiter.api.Test;
 
 /** Venues that have no login for data. */
 class OrdersOnlyVenueTest {
-  private static FixSettings withoutData(String name, String host, String login, String... symbols) {
+  private static FixSettings withoutData(
+      String name, String host, String login, String... symbols) {
     return new FixSettings(
         name,
         host,

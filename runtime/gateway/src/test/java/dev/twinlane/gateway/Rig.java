@@ -1,7 +1,5 @@
 package dev.twinlane.gateway;
 
-import dev.twinlane.gateway.fix.FixVersion;
-import java.util.function.UnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.fakes.FakeEndpoint;
@@ -10,6 +8,7 @@ import dev.twinlane.fakes.World;
 import dev.twinlane.fakes.fix.FakeFixMarket;
 import dev.twinlane.fakes.fix.FakeFixSession;
 import dev.twinlane.fakes.fix.FakeFixVenue;
+import dev.twinlane.gateway.fix.FixVersion;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Link;
@@ -31,6 +30,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 
@@ -149,7 +149,16 @@ final class Rig {
   static SessionRules rules(
       FixVersion version, long logonGapNs, boolean forgetsSessionMessages, String pricesFrom) {
     return new SessionRules(
-        0, List.of(), List.of(), TradingCalendar.NONE, false, false, version, logonGapNs, forgetsSessionMessages, pricesFrom);
+        0,
+        List.of(),
+        List.of(),
+        TradingCalendar.NONE,
+        false,
+        false,
+        version,
+        logonGapNs,
+        forgetsSessionMessages,
+        pricesFrom);
   }
 
   static SessionRules speaking(FixVersion version) {

@@ -1,7 +1,5 @@
 package dev.twinlane.server;
 
-import dev.twinlane.gateway.fix.FixVersion;
-import dev.twinlane.gateway.LoginSettings;
 import com.fasterxml.jackson.annotation.JacksonInject;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
@@ -29,8 +27,10 @@ import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import dev.twinlane.feed.FeedSettings;
 import dev.twinlane.gateway.FixSettings;
+import dev.twinlane.gateway.LoginSettings;
 import dev.twinlane.gateway.OrderSettings;
 import dev.twinlane.gateway.SessionRules;
+import dev.twinlane.gateway.fix.FixVersion;
 import dev.twinlane.host.Failures;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.wire.Instrument;
@@ -195,7 +195,9 @@ public final class Json {
   static final class Usual {
     @Override
     public boolean equals(Object value) {
-      return Pricing.USUAL.equals(value) || Lineage.NONE.equals(value) || value == FixVersion.FIX_4_4;
+      return Pricing.USUAL.equals(value)
+          || Lineage.NONE.equals(value)
+          || value == FixVersion.FIX_4_4;
     }
 
     @Override

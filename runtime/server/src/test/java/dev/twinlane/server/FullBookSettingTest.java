@@ -1,11 +1,11 @@
 package dev.twinlane.server;
 
-import dev.twinlane.gateway.fix.FixVersion;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.gateway.SessionRules;
 import dev.twinlane.gateway.TradingCalendar;
+import dev.twinlane.gateway.fix.FixVersion;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,7 +20,17 @@ class FullBookSettingTest {
   void itIsWrittenOnlyIfSetSinceEarlierReleasesRefuseIt(boolean set, @TempDir Path directory)
       throws IOException {
     SessionRules rules =
-        new SessionRules(0, List.of(), List.of(), TradingCalendar.NONE, false, set, FixVersion.FIX_4_4, 0, false, "");
+        new SessionRules(
+            0,
+            List.of(),
+            List.of(),
+            TradingCalendar.NONE,
+            false,
+            set,
+            FixVersion.FIX_4_4,
+            0,
+            false,
+            "");
     byte[] json = Json.compact(rules);
 
     assertThat(new String(json, UTF_8).contains("fullBook")).isEqualTo(set);

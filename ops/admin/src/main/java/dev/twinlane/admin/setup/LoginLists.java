@@ -8,8 +8,10 @@ import dev.twinlane.gateway.LoginSettings.Place;
 import dev.twinlane.host.Address;
 import dev.twinlane.io.Site;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -20,7 +22,7 @@ final class LoginLists {
   static final String KEYS = "host,port,north,south,target,logins,data_logins";
 
   private static final String ENTRY_KEYS =
-      "name,target,north,south,logon_tags,header_tags,north_tags,south_tags";
+      "name,sender,target,north,south,logon_tags,header_tags,north_tags,south_tags";
   private static final Pattern ADDRESS =
       Pattern.compile("(?:\\[([^\\]]+)]|([^:\\[\\]]+)):(\\d{1,5})");
 
@@ -108,8 +110,9 @@ final class LoginLists {
         "the venue needs target, its CompID, unless each login has its own");
     return new LoginSettings(
         name,
+        entry.has("sender") ? Naming.checked(entry, "sender", entry.text("sender")) : "",
         entry.has("target") ? Naming.checked(entry, "target", entry.text("target")) : "",
-        SessionTable.fields(entry.table("logon_tags")),
+        SessionTable.logonFields(entry),
         atSite(entry, name, Site.NORTH),
         atSite(entry, name, Site.SOUTH));
   }
@@ -148,15 +151,38 @@ final class LoginLists {
         ClusterToml.host(table, key, parts.group(parts.group(1) == null ? 2 : 1)), port);
   }
 
+  /** Two logins that were one session would each take the other's numbers for its own. */
+  static void checkDistinct(Section table, FixSettings venue) {
+    Map<List<Object>, String> users = new HashMap<>();
+    for (String name : venue.allLogins()) {
+      LoginSettings login = venue.settingsOf(name);
+      for (Site site : Site.values()) {
+        for (Place place : login.at(site).places()) {
+          String other = users.putIfAbsent(List.of(login.sender(), login.target(), place), name);
+          table.require(
+              other == null || venue.plain(other).equals(venue.plain(name)),
+              "logins",
+              "%s and %s are one session, with the same CompIDs at %s"
+                  .formatted(other, name, place));
+        }
+      }
+    }
+  }
+
   /** The gateway's log holds each order login's numbers under its name, for good. */
   static void checkChange(Section table, FixSettings was, List<FixSettings> after) {
     FixSettings is = after.get(was.number());
     for (String login : was.loginsWithRetired()) {
       String target = was.settingsOf(login).target();
+      String sender = was.settingsOf(login).sender();
       table.require(
           !is.dataLogins().contains(login),
           "data_logins",
           login + " has been a login for orders, and cannot become one for data");
+      table.require(
+          sender.equals(is.settingsOf(login).sender()),
+          "logins",
+          "the sender of " + login + Changes.fixedAt(sender));
       table.require(
           target.equals(is.settingsOf(login).target()),
           table.has("target") ? "target" : "logins",

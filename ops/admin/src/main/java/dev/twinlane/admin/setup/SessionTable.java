@@ -1,10 +1,9 @@
 package dev.twinlane.admin.setup;
 
-import java.util.stream.Stream;
-import dev.twinlane.gateway.fix.FixVersion;
 import dev.twinlane.admin.toml.Section;
 import dev.twinlane.gateway.SessionRules;
 import dev.twinlane.gateway.TradingCalendar;
+import dev.twinlane.gateway.fix.FixVersion;
 import java.time.DateTimeException;
 import java.time.DayOfWeek;
 import java.time.LocalDate;
@@ -12,11 +11,13 @@ import java.time.LocalTime;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Reads the keys of {@code [venues.NAME]} that concern its sessions, and its calendar. */
 final class SessionTable {
-  static final String KEYS = "messages_per_second,logon_tags,header_tags,calendar,full_book,"
-      + "version,logon_gap,forgets_session_messages,reset_on_logon,prices_from";
+  static final String KEYS =
+      "messages_per_second,logon_tags,header_tags,calendar,full_book,"
+          + "version,logon_gap,forgets_session_messages,reset_on_logon,prices_from";
 
   private static final String CALENDAR_KEYS =
       "zone,days,open,close,holidays,early_closes,until,logon_before,logout_after,reset,reset_days,reset_flag";
@@ -40,7 +41,7 @@ final class SessionTable {
     Section calendar = venue.table("calendar").allow(CALENDAR_KEYS.split(","));
     return new SessionRules(
         venue.count("messages_per_second", 1, SessionRules.MAX_RATE, 0),
-        fields(venue.table("logon_tags")),
+        logonFields(venue),
         fields(venue.table("header_tags")),
         venue.has("calendar") ? calendar(calendar) : TradingCalendar.NONE,
         calendar.flag("reset_flag", false),
@@ -58,7 +59,15 @@ final class SessionTable {
         : FixVersion.FIX_4_4;
   }
 
+  static List<SessionRules.Field> logonFields(Section owner) {
+    Section tags = owner.table("logon_tags");
+    return tags.keys().stream().map(key -> field(tags, key)).toList();
+  }
+
   static List<SessionRules.Field> fields(Section tags) {
+    tags.keys()
+        .forEach(
+            key -> tags.require(!tags.text(key).isEmpty(), key, "tag " + key + " needs a value"));
     return tags.keys().stream().map(key -> field(tags, key)).toList();
   }
 

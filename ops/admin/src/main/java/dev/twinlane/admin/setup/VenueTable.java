@@ -5,7 +5,6 @@ import static dev.twinlane.admin.toml.Section.SECOND_NS;
 import dev.twinlane.admin.toml.Listings;
 import dev.twinlane.admin.toml.Section;
 import dev.twinlane.gateway.FixSettings;
-import dev.twinlane.host.Address;
 import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.VenueSymbols;
 import java.io.IOException;
@@ -18,12 +17,9 @@ import java.security.cert.CertificateFactory;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Reads {@code [venues.NAME]}, and checks an edit of it against the cluster that exists. */
 final class VenueTable {
@@ -65,6 +61,7 @@ final class VenueTable {
     List<FixSettings> all = new ArrayList<>();
     names.forEach(name -> all.add(read(top, name, all, before)));
     for (FixSettings venue : all) {
+      LoginLists.checkDistinct(venues.table(venue.name()), venue);
       all.stream()
           .filter(source -> source.name().equals(venue.session().pricesFrom()))
           .forEach(source -> checkPricings(venues.table(venue.name()), venue, source));
@@ -102,7 +99,8 @@ final class VenueTable {
     }
   }
 
-  private static FixSettings read(Section top, String name, List<FixSettings> earlier, List<FixSettings> before) {
+  private static FixSettings read(
+      Section top, String name, List<FixSettings> earlier, List<FixSettings> before) {
     Section venues = top.table("venues");
     venues.require(
         name.matches("[\\w-]{1,32}"), name, "a venue's name is 1 to 32 letters, digits, - or _");

@@ -1,12 +1,12 @@
 package dev.twinlane.admin.toml;
 
-import java.util.ArrayList;
 import dev.twinlane.io.BadInputException;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;

@@ -1,21 +1,21 @@
 package dev.twinlane.admin.setup;
 
-import dev.twinlane.gateway.fix.FixVersion;
-import com.fasterxml.jackson.databind.JsonNode;
-import dev.twinlane.server.Json;
-import dev.twinlane.gateway.Passwords;
-import dev.twinlane.gateway.LoginSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.twinlane.admin.backup.CopiedSymbols;
 import dev.twinlane.admin.client.SymbolNames;
 import dev.twinlane.admin.fleet.Spec;
 import dev.twinlane.gateway.FixSettings;
+import dev.twinlane.gateway.LoginSettings;
+import dev.twinlane.gateway.Passwords;
+import dev.twinlane.gateway.fix.FixVersion;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Site;
 import dev.twinlane.server.ClusterConfig;
 import dev.twinlane.server.ClusterFiles;
+import dev.twinlane.server.Json;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.Lineage;
@@ -208,7 +208,8 @@ class VenueTableTest {
     assertThat(venue.tls()).isTrue();
     assertThat(List.of(venue.settingsOf("ORDERS1").target(), second.target()))
         .containsExactly("VENUE", "B");
-    assertThat(List.of(second.logonTags(), second.north().headerTags(), second.south().headerTags()))
+    assertThat(
+            List.of(second.logonTags(), second.north().headerTags(), second.south().headerTags()))
         .map(tags -> tags.stream().map(one -> one.tag() + "=" + one.value()).toList().toString())
         .containsExactly("[8013=N]", "[142=NY, 50=DESK]", "[50=DESK, 142=CH]");
     assertThat(ClusterFiles.read(directory.resolve("prod"))).isEqualTo(config);
@@ -359,6 +360,9 @@ class VenueTableTest {
           "ORDERS2"|{ name = "ORDERS2", north = [] }|11: north takes 1 to 8 addresses
           "ORDERS2"|{ name = "ORDERS2", port = 1 }|11: unknown key "port"
           "ORDERS2"|{ target = "B" }|11: an entry of logins needs name
+          "ORDERS2"|{ name = "OTHER", sender = "ORDERS1" }|11: ORDERS1 and OTHER are one session
+          "ORDERS2"|{ name = "ORDERS2", sender = "OTHER" }|11: the sender of ORDERS2 cannot change
+          logon_tags = { 8013 = "Y" }|header_tags = { 50 = "" }|17: tag 50 needs a value
           "ORDERS2"|2|11: logins must be a list of names in quotes, or of tables
           "1s"|"1500ms"|13: FIX counts heartbeats in seconds
           "AAA"|"AAA "|14: "AAA " has a space at one end

@@ -1,6 +1,5 @@
 package dev.twinlane.cli.doctor;
 
-import dev.twinlane.io.Names;
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.gateway.Passwords;
 import dev.twinlane.host.Host;
@@ -8,6 +7,7 @@ import dev.twinlane.host.HostConfig;
 import dev.twinlane.host.Identity;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.ByteStream;
+import dev.twinlane.io.Names;
 import dev.twinlane.server.ClusterConfig;
 import dev.twinlane.server.PasswordFile;
 import java.nio.file.Path;

@@ -1,20 +1,21 @@
 package dev.twinlane.adapter.example;
 
-import java.security.GeneralSecurityException;
-import javax.crypto.spec.SecretKeySpec;
-import javax.crypto.Mac;
-import java.util.Base64;
-import java.util.Set;
-import dev.twinlane.adapter.FixLogon;
 import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import dev.twinlane.adapter.FixDialect;
 import dev.twinlane.adapter.FixField;
 import dev.twinlane.adapter.FixFields;
+import dev.twinlane.adapter.FixLogon;
 import dev.twinlane.adapter.FixRequest;
 import dev.twinlane.adapter.StandardDialect;
 import dev.twinlane.adapter.VenueAdapter;
 import dev.twinlane.api.Reason;
+import java.security.GeneralSecurityException;
+import java.util.Base64;
 import java.util.Map;
+import java.util.Set;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
 
 /**
  * A made-up broker. It wants a locate on each short sale, has the order types of FIX 4.2 for the

@@ -1,7 +1,6 @@
 package dev.twinlane.gateway.serve;
 
 import dev.twinlane.gateway.FixSettings;
-import java.util.List;
 import dev.twinlane.gateway.GatewayClock;
 import dev.twinlane.gateway.log.GatewayReplica;
 import dev.twinlane.gateway.state.Feed;
@@ -11,6 +10,7 @@ import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.StreamMessage;
 import dev.twinlane.wire.Ticks;
 import dev.twinlane.wire.Topology;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -41,7 +41,8 @@ public final class FeedServer extends StreamServer {
   /** How far the time that it last told lay behind the clock. */
   private long lagNs;
 
-  public FeedServer(GatewayReplica replica, Topology topology, GatewayClock clock, List<FixSettings> venues) {
+  public FeedServer(
+      GatewayReplica replica, Topology topology, GatewayClock clock, List<FixSettings> venues) {
     super(replica, topology.settings());
     this.clock = clock;
     this.venues = venues;
@@ -116,7 +117,8 @@ public final class FeedServer extends StreamServer {
     }
     Integer venue = venueOfGap.get(sequence);
     if (venue != null) {
-      StreamMessage.CODEC.send(link, new StreamMessage.Gap(sequence, sequence + 1, withBorrowers(venue)));
+      StreamMessage.CODEC.send(
+          link, new StreamMessage.Gap(sequence, sequence + 1, withBorrowers(venue)));
       return sequence + 1;
     }
     long kept = Objects.requireNonNullElse(runs.ceilingKey(sequence), published());

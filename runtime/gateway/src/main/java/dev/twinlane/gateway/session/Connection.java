@@ -1,7 +1,6 @@
 package dev.twinlane.gateway.session;
 
 import com.paritytrading.philadelphia.FIXMessage;
-import dev.twinlane.gateway.SessionRules;
 import dev.twinlane.gateway.fix.Fields;
 import dev.twinlane.gateway.fix.FixReader;
 import dev.twinlane.gateway.fix.FixWriter;
@@ -11,9 +10,7 @@ import dev.twinlane.gateway.state.Input;
 import dev.twinlane.gateway.state.login.Outgoing;
 import dev.twinlane.io.ByteStream;
 import dev.twinlane.io.MalformedException;
-import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -297,14 +294,13 @@ abstract class Connection implements ByteStream.Handler {
 
   /** Returns the bytes written. */
   final byte[] write(FixWriter message, long number) {
-    return write(message, number, context.clock().readingNs());
+    return write(message.behind(header), number, context.clock().readingNs());
   }
 
   private byte[] write(FixWriter message, long number, long timeNs) {
     byte[] bytes =
-        message
-            .behind(header)
-            .frame(context.venue().session().version(), route.compId, route.target, number, timeNs);
+        message.frame(
+            context.venue().session().version(), route.compId, route.target, number, timeNs);
     stream.write(new UnsafeBuffer(bytes), 0, bytes.length);
     spokenNs = context.environment().nowNs();
     return bytes;

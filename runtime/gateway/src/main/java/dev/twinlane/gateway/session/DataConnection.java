@@ -74,8 +74,7 @@ final class DataConnection extends Connection implements MarketData.TickSink {
   private long stampAtNs = Long.MIN_VALUE;
   private long testAtNs = Long.MAX_VALUE;
 
-  DataConnection(
-      SiteContext context, Route route, MarketData mapping, Lateness lateness) {
+  DataConnection(SiteContext context, Route route, MarketData mapping, Lateness lateness) {
     super(context, route);
     this.lateness = lateness;
     this.mapping = mapping;

@@ -130,8 +130,8 @@ public final class LoginHolder {
   public boolean wants(Login login, GatewayState state) {
     return login.isNeeded(state.feed())
         && context
-        .schedule()
-        .wantsLogin(context.schedule().trades(state.feed()) || login.hasOrders());
+            .schedule()
+            .wantsLogin(context.schedule().trades(state.feed()) || login.hasOrders());
   }
 
   /** Returns whether the market is open for this venue. */

@@ -1,14 +1,14 @@
 package dev.twinlane.gateway.session;
 
 import dev.twinlane.gateway.FixSettings;
-import java.util.HashSet;
-import java.util.Set;
 import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.gateway.state.Tenure;
 import dev.twinlane.gateway.state.login.Holding;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Site;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -81,7 +81,11 @@ final class LoginSlot {
     }
   }
 
-  LoginSlot(Dialling dialling, Site home, Function<GatewayState, Holding> holdingIn, Function<Holding, Connection> dial) {
+  LoginSlot(
+      Dialling dialling,
+      Site home,
+      Function<GatewayState, Holding> holdingIn,
+      Function<Holding, Connection> dial) {
     this.dialling = dialling;
     this.site = dialling.site;
     this.home = home;

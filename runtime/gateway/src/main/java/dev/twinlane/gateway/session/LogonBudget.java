@@ -47,7 +47,9 @@ final class LogonBudget {
     return nowNs >= nextNs;
   }
 
-  /** A venue frees a silent login within about three heartbeats, which must not be missed by far. */
+  /**
+   * A venue frees a silent login within about three heartbeats, which must not be missed by far.
+   */
   private long gapNs(long nowNs) {
     long longestNs = nowNs - firstNs < 4 * heartbeatNs ? heartbeatNs / 10 : LONGEST_GAP_NS;
     return logons < PROMPT_LOGONS

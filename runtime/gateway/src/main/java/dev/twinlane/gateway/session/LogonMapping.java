@@ -44,6 +44,7 @@ final class LogonMapping {
       secret.ifPresent(password -> addPassword(logon, version, password));
     }
     FixWriter out = MsgTypes.begin(MsgTypes.LOGON);
+    route.logonHeaderTags.forEach(field -> out.add(field.tag(), field.value()));
     logon.fields().forEach(field -> out.add(field.tag(), field.value()));
     return out;
   }
@@ -56,7 +57,7 @@ final class LogonMapping {
     header.add(new FixField(Tags.TARGET_COMP_ID, route.target));
     header.add(new FixField(Tags.MSG_SEQ_NUM, Long.toString(number)));
     header.add(new FixField(Tags.SENDING_TIME, FixValues.timestampText(timeNs)));
-    route.headerTags.forEach(field -> header.add(new FixField(field.tag(), field.value())));
+    route.logonHeaderTags.forEach(field -> header.add(new FixField(field.tag(), field.value())));
     return header;
   }
 

@@ -5,6 +5,7 @@ import dev.twinlane.gateway.SessionRules.Field;
 import dev.twinlane.io.ByteStream;
 import dev.twinlane.io.Site;
 import java.util.List;
+import java.util.Optional;
 
 /** How one site reaches one login, and which of the login's addresses it tries next. */
 final class Route {
@@ -13,6 +14,10 @@ final class Route {
   final String target;
   final List<Field> logonTags;
   final List<Field> headerTags;
+
+  /** A Logon's tag replaces the header's of the same number, and an empty one leaves that out. */
+  final List<Field> logonHeaderTags;
+
   private final List<ByteStream.Target> addresses;
 
   /** How many attempts have got no session. */
@@ -21,11 +26,23 @@ final class Route {
   Route(SiteContext context, String login, Site site) {
     LoginSettings settings = context.venue().settingsOf(login);
     this.login = login;
-    compId = context.venue().plain(login);
+    compId = settings.sender();
     target = settings.target();
-    logonTags = settings.logonTags();
     headerTags = settings.at(site).headerTags();
+    logonHeaderTags =
+        headerTags.stream()
+            .map(usual -> withTag(settings.logonTags(), usual.tag()).orElse(usual))
+            .filter(field -> !field.value().isEmpty())
+            .toList();
+    logonTags =
+        settings.logonTags().stream()
+            .filter(field -> !field.value().isEmpty() && withTag(headerTags, field.tag()).isEmpty())
+            .toList();
     addresses = context.venue().addresses(login, site, context.passwords());
+  }
+
+  private static Optional<Field> withTag(List<Field> fields, int tag) {
+    return fields.stream().filter(field -> field.tag() == tag).findAny();
   }
 
   /** Goes round the configured addresses, and in each round to another that their names have. */

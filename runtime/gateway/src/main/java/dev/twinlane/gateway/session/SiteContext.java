@@ -1,10 +1,10 @@
 package dev.twinlane.gateway.session;
 
-import dev.twinlane.gateway.fix.FixVersion;
 import dev.twinlane.adapter.FixDialect;
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.gateway.GatewayClock;
 import dev.twinlane.gateway.Passwords;
+import dev.twinlane.gateway.fix.FixVersion;
 import dev.twinlane.gateway.log.Proposer;
 import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.io.Environment;

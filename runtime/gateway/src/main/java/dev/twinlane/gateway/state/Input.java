@@ -36,7 +36,13 @@ public sealed interface Input {
           generation,
           Versions.OWN,
           settings.stream()
-              .map(one -> new Venue(one.name(), one.logins(), one.session().rate(), mayBorrow && !one.session().pricesFrom().isEmpty()))
+              .map(
+                  one ->
+                      new Venue(
+                          one.name(),
+                          one.logins(),
+                          one.session().rate(),
+                          mayBorrow && !one.session().pricesFrom().isEmpty()))
               .toList());
     }
 
@@ -46,7 +52,8 @@ public sealed interface Input {
      * @param logins those for orders
      * @param rate see {@link SessionRules#rate}
      */
-    public record Venue(String name, List<String> logins, int rate, @Since(8) boolean borrowsPrices) {
+    public record Venue(
+        String name, List<String> logins, int rate, @Since(8) boolean borrowsPrices) {
       public Venue(String name, List<String> logins, int rate) {
         this(name, logins, rate, false);
       }
@@ -154,7 +161,13 @@ public sealed interface Input {
    * @param resetFlag see {@link SessionRules#resetFlag}
    */
   @Tag(20)
-  record Connect(String login, long connection, long resetNs, boolean resetFlag, @Since(8) boolean forgetsSessionMessages) implements Input {
+  record Connect(
+      String login,
+      long connection,
+      long resetNs,
+      boolean resetFlag,
+      @Since(8) boolean forgetsSessionMessages)
+      implements Input {
     public Connect(String login, long connection, long resetNs, boolean resetFlag) {
       this(login, connection, resetNs, resetFlag, false);
     }

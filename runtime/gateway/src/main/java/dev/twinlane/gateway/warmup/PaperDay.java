@@ -70,7 +70,14 @@ final class PaperDay implements Effects {
     Schedule schedule = Schedule.of(List.of(VENUE), clock, atSite.proposer()).get(0);
     SiteContext context =
         SiteContext.of(
-            world, VENUE, List.of(VENUE), Passwords.NONE, atSite::state, clock, schedule, atSite.proposer());
+            world,
+            VENUE,
+            List.of(VENUE),
+            Passwords.NONE,
+            atSite::state,
+            clock,
+            schedule,
+            atSite.proposer());
     LoginHolder holder = new LoginHolder(context, site, Site.NORTH);
     Member member = new Member(atSite, holder);
     members.add(member);

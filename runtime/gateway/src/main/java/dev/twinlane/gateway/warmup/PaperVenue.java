@@ -1,9 +1,9 @@
 package dev.twinlane.gateway.warmup;
 
-import dev.twinlane.gateway.fix.FixVersion;
 import dev.twinlane.gateway.fix.Fields;
 import dev.twinlane.gateway.fix.FixReader;
 import dev.twinlane.gateway.fix.FixValues;
+import dev.twinlane.gateway.fix.FixVersion;
 import dev.twinlane.gateway.fix.FixWriter;
 import dev.twinlane.gateway.fix.MsgTypes;
 import dev.twinlane.gateway.fix.Tags;
@@ -94,7 +94,8 @@ final class PaperVenue {
 
   private final class Line implements ByteStream {
     private final Handler gateway;
-    private final FixReader reader = new FixReader(FixVersion.FIX_4_4, MOST_FIELDS, MOST_VALUE_BYTES);
+    private final FixReader reader =
+        new FixReader(FixVersion.FIX_4_4, MOST_FIELDS, MOST_VALUE_BYTES);
     private Session session = new Session();
     private String login = "";
     private boolean closed;

@@ -1,12 +1,12 @@
 package dev.twinlane.gateway.data;
 
-import dev.twinlane.gateway.fix.FixVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.paritytrading.philadelphia.FIXMessage;
 import dev.twinlane.fakes.KnownBug;
 import dev.twinlane.gateway.fix.FixValues;
+import dev.twinlane.gateway.fix.FixVersion;
 import dev.twinlane.gateway.fix.FixWriter;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.wire.Instrument;
@@ -260,7 +260,11 @@ class FixMarketDataTest {
     data.list(0, Instrument.named("AAA").with(Lineage.NONE.at(2)));
     assertThat(data.requests())
         .toIterable()
-        .map(asked -> new String(asked.frame(FixVersion.FIX_4_4, "US", "VENUE", 1, 0), StandardCharsets.US_ASCII))
+        .map(
+            asked ->
+                new String(
+                    asked.frame(FixVersion.FIX_4_4, "US", "VENUE", 1, 0),
+                    StandardCharsets.US_ASCII))
         .satisfiesExactly(
             text -> assertThat(text).contains("262=MD0\001263=2"),
             text -> assertThat(text).contains("262=MD0.2\001263=1"));
@@ -278,7 +282,11 @@ class FixMarketDataTest {
     data.list(0, Instrument.named("ZZZ").with(Lineage.NONE.at(1)));
     assertThat(data.requests())
         .toIterable()
-        .map(asked -> new String(asked.frame(FixVersion.FIX_4_4, "US", "VENUE", 1, 0), StandardCharsets.US_ASCII))
+        .map(
+            asked ->
+                new String(
+                    asked.frame(FixVersion.FIX_4_4, "US", "VENUE", 1, 0),
+                    StandardCharsets.US_ASCII))
         .satisfiesExactly(
             text -> assertThat(text).contains("262=MD0\001263=2", "55=AAA"),
             text -> assertThat(text).contains("262=MD0.1\001263=1", "55=ZZZ"));
@@ -440,7 +448,9 @@ class FixMarketDataTest {
         .forEachRemaining(
             one ->
                 requests.add(
-                    new String(one.frame(FixVersion.FIX_4_4, "US", "VENUE", 1, 0), StandardCharsets.US_ASCII)
+                    new String(
+                            one.frame(FixVersion.FIX_4_4, "US", "VENUE", 1, 0),
+                            StandardCharsets.US_ASCII)
                         .replace('\1', ' ')));
     return requests;
   }

@@ -1,10 +1,10 @@
 package dev.twinlane.gateway.data;
 
-import dev.twinlane.gateway.fix.FixVersion;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.paritytrading.philadelphia.FIXMessage;
 import dev.twinlane.api.TickKind;
+import dev.twinlane.gateway.fix.FixVersion;
 import dev.twinlane.wire.Instrument;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -112,7 +112,8 @@ final class StyledVenue {
     data.requests()
         .forEachRemaining(
             one -> {
-              String text = new String(one.frame(FixVersion.FIX_4_4, "US", "VENUE", 1, 0), US_ASCII);
+              String text =
+                  new String(one.frame(FixVersion.FIX_4_4, "US", "VENUE", 1, 0), US_ASCII);
               Matcher request = REQUEST.matcher(text.replace('\1', ' '));
               if (request.find()) {
                 requests.add(request);

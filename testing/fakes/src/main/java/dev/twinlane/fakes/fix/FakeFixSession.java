@@ -1,6 +1,5 @@
 package dev.twinlane.fakes.fix;
 
-import java.util.function.Function;
 import dev.twinlane.io.ByteStream;
 import dev.twinlane.io.Environment;
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -230,9 +230,9 @@ public final class FakeFixSession {
       }
       case "0", "2", "4", "A" -> {}
       default -> {
- lastRequest = message.number();
- application.accept(this, message);
- }
+        lastRequest = message.number();
+        application.accept(this, message);
+      }
     }
   }
 

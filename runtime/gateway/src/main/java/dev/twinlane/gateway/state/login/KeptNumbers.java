@@ -1,8 +1,8 @@
 package dev.twinlane.gateway.state.login;
 
 /**
- * The numbers from which a venue that forgets session messages may count on at a new connection:
- * in each direction, the one behind the last application message that is known to have arrived.
+ * The numbers from which a venue that forgets session messages may count on at a new connection: in
+ * each direction, the one behind the last application message that is known to have arrived.
  */
 record KeptNumbers(long outgoing, long incoming) {
   KeptNumbers withOutgoing(long next) {

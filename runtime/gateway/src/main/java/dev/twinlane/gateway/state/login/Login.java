@@ -272,7 +272,9 @@ public final class Login {
     return !listed && version.getAsInt() >= 5;
   }
 
-  /** A retired login is needed while it has orders, and for busts until the day of its fills ends. */
+  /**
+   * A retired login is needed while it has orders, and for busts until the day of its fills ends.
+   */
   public boolean isNeeded(Feed feed) {
     return !isRetired()
         || hasOrders()
