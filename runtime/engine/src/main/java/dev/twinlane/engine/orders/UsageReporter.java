@@ -116,10 +116,9 @@ public final class UsageReporter {
     potential.sumAll();
     Map<Integer, Long> used = new TreeMap<>();
     Map<Integer, Long> wishes = new TreeMap<>();
-    PotentialExposure.MEASURES.forEach(measure -> used.put(measure, level(measure)));
+    PotentialExposure.MEASURES.forEach(measure -> note(used, measure));
     for (int measure : ledger.shares.measures()) {
-      long level = level(measure);
-      used.put(measure, level);
+      long level = note(used, measure);
       halfway.put(measure, level + (ledger.shares.of(measure) - level) / 2);
       if (wanted.containsKey(measure)
           && replica.timeNs() - wantedSinceNs.computeIfAbsent(measure, any -> replica.timeNs())
@@ -127,7 +126,6 @@ public final class UsageReporter {
         wishes.put(measure, wanted.get(measure));
       }
     }
-    used.values().removeIf(level -> level == 0);
     return Optional.of(
         new LimitEntry.Usage(
             replica.strategy(),
@@ -139,6 +137,15 @@ public final class UsageReporter {
             ledger.fields.get(ReplicaFields.Field.RULES) >= LimitEntry.TALLIES_SINCE
                 ? positions()
                 : List.of()));
+  }
+
+  /** Returns a measure's level, and adds it unless it is 0, as most of a wide strategy's are. */
+  private long note(Map<Integer, Long> used, int measure) {
+    long level = level(measure);
+    if (level != 0) {
+      used.put(measure, level);
+    }
+    return level;
   }
 
   private List<LimitEntry.Position> positions() {
