@@ -8,7 +8,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>twinlane-fixvenue</artifactId>
-  <description>A FIX 4.4 venue on QuickFIX/J, to try the gateway against.</description>
+  <description>A FIX 4.4 venue, to try the gateway against.</description>
   <properties>
     <quickfixj.version>2.3.1</quickfixj.version>
   </properties>

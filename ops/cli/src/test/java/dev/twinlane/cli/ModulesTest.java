@@ -41,7 +41,7 @@ class ModulesTest {
           feed, api io wire
           market, api io wire feed
           exchange, api io wire market server
-          fixvenue, api io wire market server exchange output
+          fixvenue, api io wire market server exchange output host
           engine, api io wire state
           harness, api io wire state engine
           trail, api io wire log

@@ -85,7 +85,7 @@ final class Checker {
             List.of(
                 new NothingLostCheck(log, run.fix(), amendments),
                 run.fix() ? new NoRepeatCheck() : new AtMostOnceCheck(),
-                new LogOrderCheck(log),
+                new LogOrderCheck(log, new Listings(directory)),
                 sameState,
                 oneSite,
                 new CatchUpCheck(directory, run, log, replayHashes, sameState),

@@ -6,11 +6,13 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** The CSV files that explain a run's speed. No promise rests on them, so they may be absent. */
+/** The CSV files that explain a run. They may be absent, which makes no check more lenient. */
 public enum MeterTable {
   BUSY("busy.csv", "from_ns,to_ns,process,thread,busy_ns"),
   DISTURBANCES("disturbances.csv", "from_ns,to_ns,kind,process"),
-  FEED("feed.csv", "from_ns,to_ns,handler,messages,late_messages,worst_late_ns");
+  FEED("feed.csv", "from_ns,to_ns,handler,messages,late_messages,worst_late_ns"),
+  VENUES("venues.csv", "venue,messages,late_messages,worst_late_ns,ticks_left_out"),
+  LISTINGS("listings.csv", "symbol,venue");
 
   public final String file;
   final String header;

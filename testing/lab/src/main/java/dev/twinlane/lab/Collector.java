@@ -83,7 +83,7 @@ record Collector(
         conditions(ending, measured),
         layout.topology().clusterId(),
         openNs,
-        workload.scenario().symbols(),
+        workload.scenario().venue().fix().numbered(workload.scenario().symbols()),
         ending.last.laneLogs(layout),
         workload.jars(),
         space.hashLogs(),

@@ -43,7 +43,9 @@ final class Demo {
       Scenario scenario =
           Scenario.parse(
               fix
-                  ? text.replace("[exchange]", "[exchange]\nprotocol = 'fix'\nfeed = 'venue'")
+                  ? text.replace(
+                      "[exchange]",
+                      "[exchange]\nprotocol = 'fix'\nengine = 'quickfix'\nfeed = 'venue'")
                   : text,
               Path.of("demo.toml"));
       Path directory = Files.createTempDirectory("twinlane-demo-");

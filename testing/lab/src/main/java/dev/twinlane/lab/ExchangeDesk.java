@@ -66,6 +66,18 @@ final class ExchangeDesk {
     return new Timeline(openNanoTime);
   }
 
+  /** Has the FIX venues take no more, and returns whether there are any and they did. */
+  boolean stopFixVenues() {
+    try {
+      if (gateway.isPresent()) {
+        new FixVenueLine(operator, gateway.get()).askVenue(new ExchangeControl.Close(1), PATIENCE);
+      }
+      return gateway.isPresent();
+    } catch (IOException down) {
+      return false;
+    }
+  }
+
   /** Has the exchange write its record into its archive, with these names of the strategies. */
   void writeCsv(List<String> strategyNames) throws IOException {
     ask(new ExchangeControl.WriteCsv(strategyNames), CSV_PATIENCE);

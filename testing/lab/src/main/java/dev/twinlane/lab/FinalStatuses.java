@@ -26,17 +26,20 @@ import java.util.TreeMap;
 /** What the exchange, if it answered, and the log's members said at the end of a run. */
 record FinalStatuses(Optional<ExchangeControl.Status> exchange, Survey survey) {
   /**
-   * Asks the exchange, has it write its record, and then asks the log. Call it after asking the
+   * Asks the exchange, has it write its record, and asks the log. Call it after asking the
    * replicas, so that the log covers all that the other two have seen.
    */
   static FinalStatuses ask(Operator operator, List<String> strategyNames, Duration patience)
       throws IOException {
     ExchangeDesk desk = new ExchangeDesk(operator);
+    // The record of a venue that traded on would lack orders that the log then holds as accepted.
+    boolean stopped = desk.stopFixVenues();
     Optional<ExchangeControl.Status> exchange = desk.status(true, patience);
+    Survey early = stopped ? operator.survey(patience) : null;
     if (exchange.isPresent()) {
       desk.writeCsv(strategyNames);
     }
-    return new FinalStatuses(exchange, operator.survey(patience));
+    return new FinalStatuses(exchange, early == null ? operator.survey(patience) : early);
   }
 
   long ticksSent() {

@@ -97,7 +97,7 @@ record FixVenueLine(Operator operator, GatewayVenue gateway) {
                     venue.positions()));
   }
 
-  private ExchangeControl askVenue(ExchangeControl request, Duration timeout) throws IOException {
+  ExchangeControl askVenue(ExchangeControl request, Duration timeout) throws IOException {
     int port = FixVenueMain.controlPort(operator.config().venues().get(0).port());
     try (Socket socket = new Socket()) {
       socket.connect(Shaper.loopback(port), (int) timeout.toMillis());

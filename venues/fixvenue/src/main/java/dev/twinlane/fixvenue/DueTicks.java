@@ -1,6 +1,7 @@
 package dev.twinlane.fixvenue;
 
 import dev.twinlane.market.Market;
+import dev.twinlane.wire.Ticks;
 
 /** The market's next ticks. They are drawn before the book is locked, so that no order waits. */
 final class DueTicks {
@@ -10,6 +11,7 @@ final class DueTicks {
   private static final long LATEST_NS = 250_000_000;
 
   private final Market market;
+  private final VenueConfig.Share share;
   private final long[] timesNs = new long[MOST];
   private final long[] firstWords = new long[MOST];
   private final long[] sizes = new long[MOST];
@@ -20,21 +22,31 @@ final class DueTicks {
     void onTick(long sinceOpenNs, long firstWord, long size);
   }
 
-  DueTicks(Market market) {
+  DueTicks(Market market, VenueConfig.Share share) {
+    this.share = share;
     this.market = market;
   }
 
-  /** Draws one message's worth of those before a time since the open. */
-  void draw(long untilNs) {
+  /**
+   * Draws one message's worth of those before a time since the open, and returns how many of the
+   * whole market's it has left out.
+   */
+  long draw(long untilNs) {
+    long first = next;
     if (nextNs() < untilNs - LATEST_NS) {
       next = market.ticksBefore(untilNs - LATEST_NS);
     }
+    long leftOut = next - first;
     long timeNs;
-    for (count = 0; count < MOST && (timeNs = nextNs()) < untilNs; count++, next++) {
-      timesNs[count] = timeNs;
-      firstWords[count] = market.firstWord(next, timeNs);
-      sizes[count] = market.size(next);
+    for (count = 0; count < MOST && (timeNs = nextNs()) < untilNs; next++) {
+      long firstWord = market.firstWord(next, timeNs);
+      if (share.has(Ticks.symbol(firstWord))) {
+        timesNs[count] = timeNs;
+        firstWords[count] = firstWord;
+        sizes[count++] = market.size(next);
+      }
     }
+    return leftOut;
   }
 
   void deal(Taker taker) {

@@ -1,7 +1,6 @@
 package dev.twinlane.fixvenue;
 
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 
 /**
@@ -11,12 +10,12 @@ import java.util.Map;
 final class EndedOrders {
   private static final int KEPT = 100_000;
 
-  private final Map<List<String>, Long> filled = new LinkedHashMap<>();
+  private final Map<ClientId, Long> filled = new LinkedHashMap<>();
 
   void add(VenueEvent event) {
     VenueEvent.OrderState order = event.order();
     if (order != null && order.leaves() == 0 && order.filled() > 0) {
-      filled.put(List.of(event.login(), order.clientId()), order.filled());
+      filled.put(new ClientId(event.login(), order.clientId()), order.filled());
       if (filled.size() > KEPT) {
         filled.remove(filled.keySet().iterator().next());
       }
@@ -24,6 +23,6 @@ final class EndedOrders {
   }
 
   long filled(String login, String clientId) {
-    return filled.getOrDefault(List.of(login, clientId), 0L);
+    return filled.getOrDefault(new ClientId(login, clientId), 0L);
   }
 }

@@ -3,138 +3,127 @@ package dev.twinlane.fixvenue;
 import dev.twinlane.api.Reason;
 import dev.twinlane.fixvenue.VenueEvent.Kind;
 import dev.twinlane.fixvenue.VenueEvent.Trade;
-import dev.twinlane.io.Names;
-import dev.twinlane.market.Dice;
+import dev.twinlane.host.OwnCores;
+import dev.twinlane.io.BadInputException;
 import dev.twinlane.market.Market;
-import dev.twinlane.output.TableWriter;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Pricing;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.util.HashMap;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import quickfix.ApplicationAdapter;
-import quickfix.FieldNotFound;
-import quickfix.Message;
-import quickfix.SessionID;
-import quickfix.UnsupportedMessageType;
-import quickfix.field.ClOrdID;
-import quickfix.field.MsgType;
-import quickfix.field.ResetSeqNumFlag;
 
 /**
- * The running venue. The engine's threads bring requests and a thread of its own plays the market,
- * each under one lock. Another sends the replies. A login's orders are cancelled when it
+ * One running venue. The engine's threads bring requests, and a thread of its own plays the market
+ * and sends delayed replies, each under one lock. A login's orders are cancelled when it
  * disconnects, and all at a restart.
  */
-public final class FixVenue implements Closeable {
-  /** Beside the simulated exchange's tables: when each login came and went, and from where. */
-  public static final String LOGINS_FILE = "logins.csv";
+final class FixVenue implements Closeable {
+  /** Ticks gather for this long while somebody subscribes, and else only move the matcher. */
+  private static final long SUBSCRIBED_BATCH_NS = 250_000;
 
-  /** Orders that have the same value in this field do not trade with each other. */
-  public static final int SELF_TRADE_TAG = 7928;
-
-  /** Ticks gather for this long, since the engine takes tens of microseconds for each message. */
-  private static final long BATCH_NS = 250_000;
-
+  private static final long BATCH_NS = 1_000_000;
   private static final long MOST_SLEEP_NS = 5_000_000;
 
-  /**
-   * The venue's state.
-   *
-   * @param openNs when the market opened, or 0
-   * @param idle whether nothing rests and every reply has been sent
-   */
-  public record Status(long timeNs, long openNs, boolean closed, boolean idle, long ticks) {}
+  final Sessions sessions;
+  final VenueJournal journal;
 
   private final VenueConfig config;
   private final DueTicks ticks;
-  private final Sessions sessions;
-  private final VenueJournal journal;
   private final OrderEntry orders;
   private final Quotes quotes;
   private final Replies replies;
-  private final Thread ticker = new Thread(() -> repeat(this::publish), "market");
-  private final Thread replier = new Thread(() -> repeat(this::reply), "replies");
+  private final Outbox outbox;
+  private final Lag lag = new Lag();
+  private final Thread ticker;
 
   /** Fair, so that a market that is behind does not keep orders waiting. */
   private final ReentrantLock lock = new ReentrantLock(true);
 
-  private final Queue<VenueEvent> unsent;
   private final EndedOrders ended;
   private final NetPositions positions;
 
-  /** Each login's last known site. The engine may hand over messages after their socket closed. */
+  /** Each login's last known site. An engine may hand over messages after their socket closed. */
   private final Map<String, String> sites;
 
   private final Set<String> connected;
+
+  /** The time of what is being handled. It never goes back, so the record is in order. */
+  private long timeNs;
+
   private volatile long openNs;
   private long ticksSent;
   private boolean closed;
   private volatile boolean stopped;
 
   /** Starts the venue, where an earlier one in its directory left off. */
-  public FixVenue(VenueConfig config, Consumer<String> log) throws IOException {
+  FixVenue(VenueConfig config, Market market, Consumer<String> log) throws IOException {
     this.config = config;
-    Market market = config.exchange().loadMarket();
-    ticks = new DueTicks(market);
-    Map<String, Integer> symbols = new HashMap<>();
-    config.symbols().forEach(name -> symbols.put(name, symbols.size()));
+    ticks = new DueTicks(market, config.share());
+    ticker = new Thread(this::playMarket, "market-" + config.share().venue());
+    Map<String, Integer> symbols = config.listed();
     Function<String, Pricing> pricings = config.pricings(market);
     replies = new Replies(pricings);
-    WarmUp.run(config, symbols, market);
-    sessions = new Sessions(config, new Requests(), log);
-    Restart restart = new Restart(sessions, config.logins());
+    sessions = engine(new Requests(), log);
+    Restart restart = new Restart(sessions, config);
     journal = new VenueJournal(config.directory(), restart::add);
     restart.catchUpStores();
+    timeNs = restart.lastTimeNs;
     openNs = restart.openNs;
     ticksSent = restart.ticksSent;
-    unsent = new ConcurrentLinkedQueue<>(restart.unsent);
+    outbox = new Outbox(config, sessions, journal, replies, restart.unsent);
     ended = restart.ended;
     positions = restart.positions;
     sites = restart.connected;
     connected = new TreeSet<>(sites.keySet());
     orders = new OrderEntry(config, symbols, pricings, restart.lastOrderId, ended, this::record);
-    quotes = new Quotes(config.symbols(), symbols, pricings);
+    quotes = new Quotes(config.symbols(), symbols, pricings, sessions::send);
     lock.lock();
     try {
       sessions.start();
       List.copyOf(connected).forEach(this::onDisconnect);
+      advanceTo(Wire.nowNs());
       for (VenueEvent last : restart.resting.values()) {
-        record(
-            Kind.CANCELLED,
-            last.login(),
-            null,
-            Objects.requireNonNull(last.order()).ended(),
-            Trade.NONE,
-            Reason.NONE);
+        VenueEvent.OrderState order = Objects.requireNonNull(last.order()).ended();
+        record(Kind.CANCELLED, last.login(), null, order, Trade.NONE, Reason.NONE);
       }
+      commit();
     } finally {
       lock.unlock();
     }
     ticker.start();
-    replier.start();
   }
 
-  /** Starts the market's schedule, unless it has been started. */
-  public void open() {
+  /** Starts the market's schedule as of a time, unless it has been started. */
+  void open(long sinceNs) {
     lock.lock();
     try {
       if (openNs == 0) {
-        openNs = record(Kind.OPEN, "", null, null, Trade.NONE, Reason.NONE).timeNs();
+        journal.append(
+            new VenueEvent(
+                journal.nextNumber(),
+                sinceNs,
+                Kind.OPEN,
+                "",
+                "",
+                null,
+                null,
+                Trade.NONE,
+                Reason.NONE,
+                0));
+        journal.flush();
+        openNs = sinceNs;
       }
     } finally {
       lock.unlock();
@@ -142,121 +131,125 @@ public final class FixVenue implements Closeable {
     LockSupport.unpark(ticker);
   }
 
-  public Status status() {
+  FixVenues.Status status() {
+    return read(
+        () -> {
+          boolean idle = outbox.isEmpty() && orders.restingOrders() == 0;
+          return new FixVenues.Status(Wire.nowNs(), openNs, closed, idle, ticksSent);
+        });
+  }
+
+  FixVenues.Pace pace() {
+    return read(lag::pace);
+  }
+
+  void copyPositionsTo(Map<Integer, Map<String, Long>> all) {
     lock.lock();
     try {
-      boolean idle = unsent.isEmpty() && orders.restingOrders() == 0;
-      return new Status(Wire.nowNs(), openNs, closed, idle, ticksSent);
+      positions.copyTo(all);
     } finally {
       lock.unlock();
     }
   }
 
-  /** Returns the net of the fills, by the strategy that a ClOrdID names and by ticker. */
-  public Map<Integer, Map<String, Long>> positions() {
-    lock.lock();
-    try {
-      return positions.copy();
-    } finally {
-      lock.unlock();
-    }
-  }
-
-  /** Writes the tables of all that has happened, and returns how many requests they hold. */
-  public long writeRecord(Path directory, List<String> strategyNames) throws IOException {
-    try (VenueRecord record = new VenueRecord(directory, strategyNames, status().openNs)) {
-      journal.scan(record::add);
-      return record.rows();
-    }
-  }
-
-  /** Writes {@code positions.csv}, in which strategies go by their numbers. */
-  public void writePositions(Path directory) throws IOException {
-    List<String> columns = List.of("strategy", "symbol", "source", "position");
-    try (TableWriter table = new TableWriter(directory.resolve("positions.csv"), columns)) {
-      positions()
-          .forEach(
-              (strategy, held) ->
-                  held.forEach((symbol, net) -> table.row(strategy, symbol, Names.EXCHANGE, net)));
-    }
-  }
-
-  /** Stops trading. The record can still be written. */
+  /** Stops trading. The journal can still be read. Call it once. */
   @Override
   public void close() throws IOException {
-    lock.lock();
-    try {
-      stopped = true;
-    } finally {
-      lock.unlock();
-    }
-    try {
-      replier.join();
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
+    stopped = true;
+    LockSupport.unpark(ticker);
+    join(ticker);
     sessions.close();
     journal.close();
   }
 
-  /** Repeats a step, which returns when it is next due, until the venue stops. */
-  private void repeat(LongUnaryOperator step) {
+  static void join(Thread thread) {
+    try {
+      thread.join();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private <T> T read(Supplier<T> state) {
+    lock.lock();
+    try {
+      return state.get();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private Sessions engine(Requests requests, Consumer<String> log) throws IOException {
+    boolean builtIn = config.rules().engine() == VenueRules.Engine.BUILT_IN;
+    String others = builtIn ? QuickFixSessions.DIRECTORY : BuiltInSessions.DIRECTORY;
+    if (Files.exists(config.directory().resolve(others))) {
+      throw new BadInputException(
+          config.directory()
+              + " holds the sequence numbers of the other engine; go on with that one");
+    }
+    return builtIn
+        ? new BuiltInSessions(config, lock, requests, lag, log)
+        : new QuickFixSessions(config, lock, requests, log);
+  }
+
+  private void playMarket() {
+    OwnCores.leave();
     while (!stopped) {
-      long sleepNs = step.applyAsLong(Wire.nowNs()) - Wire.nowNs();
+      long sleepNs = step(Wire.nowNs()) - Wire.nowNs();
       if (sleepNs > 0) {
         LockSupport.parkNanos(Math.min(MOST_SLEEP_NS, sleepNs));
       }
     }
   }
 
-  /** Sends one message's worth of the ticks that are due, and returns when more are. */
-  private long publish(long nowNs) {
-    if (openNs == 0 || closed) {
-      return Long.MAX_VALUE;
-    }
+  /** Sends one message's worth of ticks and the replies that are due, and returns when more are. */
+  private long step(long nowNs) {
+    boolean trading = openNs != 0 && !closed;
     long durationNs = config.exchange().durationNs();
     long untilNs = Math.min(nowNs - openNs, durationNs);
-    ticks.draw(untilNs);
+    long leftOut = trading ? ticks.draw(untilNs) : 0;
     lock.lock();
     try {
-      if (stopped) {
-        return nowNs;
+      long dueNs = Long.MAX_VALUE;
+      if (trading) {
+        advanceTo(nowNs);
+        lag.onLeftOut(leftOut);
+        ticks.deal(this::onTick);
+        quotes.flush();
+        long nextNs = ticks.nextNs();
+        if (untilNs == durationNs && nextNs >= durationNs) {
+          closed = true;
+          orders.matcher().close(nowNs);
+        }
+        long batchNs = quotes.hasSubscribers() ? SUBSCRIBED_BATCH_NS : BATCH_NS;
+        dueNs =
+            openNs
+                + Math.min(
+                    durationNs, nextNs < untilNs ? nextNs : Math.max(nextNs, untilNs + batchNs));
       }
-      ticks.deal(this::onTick);
-      quotes.flush();
-      if (untilNs == durationNs && ticks.nextNs() >= durationNs) {
-        closed = true;
-        orders.matcher().close(nowNs);
-      }
+      commit();
+      return Math.min(dueNs, outbox.nextDueNs());
     } finally {
       lock.unlock();
     }
-    long nextNs = ticks.nextNs();
-    return openNs
-        + Math.min(durationNs, nextNs < untilNs ? nextNs : Math.max(nextNs, untilNs + BATCH_NS));
   }
 
   private void onTick(long sinceOpenNs, long firstWord, long size) {
-    quotes.onTick(openNs + sinceOpenNs, firstWord, size);
+    if (!config.dataLogins().isEmpty()) {
+      quotes.onTick(openNs + sinceOpenNs, firstWord, size);
+    }
     orders.matcher().onTick(openNs + sinceOpenNs, firstWord, size);
     ticksSent++;
   }
 
-  /** Sends the next reply if it is due, and returns when to look again. It needs no lock. */
-  private long reply(long nowNs) {
-    VenueEvent next = unsent.peek();
-    long dueNs = next == null ? Long.MAX_VALUE : next.timeNs() + config.exchange().reportDelayNs();
-    if (next != null && dueNs <= nowNs) {
-      (isOdd(next) ? replies.oddlyTo(next) : List.of(replies.to(next)))
-          .forEach(sessions.of(next.login())::send);
-      unsent.remove();
-    }
-    return dueNs;
+  private void advanceTo(long nowNs) {
+    timeNs = Math.max(timeNs, nowNs);
   }
 
-  private boolean isOdd(VenueEvent event) {
-    return Dice.fraction(Dice.roll(config.exchange().seed(), -event.number()))
-        < config.exchange().surpriseRatio();
+  private void commit() {
+    journal.flush();
+    outbox.sendDue(Math.max(timeNs, Wire.nowNs()));
+    sessions.flush();
   }
 
   private VenueEvent record(
@@ -270,7 +263,7 @@ public final class FixVenue implements Closeable {
     VenueEvent event =
         new VenueEvent(
             journal.nextNumber(),
-            Wire.nowNs(),
+            timeNs,
             kind,
             login,
             site,
@@ -279,19 +272,15 @@ public final class FixVenue implements Closeable {
             trade,
             reason,
             ticksSent);
-    journal.append(event);
     ended.add(event);
     positions.add(event);
-    if (event.refusesAnUnknownOrder() && isOdd(event)) {
-      sessions.of(login).send(replies.outOfTurn(event));
-    } else if (event.hasReply()) {
-      unsent.add(event);
-      LockSupport.unpark(replier);
-    }
+    outbox.add(event, journal.append(event));
     return event;
   }
 
   private void onDisconnect(String login) {
+    advanceTo(Wire.nowNs());
+    quotes.forget(login);
     if (connected.remove(login)) {
       record(Kind.LOGOUT, login, null, null, Trade.NONE, Reason.NONE);
     }
@@ -300,62 +289,55 @@ public final class FixVenue implements Closeable {
     }
   }
 
-  private final class Requests extends ApplicationAdapter {
+  private final class Requests implements Sessions.Listener {
     @Override
-    public void fromAdmin(Message message, SessionID id) throws FieldNotFound {
-      if (message.getHeader().getString(MsgType.FIELD).equals(MsgType.LOGON)) {
-        boolean resets =
-            message.isSetField(ResetSeqNumFlag.FIELD) && message.getBoolean(ResetSeqNumFlag.FIELD);
-        String login = id.getTargetCompID();
-        lock.lock();
-        try {
-          onDisconnect(login);
-          sessions.siteOf(login).ifPresent(site -> sites.put(login, site));
-          connected.add(login);
-          record(
-              resets ? Kind.RESET_LOGON : Kind.LOGON, login, null, null, Trade.NONE, Reason.NONE);
-        } finally {
-          lock.unlock();
+    public void onLogon(String login, Optional<String> address, boolean resets) {
+      onDisconnect(login);
+      address.ifPresent(known -> sites.put(login, config.sites().getOrDefault(known, known)));
+      connected.add(login);
+      record(resets ? Kind.RESET_LOGON : Kind.LOGON, login, null, null, Trade.NONE, Reason.NONE);
+    }
+
+    @Override
+    public void onLogout(String login) {
+      onDisconnect(login);
+    }
+
+    @Override
+    public boolean onMessage(String login, Inbound message, long arrivedNs) {
+      char type = message.type();
+      if (!(type == Type.DATA_REQUEST ? config.dataLogins() : config.logins()).contains(login)) {
+        return false;
+      }
+      advanceTo(arrivedNs);
+      switch (type) {
+        case Type.DATA_REQUEST -> quotes.onRequest(login, message);
+        case Type.NEW_ORDER -> orders.onRequest(login, Order.Kind.NEW, message, timeNs);
+        case Type.CANCEL -> orders.onRequest(login, Order.Kind.CANCEL, message, timeNs);
+        case Type.REPLACE -> orders.onRequest(login, Order.Kind.REPLACE, message, timeNs);
+        case Type.STATUS_REQUEST ->
+            sessions.send(
+                login, replies.status(message, orders.find(login, message.text(Tag.CL_ORD_ID))));
+        default -> {
+          return false;
         }
+      }
+      // Unless replies are delayed, the answer to a TestRequest must not overtake this one's.
+      outbox.sendDue(timeNs);
+      return true;
+    }
+
+    @Override
+    public void commit() {
+      FixVenue.this.commit();
+      if (outbox.nextDueNs() - timeNs < MOST_SLEEP_NS) {
+        LockSupport.unpark(ticker);
       }
     }
 
     @Override
-    public void onLogout(SessionID id) {
-      lock.lock();
-      try {
-        quotes.forget(sessions.of(id.getTargetCompID()));
-        onDisconnect(id.getTargetCompID());
-      } finally {
-        lock.unlock();
-      }
-    }
-
-    @Override
-    public void fromApp(Message message, SessionID id)
-        throws FieldNotFound, UnsupportedMessageType {
-      String login = id.getTargetCompID();
-      String type = message.getHeader().getString(MsgType.FIELD);
-      if (config.dataLogins().contains(login) != type.equals(MsgType.MARKET_DATA_REQUEST)) {
-        throw new UnsupportedMessageType();
-      }
-      lock.lock();
-      try {
-        switch (type) {
-          case MsgType.MARKET_DATA_REQUEST -> quotes.onRequest(sessions.of(login), message);
-          case MsgType.ORDER_SINGLE -> orders.onRequest(login, Order.Kind.NEW, message);
-          case MsgType.ORDER_CANCEL_REQUEST -> orders.onRequest(login, Order.Kind.CANCEL, message);
-          case MsgType.ORDER_CANCEL_REPLACE_REQUEST ->
-              orders.onRequest(login, Order.Kind.REPLACE, message);
-          case MsgType.ORDER_STATUS_REQUEST -> {
-            VenueEvent.OrderState order = orders.find(login, message.getString(ClOrdID.FIELD));
-            sessions.of(login).send(replies.status(message, order));
-          }
-          default -> throw new UnsupportedMessageType();
-        }
-      } finally {
-        lock.unlock();
-      }
+    public Outbound recall(long key) {
+      return outbox.recall(key);
     }
   }
 }

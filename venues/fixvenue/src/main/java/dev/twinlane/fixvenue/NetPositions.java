@@ -20,9 +20,10 @@ final class NetPositions {
     }
   }
 
-  Map<Integer, Map<String, Long>> copy() {
-    Map<Integer, Map<String, Long>> copy = new TreeMap<>();
-    held.forEach((strategy, byTicker) -> copy.put(strategy, new TreeMap<>(byTicker)));
-    return copy;
+  /** Adds them to those of venues that have other tickers. */
+  void copyTo(Map<Integer, Map<String, Long>> all) {
+    held.forEach(
+        (strategy, byTicker) ->
+            all.computeIfAbsent(strategy, any -> new TreeMap<>()).putAll(byTicker));
   }
 }

@@ -15,23 +15,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.regex.Pattern;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
-import quickfix.FieldNotFound;
-import quickfix.Message;
-import quickfix.field.Account;
-import quickfix.field.ClOrdID;
-import quickfix.field.ExecInst;
-import quickfix.field.MsgSeqNum;
-import quickfix.field.OrdType;
-import quickfix.field.OrderQty;
-import quickfix.field.OrigClOrdID;
-import quickfix.field.Price;
-import quickfix.field.Symbol;
-import quickfix.field.TimeInForce;
 
 /**
  * Hands FIX orders to the simulated exchange's matcher under numbers of the venue's own, so that no
- * ClOrdID is ever compared with an earlier one. Each login is one account.
+ * ClOrdID is ever compared with an earlier one.
  */
 final class OrderEntry {
   /** Takes each decision, in order. */
@@ -48,24 +38,34 @@ final class OrderEntry {
   /** The opening auction takes orders for this long after its price is known. */
   private static final long OPENING_NS = 1_000_000_000L;
 
-  private static final String LIVES =
-      ""
-          + TimeInForce.DAY
-          + TimeInForce.AT_THE_OPENING
-          + TimeInForce.IMMEDIATE_OR_CANCEL
-          + TimeInForce.FILL_OR_KILL
-          + TimeInForce.AT_THE_CLOSE;
+  /** The matcher bounds the orders of one account, so each login spreads its own over this many. */
+  private static final int ACCOUNTS = 64;
 
+  private static final char MARKET = '1';
+  private static final char LIMIT = '2';
+  private static final char DAY = '0';
+  private static final char AT_THE_OPENING = '2';
+  private static final char IMMEDIATE = '3';
+  private static final char FILL_OR_KILL = '4';
+  private static final char AT_THE_CLOSE = '7';
+  private static final String LIVES =
+      "" + DAY + AT_THE_OPENING + IMMEDIATE + FILL_OR_KILL + AT_THE_CLOSE;
+
+  private static final Pattern ORDER_ID = Pattern.compile("\\d{1,18}");
+
+  private record Resting(String login, OrderState state) {}
+
+  private final boolean crossCancel;
   private final List<String> logins;
   private final Map<String, Integer> symbols;
   private final Function<String, Pricing> pricings;
   private final EndedOrders ended;
   private final Outcomes outcomes;
   private final LocalExchange matcher;
-  private final Map<Long, OrderState> resting = new HashMap<>();
+  private final Long2ObjectHashMap<Resting> resting = new Long2ObjectHashMap<>();
 
   /** By login and last accepted ClOrdID, which is the only one that a change may name. */
-  private final Map<List<String>, Long> named = new HashMap<>();
+  private final Map<ClientId, Resting> named = new HashMap<>();
 
   private final PastFills pastFills = new PastFills();
   private final boolean busts;
@@ -76,6 +76,7 @@ final class OrderEntry {
 
   private final Order intent = new Order();
   private @Nullable Request asking;
+  private String asker = "";
   private long lastId;
 
   /** {@code lastId} is at least the highest order number of earlier lives. */
@@ -87,19 +88,18 @@ final class OrderEntry {
       EndedOrders ended,
       Outcomes outcomes) {
     this.logins = config.logins();
+    crossCancel = config.rules().crossCancel();
     this.symbols = symbols;
     this.pricings = pricings;
     this.lastId = lastId;
     this.ended = ended;
     busts = config.exchange().surpriseRatio() > 0;
     this.outcomes = outcomes;
-    matcher = new LocalExchange(config.exchange(), symbols.size(), this::onReport);
+    matcher = new LocalExchange(config.exchange(), config.symbols().size(), this::onReport);
   }
 
-  static Side sideOf(Message message) throws FieldNotFound {
-    return message.getChar(quickfix.field.Side.FIELD) == quickfix.field.Side.BUY
-        ? Side.BUY
-        : Side.SELL;
+  static Side sideOf(Inbound message) {
+    return message.letter(Tag.SIDE) == Replies.BUY ? Side.BUY : Side.SELL;
   }
 
   /** Returns the matcher, for the market to move. */
@@ -112,25 +112,24 @@ final class OrderEntry {
   }
 
   @Nullable OrderState find(String login, String clientId) {
-    return resting.get(named.get(List.of(login, clientId)));
+    return stateOf(named.get(new ClientId(login, clientId)));
   }
 
   void cancelAll(String login) {
-    matcher.cancelAll(Wire.nowNs(), logins.indexOf(login));
+    for (int i = 0; i < ACCOUNTS; i++) {
+      matcher.cancelAll(Wire.nowNs(), account(login, i));
+    }
   }
 
-  void onRequest(String login, Order.Kind kind, Message message) throws FieldNotFound {
-    String formerId = kind == Order.Kind.NEW ? "" : message.getString(OrigClOrdID.FIELD);
-    OrderState target = find(login, formerId);
+  void onRequest(String login, Order.Kind kind, Inbound message, long nowNs) {
+    String formerId = kind == Order.Kind.NEW ? "" : message.text(Tag.ORIG_CL_ORD_ID);
+    Resting meant = kind == Order.Kind.NEW ? null : meant(login, kind, formerId, message);
+    OrderState target = stateOf(meant);
     Request request = read(login, kind, message, formerId, target);
-    char type = message.isSetField(OrdType.FIELD) ? message.getChar(OrdType.FIELD) : OrdType.LIMIT;
-    char life =
-        message.isSetField(TimeInForce.FIELD)
-            ? message.getChar(TimeInForce.FIELD)
-            : TimeInForce.DAY;
+    char type = message.letterOr(Tag.ORD_TYPE, LIMIT);
+    char life = message.letterOr(Tag.TIME_IN_FORCE, DAY);
     boolean supported =
-        (type == OrdType.MARKET || (type == OrdType.LIMIT && request.price() != 0))
-            && LIVES.indexOf(life) >= 0;
+        (type == MARKET || (type == LIMIT && request.price() != 0)) && LIVES.indexOf(life) >= 0;
     boolean fitsTarget =
         target != null
             && target.symbol().equals(request.symbol())
@@ -139,9 +138,9 @@ final class OrderEntry {
       outcomes.onOutcome(Kind.REJECTED, login, request, target, Trade.NONE, Reason.NONE);
       return;
     }
-    intent.strategy = logins.indexOf(login);
     intent.id = ++lastId;
     intent.rootId = target == null ? intent.id : target.id();
+    intent.strategy = account(meant == null ? login : meant.login, intent.rootId);
     // A replace to no more than has filled leaves nothing to rest.
     intent.kind = kind == Order.Kind.REPLACE && request.quantity() == 0 ? Order.Kind.CANCEL : kind;
     intent.symbol = symbols.getOrDefault(request.symbol(), -1);
@@ -150,56 +149,80 @@ final class OrderEntry {
     intent.price = request.price();
     intent.auction =
         switch (life) {
-          case TimeInForce.AT_THE_OPENING -> Order.Auction.OPEN;
-          case TimeInForce.AT_THE_CLOSE -> Order.Auction.CLOSE;
+          case AT_THE_OPENING -> Order.Auction.OPEN;
+          case AT_THE_CLOSE -> Order.Auction.CLOSE;
           default -> Order.Auction.NONE;
         };
-    intent.immediate =
-        intent.auction == Order.Auction.NONE && (type == OrdType.MARKET || life != TimeInForce.DAY);
-    intent.postOnly = message.getOptionalString(ExecInst.FIELD).orElse("").indexOf('6') >= 0;
+    intent.immediate = intent.auction == Order.Auction.NONE && (type == MARKET || life != DAY);
+    intent.postOnly = message.textOr(Tag.EXEC_INST, "").indexOf('6') >= 0;
+    String mark = message.textOr(FixVenues.SELF_TRADE_TAG, "");
     intent.selfTradeGroup =
-        message
-            .getOptionalString(FixVenue.SELF_TRADE_TAG)
-            .map(mark -> selfTradeGroups.computeIfAbsent(mark, any -> selfTradeGroups.size() + 1))
-            .orElse(0);
-    intent.causeTimeNs = Wire.nowNs() - OPENING_NS;
-    intent.fillOrKill = life == TimeInForce.FILL_OR_KILL;
+        mark.isEmpty()
+            ? 0
+            : selfTradeGroups.computeIfAbsent(mark, any -> selfTradeGroups.size() + 1);
+    intent.causeTimeNs = nowNs - OPENING_NS;
+    intent.fillOrKill = life == FILL_OR_KILL;
     asking = request;
-    matcher.onOrder(Wire.nowNs(), intent);
+    asker = login;
+    matcher.onOrder(nowNs, intent);
+  }
+
+  private int account(String login, long orderId) {
+    return logins.indexOf(login) * ACCOUNTS + (int) (orderId % ACCOUNTS);
+  }
+
+  private String ownerOf(Report report) {
+    return logins.get(report.order.strategy / ACCOUNTS);
+  }
+
+  private static @Nullable OrderState stateOf(@Nullable Resting order) {
+    return order == null ? null : order.state;
+  }
+
+  /** Another login's order goes by its OrderID, since a ClOrdID is unique only within a login. */
+  private @Nullable Resting meant(String login, Order.Kind kind, String formerId, Inbound message) {
+    Resting own = named.get(new ClientId(login, formerId));
+    if (!crossCancel || kind != Order.Kind.CANCEL) {
+      return own;
+    }
+    String orderId = message.textOr(Tag.ORDER_ID, "");
+    Resting numbered =
+        ORDER_ID.matcher(orderId).matches() ? resting.get(Long.parseLong(orderId)) : null;
+    return numbered == null || numbered.login.equals(login) ? own : numbered;
   }
 
   private Request read(
-      String login, Order.Kind kind, Message message, String formerId, @Nullable OrderState target)
-      throws FieldNotFound {
+      String login,
+      Order.Kind kind,
+      Inbound message,
+      String formerId,
+      @Nullable OrderState target) {
     long quantity = target == null ? 0 : target.leaves();
     long price = target == null ? 0 : target.price();
     if (kind != Order.Kind.CANCEL) {
-      long total = Wire.whole(message.getDecimal(OrderQty.FIELD));
-      long filled = target == null ? ended.filled(login, formerId) : target.filled();
+      long total = Wire.whole(message.decimal(Tag.ORDER_QTY));
+      long filled =
+          target != null ? target.filled() : formerId.isEmpty() ? 0 : ended.filled(login, formerId);
       quantity = total <= 0 ? total : Math.max(0, total - filled);
-      Pricing pricing = pricings.apply(message.getString(Symbol.FIELD));
-      price =
-          message.isSetField(Price.FIELD)
-              ? Wire.price(message.getDecimal(Price.FIELD), pricing)
-              : 0;
+      Pricing pricing = pricings.apply(message.text(Tag.SYMBOL));
+      price = message.has(Tag.PRICE) ? Wire.price(message.decimal(Tag.PRICE), pricing) : 0;
     }
     return new Request(
         kind,
-        message.getHeader().getInt(MsgSeqNum.FIELD),
-        message.getString(ClOrdID.FIELD),
+        message.count(Tag.MSG_SEQ_NUM),
+        message.text(Tag.CL_ORD_ID),
         formerId,
-        message.getOptionalString(Account.FIELD).orElse(""),
-        message.getString(Symbol.FIELD),
+        message.textOr(Tag.ACCOUNT, ""),
+        message.text(Tag.SYMBOL),
         sideOf(message),
         quantity,
         price);
   }
 
   private void onReport(Report report) {
-    String login = logins.get(report.order.strategy);
-    OrderState before = resting.get(report.order.rootId);
+    OrderState before = stateOf(resting.get(report.order.rootId));
     if (report.type == Report.Type.REJECTED) {
-      outcomes.onOutcome(Kind.REJECTED, login, asking, before, Trade.NONE, report.reason);
+      outcomes.onOutcome(Kind.REJECTED, asker, asking, before, Trade.NONE, report.reason);
     } else if (report.type == Report.Type.ACCEPTED) {
       tell(
           Kind.ACCEPTED,
@@ -245,11 +268,16 @@ final class OrderEntry {
   }
 
   private void tell(Kind kind, Report report, OrderState after, Trade trade) {
-    String login = logins.get(report.order.strategy);
-    keep(login, resting.get(after.id()), after);
+    String owner = ownerOf(report);
+    OrderState before = keep(owner, after);
+    boolean answers = kind == Kind.ACCEPTED;
     VenueEvent event =
         outcomes.onOutcome(
-            kind, login, kind == Kind.ACCEPTED ? asking : null, after, trade, report.reason);
+            kind, answers ? asker : owner, answers ? asking : null, after, trade, report.reason);
+    if (answers && !asker.equals(owner)) {
+      OrderState told = Objects.requireNonNull(before).ended();
+      outcomes.onOutcome(Kind.CANCELLED, owner, null, told, Trade.NONE, Reason.NONE);
+    }
     if (busts) {
       pastFills.add(event, after);
     }
@@ -276,14 +304,17 @@ final class OrderEntry {
     return before.changed(id, request.price(), total, leaves);
   }
 
-  private void keep(String login, @Nullable OrderState before, OrderState after) {
+  /** Returns the order as it rested before. */
+  private @Nullable OrderState keep(String login, OrderState after) {
+    Resting before = resting.remove(after.id());
     if (before != null) {
-      resting.remove(before.id());
-      named.remove(List.of(login, before.clientId()), before.id());
+      named.remove(new ClientId(login, before.state.clientId()), before);
     }
     if (after.leaves() > 0) {
-      resting.put(after.id(), after);
-      named.put(List.of(login, after.clientId()), after.id());
+      Resting now = new Resting(login, after);
+      resting.put(after.id(), now);
+      named.put(new ClientId(login, after.clientId()), now);
     }
+    return stateOf(before);
   }
 }

@@ -3,32 +3,23 @@ package dev.twinlane.fixvenue;
 import dev.twinlane.api.TickKind;
 import dev.twinlane.wire.Pricing;
 import dev.twinlane.wire.Ticks;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
-import quickfix.FieldMap;
-import quickfix.FieldNotFound;
-import quickfix.Group;
-import quickfix.Message;
-import quickfix.Session;
-import quickfix.field.MDEntryPx;
-import quickfix.field.MDEntrySize;
-import quickfix.field.MDEntryType;
-import quickfix.field.MDReqID;
-import quickfix.field.MDReqRejReason;
-import quickfix.field.MDUpdateAction;
-import quickfix.field.NoMDEntries;
-import quickfix.field.NoRelatedSym;
-import quickfix.field.SubscriptionRequestType;
-import quickfix.field.Symbol;
-import quickfix.field.Text;
-import quickfix.fix44.MarketDataRequestReject;
-import quickfix.fix44.MarketDataSnapshotFullRefresh;
 
 /** Serves the top of each book and the trades: a snapshot, and then incremental refreshes. */
 final class Quotes {
   private static final List<TickKind> SIDES = List.of(TickKind.BID, TickKind.ASK);
+
+  private static final char SNAPSHOT = '0';
+  private static final char SUBSCRIBE = '1';
+  private static final char UNSUBSCRIBE = '2';
+  private static final char NEW = '0';
+  private static final char CHANGE = '1';
+  private static final char DELETE = '2';
+  private static final char UNKNOWN_SYMBOL = '0';
 
   private final List<String> names;
   private final List<Pricing> pricings;
@@ -38,63 +29,75 @@ final class Quotes {
   private final long[] prices;
   private final long[] sizes;
 
-  private final Map<Session, Subscriber> subscribers = new HashMap<>();
+  private final BiConsumer<String, Outbound> sender;
+  private final Outbound message = new Outbound();
+
+  /** A failed send can end its session, and so its subscription, during a walk over these. */
+  private final Map<String, Subscriber> subscribers = new ConcurrentHashMap<>();
 
   private static final class Subscriber {
     final boolean[] wants;
-    final Refresh refresh = new Refresh();
+    final Outbound entries = new Outbound();
+    int count;
 
     Subscriber(int symbols) {
       wants = new boolean[symbols];
     }
   }
 
-  Quotes(List<String> names, Map<String, Integer> numbers, Function<String, Pricing> byName) {
+  Quotes(
+      List<String> names,
+      Map<String, Integer> numbers,
+      Function<String, Pricing> byName,
+      BiConsumer<String, Outbound> sender) {
     pricings = names.stream().map(byName).toList();
     this.names = names;
     this.numbers = numbers;
+    this.sender = sender;
     prices = new long[2 * names.size()];
     sizes = new long[2 * names.size()];
   }
 
-  void onRequest(Session session, Message request) throws FieldNotFound {
-    String id = request.getString(MDReqID.FIELD);
-    char type = request.getChar(SubscriptionRequestType.FIELD);
-    for (Group related : request.getGroups(NoRelatedSym.FIELD)) {
-      String name = related.getString(Symbol.FIELD);
+  void onRequest(String login, Inbound request) {
+    String id = request.text(Tag.MD_REQ_ID);
+    char type = request.letter(Tag.SUBSCRIPTION_REQUEST_TYPE);
+    for (String name : request.texts(Tag.SYMBOL)) {
       Integer symbol = numbers.get(name);
       if (symbol == null) {
-        Message reject = new MarketDataRequestReject(new MDReqID(id));
-        reject.setChar(MDReqRejReason.FIELD, MDReqRejReason.UNKNOWN_SYMBOL);
-        reject.setString(Text.FIELD, name + " is not listed here");
-        session.send(reject);
+        message.begin(Type.DATA_REJECT).add(Tag.MD_REQ_ID, id);
+        message.add(Tag.MD_REQ_REJ_REASON, UNKNOWN_SYMBOL);
+        sender.accept(login, message.add(Tag.TEXT, name + " is not listed here"));
         continue;
       }
-      if (type != SubscriptionRequestType.SNAPSHOT) {
-        subscribers.computeIfAbsent(session, any -> new Subscriber(names.size())).wants[symbol] =
-            type == SubscriptionRequestType.SNAPSHOT_UPDATES;
+      if (type != SNAPSHOT) {
+        subscribers.computeIfAbsent(login, any -> new Subscriber(names.size())).wants[symbol] =
+            type == SUBSCRIBE;
       }
-      if (type != SubscriptionRequestType.DISABLE_PREVIOUS_SNAPSHOT_UPDATE_REQUEST) {
-        session.send(snapshot(id, symbol));
+      if (type != UNSUBSCRIBE) {
+        sender.accept(login, snapshot(id, symbol));
       }
     }
   }
 
-  void forget(Session session) {
-    subscribers.remove(session);
+  void forget(String login) {
+    subscribers.remove(login);
+  }
+
+  boolean hasSubscribers() {
+    return !subscribers.isEmpty();
   }
 
   /** Adds a tick to the refreshes that {@link #flush} sends. */
   void onTick(long timeNs, long firstWord, long size) {
     TickKind kind = Ticks.kind(firstWord);
     int symbol = Ticks.symbol(firstWord);
-    char action = MDUpdateAction.NEW;
+    char action = NEW;
     if (kind != TickKind.TRADE) {
       int slot = slot(symbol, kind);
       if (size == 0) {
-        action = MDUpdateAction.DELETE;
+        action = DELETE;
       } else if (sizes[slot] > 0) {
-        action = MDUpdateAction.CHANGE;
+        action = CHANGE;
       }
       prices[slot] = Ticks.price(firstWord);
       sizes[slot] = size;
@@ -104,62 +107,54 @@ final class Quotes {
     }
     for (Subscriber subscriber : subscribers.values()) {
       if (subscriber.wants[symbol]) {
-        subscriber.refresh.add(
-            action,
-            names.get(symbol),
-            pricings.get(symbol),
-            typeOf(kind),
-            Ticks.price(firstWord),
-            size,
-            timeNs);
+        subscriber.count++;
+        Outbound entry = subscriber.entries.add(Tag.MD_UPDATE_ACTION, action);
+        entry.add(Tag.MD_ENTRY_TYPE, typeOf(kind)).add(Tag.SYMBOL, names.get(symbol));
+        if (size > 0) {
+          describe(entry, symbol, Ticks.price(firstWord), size);
+        }
+        entry.addTime(Tag.MD_ENTRY_TIME, timeNs);
       }
     }
   }
 
   void flush() {
-    // A failed send can end its session, and so its subscription, at once.
-    Map.copyOf(subscribers)
-        .forEach(
-            (session, subscriber) -> {
-              if (!subscriber.refresh.isEmpty()) {
-                session.send(subscriber.refresh.take());
-              }
-            });
+    subscribers.forEach(
+        (login, subscriber) -> {
+          if (subscriber.count > 0) {
+            message.begin(Type.REFRESH).add(Tag.NO_MD_ENTRIES, subscriber.count);
+            message.addAll(subscriber.entries);
+            subscriber.count = 0;
+            subscriber.entries.begin(Type.REFRESH);
+            sender.accept(login, message);
+          }
+        });
   }
 
-  private Message snapshot(String requestId, int symbol) {
-    Message snapshot = new MarketDataSnapshotFullRefresh();
-    snapshot.setString(MDReqID.FIELD, requestId);
-    snapshot.setString(Symbol.FIELD, names.get(symbol));
-    snapshot.setInt(NoMDEntries.FIELD, 0);
-    for (TickKind side : SIDES) {
+  private Outbound snapshot(String requestId, int symbol) {
+    List<TickKind> quoted = SIDES.stream().filter(side -> sizes[slot(symbol, side)] > 0).toList();
+    message.begin(Type.SNAPSHOT).add(Tag.SYMBOL, names.get(symbol)).add(Tag.MD_REQ_ID, requestId);
+    message.add(Tag.NO_MD_ENTRIES, quoted.size());
+    for (TickKind side : quoted) {
       int slot = slot(symbol, side);
-      if (sizes[slot] > 0) {
-        Group entry = new MarketDataSnapshotFullRefresh.NoMDEntries();
-        describe(entry, side, Wire.price(prices[slot], pricings.get(symbol)), sizes[slot]);
-        snapshot.addGroupRef(entry);
-      }
+      describe(message.add(Tag.MD_ENTRY_TYPE, typeOf(side)), symbol, prices[slot], sizes[slot]);
     }
-    return snapshot;
+    return message;
+  }
+
+  private void describe(Outbound entry, int symbol, long price, long size) {
+    entry.addPrice(Tag.MD_ENTRY_PX, price, pricings.get(symbol)).add(Tag.MD_ENTRY_SIZE, size);
   }
 
   private static int slot(int symbol, TickKind side) {
-    return 2 * symbol + SIDES.indexOf(side);
+    return 2 * symbol + (side == TickKind.BID ? 0 : 1);
   }
 
   private static char typeOf(TickKind kind) {
     return switch (kind) {
-      case BID -> MDEntryType.BID;
-      case ASK -> MDEntryType.OFFER;
-      case TRADE -> MDEntryType.TRADE;
+      case BID -> '0';
+      case ASK -> '1';
+      case TRADE -> '2';
     };
-  }
-
-  private static void describe(FieldMap entry, TickKind kind, String price, long size) {
-    entry.setChar(MDEntryType.FIELD, typeOf(kind));
-    if (size > 0) {
-      entry.setString(MDEntryPx.FIELD, price);
-      entry.setString(MDEntrySize.FIELD, Long.toString(size));
-    }
   }
 }

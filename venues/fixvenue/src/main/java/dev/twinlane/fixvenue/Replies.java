@@ -1,241 +1,236 @@
 package dev.twinlane.fixvenue;
 
 import dev.twinlane.api.Reason;
+import dev.twinlane.api.Side;
 import dev.twinlane.fixvenue.VenueEvent.OrderState;
 import dev.twinlane.fixvenue.VenueEvent.Request;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Pricing;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import quickfix.FieldNotFound;
-import quickfix.Message;
-import quickfix.UtcTimestampPrecision;
-import quickfix.field.Account;
-import quickfix.field.AvgPx;
-import quickfix.field.BusinessRejectReason;
-import quickfix.field.BusinessRejectRefID;
-import quickfix.field.ClOrdID;
-import quickfix.field.CumQty;
-import quickfix.field.CxlRejReason;
-import quickfix.field.CxlRejResponseTo;
-import quickfix.field.ExecID;
-import quickfix.field.ExecRefID;
-import quickfix.field.ExecRestatementReason;
-import quickfix.field.ExecType;
-import quickfix.field.LastPx;
-import quickfix.field.LastQty;
-import quickfix.field.LeavesQty;
-import quickfix.field.MsgType;
-import quickfix.field.OrdRejReason;
-import quickfix.field.OrdStatus;
-import quickfix.field.OrderID;
-import quickfix.field.OrderQty;
-import quickfix.field.OrigClOrdID;
-import quickfix.field.PossResend;
-import quickfix.field.Price;
-import quickfix.field.RefMsgType;
-import quickfix.field.SecondaryOrderID;
-import quickfix.field.Side;
-import quickfix.field.Symbol;
-import quickfix.field.Text;
-import quickfix.field.TransactTime;
-import quickfix.fix44.BusinessMessageReject;
-import quickfix.fix44.ExecutionReport;
-import quickfix.fix44.OrderCancelReject;
 
-/** Words what happened as FIX messages. */
+/** Words what happened as FIX messages. Each message is good until the next is worded. */
 final class Replies {
   /** Holds the happening's number, by which a restart finds what has been sent. */
-  static final int NUMBER = SecondaryOrderID.FIELD;
+  static final int NUMBER = Tag.SECONDARY_ORDER_ID;
+
+  static final char BUY = '1';
+  static final char SELL = '2';
+
+  /** The ways to tell of one happening. A store keeps them by position. */
+  enum Wording {
+    PLAIN,
+    /** The state that precedes the answer to a request. */
+    PENDING,
+    /** The plain reply once more, with PossResend. */
+    REPEAT,
+    BUSINESS_REJECT,
+    /** It has no number, or a restart would take the replies that it overtakes for sent. */
+    OUT_OF_TURN,
+    /** For a drop copy. It names the order's login as the entering trader. */
+    COPY
+  }
+
+  // Values of ExecType. OrdStatus has the same for the same states.
+  private static final char NEW = '0';
+  private static final char PARTLY_FILLED = '1';
+  private static final char FILLED = '2';
+  private static final char CANCELLED = '4';
+  private static final char REPLACED = '5';
+  private static final char PENDING_CANCEL = '6';
+  private static final char REJECTED = '8';
+  private static final char PENDING_NEW = 'A';
+  private static final char RESTATED = 'D';
+  private static final char PENDING_REPLACE = 'E';
+  private static final char TRADE = 'F';
+  private static final char TRADE_CORRECT = 'G';
+  private static final char TRADE_CANCEL = 'H';
+  private static final char ORDER_STATUS = 'I';
 
   private static final String NO_ORDER = "NONE";
+  private static final int TOO_LATE_TO_ENTER = 4;
+  private static final int UNKNOWN_ORDER = 5;
+  private static final int UNKNOWN_ORDER_TO_CHANGE = 1;
+  private static final int OTHER_CHANGE_REASON = 99;
+  private static final int OTHER_BUSINESS_REASON = 0;
+  private static final char PROPRIETARY_ID = 'D';
+  private static final int ENTERING_TRADER = 36;
 
   /** An ExecRestatementReason of later versions of FIX. */
   private static final int SELF_MATCH_PREVENTED = 18;
 
   private final Function<String, Pricing> pricings;
+  private final Outbound out = new Outbound();
 
   Replies(Function<String, Pricing> pricings) {
     this.pricings = pricings;
   }
 
-  Message to(VenueEvent event) {
-    Request request = event.request();
-    Message reply;
-    if (event.kind() == VenueEvent.Kind.REJECTED && request != null) {
-      reply =
-          request.kind() == Order.Kind.NEW
-              ? noOrder(request.clientId(), request.symbol(), request.side(), ExecType.REJECTED)
-              : changeRejection(request, event.order());
-      reply.setString(
-          Text.FIELD,
-          switch (event.reason()) {
-            case SELF_TRADE -> "it would trade with your own order";
-            case WOULD_TAKE -> "it would take liquidity";
-            case AUCTION_OVER -> "its auction is over";
-            default -> "the venue refuses it";
-          });
-      if (event.reason() == Reason.AUCTION_OVER) {
-        reply.setInt(OrdRejReason.FIELD, OrdRejReason.TOO_LATE_TO_ENTER);
+  Outbound to(VenueEvent event, Wording wording) {
+    return switch (wording) {
+      case PENDING -> pending(event, Objects.requireNonNull(event.request()));
+      case BUSINESS_REJECT -> businessReject(Objects.requireNonNull(event.request()));
+      case OUT_OF_TURN -> answer(event);
+      case PLAIN -> answer(event).add(NUMBER, event.number());
+      case REPEAT -> {
+        to(event, Wording.PLAIN).possResend = true;
+        yield out;
       }
-    } else {
-      reply = execution(event, Objects.requireNonNull(event.order()));
-    }
-    String number = Long.toString(event.number());
-    if (reply instanceof ExecutionReport) {
-      reply.setString(ExecID.FIELD, number);
-    }
-    reply.setString(NUMBER, number);
-    reply.setUtcTimeStamp(
-        TransactTime.FIELD, Wire.time(event.timeNs()), UtcTimestampPrecision.MICROS);
-    return reply;
-  }
-
-  /** Says the same in a rarer way: as a business reject, or behind a pending state and twice. */
-  List<Message> oddlyTo(VenueEvent event) {
-    Request request = event.request();
-    Message repeat = to(event);
-    repeat.getHeader().setBoolean(PossResend.FIELD, true);
-    if (request == null) {
-      return List.of(to(event), repeat);
-    } else if (event.kind() == VenueEvent.Kind.REJECTED) {
-      return List.of(businessReject(request));
-    }
-    char state =
-        switch (request.kind()) {
-          case NEW -> ExecType.PENDING_NEW;
-          case CANCEL -> ExecType.PENDING_CANCEL;
-          case REPLACE -> ExecType.PENDING_REPLACE;
-        };
-    Message pending = report(Objects.requireNonNull(event.order()), state, state);
-    pending.setString(ExecID.FIELD, "P" + event.number());
-    return List.of(pending, to(event), repeat);
-  }
-
-  /** It has no number, or a restart would take the replies that it overtakes for sent. */
-  Message outOfTurn(VenueEvent event) {
-    Message reply = to(event);
-    reply.removeField(NUMBER);
-    return reply;
-  }
-
-  private static Message businessReject(Request request) {
-    Message reject = new BusinessMessageReject();
-    reject.setString(
-        RefMsgType.FIELD,
-        switch (request.kind()) {
-          case NEW -> MsgType.ORDER_SINGLE;
-          case CANCEL -> MsgType.ORDER_CANCEL_REQUEST;
-          case REPLACE -> MsgType.ORDER_CANCEL_REPLACE_REQUEST;
-        });
-    reject.setString(BusinessRejectRefID.FIELD, request.clientId());
-    reject.setInt(BusinessRejectReason.FIELD, BusinessRejectReason.OTHER);
-    reject.setString(Text.FIELD, "the venue refuses the message");
-    return reject;
+      case COPY ->
+          to(event, Wording.PLAIN)
+              .add(Tag.COPY_MSG_INDICATOR, 'Y')
+              .add(Tag.NO_PARTY_IDS, 1)
+              .add(Tag.PARTY_ID, event.login())
+              .add(Tag.PARTY_ID_SOURCE, PROPRIETARY_ID)
+              .add(Tag.PARTY_ROLE, ENTERING_TRADER);
+    };
   }
 
   /** Answers an OrderStatusRequest. Like many a venue, it forgets an order that has ended. */
-  Message status(Message request, @Nullable OrderState order) throws FieldNotFound {
-    Message reply;
+  Outbound status(Inbound request, @Nullable OrderState order) {
     if (order == null) {
-      String id = request.getString(ClOrdID.FIELD);
-      String symbol = request.getString(Symbol.FIELD);
-      reply = noOrder(id, symbol, OrderEntry.sideOf(request), ExecType.ORDER_STATUS);
-      reply.setInt(OrdRejReason.FIELD, OrdRejReason.UNKNOWN_ORDER);
+      noOrder(
+          request.text(Tag.CL_ORD_ID),
+          request.text(Tag.SYMBOL),
+          OrderEntry.sideOf(request),
+          ORDER_STATUS);
+      out.add(Tag.ORD_REJ_REASON, UNKNOWN_ORDER);
     } else {
-      reply = report(order, ExecType.ORDER_STATUS, statusOf(order));
+      report(order, ORDER_STATUS, statusOf(order));
     }
-    reply.setString(ExecID.FIELD, "0");
-    return reply;
+    return out.add(Tag.EXEC_ID, 0);
   }
 
-  private Message execution(VenueEvent event, OrderState order) {
+  private Outbound answer(VenueEvent event) {
+    Request request = event.request();
+    if (event.kind() == VenueEvent.Kind.REJECTED && request != null) {
+      rejection(event, request);
+    } else {
+      execution(event, Objects.requireNonNull(event.order()));
+    }
+    if (out.type == Type.EXECUTION_REPORT) {
+      out.add(Tag.EXEC_ID, event.number());
+    }
+    return out.addTimestamp(Tag.TRANSACT_TIME, event.timeNs());
+  }
+
+  private void rejection(VenueEvent event, Request request) {
+    if (request.kind() == Order.Kind.NEW) {
+      noOrder(request.clientId(), request.symbol(), request.side(), REJECTED);
+    } else {
+      changeRejection(request, event.order());
+    }
+    out.add(
+        Tag.TEXT,
+        switch (event.reason()) {
+          case SELF_TRADE -> "it would trade with your own order";
+          case WOULD_TAKE -> "it would take liquidity";
+          case AUCTION_OVER -> "its auction is over";
+          default -> "the venue refuses it";
+        });
+    if (event.reason() == Reason.AUCTION_OVER) {
+      out.add(Tag.ORD_REJ_REASON, TOO_LATE_TO_ENTER);
+    }
+  }
+
+  private Outbound pending(VenueEvent event, Request request) {
+    char state =
+        switch (request.kind()) {
+          case NEW -> PENDING_NEW;
+          case CANCEL -> PENDING_CANCEL;
+          case REPLACE -> PENDING_REPLACE;
+        };
+    report(Objects.requireNonNull(event.order()), state, state);
+    return out.add(Tag.EXEC_ID, "P" + event.number());
+  }
+
+  private Outbound businessReject(Request request) {
+    char type =
+        switch (request.kind()) {
+          case NEW -> Type.NEW_ORDER;
+          case CANCEL -> Type.CANCEL;
+          case REPLACE -> Type.REPLACE;
+        };
+    return out.begin(Type.BUSINESS_REJECT)
+        .add(Tag.REF_MSG_TYPE, type)
+        .add(Tag.BUSINESS_REJECT_REF_ID, request.clientId())
+        .add(Tag.BUSINESS_REJECT_REASON, OTHER_BUSINESS_REASON)
+        .add(Tag.TEXT, "the venue refuses the message");
+  }
+
+  private void execution(VenueEvent event, OrderState order) {
     Request request = event.request();
     char type =
         switch (event.kind()) {
-          case FILL -> ExecType.TRADE;
-          case BUSTED -> ExecType.TRADE_CANCEL;
-          case CORRECTED -> ExecType.TRADE_CORRECT;
-          case RESTATED -> ExecType.RESTATED;
+          case FILL -> TRADE;
+          case BUSTED -> TRADE_CANCEL;
+          case CORRECTED -> TRADE_CORRECT;
+          case RESTATED -> RESTATED;
           default ->
               switch (request == null ? Order.Kind.CANCEL : request.kind()) {
-                case NEW -> ExecType.NEW;
-                case CANCEL -> ExecType.CANCELED;
-                case REPLACE -> ExecType.REPLACED;
+                case NEW -> NEW;
+                case CANCEL -> CANCELLED;
+                case REPLACE -> REPLACED;
               };
         };
-    Message report =
-        report(order, type, type == ExecType.CANCELED ? OrdStatus.CANCELED : statusOf(order));
+    report(order, type, type == CANCELLED ? CANCELLED : statusOf(order));
     VenueEvent.Trade trade = event.trade();
     if (trade.quantity() > 0) {
-      report.setString(LastQty.FIELD, Long.toString(trade.quantity()));
-      report.setString(LastPx.FIELD, Wire.price(trade.price(), pricings.apply(order.symbol())));
+      out.add(Tag.LAST_QTY, trade.quantity());
+      out.addPrice(Tag.LAST_PX, trade.price(), pricings.apply(order.symbol()));
     }
     if (trade.bustedNumber() > 0) {
-      report.setString(ExecRefID.FIELD, Long.toString(trade.bustedNumber()));
+      out.add(Tag.EXEC_REF_ID, trade.bustedNumber());
     }
     if (event.reason() == Reason.SELF_TRADE) {
-      report.setInt(ExecRestatementReason.FIELD, SELF_MATCH_PREVENTED);
+      out.add(Tag.EXEC_RESTATEMENT_REASON, SELF_MATCH_PREVENTED);
     }
     if (request != null && request.kind() != Order.Kind.NEW) {
-      report.setString(OrigClOrdID.FIELD, request.formerId());
+      out.add(Tag.ORIG_CL_ORD_ID, request.formerId());
     }
-    return report;
   }
 
-  private static Message changeRejection(Request request, @Nullable OrderState order) {
-    Message reject = new OrderCancelReject();
-    reject.setString(OrderID.FIELD, order == null ? NO_ORDER : Long.toString(order.id()));
-    reject.setString(ClOrdID.FIELD, request.clientId());
-    reject.setString(OrigClOrdID.FIELD, request.formerId());
-    reject.setChar(OrdStatus.FIELD, order == null ? OrdStatus.REJECTED : statusOf(order));
-    reject.setChar(
-        CxlRejResponseTo.FIELD,
-        request.kind() == Order.Kind.CANCEL
-            ? CxlRejResponseTo.ORDER_CANCEL_REQUEST
-            : CxlRejResponseTo.ORDER_CANCEL_REPLACE_REQUEST);
-    reject.setInt(
-        CxlRejReason.FIELD, order == null ? CxlRejReason.UNKNOWN_ORDER : CxlRejReason.OTHER);
-    return reject;
+  private void changeRejection(Request request, @Nullable OrderState order) {
+    out.begin(Type.CANCEL_REJECT)
+        .add(Tag.ORDER_ID, order == null ? NO_ORDER : Long.toString(order.id()))
+        .add(Tag.CL_ORD_ID, request.clientId())
+        .add(Tag.ORIG_CL_ORD_ID, request.formerId())
+        .add(Tag.ORD_STATUS, order == null ? REJECTED : statusOf(order))
+        .add(Tag.CXL_REJ_RESPONSE_TO, request.kind() == Order.Kind.CANCEL ? '1' : '2')
+        .add(Tag.CXL_REJ_REASON, order == null ? UNKNOWN_ORDER_TO_CHANGE : OTHER_CHANGE_REASON);
   }
 
-  private Message noOrder(String id, String symbol, dev.twinlane.api.Side side, char type) {
-    Message report =
-        report(
-            new OrderState(0, id, id, "", symbol, side, 0, 0, 0, 0, 0), type, OrdStatus.REJECTED);
-    report.setString(OrderID.FIELD, NO_ORDER);
-    report.removeField(OrderQty.FIELD);
-    return report;
+  private void noOrder(String id, String symbol, Side side, char type) {
+    out.begin(Type.EXECUTION_REPORT).add(Tag.ORDER_ID, NO_ORDER);
+    describe(new OrderState(0, id, id, "", symbol, side, 0, 0, 0, 0, 0), type, REJECTED);
   }
 
-  private Message report(OrderState order, char type, char status) {
-    Message report = new ExecutionReport();
-    report.setString(OrderID.FIELD, Long.toString(order.id()));
-    report.setString(ClOrdID.FIELD, order.clientId());
-    report.setChar(ExecType.FIELD, type);
-    report.setChar(OrdStatus.FIELD, status);
-    report.setString(Symbol.FIELD, order.symbol());
-    report.setChar(Side.FIELD, order.side().sign() > 0 ? Side.BUY : Side.SELL);
-    report.setString(OrderQty.FIELD, Long.toString(order.quantity()));
+  private void report(OrderState order, char type, char status) {
+    out.begin(Type.EXECUTION_REPORT).add(Tag.ORDER_ID, order.id());
+    out.add(Tag.ORDER_QTY, order.quantity());
+    describe(order, type, status);
+  }
+
+  private void describe(OrderState order, char type, char status) {
+    Pricing pricing = pricings.apply(order.symbol());
+    out.add(Tag.CL_ORD_ID, order.clientId()).add(Tag.EXEC_TYPE, type).add(Tag.ORD_STATUS, status);
+    out.add(Tag.SYMBOL, order.symbol()).add(Tag.SIDE, order.side().sign() > 0 ? BUY : SELL);
     if (!order.account().isEmpty()) {
-      report.setString(Account.FIELD, order.account());
+      out.add(Tag.ACCOUNT, order.account());
     }
     if (order.price() > 0) {
-      report.setString(Price.FIELD, Wire.price(order.price(), pricings.apply(order.symbol())));
+      out.addPrice(Tag.PRICE, order.price(), pricing);
     }
-    report.setString(LeavesQty.FIELD, Long.toString(order.leaves()));
-    report.setString(CumQty.FIELD, Long.toString(order.filled()));
+    out.add(Tag.LEAVES_QTY, order.leaves()).add(Tag.CUM_QTY, order.filled());
     long average = Math.round(order.filledValue() / (double) Math.max(1, order.filled()));
-    report.setString(AvgPx.FIELD, Wire.price(average, pricings.apply(order.symbol())));
-    return report;
+    out.addPrice(Tag.AVG_PX, average, pricing);
   }
 
   private static char statusOf(OrderState order) {
     if (order.leaves() == 0) {
-      return OrdStatus.FILLED;
+      return FILLED;
     }
-    return order.filled() == 0 ? OrdStatus.NEW : OrdStatus.PARTIALLY_FILLED;
+    return order.filled() == 0 ? NEW : PARTLY_FILLED;
   }
 }

@@ -3,53 +3,49 @@ package dev.twinlane.fixvenue;
 import dev.twinlane.io.BadInputException;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import quickfix.FileStore;
 
 /**
  * Finds, from the journal and the engine's stores, what a killed venue left undone. The journal is
  * written first, so the stores may lag it but never lead it.
  */
 final class Restart {
-  private static final Pattern NUMBER =
-      Pattern.compile("\u0001" + Replies.NUMBER + "=(\\d+)\u0001");
-
   /** When the market opened, or 0. */
   long openNs;
 
   long lastOrderId;
   long ticksSent;
+  long lastTimeNs;
 
   /** The last word on each order that still rests. */
   final Map<Long, VenueEvent> resting = new TreeMap<>();
 
   final EndedOrders ended = new EndedOrders();
   final NetPositions positions = new NetPositions();
-  final ArrayDeque<VenueEvent> unsent = new ArrayDeque<>();
+  final ArrayDeque<Outbox.Owed> unsent = new ArrayDeque<>();
 
   /** The site of each login that was connected. */
   final Map<String, String> connected = new TreeMap<>();
 
   private final Sessions sessions;
+  private final VenueConfig config;
   private final Map<String, Long> lastSent = new HashMap<>();
   private final Map<String, Integer> lastConsumed = new HashMap<>();
 
-  Restart(Sessions sessions, List<String> logins) throws IOException {
+  Restart(Sessions sessions, VenueConfig config) throws IOException {
     this.sessions = sessions;
-    for (String login : logins) {
-      try (FileStore store = sessions.openStore(login)) {
-        lastSent.put(login, lastReplyIn(store));
+    this.config = config;
+    for (String login : config.allLogins()) {
+      if (!config.dataLogins().contains(login)) {
+        lastSent.put(login, sessions.lastSettled(login));
       }
     }
   }
 
-  void add(VenueEvent event) {
+  void add(VenueEvent event, long offset) {
+    lastTimeNs = event.timeNs();
     String login = event.login();
     ticksSent = event.ticksSent();
     switch (event.kind()) {
@@ -61,26 +57,25 @@ final class Restart {
         unsent.removeIf(earlier -> earlier.login().equals(login));
       }
       case LOGOUT -> connected.remove(login);
-      default -> addOutcome(event);
+      default -> addOutcome(event, offset);
     }
   }
 
   /** Counts as consumed each request that the journal has, so that none is asked for again. */
   void catchUpStores() throws IOException {
     for (Map.Entry<String, Integer> last : lastConsumed.entrySet()) {
-      try (FileStore store = sessions.openStore(last.getKey())) {
-        store.setNextTargetMsgSeqNum(Math.max(store.getNextTargetMsgSeqNum(), last.getValue() + 1));
-      }
+      sessions.consumeThrough(last.getKey(), last.getValue());
     }
   }
 
-  private void addOutcome(VenueEvent event) {
-    Long sent = lastSent.get(event.login());
-    if (sent == null) {
+  private void addOutcome(VenueEvent event, long offset) {
+    if (!config.logins().contains(event.login())) {
       throw new BadInputException(
           "the venue's journal has orders of " + event.login() + "; use a new directory");
-    } else if (event.number() > sent) {
-      unsent.add(event);
+    }
+    owe(event.login(), event, offset);
+    if (event.isCopied()) {
+      config.dropCopyLogins().forEach(login -> owe(login, event, offset));
     }
     if (event.request() != null) {
       lastConsumed.put(event.login(), event.request().messageNumber());
@@ -94,15 +89,9 @@ final class Restart {
     }
   }
 
-  private static long lastReplyIn(FileStore store) throws IOException {
-    for (int number = store.getNextSenderMsgSeqNum() - 1; number > 0; number--) {
-      List<String> messages = new ArrayList<>();
-      store.get(number, number, messages);
-      Matcher reply = NUMBER.matcher(String.join("", messages));
-      if (reply.find()) {
-        return Long.parseLong(reply.group(1));
-      }
+  private void owe(String login, VenueEvent event, long offset) {
+    if (event.number() > lastSent.getOrDefault(login, 0L)) {
+      unsent.add(new Outbox.Owed(login, event, offset));
     }
-    return 0;
   }
 }

@@ -1,126 +1,48 @@
 package dev.twinlane.fixvenue;
 
+import java.io.Closeable;
 import java.io.IOException;
-import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Consumer;
-import java.util.stream.Stream;
-import quickfix.Acceptor;
-import quickfix.Application;
-import quickfix.ConfigError;
-import quickfix.DefaultMessageFactory;
-import quickfix.FileStore;
-import quickfix.FileStoreFactory;
-import quickfix.FixVersions;
-import quickfix.Log;
-import quickfix.RuntimeError;
-import quickfix.Session;
-import quickfix.SessionFactory;
-import quickfix.SessionID;
-import quickfix.SessionSettings;
-import quickfix.ThreadedSocketAcceptor;
-import quickfix.mina.NetworkingOptions;
 
-/** The engine's sessions, with its default rules and its check against the FIX 4.4 dictionary. */
-final class Sessions implements AutoCloseable {
-  /** A reader that is this many messages behind is disconnected. */
-  private static final long MAX_QUEUED_MESSAGES = 200_000;
+/**
+ * A FIX engine: it takes connections, and numbers, stores and resends messages. The engine and the
+ * venue call each other only under the venue's lock, except to start and to close.
+ */
+interface Sessions extends Closeable {
+  /** The venue, as an engine sees it. */
+  interface Listener {
+    /** {@code address} is the client's, unless its socket has closed already. */
+    void onLogon(String login, Optional<String> address, boolean resets);
 
-  private final VenueConfig config;
-  private final SessionSettings settings = new SessionSettings();
+    void onLogout(String login);
 
-  /** A thread for each session, so that no order waits behind requests for market data. */
-  private final ThreadedSocketAcceptor acceptor;
+    /**
+     * Takes a message that is not the session's own, and returns whether the login may send its
+     * type. Throws {@link Inbound.BadField} before it acts.
+     */
+    boolean onMessage(String login, Inbound message, long arrivedNs);
 
-  Sessions(VenueConfig config, Application application, Consumer<String> log) throws IOException {
-    this.config = config;
-    settings.setString(
-        SessionFactory.SETTING_CONNECTION_TYPE, SessionFactory.ACCEPTOR_CONNECTION_TYPE);
-    settings.setString(Acceptor.SETTING_SOCKET_ACCEPT_ADDRESS, "127.0.0.1");
-    settings.setLong(Acceptor.SETTING_SOCKET_ACCEPT_PORT, config.port());
-    settings.setBool(NetworkingOptions.SETTING_SOCKET_REUSE_ADDRESS, true);
-    settings.setBool(NetworkingOptions.SETTING_SOCKET_TCP_NODELAY, true);
-    settings.setBool(Session.SETTING_NON_STOP_SESSION, true);
-    settings.setBool(Session.SETTING_VALIDATE_USER_DEFINED_FIELDS, false);
-    settings.setString(Session.SETTING_TIMESTAMP_PRECISION, "MICROS");
-    settings.setLong(Session.SETTING_MAX_SCHEDULED_WRITE_REQUESTS, MAX_QUEUED_MESSAGES);
-    settings.setString(
-        FileStoreFactory.SETTING_FILE_STORE_PATH, config.directory().resolve("store").toString());
-    List<String> orders = config.logins();
-    for (String login : Stream.concat(orders.stream(), config.dataLogins().stream()).toList()) {
-      settings.setBool(id(login), Session.SETTING_PERSIST_MESSAGES, orders.contains(login));
-    }
-    try {
-      acceptor =
-          new ThreadedSocketAcceptor(
-              application,
-              new FileStoreFactory(settings),
-              settings,
-              id -> new Events(id.getTargetCompID(), log),
-              new DefaultMessageFactory());
-    } catch (ConfigError e) {
-      throw new IOException(e.getMessage(), e);
-    }
+    /** Writes the journal, and then calls {@link Sessions#flush}. */
+    void commit();
+
+    /** Words a message again, given its {@link Outbound#key}. */
+    Outbound recall(long key);
   }
 
-  /** Opens a login's store, which is safe only before {@link #start}. */
-  FileStore openStore(String login) {
-    return (FileStore) new FileStoreFactory(settings).create(id(login));
-  }
+  /** Returns the last happening whose reply a login's store holds. Call it before the start. */
+  long lastSettled(String login) throws IOException;
 
-  void start() throws IOException {
-    try {
-      acceptor.start();
-    } catch (ConfigError | RuntimeError e) {
-      Throwable cause = e;
-      while (cause.getCause() != null) {
-        cause = cause.getCause();
-      }
-      throw new IOException(
-          "cannot listen at port " + config.port() + ": " + cause.getMessage(), e);
-    }
-  }
+  /** Counts a login's messages up to a number as consumed. Call it before the start. */
+  void consumeThrough(String login, int number) throws IOException;
 
-  Session of(String login) {
-    return Objects.requireNonNull(Session.lookupSession(id(login)), login);
-  }
+  void start() throws IOException;
 
-  /** Returns the site's name, or else the address, of a login's socket, unless that has closed. */
-  Optional<String> siteOf(String login) {
-    return Optional.ofNullable(of(login).getRemoteAddress())
-        .map(socket -> socket.replaceAll(".*/|:\\d+$", ""))
-        .map(address -> config.sites().getOrDefault(address, address));
-  }
+  /** Takes a message for the next flush. If the login is away, it gets it by a resend. */
+  void send(String login, Outbound message);
 
-  @Override
-  public void close() {
-    acceptor.stop(true);
-  }
+  /** Stores and sends what was taken. */
+  void flush();
 
-  private SessionID id(String login) {
-    return new SessionID(FixVersions.BEGINSTRING_FIX44, config.compId(), login);
-  }
-
-  private record Events(String login, Consumer<String> log) implements Log {
-    @Override
-    public void clear() {}
-
-    @Override
-    public void onIncoming(String message) {}
-
-    @Override
-    public void onOutgoing(String message) {}
-
-    /** The engine quotes whole messages, so a Logon's password is taken out. */
-    @Override
-    public void onEvent(String text) {
-      log.accept(login + ": " + text.replaceAll("\u0001554=[^\u0001]*", "").replace('\u0001', '|'));
-    }
-
-    @Override
-    public void onErrorEvent(String text) {
-      onEvent(text);
-    }
-  }
+  /** Returns whether all that was taken has been stored. */
+  boolean isIdle();
 }

@@ -6,9 +6,10 @@ import dev.twinlane.wire.Order;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One line of the venue's journal. Its replies and its record are made from these alone.
+ * One entry of the venue's journal. Its replies and its record are made from these alone.
  *
  * @param number its place in the journal, from 1
+ * @param timeNs for a request, when it reached the socket
  * @param site where the login's socket came from
  * @param request what it answers, if anything
  * @param order the order as it is afterwards, unless there is none
@@ -130,6 +131,11 @@ record VenueEvent(
 
   boolean hasReply() {
     return request != null || order != null;
+  }
+
+  /** Returns whether a drop copy shows it, as it does all that changes an order. */
+  boolean isCopied() {
+    return order != null && kind != Kind.REJECTED;
   }
 
   boolean refusesAnUnknownOrder() {

@@ -1,60 +1,74 @@
 package dev.twinlane.fixvenue;
 
 import dev.twinlane.server.Json;
-import java.io.BufferedReader;
+import java.io.BufferedInputStream;
 import java.io.Closeable;
+import java.io.DataInputStream;
 import java.io.IOException;
-import java.io.RandomAccessFile;
-import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
-import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What has happened, as lines of JSON. A line is written before its reply is sent, so the record
- * outlives a kill of the process. It is never synced, so it does not outlive a loss of power.
+ * What has happened, each entry behind its length. An entry is flushed before its reply is sent, so
+ * the record outlives a kill of the process. It is never synced, so it does not outlive a loss of
+ * power.
  */
 final class VenueJournal implements Closeable {
-  private static final String FILE = "journal.jsonl";
+  static final String FILE = "journal.bin";
+
+  /** Release 0.5.0 and those before it wrote lines of JSON. */
+  private static final String FORMER_FILE = "journal.jsonl";
 
   private final Path path;
-  private final RandomAccessFile file;
-  private volatile long lines;
+  private final AppendedFile file;
+  private long entries;
 
-  /** Shows {@code earlier} all that earlier lives wrote. */
-  VenueJournal(Path directory, Consumer<VenueEvent> earlier) throws IOException {
+  /** Shows {@code earlier} all that earlier lives wrote, each entry with its offset. */
+  VenueJournal(Path directory, ObjLongConsumer<VenueEvent> earlier) throws IOException {
     path = Files.createDirectories(directory).resolve(FILE);
-    file = new RandomAccessFile(path.toFile(), "rw");
-    dropTornLine();
-    scan(
-        Long.MAX_VALUE,
-        event -> {
-          lines = event.number();
-          earlier.accept(event);
-        });
-  }
-
-  long nextNumber() {
-    return lines + 1;
-  }
-
-  void append(VenueEvent event) {
-    try {
-      byte[] json = Json.compact(event);
-      byte[] line = Arrays.copyOf(json, json.length + 1);
-      line[json.length] = '\n';
-      file.write(line);
-      lines = event.number();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    file = new AppendedFile(path);
+    convert(directory.resolve(FORMER_FILE));
+    try (Reader reader = reader()) {
+      long offset = 0;
+      for (VenueEvent event; (event = reader.next()) != null; offset = reader.offset) {
+        entries = event.number();
+        earlier.accept(event, offset);
+      }
+      file.truncate(offset);
     }
   }
 
-  /** Reads all that has happened so far. Any thread may, while another appends. */
-  void scan(Consumer<VenueEvent> reader) throws IOException {
-    scan(lines, reader);
+  long nextNumber() {
+    return entries + 1;
+  }
+
+  /** Returns the entry's offset. */
+  long append(VenueEvent event) {
+    long offset = file.length();
+    ByteBuffer room = file.room(Integer.BYTES + EventBytes.mostBytes(event));
+    int start = room.position();
+    EventBytes.write(event, room.putInt(0));
+    room.putInt(start, room.position() - start - Integer.BYTES);
+    entries = event.number();
+    return offset;
+  }
+
+  void flush() {
+    file.flush();
+  }
+
+  VenueEvent read(long offset) {
+    return EventBytes.read(
+        file.read(offset + Integer.BYTES, file.read(offset, Integer.BYTES).getInt()));
+  }
+
+  /** Reads all that has been flushed so far. Any thread may, while another appends. */
+  Reader reader() throws IOException {
+    return new Reader(path, file.writtenBytes());
   }
 
   @Override
@@ -62,24 +76,44 @@ final class VenueJournal implements Closeable {
     file.close();
   }
 
-  private void scan(long most, Consumer<VenueEvent> reader) throws IOException {
-    try (BufferedReader text = Files.newBufferedReader(path)) {
-      String line = text.readLine();
-      for (long read = 0; read < most && line != null; read++, line = text.readLine()) {
-        reader.accept(Json.parse(line.getBytes(StandardCharsets.UTF_8), VenueEvent.class));
-      }
+  private void convert(Path former) throws IOException {
+    if (Files.exists(former)) {
+      file.truncate(0);
+      String text = new String(Files.readAllBytes(former), StandardCharsets.UTF_8);
+      text.substring(0, text.lastIndexOf('\n') + 1)
+          .lines()
+          .forEach(
+              line -> append(Json.parse(line.getBytes(StandardCharsets.UTF_8), VenueEvent.class)));
+      file.flush();
+      Files.delete(former);
     }
   }
 
-  private void dropTornLine() throws IOException {
-    long end = file.length();
-    for (; end > 0; end--) {
-      file.seek(end - 1);
-      if (file.read() == '\n') {
-        break;
-      }
+  /** Goes through the entries, and stops at one that a kill has torn. */
+  static final class Reader implements Closeable {
+    private final DataInputStream in;
+    private final long end;
+    private long offset;
+
+    private Reader(Path path, long end) throws IOException {
+      in = new DataInputStream(new BufferedInputStream(Files.newInputStream(path), 1 << 18));
+      this.end = end;
     }
-    file.setLength(end);
-    file.seek(end);
+
+    @Nullable VenueEvent next() throws IOException {
+      int length = end - offset < Integer.BYTES ? 0 : in.readInt();
+      if (length <= 0 || length > end - offset - Integer.BYTES) {
+        return null;
+      }
+      byte[] entry = new byte[length];
+      in.readFully(entry);
+      offset += Integer.BYTES + length;
+      return EventBytes.read(ByteBuffer.wrap(entry));
+    }
+
+    @Override
+    public void close() throws IOException {
+      in.close();
+    }
   }
 }

@@ -31,7 +31,7 @@ final class VenueRecord implements Closeable {
     this.zeroNs = zeroNs;
     orders = open(directory, ExchangeControl.CSV_FILE, ExchangeCsv.HEADER);
     book = open(directory, ExchangeControl.BOOK_FILE, ExchangeCsv.BOOK_HEADER);
-    logins = open(directory, FixVenue.LOGINS_FILE, "time_ns,event,login,site");
+    logins = open(directory, FixVenues.LOGINS_FILE, "time_ns,event,login,site");
   }
 
   void add(VenueEvent event) {
@@ -45,7 +45,6 @@ final class VenueRecord implements Closeable {
       case LOGOUT -> logins.row(timeNs, "logout", event.login(), event.site());
       default -> {
         if (order != null && event.kind() != VenueEvent.Kind.REJECTED) {
-
           String id = order.firstId();
           book.row(timeNs, strategyOf(id), id, order.symbol(), event.bought(), order.leaves());
         }

@@ -1,85 +1,77 @@
 package dev.twinlane.fixvenue;
 
+import dev.twinlane.exchange.ExchangeConfig;
 import dev.twinlane.market.Market;
-import dev.twinlane.server.Json;
-import dev.twinlane.wire.Order;
-import dev.twinlane.wire.Pricing;
 import java.io.IOException;
-import java.util.ArrayList;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import quickfix.ConfigError;
-import quickfix.DataDictionary;
-import quickfix.FieldNotFound;
-import quickfix.IncorrectDataFormat;
-import quickfix.IncorrectTagValue;
-import quickfix.InvalidMessage;
-import quickfix.Message;
+import java.util.concurrent.locks.LockSupport;
+import org.agrona.IoUtil;
 
 /**
- * Runs orders and ticks past a throwaway book to have the code compiled. A cold venue takes
- * milliseconds for each order, and its record would blame the sender for the wait.
+ * Trades at a throwaway venue to have the code compiled. A cold venue takes milliseconds for each
+ * order, and its record would blame the sender for the wait.
  */
 final class WarmUp {
-  private static final int ROUNDS = 1500;
-  private static final int TICKS_A_ROUND = 50;
-  private static final String ORDER =
-      ("8=FIX.4.4|9=0|35=D|34=2|49=US|52=20270101-00:00:00.000|56=VENUE|11=a|21=1|55=A|54=1"
-              + "|60=20270101-00:00:00.000|38=100|40=2|44=1.5|59=3|10=000|")
-          .replace('|', '\u0001');
+  private static final String NAME = "warm-up";
+  private static final int MOST_REQUESTS = 30_000;
+  private static final int IN_FLIGHT = 16;
+  private static final long NAP_NS = 20_000;
+
+  /** A venue that is started again after a fault must soon be back. */
+  private static final long MOST_NS = 700_000_000;
 
   private WarmUp() {}
 
-  static void run(VenueConfig config, Map<String, Integer> symbols, Market market)
-      throws IOException {
-    List<VenueEvent> outcomes = new ArrayList<>();
-    OrderEntry orders =
-        new OrderEntry(
-            config,
-            symbols,
-            name -> Pricing.USUAL,
+  static void run(VenueConfig real, Market market) throws IOException {
+    Path directory = real.directory().resolve(NAME);
+    IoUtil.delete(directory.toFile(), true);
+    ExchangeConfig theirs = real.exchange();
+    ExchangeConfig prompt =
+        new ExchangeConfig(
+            theirs.seed(),
+            theirs.market(),
+            theirs.durationNs(),
             0,
-            new EndedOrders(),
-            (kind, login, request, order, trade, reason) -> {
-              outcomes.add(new VenueEvent(1, 0, kind, login, "", request, order, trade, reason, 0));
-              return outcomes.get(outcomes.size() - 1);
-            });
-    Refresh refresh = new Refresh();
-    String text = ORDER.replace("55=A", "55=" + config.symbols().get(0));
-    try {
-      DataDictionary dictionary = new DataDictionary("FIX44.xml");
-      for (int round = 0; round < ROUNDS; round++) {
-        Message order = new Message(text, dictionary, false);
-        dictionary.validate(order);
-        orders.onRequest(config.logins().get(0), Order.Kind.NEW, order);
-
-        if (market.timeNs(round) < Market.NEVER_NS) {
-          long firstWord = market.firstWord(round, market.timeNs(round));
-          orders.matcher().onTick(Wire.nowNs(), firstWord, market.size(round));
-          for (int i = 0; i < TICKS_A_ROUND; i++) {
-            refresh.add(
-                '0',
-                config.symbols().get(0),
-                Pricing.USUAL,
-                '0',
-                round,
-                market.size(round),
-                Wire.nowNs());
-          }
+            0.01,
+            0,
+            1,
+            1,
+            0,
+            List.of(),
+            1,
+            0,
+            0);
+    VenueConfig config =
+        new VenueConfig(
+            prompt,
+            real.symbols(),
+            VenueConfig.Share.ALL,
+            List.of(0),
+            NAME,
+            List.of(NAME),
+            List.of(),
+            List.of(),
+            VenueRules.plain(VenueRules.Engine.BUILT_IN),
+            Map.of(),
+            directory);
+    try (FixVenue venue = new FixVenue(config, market, line -> {});
+        StandIn client =
+            new StandIn(
+                ((BuiltInSessions) venue.sessions).port(), NAME, NAME, real.symbols(), 100)) {
+      long startNs = System.nanoTime();
+      venue.open(Wire.nowNs());
+      int[] answered = {0};
+      while (answered[0] < MOST_REQUESTS && System.nanoTime() - startNs < MOST_NS) {
+        while (client.requests() < answered[0] + IN_FLIGHT) {
+          client.request();
         }
-        var unused = refresh.take().toString();
-        for (VenueEvent outcome : outcomes) {
-          Json.compact(outcome);
-          unused = new Replies(name -> Pricing.USUAL).to(outcome).toString();
-        }
-        outcomes.clear();
+        client.poll(request -> answered[0]++);
+        LockSupport.parkNanos(NAP_NS);
       }
-    } catch (ConfigError
-        | InvalidMessage
-        | FieldNotFound
-        | IncorrectTagValue
-        | IncorrectDataFormat e) {
-      throw new IllegalStateException("the venue refuses its own example of an order", e);
+    } finally {
+      IoUtil.delete(directory.toFile(), true);
     }
   }
 }

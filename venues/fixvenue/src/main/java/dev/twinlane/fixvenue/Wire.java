@@ -3,25 +3,15 @@ package dev.twinlane.fixvenue;
 import dev.twinlane.wire.Pricing;
 import java.math.BigDecimal;
 import java.time.Instant;
-import java.time.LocalDateTime;
-import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 
-/** Prices and times as the engine's fields take them. */
+/** The venue's clock, and the numbers in a request's fields. */
 final class Wire {
 
   private Wire() {}
 
   static long nowNs() {
     return ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now());
-  }
-
-  static LocalDateTime time(long timeNs) {
-    return LocalDateTime.ofInstant(Instant.ofEpochSecond(0, timeNs), ZoneOffset.UTC);
-  }
-
-  static String price(long stored, Pricing pricing) {
-    return pricing.decimal(stored).stripTrailingZeros().toPlainString();
   }
 
   /** Returns a price as it is stored, or -1 if it is none. */

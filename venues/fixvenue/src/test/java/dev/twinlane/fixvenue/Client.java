@@ -16,14 +16,19 @@ final class Client implements AutoCloseable {
 
   private final Socket socket;
   private final String login;
-  int next;
+  int next = 1;
+
+  /** Only connects. */
+  Client(int port, String login) throws IOException {
+    this.login = login;
+    socket = new Socket(InetAddress.getLoopbackAddress(), port);
+    socket.setSoTimeout(30_000);
+  }
 
   /** Logs on with the given number, and waits for the answer. */
   Client(int port, String login, int number) throws IOException {
-    this.login = login;
+    this(port, login);
     next = number;
-    socket = new Socket(InetAddress.getLoopbackAddress(), port);
-    socket.setSoTimeout(30_000);
     send("A", "98=0 108=30");
     await(" 35=A ");
   }
@@ -36,7 +41,11 @@ final class Client implements AutoCloseable {
             .replace("NOW", TIME.format(LocalDateTime.now(ZoneOffset.UTC)));
     String text = ("8=FIX.4.4 9=" + body.length() + " " + body).replace(' ', '\1');
     String whole = text + "10=%03d\1".formatted(text.chars().sum() % 256);
-    socket.getOutputStream().write(whole.getBytes(ISO_8859_1));
+    write(whole);
+  }
+
+  void write(String bytes) throws IOException {
+    socket.getOutputStream().write(bytes.getBytes(ISO_8859_1));
   }
 
   /** Returns the next message that holds a text. */

@@ -63,8 +63,14 @@ final class Logons {
         .reduce(fromNs, Math::max);
   }
 
-  /** The venue knows no site for a socket that closed before it read the Logon. */
+  /**
+   * A drop copy takes no orders. The venue knows no site for a socket that closed before it read
+   * the Logon.
+   */
   private void add(Row row) {
+    if (row.text("login").startsWith("COPY")) {
+      return;
+    }
     boolean logon = row.choice("event", List.of("logon", "logout")).equals("logon");
     boolean held = logon && !row.text("site").isEmpty();
     of(row.text("login"))

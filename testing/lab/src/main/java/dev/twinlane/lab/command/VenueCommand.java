@@ -1,8 +1,9 @@
 package dev.twinlane.lab.command;
 
 import dev.twinlane.exchange.ExchangeConfig;
-import dev.twinlane.fixvenue.FixVenue;
+import dev.twinlane.fixvenue.FixVenues;
 import dev.twinlane.fixvenue.VenueConfig;
+import dev.twinlane.fixvenue.VenueRules;
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.host.Console;
 import dev.twinlane.host.Failures;
@@ -61,6 +62,11 @@ final class VenueCommand implements Callable<Integer> {
   @Option(names = "--venue", paramLabel = "NAME", description = "Which of several venues it plays.")
   String name = "";
 
+  @Option(
+      names = "--built-in",
+      description = "Runs the sessions on the venue's own engine, which is faster than QuickFIX/J.")
+  boolean builtIn;
+
   private final PrintStream out;
 
   VenueCommand(PrintStream out) {
@@ -70,13 +76,13 @@ final class VenueCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     VenueConfig config = configure(ClusterFiles.read(cluster));
-    FixVenue venue =
-        new FixVenue(config, line -> out.println(Console.format("venue", "note", line)));
+    FixVenues venue =
+        new FixVenues(List.of(config), line -> out.println(Console.format("venue", "note", line)));
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(venue)));
     venue.open();
     out.printf(
         "%s listens at 127.0.0.1:%d, and its market is moving. Ctrl-C stops it.%n",
-        config.compId(), config.port());
+        config.compId(), config.ports().get(0));
     new CountDownLatch(1).await();
     return 0;
   }
@@ -117,15 +123,18 @@ final class VenueCommand implements Callable<Integer> {
                 List.of())
             .withSurprises(surpriseRatio),
         symbols.stream().map(Instrument::name).toList(),
-        venue.port(),
+        VenueConfig.Share.ALL,
+        List.of(venue.port()),
         venue.target(),
         venue.logins().stream().map(venue::plain).toList(),
         venue.dataLogins().stream().map(venue::plain).toList(),
+        List.of(),
+        VenueRules.plain(builtIn ? VenueRules.Engine.BUILT_IN : VenueRules.Engine.QUICKFIX),
         Map.of(),
         directory);
   }
 
-  private void stop(FixVenue venue) {
+  private void stop(FixVenues venue) {
     try {
       venue.close();
       long rows = venue.writeRecord(directory, List.of());

@@ -1,5 +1,7 @@
 package dev.twinlane.lab.rig;
 
+import dev.twinlane.fixvenue.FixVenues;
+import dev.twinlane.fixvenue.VenueRules;
 import dev.twinlane.host.Affinity;
 import dev.twinlane.host.OwnCores;
 import dev.twinlane.host.SocketThreads;
@@ -7,6 +9,7 @@ import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.lab.feed.FeedLoad;
+import dev.twinlane.lab.scenario.FixTerms;
 import dev.twinlane.lab.scenario.Scenario;
 import dev.twinlane.lab.shaper.Shaper;
 import dev.twinlane.lab.shaper.ShaperPlan;
@@ -96,15 +99,27 @@ final class CorePlan implements AutoCloseable {
       ofFeed.or(take(lines, shared));
     }
     if (!groups.isEmpty() && topology.hasGateway() && spare > 0) {
-      // The FIX engine makes its own threads. They have one core, and spill over to the shared
-      // ones.
-      BitSet ofVenue = take(1, shared);
-      ofVenue.or(shared);
-      coresByProcess.put(Names.EXCHANGE, ofVenue);
+      seatVenues(scenario.venue().fix(), spare, shared);
     }
     if (claim != null) {
       Affinity.confineProcess(shared);
     }
+  }
+
+  /**
+   * Each venue's reader gets a core if there is one for each. Otherwise, and with QuickFIX/J, which
+   * makes its own threads, the venues have the spare cores together and spill over to the shared
+   * ones.
+   */
+  private void seatVenues(FixTerms fix, int spare, BitSet shared) {
+    BitSet cores = take(Math.min(spare, fix.venues()), shared);
+    if (cores.cardinality() == fix.venues() && fix.rules().engine() == VenueRules.Engine.BUILT_IN) {
+      Map<String, Integer> readers =
+          byProcess.computeIfAbsent(Names.EXCHANGE, any -> new TreeMap<>());
+      cores.stream().forEach(core -> readers.put(FixVenues.threadName(readers.size()), core));
+    }
+    cores.or(shared);
+    coresByProcess.put(Names.EXCHANGE, cores);
   }
 
   private static BitSet take(int count, BitSet shared) {

@@ -108,7 +108,8 @@ public record Scenario(
       double rejectRatio,
       double surpriseRatio,
       Days days,
-      FeedBooks books) {}
+      FeedBooks books,
+      FixTerms fix) {}
 
   /** The trading days that share the duration: each is open for {@code openNs}. */
   public record Days(int count, long openNs, long nightNs) {}

@@ -62,7 +62,9 @@ final class ScenarioReader {
     Scenario.Links links = links(top.table("links"));
     Section exchange =
         top.table("exchange")
-            .allow("report_delay", "reject_ratio", "surprise_ratio", "protocol", "feed");
+            .allow(
+                FixTerms.besides(
+                    "report_delay", "reject_ratio", "surprise_ratio", "protocol", "feed"));
     boolean fix =
         exchange.has("protocol")
             && exchange.choice("protocol", List.of("direct", "fix")).equals("fix");
@@ -80,11 +82,18 @@ final class ScenarioReader {
           "listings",
           "the file has no ticks of " + listed.name());
     }
+    FixTerms terms = FixTerms.read(exchange, ticks.symbols().size(), fix);
     // FIX market data goes through the gateway's log, and suits only low rates.
     boolean feed =
         exchange.has("feed")
             ? exchange.choice("feed", List.of("venue", "moldudp64")).equals("moldudp64")
-            : fix && ticks.symbols().stream().allMatch(FeedSettings::canCarry);
+            : fix
+                && terms.venues() == 1
+                && ticks.symbols().stream().allMatch(FeedSettings::canCarry);
+    exchange.require(
+        !feed || terms.venues() == 1,
+        "feed",
+        "a cluster with an ITCH feed has only one venue so far");
     top.require(!feed || days.count() == 1, "days", "the lab's MoldUDP64 feed plays one day");
     Scenario.Cluster cluster = cluster(top.table("cluster"), links, fix, feed);
     long reportDelayNs = exchange.duration("report_delay", 0, 30 * SECOND_NS, 0);
@@ -99,7 +108,8 @@ final class ScenarioReader {
             rejectRatio,
             exchange.number("surprise_ratio", 0, 1, 0),
             days,
-            FeedBooks.read(market, ticks.symbols().size(), feed));
+            FeedBooks.read(market, ticks.symbols().size(), feed),
+            terms);
     List<PlannedFault> faults = FaultReader.read(top, cluster, durationNs);
     Scenario scenario =
         new Scenario(
@@ -112,7 +122,7 @@ final class ScenarioReader {
             venue,
             ticks.symbols(),
             groups,
-            riskGroups(top, ticks.symbols()),
+            riskGroups(top, terms.numbered(ticks.symbols())),
             faults);
     StrategyReader.checkStarts(top, scenario);
     return scenario;

@@ -73,8 +73,9 @@ public record Workload(Scenario scenario, List<Deployment> deployments, Map<Stri
             rates,
             scenario.cluster().workersPerSite(),
             scenario.cluster().lanes());
+    List<String> numbered = scenario.venue().fix().numbered(scenario.symbols());
     IntFunction<Optional<Instrument>> directory =
-        symbol -> Optional.of(scenario.venue().market().instrument(scenario.symbols().get(symbol)));
+        symbol -> Optional.of(scenario.venue().market().instrument(numbered.get(symbol)));
     SplittableRandom series = new SplittableRandom(scenario.seed());
     List<Deployment> deployments =
         IntStream.range(0, drafts.size())
@@ -133,7 +134,10 @@ public record Workload(Scenario scenario, List<Deployment> deployments, Map<Stri
                 draft.jarHash,
                 group.className(),
                 parameters,
-                draft.symbols,
+                Arrays.stream(draft.symbols)
+                    .map(scenario.venue().fix()::numberOf)
+                    .sorted()
+                    .toArray(),
                 draft.stateBytes(),
                 new Deployment.Limits(
                     group.maxAgeNs(),

@@ -1,0 +1,73 @@
+package dev.twinlane.fixvenue;
+
+/** The numbers of the FIX fields that the venue reads or writes, named as in the standard. */
+final class Tag {
+  static final int ACCOUNT = 1;
+  static final int AVG_PX = 6;
+  static final int BEGIN_SEQ_NO = 7;
+  static final int BEGIN_STRING = 8;
+  static final int BODY_LENGTH = 9;
+  static final int CHECK_SUM = 10;
+  static final int CL_ORD_ID = 11;
+  static final int CUM_QTY = 14;
+  static final int END_SEQ_NO = 16;
+  static final int EXEC_ID = 17;
+  static final int EXEC_INST = 18;
+  static final int EXEC_REF_ID = 19;
+  static final int LAST_PX = 31;
+  static final int LAST_QTY = 32;
+  static final int MSG_SEQ_NUM = 34;
+  static final int MSG_TYPE = 35;
+  static final int NEW_SEQ_NO = 36;
+  static final int ORDER_ID = 37;
+  static final int ORDER_QTY = 38;
+  static final int ORD_STATUS = 39;
+  static final int ORD_TYPE = 40;
+  static final int ORIG_CL_ORD_ID = 41;
+  static final int POSS_DUP_FLAG = 43;
+  static final int PRICE = 44;
+  static final int REF_SEQ_NUM = 45;
+  static final int SENDER_COMP_ID = 49;
+  static final int SENDING_TIME = 52;
+  static final int SIDE = 54;
+  static final int SYMBOL = 55;
+  static final int TARGET_COMP_ID = 56;
+  static final int TEXT = 58;
+  static final int TIME_IN_FORCE = 59;
+  static final int TRANSACT_TIME = 60;
+  static final int POSS_RESEND = 97;
+  static final int ENCRYPT_METHOD = 98;
+  static final int CXL_REJ_REASON = 102;
+  static final int ORD_REJ_REASON = 103;
+  static final int HEART_BT_INT = 108;
+  static final int TEST_REQ_ID = 112;
+  static final int ORIG_SENDING_TIME = 122;
+  static final int GAP_FILL_FLAG = 123;
+  static final int RESET_SEQ_NUM_FLAG = 141;
+  static final int EXEC_TYPE = 150;
+  static final int LEAVES_QTY = 151;
+  static final int SECONDARY_ORDER_ID = 198;
+  static final int MD_REQ_ID = 262;
+  static final int SUBSCRIPTION_REQUEST_TYPE = 263;
+  static final int NO_MD_ENTRIES = 268;
+  static final int MD_ENTRY_TYPE = 269;
+  static final int MD_ENTRY_PX = 270;
+  static final int MD_ENTRY_SIZE = 271;
+  static final int MD_ENTRY_TIME = 273;
+  static final int MD_UPDATE_ACTION = 279;
+  static final int MD_REQ_REJ_REASON = 281;
+  static final int REF_TAG_ID = 371;
+  static final int REF_MSG_TYPE = 372;
+  static final int SESSION_REJECT_REASON = 373;
+  static final int EXEC_RESTATEMENT_REASON = 378;
+  static final int BUSINESS_REJECT_REF_ID = 379;
+  static final int BUSINESS_REJECT_REASON = 380;
+  static final int CXL_REJ_RESPONSE_TO = 434;
+  static final int PARTY_ID_SOURCE = 447;
+  static final int PARTY_ID = 448;
+  static final int PARTY_ROLE = 452;
+  static final int NO_PARTY_IDS = 453;
+  static final int COPY_MSG_INDICATOR = 797;
+
+  private Tag() {}
+}
