@@ -4,7 +4,8 @@ python3 PATH/brief.py [FILE.toml [CALM_SECONDS PEAK_SECONDS]] [KEY=VALUE...]
 
 Run it from the root of the checkout to be timed, which may be of an older release. With the two times, the scenario ends
 after that much of its first two rates, and its faults come two thirds into the second. The default is scenarios/open.toml 8 15.
-Each KEY=VALUE, such as protocol=fix, is added to its [exchange]. The evidence stays in runs/brief.
+Each KEY=VALUE, such as protocol=fix, is added to its [exchange]. The evidence stays in runs/brief,
+and the lab's output in runs/brief.txt.
 """
 
 import json
@@ -57,6 +58,9 @@ def describe(report: dict[str, Any]) -> None:
         f"expired {report['cancelled_unsent']} moves {report['emitter_moves']['count']}",
         *(f"{key} {report[key]['p50']:.0f}/{report[key]['p99']:.0f}" for key in ("sync_us", "log_sync_us", "shaper_error_us")),
     )
+    if "cpu_us_per_request" in report:
+        costs = (f"{key} {micros}" for key, micros in report["cpu_us_per_request"].items())
+        print(f"taken {report['orders_per_second']:.0f}/s, floor {report['fix_floor_us']:.0f}, us each:", *costs)
     if report.get("failover_wait_us"):
         parts = (f"{key} {waits[key]['p50'] or 0:.6g}/{waits[key]['p99'] or 0:.6g}" for key in ("outside_faults", "during_faults"))
         print(f"failover {report['failover_wait_us']:.6g}", *parts)
@@ -82,13 +86,18 @@ def main(exchange: dict[str, str], scenario: str, *times: str) -> int:
     before = withheld_seconds()
     command = ["./twinlane", "lab", "run", str(OUT.with_suffix(".toml")), "--out", str(OUT)]
     played = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, check=False)
+    OUT.with_suffix(".txt").write_text(played.stdout)
     family = re.findall(r"cpu family\s*: (\d+)", Path("/proc/cpuinfo").read_text())[:1]
     print(f"exit {played.returncode} seed {seed} withheld {withheld_seconds() - before:.1f} s, CPU family", *family)
     if played.returncode:
         print(played.stdout[-300:])
     print(*re.findall(r"The lab itself.*\n", played.stdout), end="")
     if (OUT / "report.json").exists():
-        describe(json.loads((OUT / "report.json").read_text()))
+        report = json.loads((OUT / "report.json").read_text())
+        if not report["passed"]:
+            print("broke:", *(name for name, held in report["promises"].items() if not held))
+        if "tick_to_order_us" in report:
+            describe(report)
     if (OUT / "logins.csv").exists():
         subprocess.run([sys.executable, Path(__file__).with_name("resumption.py"), OUT], check=False)
     return played.returncode

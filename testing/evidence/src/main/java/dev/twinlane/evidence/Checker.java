@@ -20,6 +20,7 @@ import dev.twinlane.evidence.check.SameStateCheck;
 import dev.twinlane.evidence.check.Takeovers;
 import dev.twinlane.evidence.check.Verdict;
 import dev.twinlane.evidence.replay.ReplayHashes;
+import dev.twinlane.evidence.report.LabLag;
 import dev.twinlane.evidence.report.ReportFiles;
 import dev.twinlane.evidence.report.Summary;
 import dev.twinlane.io.BadInputException;
@@ -110,6 +111,8 @@ final class Checker {
     halts.writeTo(figures);
     figures.put("trading_days", log.days.count());
     Stages.writeTo(figures, directory, run.window());
+    VenueFigures.writeTo(figures, directory, run);
+    LabLag.signs(figures).forEach(figures.putArray("lab_behind")::add);
     putMicros("time_to_stop_us", oneSite.timeToStopNs());
     putMicros("worst_age_overshoot_us", freshness.worstOvershootNs());
     putMicros("age_allowance_us", OptionalLong.of(freshness.allowanceNs()));

@@ -59,6 +59,18 @@ public final class WaitFigures {
 
   /** Returns the floor of the site that was never cut off, or else the lower of the two. */
   public long witnessFloorNs() {
+    return witnessFloorNs(1);
+  }
+
+  /** An order at a FIX venue is committed twice, in its lane's log and then in the gateway's. */
+  private long fixFloorNs() {
+    Conditions.RoundTrips links = run.roundTrips();
+    return Math.min(links.northExchangeNs(), links.southExchangeNs())
+        + links.northSouthNs()
+        + 2 * run.idleSync().p50Ns();
+  }
+
+  private long witnessFloorNs(int commits) {
     MajorityReach reach = new MajorityReach(run.faults(), run.logNodes());
     List<Site> survivors =
         Stream.of(Site.values())
@@ -70,19 +82,23 @@ public final class WaitFigures {
                                 reach.cutOffSpans(run.logNodes().name(site, lane), lane).isEmpty()))
             .toList();
     Conditions.RoundTrips links = run.roundTrips();
-    long northNs = links.northExchangeNs() + links.northWitnessNs();
-    long southNs = links.southExchangeNs() + links.southWitnessNs();
+    long northNs = links.northExchangeNs() + commits * links.northWitnessNs();
+    long southNs = links.southExchangeNs() + commits * links.southWitnessNs();
     long pathNs =
         survivors.size() != 1
             ? Math.min(northNs, southNs)
             : survivors.contains(Site.NORTH) ? northNs : southNs;
-    return pathNs + run.idleSync().p50Ns();
+    return pathNs + commits * run.idleSync().p50Ns();
   }
 
   void writeTo(ObjectNode report) {
     addToTickToOrder(inWindow.writeTo(report));
     report.put("floor_us", Latencies.toMicros(floorNs()));
     report.put("witness_floor_us", Latencies.toMicros(witnessFloorNs()));
+    if (run.fix()) {
+      report.put("fix_floor_us", Latencies.toMicros(fixFloorNs()));
+      report.put("fix_witness_floor_us", Latencies.toMicros(witnessFloorNs(2)));
+    }
     Latencies all = run.faults().isEmpty() ? new Latencies() : waits.causedIn(Span.ALWAYS);
     putLongest(report, "failover_wait", "_us", all);
     writeAroundFaults(report.putArray("longest_wait_after_fault_us"));

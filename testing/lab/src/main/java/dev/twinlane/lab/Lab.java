@@ -14,6 +14,7 @@ import dev.twinlane.lab.scenario.Scenario;
 import dev.twinlane.lab.scenario.Workload;
 import dev.twinlane.lab.stages.MeterTables;
 import dev.twinlane.lab.stages.StageTable;
+import dev.twinlane.server.ClusterFiles;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.io.UncheckedIOException;
@@ -92,7 +93,7 @@ public final class Lab {
       Run run = withCluster(space, true, trial -> trial.play(idleSync, progressEveryNs));
       replay(run, LaneSupply.IN_PLACE, space, console);
       new StageTable(
-              space.traces(), run.openNs(), run.conditions().logNodes(), workload.deployments())
+              space.traces(), run.openNs(), ClusterFiles.read(space.root()), workload.deployments())
           .write(space.root());
       MeterTables.write(
           space.traces(),

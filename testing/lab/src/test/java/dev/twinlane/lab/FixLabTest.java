@@ -36,6 +36,36 @@ class FixLabTest extends LabFixture {
         .contains("logon,ORDERS1,south", "logon,ORDERS2,south")
         .as("the logins beside an ITCH feed")
         .doesNotContain("DATA");
-    assertThat(Files.readAllLines(out.resolve("stages.csv"))).hasSizeGreaterThan(1);
+    assertThat(Files.readAllLines(out.resolve("stages.csv")))
+        .hasSizeGreaterThan(1)
+        .anyMatch(header -> header.contains("replay_ns,to_gateway_ns"));
+    assertThat(out.resolve("report.json")).content().contains("fix_floor_us", "north_gateway");
+  }
+
+  @Test
+  void everyPromiseHoldsAtSeveralVenuesThatRunQuickFix() throws IOException {
+    Path out = directory.resolve("out");
+    String text =
+        SMALL
+            + """
+            [exchange]
+            protocol = "fix"
+            engine = "quickfix"
+            venues = 3
+            logins = 1
+            heartbeat = "2s"
+            """;
+
+    int exitCode =
+        Lab.run(Files.writeString(directory.resolve("fix.toml"), text), out, false, console);
+
+    assertThat(exitCode).as(output.toString(StandardCharsets.UTF_8)).isZero();
+    assertThat(out.resolve("logins.csv"))
+        .content()
+        .contains("logon,ORDERS3")
+        .doesNotContain("ORDERS4");
+    assertThat(Files.readAllLines(out.resolve("exchange.csv")))
+        .anyMatch(row -> row.matches(".*,S[147],.*,accepted"))
+        .anyMatch(row -> row.matches(".*,S[258],.*,accepted"));
   }
 }

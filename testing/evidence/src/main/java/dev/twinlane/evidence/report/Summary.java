@@ -7,7 +7,6 @@ import dev.twinlane.evidence.Table;
 import dev.twinlane.evidence.Words;
 import dev.twinlane.output.Spelling;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
@@ -17,18 +16,11 @@ import java.util.stream.Stream;
 public final class Summary {
   private static final String STAGE_ROW = "%-32s %8s %8s %8s %8s %11s";
 
-  private static final double LAB_FULL_SHARE = 0.85;
-  private static final double SHAPER_LATE_US = 500;
-
-  /** A quarter of the orders that decide p99. */
-  private static final double LAB_DELAYED_SHARE = 0.0025;
-
   private Summary() {}
 
   public static List<String> of(JsonNode report) {
     List<String> lines = new ArrayList<>(List.of(load(report)));
     JsonNode waits = report.path("tick_to_order_us");
-    JsonNode floor = report.path("floor_us");
     if (waits.path("count").asLong() > 0) {
       lines.add(
           String.format(
@@ -37,15 +29,37 @@ public final class Summary {
               Words.waited(waits.path("p99")),
               Words.waited(waits.path("p999")),
               Words.waited(waits.path("max")),
-              floor.asDouble() > 0 ? " The floor is " + Words.waited(floor) + "." : ""));
+              floors(report)));
     }
     lines.addAll(stages(report));
     lines.addAll(slowOrders(report));
     lines.addAll(FeedSummary.costs(report));
+    lines.addAll(requestCosts(report.path("cpu_us_per_request")));
     lines.addAll(faults(report));
     lines.addAll(warnings(report));
     lines.add("Plots and more figures are in " + ReportFiles.PAGE + ".");
     return lines;
+  }
+
+  private static String floors(JsonNode report) {
+    JsonNode floor = report.path("floor_us");
+    String ofFix =
+        report.has("fix_floor_us")
+            ? ", and " + Words.waited(report.path("fix_floor_us")) + " with the gateway's commit"
+            : "";
+    return floor.asDouble() > 0 ? " The floor is " + Words.waited(floor) + ofFix + "." : "";
+  }
+
+  private static List<String> requestCosts(JsonNode costs) {
+    return costs.isMissingNode()
+        ? List.of()
+        : List.of(
+            "CPU time for each request that the venue took, in us: %s at North's gateway, %s at South's, %s at all nodes, %s at the venue."
+                .formatted(
+                    costs.path("north_gateway"),
+                    costs.path("south_gateway"),
+                    costs.path("nodes"),
+                    costs.path("venues")));
   }
 
   static String load(JsonNode report) {
@@ -85,25 +99,7 @@ public final class Summary {
   }
 
   private static List<String> labBehind(JsonNode report) {
-    List<String> signs = new ArrayList<>();
-    for (String process : List.of("exchange", "shaper")) {
-      report
-          .at("/processes/" + process + "/busy_threads")
-          .valueStream()
-          .max(Comparator.comparingDouble(JsonNode::asDouble))
-          .filter(busy -> busy.asDouble() > LAB_FULL_SHARE)
-          .ifPresent(
-              busy -> signs.add("a thread of its " + process + " was " + percent(busy) + "% busy"));
-    }
-    JsonNode late = report.at("/shaper_error_us/p99");
-    if (late.asDouble() > SHAPER_LATE_US) {
-      signs.add("its shaper was " + Words.waited(late) + " late at p99");
-    }
-    FeedSummary.lateness(report).ifPresent(signs::add);
-    JsonNode delayed = report.at("/slow_orders/0/by_cause/lab");
-    if (delayed.asDouble() > LAB_DELAYED_SHARE) {
-      signs.add("its stalls met " + percent(delayed) + "% of the orders");
-    }
+    List<String> signs = LabLag.signs(report);
     return signs.isEmpty()
         ? List.of()
         : List.of("The lab itself fell behind: " + String.join("; ", signs) + ".");
@@ -140,7 +136,7 @@ public final class Summary {
     return lines;
   }
 
-  private static String percent(JsonNode share) {
+  static String percent(JsonNode share) {
     return String.format(Locale.ROOT, "%.2f", 100 * share.asDouble());
   }
 

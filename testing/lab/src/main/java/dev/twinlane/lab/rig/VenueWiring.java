@@ -5,7 +5,6 @@ import dev.twinlane.fixvenue.FixVenues;
 import dev.twinlane.fixvenue.VenueConfig;
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.gateway.OrderSettings;
-import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.lab.scenario.FixTerms;
 import dev.twinlane.lab.scenario.Scenario;
@@ -28,11 +27,6 @@ record VenueWiring(Scenario scenario, int number, List<Integer> ports) {
     int port = number == 0 ? free.takeRun(2) : free.take();
     boolean evicts = scenario.venue().fix().rules().evicts();
     return new VenueWiring(scenario, number, evicts ? List.of(port, free.take()) : List.of(port));
-  }
-
-  /** Returns the name by which a node's routes know it. */
-  String endpoint() {
-    return number == 0 ? Names.EXCHANGE : Names.endpoint(Names.EXCHANGE, number);
   }
 
   int portFor(Site site) {
