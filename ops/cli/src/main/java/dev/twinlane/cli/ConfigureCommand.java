@@ -85,7 +85,7 @@ final class ConfigureCommand implements Callable<Integer> {
       out.println("  %-16s %-24s %s".formatted(node, address, news).stripTrailing());
     }
     for (FixSettings venue : config.venues()) {
-      describe(venue);
+      describe(venue, config.topology().hasFeed());
     }
     if (config.venues().size() > 1 && !result.created()) {
       out.println("If another venue now lists a restricted ticker, restrict that ticker again.");
@@ -105,7 +105,7 @@ final class ConfigureCommand implements Callable<Integer> {
     return 0;
   }
 
-  private void describe(FixSettings venue) {
+  private void describe(FixSettings venue, boolean hasFeed) {
     String places =
         Stream.of(Site.values())
             .flatMap(site -> venue.addresses(site, Passwords.NONE).stream())
@@ -114,6 +114,13 @@ final class ConfigureCommand implements Callable<Integer> {
             .collect(Collectors.joining(" and "));
     out.printf(
         "It trades at %s, %s, %s TLS.%n", venue.name(), places, venue.tls() ? "with" : "without");
+    if (venue.dataLogins().isEmpty() && !hasFeed) {
+      String source = venue.session().pricesFrom();
+      out.println(
+          source.isEmpty()
+              ? "Its symbols have no prices, so the risk limits deny nearly all orders. Give it data_logins, a [feed], or a venue with data."
+              : "Its symbols have the prices of the same tickers at " + source + ".");
+    }
     List<String> retired = new ArrayList<>(venue.loginsWithRetired());
     retired.removeAll(venue.logins());
     if (!retired.isEmpty()) {

@@ -1,5 +1,8 @@
 package dev.twinlane.gateway;
 
+import dev.twinlane.gateway.fix.FixVersion;
+import dev.twinlane.fakes.fix.FakeFixSession.Excess;
+import dev.twinlane.fakes.fix.FakeFixSession;
 import static dev.twinlane.gateway.Rig.MS;
 import static dev.twinlane.gateway.Rig.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -39,7 +42,26 @@ class SeededFaultsTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void thePromisesHoldAtAVenueThatNeverDeduplicates(long seed) {
-    Trial trial = new Trial(seed);
+    Trial trial = new Trial(seed, SessionRules.NONE);
+    trial.play();
+    trial.settle();
+    trial.judge();
+  }
+
+  static LongStream fewerSeeds() {
+    return seeds().filter(seed -> seed % 5 == 0);
+  }
+
+  @ParameterizedTest
+  @MethodSource("fewerSeeds")
+  void theyHoldAtAVenueThatForgetsSessionMessagesAndLimitsItsReplays(long seed) {
+    Trial trial = new Trial(seed, Rig.rules(FixVersion.FIX_4_4, 0, true, ""));
+    for (String login : List.of("A", "B")) {
+      FakeFixSession session = trial.rig.session(login);
+      session.failsOverAtLogon = true;
+      session.longestReplay = trial.random.nextInt(4, 60);
+      session.excess = seed % 3 == 0 ? Excess.SENDS_THE_START : Excess.REJECTS;
+    }
     trial.play();
     trial.settle();
     trial.judge();
@@ -53,8 +75,9 @@ class SeededFaultsTest {
     private boolean trading = true;
     private long faultsEndNs;
 
-    Trial(long seed) {
-      rig = seed % 2 == 0 ? new Rig(seed, "A") : new Rig(seed, "A", "B");
+    Trial(long seed, SessionRules rules) {
+      String[] logins = seed % 2 == 0 ? new String[] {"A"} : new String[] {"A", "B"};
+      rig = new Rig(seed, OrderSettings.STANDARD, rules, logins);
       world = rig.world;
       random = world.random();
       rig.venue.agent().oneLineOnly = seed % 4 < 2;

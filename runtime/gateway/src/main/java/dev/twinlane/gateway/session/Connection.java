@@ -120,6 +120,11 @@ abstract class Connection implements ByteStream.Handler {
     return claimed;
   }
 
+  /** Returns whether its socket has opened. */
+  final boolean dialled() {
+    return dialled;
+  }
+
   /** Returns whether it has asked the log for the login. */
   final boolean isClaiming() {
     return claiming;

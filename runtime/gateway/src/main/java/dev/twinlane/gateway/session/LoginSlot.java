@@ -184,6 +184,9 @@ final class LoginSlot {
     if (present.isHeldBack()) {
       // A venue need not take a second socket, so this says nothing of the way to it.
       dialAheadAtNs = nowNs + LAST_RESORT_NS;
+      if (!present.dialled() && ending.cause() == Connection.Cause.UNREACHABLE) {
+        present.route.onNoSession();
+      }
     } else if (ending.cause() == Connection.Cause.LEFT) {
       retryAtNs = nowNs + 2 * RETRY_NS;
       present.route.startOver();

@@ -40,6 +40,9 @@ public final class FakeFixSession {
   /** For how long after a Logout it drops a Logon without a word, as an engine that cleans up. */
   public long windingUpNs;
 
+  /** Whether each Logon finds it as {@link #failOver} leaves it. */
+  public boolean failsOverAtLogon;
+
   /** Whether its SendingTime has no fraction, which FIX allows. */
   public boolean wholeSeconds;
 
@@ -204,6 +207,9 @@ public final class FakeFixSession {
   private boolean logOn(Line line, FakeFixMessage logon, boolean oneLineOnly) {
     if ((oneLineOnly && connected()) || environment.nowNs() < woundUpNs) {
       return false;
+    }
+    if (failsOverAtLogon) {
+      failOver();
     }
     if (logon.get(141).equals("Y")) {
       disconnect();
