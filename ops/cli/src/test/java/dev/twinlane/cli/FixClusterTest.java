@@ -225,6 +225,11 @@ class FixClusterTest {
   }
 
   static Process startVenue(Path directory, double surpriseRatio) throws IOException {
+    return startVenue(directory, surpriseRatio, "broker", "venue");
+  }
+
+  static Process startVenue(Path directory, double surpriseRatio, String name, String out)
+      throws IOException {
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     return new ProcessBuilder(
             java,
@@ -237,9 +242,10 @@ class FixClusterTest {
             "venue",
             "--surprise-ratio=" + surpriseRatio,
             "--cluster=" + directory,
-            "--out=" + directory.resolve("venue"))
+            "--venue=" + name,
+            "--out=" + directory.resolve(out))
         .redirectErrorStream(true)
-        .redirectOutput(directory.resolve("venue.out").toFile())
+        .redirectOutput(directory.resolve(out + ".out").toFile())
         .start();
   }
 }

@@ -1,8 +1,5 @@
 package dev.twinlane.gateway;
 
-import dev.twinlane.gateway.fix.FixVersion;
-import dev.twinlane.fakes.fix.FakeFixSession.Excess;
-import dev.twinlane.fakes.fix.FakeFixSession;
 import static dev.twinlane.gateway.Rig.MS;
 import static dev.twinlane.gateway.Rig.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.twinlane.fakes.FakeNetwork;
 import dev.twinlane.fakes.FakeNode;
 import dev.twinlane.fakes.World;
+import dev.twinlane.fakes.fix.FakeFixSession;
+import dev.twinlane.fakes.fix.FakeFixSession.Excess;
+import dev.twinlane.gateway.fix.FixVersion;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.Order;

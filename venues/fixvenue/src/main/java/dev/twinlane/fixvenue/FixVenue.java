@@ -74,7 +74,7 @@ final class FixVenue implements Closeable {
     ticker = new Thread(this::playMarket, "market-" + config.share().venue());
     Map<String, Integer> symbols = config.listed();
     Function<String, Pricing> pricings = config.pricings(market);
-    replies = new Replies(pricings);
+    replies = new Replies(pricings, config.rules().version());
     sessions = engine(new Requests(), log);
     Restart restart = new Restart(sessions, config);
     journal = new VenueJournal(config.directory(), restart::add);

@@ -43,6 +43,8 @@ final class OrderEntry {
 
   private static final char MARKET = '1';
   private static final char LIMIT = '2';
+  private static final char MARKET_ON_CLOSE = '5';
+  private static final char LIMIT_ON_CLOSE = 'B';
   private static final char DAY = '0';
   private static final char AT_THE_OPENING = '2';
   private static final char IMMEDIATE = '3';
@@ -128,6 +130,10 @@ final class OrderEntry {
     Request request = read(login, kind, message, formerId, target);
     char type = message.letterOr(Tag.ORD_TYPE, LIMIT);
     char life = message.letterOr(Tag.TIME_IN_FORCE, DAY);
+    if (type == MARKET_ON_CLOSE || type == LIMIT_ON_CLOSE) {
+      type = type == MARKET_ON_CLOSE ? MARKET : LIMIT;
+      life = AT_THE_CLOSE;
+    }
     boolean supported =
         (type == MARKET || (type == LIMIT && request.price() != 0)) && LIVES.indexOf(life) >= 0;
     boolean fitsTarget =

@@ -82,6 +82,7 @@ final class QuickFixSessions implements Sessions {
     settings.setLong(Acceptor.SETTING_SOCKET_ACCEPT_PORT, config.ports().get(0));
     settings.setBool(NetworkingOptions.SETTING_SOCKET_REUSE_ADDRESS, true);
     settings.setBool(NetworkingOptions.SETTING_SOCKET_TCP_NODELAY, true);
+    settings.setString(Session.SETTING_DEFAULT_APPL_VER_ID, FixVersions.FIX50SP2);
     settings.setBool(Session.SETTING_NON_STOP_SESSION, true);
     settings.setBool(Session.SETTING_VALIDATE_USER_DEFINED_FIELDS, false);
     settings.setString(Session.SETTING_TIMESTAMP_PRECISION, "MICROS");
@@ -218,7 +219,7 @@ final class QuickFixSessions implements Sessions {
   }
 
   private SessionID id(String login) {
-    return new SessionID(FixVersions.BEGINSTRING_FIX44, config.compId(), login);
+    return new SessionID(config.rules().version(), config.compId(), login);
   }
 
   private final class Requests extends ApplicationAdapter {
@@ -294,7 +295,8 @@ final class QuickFixSessions implements Sessions {
     /** The engine quotes whole messages, so a Logon's password is taken out. */
     @Override
     public void onEvent(String text) {
-      log.accept(login + ": " + text.replaceAll("\u0001554=[^\u0001]*", "").replace('\u0001', '|'));
+      log.accept(
+          login + ": " + text.replaceAll("\u0001(96|554)=[^\u0001]*", "").replace('\u0001', '|'));
     }
 
     @Override

@@ -6,6 +6,7 @@ import dev.twinlane.fixvenue.VenueEvent.OrderState;
 import dev.twinlane.fixvenue.VenueEvent.Request;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Pricing;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,7 @@ final class Replies {
   private static final int TOO_LATE_TO_ENTER = 4;
   private static final int UNKNOWN_ORDER = 5;
   private static final int UNKNOWN_ORDER_TO_CHANGE = 1;
+  private static final int BROKER_OPTION = 2;
   private static final int OTHER_CHANGE_REASON = 99;
   private static final int OTHER_BUSINESS_REASON = 0;
   private static final char PROPRIETARY_ID = 'D';
@@ -61,9 +63,11 @@ final class Replies {
   private static final int SELF_MATCH_PREVENTED = 18;
 
   private final Function<String, Pricing> pricings;
+  private final boolean isFix42;
   private final Outbound out = new Outbound();
 
-  Replies(Function<String, Pricing> pricings) {
+  Replies(Function<String, Pricing> pricings, String version) {
+    isFix42 = version.equals(VenueRules.FIX_4_2);
     this.pricings = pricings;
   }
 
@@ -183,7 +187,7 @@ final class Replies {
     if (trade.bustedNumber() > 0) {
       out.add(Tag.EXEC_REF_ID, trade.bustedNumber());
     }
-    if (event.reason() == Reason.SELF_TRADE) {
+    if (event.reason() == Reason.SELF_TRADE && !isFix42) {
       out.add(Tag.EXEC_RESTATEMENT_REASON, SELF_MATCH_PREVENTED);
     }
     if (request != null && request.kind() != Order.Kind.NEW) {
@@ -192,13 +196,14 @@ final class Replies {
   }
 
   private void changeRejection(Request request, @Nullable OrderState order) {
+    int otherReason = isFix42 ? BROKER_OPTION : OTHER_CHANGE_REASON;
     out.begin(Type.CANCEL_REJECT)
         .add(Tag.ORDER_ID, order == null ? NO_ORDER : Long.toString(order.id()))
         .add(Tag.CL_ORD_ID, request.clientId())
         .add(Tag.ORIG_CL_ORD_ID, request.formerId())
         .add(Tag.ORD_STATUS, order == null ? REJECTED : statusOf(order))
         .add(Tag.CXL_REJ_RESPONSE_TO, request.kind() == Order.Kind.CANCEL ? '1' : '2')
-        .add(Tag.CXL_REJ_REASON, order == null ? UNKNOWN_ORDER_TO_CHANGE : OTHER_CHANGE_REASON);
+        .add(Tag.CXL_REJ_REASON, order == null ? UNKNOWN_ORDER_TO_CHANGE : otherReason);
   }
 
   private void noOrder(String id, String symbol, Side side, char type) {
@@ -214,7 +219,12 @@ final class Replies {
 
   private void describe(OrderState order, char type, char status) {
     Pricing pricing = pricings.apply(order.symbol());
-    out.add(Tag.CL_ORD_ID, order.clientId()).add(Tag.EXEC_TYPE, type).add(Tag.ORD_STATUS, status);
+    out.add(Tag.CL_ORD_ID, order.clientId());
+    if (isFix42) {
+      addStateOfFix42(type, status);
+    } else {
+      out.add(Tag.EXEC_TYPE, type).add(Tag.ORD_STATUS, status);
+    }
     out.add(Tag.SYMBOL, order.symbol()).add(Tag.SIDE, order.side().sign() > 0 ? BUY : SELL);
     if (!order.account().isEmpty()) {
       out.add(Tag.ACCOUNT, order.account());
@@ -225,6 +235,14 @@ final class Replies {
     out.add(Tag.LEAVES_QTY, order.leaves()).add(Tag.CUM_QTY, order.filled());
     long average = Math.round(order.filledValue() / (double) Math.max(1, order.filled()));
     out.addPrice(Tag.AVG_PX, average, pricing);
+  }
+
+  /** There ExecTransType tells a bust, a correction and a status, and a trade has no ExecType. */
+  private void addStateOfFix42(char type, char status) {
+    int transaction = List.of(TRADE_CANCEL, TRADE_CORRECT, ORDER_STATUS).indexOf(type) + 1;
+    out.add(Tag.EXEC_TRANS_TYPE, transaction)
+        .add(Tag.EXEC_TYPE, transaction > 0 || type == TRADE ? status : type)
+        .add(Tag.ORD_STATUS, type == REPLACED && status == NEW ? REPLACED : status);
   }
 
   private static char statusOf(OrderState order) {

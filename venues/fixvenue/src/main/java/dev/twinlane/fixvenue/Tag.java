@@ -14,6 +14,7 @@ final class Tag {
   static final int EXEC_ID = 17;
   static final int EXEC_INST = 18;
   static final int EXEC_REF_ID = 19;
+  static final int EXEC_TRANS_TYPE = 20;
   static final int LAST_PX = 31;
   static final int LAST_QTY = 32;
   static final int MSG_SEQ_NUM = 34;

@@ -17,6 +17,7 @@ final class Client implements AutoCloseable {
   private final Socket socket;
   private final String login;
   int next = 1;
+  String version = "FIX.4.4";
 
   /** Only connects. */
   Client(int port, String login) throws IOException {
@@ -39,7 +40,7 @@ final class Client implements AutoCloseable {
         "35=%s 49=%s 56=VENUE 34=%d 52=NOW %s "
             .formatted(type, login, next++, fields)
             .replace("NOW", TIME.format(LocalDateTime.now(ZoneOffset.UTC)));
-    String text = ("8=FIX.4.4 9=" + body.length() + " " + body).replace(' ', '\1');
+    String text = ("8=" + version + " 9=" + body.length() + " " + body).replace(' ', '\1');
     String whole = text + "10=%03d\1".formatted(text.chars().sum() % 256);
     write(whole);
   }

@@ -5,6 +5,7 @@ import dev.twinlane.fixvenue.FixVenues;
 import dev.twinlane.fixvenue.VenueConfig;
 import dev.twinlane.fixvenue.VenueRules;
 import dev.twinlane.gateway.FixSettings;
+import dev.twinlane.gateway.LoginSettings;
 import dev.twinlane.host.Console;
 import dev.twinlane.host.Failures;
 import dev.twinlane.io.BadInputException;
@@ -104,6 +105,10 @@ final class VenueCommand implements Callable<Integer> {
     if (venue.tls() || !List.of("127.0.0.1", "localhost").contains(venue.host())) {
       throw new BadInputException(
           "the test venue listens at 127.0.0.1 without TLS; give " + venue.name() + " that host");
+    } else if (!venue.loginsInUse().stream().allMatch(login -> isAtItsVenue(venue, login))) {
+      throw new BadInputException(
+          "the test venue has one port and one CompID, so each login of %s needs the target %s, and %s:%d among its addresses"
+              .formatted(venue.name(), venue.target(), venue.host(), venue.port()));
     } else if (ticksPerSecond < 1 || ticksPerSecond > MOST_TICKS_PER_SECOND) {
       throw new BadInputException("--ticks-per-second must be from 1 to 100000");
     }
@@ -126,12 +131,25 @@ final class VenueCommand implements Callable<Integer> {
         VenueConfig.Share.ALL,
         List.of(venue.port()),
         venue.target(),
-        venue.logins().stream().map(venue::plain).toList(),
-        venue.dataLogins().stream().map(venue::plain).toList(),
+        senders(venue, venue.loginsWithRetired()),
+        senders(venue, venue.dataLogins()),
         List.of(),
-        VenueRules.plain(builtIn ? VenueRules.Engine.BUILT_IN : VenueRules.Engine.QUICKFIX),
+        VenueRules.plain(builtIn ? VenueRules.Engine.BUILT_IN : VenueRules.Engine.QUICKFIX)
+            .speaking(venue.session().version().beginString()),
         Map.of(),
         directory);
+  }
+
+  private static boolean isAtItsVenue(FixSettings venue, String login) {
+    LoginSettings own = venue.settingsOf(login);
+    LoginSettings.Place place = new LoginSettings.Place(venue.host(), venue.port());
+    return own.target().equals(venue.target())
+        && own.north().places().contains(place)
+        && own.south().places().contains(place);
+  }
+
+  private static List<String> senders(FixSettings venue, List<String> logins) {
+    return logins.stream().map(login -> venue.settingsOf(login).sender()).toList();
   }
 
   private void stop(FixVenues venue) {
