@@ -552,9 +552,6 @@ class CheckedReportsTest extends ScriptedOrder {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "LISTED: a login that has traded only on earlier days does not date the books",
-      withExceptions = KnownBug.class)
   void norThanTheLastWordOnALoginThatTradedYesterday() {
     report("17=E1|150=F|39=2|32=100|31=99|14=100|151=0|");
     rig.command(new GatewayControl.Close(1));
@@ -568,8 +565,7 @@ class CheckedReportsTest extends ScriptedOrder {
     rig.world.runFor(2 * Rig.SECOND);
 
     assertThat(filled(id)).isEqualTo(100);
-    KnownBug.costs(
-        "false freshness", Math.max(0, rig.lane.reportedUpToNs - bustedNs), 3 * Rig.SECOND);
+    assertThat(rig.lane.reportedUpToNs).isLessThanOrEqualTo(bustedNs);
   }
 
   @Test

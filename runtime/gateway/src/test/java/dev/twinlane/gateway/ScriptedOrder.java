@@ -22,7 +22,15 @@ abstract class ScriptedOrder {
   }
 
   ScriptedOrder(SessionRules rules) {
-    rig = Rig.scripted(rules, "A", "B");
+    this(Rig.scripted(rules, "A", "B"));
+  }
+
+  ScriptedOrder(OrderSettings settings) {
+    this(Rig.scripted(settings, "A", "B"));
+  }
+
+  private ScriptedOrder(Rig scripted) {
+    rig = scripted;
     story = rig.lane.story;
     id = rig.place(Order.Kind.NEW, "", 100);
     login = loginOf(id);

@@ -2,6 +2,7 @@ package dev.twinlane.gateway.fix;
 
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.wire.Pricing;
+import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -44,6 +45,12 @@ public final class FixValues {
   /** Returns a whole number, which a quantity may write with a fraction of zeros. */
   public static long whole(CharSequence text) {
     return scaled(text, 0, 0, "whole number");
+  }
+
+  /** Returns a quantity that may have a fraction. This makes garbage. */
+  public static BigDecimal decimal(String text) {
+    scaled(text, 0, 1, "quantity");
+    return new BigDecimal(text);
   }
 
   /** Returns a UTCTimestamp in nanoseconds since 1970. */

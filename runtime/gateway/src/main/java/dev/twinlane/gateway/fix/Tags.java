@@ -58,8 +58,10 @@ public final class Tags {
   public static final int BUSINESS_REJECT_REASON = 380;
   public static final int CXL_REJ_RESPONSE_TO = 434;
   public static final int MULTI_LEG_REPORTING_TYPE = 442;
+  public static final int TRADE_REPORT_TRANS_TYPE = 487;
   public static final int USERNAME = 553;
   public static final int PASSWORD = 554;
+  public static final int TRADE_REPORT_TYPE = 856;
   public static final int NEW_PASSWORD = 925;
   public static final int DEFAULT_APPL_VER_ID = 1137;
 

@@ -48,6 +48,7 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
 
   private final String lastProblem;
   private final Transcript transcript;
+  private final ReportReader reports;
   private final Replay replay;
   private final ArrayDeque<Outgoing> numbered = new ArrayDeque<>();
   private Arrivals<Arrival> arrivals = new Arrivals<>(1, this);
@@ -97,6 +98,7 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
     replay.onNewConnection();
     this.lastProblem = lastProblem;
     transcript = new Transcript(context.secrets());
+    reports = new ReportReader(context.reports(), transcript, login, context.environment()::alarm);
   }
 
   @Override
@@ -541,17 +543,14 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
       // Nothing happens after the message that tells of it.
       long latestNs = Math.max(sentNs, context.clock().timeNs());
       long timeNs = namedNs - latestNs > SKEW_NS ? latestNs : namedNs;
-      Optional<Execution> execution =
-          ReportMapping.concernsOrders(message.type())
-              ? Optional.of(context.reports().decode(message::text, raw(), timeNs, transcript))
-              : Optional.empty();
+      Optional<Execution> execution = reports.read(message::text, this::raw, timeNs);
       boolean isEcho =
           message.type().equals(MsgTypes.HEARTBEAT)
               && message.text(Tags.TEST_REQ_ID).equals(echoId());
       return new Arrival(sentNs, execution, isEcho, "");
     } catch (MalformedException e) {
-      boolean matters = ReportMapping.concernsOrders(message.type());
-      return new Arrival(0, Optional.empty(), false, matters ? String.valueOf(e.getMessage()) : "");
+      String flaw = reports.onFlaw(message::text, String.valueOf(e.getMessage()));
+      return new Arrival(0, Optional.empty(), false, flaw);
     }
   }
 

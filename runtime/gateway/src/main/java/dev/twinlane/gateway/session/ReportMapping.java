@@ -2,13 +2,17 @@ package dev.twinlane.gateway.session;
 
 import dev.twinlane.adapter.FixDialect;
 import dev.twinlane.adapter.FixFields;
+import dev.twinlane.api.Reason;
 import dev.twinlane.api.Side;
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.gateway.OrderSettings;
 import dev.twinlane.gateway.fix.FixValues;
 import dev.twinlane.gateway.fix.MsgTypes;
 import dev.twinlane.gateway.fix.Tags;
+import dev.twinlane.gateway.state.order.Book;
+import dev.twinlane.gateway.state.report.Clues;
 import dev.twinlane.gateway.state.report.Execution;
+import dev.twinlane.gateway.state.report.Execution.Kind;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.Pricing;
@@ -16,22 +20,26 @@ import dev.twinlane.wire.Report;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.IntSupplier;
+import java.util.function.ToIntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Reads what a venue's messages say of orders, once its dialect has made them standard. */
 final class ReportMapping {
-  /** The OrdRejReason with which some venues answer an OrderStatusRequest. */
-  private static final String UNKNOWN_ORDER = "5";
-
   private static final Pattern PRICE = Pattern.compile("\\|44=(-?[0-9]+\\.?[0-9]*)\\|");
-  private static final String TOO_LATE_TO_CHANGE = "0";
-  private static final String TO_A_CANCEL = "1";
+  private static final Pattern TIME_IN_FORCE = Pattern.compile("\\|59=([^|]*)\\|");
 
-  /** The CxlRejReason for an order that the venue does not know. */
-  private static final String UNKNOWN_TO_CHANGE = "1";
+  /** The values of TimeInForce with which an order ends by the close. */
+  private static final Set<String> WITHIN_THE_DAY = Set.of("0", "2", "3", "4", "7");
+
+  private static final Set<String> BUYING = Set.of("1", "3");
+  private static final Set<String> SELLING = Set.of("2", "4", "5", "6");
+
+  /** The ExecRestatementReason for a split or the like. */
+  private static final String CORPORATE_ACTION = "0";
 
   /** The OrdRejReason for an ID that the venue has had before. */
   private static final String DUPLICATE_ORDER = "6";
@@ -39,124 +47,280 @@ final class ReportMapping {
   /** The MultiLegReportingType of one leg of a spread. */
   private static final String LEG = "2";
 
+  /** The Symbol of a message that names its instrument in another field. */
+  private static final String NO_SYMBOL = "[N/A]";
+
   private final FixDialect dialect;
   private final List<Integer> reportTags;
   private final boolean countsAnew;
   private final boolean isStandard;
+  private final boolean sendsOnlyDayOrders;
   private final Tickers tickers;
   private final IntSupplier version;
+  private final ToIntFunction<String> symbolOfOrder;
 
-  ReportMapping(FixSettings venue, Tickers tickers, FixDialect dialect, IntSupplier version) {
+  /**
+   * A message as it came.
+   *
+   * @param received its text for the audit trail
+   * @param timeNs when its event took place
+   */
+  record Event(FixFields fields, String received, long timeNs, Transcript transcript) {}
+
+  /** {@code symbolOfOrder} takes a ClOrdID, and gives -1 if the books do not remember it. */
+  ReportMapping(
+      FixSettings venue,
+      Tickers tickers,
+      FixDialect dialect,
+      IntSupplier version,
+      ToIntFunction<String> symbolOfOrder) {
     this.version = version;
     this.dialect = dialect;
+    this.tickers = tickers;
+    this.symbolOfOrder = symbolOfOrder;
     reportTags = venue.orders().reportTags();
     countsAnew = venue.orders().replacesWhatRests();
     isStandard = venue.orders().dialect().equals(OrderSettings.STANDARD.dialect());
-    this.tickers = tickers;
+    sendsOnlyDayOrders =
+        isStandard
+            && venue.orders().profiles().stream()
+                .flatMap(profile -> profile.tags().stream())
+                .noneMatch(field -> field.tag() == Tags.TIME_IN_FORCE);
   }
 
-  static boolean concernsOrders(String type) {
-    return switch (type) {
-      case MsgTypes.EXECUTION_REPORT,
-          MsgTypes.ORDER_CANCEL_REJECT,
-          MsgTypes.REJECT,
-          MsgTypes.BUSINESS_REJECT ->
-          true;
-      default -> false;
-    };
+  FixFields translate(FixFields message) {
+    return dialect.decode(message);
   }
 
   /**
-   * Reads a message that {@link #concernsOrders}. Throws {@link MalformedException} if it lacks
-   * what the books need, or the dialect fails on it.
+   * Reads a report or a reject. Throws {@link MalformedException} if it lacks what the books need.
    *
-   * @param timeNs when the event took place
+   * @param secondhand see {@link Clues#secondhand}
    */
-  Execution decode(FixFields message, byte[] raw, long timeNs, Transcript transcript) {
-    try {
-      return decode(dialect.decode(message), message, transcript.text(raw), timeNs, transcript);
-    } catch (MalformedException e) {
-      throw e;
-    } catch (Throwable e) {
-      throw new MalformedException("the dialect failed on it: " + e);
-    }
-  }
-
-  private Execution decode(
-      FixFields in, FixFields asItCame, String received, long timeNs, Transcript transcript) {
-    boolean checked = version.getAsInt() >= Execution.CHECKED_FROM;
-    Execution.Kind kind =
-        switch (in.text(Tags.MSG_TYPE)) {
-          case MsgTypes.EXECUTION_REPORT ->
-              isUnlistedLeg(in) ? Execution.Kind.INCONCLUSIVE : kindOf(in);
-          case MsgTypes.ORDER_CANCEL_REJECT -> refusalOf(in, checked);
-          default -> Execution.Kind.MESSAGE_REJECTED;
-        };
-    String id = kind == Execution.Kind.MESSAGE_REJECTED ? refusedId(in) : in.text(Tags.CL_ORD_ID);
-    long refusedNumber = count(in, Tags.REF_SEQ_NUM, false);
-    String words = transcript.text(in.text(Tags.TEXT));
-    boolean fill = kind == Execution.Kind.FILL;
-    boolean priced = fill || kind == Execution.Kind.CORRECTED;
-    boolean restated = kind == Execution.Kind.RESTATED;
-    boolean replaced = in.text(Tags.EXEC_TYPE).equals("5");
-    long lastQuantity = count(in, Tags.LAST_QTY, priced);
-    long filledQuantity = count(in, Tags.CUM_QTY, fill);
-    MalformedException.check(
-        !fill || (lastQuantity > 0 && lastQuantity <= filledQuantity),
-        "a fill's LastQty is 0, or above its CumQty");
-    int symbol = tickers.number(in.text(Tags.SYMBOL));
+  Execution decode(FixFields in, Event event, boolean secondhand) {
+    Transcript transcript = event.transcript;
+    Kind stated = isLeg(in) && bearersOf(in).isEmpty() ? Kind.INCONCLUSIVE : ReportKinds.kindOf(in);
+    ReportQuantities quantities = ReportQuantities.of(in, stated, givesClues());
+    // A fill that completes no unit still says what rests.
+    Kind kind = stated == Kind.FILL && quantities.last() == 0 ? Kind.RESTATED : stated;
+    String id = kind == Kind.MESSAGE_REJECTED ? refusedId(in) : in.text(Tags.CL_ORD_ID);
+    long refusedNumber = refusedNumber(in);
     String sent =
-        kind == Execution.Kind.PENDING || kind == Execution.Kind.INCONCLUSIVE
+        kind == Kind.PENDING || kind == Kind.INCONCLUSIVE || isLeg(in)
             ? ""
             : transcript.takeSent(id, refusedNumber);
-    boolean acceptsAPrice = kind == Execution.Kind.ACCEPTED && priceIn(in).find();
+
+    int symbol = symbolOf(in);
+    String priceText = priceText(in, stated, kind);
+    boolean acceptsAPrice = kind == Kind.ACCEPTED && priceIn(in).find();
     boolean uncompared = acceptsAPrice && sent.isEmpty();
-    boolean repriced = uncompared ? isStandard : acceptsAPrice && hasAnotherPrice(asItCame, sent);
+    boolean repriced =
+        uncompared ? isStandard : acceptsAPrice && hasAnotherPrice(event.fields, sent);
+    Execution.Facts facts =
+        new Execution.Facts(
+            givesClues()
+                ? ReportKinds.statusOf(in, kind, quantities.leaves())
+                : ReportKinds.plainStatusOf(in),
+            wholeTicker(in),
+            bearersOf(in).stream()
+                .map(bearer -> new Execution.Bearer(bearer, price(priceText, bearer)))
+                .toList(),
+            isSided(in),
+            isLeg(in),
+            in.text(Tags.EXEC_TYPE).equals("5"),
+            in.text(Tags.ORD_REJ_REASON).equals(DUPLICATE_ORDER),
+            !in.text(Tags.TRANSACT_TIME).isEmpty(),
+            repriced,
+            uncompared,
+            countsAnew,
+            givesClues() ? cluesOf(in, kind, sent, quantities, secondhand) : Clues.NONE);
+    // An acceptance is whole without its price.
+    boolean unpriced = kind == Kind.ACCEPTED && symbol < 0;
     return new Execution(
         kind,
         id,
         in.text(Tags.ORIG_CL_ORD_ID),
         refusedNumber,
-        timeNs,
+        event.timeNs,
         in.text(Tags.POSS_RESEND).equals("Y"),
-        in.text(Tags.SIDE).isEmpty() ? -1 : symbol,
-        in.text(Tags.SIDE).equals("1") ? Side.BUY : Side.SELL,
-        lastQuantity,
-        restated
-            ? price(in, symbol, Tags.PRICE, false)
-            : priced || kind == Execution.Kind.BUSTED ? price(in, symbol, Tags.LAST_PX, priced) : 0,
-        filledQuantity,
-        fill || replaced || restated || !in.text(Tags.LEAVES_QTY).isEmpty()
-            ? count(in, Tags.LEAVES_QTY, true)
-            : Execution.UNSTATED,
-        Objects.requireNonNull(dialect.reason(asItCame)),
-        new Report.Details(
-            in.text(Tags.EXEC_ID),
-            switch (kind) {
-              case MESSAGE_REJECTED -> words.isEmpty() ? "it gave no reason" : words;
-              case OTHER -> "ExecType " + in.text(Tags.EXEC_TYPE);
-              default -> words;
-            },
-            in.text(Tags.ACCOUNT),
-            in.text(Tags.ORDER_ID),
-            in.text(Tags.EXEC_REF_ID),
-            keptFields(asItCame, transcript),
-            sent,
-            received),
-        checked
-            ? factsOf(
-                in,
-                priced || kind == Execution.Kind.BUSTED,
-                restated || replaced || acceptsAPrice,
-                repriced,
-                uncompared)
-            : Execution.Facts.NONE);
+        isSided(in) ? symbol : -1,
+        BUYING.contains(in.text(Tags.SIDE)) ? Side.BUY : Side.SELL,
+        quantities.last(),
+        unpriced ? 0 : price(priceText, symbol),
+        quantities.filled(),
+        quantities.leaves(),
+        Objects.requireNonNull(dialect.reason(event.fields)),
+        detailsOf(in, kind, event, sent),
+        facts);
   }
 
-  /** Only the books can tell whether a leg in a listed symbol is the order itself. */
-  private boolean isUnlistedLeg(FixFields in) {
-    return in.text(Tags.MULTI_LEG_REPORTING_TYPE).equals(LEG)
-        && tickers.bearers(in.text(Tags.SYMBOL)).isEmpty();
+  private boolean givesClues() {
+    return version.getAsInt() >= Clues.SINCE;
+  }
+
+  private Clues cluesOf(
+      FixFields in, Kind kind, String sent, ReportQuantities quantities, boolean secondhand) {
+    return new Clues(
+        kind == Kind.NOTHING_TO_CHANGE ? ReportKinds.signOf(in) : Clues.Sign.NONE,
+        termOf(in, sent),
+        in.text(Tags.CUM_QTY).isEmpty(),
+        in.text(Tags.EXEC_TYPE).equals("D")
+            && in.text(Tags.EXEC_RESTATEMENT_REASON).equals(CORPORATE_ACTION),
+        quantities.fractional(),
+        secondhand);
+  }
+
+  /** A tag or a dialect may set the TimeInForce, so only the request as written is sure. */
+  private Clues.Term termOf(FixFields in, String sent) {
+    String timeInForce = in.text(Tags.TIME_IN_FORCE);
+    if (sent.contains("|35=D|") || sent.contains("|35=G|")) {
+      Matcher written = TIME_IN_FORCE.matcher(sent);
+      timeInForce = written.find() ? written.group(1) : timeInForce.isEmpty() ? "0" : timeInForce;
+    }
+    if (timeInForce.isEmpty()) {
+      return sendsOnlyDayOrders ? Clues.Term.DAY : Clues.Term.UNKNOWN;
+    }
+    return WITHIN_THE_DAY.contains(timeInForce) ? Clues.Term.DAY : Clues.Term.LONGER;
+  }
+
+  private Report.Details detailsOf(FixFields in, Kind kind, Event event, String sent) {
+    String words = event.transcript.text(in.text(Tags.TEXT));
+    StringJoiner kept = new StringJoiner(" ");
+    for (int tag : reportTags) {
+      if (!event.fields.text(tag).isEmpty()) {
+        kept.add(tag + "=" + event.fields.text(tag));
+      }
+    }
+    return new Report.Details(
+        in.text(Tags.EXEC_ID),
+        switch (kind) {
+          case MESSAGE_REJECTED -> words.isEmpty() ? "it gave no reason" : words;
+          case OTHER -> "ExecType " + in.text(Tags.EXEC_TYPE);
+          default -> words;
+        },
+        in.text(Tags.ACCOUNT),
+        in.text(Tags.ORDER_ID),
+        in.text(Tags.EXEC_REF_ID),
+        event.transcript.text(kept.toString()),
+        sent,
+        event.received);
+  }
+
+  /** Returns whether the books take a bust of this message's order from a trade report. */
+  boolean readsSecondhand(FixFields in) {
+    return givesClues() && namesOurOrder(in) && !isLegOfAnother(in);
+  }
+
+  /** Returns whether it reports a spread's leg, in a symbol that is not its order's. */
+  boolean isLegOfAnother(FixFields in) {
+    return isLeg(in) && !bearersOf(in).contains(symbolOfOrder(in));
+  }
+
+  /** Returns whether it reports no trade, and is about an order that somebody else has sent. */
+  boolean isOfAStranger(FixFields in) {
+    return !in.text(Tags.CL_ORD_ID).isEmpty()
+        && !namesOurOrder(in)
+        && switch (ReportKinds.kindOf(in)) {
+          case FILL, BUSTED, CORRECTED, MESSAGE_REJECTED -> false;
+          default -> true;
+        };
+  }
+
+  private boolean namesOurOrder(FixFields in) {
+    return symbolOfOrder(in) >= 0
+        || Book.parse(in.text(Tags.CL_ORD_ID)).isPresent()
+        || Book.parse(in.text(Tags.ORIG_CL_ORD_ID)).isPresent();
+  }
+
+  /** Returns only that a leg of an order has been reported. */
+  static Execution unreadLeg(FixFields in, long timeNs) {
+    return new Execution(
+        Kind.INCONCLUSIVE,
+        in.text(Tags.CL_ORD_ID),
+        in.text(Tags.ORIG_CL_ORD_ID),
+        0,
+        timeNs,
+        false,
+        -1,
+        Side.BUY,
+        0,
+        0,
+        0,
+        Execution.UNSTATED,
+        Reason.NONE,
+        Report.Details.NONE,
+        Execution.Facts.OF_A_LEG);
+  }
+
+  private static boolean isLeg(FixFields in) {
+    return in.text(Tags.MULTI_LEG_REPORTING_TYPE).equals(LEG);
+  }
+
+  /** The other values, as for a cross or an undisclosed side, contradict no order. */
+  private static boolean isSided(FixFields in) {
+    return BUYING.contains(in.text(Tags.SIDE)) || SELLING.contains(in.text(Tags.SIDE));
+  }
+
+  /** With a suffix, Symbol is only a part of the ticker. */
+  private static String wholeTicker(FixFields in) {
+    String ticker = in.text(Tags.SYMBOL);
+    return ticker.equals(NO_SYMBOL) || !in.text(Tags.SYMBOL_SFX).isEmpty() ? "" : ticker;
+  }
+
+  /**
+   * Returns each symbol that the message may name. Venues write class shares in several ways, so a
+   * likeness can confirm an order's symbol, and never contradicts it.
+   */
+  private Set<Integer> bearersOf(FixFields in) {
+    Set<Integer> exact = tickers.bearers(wholeTicker(in));
+    if (!exact.isEmpty() || in.text(Tags.SYMBOL).equals(NO_SYMBOL)) {
+      return exact;
+    }
+    Set<Integer> alike = tickers.spelledLike(in.text(Tags.SYMBOL) + in.text(Tags.SYMBOL_SFX));
+    int own = symbolOfOrder(in);
+    return own < 0 ? alike : alike.contains(own) ? Set.of(own) : Set.of();
+  }
+
+  private int symbolOfOrder(FixFields in) {
+    int symbol = symbolOfOrder.applyAsInt(in.text(Tags.CL_ORD_ID));
+    return symbol >= 0 ? symbol : symbolOfOrder.applyAsInt(in.text(Tags.ORIG_CL_ORD_ID));
+  }
+
+  /** Returns the order's own symbol, or for a forgotten order the one that is named, or -1. */
+  private int symbolOf(FixFields in) {
+    int symbol = symbolOfOrder(in);
+    symbol = symbol >= 0 ? symbol : tickers.number(wholeTicker(in));
+    if (symbol >= 0) {
+      return symbol;
+    }
+    Set<Integer> bearers = bearersOf(in);
+    return bearers.size() == 1 ? bearers.iterator().next() : -1;
+  }
+
+  /** Returns the text of a trade's price, or of the order's new limit, or empty. */
+  private static String priceText(FixFields in, Kind stated, Kind kind) {
+    String last = in.text(Tags.LAST_PX);
+    if (last.isEmpty() && (stated == Kind.FILL || stated == Kind.CORRECTED)) {
+      throw new MalformedException("a report lacks the field " + Tags.LAST_PX);
+    }
+    return switch (kind) {
+      case FILL, CORRECTED, BUSTED -> last;
+      case RESTATED -> stated == kind ? in.text(Tags.PRICE) : "";
+      case ACCEPTED ->
+          in.text(Tags.EXEC_TYPE).equals("5") || priceIn(in).find() ? in.text(Tags.PRICE) : "";
+      default -> "";
+    };
+  }
+
+  private long price(String text, int symbol) {
+    if (text.isEmpty()) {
+      return 0;
+    }
+    Instrument instrument = tickers.instrument(symbol);
+    MalformedException.check(
+        instrument != null || !tickers.isAnyScaled(),
+        "a report has a price, but no order or Symbol that says how to read it");
+    return FixValues.price(text, instrument == null ? Pricing.USUAL : instrument.pricing());
   }
 
   /** Compares them as they were on the wire, since a dialect may rescale only one. */
@@ -172,67 +336,6 @@ final class ReportMapping {
     return PRICE.matcher("|44=" + answer.text(Tags.PRICE) + "|");
   }
 
-  private Execution.Facts factsOf(
-      FixFields in, boolean traded, boolean hasNewTerms, boolean repriced, boolean uncompared) {
-    // With a suffix, Symbol is only a part of the ticker, and proves nothing.
-    String ticker = in.text(Tags.SYMBOL_SFX).isEmpty() ? in.text(Tags.SYMBOL) : "";
-    int priceTag = traded ? Tags.LAST_PX : Tags.PRICE;
-    return new Execution.Facts(
-        switch (in.text(Tags.ORD_STATUS)) {
-          case "0", "1", "5", "7", "9", "D" -> Execution.Status.RESTING;
-          case "6", "A", "E" -> Execution.Status.PENDING;
-          case "2" -> Execution.Status.FILLED;
-          case "3", "4", "B", "C" -> Execution.Status.ENDED;
-          case "8" -> Execution.Status.REJECTED;
-          default -> Execution.Status.UNSTATED;
-        },
-        ticker,
-        tickers.bearers(ticker).stream()
-            .map(
-                symbol ->
-                    new Execution.Bearer(
-                        symbol, traded || hasNewTerms ? price(in, symbol, priceTag, false) : 0))
-            .toList(),
-        !in.text(Tags.SIDE).isEmpty(),
-        in.text(Tags.MULTI_LEG_REPORTING_TYPE).equals(LEG),
-        in.text(Tags.EXEC_TYPE).equals("5"),
-        in.text(Tags.ORD_REJ_REASON).equals(DUPLICATE_ORDER),
-        !in.text(Tags.TRANSACT_TIME).isEmpty(),
-        repriced,
-        uncompared,
-        countsAnew);
-  }
-
-  private String keptFields(FixFields in, Transcript transcript) {
-    StringJoiner kept = new StringJoiner(" ");
-    for (int tag : reportTags) {
-      if (!in.text(tag).isEmpty()) {
-        kept.add(tag + "=" + in.text(tag));
-      }
-    }
-    return transcript.text(kept.toString());
-  }
-
-  private static String required(FixFields in, int tag) {
-    String text = in.text(tag);
-    if (text.isEmpty()) {
-      throw new MalformedException("a report lacks the field " + tag);
-    }
-    return text;
-  }
-
-  private long price(FixFields in, int symbol, int tag, boolean required) {
-    if (!required && in.text(tag).isEmpty()) {
-      return 0;
-    }
-    Instrument instrument = tickers.instrument(symbol);
-    MalformedException.check(
-        instrument != null || !tickers.isAnyScaled(),
-        "a report has a price, but no Symbol that says how to read it");
-    Pricing pricing = instrument == null ? Pricing.USUAL : instrument.pricing();
-    return FixValues.price(required(in, tag), pricing);
-  }
-
   /** A refused OrderStatusRequest bears an order's ID too, and says nothing of that order. */
   private static String refusedId(FixFields in) {
     return switch (in.text(Tags.REF_MSG_TYPE)) {
@@ -242,77 +345,10 @@ final class ReportMapping {
     };
   }
 
-  private static long count(FixFields in, int tag, boolean required) {
-    long value = required || !in.text(tag).isEmpty() ? FixValues.whole(required(in, tag)) : 0;
-    if (value < 0) {
-      throw new MalformedException("the field " + tag + " is negative");
-    }
-    return value;
-  }
-
-  /**
-   * ExecType 1 and 2, and ExecTransType, are of earlier versions, but some engines still send them.
-   */
-  private static Execution.Kind kindOf(FixFields in) {
-    return switch (in.text(Tags.EXEC_TRANS_TYPE)) {
-      case "1" -> Execution.Kind.BUSTED;
-      case "2" -> Execution.Kind.CORRECTED;
-      case "3" -> statusOf(in);
-      default -> execTypeOf(in);
-    };
-  }
-
-  private static Execution.Kind execTypeOf(FixFields in) {
-    return switch (required(in, Tags.EXEC_TYPE)) {
-      case "0", "5" -> Execution.Kind.ACCEPTED;
-      case "A", "6", "E" -> Execution.Kind.PENDING;
-      case "8" ->
-          in.text(Tags.ORD_REJ_REASON).equals(UNKNOWN_ORDER)
-                  && in.text(Tags.ORIG_CL_ORD_ID).isEmpty()
-              ? Execution.Kind.INCONCLUSIVE
-              : Execution.Kind.REJECTED;
-      case "F", "1", "2" -> Execution.Kind.FILL;
-      case "4", "C", "3" -> Execution.Kind.CANCELLED;
-      case "H" -> Execution.Kind.BUSTED;
-      case "G" -> Execution.Kind.CORRECTED;
-      case "D" -> Execution.Kind.RESTATED;
-      case "I" -> statusOf(in);
-      default ->
-          statusOf(in) == Execution.Kind.FOUND_CANCELLED
-              ? Execution.Kind.CANCELLED
-              : Execution.Kind.OTHER;
-    };
-  }
-
-  /**
-   * Of an order that the venue calls filled, the fill's own report says the rest. Some venues mean
-   * only the request by the status Rejected, which the books rule out by asking after the order.
-   */
-  private static Execution.Kind refusalOf(FixFields in, boolean booksAsk) {
-    String reason = in.text(Tags.CXL_REJ_REASON);
-    boolean mayBeUnknown =
-        in.text(Tags.CXL_REJ_RESPONSE_TO).equals(TO_A_CANCEL)
-            || in.text(Tags.ORDER_ID).equals("NONE");
-    boolean gone =
-        switch (in.text(Tags.ORD_STATUS)) {
-          case "3", "4", "B", "C" -> true;
-          case "8" ->
-              reason.equals(UNKNOWN_TO_CHANGE)
-                  || reason.equals(TOO_LATE_TO_CHANGE)
-                  || (reason.isEmpty() && booksAsk && mayBeUnknown);
-          case "" -> reason.equals(UNKNOWN_TO_CHANGE);
-          default -> false;
-        };
-    return gone ? Execution.Kind.NOTHING_TO_CHANGE : Execution.Kind.CHANGE_REJECTED;
-  }
-
-  /** A venue calls an order that it does not know rejected, though it may be on its way. */
-  private static Execution.Kind statusOf(FixFields in) {
-    return switch (in.text(Tags.ORD_STATUS)) {
-      case "0", "1" -> Execution.Kind.FOUND_RESTING;
-      case "A" -> Execution.Kind.PENDING;
-      case "3", "4", "B", "C" -> Execution.Kind.FOUND_CANCELLED;
-      default -> Execution.Kind.INCONCLUSIVE;
-    };
+  private static long refusedNumber(FixFields in) {
+    String text = in.text(Tags.REF_SEQ_NUM);
+    long number = text.isEmpty() ? 0 : FixValues.whole(text);
+    MalformedException.check(number >= 0, "the field 45 is negative");
+    return number;
   }
 }

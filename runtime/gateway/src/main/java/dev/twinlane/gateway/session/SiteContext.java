@@ -52,7 +52,12 @@ public record SiteContext(
                 .toList()),
         own,
         new OrderMapping(venue, tickers, dialect),
-        new ReportMapping(venue, tickers, dialect, () -> state.get().version()),
+        new ReportMapping(
+            venue,
+            tickers,
+            dialect,
+            () -> state.get().version(),
+            id -> state.get().symbolOfOrder(id)),
         clock,
         schedule,
         proposer,

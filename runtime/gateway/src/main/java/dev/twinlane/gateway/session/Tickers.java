@@ -6,22 +6,27 @@ import dev.twinlane.wire.Pricing;
 import dev.twinlane.wire.SymbolTable;
 import dev.twinlane.wire.VenueSymbols;
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** One venue's instruments under its own names: as configured, and as the log has changed them. */
 final class Tickers {
+  private static final Pattern PUNCTUATION = Pattern.compile("[^\\p{Alnum}]");
+
   private final FixSettings venue;
   private final Supplier<SymbolTable> logged;
   private final Int2ObjectHashMap<Instrument> bySymbol = new Int2ObjectHashMap<>();
   private final Map<String, Integer> numbers = new HashMap<>();
   private final Map<String, Set<Integer>> bearers = new HashMap<>();
+  private final Map<String, Set<Integer>> byLetters = new HashMap<>();
   private SymbolTable table = SymbolTable.EMPTY;
   private SymbolTable changes = SymbolTable.EMPTY;
   private long revision;
@@ -48,6 +53,16 @@ final class Tickers {
   Set<Integer> bearers(String ticker) {
     catchUp();
     return bearers.getOrDefault(ticker, Set.of());
+  }
+
+  /** Returns each symbol whose ticker is or was a text, but for case and punctuation. */
+  Set<Integer> spelledLike(String text) {
+    catchUp();
+    return text.isEmpty() ? Set.of() : byLetters.getOrDefault(letters(text), Set.of());
+  }
+
+  private static String letters(String ticker) {
+    return PUNCTUATION.matcher(ticker).replaceAll("").toUpperCase(Locale.ROOT);
   }
 
   /** Returns whether a price cannot be read without knowing its instrument. */
@@ -91,7 +106,11 @@ final class Tickers {
     Stream.concat(
             instrument.lineage().formerNames().stream().map(venue::plain),
             Stream.of(instrument.name()))
-        .forEach(name -> bearers.computeIfAbsent(name, any -> new TreeSet<>()).add(symbol));
+        .forEach(
+            name -> {
+              bearers.computeIfAbsent(name, any -> new TreeSet<>()).add(symbol);
+              byLetters.computeIfAbsent(letters(name), any -> new TreeSet<>()).add(symbol);
+            });
     anyScaled |= !instrument.pricing().storesAs(Pricing.USUAL);
   }
 }

@@ -251,6 +251,12 @@ public final class GatewayState {
     return Uncancelled.in(book);
   }
 
+  /** Returns the symbol of the order that a ClOrdID finds, or -1. */
+  public int symbolOfOrder(String id) {
+    LiveOrder order = book.find(id);
+    return order == null ? -1 : order.root.symbol;
+  }
+
   public long restingOrders() {
     return book.unfinished().filter(LiveOrder::rests).count();
   }

@@ -44,8 +44,9 @@ class FailingDialectTest {
 
   @Test
   void inAReport() {
-    ReportMapping mapping = new ReportMapping(venue, tickers, dialect, () -> 4);
-    assertThatThrownBy(() -> mapping.decode(tag -> "", new byte[0], 0, new Transcript(List.of())))
+    ReportMapping mapping = new ReportMapping(venue, tickers, dialect, () -> 4, id -> -1);
+    var reader = new ReportReader(mapping, new Transcript(List.of()), "A", alarm -> {});
+    assertThatThrownBy(() -> reader.read(tag -> "8", () -> new byte[0], 0))
         .isInstanceOf(MalformedException.class)
         .hasMessageContaining("StackOverflowError");
   }

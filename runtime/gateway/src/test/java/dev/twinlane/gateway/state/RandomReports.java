@@ -4,6 +4,7 @@ import dev.twinlane.api.Reason;
 import dev.twinlane.api.Side;
 import dev.twinlane.gateway.state.login.Outgoing;
 import dev.twinlane.gateway.state.order.OrderBytes;
+import dev.twinlane.gateway.state.report.Clues;
 import dev.twinlane.gateway.state.report.Execution;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Site;
@@ -22,6 +23,8 @@ import java.util.zip.CRC32C;
 
 /** A state whose venue says anything at all about the requests, and a checksum of what it does. */
 final class RandomReports implements Effects {
+  private static final int STATUSES_OF_VERSION_4 = 6;
+
   GatewayState state = new GatewayState(new byte[0], this);
 
   private final Random random;
@@ -43,6 +46,11 @@ final class RandomReports implements Effects {
 
   long checksum() {
     deeds.update(Codec.of(Summary.class).toBytes(Summary.unpack(state.summary().get())));
+    return deeds.getValue();
+  }
+
+  /** Returns the checksum of what it has sent and reported, without what it stores. */
+  long checksumOfDeeds() {
     return deeds.getValue();
   }
 
@@ -144,10 +152,11 @@ final class RandomReports implements Effects {
 
   private Execution.Facts facts() {
     Execution.Status[] statuses = Execution.Status.values();
+    boolean hasClues = state.version() >= Clues.SINCE;
     return state.version() < Execution.CHECKED_FROM
         ? Execution.Facts.NONE
         : new Execution.Facts(
-            statuses[random.nextInt(statuses.length)],
+            statuses[random.nextInt(hasClues ? statuses.length : STATUSES_OF_VERSION_4)],
             "AAA",
             List.of(new Execution.Bearer(0, 100)),
             true,
@@ -157,7 +166,18 @@ final class RandomReports implements Effects {
             random.nextBoolean(),
             false,
             false,
-            false);
+            false,
+            hasClues ? clues() : Clues.NONE);
+  }
+
+  private Clues clues() {
+    return new Clues(
+        Clues.Sign.values()[random.nextInt(Clues.Sign.values().length)],
+        Clues.Term.values()[random.nextInt(Clues.Term.values().length)],
+        random.nextInt(4) == 0,
+        random.nextInt(4) == 0,
+        random.nextInt(20) == 0,
+        random.nextInt(4) == 0);
   }
 
   private void note(String deed) {

@@ -79,7 +79,7 @@ public record BookedFill(
   }
 
   /** Returns a short stand-in for a name, or 0 for none, since millions of fills are kept. */
-  static int mark(String name) {
+  public static int mark(String name) {
     CRC32C sum = new CRC32C();
     sum.update(name.getBytes(StandardCharsets.UTF_8));
     return (int) sum.getValue();

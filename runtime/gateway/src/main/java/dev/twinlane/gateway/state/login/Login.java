@@ -695,12 +695,15 @@ public final class Login {
     }
   }
 
-  /** Returns whether it has had a fill since the last open, and the venue's day is not over. */
+  /**
+   * Returns whether it has had a fill, and has not logged out for the night. A venue may bust the
+   * fill of an earlier day, which cluster version 4 leaves out.
+   */
   private boolean mayGetABust(Feed feed) {
     return filledNs != 0
         && listed
         && feed.today() > 0
-        && filledNs >= feed.day(feed.today()).openNs()
+        && (version.getAsInt() >= 5 || filledNs >= feed.day(feed.today()).openNs())
         && (!loggedOut || feed.isOpenAt(venue));
   }
 

@@ -1,7 +1,9 @@
 package dev.twinlane.gateway.state.order;
 
+import dev.twinlane.gateway.state.fill.BookedFill;
 import dev.twinlane.gateway.state.login.Login;
 import dev.twinlane.gateway.state.login.Outgoing;
+import dev.twinlane.gateway.state.report.Clues;
 import dev.twinlane.gateway.state.report.Execution;
 import dev.twinlane.io.Since;
 import dev.twinlane.wire.Order;
@@ -102,6 +104,21 @@ public final class LiveOrder {
   /** Its last request that an operator has settled, or empty. */
   public String settledId = "";
 
+  /** How long the venue keeps it. */
+  public Clues.Term term = Clues.Term.UNKNOWN;
+
+  /** How clearly the last refused cancel has called it gone, since it was last shown resting. */
+  public Clues.Sign refusalSign = Clues.Sign.NONE;
+
+  /** Likewise, of the answers to questions. */
+  public Clues.Sign answerSign = Clues.Sign.NONE;
+
+  /** How much was busted with no CumQty, which the venue's next total may or may not count. */
+  public long bustedInDoubt;
+
+  /** The {@link BookedFill#mark} of the ExecID that accepted its last replace, or 0. */
+  public int replacedMark;
+
   /** See {@link Agenda}. */
   final Map<Agenda.Task, Long> dueNs = new EnumMap<>(Agenda.Task.class);
 
@@ -157,7 +174,12 @@ public final class LiveOrder {
       @Since(2) String ticker,
       @Since(2) long copiedUpToNs,
       @Since(2) String copiedId,
-      @Since(2) String settledId) {}
+      @Since(2) String settledId,
+      @Since(8) Clues.Term term,
+      @Since(8) Clues.Sign refusalSign,
+      @Since(8) Clues.Sign answerSign,
+      @Since(8) long bustedInDoubt,
+      @Since(8) int replacedMark) {}
 
   LiveOrder(Order root, String id, String strategy, Login login) {
     this.strategy = strategy;
@@ -199,6 +221,11 @@ public final class LiveOrder {
     copiedUpToNs = saved.copiedUpToNs;
     copiedId = saved.copiedId;
     settledId = saved.settledId;
+    term = saved.term;
+    refusalSign = saved.refusalSign;
+    answerSign = saved.answerSign;
+    bustedInDoubt = saved.bustedInDoubt;
+    replacedMark = saved.replacedMark;
   }
 
   Saved saved() {
@@ -233,7 +260,12 @@ public final class LiveOrder {
         ticker,
         copiedUpToNs,
         copiedId,
-        settledId);
+        settledId,
+        term,
+        refusalSign,
+        answerSign,
+        bustedInDoubt,
+        replacedMark);
   }
 
   public boolean rests() {

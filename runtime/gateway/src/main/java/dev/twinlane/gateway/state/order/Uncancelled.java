@@ -14,7 +14,9 @@ public record Uncancelled(String strategy, int count, String oldestId, String lo
     List<Uncancelled> all = new ArrayList<>();
     for (Account account : book.accounts()) {
       List<LiveOrder> orders =
-          account.orders.values().stream().filter(order -> order.doomed && order.rests()).toList();
+          account.orders.values().stream()
+              .filter(order -> (order.doomed || order.vanishedNs != 0) && order.rests())
+              .toList();
       if (!orders.isEmpty()) {
         LiveOrder oldest = orders.get(0);
         all.add(

@@ -34,6 +34,7 @@ public class Answers {
   private final Effects effects;
   private final Transitions transitions;
   private final Totals totals;
+  private final Endings endings;
   private final Trades trades;
   private final Reading reading;
 
@@ -45,8 +46,9 @@ public class Answers {
     this.effects = effects;
     this.transitions = transitions;
     totals = new Totals(state, book, transitions);
-    trades = new Trades(state, book, transitions, totals, router::onSettled);
-    reading = new Reading(state, book, transitions, totals, effects);
+    endings = new Endings(state, book);
+    trades = new Trades(state, book, transitions, totals, endings, effects, router::onSettled);
+    reading = new Reading(state, book, transitions, totals, endings, effects);
   }
 
   public void apply(Login login, Execution news) {
@@ -80,15 +82,12 @@ public class Answers {
 
   /** {@code order} and {@code named} are the order and the request that the news bears, if any. */
   protected void read(
-      Login login, Execution news, @Nullable LiveOrder order, @Nullable Request named) {
-    boolean found = order != null && order.asked && news.answersThatItLives();
-    if (order != null && order.vanishedNs != 0 && (found || news.showsItResting())) {
-      // A cancel has missed it, so it gets another.
-      book.stopWaitingFor(order);
-      order.doomed = true;
-      if (found) {
-        transitions.onCancelRefused(order);
-      }
+      Login login, Execution said, @Nullable LiveOrder order, @Nullable Request named) {
+    boolean ofAnotherLeg = said.facts().leg() && order != null && !said.namesSymbolOf(order.root);
+    Execution news = ofAnotherLeg ? said : endings.weigh(said, order, named);
+    boolean rested = order != null && order.rests();
+    if (order != null) {
+      noticeThatItLives(order, news);
     }
     if (!Reading.admits(login, order, news)) {
       if (order != null && order.rests() && news.facts().leg()) {
@@ -96,13 +95,37 @@ public class Answers {
         book.agenda.put(Agenda.Task.ASK, order, state.timeNs() + OVERDUE_NS);
       }
       return;
-    } else if (news.isTrade()) {
+    } else if (order != null && !Reading.mayBeACopy(login, order, news)) {
+      totals.onNextTotal(order, news);
+    }
+    if (news.isTrade()) {
       trades.read(login, news);
     } else if (order != null) {
       reading.read(login, order, news, named);
     }
-    if (order != null) {
-      router.onSettled(order);
+    if (order == null) {
+      return;
+    } else if (rested && !order.rests() && news.facts().clues().fractional()) {
+      login.stop(
+          "%s has ended with a fraction of a unit filled, which the books cannot hold"
+              .formatted(order.ids.get(0)));
+    }
+    router.onSettled(order);
+  }
+
+  private void noticeThatItLives(LiveOrder order, Execution news) {
+    boolean found = order.asked && news.answersThatItLives();
+    if (!found && !news.showsItResting()) {
+      return;
+    }
+    Endings.onShownResting(order);
+    if (order.vanishedNs != 0) {
+      // A cancel has missed it, so it gets another.
+      book.stopWaitingFor(order);
+      order.doomed = true;
+      if (found) {
+        transitions.onCancelRefused(order);
+      }
     }
   }
 
@@ -123,7 +146,13 @@ public class Answers {
     return Math.min(trades.waitingSinceNs(), totals.lackingSinceNs());
   }
 
+  /** Ends an order that a cancel has missed, or cancels it again if its end is not proven. */
   protected final void endVanished(LiveOrder order) {
+    if (order.rests() && !endings.isGone(order)) {
+      transitions.onCancelRefused(order);
+      router.onSettled(order);
+      return;
+    }
     String why = "the venue no longer has " + order.ids.get(0) + ", and never reported its end";
     if (!order.ended) {
       effects.onAlarm(why + ". It counts as cancelled; check its fills");

@@ -15,8 +15,8 @@ import java.util.List;
  * @param refusedNumber for {@link Kind#MESSAGE_REJECTED}, the number of our message, or 0 if the
  *     venue gave only its ID
  * @param resent whether the venue says that it may have sent this before, under another number
- * @param symbol its number, or -1 if it is not listed or the side is not given
- * @param lastPrice a fill's price, or the limit after a restatement, or 0
+ * @param symbol its order's, or else the one that it names, or -1 if that or the side is unknown
+ * @param lastPrice a fill's price, or the order's new limit, or 0
  * @param filledQuantity all that has filled of the order, with this
  * @param leavesQuantity or {@link #UNSTATED}
  * @param facts {@link Facts#NONE} before cluster version {@link #CHECKED_FROM}
@@ -67,10 +67,42 @@ public record Execution(
       boolean timed,
       boolean repriced,
       boolean uncompared,
-      boolean anew) {
-    public static final Facts NONE =
-        new Facts(
-            Status.UNSTATED, "", List.of(), false, false, false, false, false, false, false, false);
+      boolean anew,
+      @Since(8) Clues clues) {
+    public static final Facts NONE = bare(false);
+    public static final Facts OF_A_LEG = bare(true);
+
+    private static Facts bare(boolean leg) {
+      return new Facts(
+          Status.UNSTATED,
+          "",
+          List.of(),
+          false,
+          leg,
+          false,
+          false,
+          false,
+          false,
+          false,
+          false,
+          Clues.NONE);
+    }
+
+    private Facts with(Status other) {
+      return new Facts(
+          other,
+          ticker,
+          bearers,
+          sided,
+          leg,
+          replaced,
+          duplicate,
+          timed,
+          repriced,
+          uncompared,
+          anew,
+          clues);
+    }
   }
 
   /** A symbol, and the message's price as that symbol stores it, or 0. */
@@ -83,10 +115,13 @@ public record Execution(
     /** A request for it is not decided. */
     PENDING,
     FILLED,
-    /** Cancelled, expired or done for the day. */
+    /** Cancelled or expired. At cluster version 4 it also stands for the last two. */
     ENDED,
     /** Rejected, or unknown to the venue. */
-    REJECTED
+    REJECTED,
+    /** {@link Endings} reads this and the next as ended or as resting. */
+    DONE_FOR_DAY,
+    CALCULATED
   }
 
   /** Returns {@link #lastPrice} in the scale of an order's own symbol. */
@@ -141,16 +176,29 @@ public record Execution(
   }
 
   public boolean isTrade() {
-    return kind == Kind.FILL || kind == Kind.BUSTED || kind == Kind.CORRECTED;
+    return kind == Kind.FILL || takesAFillBack();
+  }
+
+  boolean takesAFillBack() {
+    return kind == Kind.BUSTED || kind == Kind.CORRECTED;
   }
 
   /** Returns it for a message whose number the log does not know exactly. */
   public Execution withoutNumber() {
+    return with(kind, 0, leavesQuantity, facts);
+  }
+
+  /** Returns it as it would have said another thing of its order. */
+  Execution as(Kind other, Status status, long leaves) {
+    return with(other, refusedNumber, leaves, facts.with(status));
+  }
+
+  private Execution with(Kind newKind, long number, long leaves, Facts newFacts) {
     return new Execution(
-        kind,
+        newKind,
         clientOrderId,
         originalId,
-        0,
+        number,
         timeNs,
         resent,
         symbol,
@@ -158,10 +206,10 @@ public record Execution(
         lastQuantity,
         lastPrice,
         filledQuantity,
-        leavesQuantity,
+        leaves,
         reason,
         details,
-        facts);
+        newFacts);
   }
 
   public ReportStream.Occasion occasion() {

@@ -28,13 +28,21 @@ public final class Reading {
   private final Book book;
   private final Transitions transitions;
   private final Totals totals;
+  private final Endings endings;
   private final Effects effects;
 
-  Reading(GatewayState state, Book book, Transitions transitions, Totals totals, Effects effects) {
+  Reading(
+      GatewayState state,
+      Book book,
+      Transitions transitions,
+      Totals totals,
+      Endings endings,
+      Effects effects) {
     this.state = state;
     this.book = book;
     this.transitions = transitions;
     this.totals = totals;
+    this.endings = endings;
     this.effects = effects;
   }
 
@@ -82,7 +90,7 @@ public final class Reading {
     switch (news.kind()) {
       case ACCEPTED -> {
         if (named == null) {
-          onUnawaitedAcceptance(order, news, copy);
+          onUnawaitedAcceptance(login, order, news);
         } else if (named.kind() != Order.Kind.CANCEL) {
           onAccepted(order, news, named);
         }
@@ -107,7 +115,15 @@ public final class Reading {
           reviveIfPresumed(order, news);
         }
       }
-      case RESTATED -> onRestated(order, news, copy);
+      case RESTATED -> {
+        if (hasClues()
+            && named == null
+            && movesOn(order, news)
+            && !book.hasUsed(news.clientOrderId())) {
+          moveChain(order, news);
+        }
+        onRestated(order, news, copy);
+      }
       case CANCELLED -> onCancelled(order, news, named, copy);
       case FOUND_RESTING, FOUND_CANCELLED, INCONCLUSIVE -> onStatus(order, news, named);
       case OTHER -> {
@@ -144,13 +160,25 @@ public final class Reading {
       totals.onReported(order, news.filledQuantity());
       long stated = news.resting() == Execution.UNSTATED ? asked : news.resting();
       transitions.accept(order, named, overtaken ? order.leavesQuantity : stated, at);
+      order.replacedMark = hasClues() ? markOf(news) : 0;
     } else if (news.facts().status() == Status.ENDED) {
       end(order, news, null);
     } else {
       totals.onPromised(order, news.filledQuantity());
       takeQuantity(order, news);
+      if (hasClues() && news.resting() == 0 && news.filledQuantity() == 0) {
+        endings.ask(order);
+      }
     }
     takePrice(order, news, named);
+  }
+
+  private boolean hasClues() {
+    return state.version() >= Clues.SINCE;
+  }
+
+  private static int markOf(Execution news) {
+    return BookedFill.mark(news.details().executionId());
   }
 
   /** A venue may round a new order to its lots. No limit covers more than was asked for. */
@@ -187,22 +215,46 @@ public final class Reading {
   }
 
   /** It is a repeat, the venue's own replace, or the answer to a request that was given up. */
-  private void onUnawaitedAcceptance(LiveOrder order, Execution news, boolean copy) {
+  private void onUnawaitedAcceptance(Login login, LiveOrder order, Execution news) {
     String id = news.clientOrderId();
-    boolean movesOn =
-        !id.isEmpty() && !order.ids.contains(id) && news.originalId().equals(order.acceptedId());
-    boolean inPlace = !copy && order.rests() && (id.isEmpty() || id.equals(order.acceptedId()));
+    boolean mayBeNew = login == order.login && (!news.resent() || hasClues());
+    boolean inPlace = mayBeNew && order.rests() && (id.isEmpty() || id.equals(order.acceptedId()));
     if (!news.facts().replaced() || news.filledQuantity() < order.filledQuantity) {
       reviveIfPresumed(order, news);
-    } else if (movesOn) {
-      book.moveChain(order, id);
-      transitions.onHeard(order, news, null);
+    } else if (movesOn(order, news)) {
+      moveChain(order, news);
       restate(order, news);
-    } else if (inPlace && !order.recounted && hasOtherTerms(order, news)) {
-      restate(order, news);
+      order.replacedMark = hasClues() ? markOf(news) : 0;
     } else if (inPlace && hasOtherTerms(order, news)) {
-      ask(order);
+      onReplacedInPlace(order, news);
     }
+  }
+
+  /** PossResend says only that a report may have come before. Its ExecID tells whether it has. */
+  private void onReplacedInPlace(LiveOrder order, Execution news) {
+    boolean known = markOf(news) == order.replacedMark || isRestatedAlready(order, news, true);
+    if (order.recounted || (news.resent() && markOf(news) == 0)) {
+      endings.ask(order);
+    } else if (!news.resent() || !known) {
+      if (hasClues()) {
+        book.executions.put(BookedFill.of(order.login.name(), order.root, news), false, true);
+      }
+      restate(order, news);
+      if (news.resent()) {
+        endings.ask(order); // A later change may have overtaken it.
+      }
+    }
+  }
+
+  /** Returns whether the venue gives the order an ID of its own making. */
+  private static boolean movesOn(LiveOrder order, Execution news) {
+    String id = news.clientOrderId();
+    return !id.isEmpty() && !order.ids.contains(id) && news.originalId().equals(order.acceptedId());
+  }
+
+  private void moveChain(LiveOrder order, Execution news) {
+    book.moveChain(order, news.clientOrderId());
+    transitions.onHeard(order, news, null);
   }
 
   private static boolean hasOtherTerms(LiveOrder order, Execution news) {
@@ -221,12 +273,6 @@ public final class Reading {
   private void reviveIfPresumed(LiveOrder order, Execution news) {
     if (order.presumedEnded && !order.rests() && news.resting() != 0) {
       transitions.setLeaves(order, news.resting() > 0 ? news.resting() : order.root.quantity);
-    }
-  }
-
-  private void ask(LiveOrder order) {
-    if (order.rests()) {
-      book.agenda.put(Agenda.Task.ASK, order, state.timeNs());
     }
   }
 
@@ -251,10 +297,11 @@ public final class Reading {
       // It may refuse only the question. A cancel ends the order either way.
       order.asked = false;
       order.doomed |= order.vanishedNs == 0;
+      endings.onNotFound(order, Clues.Sign.HINT);
     } else if (!lives && ofTheOrder && !news.facts().duplicate()) {
       end(order, news, null);
     } else if (!lives) {
-      ask(order);
+      endings.ask(order);
     }
   }
 
@@ -272,6 +319,7 @@ public final class Reading {
       order.doomed = true;
     } else if (decisive && gone) {
       book.onVanished(order, state.timeNs());
+      endings.onCancelMissed(order, news);
       if (news.facts().status() == Status.REJECTED) {
         book.agenda.put(Agenda.Task.ASK, order, state.timeNs() + SECOND_OPINION_NS);
       } else {
@@ -288,20 +336,27 @@ public final class Reading {
 
   private void onRestated(LiveOrder order, Execution news, boolean copy) {
     transitions.acceptIfNew(order, news.occasion().implied());
-    boolean repeat =
-        book.executions
-            .withId(news.details().executionId())
-            .anyMatch(known -> known.isOf(order.root) && (copy || known.timeNs() == news.timeNs()));
+    boolean repeat = isRestatedAlready(order, news, copy);
+    boolean rescaled = news.facts().clues().rescaled();
     boolean outdated =
         copy
             && ((order.ended && !order.presumedEnded)
                 || news.filledQuantity() < order.filledQuantity);
     if (order.isAheadOf(news)) {
-      ask(order);
+      endings.ask(order);
     } else if (!repeat && !outdated) {
       book.executions.put(BookedFill.of(order.login.name(), order.root, news), false, true);
+      if (rescaled) {
+        totals.recount(order, news.filledQuantity());
+      }
       restate(order, news);
     }
+  }
+
+  private boolean isRestatedAlready(LiveOrder order, Execution news, boolean copy) {
+    return book.executions
+        .withId(news.details().executionId())
+        .anyMatch(known -> known.isOf(order.root) && (copy || known.timeNs() == news.timeNs()));
   }
 
   private void restate(LiveOrder order, Execution news) {
@@ -327,7 +382,7 @@ public final class Reading {
       order.doomed |= named.kind() == Order.Kind.CANCEL;
       transitions.reject(order, named, news.occasion().implied());
     } else if (!smaller && !copy) {
-      ask(order);
+      endings.ask(order);
     }
   }
 
@@ -381,6 +436,7 @@ public final class Reading {
     } else if (surveyed && status == Status.REJECTED) {
       // Some venues find no order by a question. A cancel ends it either way.
       order.doomed |= order.requests.isEmpty() && order.vanishedNs == 0;
+      endings.onNotFound(order, Clues.Sign.CLAIM);
     }
   }
 }

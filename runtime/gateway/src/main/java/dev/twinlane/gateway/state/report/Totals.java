@@ -76,6 +76,27 @@ final class Totals {
         && fill.filledQuantity() <= order.filledQuantity;
   }
 
+  /** The first total after a bust that gave none shows whether the venue counts the busted fill. */
+  void onNextTotal(LiveOrder order, Execution news) {
+    if (order.bustedInDoubt == 0 || news.facts().clues().untotalled()) {
+      return;
+    }
+    boolean adds = news.kind() == Execution.Kind.FILL || news.kind() == Execution.Kind.CORRECTED;
+    long before = news.filledQuantity() - (adds ? news.lastQuantity() : 0);
+    if (before >= order.filledQuantity + order.bustedInDoubt) {
+      order.filledQuantity += order.bustedInDoubt;
+      order.bustedInDoubt = 0;
+    } else if (before == order.filledQuantity && !news.takesAFillBack()) {
+      order.bustedInDoubt = 0;
+    }
+  }
+
+  /** Counts a bust or a correction that gives no total. */
+  void onUntotalledBust(LiveOrder order, long bustedQuantity, long newQuantity) {
+    recount(order, order.filledQuantity + newQuantity - bustedQuantity);
+    order.bustedInDoubt += bustedQuantity;
+  }
+
   /** Counts a bust or a correction. Some venues go on counting a busted fill in the total. */
   void onBust(LiveOrder order, long statedQuantity, long bustedQuantity, long newQuantity) {
     long withBusted = order.filledQuantity + newQuantity;

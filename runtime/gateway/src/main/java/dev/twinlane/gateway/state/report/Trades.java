@@ -1,6 +1,7 @@
 package dev.twinlane.gateway.state.report;
 
 import dev.twinlane.api.Reason;
+import dev.twinlane.gateway.state.Effects;
 import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.gateway.state.ReportStream.Occasion;
 import dev.twinlane.gateway.state.fill.BookedFill;
@@ -10,7 +11,6 @@ import dev.twinlane.gateway.state.fill.FillFinder;
 import dev.twinlane.gateway.state.fill.FillFinder.Finding;
 import dev.twinlane.gateway.state.fill.FillSearch;
 import dev.twinlane.gateway.state.login.Login;
-import dev.twinlane.gateway.state.order.Agenda;
 import dev.twinlane.gateway.state.order.Book;
 import dev.twinlane.gateway.state.order.LiveOrder;
 import dev.twinlane.gateway.state.order.Transitions;
@@ -42,6 +42,8 @@ public final class Trades {
   private final Executions executions;
   private final Transitions transitions;
   private final Totals totals;
+  private final Endings endings;
+  private final Effects effects;
   private final Consumer<LiveOrder> settled;
 
   /** The execution IDs in the reports that wait. */
@@ -55,11 +57,15 @@ public final class Trades {
       Book book,
       Transitions transitions,
       Totals totals,
+      Endings endings,
+      Effects effects,
       Consumer<LiveOrder> settled) {
     this.state = state;
     this.book = book;
     this.transitions = transitions;
     this.totals = totals;
+    this.endings = endings;
+    this.effects = effects;
     this.settled = settled;
     executions = book.executions;
   }
@@ -93,6 +99,7 @@ public final class Trades {
     if (order != null
         && news.kind() != Execution.Kind.FILL
         && !trade.orderUpdated()
+        && !news.facts().clues().untotalled()
         && !Reading.mayBeACopy(login, order, news)) {
       trade = trade.withOrderUpdated();
       totals.recount(order, news.filledQuantity());
@@ -168,7 +175,7 @@ public final class Trades {
         executions.waiting.add(undecided);
         continue;
       } else if (undecided != null) {
-        giveUp(state.login(trade.fill().login()), trade.news());
+        leaveUnbooked(state.login(trade.fill().login()), trade.news());
       }
       ids(trade.news()).forEach(changed::add);
     }
@@ -358,7 +365,7 @@ public final class Trades {
       if (!finding.isSure()) {
         return trade.awaiting(id);
       } else if (fill == null || chain.contains(fill)) {
-        giveUp(login, news);
+        leaveUnbooked(login, news);
         return null;
       }
       chain.add(fill);
@@ -376,7 +383,9 @@ public final class Trades {
             ? fill.stands()
             : news.lastQuantity() == 0
                 || chain.stream().anyMatch(one -> one.quantity() == news.lastQuantity());
-    if (!repeat && !fits) {
+    if (!repeat && !fits && news.facts().clues().secondhand()) {
+      leaveUnbooked(login, news);
+    } else if (!repeat && !fits) {
       login.stop(
           "the venue took back or corrected the fill \"%s\" of %s with a quantity of %s, but %s of it stands here, so the books are as they were"
               .formatted(
@@ -395,8 +404,18 @@ public final class Trades {
         updateTotals(order, fill, news, trade.hasWaited());
       }
       settled.accept(order);
+    } else {
+      onRepeatedBust(book.find(login, news), news);
     }
     return null;
+  }
+
+  /** A venue may tell of a bust in a trade report first, and only then of what rests. */
+  private void onRepeatedBust(@Nullable LiveOrder order, Execution news) {
+    if (order != null && order.bustedInDoubt > 0 && news.filledQuantity() == order.filledQuantity) {
+      takeLeaves(order, news);
+      settled.accept(order);
+    }
   }
 
   /** A correction is the bust of a fill, and then another fill. */
@@ -418,16 +437,17 @@ public final class Trades {
           news.kind() == Execution.Kind.CORRECTED ? news.lastQuantity() - busted.quantity() : 0;
       order.owedQuantity -= Math.max(0, Math.min(more, order.owedQuantity));
     }
+    long newQuantity = news.kind() == Execution.Kind.CORRECTED ? news.lastQuantity() : 0;
     if ((hasWaited && order.rests()) || order.isAheadOf(news)) {
       totals.recount(order, order.filledQuantity);
-      if (order.rests()) {
-        book.agenda.put(Agenda.Task.ASK, order, state.timeNs());
-      }
+      endings.ask(order);
       return;
+    } else if (news.facts().clues().untotalled()) {
+      totals.onUntotalledBust(order, busted.quantity(), newQuantity);
+      endings.ask(order);
     } else if (hasWaited || order.recalled) {
       totals.recount(order, news.filledQuantity());
     } else {
-      long newQuantity = news.kind() == Execution.Kind.CORRECTED ? news.lastQuantity() : 0;
       totals.onBust(order, news.filledQuantity(), busted.quantity(), newQuantity);
     }
     takeLeaves(order, news);
@@ -436,6 +456,17 @@ public final class Trades {
   private void takeLeaves(LiveOrder order, Execution news) {
     if (news.leavesQuantity() != Execution.UNSTATED && news.resting() != order.leavesQuantity) {
       transitions.restate(order, news.resting(), 0, news.occasion().implied());
+    }
+  }
+
+  /** A trade report may only repeat a bust under an ID of another series, so it stops no login. */
+  private void leaveUnbooked(Login login, Execution news) {
+    if (news.facts().clues().secondhand()) {
+      effects.onAlarm(
+          "a trade report on %s takes back the fill \"%s\" of %s, which fits none here; check the positions"
+              .formatted(login.name(), news.details().refersTo(), news.clientOrderId()));
+    } else {
+      giveUp(login, news);
     }
   }
 

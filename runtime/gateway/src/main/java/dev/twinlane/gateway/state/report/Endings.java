@@ -1,0 +1,158 @@
+package dev.twinlane.gateway.state.report;
+
+import dev.twinlane.gateway.state.GatewayState;
+import dev.twinlane.gateway.state.order.Agenda;
+import dev.twinlane.gateway.state.order.Book;
+import dev.twinlane.gateway.state.order.LiveOrder;
+import dev.twinlane.gateway.state.order.LiveOrder.Request;
+import dev.twinlane.gateway.state.report.Clues.Sign;
+import dev.twinlane.gateway.state.report.Clues.Term;
+import dev.twinlane.gateway.state.report.Execution.Kind;
+import dev.twinlane.gateway.state.report.Execution.Status;
+import dev.twinlane.wire.Order;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides what proves an order's end. An order that ends in the books is never cancelled again, so
+ * one whose end is in doubt stays open. These are proofs:
+ *
+ * <ul>
+ *   <li>A report calls the order cancelled, expired or rejected, or leaves nothing of it.
+ *   <li>A report calls a day order done for the day, or calculated with nothing left. A longer
+ *       order comes back in the morning, whatever LeavesQty says.
+ *   <li>A bust or a correction may speak of its trade, so its status and LeavesQty must agree.
+ *   <li>The {@linkplain Sign signs} of a refused cancel and of a question's answer add up to a
+ *       proof. Silence is no sign, and neither is the refusal of a whole message.
+ * </ul>
+ */
+final class Endings {
+  private final GatewayState state;
+  private final Book book;
+
+  Endings(GatewayState state, Book book) {
+    this.state = state;
+    this.book = book;
+  }
+
+  private boolean applies() {
+    return state.version() >= Clues.SINCE;
+  }
+
+  /**
+   * Returns a report as its order's books are to read it. The result calls the order ended only if
+   * that is proven. In a doubt the gateway asks after the order, or cancels it.
+   *
+   * @param named the unanswered request whose ID the report bears
+   */
+  Execution weigh(Execution news, @Nullable LiveOrder order, @Nullable Request named) {
+    Status status = news.facts().status();
+    boolean dormant = status == Status.DONE_FOR_DAY || status == Status.CALCULATED;
+    if (order == null || !applies()) {
+      return dormant ? news.as(news.kind(), Status.ENDED, news.leavesQuantity()) : news;
+    }
+    order.term = max(order.term, news.facts().clues().term());
+    if (dormant) {
+      return weighDormant(news, order, named);
+    } else if (news.takesAFillBack() && order.rests() && contradictsItself(news)) {
+      ask(order);
+      return asResting(news, order, named);
+    }
+    return byItsStatus(news, named);
+  }
+
+  private Execution weighDormant(Execution news, LiveOrder order, @Nullable Request named) {
+    boolean done = news.facts().status() == Status.DONE_FOR_DAY;
+    boolean leavesSome = news.leavesQuantity() > 0;
+    boolean dayIsOver = order.term == Term.DAY && (done || !leavesSome);
+    boolean staysEnded = !order.rests() && !(news.takesAFillBack() && leavesSome);
+    if (dayIsOver || staysEnded) {
+      return byItsStatus(news.as(news.kind(), Status.ENDED, news.leavesQuantity()), named);
+    } else if (news.isTrade() && !done) {
+      ask(order); // Some venues call every corrected trade calculated.
+    } else {
+      order.doomed |= order.rests();
+    }
+    return asResting(news, order, named);
+  }
+
+  private static boolean contradictsItself(Execution news) {
+    return switch (news.facts().status()) {
+      case ENDED -> news.leavesQuantity() != 0;
+      case RESTING, PENDING -> news.leavesQuantity() == 0;
+      default -> false;
+    };
+  }
+
+  private static Execution asResting(Execution news, LiveOrder order, @Nullable Request named) {
+    long traded = news.isTrade() ? Math.max(0, news.filledQuantity() - order.filledQuantity) : 0;
+    long unsaid =
+        isChange(named) && news.kind() == Kind.ACCEPTED
+            ? Execution.UNSTATED
+            : Math.max(0, order.leavesQuantity - traded);
+    long leaves = news.leavesQuantity() > 0 ? news.leavesQuantity() : unsaid;
+    Kind kind =
+        switch (news.kind()) {
+          case CANCELLED -> isChange(named) ? Kind.CHANGE_REJECTED : Kind.FOUND_RESTING;
+          case FOUND_CANCELLED -> Kind.FOUND_RESTING;
+          case NOTHING_TO_CHANGE -> Kind.CHANGE_REJECTED;
+          default -> news.kind();
+        };
+    return news.as(kind, leaves == 0 ? Status.FILLED : Status.RESTING, leaves);
+  }
+
+  /** Some venues answer every request with its own ExecType, and refuse it only by the status. */
+  private static Execution byItsStatus(Execution news, @Nullable Request named) {
+    Status status = news.facts().status();
+    boolean answers = news.kind() == Kind.ACCEPTED || news.kind() == Kind.PENDING;
+    boolean leavesSome = news.leavesQuantity() > 0;
+    Kind kind = news.kind();
+    if (status == Status.REJECTED && (answers || (kind == Kind.CANCELLED && leavesSome))) {
+      kind = isChange(named) ? Kind.NOTHING_TO_CHANGE : Kind.REJECTED;
+    } else if (status == Status.ENDED && kind == Kind.PENDING && !leavesSome) {
+      kind = Kind.CANCELLED;
+    }
+    return kind == news.kind() ? news : news.as(kind, status, news.leavesQuantity());
+  }
+
+  private static boolean isChange(@Nullable Request request) {
+    return request != null && request.kind() != Order.Kind.NEW;
+  }
+
+  /** Hears the refusal of a cancel that calls the order gone. */
+  void onCancelMissed(LiveOrder order, Execution refusal) {
+    if (applies()) {
+      boolean unknownAgain =
+          order.refusalSign == Sign.CLAIM && refusal.details().venueOrderId().equals("NONE");
+      order.refusalSign =
+          unknownAgain ? Sign.PROOF : max(Sign.HINT, refusal.facts().clues().sign());
+    }
+  }
+
+  /** Hears the answer to a question that calls the order gone. */
+  void onNotFound(LiveOrder order, Sign sign) {
+    if (applies()) {
+      order.answerSign = max(order.answerSign, sign);
+    }
+  }
+
+  static void onShownResting(LiveOrder order) {
+    order.refusalSign = Sign.NONE;
+    order.answerSign = Sign.NONE;
+  }
+
+  /** Returns whether an order that a cancel has missed is known to be gone. */
+  boolean isGone(LiveOrder order) {
+    return !applies() || order.refusalSign.provesWith(order.answerSign);
+  }
+
+  /** Has the gateway ask the venue whether an order still rests. */
+  void ask(LiveOrder order) {
+    if (order.rests()) {
+      book.agenda.put(Agenda.Task.ASK, order, state.timeNs());
+    }
+  }
+
+  private static <T extends Comparable<T>> T max(T one, T other) {
+    return one.compareTo(other) >= 0 ? one : other;
+  }
+}

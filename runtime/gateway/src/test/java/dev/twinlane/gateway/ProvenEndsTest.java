@@ -1,0 +1,120 @@
+package dev.twinlane.gateway;
+
+import static dev.twinlane.gateway.Rig.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.io.Site;
+import dev.twinlane.wire.CancelScope;
+import dev.twinlane.wire.Order;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An order ends in the books only on proof. Until then a halt waits for it, and cancels it. */
+class ProvenEndsTest extends ScriptedOrder {
+  private static final String FILL = "17=E1|150=F|39=1|32=30|31=99|14=30|151=70|";
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "150=G|39=B|32=30|31=98|14=30|151=70|",
+        "150=H|39=B|14=0|151=70|",
+        "150=H|39=4|14=0|151=70|",
+        "150=H|39=0|14=0|151=0|"
+      })
+  void aBustWhoseWordsDisagreeLeavesItOpen(String bust) {
+    accept();
+    report(FILL);
+    report("17=B1|19=E1|" + bust);
+    assertThatTheLoginsGoOn();
+    assertThat(story).noneMatch(line -> line.startsWith("CANCELLED"));
+    assertThat(rig.session(login).heard("H")).as("questions").hasSize(1);
+    rig.command(new GatewayControl.Recall("*", CancelScope.ALL));
+    rig.world.runFor(20 * MS);
+    assertThatItIsCancelled(id);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "37=V1|39=8|434=1|, ''",
+    "37=V1|39=8|434=1|, j",
+    "37=V1|39=8|434=1|, 8",
+    "37=V1|39=8|102=0|, ''",
+    "37=V1|39=8|102=0|, j"
+  })
+  void aRefusedOrUnansweredQuestionProvesNothing(String refusal, String answer) {
+    accept();
+    rig.place(Order.Kind.CANCEL, id, 0);
+    for (int round = 1; round <= 3; round++) {
+      int cancels = round;
+      refuse(last(), refusal);
+      assertThat(rig.status(Site.NORTH).uncancelled()).as("for a halt to wait for").hasSize(1);
+      rig.await(() -> rig.session(login).heard("H").size() == cancels);
+      switch (answer) {
+        case "j" ->
+            rig.send(
+                login,
+                "j",
+                "45=" + rig.session(login).heard("H").get(cancels - 1).number() + "|372=H|380=3|");
+        case "8" -> report("150=8|39=8|103=99|14=0|151=0|");
+        default -> {}
+      }
+      rig.await(() -> rig.session(login).heard("F").size() > cancels);
+    }
+    assertThat(story).noneMatch(line -> line.startsWith("CANCELLED"));
+    assertThatItIsCancelled(id);
+  }
+
+  @Test
+  void twoCancelsThatFindNoOrderEndIt() {
+    accept();
+    rig.place(Order.Kind.CANCEL, id, 0);
+    refuse(last(), "37=NONE|39=8|434=1|");
+    rig.await(() -> rig.session(login).heard("F").size() == 2);
+    assertThat(story).noneMatch(line -> line.startsWith("CANCELLED"));
+    refuse(last(), "37=NONE|39=8|434=1|");
+    rig.await(() -> story.contains("CANCELLED NEW, leaves 0"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"150=0|151=0|", "150=0|151=100|", "150=A|151=0|"})
+  void theStatusRejectedRefusesANewOrder(String answer) {
+    report(answer + "39=8|14=0|");
+    assertThatTheLoginsGoOn();
+    assertThat(story).containsExactly("REJECTED NEW, leaves 0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"REPLACE, 150=5|151=0|", "CANCEL, 150=6|151=100|", "CANCEL, 150=4|151=100|"})
+  void onAChangeItMayRefuseOnlyThat(Order.Kind change, String answer) {
+    accept();
+    String request = rig.place(change, id, 50);
+    report(request, answer + "39=8|14=0|");
+    rig.await(() -> last().type().equals("F") && !last().get(11).equals(request));
+    assertThat(story).endsWith("REJECTED " + change + ", leaves 100");
+    assertThatItIsCancelled(id);
+  }
+
+  @Test
+  void anAcceptanceThatLeavesNothingIsAskedAfter() {
+    report("150=0|39=0|14=0|151=0|");
+    rig.await(() -> !rig.session(login).heard("H").isEmpty());
+    report("150=I|39=4|14=0|151=0|");
+    assertThat(story).endsWith("CANCELLED NEW, leaves 0");
+  }
+
+  @Test
+  void anOrderThatADialectHasWrittenForTheDayEndsWithIt() {
+    Rig other =
+        Rig.scripted(
+            new OrderSettings(
+                "example-broker", "", Map.of("lender", "LEND"), List.of(), 0, List.of(), List.of()),
+            "A");
+    other.send("A", "8", "11=" + other.resting() + "|150=3|39=3|14=0|151=100|");
+    assertThat(other.lane.story).endsWith("CANCELLED NEW, leaves 0");
+    assertThat(other.session("A").heard("F")).isEmpty();
+  }
+}
