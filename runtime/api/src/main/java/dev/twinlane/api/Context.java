@@ -6,8 +6,8 @@ public interface Context extends Configuration {
 
   /**
    * Returns log time: nanoseconds since 1970 on the exchange's clock, as of the latest event. It
-   * never goes back, and is 0 when a strategy starts in a cluster: in {@link Strategy#onStart}, and
-   * in {@link Strategy#onRestore} from a backup.
+   * never goes back, and is 0 in {@link Strategy#onStart}. In {@link Strategy#onRestore} from a
+   * backup, it is the time of the restore by the operator's clock, and log time then starts anew.
    */
   long timeNs();
 

@@ -159,10 +159,16 @@ public final class Replica implements Stateful {
               // A day has opened while it was frozen.
               ledger.fields.set(ReplicaFields.Field.UNHEARD_TICKS, -1);
             }
+            strategy.onRestore(context);
           } else {
-            SavedState.load(saved, this).forEach(missed -> missed.tell(strategy, context));
+            List<OwedSplit> missed = SavedState.load(saved, this);
+            runner.showingTime(
+                SavedState.restoredNs(saved),
+                () -> {
+                  missed.forEach(split -> split.tell(strategy, context));
+                  strategy.onRestore(context);
+                });
           }
-          strategy.onRestore(context);
         });
   }
 

@@ -20,7 +20,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * runtime's books are left out, since their order IDs and epochs mean nothing there.
  *
  * <p>It is little-endian words: the format, a mark of the code and sizes, up to when it has heard
- * the open of a day that it believes open, the ratio of a split that it has missed in each symbol
+ * the open of a day that it believes open, the time of the restore, the ratio of a split that it has missed in each symbol
  * (negative if it corrects another), its limits as splits have left them, the timers, and the state
  * without its trailing zeros.
  */
@@ -28,7 +28,13 @@ public final class SavedState {
   /** A strategy that is deployed with a data set of this name starts from it. */
   public static final String DATA_SET = "twinlane-saved-state";
 
-  private static final long FORMAT = 0x33_5641_534c_54L; // "TLSAV3"
+  /** The cluster version that brought the time of the restore. */
+  public static final int TIME_SINCE = 5;
+
+  private static final long FORMAT = 0x34_5641_534c_54L; // "TLSAV4"
+
+  /** It lacks the time. */
+  private static final long THIRD_FORMAT = 0x33_5641_534c_54L;
 
   /** It lacks all between the open and the timers. Logs of earlier releases name such data sets. */
   private static final long SECOND_FORMAT = 0x32_5641_534c_54L;
@@ -36,7 +42,7 @@ public final class SavedState {
   /** It also lacks the word for the open. */
   private static final long FIRST_FORMAT = 0x31_5641_534c_54L;
 
-  private static final int SPLITS_AT = 3;
+  private static final int TIME_AT = 3;
   private static final int PIECE_WORDS = 2048;
 
   private SavedState() {}
@@ -48,16 +54,20 @@ public final class SavedState {
 
   /**
    * {@code latest} has the symbols as the backup last knew them, which may be after the snapshot.
+   * {@code nowNs} is the time for {@code onRestore}, or 0 for a cluster before {@link #TIME_SINCE}.
    */
-  public static void write(Replica replica, SymbolTable latest, OutputStream to)
+  public static void write(Replica replica, SymbolTable latest, long nowNs, OutputStream to)
       throws IOException {
     DataOutputStream out = new DataOutputStream(new BufferedOutputStream(to, 1 << 20));
     Region timers = replica.ledger().timers.words();
     Region state = stateOf(replica);
     long used = usedWords(replica, state);
-    out.writeLong(Long.reverseBytes(FORMAT));
+    out.writeLong(Long.reverseBytes(nowNs == 0 ? THIRD_FORMAT : FORMAT));
     out.writeLong(Long.reverseBytes(markWithSizes(replica.deployment())));
     out.writeLong(Long.reverseBytes(heardOpenNs(replica)));
+    if (nowNs != 0) {
+      out.writeLong(Long.reverseBytes(Math.max(nowNs, replica.timeNs())));
+    }
     writeSplits(replica.ledger(), latest, out);
     for (long i = 0; i < Timers.WORDS + used; i++) {
       long word = i < Timers.WORDS ? timers.get(i) : state.get(i - Timers.WORDS);
@@ -94,13 +104,14 @@ public final class SavedState {
     int symbols = ledger.subscription.symbolCount();
     Region limits = ledger.splits.limits.converted;
     for (long i = 0; i < limits.length(); i++) {
-      limits.update(i, saved.longAt(splitAt(symbols) + i));
+      limits.update(i, saved.longAt(splitAt(saved, symbols) + i));
     }
     List<OwedSplit> missed = new ArrayList<>();
     for (int symbol = 0; symbol < symbols; symbol++) {
-      long newShares = saved.longAt(splitAt(symbol));
-      boolean corrects = saved.longAt(splitAt(symbol) + 1) < 0;
-      long oldShares = Math.abs(saved.longAt(splitAt(symbol) + 1));
+      long at = splitAt(saved, symbol);
+      long newShares = saved.longAt(at);
+      boolean corrects = saved.longAt(at + 1) < 0;
+      long oldShares = Math.abs(saved.longAt(at + 1));
       if (newShares != oldShares) {
         double factor = (double) newShares / (double) oldShares;
         if (corrects) {
@@ -114,8 +125,13 @@ public final class SavedState {
     return missed;
   }
 
-  private static long splitAt(int symbol) {
-    return SPLITS_AT + 2L * symbol;
+  private static long splitAt(DataSet saved, int symbol) {
+    return TIME_AT + (saved.longAt(0) == FORMAT ? 1 : 0) + 2L * symbol;
+  }
+
+  /** Returns when a state that {@link #load} has taken was restored, or 0 if it does not say. */
+  static long restoredNs(DataSet saved) {
+    return saved.longAt(0) == FORMAT ? saved.longAt(TIME_AT) : 0;
   }
 
   /** Most of a state is often unused, so zeros are passed over in whole pieces first. */
@@ -146,14 +162,16 @@ public final class SavedState {
     Ledger ledger = replica.ledger();
     long format = saved.bytes() >= Long.BYTES ? saved.longAt(0) : 0;
     boolean first = format == FIRST_FORMAT;
+    boolean hasSplits = format == FORMAT || format == THIRD_FORMAT;
     long headerWords =
-        format == FORMAT
-            ? splitAt(ledger.subscription.symbolCount()) + ledger.splits.limits.converted.length()
-            : first ? 2 : SPLITS_AT;
+        hasSplits
+            ? splitAt(saved, ledger.subscription.symbolCount())
+                + ledger.splits.limits.converted.length()
+            : first ? 2 : TIME_AT;
     long words = saved.bytes() / Long.BYTES - headerWords - Timers.WORDS;
     if (words < 0
         || words > state.length()
-        || (!first && format != SECOND_FORMAT && format != FORMAT)
+        || (!first && format != SECOND_FORMAT && !hasSplits)
         || saved.longAt(1)
             != (first ? mark(replica.deployment()) : markWithSizes(replica.deployment()))) {
       throw new IllegalStateException(
@@ -168,7 +186,7 @@ public final class SavedState {
     for (long i = 0; i < words; i++) {
       state.update(i, saved.longAt(headerWords + Timers.WORDS + i));
     }
-    return format == FORMAT ? loadSplits(saved, ledger) : List.of();
+    return hasSplits ? loadSplits(saved, ledger) : List.of();
   }
 
   /** Returns 0 if it believes the market closed, and 1 if it was faulted before the present day. */

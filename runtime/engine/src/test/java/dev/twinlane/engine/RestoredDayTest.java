@@ -71,7 +71,7 @@ class RestoredDayTest {
 
   private void restore(Entry... entries) throws IOException {
     ByteArrayOutputStream saved = new ByteArrayOutputStream();
-    SavedState.write(old.replica, SymbolTable.EMPTY, saved);
+    SavedState.write(old.replica, SymbolTable.EMPTY, 0, saved);
     Strategy code =
         new Strategy() {
           @Override

@@ -145,8 +145,12 @@ final class Rig implements Replayer.Listener {
 
   /** Goes on with a replica that starts from this one's saved state, and holds nothing. */
   void restore(SymbolTable latest) throws IOException {
+    restore(latest, 1);
+  }
+
+  void restore(SymbolTable latest, long nowNs) throws IOException {
     ByteArrayOutputStream saved = new ByteArrayOutputStream();
-    SavedState.write(replica, latest, saved);
+    SavedState.write(replica, latest, nowNs, saved);
     startFrom(replica.deployment(), LoadedData.of(saved.toByteArray()));
     apply(log.entry(new Entry.Rules(Entry.Rules.LATEST, 0)));
   }

@@ -1,5 +1,7 @@
 package dev.twinlane.engine;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.api.Context;
@@ -100,18 +102,17 @@ class TimeTest {
     assertThat(mover.heard).containsExactly("at 5000");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "TR3: a restore runs its hook before the new cluster has told the time",
-      withExceptions = KnownBug.class)
-  void timeDoesNotGoBackInARestore() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"9000, 9000", "10, 5000"})
+  void aRestoreShowsItsOwnTimeButNoneBeforeTheBackups(long nowNs, long shownNs) throws IOException {
     List<Long> timesNs = new ArrayList<>();
     rig.clock(5000);
     rig.onRestore = context -> timesNs.add(context.timeNs());
 
-    rig.restore(SymbolTable.EMPTY);
+    rig.restore(SymbolTable.EMPTY, nowNs);
 
-    assertThat(timesNs).hasSize(1);
-    KnownBug.costs("time gone back", Math.max(0, 5000 - timesNs.get(0)), 5000);
+    assertThat(timesNs).containsExactly(shownNs);
+    rig.clock(7000);
+    assertThat(rig.replica.timeNs()).as("in a cluster whose clock is behind").isEqualTo(7000);
   }
 }

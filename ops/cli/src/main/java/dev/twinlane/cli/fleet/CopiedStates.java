@@ -1,5 +1,6 @@
 package dev.twinlane.cli.fleet;
 
+import java.util.concurrent.TimeUnit;
 import dev.twinlane.admin.backup.ClusterCopy;
 import dev.twinlane.admin.client.Parallel;
 import dev.twinlane.engine.Replica;
@@ -23,9 +24,12 @@ import java.util.TreeMap;
 final class CopiedStates {
   private final ClusterCopy copy;
   private final SymbolTable latest;
+  private final boolean timed;
   private final Map<String, StrategyCode> codes = new HashMap<>();
 
-  CopiedStates(ClusterCopy copy, SymbolTable latest) {
+  /** {@code timed} says whether the new cluster reads the time of the restore from a state. */
+  CopiedStates(ClusterCopy copy, SymbolTable latest, boolean timed) {
+    this.timed = timed;
     this.latest = latest;
     this.copy = copy;
   }
@@ -49,7 +53,8 @@ final class CopiedStates {
   private boolean save(Deployment deployment, Path file) throws IOException {
     Replica replica = copy.open(deployment.name());
     try (OutputStream to = Files.newOutputStream(file)) {
-      SavedState.write(replica, latest, to);
+      long nowNs = TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis());
+      SavedState.write(replica, latest, timed ? nowNs : 0, to);
       return SavedState.exists(replica);
     } finally {
       replica.memory().free();

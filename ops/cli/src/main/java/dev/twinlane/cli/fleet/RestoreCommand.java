@@ -1,5 +1,6 @@
 package dev.twinlane.cli.fleet;
 
+import dev.twinlane.admin.client.Releases;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.twinlane.admin.backup.ClusterCopy;
 import dev.twinlane.admin.backup.CopiedSymbols;
@@ -134,7 +135,7 @@ public final class RestoreCommand extends RolloutCommand {
     for (String name : copy.names()) {
       all.add(review(copy, venue, restraints, name));
     }
-    new CopiedStates(copy, relisted).tryStarts(all);
+    new CopiedStates(copy, relisted, true).tryStarts(all);
     List<Deployment> holders = reviewRetired(copy, venue);
 
     ApiClient desk = desks.best();
@@ -249,6 +250,11 @@ public final class RestoreCommand extends RolloutCommand {
     }
     own.forEach(halts::remove);
     halts.forEach((id, text) -> out.println("Halt " + id + " stands, " + text));
+  }
+
+  private boolean takesTime(ApiClient desk) throws IOException {
+    Releases releases = desk.read(desk.ask("/api/releases", null, patience()), Releases.class);
+    return releases.version() >= SavedState.TIME_SINCE;
   }
 
   private JsonNode view(ApiClient desk, String route) throws IOException {
@@ -381,7 +387,7 @@ public final class RestoreCommand extends RolloutCommand {
       Uploads uploads = new Uploads();
       List<Spec> specs = new ArrayList<>();
       List<Optional<Path>> states =
-          new CopiedStates(copy, symbols.names().table()).save(batch, directory);
+          new CopiedStates(copy, symbols.names().table(), takesTime(desks.best())).save(batch, directory);
       for (Deployment deployment : batch) {
         Path jar = directory.resolve(deployment.jarHash() + ".jar");
         if (Files.notExists(jar)) {
