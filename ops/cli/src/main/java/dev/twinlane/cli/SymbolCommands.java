@@ -151,6 +151,7 @@ final class SymbolCommands {
       name = "split",
       description = {
         "Turns every position in a symbol into new shares, while the market is closed.",
+        "A ticker that names no venue is split at every venue.",
         "A second split in the same night takes the place of the first."
       })
   private static final class Split extends OfSymbol {

@@ -169,6 +169,34 @@ public final class SymbolNames implements SymbolLookup {
                     : namesakes(text.strip()).stream().mapToInt(number -> number));
   }
 
+  /**
+   * Returns the listings of one share. A ticker that names no venue means every venue's, but a
+   * former name counts only if no symbol has it now.
+   */
+  public List<Integer> listingsOf(String option, String given) {
+    String name = given.strip();
+    List<Integer> all = namesakes(name);
+    List<Integer> current =
+        all.stream()
+            .filter(one -> current(FixSettings.qualified(venue(one), name)).isPresent())
+            .toList();
+    return all.isEmpty() ? List.of(number(option, name)) : current.isEmpty() ? all : current;
+  }
+
+  /** Returns a ticker with its venue, which {@link #listingsOf} reads as this symbol alone. */
+  public String listingName(int number) {
+    return FixSettings.qualified(venue(number), FixSettings.plain(venue(number), name(number)));
+  }
+
+  /** Returns the symbols that have, or have had, a ticker that this one has or has had. */
+  public Stream<Integer> kinOf(int number) {
+    Stream<String> former =
+        instrument(number).stream().flatMap(one -> one.lineage().formerNames().stream());
+    return Stream.concat(Stream.of(name(number)), former)
+        .flatMap(name -> namesakes(FixSettings.plain(venue(number), name)).stream())
+        .filter(other -> !venue(other).equals(venue(number)));
+  }
+
   /** Returns what {@link #everywhere} reads as these symbols. */
   public List<String> spellingEverywhere(Collection<Integer> symbols) {
     Set<Integer> all = Set.copyOf(symbols);

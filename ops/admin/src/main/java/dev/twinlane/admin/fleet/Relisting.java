@@ -101,29 +101,56 @@ public record Relisting(Roster roster, Venue venue, int closedDay, String who, l
         one -> one.name() + " is delisted.");
   }
 
-  /** Splits a symbol in this night, in place of any earlier split of the same night. */
+  /**
+   * Splits a share in this night, in place of any earlier split of the same night. A ticker that
+   * names no venue is split at every venue.
+   */
   public Outcome split(String name, long newShares, long oldShares) throws IOException {
-    int symbol = roster.symbols.number("symbol", name);
-    Instrument before = instrument(symbol);
-    Lineage.Split split =
-        inPlaceOf(before.lineage().split(), new Lineage.Split(closedDay, newShares, oldShares));
-    require(!before.pricing().signed(), "a symbol whose prices can be negative cannot be split");
+    Lineage.Split asked = new Lineage.Split(closedDay, newShares, oldShares);
+    Map<Integer, Instrument> wanted = new TreeMap<>();
+    for (int symbol : roster.symbols.listingsOf("symbol", name)) {
+      Instrument before = instrument(symbol);
+      require(!before.pricing().signed(), "a symbol whose prices can be negative cannot be split");
+      wanted.put(
+          symbol, before.with(before.lineage().with(inPlaceOf(before.lineage().split(), asked))));
+    }
     require(
         closedDay != SymbolTable.MARKET_OPEN,
         "a symbol is split while the market is closed; mend a split that was missed with set-positions --split");
-    return change(
-        symbol,
-        before.with(before.lineage().with(split)),
-        one ->
-            "%s is split %d:%d after trading day %d.%s"
-                .formatted(
-                    one.name(),
-                    newShares,
-                    oldShares,
-                    closedDay,
-                    split.reach() == Lineage.Reach.STRATEGIES
-                        ? " No group's max_position is converted, since this split predates the end of an upgrade."
-                        : ""));
+    Outcome done =
+        change(
+            wanted,
+            one ->
+                "%s is split %d:%d after trading day %d.%s"
+                    .formatted(
+                        one.name(),
+                        newShares,
+                        oldShares,
+                        closedDay,
+                        one.lineage().split().reach() == Lineage.Reach.STRATEGIES
+                            ? " No group's max_position is converted, since this split predates the end of an upgrade."
+                            : ""));
+    return Outcome.join(List.of(done, new Outcome(leftOut(wanted.keySet(), asked), true)));
+  }
+
+  /** Names what may be the same share at other venues, and is not split alike. */
+  private List<String> leftOut(Set<Integer> covered, Lineage.Split split) {
+    return covered.stream()
+        .flatMap(roster.symbols::kinOf)
+        .distinct()
+        .filter(other -> !covered.contains(other))
+        .filter(
+            other -> {
+              Lineage.Split its = instrument(other).lineage().split();
+              return its.day() == split.day() && its.changesShares()
+                  ? !its.with(split.reach()).equals(split)
+                  : split.changesShares();
+            })
+        .map(
+            other ->
+                "%s is NOT split with it. If that is the same share, split it too."
+                    .formatted(roster.symbols.listingName(other)))
+        .toList();
   }
 
   /** A repeat changes nothing, and no correction converts limits that the first split left. */
@@ -251,30 +278,59 @@ public record Relisting(Roster roster, Venue venue, int closedDay, String who, l
 
   private Outcome change(int symbol, Instrument wanted, Function<Instrument, String> done)
       throws IOException {
+    return change(Map.of(symbol, wanted), done);
+  }
+
+  /** Each strategy gets all the symbols' terms in one change. */
+  private Outcome change(Map<Integer, Instrument> wanted, Function<Instrument, String> done)
+      throws IOException {
     SymbolNames before = roster.symbols;
-    boolean isNew = !before.instrument(symbol).equals(Optional.of(wanted));
-    require(
-        !isNew || before.instrument(symbol).stream().allMatch(this::wasSeen),
-        before.name(symbol) + " was changed meanwhile; look at it again, and then decide");
-    Instrument next =
-        isNew ? wanted.with(wanted.lineage().at(before.table().revision() + 1)) : wanted;
-    SymbolNames after = isNew ? before.with(SymbolTable.EMPTY.plus(symbol, next)) : before;
-    Map<Integer, Instrument> changed = Map.of(symbol, next);
-    new Rollout(roster, who, steps(changed, after)).rehearse(0);
-    if (isNew) {
-      venue.relist(symbol, next, roster.operator::ask, roster.timeout);
+    SymbolNames after = before;
+    Map<Integer, Instrument> changed = new TreeMap<>(wanted);
+    for (Map.Entry<Integer, Instrument> one : changed.entrySet()) {
+      Optional<Instrument> known = before.instrument(one.getKey());
+      Instrument terms = one.getValue();
+      if (!known.equals(Optional.of(terms))) {
+        require(
+            known.stream().allMatch(this::wasSeen),
+            before.name(one.getKey()) + " was changed meanwhile; look at it again, and then decide");
+        one.setValue(terms.with(terms.lineage().at(after.table().revision() + 1)));
+        after = after.with(SymbolTable.EMPTY.plus(one.getKey(), one.getValue()));
+      }
     }
+    new Rollout(roster, who, steps(changed, after)).rehearse(0);
+    tellVenue(after.table().after(before.table().revision()).instruments());
+    List<String> lines = changed.values().stream().map(done).toList();
     try {
       Relisting present = announce(changed);
       Rollout rollout = new Rollout(present.roster, who, present.steps(changed, after));
 
-      return Outcome.join(List.of(Outcome.of(done.apply(next)), rollout.commit("knows that")));
+      return Outcome.join(List.of(new Outcome(lines, true), rollout.commit("knows that")));
     } catch (BadInputException | IOException failure) {
       throw new IOException(
-          done.apply(next)
+          String.join(" ", lines)
               + " Not every strategy knows that yet, so give the same command again: "
               + failure.getMessage(),
           failure);
+    }
+  }
+
+  /** The venue takes one symbol at a time, in the order of their revisions. */
+  private void tellVenue(Map<Integer, Instrument> news) throws IOException {
+    List<String> taken = new ArrayList<>();
+    for (Map.Entry<Integer, Instrument> one : news.entrySet()) {
+      try {
+        venue.relist(one.getKey(), one.getValue(), roster.operator::ask, roster.timeout);
+      } catch (BadInputException | IOException failure) {
+        if (taken.isEmpty()) {
+          throw failure;
+        }
+        throw new IOException(
+            "%s changed, but %s perhaps not, so give the same command again: %s"
+                .formatted(String.join(", ", taken), one.getValue().name(), failure.getMessage()),
+            failure);
+      }
+      taken.add(one.getValue().name());
     }
   }
 
