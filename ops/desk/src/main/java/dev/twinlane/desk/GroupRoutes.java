@@ -85,8 +85,12 @@ public record GroupRoutes(Desk desk) {
     }
   }
 
+  private static List<String> gaps(GroupStanding standing) {
+    return Stream.concat(standing.gaps().stream(), standing.staleLosses().stream()).toList();
+  }
+
   private Reply limits(GroupStanding standing) {
-    Listing listing = new Listing("group strategies limit used max state", standing.gaps());
+    Listing listing = new Listing("group strategies limit used max state", gaps(standing));
     List<String> notes = new ArrayList<>();
     for (GroupBook book : standing.books()) {
       RiskGroup group = book.group();
@@ -173,7 +177,7 @@ public record GroupRoutes(Desk desk) {
               "day loss",
               loss / Prices.UNIT,
               group.maxDayLoss(),
-              state(standing.obstacleToAll(), standing.lossState(group))));
+              state(standing.obstacleToAll(), standing.lossState(book))));
     }
     return uses;
   }
@@ -194,7 +198,7 @@ public record GroupRoutes(Desk desk) {
 
   private Reply shares(GroupStanding standing, String group) {
     GroupBook book = standing.book(group);
-    Listing listing = new Listing("strategy limit used share wanted", standing.gaps());
+    Listing listing = new Listing("strategy limit used share wanted", gaps(standing));
     Set<Integer> measures = bounds(book.group()).keySet();
     for (GroupStake stake : book.members()) {
       for (int measure : measures) {

@@ -1,5 +1,6 @@
 package dev.twinlane.admin.fleet;
 
+import java.util.HashMap;
 import dev.twinlane.admin.client.LogSeen;
 import dev.twinlane.admin.client.Operator;
 import dev.twinlane.admin.client.Parallel;
@@ -32,8 +33,12 @@ public final class GroupStanding {
   private final List<GroupBook> books;
   private final boolean bindsAll;
 
-  private GroupStanding(List<LimitMessage.View> lanes) {
+  /** By strategy, why its lane may value it at old fills or prices. */
+  private final Map<Integer, String> staleness;
+
+  private GroupStanding(List<LimitMessage.View> lanes, Map<Integer, String> staleness) {
     this.lanes = lanes;
+    this.staleness = staleness;
     policy = deciding().policy().orElseThrow();
     bindsAll = bindsAll(policy, lanes);
     List<GroupStake> stakes = lanes.stream().flatMap(lane -> lane.stakes().stream()).toList();
@@ -70,20 +75,38 @@ public final class GroupStanding {
           .findAny()
           .ifPresent(node -> endpoints.add(node.getKey()));
     }
-    return read(operator, endpoints, timeout);
+    return new GroupStanding(views(operator, endpoints, timeout), staleness(survey, endpoints.size()));
+  }
+
+  private static Map<Integer, String> staleness(Survey survey, int lanes) {
+    Map<Integer, String> causes = new HashMap<>();
+    for (int lane = 0; lane < lanes; lane++) {
+      Optional<String> doubt = survey.doubt(lane);
+      StatusMessage.LaneStatus view = survey.leader(lane).map(Map.Entry::getValue).orElse(null);
+      if (view != null) {
+        for (StatusMessage.StrategyStatus one : view.strategies()) {
+          doubt
+              .or(
+                  () ->
+                      Optional.of("the feed is silent, so its prices may be old")
+                          .filter(any -> view.marketOpen() && one.emission().feedSilent()))
+              .ifPresent(cause -> causes.put(one.strategy(), cause));
+        }
+      }
+    }
+    return causes;
   }
 
   /** Asks each lane's leader, once it has shown that it still leads. */
   static GroupStanding proven(Operator operator, Duration timeout) throws IOException {
     List<Integer> lanes = IntStream.range(0, operator.config().topology().lanes()).boxed().toList();
-    return read(
-        operator, Parallel.map(lanes, lane -> operator.provenLeader(lane, timeout)), timeout);
+    List<String> leaders = Parallel.map(lanes, lane -> operator.provenLeader(lane, timeout));
+    return new GroupStanding(views(operator, leaders, timeout), Map.of());
   }
 
-  private static GroupStanding read(Operator operator, List<String> endpoints, Duration timeout)
-      throws IOException {
-    return new GroupStanding(
-        Parallel.map(endpoints, endpoint -> view(operator, endpoint, timeout)));
+  private static List<LimitMessage.View> views(
+      Operator operator, List<String> endpoints, Duration timeout) throws IOException {
+    return Parallel.map(endpoints, endpoint -> view(operator, endpoint, timeout));
   }
 
   private static LimitMessage.View view(Operator operator, String endpoint, Duration timeout)
@@ -151,12 +174,32 @@ public final class GroupStanding {
         .toList();
   }
 
+  /** Says which groups' losses are judged by books that may lack fills or prices. */
+  public List<String> staleLosses() {
+    return books.stream()
+        .flatMap(
+            book ->
+                whyStale(book).stream()
+                    .map(why -> "the loss of group " + book.group().name() + " is stale: " + why))
+        .toList();
+  }
+
+  private Optional<String> whyStale(GroupBook book) {
+    return book.members().stream()
+        .filter(any -> book.group().maxDayLoss() != 0)
+        .flatMap(stake -> Stream.ofNullable(staleness.get(stake.strategy())))
+        .findFirst();
+  }
+
   /** Says how a group's limit on the day's loss stands. */
-  public String lossState(RiskGroup group) {
+  public String lossState(GroupBook book) {
+    RiskGroup group = book.group();
     if (group.lossStop().stopped() || losses().anyMatch(losses -> losses.stops(group))) {
       return "stopped";
+    } else if (losses().anyMatch(losses -> losses.holds(group))) {
+      return "unjudged";
     }
-    return losses().anyMatch(losses -> losses.holds(group)) ? "unjudged" : "in force";
+    return whyStale(book).isPresent() ? "stale" : "in force";
   }
 
   private Stream<LimitEntry.Losses> losses() {
