@@ -86,14 +86,20 @@ class ApplyOrderTest {
     }
   }
 
-  private static void convertsAGroupsLimitAtASplit(LocalCluster cluster) throws Exception {
+  private void convertsAGroupsLimitAtASplit(LocalCluster cluster) throws Exception {
     cluster.run("set-group stayer --max-position S0=1000").succeeded();
+    String unchanged = cluster.run("fleet").succeeded();
     cluster.run("close-market").succeeded();
     for (String ratio : List.of("4:1", "1:7000", "1:10", "1:10")) {
       cluster.await("symbol split S0 " + ratio, "is split");
     }
     cluster.run("symbol set S0 --lot-size 2").succeeded();
     assertThat(cluster.run("fleet").succeeded()).containsPattern("S0\"? = 100\\b");
+
+    assertThat(apply(cluster, unchanged)).contains("S0 = 1000 is from before a split");
+    assertThat(cluster.run("fleet").succeeded()).containsPattern("S0\"? = 100\\b");
+    cluster.run("set-group stayer --max-position S0=1000").succeeded();
+    assertThat(apply(cluster, unchanged)).doesNotContain("from before a split");
   }
 
   private void haltOvertakesADeployment(LocalCluster cluster) throws Exception {

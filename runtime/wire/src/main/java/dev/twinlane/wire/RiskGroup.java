@@ -1,5 +1,6 @@
 package dev.twinlane.wire;
 
+import dev.twinlane.io.Since;
 import dev.twinlane.api.Prices;
 import dev.twinlane.api.Side;
 import java.util.List;
@@ -12,6 +13,8 @@ import java.util.TreeMap;
  * @param strategies names, or patterns with * and ?
  * @param maxPosition the most shares, long or short, by feed number
  * @param restricted the symbols in which positions may only be closed
+ * @param conversions by feed number, the limits on positions that splits have converted since an
+ *     operator stated them
  */
 public record RiskGroup(
     String name,
@@ -22,9 +25,38 @@ public record RiskGroup(
     long maxDayLoss,
     List<Integer> restricted,
     SelfTrade selfTrade,
-    LossStop lossStop) {
+    LossStop lossStop,
+    @Since(8) Map<Integer, Conversion> conversions) {
   /** The highest limit, in money or in shares. */
   public static final long MOST = 100_000_000_000_000L;
+
+  /** The cluster version that brought {@code conversions}. */
+  public static final int CONVERSIONS_SINCE = 5;
+
+  /**
+   * What a limit on a position was before splits converted it.
+   *
+   * @param stated the figure that an operator gave
+   * @param night the trading day after which it was last split, or {@link #NO_NIGHT}
+   * @param beforeNight the limit before that night's split
+   */
+  public record Conversion(long stated, int night, long beforeNight) {
+    public static final int NO_NIGHT = -1;
+  }
+
+  /** Makes one whose limits are as they were stated. */
+  public RiskGroup(
+      String name,
+      List<String> strategies,
+      long maxGross,
+      long maxNet,
+      Map<Integer, Long> maxPosition,
+      long maxDayLoss,
+      List<Integer> restricted,
+      SelfTrade selfTrade,
+      LossStop lossStop) {
+    this(name, strategies, maxGross, maxNet, maxPosition, maxDayLoss, restricted, selfTrade, lossStop, Map.of());
+  }
 
   /** Whether the members' orders ask the venue to keep them from trading with the firm's own. */
   public enum SelfTrade {
@@ -84,6 +116,28 @@ public record RiskGroup(
 
   public RiskGroup with(LossStop other) {
     return new RiskGroup(
-        name, strategies, maxGross, maxNet, maxPosition, maxDayLoss, restricted, selfTrade, other);
+        name, strategies, maxGross, maxNet, maxPosition, maxDayLoss, restricted, selfTrade, other, conversions);
+  }
+
+  public RiskGroup withPositions(Map<Integer, Long> limits, Map<Integer, Conversion> converted) {
+    return new RiskGroup(
+        name, strategies, maxGross, maxNet, limits, maxDayLoss, restricted, selfTrade, lossStop, converted);
+  }
+
+  /**
+   * Returns the group that a file states again. A figure that the file has kept through splits
+   * still means the shares of its time, so the converted limit stays.
+   */
+  public RiskGroup restating(RiskGroup former) {
+    Map<Integer, Long> limits = new TreeMap<>(maxPosition);
+    Map<Integer, Conversion> kept = new TreeMap<>(conversions);
+    former.conversions.forEach(
+        (symbol, conversion) -> {
+          if (maxPosition.getOrDefault(symbol, 0L) == conversion.stated) {
+            limits.put(symbol, former.maxPosition.getOrDefault(symbol, conversion.stated));
+            kept.put(symbol, conversion);
+          }
+        });
+    return withPositions(limits, kept);
   }
 }

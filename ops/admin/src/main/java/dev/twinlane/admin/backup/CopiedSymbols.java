@@ -139,9 +139,12 @@ public final class CopiedSymbols {
                 positions.put("#" + number(symbol), most);
               }
             });
+    Map<String, Long> stated = new TreeMap<>();
+    group.conversions().forEach((symbol, was) -> stated.put("#" + number(symbol), was.stated()));
     return GroupSpec.of(group, saved)
         .withSymbols(
             positions,
+            stated,
             group.restricted().stream()
                 .filter(symbol -> !unknown.contains(symbol))
                 .map(symbol -> "#" + number(symbol))

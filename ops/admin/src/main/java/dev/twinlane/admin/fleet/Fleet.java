@@ -1,5 +1,6 @@
 package dev.twinlane.admin.fleet;
 
+import java.util.Optional;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -52,7 +53,7 @@ public record Fleet(Roster roster, LogSeen seen, String who) {
     GroupChange change = groupsAlone(target);
     List<String> lines = change.pending();
     int pending = lines.size();
-    lines.addAll(change.misses(roster.names()));
+    lines.addAll(change.remarks(roster.names()));
     return Plan.of(List.of(), List.of(), lines, pending, roster.shown());
   }
 
@@ -63,7 +64,7 @@ public record Fleet(Roster roster, LogSeen seen, String who) {
   /** Changes a part of one group, or makes it. */
   public Outcome setGroup(GroupSpec spec, List<String> unrestricted) throws IOException {
     GroupChange change = GroupChange.editing(roster, spec, unrestricted);
-    List<String> lines = new ArrayList<>(change.misses(roster.names()));
+    List<String> lines = new ArrayList<>(change.remarks(roster.names()));
     lines.addAll(change.lines());
     return Outcome.join(List.of(new Outcome(lines, true), change.commit(seen, who)));
   }
@@ -105,7 +106,7 @@ public record Fleet(Roster roster, LogSeen seen, String who) {
       groups = change.pending().size();
       lines.addAll(change.pending());
       lines.addAll(
-          change.misses(
+          change.remarks(
               Stream.concat(roster.names().stream(), target.strategies.stream().map(Spec::name))
                   .toList()));
     }
@@ -169,6 +170,7 @@ public record Fleet(Roster roster, LogSeen seen, String who) {
     Map<Boolean, List<Step>> byIdle =
         steps(edit).stream().collect(Collectors.partitioningBy(Step::changesNothing));
     requireSeen(byIdle.getOrDefault(false, List.of()));
+    byIdle.getOrDefault(false, List.of()).forEach(this::requireFillsRead);
     Rollout rollout =
         new Rollout(roster, who, byIdle.getOrDefault(false, List.of())).erasing(edit.clearOthers());
     List<Outcome> outcomes = new ArrayList<>(List.of(rollout.rehearse(dataBytes)));
@@ -184,6 +186,20 @@ public record Fleet(Roster roster, LogSeen seen, String who) {
             byIdle.getOrDefault(true, List.of()),
             step -> roster.past(step, Objects.requireNonNull(step.before()), false, idle)));
     return Outcome.join(outcomes);
+  }
+
+  private void requireFillsRead(Step step) {
+    if (step.action().setsPositions()) {
+      Deployment next = step.next();
+      int[] symbols =
+          step.action().setsOnlyNamedPositions()
+              ? next.carried().stream().mapToInt(Deployment.Carried::symbol).toArray()
+              : next.symbols();
+      Optional<String> obstacle = roster.unreadFills().againstCorrection(symbols);
+      if (obstacle.isPresent()) {
+        throw new BadInputException(step.name() + " is unchanged, since " + obstacle.get());
+      }
+    }
   }
 
   /** From here on, the leader refuses a change that another has come before. */

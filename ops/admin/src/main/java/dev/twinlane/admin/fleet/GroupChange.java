@@ -1,5 +1,6 @@
 package dev.twinlane.admin.fleet;
 
+import java.util.stream.Stream;
 import dev.twinlane.admin.client.LogSeen;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.node.lane.limits.GroupBook;
@@ -31,6 +32,7 @@ final class GroupChange {
   private final GroupStanding before;
   private final Map<String, RiskGroup> former = new TreeMap<>();
   private final Map<String, RiskGroup> next = new TreeMap<>();
+  private final List<String> notes = new ArrayList<>();
 
   private GroupChange(Roster roster) throws IOException {
     this.roster = roster;
@@ -54,6 +56,7 @@ final class GroupChange {
               ? RiskGroup.LossStop.STOPPED
               : change.next.getOrDefault(spec.name(), spec.blank()).lossStop();
       change.put(spec, spec.blank().with(stop), List.of());
+      change.keepConversions(spec.name());
     }
     if (!listed.containsAll(target.stoppedGroups())) {
       throw new BadInputException("stoppedGroups names a group that is not listed");
@@ -105,6 +108,25 @@ final class GroupChange {
     next.put(
         spec.name(),
         former.containsKey(spec.name()) ? before.book(spec.name()).succeededBy(group) : group);
+  }
+
+  /** A file that was not changed for a split does not undo it. */
+  private void keepConversions(String name) {
+    RiskGroup old = former.get(name);
+    RiskGroup stated = Objects.requireNonNull(next.get(name));
+    RiskGroup group = old == null ? stated : stated.restating(old);
+    next.put(name, group);
+    group
+        .maxPosition()
+        .forEach(
+            (symbol, most) -> {
+              Long figure = stated.maxPosition().get(symbol);
+              if (!most.equals(figure)) {
+                notes.add(
+                    "  group %s: max_position %s = %d is from before a split, and stays at %d; set-group gives it in today's shares"
+                        .formatted(name, roster.symbols.name(symbol), figure, most));
+              }
+            });
   }
 
   /** Leaves out all that would loosen a limit, and returns whether there was any. */
@@ -168,9 +190,13 @@ final class GroupChange {
 
   /**
    * Warns of each name or pattern that fits none of some strategies, since a typo would limit
-   * nothing.
+   * nothing. Also names the figures that splits have converted.
    */
-  List<String> misses(Collection<String> strategies) {
+  List<String> remarks(Collection<String> strategies) {
+    return Stream.concat(misses(strategies).stream(), notes.stream()).toList();
+  }
+
+  private List<String> misses(Collection<String> strategies) {
     Set<String> names = new HashSet<>(strategies);
     return next.values().stream()
         .flatMap(
@@ -215,6 +241,9 @@ final class GroupChange {
                 key + " " + (old == null ? "" : was.getOrDefault(key, "none") + " -> ") + value);
           }
         });
+    if (parts.isEmpty() && old != null && !old.conversions().equals(group.conversions())) {
+      parts.add("max_position is now stated in today's shares");
+    }
     if (group.lossStop().stopped() != (old != null && old.lossStop().stopped())) {
       parts.add(group.lossStop().stopped() ? "is stopped for its loss" : "trades again");
     }

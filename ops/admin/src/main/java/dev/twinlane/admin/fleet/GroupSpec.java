@@ -1,5 +1,6 @@
 package dev.twinlane.admin.fleet;
 
+import dev.twinlane.wire.RiskGroup.Conversion;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param where its file and line, or empty
  * @param selfTrade {@code deny}, {@code allow} or empty
+ * @param beforeSplits from a backup, the figures that splits have converted into {@code
+ *     maxPosition}
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record GroupSpec(
@@ -31,8 +34,24 @@ public record GroupSpec(
     @JsonSetter(nulls = Nulls.AS_EMPTY, contentNulls = Nulls.FAIL) Map<String, Long> maxPosition,
     @Nullable Long maxDayLoss,
     List<String> restricted,
-    String selfTrade) {
+    String selfTrade,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+        @JsonSetter(nulls = Nulls.AS_EMPTY, contentNulls = Nulls.FAIL)
+        Map<String, Long> beforeSplits) {
   static final List<String> SELF_TRADE_WORDS = List.of("deny", "allow");
+
+  public GroupSpec(
+      String where,
+      String name,
+      List<String> strategies,
+      @Nullable Long maxGross,
+      @Nullable Long maxNet,
+      Map<String, Long> maxPosition,
+      @Nullable Long maxDayLoss,
+      List<String> restricted,
+      String selfTrade) {
+    this(where, name, strategies, maxGross, maxNet, maxPosition, maxDayLoss, restricted, selfTrade, Map.of());
+  }
 
   public static GroupSpec of(RiskGroup group, SymbolNames symbols) {
     Map<String, Long> positions = new TreeMap<>();
@@ -52,9 +71,9 @@ public record GroupSpec(
   }
 
   /** Returns it with its symbols spelled otherwise. */
-  public GroupSpec withSymbols(Map<String, Long> positions, List<String> listed) {
+  public GroupSpec withSymbols(Map<String, Long> positions, Map<String, Long> stated, List<String> listed) {
     return new GroupSpec(
-        where, name, strategies, maxGross, maxNet, positions, maxDayLoss, listed, selfTrade);
+        where, name, strategies, maxGross, maxNet, positions, maxDayLoss, listed, selfTrade, stated);
   }
 
   private static @Nullable Long ifSet(long limit) {
@@ -102,7 +121,8 @@ public record GroupSpec(
               selfTrade.isEmpty()
                   ? base.selfTrade()
                   : RiskGroup.SelfTrade.valueOf(selfTrade.toUpperCase(Locale.ROOT)),
-              base.lossStop());
+              base.lossStop(),
+              conversionsOver(base, symbols));
       PolicyCheck.check(group);
       return group;
     } catch (BadInputException refused) {
@@ -121,6 +141,20 @@ public record GroupSpec(
         });
     base.maxPosition().forEach(positions::putIfAbsent);
     return positions;
+  }
+
+  /** A limit that is stated counts today's shares. */
+  private Map<Integer, Conversion> conversionsOver(RiskGroup base, SymbolNames symbols) {
+    Map<Integer, Conversion> conversions = new TreeMap<>(base.conversions());
+    for (String name : maxPosition.keySet()) {
+      int symbol = symbols.number("max_position", name);
+      Long stated = beforeSplits.get(name);
+      conversions.remove(symbol);
+      if (stated != null) {
+        conversions.put(symbol, new Conversion(stated, Conversion.NO_NIGHT, 0));
+      }
+    }
+    return conversions;
   }
 
   private List<Integer> restrictedOver(

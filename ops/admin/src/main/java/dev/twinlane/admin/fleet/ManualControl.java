@@ -146,15 +146,31 @@ public final class ManualControl {
     StrategyHealth one = roster.named(name);
     int symbol = roster.symbols.number("symbol", symbolName);
     long price = price(symbol, at);
-    Carried carried =
-        carryOut(
-            one, request -> new ManualEntry.Adjust(request, symbol, shares, price), fate -> false);
+    Function<ManualEntry.Request, ManualEntry> terms =
+        request -> new ManualEntry.Adjust(request, symbol, shares, price);
+    UnreadFills unread = roster.unreadFills();
+    Optional<String> obstacle =
+        at == null ? unread.againstCorrection(symbol) : unread.againstTrade(symbol);
+    if (obstacle.isPresent() && !isKnown(one, terms)) {
+      throw new BadInputException(name + " is not adjusted now, since " + obstacle.get());
+    }
+    Carried carried = carryOut(one, terms, fate -> false);
     ManualResult result = carried.result;
     String text =
         "The position of %s in %s went from %d to %d."
             .formatted(
                 name, roster.symbols.name(symbol), result.shares() - shares, result.shares());
     return answer(carried, text, true, null);
+  }
+
+  /** Returns whether a replica in reach has had this request, whose repeat then does nothing. */
+  private boolean isKnown(StrategyHealth one, Function<ManualEntry.Request, ManualEntry> terms) {
+    try {
+      await(one, terms, result -> false, Duration.ZERO);
+      return true;
+    } catch (IOException none) {
+      return false;
+    }
   }
 
   private Carried carryOut(

@@ -66,6 +66,10 @@ public final class Roster {
     return LogSeen.of(survey, operator.config().topology().lanes());
   }
 
+  UnreadFills unreadFills() {
+    return UnreadFills.in(survey);
+  }
+
   GroupStanding groups() throws IOException {
     return GroupStanding.proven(operator, timeout);
   }

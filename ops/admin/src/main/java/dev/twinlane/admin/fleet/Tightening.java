@@ -70,7 +70,8 @@ final class Tightening {
             .sorted()
             .toList(),
         next.selfTrade(),
-        (next.lossStop().stopped() ? next : whose).lossStop());
+        (next.lossStop().stopped() ? next : whose).lossStop(),
+        next.conversions());
   }
 
   private static long stricter(long one, long other) {

@@ -1,5 +1,6 @@
 package dev.twinlane.node.lane.command;
 
+import dev.twinlane.wire.RiskGroup;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Names;
@@ -296,6 +297,10 @@ public final class Commands {
 
   private void check(LimitEntry.Policy policy, LaneState state) {
     require(lane == LimitEntry.Policy.LANE, "groups are set in lane " + LimitEntry.Policy.LANE);
+    require(
+        state.versionToLead() >= RiskGroup.CONVERSIONS_SINCE
+            || policy.groups().stream().allMatch(group -> group.conversions().isEmpty()),
+        "limits that a split has converted need the cluster's new version; run cluster finalize first");
     require(!policy.operator().isBlank(), "a change of groups needs its operator's name");
     checkOperator(policy.operator());
     PolicyCheck.requireSeen(

@@ -1,5 +1,7 @@
 package dev.twinlane.node.lane.command;
 
+import org.jspecify.annotations.Nullable;
+import dev.twinlane.wire.RiskGroup.Conversion;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Entry;
@@ -51,37 +53,52 @@ final class GroupSplits {
   private static RiskGroup split(
       RiskGroup group, Map<Integer, Lineage.Split> splits, LaneState state) {
     Map<Integer, Long> positions = new TreeMap<>(group.maxPosition());
-    splits.forEach(
-        (symbol, split) ->
-            positions.computeIfPresent(
-                symbol, (any, most) -> limit(group.name(), symbol, most, split, state)));
-    return new RiskGroup(
-        group.name(),
-        group.strategies(),
-        group.maxGross(),
-        group.maxNet(),
-        positions,
-        group.maxDayLoss(),
-        group.restricted(),
-        group.selfTrade(),
-        group.lossStop());
+    Map<Integer, Conversion> conversions = new TreeMap<>(group.conversions());
+    group
+        .maxPosition()
+        .forEach(
+            (symbol, most) -> {
+              Lineage.Split split = splits.get(symbol);
+              Long unsplit = split == null ? null : unsplit(group, symbol, most, split, state);
+              if (split == null || unsplit == null) {
+                return;
+              }
+              long limit = scale(unsplit, split.newShares(), split.oldShares());
+              Conversion earlier = conversions.remove(symbol);
+              long stated = earlier == null ? unsplit : earlier.stated();
+              positions.put(symbol, limit);
+              if ((stated != limit || split.changesShares())
+                  && state.versionToLead() >= RiskGroup.CONVERSIONS_SINCE) {
+                conversions.put(symbol, new Conversion(stated, split.day(), unsplit));
+              }
+            });
+    return group.withPositions(positions, conversions);
   }
 
   /**
-   * A correction starts from the limit before the first split, and leaves one that was set since.
+   * Returns the limit that a split converts, which for a correction is the one before the night's
+   * split. Returns null if the limit was set while the corrected split stood, or this one.
    */
-  private static long limit(
-      String group, int symbol, long most, Lineage.Split split, LaneState state) {
+  private static @Nullable Long unsplit(
+      RiskGroup group, int symbol, long most, Lineage.Split split, LaneState state) {
     Lineage.Split known = state.symbols.getOrDefault(symbol, Lineage.NONE).split();
-    Lineage.Split undone = known.day() == split.day() ? known : Lineage.Split.NONE;
-    Long first = state.unsplitLimits.getOrDefault(symbol, Map.of()).get(group);
-    if (first != null && most == scale(first, undone.newShares(), undone.oldShares())) {
-      return scale(first, split.newShares(), split.oldShares());
+    if (known.equals(split)) {
+      return null;
+    } else if (known.day() != split.day() || !known.changesShares()) {
+      return most;
     }
-    return undone.reach() == Lineage.Reach.GROUPS_TOO
-        ? most
-        : scale(
-            most, split.newShares() * undone.oldShares(), split.oldShares() * undone.newShares());
+    Conversion conversion = group.conversions().get(symbol);
+    if (conversion != null && conversion.night() == split.day()) {
+      return conversion.beforeNight();
+    }
+    // The corrected split may predate the conversions, or have come from a backup.
+    Long first = state.unsplitLimits.getOrDefault(symbol, Map.of()).get(group.name());
+    if (first != null && most == scale(first, known.newShares(), known.oldShares())) {
+      return first;
+    }
+    return known.reach() == Lineage.Reach.GROUPS_TOO
+        ? null
+        : scale(most, known.oldShares(), known.newShares());
   }
 
   private static long scale(long most, long newShares, long oldShares) {

@@ -1,5 +1,6 @@
 package dev.twinlane.node.lane.command;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.node.lane.state.LaneState;
@@ -33,6 +34,44 @@ class GroupSplitsTest {
     assertThat(after(state, new Lineage.Split(1, 1, 1, reach))).isEqualTo(limit);
   }
 
+  @Test
+  void aSplitAfterAnUndoneOneConvertsALimitThatWasGivenSinceAndCanBeCorrected() {
+    LaneState state = stateWith(1000);
+    state.symbols.put(7, Lineage.NONE.at(1).with(split(1, 1, 1)));
+    state.unsplitLimits.put(7, Map.of("firm", 5000L));
+
+    assertThat(log(state, split(1, 1, 7000)).maxPosition()).containsEntry(7, 1L);
+    assertThat(log(state, split(1, 1, 10)).maxPosition()).containsEntry(7, 100L);
+    assertThat(log(state, split(1, 1, 1))).isEqualTo(stateWith(1000).stakes.policy.groups().get(0));
+  }
+
+  @Test
+  void aFileThatKeepsItsFigureThroughTwoSplitsUndoesNeither() {
+    LaneState state = stateWith(1000);
+    RiskGroup stated = state.stakes.policy.groups().get(0);
+    log(state, split(1, 1, 10));
+    RiskGroup converted = log(state, split(2, 2, 1));
+
+    assertThat(converted.maxPosition()).containsEntry(7, 200L);
+    assertThat(stated.restating(converted)).isEqualTo(converted);
+    RiskGroup rewritten = stated.withPositions(Map.of(7, 200L), Map.of()).restating(converted);
+    assertThat(stated.restating(rewritten).maxPosition()).containsEntry(7, 1000L);
+  }
+
+  private static Lineage.Split split(int day, long newShares, long oldShares) {
+    return new Lineage.Split(day, newShares, oldShares, Lineage.Reach.GROUPS_TOO);
+  }
+
+  /** Returns the group as a split leaves it in the lane. */
+  private static RiskGroup log(LaneState state, Lineage.Split split) {
+    Lineage lineage = Lineage.NONE.at(2).with(split);
+    var news =
+        new ChangeEntry.Relisted(SymbolTable.EMPTY.plus(7, Instrument.named("AAA").with(lineage)));
+    GroupSplits.after(List.of(news), state).ifPresent(policy -> state.stakes.policy = policy);
+    state.symbols.put(7, lineage);
+    return state.stakes.policy.groups().get(0);
+  }
+
   private static LaneState stateWith(long limit) {
     Class<?>[] listener = {LaneState.Listener.class};
     Object deaf =
@@ -55,11 +94,6 @@ class GroupSplitsTest {
   }
 
   private static long after(LaneState state, Lineage.Split split) {
-    Lineage lineage = Lineage.NONE.at(2).with(split);
-    var news =
-        new ChangeEntry.Relisted(SymbolTable.EMPTY.plus(7, Instrument.named("AAA").with(lineage)));
-
-    LimitEntry.Policy after = GroupSplits.after(List.of(news), state).orElse(state.stakes.policy);
-    return after.groups().get(0).maxPosition().get(7);
+    return log(state, split).maxPosition().get(7);
   }
 }
