@@ -11,9 +11,6 @@ import dev.twinlane.wire.LaneChange;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,7 +18,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.Callable;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -35,21 +31,17 @@ import org.junit.jupiter.params.provider.MethodSource;
 /**
  * Gives a real cluster an operator's commands in a random order, over days and through a restore,
  * and compares it with a {@link FirmModel} after each. Every command is repeated, and some are
- * first cut off. In the last run the venue busts or corrects some fills.
+ * first cut off. In the last run the venue busts or corrects some fills. {@link
+ * FirmAtTwoVenuesTest} adds accounts and a second venue.
  */
 @Timeout(900)
 class FirmOverDaysTest {
-  private static final Duration PATIENCE = Duration.ofSeconds(60);
   private static final int[][] RATIOS = {{1, 1}, {2, 1}, {3, 1}, {3, 2}, {1, 50}};
   private static final String IDLE = "public class Idle implements dev.twinlane.api.Strategy {}";
 
-  private interface Step {
-    void take() throws Exception;
-  }
-
   @TempDir Path root;
   private final FirmModel model = new FirmModel();
-  private final List<String> story = new ArrayList<>();
+  private final Story story = new Story();
   private final Map<Symbol, String> splitsOfTheNight = new LinkedHashMap<>();
   private final Set<String> exported = new HashSet<>();
   private final Map<String, Long> answered = new TreeMap<>();
@@ -114,13 +106,8 @@ class FirmOverDaysTest {
         () -> multiply(any(model.symbols)));
   }
 
-  private void shuffled(Step... steps) throws Exception {
-    List<Step> order = new ArrayList<>(List.of(steps));
-    Collections.shuffle(order, random);
-    for (Step step : order) {
-      step.take();
-      eventually(this::compare);
-    }
+  private void shuffled(Story.Step... steps) throws Exception {
+    story.shuffled(random, this::compare, steps);
   }
 
   private void trade() throws Exception {
@@ -142,7 +129,7 @@ class FirmOverDaysTest {
     cluster.run(line);
     String exportedAs =
         String.join(" ", strategy, symbol.name, "" + symbol.multiplier, sign > 0 ? "buy" : "sell");
-    eventually(
+    story.eventually(
         () -> {
           String printed = cluster.run(line).out();
           assertThat(printed)
@@ -205,7 +192,7 @@ class FirmOverDaysTest {
   private void changeLanes() throws Exception {
     String strategy = any(model.live());
     JsonNode now =
-        eventually(
+        story.eventually(
             () -> {
               List<JsonNode> found =
                   new ObjectMapper()
@@ -225,7 +212,7 @@ class FirmOverDaysTest {
         operator.command(
             lane,
             List.of(new LaneChange.Leave(now.get("number").asInt(), target, "ann")),
-            PATIENCE);
+            Story.PATIENCE);
       }
     }
     give("move " + strategy + " --lane " + target);
@@ -235,7 +222,7 @@ class FirmOverDaysTest {
     String strategy = any(model.live());
     give("retire " + strategy + " --keep-positions");
     model.restraints(strategy).add("retired");
-    eventually(this::compare);
+    story.eventually(this::compare);
   }
 
   /** The last changes are only in the audit trail. */
@@ -267,7 +254,7 @@ class FirmOverDaysTest {
     for (Map.Entry<Symbol, String> split : splitsOfTheNight.entrySet()) {
       give("symbol split " + split.getKey().name + " " + split.getValue());
     }
-    eventually(this::compare);
+    story.eventually(this::compare);
   }
 
   private Void compare() throws Exception {
@@ -344,21 +331,9 @@ class FirmOverDaysTest {
   /** Gives a command until it succeeds, and then again. Returns the first answer. */
   private String give(String line) throws Exception {
     story.add(line);
-    String answer = eventually(() -> cluster.run(line).succeeded());
+    String answer = story.eventually(() -> cluster.run(line).succeeded());
     cluster.run(line);
     return answer;
-  }
-
-  private <T> T eventually(Callable<T> check) throws Exception {
-    for (long startNs = System.nanoTime(); ; Thread.sleep(200)) {
-      try {
-        return check.call();
-      } catch (AssertionError notYet) {
-        if (System.nanoTime() - startNs > PATIENCE.toNanos()) {
-          throw new AssertionError(String.join("\n", story) + "\n" + notYet.getMessage(), notYet);
-        }
-      }
-    }
   }
 
   private void start(String name) throws Exception {

@@ -20,9 +20,9 @@ import org.agrona.concurrent.UnsafeBuffer;
  * runtime's books are left out, since their order IDs and epochs mean nothing there.
  *
  * <p>It is little-endian words: the format, a mark of the code and sizes, up to when it has heard
- * the open of a day that it believes open, the time of the restore, the ratio of a split that it has missed in each symbol
- * (negative if it corrects another), its limits as splits have left them, the timers, and the state
- * without its trailing zeros.
+ * the open of a day that it believes open, the time of the restore, the ratio of a split that it
+ * has missed in each symbol (negative if it corrects another), its limits as splits have left them,
+ * the timers, and the state without its trailing zeros.
  */
 public final class SavedState {
   /** A strategy that is deployed with a data set of this name starts from it. */

@@ -1,11 +1,8 @@
 package dev.twinlane.engine;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.api.Context;
-import dev.twinlane.fakes.KnownBug;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.Order;
@@ -16,7 +13,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TimeTest {
   private final Rig rig = new Rig();

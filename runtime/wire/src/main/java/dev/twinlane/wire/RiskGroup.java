@@ -1,8 +1,8 @@
 package dev.twinlane.wire;
 
-import dev.twinlane.io.Since;
 import dev.twinlane.api.Prices;
 import dev.twinlane.api.Side;
+import dev.twinlane.io.Since;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -55,7 +55,17 @@ public record RiskGroup(
       List<Integer> restricted,
       SelfTrade selfTrade,
       LossStop lossStop) {
-    this(name, strategies, maxGross, maxNet, maxPosition, maxDayLoss, restricted, selfTrade, lossStop, Map.of());
+    this(
+        name,
+        strategies,
+        maxGross,
+        maxNet,
+        maxPosition,
+        maxDayLoss,
+        restricted,
+        selfTrade,
+        lossStop,
+        Map.of());
   }
 
   /** Whether the members' orders ask the venue to keep them from trading with the firm's own. */
@@ -116,12 +126,30 @@ public record RiskGroup(
 
   public RiskGroup with(LossStop other) {
     return new RiskGroup(
-        name, strategies, maxGross, maxNet, maxPosition, maxDayLoss, restricted, selfTrade, other, conversions);
+        name,
+        strategies,
+        maxGross,
+        maxNet,
+        maxPosition,
+        maxDayLoss,
+        restricted,
+        selfTrade,
+        other,
+        conversions);
   }
 
   public RiskGroup withPositions(Map<Integer, Long> limits, Map<Integer, Conversion> converted) {
     return new RiskGroup(
-        name, strategies, maxGross, maxNet, limits, maxDayLoss, restricted, selfTrade, lossStop, converted);
+        name,
+        strategies,
+        maxGross,
+        maxNet,
+        limits,
+        maxDayLoss,
+        restricted,
+        selfTrade,
+        lossStop,
+        converted);
   }
 
   /**

@@ -1,6 +1,5 @@
 package dev.twinlane.admin.fleet;
 
-import java.util.stream.Stream;
 import dev.twinlane.admin.client.LogSeen;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.node.lane.limits.GroupBook;
@@ -19,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package dev.twinlane.admin.fleet;
 
-import dev.twinlane.wire.RiskGroup.Conversion;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -8,6 +7,7 @@ import dev.twinlane.admin.client.SymbolNames;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.node.lane.limits.PolicyCheck;
 import dev.twinlane.wire.RiskGroup;
+import dev.twinlane.wire.RiskGroup.Conversion;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -50,7 +50,17 @@ public record GroupSpec(
       @Nullable Long maxDayLoss,
       List<String> restricted,
       String selfTrade) {
-    this(where, name, strategies, maxGross, maxNet, maxPosition, maxDayLoss, restricted, selfTrade, Map.of());
+    this(
+        where,
+        name,
+        strategies,
+        maxGross,
+        maxNet,
+        maxPosition,
+        maxDayLoss,
+        restricted,
+        selfTrade,
+        Map.of());
   }
 
   public static GroupSpec of(RiskGroup group, SymbolNames symbols) {
@@ -71,9 +81,19 @@ public record GroupSpec(
   }
 
   /** Returns it with its symbols spelled otherwise. */
-  public GroupSpec withSymbols(Map<String, Long> positions, Map<String, Long> stated, List<String> listed) {
+  public GroupSpec withSymbols(
+      Map<String, Long> positions, Map<String, Long> stated, List<String> listed) {
     return new GroupSpec(
-        where, name, strategies, maxGross, maxNet, positions, maxDayLoss, listed, selfTrade, stated);
+        where,
+        name,
+        strategies,
+        maxGross,
+        maxNet,
+        positions,
+        maxDayLoss,
+        listed,
+        selfTrade,
+        stated);
   }
 
   private static @Nullable Long ifSet(long limit) {

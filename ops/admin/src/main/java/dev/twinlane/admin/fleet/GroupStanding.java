@@ -1,6 +1,5 @@
 package dev.twinlane.admin.fleet;
 
-import java.util.HashMap;
 import dev.twinlane.admin.client.LogSeen;
 import dev.twinlane.admin.client.Operator;
 import dev.twinlane.admin.client.Parallel;
@@ -18,6 +17,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -75,7 +75,8 @@ public final class GroupStanding {
           .findAny()
           .ifPresent(node -> endpoints.add(node.getKey()));
     }
-    return new GroupStanding(views(operator, endpoints, timeout), staleness(survey, endpoints.size()));
+    return new GroupStanding(
+        views(operator, endpoints, timeout), staleness(survey, endpoints.size()));
   }
 
   private static Map<Integer, String> staleness(Survey survey, int lanes) {

@@ -293,7 +293,8 @@ public record Relisting(Roster roster, Venue venue, int closedDay, String who, l
       if (!known.equals(Optional.of(terms))) {
         require(
             known.stream().allMatch(this::wasSeen),
-            before.name(one.getKey()) + " was changed meanwhile; look at it again, and then decide");
+            before.name(one.getKey())
+                + " was changed meanwhile; look at it again, and then decide");
         one.setValue(terms.with(terms.lineage().at(after.table().revision() + 1)));
         after = after.with(SymbolTable.EMPTY.plus(one.getKey(), one.getValue()));
       }

@@ -1,13 +1,13 @@
 package dev.twinlane.admin.fleet;
 
-import java.util.stream.Stream;
-import dev.twinlane.gateway.GatewayControl.LoginStatus;
-import dev.twinlane.gateway.GatewayControl.LoginStage;
-import dev.twinlane.gateway.GatewayControl;
 import dev.twinlane.admin.client.Survey;
+import dev.twinlane.gateway.GatewayControl;
+import dev.twinlane.gateway.GatewayControl.LoginStage;
+import dev.twinlane.gateway.GatewayControl.LoginStatus;
 import dev.twinlane.wire.VenueSymbols;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The logins at which fills may wait to be read. A broker's figures hold those fills already, so a
@@ -27,7 +27,9 @@ record UnreadFills(List<LoginStatus> logins) {
                     .filter(login -> login.stage() == LoginStage.CONNECTING)
                     .filter(login -> login.hasOrders() || login.unanswered() > 0)
                     .findFirst()
-                    .map(login -> describe(login, "is down with orders open", "wait until it is open")));
+                    .map(
+                        login ->
+                            describe(login, "is down with orders open", "wait until it is open")));
   }
 
   /** Likewise for a trade that was made elsewhere, as it may have to be while a venue is down. */
@@ -37,7 +39,8 @@ record UnreadFills(List<LoginStatus> logins) {
         .findFirst()
         .map(
             login ->
-                describe(login, "is stopped", "give twinlane login restart " + login.name() + " first"));
+                describe(
+                    login, "is stopped", "give twinlane login restart " + login.name() + " first"));
   }
 
   private Stream<LoginStatus> at(int[] symbols) {

@@ -1,6 +1,5 @@
 package dev.twinlane.cli.fleet;
 
-import java.util.concurrent.TimeUnit;
 import dev.twinlane.admin.backup.ClusterCopy;
 import dev.twinlane.admin.client.Parallel;
 import dev.twinlane.engine.Replica;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 
 /** Turns a backup's snapshots into the data sets that strategies start from in a new cluster. */
 final class CopiedStates {

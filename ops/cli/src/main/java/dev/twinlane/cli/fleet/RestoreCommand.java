@@ -1,6 +1,5 @@
 package dev.twinlane.cli.fleet;
 
-import dev.twinlane.admin.client.Releases;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.twinlane.admin.backup.ClusterCopy;
 import dev.twinlane.admin.backup.CopiedSymbols;
@@ -8,6 +7,7 @@ import dev.twinlane.admin.backup.LoggedRestraints;
 import dev.twinlane.admin.backup.RetiredBooks;
 import dev.twinlane.admin.backup.VenueBook;
 import dev.twinlane.admin.client.HaltOutcome;
+import dev.twinlane.admin.client.Releases;
 import dev.twinlane.admin.client.SymbolNames;
 import dev.twinlane.admin.fleet.Fleet;
 import dev.twinlane.admin.fleet.GroupSpec;
@@ -387,7 +387,8 @@ public final class RestoreCommand extends RolloutCommand {
       Uploads uploads = new Uploads();
       List<Spec> specs = new ArrayList<>();
       List<Optional<Path>> states =
-          new CopiedStates(copy, symbols.names().table(), takesTime(desks.best())).save(batch, directory);
+          new CopiedStates(copy, symbols.names().table(), takesTime(desks.best()))
+              .save(batch, directory);
       for (Deployment deployment : batch) {
         Path jar = directory.resolve(deployment.jarHash() + ".jar");
         if (Files.notExists(jar)) {

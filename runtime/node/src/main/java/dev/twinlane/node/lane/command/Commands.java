@@ -1,6 +1,5 @@
 package dev.twinlane.node.lane.command;
 
-import dev.twinlane.wire.RiskGroup;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Names;
@@ -24,6 +23,7 @@ import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.LimitEntry;
 import dev.twinlane.wire.ManualEntry;
 import dev.twinlane.wire.OrderIds;
+import dev.twinlane.wire.RiskGroup;
 import dev.twinlane.wire.Ticks;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,13 +1,12 @@
 package dev.twinlane.node.lane.command;
 
-import org.jspecify.annotations.Nullable;
-import dev.twinlane.wire.RiskGroup.Conversion;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.LimitEntry;
 import dev.twinlane.wire.Lineage;
 import dev.twinlane.wire.RiskGroup;
+import dev.twinlane.wire.RiskGroup.Conversion;
 import dev.twinlane.wire.Sequences;
 import java.math.BigInteger;
 import java.util.HashMap;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Converts the groups' limits in shares as their lane logs a split, and so once. */
 final class GroupSplits {

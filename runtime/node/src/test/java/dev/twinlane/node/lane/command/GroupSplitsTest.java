@@ -1,6 +1,5 @@
 package dev.twinlane.node.lane.command;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.node.lane.state.LaneState;
@@ -13,6 +12,7 @@ import dev.twinlane.wire.SymbolTable;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
