@@ -89,8 +89,10 @@ class KeptFixFormatsTest {
   private static void tradeTo(LocalCluster cluster, int shares) throws InterruptedException {
     cluster.run("signal book BBB=" + shares).succeeded();
     cluster.await("show book", "BBB " + shares + ", cost");
-    assertThat(cluster.run(KeptFixCluster.MANUAL_ORDER).err())
-        .contains("repeats an earlier request");
+    // Release 0.4.0 kept only the key through a change of lanes. Later ones keep its outcome too.
+    Outcome repeat = cluster.run(KeptFixCluster.MANUAL_ORDER);
+    assertThat(repeat.err() + repeat.out())
+        .containsAnyOf("repeats an earlier request", "The key was known, so nothing new was done.");
     assertThat(cluster.run("order book buy 1 CCC --market").err())
         .containsIgnoringCase("restricted");
     cluster.await("show book", "CCC 7, cost");
