@@ -14,4 +14,7 @@ Found by a model that tried each message between nodes at its largest, on real p
 
 Pages begin at cluster version 5, since a node of 0.5.0 cannot read them. For the whole kind, a frame that is too long now closes its link with an alarm. The simulator's links still throw, so that its seeds find such a message.
 
+**What remains.** With the pages, no node stopped, but that cluster still did not trade in three runs on a crowded machine. The workers' thread was full of usage reports, which sorted 2,000 zeros for each strategy twice a second; that is mended.
+The log nodes then spent their time collecting, since 1.4 million shares are boxed entries of tree maps in a heap of 1.4 GB. The finder's run with 400 such strategies passed. The cure would be to give a share only once a member uses or wants the symbol.
+
 **Test.** `PagedStakesTest` and `LinkTest.aFrameThatIsTooLongClosesOnlyItsLink`.

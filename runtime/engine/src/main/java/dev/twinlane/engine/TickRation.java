@@ -207,14 +207,15 @@ public final class TickRation {
     add(Field.SKIPPED, missed);
     boolean wanted = ledger.subscription.isSubscribed(symbol);
     runner.cursor().causedBy(Order.Cause.TICK, runner.knownMarketNs());
-    if (wanted && missed > 0) {
-      runner.run(SKIPPED, this);
+    boolean tellsGaps = ledger.fields.follows(Rule.HELD_TICKS_ARE_A_GAP);
+    if (wanted && missed > 0 && !runner.run(SKIPPED, this) && tellsGaps) {
+      runner.onUnheard(missed);
     }
     while (held.take(symbol, shown)) {
       pay(runner.timeNs());
       add(Field.RELEASED, 1);
-      if (wanted) {
-        runner.run(Callback.TICK, runner.shown(shown));
+      if (wanted && !runner.run(Callback.TICK, runner.shown(shown)) && tellsGaps) {
+        runner.onUnheard(1);
       }
     }
   }

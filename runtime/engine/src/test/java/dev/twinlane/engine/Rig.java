@@ -216,6 +216,7 @@ final class Rig implements Replayer.Listener {
     @Override
     public void declare(Setup setup) {
       state = setup.array(4);
+      setup.skipTicksWhenLate();
     }
 
     @Override

@@ -6,6 +6,7 @@ import dev.twinlane.api.TickKind;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.Order;
+import dev.twinlane.wire.RationEntry.Ration;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Sequences;
 import org.junit.jupiter.api.Test;
@@ -26,6 +27,24 @@ class UnheardTicksTest {
     rig.change(Entry.Change.Action.RESUME, draft -> {});
     ticks(2);
 
+    assertThat(rig.heard).containsExactly("gap 3");
+  }
+
+  @Test
+  void afterAFaultWhileARationHeldThem() {
+    start();
+    rig.apply(rig.log.entry(new Ration(Rig.STRATEGY, rig.replica.epoch(), 1)));
+    rig.tick(
+        context -> {
+          throw new IllegalStateException();
+        });
+    rig.replica.ration().useUp();
+    ticks(3);
+    rig.apply(rig.log.entry(new Ration(Rig.STRATEGY, rig.replica.epoch(), Ration.EVERY_TICK)));
+    rig.change(Entry.Change.Action.RESUME, draft -> {});
+    ticks(1);
+
+    assertThat(rig.replica.ration().heldTicks()).isPositive();
     assertThat(rig.heard).containsExactly("gap 3");
   }
 
