@@ -193,7 +193,7 @@ class UnusualReportsTest extends ScriptedOrder {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {200})
+  @ValueSource(ints = {200, 50_000})
   void aLongListOfSymbolsHoldsUpNoFill(int count) {
     rig.send(login, "y", "320=NONE|146=" + count + "|" + group(count, "55=S%d|167=CS|15=USD|"));
     report(FIRST);

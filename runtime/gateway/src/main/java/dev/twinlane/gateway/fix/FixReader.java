@@ -7,6 +7,7 @@ import com.paritytrading.philadelphia.FIXRuntimeException;
 import dev.twinlane.io.MalformedException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
@@ -20,6 +21,10 @@ public final class FixReader {
   /** With its raw copy, a message must fit a batch of the log. */
   public static final int MAX_MESSAGE_BYTES = 256 << 10;
 
+  /** A message of a type that the gateway does not read may be this long. Only its start counts. */
+  private static final int MAX_UNREAD_BYTES = 100 << 20;
+
+  private static final int START_BYTES = 16 << 10;
   private static final char SEPARATOR = 1;
   private static final int TRAILER_BYTES = "10=000|".length();
 
@@ -32,6 +37,9 @@ public final class FixReader {
   private @Nullable FIXMessage parsed;
   private int start;
   private boolean tooLong;
+
+  /** How much is yet to come of a message that was cut short. */
+  private int toSkip;
 
   /** Hears each message, which is valid only during the call. */
   public interface Listener {
@@ -63,16 +71,30 @@ public final class FixReader {
       buffer.getBytes(offset + taken, bytes, piece);
       taken += piece;
       bytes.flip();
-      for (int whole; (whole = nextLength()) <= bytes.remaining(); ) {
+      while (skipRest()) {
+        int whole = nextLength();
+        int kept = whole > MAX_MESSAGE_BYTES ? START_BYTES : whole;
+        if (whole == 0 || kept > bytes.remaining()) {
+          break;
+        }
         start = bytes.position();
-        bytes.position(start + whole);
-        boolean sound = parseOrAbridge(whole);
+        bytes.position(start + kept);
+        toSkip = whole - kept;
+        boolean sound = toSkip == 0 ? parseOrAbridge(whole) : parseStart();
         if (sound && !listener.onMessage(Objects.requireNonNull(parsed))) {
           return;
         }
       }
       bytes.compact();
     }
+  }
+
+  /** Returns whether the next byte begins a message. */
+  private boolean skipRest() {
+    int skipped = Math.min(toSkip, bytes.remaining());
+    bytes.position(bytes.position() + skipped);
+    toSkip -= skipped;
+    return toSkip == 0;
   }
 
   /** Returns whether it has refused a message that is past a limit even without its free text. */
@@ -86,8 +108,8 @@ public final class FixReader {
   }
 
   /**
-   * Returns the length of the next message, or {@link Integer#MAX_VALUE} if that has not come. The
-   * parser takes any BodyLength on trust, and a negative one makes it loop.
+   * Returns the length of the next message, or 0 if that has not come. The parser takes any
+   * BodyLength on trust, and a negative one makes it loop.
    */
   private int nextLength() {
     int body = 0;
@@ -100,13 +122,25 @@ public final class FixReader {
       } else {
         MalformedException.check(next >= '0' && next <= '9', "a BodyLength is no number");
         body = 10 * body + next - '0';
-        if (at + 2 + body + TRAILER_BYTES > MAX_MESSAGE_BYTES) {
-          tooLong = true;
-          throw new MalformedException("a message is longer than " + MAX_MESSAGE_BYTES + " bytes");
+        if (at + 2 + body + TRAILER_BYTES > MAX_UNREAD_BYTES) {
+          throw longerThan(MAX_UNREAD_BYTES);
         }
       }
     }
-    return Integer.MAX_VALUE;
+    return 0;
+  }
+
+  private MalformedException longerThan(int limitBytes) {
+    tooLong = true;
+    return new MalformedException("a message is longer than " + limitBytes + " bytes");
+  }
+
+  private boolean parseStart() {
+    String text = new String(raw(), StandardCharsets.ISO_8859_1);
+    if (FreeText.isRead(text.split(String.valueOf(SEPARATOR), 4)[2])) {
+      throw longerThan(MAX_MESSAGE_BYTES);
+    }
+    return parse(FreeText.abridgeStart(text, maxValueBytes));
   }
 
   private boolean parseOrAbridge(int length) {
