@@ -19,6 +19,7 @@ import dev.twinlane.io.Names;
 import dev.twinlane.io.Network;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.LogConfig;
+import dev.twinlane.log.StandIn;
 import dev.twinlane.wire.StreamMessage;
 import dev.twinlane.wire.Topology;
 import dev.twinlane.wire.VenueMessage;
@@ -45,6 +46,7 @@ public final class Gateway implements Agent {
   private final FeedServer feed;
   private final ReportServer reports;
   private final OperatorLinks operators;
+  private final StandIn standIn = new StandIn();
   private long inServiceNs;
 
   public Gateway(
@@ -93,7 +95,9 @@ public final class Gateway implements Agent {
   @Override
   public long poll(long nowNs) {
     replica.log().setPeerGoneThrough(reports.otherSiteGone() ? replica.state().position() : 0);
-    boolean aside = reports.inMaintenance().contains(site) && !replica.log().peerIsUnfit();
+    boolean inMaintenance = reports.inMaintenance().contains(site);
+    boolean needed = standIn.isNeeded(inMaintenance, replica.log().peerIsUnfit(), nowNs);
+    boolean aside = inMaintenance && !needed;
     inServiceNs = aside ? inServiceNs : nowNs;
     replica.log().setFit(nowNs - inServiceNs < LoginHolder.MOVE_GAP_NS);
     long deadlineNs = replica.poll(nowNs);
@@ -101,9 +105,9 @@ public final class Gateway implements Agent {
     if (replica.proposer().joined()) {
       for (int venue = 0; venue < holders.size(); venue++) {
         schedules.get(venue).poll(replica.state(), nowNs);
-        holders.get(venue).poll(replica.state(), givingWay(), nowNs);
+        holders.get(venue).poll(replica.state(), givingWay(needed), nowNs);
       }
-      workers.poll();
+      workers.poll(nowNs);
     }
     deadlineNs = Math.min(deadlineNs, Math.min(feed.poll(nowNs), reports.poll(nowNs)));
     oldFills.poll(replica.state(), nowNs);
@@ -112,12 +116,13 @@ public final class Gateway implements Agent {
   }
 
   /** A full disk ends a tenure, so the logins leave before that, as they do for maintenance. */
-  private List<Site> givingWay() {
+  private List<Site> givingWay(boolean needed) {
     if (replica.log().aloneInReserve()) {
       return List.of(site);
     }
-    boolean needed = reports.inMaintenance().equals(List.of(site)) && replica.log().peerIsUnfit();
-    return needed ? List.of() : reports.inMaintenance();
+    return needed && reports.inMaintenance().equals(List.of(site))
+        ? List.of()
+        : reports.inMaintenance();
   }
 
   public GatewayControl.Status status() {

@@ -79,6 +79,20 @@ class LostHolderTest {
     assertThat(consumed()).containsExactly(resting, cancel);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aHolderThatHasCrashedLosesItsLoginAtOnceAndAPausedOneKeepsItAWhile(boolean crashes) {
+    if (crashes) {
+      rig.node(Site.SOUTH).crash();
+    } else {
+      rig.node(Site.SOUTH).pause();
+    }
+    rig.world.runFor(250 * MS);
+
+    assertThat(rig.login("A").stage()).isEqualTo(LoginStage.OPEN);
+    assertThat(rig.login("A").holder()).isEqualTo(crashes ? "north" : "south");
+  }
+
   @Test
   void anOrderThatNeverArrivedIsSentOnceByTheNextEmitter() {
     rig.world.network().isolate("south.log");

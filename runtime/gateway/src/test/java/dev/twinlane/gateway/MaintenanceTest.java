@@ -39,6 +39,27 @@ class MaintenanceTest {
     rig.await(() -> openAtNorth(rig) == 0);
   }
 
+  @Test
+  void theLeadSettlesThoughTheOtherSiteIsSlowByTurns() {
+    Rig rig = Rig.scripted("A", "B");
+    rig.lane.inMaintenance = List.of(Site.NORTH);
+    rig.await(() -> openAtNorth(rig) == 0);
+
+    long term = rig.status(Site.NORTH).member().term();
+    for (int turn = 0; turn < 16; turn++) {
+      rig.node(Site.SOUTH).slowRounds(70 * Rig.MS);
+      rig.world.runFor(400 * Rig.MS);
+      rig.node(Site.SOUTH).slowRounds(0);
+      rig.world.runFor(1500 * Rig.MS);
+    }
+    assertThat(rig.status(Site.NORTH).member().term() - term)
+        .as("elections")
+        .isLessThanOrEqualTo(6);
+
+    rig.world.runFor(10 * Rig.SECOND);
+    rig.await(() -> leads(rig, Site.SOUTH) && openAtNorth(rig) == 0);
+  }
+
   @ParameterizedTest
   @CsvSource({"0, 40", "15, 70", "100, 260"})
   void aLoginOpensSoonAfterTheVenueHasWoundItUp(long windingUpMs, long mostMs) {

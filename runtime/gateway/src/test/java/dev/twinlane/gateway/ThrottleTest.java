@@ -84,6 +84,30 @@ class ThrottleTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"nothing", "a TestRequest", "a lost connection", "a move"})
+  void theSessionsMessagesCountWhileHedgesFillTheRate(String upset) {
+    Rig rig = limited("A");
+    for (int step = 0; step < 3; step++) {
+      save(rig, 2, 2 * RATE, Order.NEVER_EXPIRES);
+      switch (upset) {
+        case "a TestRequest" -> rig.send("A", "1", "112=there|");
+        case "a lost connection" -> rig.venue.call(venue -> venue.session("A").disconnect());
+        case "a move" -> rig.lane.inMaintenance = List.of(Site.values()[step % 2]);
+        default -> {}
+      }
+      rig.world.runFor(3 * SECOND);
+      rig.grant(2, Site.NORTH);
+    }
+    rig.await(() -> rig.lane.strategy(2).outbox.isEmpty());
+
+    List<FakeFixMessage> heard = rig.session("A").heard;
+    for (int i = RATE; i < heard.size(); i++) {
+      assertThat(heard.get(i).timeNs(52) - heard.get(i - RATE).timeNs(52))
+          .isGreaterThanOrEqualTo(SECOND);
+    }
+  }
+
   @Test
   void aHolderThatHearsOfTwoWindowsAtOnceKeepsTheRate() {
     Rig rig = limited("A");

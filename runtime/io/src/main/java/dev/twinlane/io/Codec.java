@@ -1,5 +1,8 @@
 package dev.twinlane.io;
 
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -156,6 +159,16 @@ public final class Codec<T> {
     ExpandableArrayBuffer scratch = SCRATCH.get();
     int length = encode(message, scratch, 0);
     return Arrays.copyOf(scratch.byteArray(), length);
+  }
+
+  /** Writes the same bytes as {@link #toBytes}, and holds only a piece of a long list at a time. */
+  public void write(T message, OutputStream out) throws IOException {
+    Shape.Spilling buffer = new Shape.Spilling(out);
+    try {
+      buffer.spill(encode(message, buffer, 0));
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
   }
 
   /** Sends a message, unless there is no link. */

@@ -1,5 +1,8 @@
 package dev.twinlane.io;
 
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Executable;
@@ -242,7 +245,7 @@ final class Shape {
               int length = Array.getLength(value);
               int next = putInt(buffer, at, length);
               for (int i = 0; i < length; i++) {
-                next = element.write(Array.get(value, i), buffer, next);
+                next = element.write(Array.get(value, i), buffer, Spilling.goOnAt(buffer, next));
               }
               return next;
             },
@@ -382,6 +385,34 @@ final class Shape {
 
   private interface Writer {
     int write(Object value, MutableDirectBuffer buffer, int offset);
+  }
+
+  /** A buffer that passes its bytes on between the elements of a list, and begins anew. */
+  static final class Spilling extends ExpandableArrayBuffer {
+    private static final int PIECE_BYTES = 64 << 10;
+
+    private final OutputStream out;
+
+    Spilling(OutputStream out) {
+      this.out = out;
+    }
+
+    /** Returns where to write next, after so many bytes of any buffer. */
+    private static int goOnAt(MutableDirectBuffer buffer, int length) {
+      if (length >= PIECE_BYTES && buffer instanceof Spilling spilling) {
+        spilling.spill(length);
+        return 0;
+      }
+      return length;
+    }
+
+    void spill(int length) {
+      try {
+        out.write(byteArray(), 0, length);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
   }
 
   /** A range of bytes that is read from the front. */

@@ -63,6 +63,7 @@ public final class EarlyWrites {
   }
 
   private void book(Login login, Input.Wrote wrote) {
+    login.unanswered.tailMap(wrote.number()).values().forEach(moved -> book.touch(moved.order()));
     login.insert(wrote.number());
     login.onAsked(state.timeNs());
     router.addWritten(

@@ -45,6 +45,15 @@ public final class GatewayReplica implements Agent, GatewayLog {
   private static final long READING_GAP_NS = 100_000_000L;
   private static final long SUMMARY_GAP_NS = 5_000_000_000L;
 
+  /** A large book takes long to encode and to load, so its summaries lie further apart. */
+  private static final long SUMMARY_GAP_PER_ORDER_NS = 50_000;
+
+  /**
+   * A round prepares so many orders for the next summary, beyond one for each input that it
+   * applied.
+   */
+  private static final int SAVED_IN_A_ROUND = 512;
+
   /** How long a summary waits for an archive that takes no old fills, while the log has room. */
   private static final long ARCHIVE_PATIENCE_NS = 300_000_000_000L;
 
@@ -81,6 +90,7 @@ public final class GatewayReplica implements Agent, GatewayLog {
   /** The other site makes a pulse only once it has applied its last, and so all before that. */
   private long otherPulsesAfterNs;
 
+  private long otherPulses;
   private long readingAtNs;
   private long otherSilentNs;
   private long summaryAtNs;
@@ -147,6 +157,18 @@ public final class GatewayReplica implements Agent, GatewayLog {
     return proposer.joined() && state.timeNs() > 0 && proposer.stalledNs() < patienceNs / 4;
   }
 
+  /** Returns whether the other site has a tenure, and takes the log as it grows. */
+  public boolean hasCompany() {
+    return state.tenure(site.other()).present() && log.peerActive();
+  }
+
+  /**
+   * Counts the other site's pulses. Each shows that it has applied the log up to the one before.
+   */
+  public long otherPulses() {
+    return otherPulses;
+  }
+
   /** Applies what is committed. The member then acts on that, and calls {@link #flush}. */
   @Override
   public long poll(long nowNs) {
@@ -158,12 +180,13 @@ public final class GatewayReplica implements Agent, GatewayLog {
     flushSequencer(nowNs);
     long deadlineNs = log.poll(nowNs);
     boolean applying = log.serving() || log.applicablePosition() > 0;
+    long before = state.position();
     if (applying && follow()) {
       deadlineNs = nowNs;
     }
     lead();
     if (applying) {
-      summarize(nowNs);
+      summarize(nowNs, (int) Math.min(state.position() - before, APPLY_SLICE_BYTES));
     }
     return Math.min(deadlineNs, keepTenure(nowNs));
   }
@@ -244,6 +267,7 @@ public final class GatewayReplica implements Agent, GatewayLog {
       } else if (from != site && input instanceof Input.Pulse pulse) {
         member.clock().onPulse(pulse.nextDueNs(), otherPulsesAfterNs);
         otherPulsesAfterNs = appliedPulseNs;
+        otherPulses++;
       }
     }
     // A member that can store nothing goes on asking to join, and that is void.
@@ -345,10 +369,15 @@ public final class GatewayReplica implements Agent, GatewayLog {
     Tenure other = state.tenure(site.other());
     if (!other.present() && state.logins().stream().noneMatch(login -> login.holding().isOpen())) {
       member.clock().onHeard(); // Nobody can be asked, and a Logon will tell the time.
-    } else if (other.present() && otherSilentNs > patienceNs / 2) {
+    } else if (other.present() && otherSilentNs > silenceBorneNs()) {
       otherSilentNs = 0;
       proposer.propose(new Input.Evict(other.generation()));
     }
+  }
+
+  /** A site that is merely silent may go on. One whose process has ended has closed its sockets. */
+  private long silenceBorneNs() {
+    return log.peerHungUp() ? settings.failureTimeoutNs() : patienceNs / 2;
   }
 
   private void endTenure(String why) {
@@ -362,18 +391,20 @@ public final class GatewayReplica implements Agent, GatewayLog {
     }
   }
 
-  private void summarize(long nowNs) {
+  private void summarize(long nowNs, int applied) {
     long position = state.position();
     // A small disk may not last until the next is due, and a full one has no room for it.
     boolean crowded = unsummedBytes > Math.max(settings.segmentBytes(), log.dataRoomBytes() / 2);
     trimIfSafe(crowded || nowNs - summaryAtNs > ARCHIVE_PATIENCE_NS);
-    if (summing
-        || (nowNs < summaryAtNs && !crowded)
-        || position == 0
-        || position > log.applicablePosition()) {
+    boolean due =
+        !summing
+            && (nowNs >= summaryAtNs || crowded)
+            && position > 0
+            && position <= log.applicablePosition();
+    if (!state.saveOrders(SAVED_IN_A_ROUND + applied, due) || !due) {
       return;
     }
-    summaryAtNs = nowNs + SUMMARY_GAP_NS;
+    summaryAtNs = nowNs + SUMMARY_GAP_NS + state.openOrders() * SUMMARY_GAP_PER_ORDER_NS;
     unsummedBytes = 0;
     summing = true;
     Supplier<byte[]> summary = state.summary();

@@ -4,6 +4,7 @@ import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.gateway.GatewayClock;
 import dev.twinlane.gateway.log.GatewayReplica;
 import dev.twinlane.gateway.log.Proposer;
+import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.gateway.state.Input;
 import dev.twinlane.gateway.state.order.OrderBytes;
 import dev.twinlane.io.Codec;
@@ -40,6 +41,7 @@ public final class WorkerLinks implements LinkHandler {
   private final Set<Input.Halt> haltsDue = new LinkedHashSet<>();
 
   private final Submission submission = new Submission();
+  private final Intake intake;
 
   private record Fenced(Link link, long epoch) {}
 
@@ -47,6 +49,7 @@ public final class WorkerLinks implements LinkHandler {
     this.venues = venues;
     this.replica = replica;
     this.clock = clock;
+    intake = new Intake(replica);
   }
 
   @Override
@@ -56,23 +59,19 @@ public final class WorkerLinks implements LinkHandler {
       MalformedException.check(submission.order.id >= 0, "an order's ID is negative");
       checkStrategy(link, submission.order.strategy);
       if (keeps(link)) {
-        replica
-            .proposer()
-            .propose(new Input.Submit(submission.epoch, OrderBytes.of(submission.order)));
+        intake.add(link, submission.epoch, submission.order);
       }
       return;
     }
     VenueMessage message = VenueMessage.CODEC.decode(buffer, offset, length);
     if (message instanceof VenueMessage.Ping ping) {
       // A clock that is slow would make old books and old intents look young.
-      if (replica.current() && !replica.proposer().busy() && clock.isSure()) {
+      if (replica.current() && !replica.proposer().busy() && !intake.isFull() && clock.isSure()) {
         long dayEndedNs = replica.state().feed().dayEndedNs();
-        long mayOpenNs =
-            takesDates() && !replica.state().feed().isOpen() ? replica.state().timeNs() : 0;
+        long mayOpenNs = !replica.state().feed().isOpen() ? replica.state().timeNs() : 0;
         VenueMessage.CODEC.send(
             link,
-            new VenueMessage.Echo(
-                ping.sentNs(), clock.timeNs(), dayEndedNs, takesDates(), mayOpenNs));
+            new VenueMessage.Echo(ping.sentNs(), clock.timeNs(), dayEndedNs, true, mayOpenNs));
       }
     } else if (message instanceof VenueMessage.Fence fence) {
       onFence(link, fence);
@@ -80,7 +79,7 @@ public final class WorkerLinks implements LinkHandler {
       onDeclare(link, intent);
     } else if (message instanceof VenueMessage.CancelAll all) {
       checkStrategy(link, all.strategy());
-      haltsDue.add(new Input.Halt(all.strategy(), all.scope(), takesDates() ? all.asOfNs() : 0));
+      haltsDue.add(new Input.Halt(all.strategy(), all.scope(), all.asOfNs()));
     } else if (message instanceof VenueMessage.Halted halted) {
       checkStrategy(link, halted.strategy());
       haltsDue.add(new Input.Halt(halted.strategy(), CancelScope.NONE));
@@ -93,21 +92,19 @@ public final class WorkerLinks implements LinkHandler {
     }
   }
 
-  private boolean takesDates() {
-    return replica.state().version() >= VenueMessage.DATES_SINCE;
-  }
-
   @Override
   public void onClose(Link link) {
     logins.remove(link);
+    intake.drop(link);
     emitters.values().removeIf(fenced -> fenced.link.equals(link));
   }
 
   /** A halt is told only once, so it outlasts a tenure. */
-  public void poll() {
+  public void poll(long nowNs) {
     while (replica.proposer().joined() && !haltsDue.isEmpty()) {
       Input.Halt halt = haltsDue.iterator().next();
       haltsDue.remove(halt);
+      coverWhatItOvertakes(halt);
       replica
           .proposer()
           .propose(
@@ -122,6 +119,25 @@ public final class WorkerLinks implements LinkHandler {
                 }
               });
     }
+    intake.poll(nowNs);
+  }
+
+  /**
+   * What waits in the intake would go out after a halt, so it goes back as a queue does. A strategy
+   * that is only late keeps its intents, and its halt is repeated behind them.
+   */
+  private void coverWhatItOvertakes(Input.Halt halt) {
+    GatewayState state = replica.state();
+    if (!intake.hasCausedBy(halt.strategy(), halt.untilNs(state.timeNs()))) {
+      return;
+    } else if (halt.cancels() == CancelScope.QUOTES) {
+      intake.addBehind(halt);
+    } else {
+      state
+          .admission()
+          .nameOf(halt.strategy())
+          .ifPresent(name -> replica.proposer().propose(new Input.Recall(name, CancelScope.NONE)));
+    }
   }
 
   public void onAnswer(VenueMessage.Answer answer) {
@@ -133,6 +149,7 @@ public final class WorkerLinks implements LinkHandler {
 
   public void closeAll() {
     logins.keySet().forEach(Link::close);
+    logins.keySet().forEach(intake::drop);
     logins.clear();
     emitters.clear();
   }

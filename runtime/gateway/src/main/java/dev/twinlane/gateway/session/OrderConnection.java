@@ -53,7 +53,9 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
   private final ArrayDeque<Outgoing> numbered = new ArrayDeque<>();
   private Arrivals<Arrival> arrivals = new Arrivals<>(1, this);
   private final WrittenRequests written = new WrittenRequests();
-  private final LongArrayQueue requestTimesNs = new LongArrayQueue();
+
+  /** When the login's messages of the last second were written, on this connection or another. */
+  private final LongArrayQueue writtenNs = new LongArrayQueue();
 
   /** By strategy, the number that was next at its last recall. */
   private final Long2LongHashMap recalledBelow = new Long2LongHashMap(-1);
@@ -144,6 +146,9 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
     } else if (message instanceof Outgoing.Recall recall) {
       recalledBelow.put(recall.strategy(), recall.number());
       return;
+    } else if (message instanceof Outgoing.Earlier earlier) {
+      earlier.agesNs().forEach(ageNs -> writtenNs.addLong(context.environment().nowNs() - ageNs));
+      return;
     } else if (message instanceof Outgoing.Logon logon) {
       logonNumber = logon.number();
       arrivals = new Arrivals<>(logon.nextIncoming(), this);
@@ -212,15 +217,11 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
 
   /** An order that is no longer wanted must first be declared dead in the log. */
   private boolean mayWrite(Outgoing next) {
-    if (!(next instanceof Outgoing.Request request)) {
-      boolean counts =
-          next instanceof Outgoing.StatusRequest
-              || next instanceof Outgoing.Unawaited
-              || (next instanceof Outgoing.Resend again && !again.requests().isEmpty());
-      return !counts || !isAtItsRate();
-    }
     if (isAtItsRate()) {
       return false;
+    }
+    if (!(next instanceof Outgoing.Request request)) {
+      return true;
     } else if (mustWithdraw(request, 0)) {
       withdrawUnwanted();
     }
@@ -239,8 +240,7 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
           && mustWithdraw(request, 2 * withdrawalNs)
           && strategies.add(request.intent().strategy)) {
         withdrawing++;
-        String refusal =
-            context.version().getAsInt() >= 4 ? context.requests().refusal(request) : "";
+        String refusal = context.requests().refusal(request);
         context
             .proposer()
             .propose(new Input.Withdraw(id, request.intent().strategy, next.number(), refusal));
@@ -268,6 +268,7 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
       return;
     } else if (message instanceof Outgoing.Logon) {
       writeLogon(message.number() == 1, message.number());
+      writtenNs.addLong(context.environment().nowNs());
       return;
     }
     try {
@@ -277,14 +278,11 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
         return;
       }
       byte[] bytes = write(encoded, message.number());
+      writtenNs.addLong(context.environment().nowNs());
       if (message instanceof Outgoing.Request request) {
-        requestTimesNs.addLong(context.environment().nowNs());
         transcript.onSent(request.id(), request.number(), bytes);
         written.add(
             new Written(request.number(), encoded, request.intent(), context.clock().timeNs()));
-      } else if (message instanceof Outgoing.StatusRequest
-          || message instanceof Outgoing.Unawaited) {
-        requestTimesNs.addLong(context.environment().nowNs());
       }
     } catch (MalformedException e) {
       end(Cause.NEEDS_OPERATOR, String.valueOf(e.getMessage()));
@@ -314,23 +312,23 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
     }
     long next = resend.number();
     for (Written request : requests) {
+      if (next < request.number() && !isAtItsRate()) {
+        write(new Outgoing.GapFill(next, request.number()));
+        next = request.number();
+      }
       if (isAtItsRate()) {
         List<Long> rest =
             resend.requests().stream().filter(one -> one >= request.number()).toList();
         numbered.addFirst(new Outgoing.Resend(next, resend.end(), rest));
         return;
       }
-      fillGap(next, request.number());
+
       write(request.message().behind(possibleDuplicate(request.sentNs())), request.number());
-      requestTimesNs.addLong(context.environment().nowNs());
+      writtenNs.addLong(context.environment().nowNs());
       next = request.number() + 1;
     }
-    fillGap(next, resend.end());
-  }
-
-  private void fillGap(long from, long end) {
-    if (from < end) {
-      write(new Outgoing.GapFill(from, end));
+    if (next < resend.end()) {
+      numbered.addFirst(new Outgoing.GapFill(next, resend.end()));
     }
   }
 
@@ -340,14 +338,14 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
         .add(Tags.ORIG_SENDING_TIME, FixValues.timestampText(firstSentNs));
   }
 
-  /** Requests that were numbered in two windows bunch up behind a slow commit. */
+  /** The session's messages are numbered without room, and others bunch up behind a slow commit. */
   private boolean isAtItsRate() {
     long nowNs = context.environment().nowNs();
-    while (!requestTimesNs.isEmpty() && nowNs - requestTimesNs.peekLong() > SECOND_NS) {
-      requestTimesNs.pollLong();
+    while (!writtenNs.isEmpty() && nowNs - writtenNs.peekLong() > SECOND_NS) {
+      writtenNs.pollLong();
     }
     int rate = context.venue().session().rate();
-    return rate > 0 && requestTimesNs.size() >= rate;
+    return rate > 0 && writtenNs.size() >= rate;
   }
 
   private boolean mustWithdraw(Outgoing.Request request, long waitNs) {

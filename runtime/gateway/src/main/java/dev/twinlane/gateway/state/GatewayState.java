@@ -7,6 +7,8 @@ import dev.twinlane.gateway.state.login.Connections;
 import dev.twinlane.gateway.state.login.Holding;
 import dev.twinlane.gateway.state.login.Login;
 import dev.twinlane.gateway.state.login.LoginChoice;
+import dev.twinlane.gateway.state.order.Account;
+import dev.twinlane.gateway.state.order.Admission;
 import dev.twinlane.gateway.state.order.Book;
 import dev.twinlane.gateway.state.order.LiveOrder;
 import dev.twinlane.gateway.state.order.Router;
@@ -105,9 +107,13 @@ public final class GatewayState {
     Summary.unpack(summary);
   }
 
-  /** Copies the state now. Any thread may then encode the copy. */
+  /**
+   * Takes the state as it is now, for any thread to encode. That is quick once {@link #saveOrders}
+   * has said so.
+   */
   public Supplier<byte[]> summary() {
-    Summary copy =
+    Supplier<Book.Saved> savedBook = book.saved();
+    Summary rest =
         new Summary(
             version,
             position,
@@ -118,12 +124,29 @@ public final class GatewayState {
             logins.values().stream().map(Login::saved).toList(),
             feed.saved(),
             reports.saved(),
-            book.saved(),
+            Book.Saved.EMPTY,
             former == null ? List.of() : former.savedCounts(),
             router().ownCancels(),
             days.awaitsAuction(),
             symbols);
-    return copy::pack;
+    return () -> rest.with(savedBook.get()).pack();
+  }
+
+  /**
+   * Prepares at most so many changed orders for the next summary. Returns whether no more need
+   * that, for a summary now or for the time being.
+   */
+  public boolean saveOrders(int most, boolean forASummary) {
+    return book.saveSome(most, forASummary);
+  }
+
+  /** Returns how many orders are not finished. */
+  public int openOrders() {
+    return book.size();
+  }
+
+  public Admission admission() {
+    return new Admission(this, book);
   }
 
   /** Returns the cluster version, which fixes what may be logged and how it is applied. */
@@ -258,14 +281,15 @@ public final class GatewayState {
   }
 
   public long restingOrders() {
-    return book.unfinished().filter(LiveOrder::rests).count();
+    return book.resting();
   }
 
   /** Returns whether no intent is queued, unanswered or resting. */
   public boolean isIdle() {
-    return book.parking.isEmpty()
+    return book.size() == 0
+        && book.parking.isEmpty()
         && unlogged().findAny().isEmpty()
-        && book.accounts().stream().allMatch(one -> !one.hasQueued() && one.orders.isEmpty());
+        && book.accounts().stream().noneMatch(Account::hasQueued);
   }
 
   /** Moves on to a position of the log. What stands there is applied next, if anything. */
@@ -323,6 +347,7 @@ public final class GatewayState {
   public String apply(Site site, Input input) {
     String refusal =
         former == null ? dispatch(site, input) : former.apply(site, input, this::dispatch);
+    book.onApplied();
     reviewAppliers();
     return refusal;
   }

@@ -8,11 +8,13 @@ import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Versions;
 import dev.twinlane.wire.SymbolTable;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.zip.DeflaterInputStream;
+import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
 
 /** A {@link GatewayState} as it is stored. */
@@ -58,14 +60,33 @@ record Summary(
   /** Its form never changes, so that any release can tell whether it may read the rest. */
   record Packed(Version version, byte[] deflated) {}
 
+  Summary with(Book.Saved otherBook) {
+    return new Summary(
+        version,
+        position,
+        timeNs,
+        identity,
+        tenures,
+        venues,
+        logins,
+        feed,
+        reports,
+        otherBook,
+        counts,
+        ownCancels,
+        awaitsAuction,
+        symbols);
+  }
+
   /** It must fit into a full disk's reserve, and its orders and fills are much alike. */
   byte[] pack() {
-    try (InputStream packed =
-        new DeflaterInputStream(new ByteArrayInputStream(SUMMARY.toBytes(this)))) {
-      return PACKED.toBytes(new Packed(version, packed.readAllBytes()));
+    ByteArrayOutputStream packed = new ByteArrayOutputStream();
+    try (OutputStream plain = new DeflaterOutputStream(packed)) {
+      SUMMARY.write(this, plain);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    return PACKED.toBytes(new Packed(version, packed.toByteArray()));
   }
 
   static Summary unpack(byte[] bytes) {

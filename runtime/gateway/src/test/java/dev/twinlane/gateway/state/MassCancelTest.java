@@ -7,7 +7,6 @@ import dev.twinlane.api.Side;
 import dev.twinlane.gateway.state.login.Outgoing;
 import dev.twinlane.gateway.state.order.OrderBytes;
 import dev.twinlane.gateway.state.report.Execution;
-import dev.twinlane.io.Site;
 import dev.twinlane.io.Versions;
 import dev.twinlane.wire.CancelScope;
 import dev.twinlane.wire.Order;
@@ -122,10 +121,5 @@ class MassCancelTest extends StateStories {
             Execution.Facts.NONE);
     long number = state.login("A").nextIncoming();
     log(new Input.Received(A, number, number + 1, state.timeNs(), Optional.of(news)));
-  }
-
-  private void log(Input input) {
-    state.admit(Site.NORTH, 1, state.tenure(Site.NORTH).next());
-    state.apply(Site.NORTH, input);
   }
 }

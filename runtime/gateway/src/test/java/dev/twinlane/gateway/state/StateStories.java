@@ -62,6 +62,12 @@ abstract class StateStories implements Effects {
     }
   }
 
+  /** Applies an input without going through a summary, which a large book could not afford. */
+  void log(Input input) {
+    state.admit(Site.NORTH, 1, state.tenure(Site.NORTH).next());
+    state.apply(Site.NORTH, input);
+  }
+
   /** Lets time pass, up to a pulse. */
   void pass(long durationNs) {
     state.moveTo(state.position(), state.timeNs() + durationNs);

@@ -3,12 +3,11 @@ package dev.twinlane.node.lane;
 import dev.twinlane.io.About;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Event;
+import dev.twinlane.log.StandIn;
 import dev.twinlane.node.lane.sequence.Inputs;
 
 /** Judges whether this site is fit to lead a lane. */
 final class LeaderFitness {
-  /** A node in maintenance stays in service for this long after the other site was unfit. */
-  private static final long STAND_IN_NS = 1_000_000_000L;
 
   private final Environment environment;
   private final Inputs inputs;
@@ -17,7 +16,7 @@ final class LeaderFitness {
   /** Whether an operator has put the node in maintenance. */
   boolean aside;
 
-  private long standsInUntilNs = Long.MIN_VALUE;
+  private final StandIn standIn = new StandIn();
   private boolean caughtUp;
   private long caughtUpNs;
   private boolean hasCaughtUp;
@@ -57,9 +56,9 @@ final class LeaderFitness {
    * counts only while the other site can lead.
    */
   boolean judge(boolean leading, boolean peerIsUnfit, long nowNs) {
-    standsInUntilNs = peerIsUnfit ? nowNs + STAND_IN_NS : standsInUntilNs;
+    boolean needed = standIn.isNeeded(aside, peerIsUnfit, nowNs);
     String why = "";
-    if (aside && nowNs >= standsInUntilNs) {
+    if (aside && !needed) {
       why = "it is in maintenance";
     } else if (!inputs.heard(nowNs)) {
       why = "the exchange's feed or reports are silent";

@@ -44,7 +44,7 @@ public class Connections {
       doomAllOf(login);
     }
     login.goBackToKeptNumbers(connect.forgetsSessionMessages());
-    login.connect(site, connect.connection(), connect.resetFlag());
+    login.connect(site, connect.connection(), state.timeNs(), connect.resetFlag());
     return "";
   }
 

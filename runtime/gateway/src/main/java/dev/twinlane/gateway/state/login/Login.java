@@ -5,6 +5,7 @@ import dev.twinlane.gateway.former.EarlyWrites;
 import dev.twinlane.gateway.state.Effects;
 import dev.twinlane.gateway.state.Feed;
 import dev.twinlane.gateway.state.Input;
+import dev.twinlane.gateway.state.order.DueOrders;
 import dev.twinlane.gateway.state.order.LiveOrder;
 import dev.twinlane.gateway.state.report.Answers;
 import dev.twinlane.io.Since;
@@ -12,12 +13,12 @@ import dev.twinlane.io.Site;
 import dev.twinlane.wire.Order;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,19 +46,24 @@ public final class Login {
   /** So many cancels in bulk may be under way, ahead of other strategies' orders. */
   public static final int WINDOW = 512;
 
-  /** By their numbers. */
+  /**
+   * A pulse looks at so many overdue requests that were not asked after, and at as many in turn.
+   */
+  private static final int REVIEWED_AT_ONCE = 64;
+
+  /** By their numbers. Only {@link #await} and {@link #stopAwaiting} change it. */
   public final TreeMap<Long, AwaitedRequest> unanswered = new TreeMap<>();
 
   /** The orders that the gateway cancels or trims as soon as this login is open and has room. */
-  public final TreeSet<LiveOrder> ownRequestsDue =
-      new TreeSet<>(Comparator.comparing(order -> order.ids.get(0)));
+  public final DueOrders ownRequestsDue = new DueOrders();
 
   public final Throttle throttle;
   public final OwnShare ownShare;
   private final int venue;
   private final Effects effects;
   private final IntSupplier version;
-
+  private final RequestIndex index = new RequestIndex();
+  private final Congestion congestion = new Congestion();
   private Holding holding;
 
   /** Only a {@link FormerRelease} uses it. */
@@ -107,6 +113,9 @@ public final class Login {
 
   /** No request below this is asked after again. */
   private long queriedBelow;
+
+  /** The overdue request after which the next pulse goes on, or 0 for the oldest. */
+  private long reviewedNumber;
 
   private long openedNs;
   private long readUpToNs;
@@ -169,7 +178,8 @@ public final class Login {
       @Since(2) boolean readsPrices,
       @Since(2) long filledNs,
       @Since(2) boolean loggedOut,
-      @Since(8) Optional<KeptNumbers> kept) {}
+      @Since(8) Optional<KeptNumbers> kept,
+      @Since(8) long reviewedNumber) {}
 
   public Login(int venue, String name, Effects effects, IntSupplier version) {
 
@@ -214,6 +224,7 @@ public final class Login {
     filledNs = saved.filledNs;
     loggedOut = saved.loggedOut;
     kept = saved.kept;
+    reviewedNumber = saved.reviewedNumber;
     licence = saved.licence.orElse(null);
     this.version = version;
     throttle = new Throttle(saved.throttle, version);
@@ -252,7 +263,8 @@ public final class Login {
         readsPrices,
         filledNs,
         loggedOut,
-        kept);
+        kept,
+        reviewedNumber);
   }
 
   public String name() {
@@ -325,20 +337,66 @@ public final class Login {
     return timeNs - sentNs < (probe.echoedNs() >= sentNs ? STALLED_NS : ECHO_LOST_NS);
   }
 
-  /** Returns whether a takeover may yet find one of a strategy's earlier requests dead. */
-  public boolean mayLoseOneBefore(long number, int strategy) {
-    return unanswered.subMap(Math.min(consumedBelow, number), number).values().stream()
-        .anyMatch(one -> one.order().root.strategy == strategy && !one.request().isOwn());
+  /**
+   * Returns whether the venue answers, but has more requests to work off than it soon will.
+   * Whatever gets a number now waits behind those.
+   */
+  public boolean isBacklogged(long timeNs) {
+    return unanswered.size() >= WINDOW && isBehindBy(congestion.mostUnderWay(), timeNs);
   }
 
-  /** Likewise, of those before an intent that has no number. */
+  private boolean isBehindBy(long numbers, long timeNs) {
+    Map.Entry<Long, AwaitedRequest> behind = unanswered.floorEntry(nextOutgoing - numbers);
+    return behind != null
+        && holding.isOpen()
+        && !isSilent(timeNs)
+        && !hasReached(behind.getValue().request());
+  }
+
+  public void await(AwaitedRequest one) {
+    unanswered.put(one.request().number(), one);
+    index.add(one);
+  }
+
+  public void stopAwaiting(long number) {
+    AwaitedRequest one = unanswered.remove(number);
+    if (one != null) {
+      index.remove(one);
+    }
+  }
+
+  /** Returns whether a takeover may yet find one of a strategy's earlier requests dead. */
+  public boolean mayLoseOneBefore(long number, int strategy) {
+    Long last = index.intentsOf(strategy).lowerKey(number);
+    return last != null && last >= consumedBelow;
+  }
+
+  /** Likewise, of those before an intent that has no number. Numbers and IDs rise together. */
   public boolean mayLoseOneBefore(Order intent) {
-    return unanswered.tailMap(consumedBelow).values().stream()
-        .anyMatch(
-            one ->
-                one.order().root.strategy == intent.strategy
-                    && !one.request().isOwn()
-                    && one.request().intentId() < intent.id);
+    Map.Entry<Long, AwaitedRequest> first =
+        index.intentsOf(intent.strategy).ceilingEntry(consumedBelow);
+    return first != null && first.getValue().request().intentId() < intent.id;
+  }
+
+  /** Returns the oldest unanswered request for any of a strategy's orders. */
+  public LiveOrder.@Nullable Request oldestFor(int strategy) {
+    Map.Entry<Long, AwaitedRequest> intent = index.intentsOf(strategy).firstEntry();
+    Map.Entry<Long, AwaitedRequest> own = index.ownFor(strategy).firstEntry();
+    Map.Entry<Long, AwaitedRequest> oldest =
+        own == null || (intent != null && intent.getKey() < own.getKey()) ? intent : own;
+    return oldest == null ? null : oldest.getValue().request();
+  }
+
+  /** Returns whether at least so many of the gateway's own requests since a time are unanswered. */
+  public boolean awaitsOwnRequests(int count, long afterNs) {
+    Iterator<AwaitedRequest> newestFirst = index.allOwn().descendingMap().values().iterator();
+    int found = 0;
+    while (found < count
+        && newestFirst.hasNext()
+        && newestFirst.next().request().sentNs() > afterNs) {
+      found++;
+    }
+    return found == count;
   }
 
   /** Returns whether the venue has answered or echoed anything from a request on. */
@@ -356,9 +414,36 @@ public final class Login {
     return unanswered.values().stream().takeWhile(one -> one.request().sentNs() < timeNs);
   }
 
-  /** Asks the venue what became of a request, unless that was done or the rate has no room. */
+  /**
+   * Returns the requests from before a time that this pulse should look at, oldest first. From
+   * version 5 these are the next to be asked after, and a few in turn.
+   */
+  public List<AwaitedRequest> takeForReview(long beforeNs) {
+    if (version.getAsInt() < 5) {
+      return unansweredBefore(beforeNs).toList();
+    }
+    TreeMap<Long, AwaitedRequest> some =
+        firstFew(reviewedNumber == 0 ? Long.MIN_VALUE : reviewedNumber + 1, beforeNs);
+    reviewedNumber = some.size() < REVIEWED_AT_ONCE ? 0 : some.lastKey();
+    some.putAll(firstFew(queriedBelow, beforeNs));
+    return List.copyOf(some.values());
+  }
+
+  private TreeMap<Long, AwaitedRequest> firstFew(long fromNumber, long beforeNs) {
+    TreeMap<Long, AwaitedRequest> few = new TreeMap<>();
+    for (AwaitedRequest one : unanswered.tailMap(fromNumber).values()) {
+      if (one.request().sentNs() >= beforeNs || few.size() == REVIEWED_AT_ONCE) {
+        break;
+      }
+      few.put(one.request().number(), one);
+    }
+    return few;
+  }
+
+  /** Asks the venue what became of a request, if that is the next and the rate has room. */
   public void query(AwaitedRequest awaited) {
-    if (!hasQueried(awaited.request()) && hasRoomToAsk(awaited.request())) {
+    Long next = unanswered.ceilingKey(queriedBelow);
+    if (next != null && next == awaited.request().number() && hasRoomToAsk(awaited.request())) {
       askAfter(awaited);
     }
   }
@@ -446,7 +531,7 @@ public final class Login {
    * The unused number makes the Logon too high whatever the venue has consumed, so the venue must
    * say how far it got.
    */
-  void connect(Site site, long connection, boolean resetFlag) {
+  void connect(Site site, long connection, long timeNs, boolean resetFlag) {
     holding = holding.claimed(name(), site, connection);
     pulseDueNs = 0;
     consumedSinceConnect = 0;
@@ -458,6 +543,9 @@ public final class Login {
     } else {
       hole = hole == NONE ? nextOutgoing : hole;
       nextOutgoing++;
+    }
+    if (throttle.rate() > 0) {
+      effects.onNumbered(connection, new Outgoing.Earlier(nextOutgoing, throttle.agesNs(timeNs)));
     }
     send(number -> new Outgoing.Logon(number, nextIncoming));
   }
@@ -487,6 +575,7 @@ public final class Login {
     holding = holding.at(Holding.Stage.CUT);
     if (firstUnconsumed < nextOutgoing) {
       effects.onNumbered(holding.connection(), new Outgoing.GapFill(firstUnconsumed, nextOutgoing));
+      throttle.onGapFills(1);
     }
   }
 
@@ -500,11 +589,22 @@ public final class Login {
     boolean safe = requests.isEmpty() || (asked.allRead() && asked.from() >= consumedBelow);
     if (asked.from() > 0 && asked.from() < end && safe) {
       requests.forEach(number -> throttle.onSent());
+      throttle.onGapFills(gapsAmong(asked.from(), requests, end));
       effects.onNumbered(holding.connection(), new Outgoing.Resend(asked.from(), end, requests));
     } else {
       disconnect("the venue asked for our messages from " + asked.from() + " again");
       effects.onAlarm("the login " + name() + " logs on anew: " + holding.problem());
     }
+  }
+
+  private static int gapsAmong(long from, List<Long> numbers, long end) {
+    int gaps = 0;
+    long next = from;
+    for (long number : numbers) {
+      gaps += number > next ? 1 : 0;
+      next = number + 1;
+    }
+    return gaps + (end > next ? 1 : 0);
   }
 
   void say(Outgoing.Word word, String argument) {
@@ -525,13 +625,14 @@ public final class Login {
     for (Long last = unanswered.lowerKey(nextOutgoing);
         last != null && last >= number;
         last = unanswered.lowerKey(last)) {
-      AwaitedRequest one = Objects.requireNonNull(unanswered.remove(last));
+      AwaitedRequest one = Objects.requireNonNull(unanswered.get(last));
+      stopAwaiting(last);
       LiveOrder.Request old = one.request();
       LiveOrder.Request moved =
           new LiveOrder.Request(
               old.number() + 1, old.id(), old.intent(), old.epoch(), old.sentNs());
       Collections.replaceAll(one.order().requests, old, moved);
-      unanswered.put(moved.number(), new AwaitedRequest(one.order(), moved));
+      await(new AwaitedRequest(one.order(), moved));
     }
     throttle.onSent();
     nextOutgoing++;
@@ -573,8 +674,9 @@ public final class Login {
   /** Returns a strategy's requests from a number on, which will not be written. */
   List<AwaitedRequest> withdraw(int strategy, long number) {
     effects.onNumbered(holding.connection(), new Outgoing.Withdrawal(number, strategy));
-    return unanswered.tailMap(number).values().stream()
-        .filter(one -> one.order().root.strategy == strategy)
+    return Stream.of(index.intentsOf(strategy), index.ownFor(strategy))
+        .flatMap(some -> some.tailMap(number).values().stream())
+        .sorted(Comparator.comparingLong(one -> one.request().number()))
         .toList();
   }
 
@@ -653,6 +755,14 @@ public final class Login {
     return holding.isOpen() && (isSilent(timeNs) || isSlow(timeNs));
   }
 
+  /** Returns whether it is unheard, and its own traffic is not why. */
+  public boolean isWorthGivingUp(long timeNs) {
+    return isUnheard(timeNs)
+        && !(isSilent(timeNs)
+            ? congestion.explainsSilence(timeNs)
+            : congestion.explainsSlowness(timeNs));
+  }
+
   boolean hasJustEchoed(long timeNs) {
     return holding.isOpen() && timeNs - probe.echoedNs() < QUIET_NS;
   }
@@ -674,6 +784,8 @@ public final class Login {
   public void onTime(long timeNs, Feed feed, boolean anyUnheard) {
     throttle.onTime(timeNs);
     ownShare.onTime(timeNs);
+    congestion.measure(timeNs, consumedBelow, pulseLeadNs);
+    congestion.onTime(timeNs, isBacklogged(timeNs), nextIncoming);
     countsAnew = countedAnewNs != 0 && timeNs - countedAnewNs > Answers.OVERDUE_NS;
     if (liveOrders == 0 && !mayGetABust(feed)) {
       onReadUpTo(timeNs);
@@ -688,6 +800,7 @@ public final class Login {
     if (holding.isOpen()
         && doubtful
         && !spares
+        && !throttle.delaysAProbe()
         && timeNs - probe.sentNs() > (probe.awaited() ? ECHO_LOST_NS : QUIET_NS)) {
       probe = probe.sent(timeNs);
       onAsked(timeNs);

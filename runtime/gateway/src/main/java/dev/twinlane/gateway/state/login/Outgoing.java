@@ -24,6 +24,9 @@ public sealed interface Outgoing {
    */
   record Logon(long number, long nextIncoming) implements Outgoing {}
 
+  /** Is no message: how long ago earlier connections wrote what still counts against the rate. */
+  record Earlier(long number, List<Long> agesNs) implements Outgoing {}
+
   /** Uses no number of its own, but stands for those that the venue has not consumed. */
   record GapFill(long number, long next) implements Outgoing {}
 

@@ -1,16 +1,23 @@
 package dev.twinlane.gateway.state.login;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.IntSupplier;
 
 /**
  * Counts one login's messages over a sliding window of log time. Room comes free only in {@link
  * #onTime}, after which the queues take turns, so no newcomer passes those that wait.
+ *
+ * <p>A session's message gets its number with or without room, and its holder then waits for room
+ * to write it. So from version 5 such a message enters the window only when that has room.
  */
 public final class Throttle {
-  /** A second, and a margin for messages that bunch up on their way. */
-  public static final long WINDOW_NS = 1_050_000_000L;
+  /** Messages bunch up on their way. */
+  private static final long MARGIN_NS = 50_000_000L;
+
+  public static final long WINDOW_NS = 1_000_000_000L + MARGIN_NS;
 
   /** One part in this of the rate is kept for cancels and hedges. */
   private static final int RESERVE = 10;
@@ -91,14 +98,41 @@ public final class Throttle {
   }
 
   void onTime(long timeNs) {
-    if (sinceLastBatch > 0) {
-      window.add(new Batch(timeNs, sinceLastBatch));
-      sinceLastBatch = 0;
-    }
     while (!window.isEmpty() && timeNs - window.element().timeNs >= WINDOW_NS) {
       count -= window.remove().count;
     }
+    int excess = countsAll() ? Math.max(0, count - rate) : 0;
+    if (sinceLastBatch > excess) {
+      window.add(new Batch(timeNs, sinceLastBatch - excess));
+      sinceLastBatch = excess;
+    }
     pausing &= timeNs - pausedNs < WINDOW_NS;
+  }
+
+  private boolean countsAll() {
+    return rate > 0 && version.getAsInt() >= 5;
+  }
+
+  /** Counts GapFills, which take no number. */
+  void onGapFills(int messages) {
+    sinceLastBatch += countsAll() ? messages : 0;
+    count += countsAll() ? messages : 0;
+  }
+
+  /** Returns whether a TestRequest would wait to be written, and its echo thus seem slow. */
+  boolean delaysAProbe() {
+    return countsAll() && count >= rate;
+  }
+
+  /** Returns how long ago at least each message of the window was written, oldest first. */
+  List<Long> agesNs(long timeNs) {
+    List<Long> agesNs = new ArrayList<>();
+    window.forEach(
+        batch ->
+            agesNs.addAll(
+                Collections.nCopies(batch.count, Math.max(0, timeNs - batch.timeNs - MARGIN_NS))));
+    agesNs.addAll(Collections.nCopies(sinceLastBatch, 0L));
+    return agesNs.subList(Math.max(0, agesNs.size() - rate), agesNs.size());
   }
 
   void clear() {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** One strategy's epoch, its tracks, and its orders that are not finished. */
 public final class Account {
@@ -54,6 +55,11 @@ public final class Account {
 
   /** The last of this epoch's intents that came too late. Its legs share that fate. */
   private long lateId = -1;
+
+  /** How many of its orders rest though they must end, and an ID that none of those precedes. */
+  private int uncancelled;
+
+  private long uncancelledFrom = Long.MAX_VALUE;
 
   /** What the holder of the epoch may do. The log stores these by position. */
   public enum Right {
@@ -162,11 +168,43 @@ public final class Account {
     }
   }
 
-  void onLaterLeg(Order leg) {
-    if (followed.add(leg.id - 1) && followed.size() % PRUNED_EVERY == 0) {
+  /** From version 5, it forgets finished intents only once they are at least half of all. */
+  void onLaterLeg(Order leg, boolean prunesSeldom) {
+    if (followed.add(leg.id - 1)
+        && followed.size() % PRUNED_EVERY == 0
+        && (!prunesSeldom
+            || followed.size()
+                > 2
+                    * tracks.stream()
+                        .mapToInt(one -> one.orders.size() + one.queue.size())
+                        .sum())) {
       followed.removeIf(
           id -> !orders.containsKey(id) && tracks.stream().noneMatch(one -> one.queue.holds(id)));
     }
+  }
+
+  /** An order has begun, or has ceased, to count as uncancelled. */
+  void countUncancelled(LiveOrder order) {
+    uncancelled += order.countsAsUncancelled ? 1 : -1;
+    uncancelledFrom =
+        uncancelled == 0
+            ? Long.MAX_VALUE
+            : order.countsAsUncancelled
+                ? Math.min(uncancelledFrom, order.root.id)
+                : uncancelledFrom;
+  }
+
+  /** Returns what rests though it must end, if anything does. */
+  @Nullable Uncancelled uncancelled() {
+    if (uncancelled > 0) {
+      for (LiveOrder order : orders.tailMap(uncancelledFrom).values()) {
+        if (order.countsAsUncancelled) {
+          uncancelledFrom = order.root.id;
+          return new Uncancelled(name, uncancelled, order.ids.get(0), order.login.name());
+        }
+      }
+    }
+    return null;
   }
 
   /** See {@link CancelScope#takes}. */

@@ -15,6 +15,7 @@ public final class Agenda {
       Comparator.comparingLong(Item::dueNs).thenComparing(item -> item.order.ids.get(0));
 
   private final Map<Line, NavigableSet<Item>> lines = new HashMap<>();
+  private final Census census;
 
   /** A summary stores these by position. */
   public enum Task {
@@ -32,14 +33,20 @@ public final class Agenda {
 
   private record Item(long dueNs, LiveOrder order) {}
 
+  Agenda(Census census) {
+    this.census = census;
+  }
+
   /** Sets the time of a task, unless it has one. */
   public void put(Task task, LiveOrder order, long dueNs) {
+    census.touch(order);
     if (order.dueNs.putIfAbsent(task, dueNs) == null) {
       line(task, order.login).add(new Item(dueNs, order));
     }
   }
 
   public void remove(Task task, LiveOrder order) {
+    census.touch(order);
     Long dueNs = order.dueNs.remove(task);
     if (dueNs != null) {
       line(task, order.login).remove(new Item(dueNs, order));

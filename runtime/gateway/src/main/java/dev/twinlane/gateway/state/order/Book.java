@@ -25,6 +25,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 public final class Book {
   /** So many finished orders are remembered, to tell a fill that is repeated from a late one. */
   private static final int FINISHED_KEPT = 1024;
+
+  /** A test's summary of up to so many orders checks that none has changed untouched. */
+  private static final int MOST_CHECKED = 2000;
 
   private final Effects effects;
   private final BooleanSupplier keepsOldIds;
@@ -42,26 +46,27 @@ public final class Book {
   /** Those that may turn out to rest after all stay apart, so that no busy day displaces them. */
   private final ArrayDeque<LiveOrder> presumedEnded = new ArrayDeque<>();
 
-  /** Some may have ended since they vanished. They are sorted by their first ID. */
-  private final TreeMap<String, LiveOrder> vanished = new TreeMap<>();
+  private final SavedOrders savedOrders = new SavedOrders();
+  private final Census census = new Census(this::accountOf, savedOrders);
+  private int size;
 
   /** The strategies whose {@link InheritedIntents} has news parked. */
   public final Set<Integer> parking = new TreeSet<>();
 
   public final Executions executions;
-  public final Agenda agenda = new Agenda();
+  public final Agenda agenda = new Agenda(census);
 
-  /** By login, when the last connection opened whose resting orders were asked after. */
-  public final Map<String, Long> surveyedNs = new TreeMap<>();
+  public final Survey survey = new Survey(this);
 
   /** {@code orders} ends with the finished ones, oldest first. */
   public record Saved(
       List<Account.Saved> accounts,
       List<LiveOrder.Saved> orders,
       Executions.Saved executions,
-      @Since(2) Map<String, Long> surveyedNs) {
+      @Since(2) Map<String, Long> surveyedNs,
+      @Since(8) Map<String, Survey.Place> surveys) {
     public static final Saved EMPTY =
-        new Saved(List.of(), List.of(), Executions.Saved.EMPTY, Map.of());
+        new Saved(List.of(), List.of(), Executions.Saved.EMPTY, Map.of(), Map.of());
   }
 
   public Book(
@@ -69,7 +74,8 @@ public final class Book {
     this.effects = effects;
     this.keepsOldIds = keepsOldIds;
     executions = new Executions(saved.executions, effects);
-    surveyedNs.putAll(saved.surveyedNs);
+    survey.begunNs.putAll(saved.surveyedNs);
+    survey.places.putAll(saved.surveys);
     saved.accounts.forEach(account -> accounts.put(account.strategy(), new Account(account)));
     accounts.values().stream()
         .filter(one -> !one.inherited.parked.isEmpty())
@@ -79,22 +85,76 @@ public final class Book {
       add(order);
       order.requests.forEach(request -> index(order, request));
       stored.agenda().forEach(due -> agenda.put(due.task(), order, due.timeNs()));
-      if (order.vanishedNs != 0) {
-        onVanished(order, order.vanishedNs);
-      }
       retireIfFinished(order);
+      census.onApplied();
+      savedOrders.onLoaded(order, stored);
     }
   }
 
-  public Saved saved() {
-    return new Saved(
-        accounts.values().stream().map(Account::saved).toList(),
-        Stream.of(unfinished(), presumedEnded.stream(), finished.stream())
-            .flatMap(orders -> orders)
-            .map(LiveOrder::saved)
-            .toList(),
-        executions.saved(),
-        new TreeMap<>(surveyedNs));
+  /** Returns the book as it is now. Any thread may ask for it later. */
+  public Supplier<Saved> saved() {
+    census.onApplied();
+    Supplier<Stream<LiveOrder.Saved>> unfinished = savedOrders.share();
+    assert size > MOST_CHECKED || unfinished().allMatch(savedOrders::matches)
+        : "an order has changed untouched";
+    List<Account.Saved> savedAccounts = accounts.values().stream().map(Account::saved).toList();
+    List<LiveOrder.Saved> ended =
+        Stream.concat(presumedEnded.stream(), finished.stream()).map(LiveOrder::saved).toList();
+    Executions.Saved fills = executions.saved();
+    Map<String, Long> surveyedNs = new TreeMap<>(survey.begunNs);
+    Map<String, Survey.Place> surveys = new TreeMap<>(survey.places);
+    return () ->
+        new Saved(
+            savedAccounts,
+            Stream.concat(unfinished.get(), ended.stream()).toList(),
+            fills,
+            surveyedNs,
+            surveys);
+  }
+
+  /** See {@link SavedOrders#save}. */
+  public boolean saveSome(int most, boolean forASummary) {
+    return savedOrders.save(most, forASummary);
+  }
+
+  /** Brings the counts and indexes up to date with what an input has changed. */
+  public void onApplied() {
+    census.onApplied();
+  }
+
+  /** Whoever changes an order that no other call of this input has named must say so. */
+  public void touch(LiveOrder order) {
+    census.touch(order);
+  }
+
+  private @Nullable LiveOrder touched(@Nullable LiveOrder order) {
+    if (order != null) {
+      touch(order);
+    }
+    return order;
+  }
+
+  /** Returns how many orders are not finished. */
+  public int size() {
+    return size;
+  }
+
+  public long resting() {
+    return census.resting();
+  }
+
+  /** Returns the unfinished order that follows one, by strategy and ID. */
+  @Nullable LiveOrder after(int strategy, long id) {
+    for (Account account : accounts.tailMap(strategy).values()) {
+      Map.Entry<Long, LiveOrder> next =
+          account.strategy == strategy
+              ? account.orders.higherEntry(id)
+              : account.orders.firstEntry();
+      if (next != null) {
+        return next.getValue();
+      }
+    }
+    return null;
   }
 
   public Collection<Account> accounts() {
@@ -133,7 +193,7 @@ public final class Book {
   }
 
   public @Nullable LiveOrder find(String id) {
-    return byId.get(id);
+    return touched(byId.get(id));
   }
 
   /** Returns the order that some news concerns, under any of the names that it gives. */
@@ -152,19 +212,20 @@ public final class Book {
       OrderIds.Parts sent = sentId(news).orElse(null);
       Stream<LiveOrder> candidates =
           sent != null
-              ? account(sent.strategy()).orders.headMap(sent.id(), true).values().stream()
-              : news.clientOrderId().isEmpty() ? unfinished() : Stream.empty();
+              ? census
+                  .withVenueId(venueId)
+                  .filter(
+                      live -> live.root.strategy == sent.strategy() && live.root.id <= sent.id())
+              : news.clientOrderId().isEmpty() ? census.withVenueId(venueId) : Stream.empty();
       order =
-          candidates
-              .filter(live -> live.venueId.equals(venueId) && news.namesSymbolOf(live.root))
-              .findFirst()
-              .orElse(null);
+          touched(
+              candidates.filter(live -> news.namesSymbolOf(live.root)).findFirst().orElse(null));
     }
     return order != null && order.login.venue() == login.venue() ? order : null;
   }
 
   private @Nullable LiveOrder findById(Execution news) {
-    return byId.getOrDefault(news.clientOrderId(), byId.get(news.originalId()));
+    return touched(byId.getOrDefault(news.clientOrderId(), byId.get(news.originalId())));
   }
 
   /** Like {@link #find(Execution)}, for news whose ID the log need not have. */
@@ -174,10 +235,13 @@ public final class Book {
     if (order != null || venueId.isEmpty()) {
       return order;
     }
-    return account.orders.values().stream()
-        .filter(live -> live.venueId.equals(venueId) && live.root.symbol == news.symbol())
-        .findFirst()
-        .orElse(null);
+    return touched(
+        census
+            .withVenueId(venueId)
+            .filter(
+                live -> live.root.strategy == account.strategy && live.root.symbol == news.symbol())
+            .findFirst()
+            .orElse(null));
   }
 
   /** Returns the ID in some news that a strategy has sent through this gateway, if any. */
@@ -212,23 +276,19 @@ public final class Book {
 
   public void onVanished(LiveOrder order, long timeNs) {
     order.vanishedNs = order.vanishedNs == 0 ? timeNs : order.vanishedNs;
-    vanished.put(order.ids.get(0), order);
+    touch(order);
   }
 
   /** Returns, once, each order of a login that vanished before a time, and needs no question. */
   public List<LiveOrder> takeVanished(Login login, long beforeNs) {
-    List<LiveOrder> due =
-        vanished.values().stream()
-            .filter(order -> order.login == login && order.vanishedNs < beforeNs)
-            .filter(order -> !order.dueNs.containsKey(Agenda.Task.ASK))
-            .toList();
+    List<LiveOrder> due = census.vanishedBefore(login, beforeNs);
     due.forEach(this::stopWaitingFor);
     return due;
   }
 
   public void stopWaitingFor(LiveOrder order) {
     order.vanishedNs = 0;
-    vanished.remove(order.ids.get(0));
+    touch(order);
   }
 
   /** Counts an order as unfinished again, whether or not it was still remembered. */
@@ -284,7 +344,10 @@ public final class Book {
   void add(LiveOrder order) {
     accountOf(order).orders.put(order.root.id, order);
     order.login.liveOrders++;
-    trackOf(order).liveOrders++;
+    trackOf(order).orders.put(order.root.id, order);
+    order.isListed = true;
+    size++;
+    touch(order);
     order.ids.forEach(id -> byId.put(id, order));
   }
 
@@ -302,7 +365,8 @@ public final class Book {
   }
 
   private void index(LiveOrder order, LiveOrder.Request request) {
-    order.login.unanswered.put(request.number(), new AwaitedRequest(order, request));
+    touch(order);
+    order.login.await(new AwaitedRequest(order, request));
     byId.put(request.id(), order);
     if (!request.isOwn()) {
       StrategyTrack track = trackOf(order);
@@ -316,7 +380,8 @@ public final class Book {
   public void stopAwaiting(LiveOrder order, LiveOrder.Request request) {
     order.requests.remove(request);
     order.chainBroken &= !order.requests.isEmpty();
-    order.login.unanswered.remove(request.number());
+    touch(order);
+    order.login.stopAwaiting(request.number());
     if (!order.ids.contains(request.id())) {
       byId.remove(request.id());
     }
@@ -327,6 +392,7 @@ public final class Book {
 
   /** Makes an ID that the venue has accepted the one that later changes refer to. */
   public void moveChain(LiveOrder order, String id) {
+    touch(order);
     byId.put(id, order);
     order.moveTo(id).ifPresent(old -> leaveToTheDisks(order, old));
   }
@@ -339,6 +405,7 @@ public final class Book {
   }
 
   public void retireIfFinished(LiveOrder order) {
+    touch(order);
     if (order.isFinished() && unlist(order)) {
       stopWaitingFor(order);
       agenda.clear(order);
@@ -354,8 +421,13 @@ public final class Book {
 
   private boolean unlist(LiveOrder order) {
     boolean listed = accountOf(order).orders.remove(order.root.id, order);
-    order.login.liveOrders -= listed ? 1 : 0;
-    trackOf(order).liveOrders -= listed ? 1 : 0;
+    if (listed) {
+      order.login.liveOrders--;
+      trackOf(order).orders.remove(order.root.id);
+      order.isListed = false;
+      size--;
+      touch(order);
+    }
     return listed;
   }
 

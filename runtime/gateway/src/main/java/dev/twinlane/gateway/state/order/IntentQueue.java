@@ -53,6 +53,10 @@ public final class IntentQueue {
     return intents.isEmpty();
   }
 
+  int size() {
+    return intents.size();
+  }
+
   boolean holds(long id) {
     return intents.containsKey(id);
   }

@@ -15,7 +15,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** An order that has a number. */
-public final class LiveOrder {
+public final class LiveOrder extends Indexed {
   public static final long ANY = Long.MAX_VALUE;
 
   /** Besides its first ID, so many of the latest find it. */

@@ -17,7 +17,6 @@ import dev.twinlane.wire.VenueMessage;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -33,6 +32,12 @@ import org.jspecify.annotations.Nullable;
  * <p>The protected methods are the rules that a {@link FormerRelease} overrides.
  */
 public class Router {
+  /** With so many unfinished orders, new ones are rejected. A log node's heap is sized for it. */
+  public static final int MOST_ORDERS = 600_000;
+
+  /** Hedges and later legs may be so many more. */
+  public static final int RESERVED_ORDERS = 50_000;
+
   /** After this a queue goes back to its emitter, where halts and leases can reach it. */
   static final long LONGEST_WAIT_NS = 1_000_000_000L;
 
@@ -108,7 +113,7 @@ public class Router {
 
   protected void onSubmitted(Account account, Order intent) {
     if (intent.linked) {
-      account.onLaterLeg(intent);
+      account.onLaterLeg(intent, state.version() >= 5);
     }
     if (intent.kind != Order.Kind.CANCEL) {
       state
@@ -153,6 +158,7 @@ public class Router {
 
   public void doom(LiveOrder order) {
     order.doomed = true;
+    book.touch(order);
     askIfDue(order);
   }
 
@@ -225,8 +231,7 @@ public class Router {
     }
     if (!request.isOwn()) {
       order.cancelsSent -= order.cancelsSent > 0 && request.kind() == Order.Kind.CANCEL ? 1 : 0;
-      long id = request.intentId();
-      book.trackOf(order).refusals.removeIf(later -> later.id() > id);
+      book.trackOf(order).refusals.tailMap(request.intentId(), false).clear();
     }
   }
 
@@ -391,9 +396,11 @@ public class Router {
   }
 
   private static boolean refuse(StrategyTrack track, IntentQueue.Queued head, Objection why) {
-    return track.refusals.add(
+    track.refusals.put(
+        head.id(),
         new StrategyTrack.Refusal(
             head.id(), head.intent(), track.account.epoch, why.reason, why.words));
+    return true;
   }
 
   /** Returns why the gateway itself rejects an intent, if it does. It changes nothing. */
@@ -418,8 +425,16 @@ public class Router {
         && state.timeNs() < state.feed().shutUntilNs(track.venue)) {
       Reason reason = intent.auction == Order.Auction.CLOSE ? Reason.AUCTION_OVER : Reason.NONE;
       return new Objection(reason, "its venue has closed");
+    } else if (intent.kind == Order.Kind.NEW && isBookFull(intent)) {
+      return new Objection(
+          Reason.NONE, "the gateway holds its limit of " + MOST_ORDERS + " open orders");
     }
     return null;
+  }
+
+  private boolean isBookFull(Order intent) {
+    boolean mustGo = intent.linked || intent.maxAgeNs == Order.NEVER_EXPIRES;
+    return book.size() >= MOST_ORDERS + (mustGo ? RESERVED_ORDERS : 0) && state.version() >= 5;
   }
 
   protected final LiveOrder open(Order intent, String id, Login login) {
@@ -507,8 +522,9 @@ public class Router {
 
   /** A refusal counts as taken. An earlier request that then died would be sent behind it. */
   private void reportRefusals(StrategyTrack track) {
-    while (!track.refusals.isEmpty() && !mayLoseOneBefore(track, track.refusals.element())) {
-      StrategyTrack.Refusal refusal = track.refusals.remove();
+    while (!track.refusals.isEmpty()
+        && !mayLoseOneBefore(track, track.refusals.firstEntry().getValue())) {
+      StrategyTrack.Refusal refusal = track.refusals.pollFirstEntry().getValue();
       Order intent = OrderBytes.read(refusal.intent());
       LiveOrder order = track.account.orders.get(intent.rootId);
       long leaves = intent.kind == Order.Kind.NEW || order == null ? 0 : order.reportedLeaves();
@@ -546,7 +562,7 @@ public class Router {
         && login.throttle.hasRoom(true)
         && !(state.feed().isOpen() && login.ownShare.isUsedUp(login.throttle.rate()))
         && !isCrowded(login)) {
-      LiveOrder order = Objects.requireNonNull(login.ownRequestsDue.pollFirst());
+      LiveOrder order = login.ownRequestsDue.take();
       if (order.needsOwnRequest()) {
         cancelOrTrim(order);
       }

@@ -2,7 +2,6 @@ package dev.twinlane.gateway.state.order;
 
 import dev.twinlane.api.Reason;
 import dev.twinlane.gateway.state.login.Login;
-import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.TreeMap;
@@ -15,8 +14,8 @@ public final class StrategyTrack {
   public final int venue;
   public final IntentQueue queue;
 
-  /** What the gateway itself rejects, once all intents before it are answered. */
-  final ArrayDeque<Refusal> refusals = new ArrayDeque<>();
+  /** By ID, what the gateway itself rejects, once all intents before it are answered. */
+  final TreeMap<Long, Refusal> refusals = new TreeMap<>();
 
   /**
    * By ID, the logins of its intents that have a number and no answer. Only an undeclared intent
@@ -24,8 +23,8 @@ public final class StrategyTrack {
    */
   final TreeMap<Long, Login> unanswered = new TreeMap<>();
 
-  /** How many of its orders are not finished. */
-  int liveOrders;
+  /** Those of its account's orders that are at its venue. */
+  final TreeMap<Long, LiveOrder> orders = new TreeMap<>();
 
   /** The highest ID that has an outcome. */
   public long answeredId = -1;
@@ -64,12 +63,12 @@ public final class StrategyTrack {
     turn = saved.turn;
     replacedNs = saved.replacedNs;
     queue = new IntentQueue(saved.queue);
-    refusals.addAll(saved.refusals);
+    saved.refusals.forEach(refusal -> refusals.put(refusal.id, refusal));
   }
 
   Saved saved() {
     return new Saved(
-        venue, answeredId, seenId, turn, replacedNs, queue.saved(), List.copyOf(refusals));
+        venue, answeredId, seenId, turn, replacedNs, queue.saved(), List.copyOf(refusals.values()));
   }
 
   /** Returns the login of its last unanswered intent, if it has one. */
@@ -78,12 +77,12 @@ public final class StrategyTrack {
   }
 
   @Nullable Login loginOfNewestOrder() {
-    return loginOfNewestOrder(Integer.MAX_VALUE);
+    return orders.isEmpty() ? null : orders.lastEntry().getValue().login;
   }
 
   @Nullable Login loginOfNewestOrder(int mostSearched) {
     Iterator<LiveOrder> newestFirst = account.orders.descendingMap().values().iterator();
-    for (int i = 0; liveOrders > 0 && i < mostSearched && newestFirst.hasNext(); i++) {
+    for (int i = 0; !orders.isEmpty() && i < mostSearched && newestFirst.hasNext(); i++) {
       Login login = newestFirst.next().login;
       if (login.venue() == venue) {
         return login;
@@ -104,13 +103,12 @@ public final class StrategyTrack {
   /** Returns the IDs that have left the queue, and whose outcomes are still to come. */
   LongStream awaited() {
     return LongStream.concat(
-        unanswered.keySet().stream().mapToLong(id -> id), refusals.stream().mapToLong(Refusal::id));
+        unanswered.keySet().stream().mapToLong(id -> id),
+        refusals.keySet().stream().mapToLong(id -> id));
   }
 
   /** Returns whether it has an intent that is without an outcome. */
   boolean holds(long id) {
-    return queue.holds(id)
-        || unanswered.containsKey(id)
-        || refusals.stream().anyMatch(refusal -> refusal.id == id);
+    return queue.holds(id) || unanswered.containsKey(id) || refusals.containsKey(id);
   }
 }

@@ -104,14 +104,11 @@ final class StuckChanges {
 
   /** Returns whether the venue takes its time over a track's request, and the way is not why. */
   boolean staysPending(StrategyTrack track, Login login) {
-    boolean slow = login.holding().isOpen() && state.choice().isWorthLeaving(login);
-    return login.holding().isOpen()
-        && login
-            .unansweredBefore(state.timeNs() - PATIENCE_NS)
-            .anyMatch(
-                one ->
-                    one.order().root.strategy == track.account.strategy
-                        && (!slow || login.hasReached(one.request())));
+    LiveOrder.Request oldest = login.oldestFor(track.account.strategy);
+    return oldest != null
+        && login.holding().isOpen()
+        && oldest.sentNs() < state.timeNs() - PATIENCE_NS
+        && (login.hasReached(oldest) || !state.choice().isWorthLeaving(login));
   }
 
   /** Returns whether a rate may be why a strategy waits, and uses two logins. */

@@ -1,7 +1,7 @@
 package dev.twinlane.gateway.state.order;
 
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * The orders of one strategy that must end, and whose end the venue has not confirmed.
@@ -11,19 +11,7 @@ import java.util.List;
  */
 public record Uncancelled(String strategy, int count, String oldestId, String login) {
   public static List<Uncancelled> in(Book book) {
-    List<Uncancelled> all = new ArrayList<>();
-    for (Account account : book.accounts()) {
-      List<LiveOrder> orders =
-          account.orders.values().stream()
-              .filter(order -> (order.doomed || order.vanishedNs != 0) && order.rests())
-              .toList();
-      if (!orders.isEmpty()) {
-        LiveOrder oldest = orders.get(0);
-        all.add(
-            new Uncancelled(account.name, orders.size(), oldest.ids.get(0), oldest.login.name()));
-      }
-    }
-    return all;
+    return book.accounts().stream().map(Account::uncancelled).filter(Objects::nonNull).toList();
   }
 
   public String describe() {

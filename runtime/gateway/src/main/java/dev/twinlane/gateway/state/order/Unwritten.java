@@ -25,8 +25,10 @@ record Unwritten(Order intent, long firstId, long sinceNs) {
         .map(AwaitedRequest::request)
         .filter(request -> !request.isOwn())
         .forEach(request -> all.add(of(request.intent(), request.sentNs())));
-    track.refusals.stream()
-        .filter(refusal -> refusal.id() > late.intentId())
+    track
+        .refusals
+        .tailMap(late.intentId(), false)
+        .values()
         .forEach(refusal -> all.add(of(refusal.intent(), timeNs)));
     all.sort(Comparator.comparingLong(one -> one.intent.id));
     return withFirstLegs(all);

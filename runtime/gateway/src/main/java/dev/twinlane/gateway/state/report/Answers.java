@@ -26,8 +26,6 @@ public class Answers {
   /** So many of a login's repeated cancels may be on their way, so a throttle refuses only few. */
   private static final int RETRIES_AT_ONCE = 16;
 
-  private static final long QUESTION_GAP_NS = 100_000_000L;
-
   private final GatewayState state;
   private final Book book;
   private final Router router;
@@ -177,7 +175,7 @@ public class Answers {
     }
     survey(login);
     book.takeVanished(login, state.timeNs() - OVERDUE_NS).forEach(this::endVanished);
-    for (AwaitedRequest one : overdue(login).toList()) {
+    for (AwaitedRequest one : login.takeForReview(state.timeNs() - OVERDUE_NS)) {
       LiveOrder order = one.order();
       if (order.pendingNew && one.request().kind() == Order.Kind.NEW) {
         transitions.acceptIfNew(order, state.now("the venue keeps it pending"));
@@ -204,19 +202,10 @@ public class Answers {
     while ((order = book.agenda.due(Agenda.Task.CANCEL_AGAIN, login, state.timeNs())) != null
         && login.holding().isOpen()
         && login.throttle.hasRoom(true)
-        && ownRequestsOnTheirWay(login) < RETRIES_AT_ONCE) {
+        && !login.awaitsOwnRequests(RETRIES_AT_ONCE, state.timeNs() - OVERDUE_NS)) {
       book.agenda.remove(Agenda.Task.CANCEL_AGAIN, order);
       router.onSettled(order);
     }
-  }
-
-  private long ownRequestsOnTheirWay(Login login) {
-    return login.unanswered.descendingMap().values().stream()
-        .map(AwaitedRequest::request)
-        .takeWhile(request -> state.timeNs() - request.sentNs() < OVERDUE_NS)
-        .filter(Request::isOwn)
-        .limit(RETRIES_AT_ONCE)
-        .count();
   }
 
   /**
@@ -224,18 +213,7 @@ public class Answers {
    * questions are spread out, so that they leave the venue's rate to orders.
    */
   private void survey(Login login) {
-    if (book.surveyedNs.getOrDefault(login.name(), 0L) != login.openedNs()) {
-      book.surveyedNs.put(login.name(), login.openedNs());
-      long dueNs = state.timeNs();
-      for (LiveOrder order : book.unfinished().toList()) {
-        if (order.login == login
-            && order.root.causeTimeNs < login.openedNs()
-            && (order.vanishedNs == 0 || order.asked)) {
-          book.agenda.put(Agenda.Task.ASK, order, dueNs);
-          dueNs += QUESTION_GAP_NS;
-        }
-      }
-    }
+    book.survey.goOn(login, state.timeNs(), state.version() >= 5);
     LiveOrder order = book.agenda.due(Agenda.Task.ASK, login, state.timeNs());
     if (order != null && login.throttle.hasRoom(false)) {
       book.agenda.remove(Agenda.Task.ASK, order);

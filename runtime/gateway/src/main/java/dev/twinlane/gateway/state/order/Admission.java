@@ -1,0 +1,56 @@
+package dev.twinlane.gateway.state.order;
+
+import dev.twinlane.gateway.state.GatewayState;
+import dev.twinlane.gateway.state.login.Login;
+import dev.twinlane.wire.Order;
+import java.util.Optional;
+
+/** Tells a member which of its workers' intents are worth logging now. It changes nothing. */
+public final class Admission {
+  /** A strategy may have so many requests under way, whatever the venue's backlog. */
+  private static final int FEW = 8;
+
+  private final GatewayState state;
+  private final Book book;
+
+  public Admission(GatewayState state, Book book) {
+    this.state = state;
+    this.book = book;
+  }
+
+  /** Returns whether the log would pass over all further intents of an epoch. */
+  public boolean isOver(int strategy, long epoch) {
+    Account account = book.knownAccount(strategy);
+    return account != null
+        && (epoch < account.epoch
+            || (epoch == account.epoch && account.right == Account.Right.REVOKED));
+  }
+
+  /**
+   * Returns whether an intent would only add to a backlog at the venue, where it would grow old and
+   * hold up other strategies.
+   *
+   * @param proposed how many of its strategy's intents are on their way to the log
+   */
+  public boolean addsToABacklog(Order intent, int proposed) {
+    Account account = book.knownAccount(intent.strategy);
+    if (account == null) {
+      return false;
+    }
+    StrategyTrack track = account.peekTrackOf(intent);
+    long timeNs = state.timeNs();
+    if (proposed + track.queue.size() + track.unanswered.size() < FEW
+        || (!intent.linked && Order.tooOldToSend(timeNs - intent.causeTimeNs, intent.maxAgeNs))) {
+      return false;
+    }
+    Login login = track.login() != null ? track.login() : track.loginOfNewestOrder();
+    return login != null
+        ? login.isBacklogged(timeNs)
+        : state.loginsAt(track.venue).stream().anyMatch(one -> one.isBacklogged(timeNs));
+  }
+
+  /** Returns the name under which a strategy was last fenced. */
+  public Optional<String> nameOf(int strategy) {
+    return Optional.ofNullable(book.knownAccount(strategy)).map(account -> account.name);
+  }
+}
