@@ -62,7 +62,8 @@ nothing.
 Pillar locks an address after 100 Logons, and the gateway retried every 0.4 s: about 180 while a venue with a heartbeat of
 30 s holds a silent login. A plain doubling would have added up to the whole wait again to that takeover. So the first 20
 go at the usual pace, and each further gap is a tenth longer. For four heartbeats the gap stays under a tenth of one, and
-after that under 30 s. Each site counts the Logons of both from the log, since the sites take turns.
+after that under 30 s. Each site counts the Logons of both from the log, since the sites take turns. The first version
+would have kept a login that breaks every few seconds down for 30 s at a time, so the gap after a success is at most 3 s.
 
 A hard limit for the day was turned down. With 100 a day, an empty budget would keep a login down for a quarter of an hour,
 where the venue's own lock lasts a minute.

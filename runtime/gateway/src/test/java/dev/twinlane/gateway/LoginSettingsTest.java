@@ -3,7 +3,9 @@ package dev.twinlane.gateway;
 import static dev.twinlane.gateway.Rig.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.fakes.FakeEndpoint;
 import dev.twinlane.fakes.fix.FakeFixMessage;
+import dev.twinlane.fakes.fix.FakeFixSession;
 import dev.twinlane.fakes.fix.FakeFixVenue;
 import dev.twinlane.gateway.GatewayControl.LoginStage;
 import dev.twinlane.gateway.LoginSettings.AtSite;
@@ -15,6 +17,7 @@ import dev.twinlane.wire.Order;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Logins with addresses of their own, and logins that come and go on a running cluster. */
@@ -73,6 +76,28 @@ class LoginSettingsTest {
         .map(order -> order.get(56) + " " + order.get(142))
         .containsExactly("OTHER NY", "OTHER CH");
     assertThat(rig.session("A").heard("A")).noneMatch(logon -> logon.text().contains("|142="));
+  }
+
+  @Test
+  void anAddressThatTakesTheLogonAndThenHangsUpGivesWayToTheNext() {
+    FakeEndpoint<FakeFixVenue> standby = rig.world.start("standby", FakeFixVenue::new);
+    FakeFixSession rude = standby.agent().session("DATA1");
+    for (String login : List.of("DATA1", "DATA2")) {
+      FakeFixSession session = standby.agent().session(login);
+      session.onTestRequest = test -> session.disconnect();
+    }
+    standby.agent().market.quoteRatio = 0;
+    List<Place> places =
+        List.of(new Place("standby", FakeFixVenue.PORT), new Place(Rig.VENUE, FakeFixVenue.PORT));
+    AtSite both = new AtSite(places, List.of());
+    List<LoginSettings> own =
+        Stream.of("DATA1", "DATA2")
+            .map(login -> new LoginSettings(login, "", "", List.of(), both, both))
+            .toList();
+    restartBoth(venue -> venue.with(own));
+    rig.world.runFor(5 * SECOND);
+    assertThat(rude.heard("A")).isNotEmpty();
+    assertThat(rig.session("DATA1").connected() || rig.session("DATA2").connected()).isTrue();
   }
 
   @Test

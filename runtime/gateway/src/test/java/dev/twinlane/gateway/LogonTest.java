@@ -79,6 +79,18 @@ class LogonTest {
   }
 
   @Test
+  void aLoginThatKeepsBreakingIsNeverKeptDownForLong() {
+    Rig rig = Rig.scripted("A");
+    for (int i = 0; i < 50; i++) {
+      long brokenNs = rig.world.nowNs();
+      rig.venue.call(venue -> venue.session("A").disconnect());
+      rig.world.runFor(20 * MS);
+      rig.awaitLogins();
+      assertThat(rig.world.nowNs() - brokenNs).isLessThan(3500 * MS);
+    }
+  }
+
+  @Test
   void theLogonsOfBothSitesKeepTheVenuesGap() {
     Rig rig = Rig.scripted(Rig.rules(FIX_4_4, 3 * SECOND, false, ""), "A");
     FakeFixSession venue = rig.session("A");

@@ -37,6 +37,7 @@ abstract class Connection implements ByteStream.Handler {
 
   private final ByteStream stream;
   private final long heartbeatNs;
+  private final long bornNs;
   private final FixWriter header = MsgTypes.begin(MsgTypes.HEARTBEAT);
   private @Nullable FixReader reader;
   private boolean heldBack;
@@ -74,7 +75,8 @@ abstract class Connection implements ByteStream.Handler {
     address = route.address();
     id = context.environment().random().nextLong() | 1;
     heartbeatNs = context.venue().heartbeatSeconds() * SECOND_NS;
-    heardNs = context.environment().nowNs();
+    bornNs = context.environment().nowNs();
+    heardNs = bornNs;
     route.headerTags.forEach(field -> header.add(field.tag(), field.value()));
     stream = context.environment().openStream(address, this);
   }
@@ -118,6 +120,14 @@ abstract class Connection implements ByteStream.Handler {
   /** Returns whether the log has told it that it holds the login. */
   final boolean claimed() {
     return claimed;
+  }
+
+  /** Returns whether its address gave it a session that lasted, and did not fall silent. */
+  final boolean wasServed(long nowNs) {
+    return loggedOn
+        && !timedOut
+        && nowNs - bornNs > STEP_LIMIT_NS
+        && Objects.requireNonNull(ending).cause() == Cause.BROKEN;
   }
 
   /** Returns whether its socket has opened. */

@@ -192,7 +192,7 @@ final class LoginSlot {
       present.route.startOver();
     } else if (ending.cause() != Connection.Cause.RELEASED
         && ending.cause() != Connection.Cause.NEEDS_OPERATOR) {
-      if (!present.loggedOn() || present.timedOut) {
+      if (!present.wasServed(nowNs)) {
         present.route.onNoSession();
       }
       onFailed(present.login, ending, nowNs);

@@ -15,6 +15,9 @@ final class LogonBudget {
   private static final long FIRST_GAP_NS = 400_000_000L;
   private static final long LONGEST_GAP_NS = 30 * Connection.SECOND_NS;
 
+  /** A login that keeps breaking still trades in between, and must not be kept down for long. */
+  private static final long LONGEST_GAP_AFTER_SUCCESS_NS = 3 * Connection.SECOND_NS;
+
   /** A connection that has lasted this long ends a run of Logons. */
   private static final long LASTING_NS = 10 * Connection.SECOND_NS;
 
@@ -37,9 +40,9 @@ final class LogonBudget {
       firstNs = logons++ == 0 ? nowNs : firstNs;
       lastNs = nowNs;
       nextNs = nowNs + Math.max(leastGapNs, gapNs(nowNs));
-    } else if (holding.isOpen() && nowNs - lastNs > LASTING_NS) {
-      logons = 0;
-      nextNs = lastNs + leastGapNs;
+    } else if (holding.isOpen()) {
+      logons = nowNs - lastNs > LASTING_NS ? 0 : logons;
+      nextNs = Math.min(nextNs, lastNs + Math.max(leastGapNs, LONGEST_GAP_AFTER_SUCCESS_NS));
     }
   }
 

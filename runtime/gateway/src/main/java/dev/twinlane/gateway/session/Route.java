@@ -20,7 +20,7 @@ final class Route {
 
   private final List<ByteStream.Target> addresses;
 
-  /** How many attempts have got no session. */
+  /** How many attempts have got no session that lasted. */
   private int turn;
 
   Route(SiteContext context, String login, Site site) {
