@@ -1,4 +1,4 @@
-"""Keeps each strategy's positions from Twinlane's stream of fills, through any failover and its own restarts.
+"""Keeps each strategy's positions from Twinlane's stream, through any failover and its own restarts.
 
 python3 positions.py CREDENTIALS_FILE STATE_FILE DESK_URL...
 """
@@ -20,6 +20,9 @@ from pathlib import Path
 from typing import Any
 
 SILENCE_SECONDS = 3
+FORMAT = 2
+# Stands for the day of the shares that no split in a `symbols` event converts.
+TODAY = 999_999
 
 
 @dataclass(frozen=True)
@@ -31,19 +34,21 @@ class Event:
 
 @dataclass
 class State:
-    """The cursor is saved with what it led to, so that each fill counts once."""
+    """The cursor is saved with what it led to, so that each row counts once."""
 
+    format: int = FORMAT
     cursor: str = ""
     positions: dict[str, dict[str, int]] = field(default_factory=dict)
-    # By strategy, symbol ID and day. A fill counts the shares of its order's day.
+    # By strategy, symbol ID and day. A fill from before cluster version 5 counts the shares of its order's day.
     bought: dict[str, dict[str, dict[str, int]]] = field(default_factory=dict)
     symbols: dict[str, dict[str, Any]] = field(default_factory=dict)
 
-    def add_fill(self, fill: dict[str, Any]) -> None:
-        symbol, day = str(fill["symbolId"]), str(fill["orderDay"])
-        self.symbols.setdefault(symbol, {"symbol": fill["symbol"], "revision": 0, "splits": []})
-        days = self.bought.setdefault(fill["strategy"], {}).setdefault(symbol, {})
-        days[day] = days.get(day, 0) + (1 if fill["side"] == "buy" else -1) * fill["quantity"]
+    def add(self, row: dict[str, Any]) -> None:
+        """Takes a fill, or an adjustment, which has no side."""
+        symbol, day = str(row["symbolId"]), str(row.get("orderDay", TODAY))
+        self.symbols.setdefault(symbol, {"symbol": row["symbol"], "revision": 0, "splits": []})
+        days = self.bought.setdefault(row["strategy"], {}).setdefault(symbol, {})
+        days[day] = days.get(day, 0) + (-1 if row.get("side") == "sell" else 1) * row["quantity"]
 
     def change_symbol(self, news: dict[str, Any]) -> None:
         symbol = str(news["symbolId"])
@@ -68,7 +73,7 @@ def held(bought: dict[str, int], splits: list[dict[str, int]]) -> int:
 
 def read(desk: str, credentials: bytes, cursor: str) -> Iterator[Event]:
     """Yields the whole events of one connection."""
-    request = urllib.request.Request(f"{desk}/api/stream?what=fills&symbols=true")
+    request = urllib.request.Request(f"{desk}/api/stream?what=fills,adjustments&symbols=true")
     request.add_header("Authorization", "Basic " + base64.b64encode(credentials).decode())
     if cursor:
         request.add_header("Last-Event-ID", cursor)
@@ -105,13 +110,13 @@ def follow(desks: list[str], credentials: bytes, cursor: str) -> Iterator[Event]
 
 
 def main(credentials: Path, saved: Path, desks: list[str]) -> None:
-    state = State(**json.loads(saved.read_text())) if saved.exists() else State()
-    if state.positions and not state.bought:
-        state = State()  # An earlier version saved only the sums, which no split can convert.
+    kept = json.loads(saved.read_text()) if saved.exists() else {}
+    # An earlier format lacks the adjustments, so the stream is then read again from its start.
+    state = State(**kept) if kept.get("format") == FORMAT else State()
     for event in follow(desks, credentials.read_text("utf-8-sig").strip().encode(), state.cursor):
         state.cursor = event.cursor or state.cursor
-        if event.name == "fills":
-            state.add_fill(event.data)
+        if event.name in ("fills", "adjustments"):
+            state.add(event.data)
         elif event.name == "symbols":
             state.change_symbol(event.data)
         elif event.name == "alive":

@@ -181,7 +181,7 @@ final class TrailCommands {
         arity = "0..1",
         paramLabel = "WHAT",
         description =
-            "orders, fills, denials, ticks, or the venue's own updates (default: ${DEFAULT-VALUE}).")
+            "orders, fills, adjustments, denials, ticks, or the venue's own updates (default: ${DEFAULT-VALUE}).")
     String what = "orders";
 
     @Option(

@@ -1,5 +1,9 @@
 package dev.twinlane.cli;
 
+import org.apache.commons.csv.CSVRecord;
+import org.apache.commons.csv.CSVFormat;
+import java.io.StringReader;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -45,6 +49,7 @@ class FirmOverDaysTest {
   private final Map<Symbol, String> splitsOfTheNight = new LinkedHashMap<>();
   private final Set<String> exported = new HashSet<>();
   private final Map<String, Long> answered = new TreeMap<>();
+  private final Map<String, Symbol> byAnyName = new TreeMap<>();
   private boolean busts;
   private Random random;
   private Path directory;
@@ -163,6 +168,7 @@ class FirmOverDaysTest {
     Symbol symbol = any(model.symbols);
     String name = "N" + story.size();
     give("symbol rename " + symbol.name + " " + name);
+    byAnyName.put(symbol.name, symbol);
     symbol.name = name;
   }
 
@@ -277,6 +283,7 @@ class FirmOverDaysTest {
               (strategy, book) -> compare(book, symbol, rows.remove(strategy + " " + symbol.name)));
     }
     assertThat(rows).isEmpty();
+    compareExports();
     for (String strategy : model.live()) {
       String state = cluster.run("show " + strategy).out().lines().findFirst().orElse("");
       Set<String> expected = model.restraints(strategy);
@@ -284,6 +291,24 @@ class FirmOverDaysTest {
           .containsExactlyInAnyOrderElementsOf(expected.isEmpty() ? Set.of("active") : expected);
     }
     return null;
+  }
+
+  /** A reader that only adds up fills and adjustments must have the model's positions. */
+  private void compareExports() throws IOException {
+    model.symbols.forEach(symbol -> byAnyName.put(symbol.name, symbol));
+    Map<String, Long> left = new TreeMap<>();
+    for (Symbol symbol : model.symbols) {
+      symbol.books().forEach((name, book) -> left.put(name + " " + symbol.name, book.shares()));
+    }
+    for (String what : List.of("fills", "adjustments")) {
+      StringReader csv = new StringReader(cluster.run("export " + what).succeeded());
+      for (CSVRecord row : CSVFormat.DEFAULT.builder().setHeader().get().parse(csv)) {
+        long sign = row.isMapped("side") && row.get("side").equals("sell") ? -1 : 1;
+        String place = row.get("strategy") + " " + byAnyName.get(row.get("symbol")).name;
+        left.merge(place, -sign * Long.parseLong(row.get("quantity")), Long::sum);
+      }
+    }
+    assertThat(left).allSatisfy((place, shares) -> assertThat(shares).as(place).isZero());
   }
 
   /** The profit at any price is the cash, and the shares at that price. */

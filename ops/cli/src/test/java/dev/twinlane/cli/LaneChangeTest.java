@@ -97,6 +97,10 @@ class LaneChangeTest {
     cluster.start(NODE, "north.desk");
     try (StreamReaders readers = new StreamReaders(directory)) {
       readers.assertPositions(Map.of("mover", Map.of("FIRST", 8)));
+      cluster.run("adjust mover FIRST=+5 --reason phone").succeeded();
+      readers.assertPositions(Map.of("mover", Map.of("FIRST", 13)));
+      cluster.run("set-positions mover FIRST=8@10").succeeded();
+      readers.assertPositions(Map.of("mover", Map.of("FIRST", 8)));
     }
   }
 

@@ -1,5 +1,8 @@
 package dev.twinlane.desk;
 
+import dev.twinlane.admin.audit.Selection;
+import dev.twinlane.admin.audit.OrderStream;
+import dev.twinlane.admin.audit.Adjustment;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.SerializedString;
@@ -33,11 +36,41 @@ final class EventWriter implements Flushable {
     }
   }
 
-  /** Writes a row as an event that is named after its table. Empty cells are left out. */
-  void row(String cursor, Row row, boolean withSymbolId) throws IOException {
-    List<SerializedString> names = Objects.requireNonNull(keys.get(row.table()));
-    @Nullable Object[] cells = row.cells();
-    begin(row.table().label(), cursor);
+  /**
+   * Returns what writes a stream's rows, each as an event that is named after its table.
+   *
+   * @param withSymbols whether a row also gets what a reader needs to follow splits and renames
+   * @param adjusted whether the stream has adjustments
+   */
+  Selection.Rows rowsOf(OrderStream stream, boolean withSymbols, boolean adjusted) {
+    return new Selection.Rows() {
+      @Override
+      public void take(Row row) throws IOException {
+        beginRow(row.table(), stream.cursor(), row.cells());
+        if (withSymbols) {
+          json.writeNumberField("symbolId", row.symbolId());
+        }
+        if (withSymbols && !(adjusted && row.isCoveredByAdjustments())) {
+          json.writeNumberField("orderDay", row.orderDay());
+        }
+        endRow();
+      }
+
+      @Override
+      public void takeAdjustment(Adjustment row) throws IOException {
+        beginRow(Table.ADJUSTMENTS, stream.cursor(), row.cells());
+        if (withSymbols) {
+          json.writeNumberField("symbolId", row.symbolId());
+        }
+        endRow();
+      }
+    };
+  }
+
+  /** Empty cells are left out. */
+  private void beginRow(Table table, String cursor, @Nullable Object[] cells) throws IOException {
+    List<SerializedString> names = Objects.requireNonNull(keys.get(table));
+    begin(table.label(), cursor);
     json.writeStartObject();
     for (int i = 0; i < cells.length; i++) {
       if (cells[i] != null) {
@@ -45,11 +78,9 @@ final class EventWriter implements Flushable {
         json.writeObject(cells[i]);
       }
     }
-    if (withSymbolId) {
-      json.writeNumberField("symbolId", row.symbolId());
-      json.writeNumberField("orderDay", row.orderDay());
-    }
+  }
 
+  private void endRow() throws IOException {
     json.writeEndObject();
     json.writeRaw("\n\n");
   }

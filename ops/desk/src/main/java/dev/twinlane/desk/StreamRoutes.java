@@ -94,7 +94,7 @@ public record StreamRoutes(Desk desk) {
       throws IOException {
     EventWriter events = new EventWriter(out);
     try (OrderStream stream = desk.openStream(after, filter)) {
-      Selection.Rows rows = row -> events.row(stream.cursor(), row, symbols);
+      Selection.Rows rows = events.rowsOf(stream, symbols, filter.adjustments());
       for (long aliveAtNs = System.nanoTime(); ; ) {
         if (System.nanoTime() - aliveAtNs >= 0 && stream.hasCursor()) {
           aliveAtNs = System.nanoTime() + ALIVE_EVERY_NS;

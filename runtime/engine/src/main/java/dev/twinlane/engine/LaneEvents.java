@@ -1,5 +1,7 @@
 package dev.twinlane.engine;
 
+import java.util.List;
+import dev.twinlane.wire.AuditEntry.Rebooked;
 import dev.twinlane.api.OrderEvent;
 import dev.twinlane.api.Signal;
 import dev.twinlane.engine.ReplicaFields.Field;
@@ -136,6 +138,8 @@ final class LaneEvents {
       expectNews();
     } else if (entry instanceof Entry.Change change) {
       replica.apply(change);
+    } else if (entry instanceof Rebooked logged) {
+      ledger.rebookings.onLogged(logged);
     } else if (entry instanceof ChangeEntry.WoundUp end) {
       replica.bookkeeper().windUp(end.epoch());
     } else if (entry instanceof LimitEntry.Binding binding) {
@@ -190,7 +194,13 @@ final class LaneEvents {
         runner.forgetFeedTime();
       }
       runner.advanceToClock(rules.timeNs());
+      // A strategy from another lane has brought its rules along, with positions that are no news.
+      boolean isNew = fields.get(Field.RULES) == 0;
       ledger.adopt(rules.version(), replica.deployment().carried());
+      if (isNew) {
+        ledger.rebookings.noteAll(
+            runner, Rebooked.Kind.SET, new long[0], replica.deployment().carried());
+      }
       cancelIfFaulted();
       if (fields.follows(Rule.PRICED_WORK)) {
         runner.countWork(true);
@@ -301,7 +311,11 @@ final class LaneEvents {
     runner
         .cursor()
         .causedBy(Order.Cause.COMMAND, revised ? runner.knownMarketNs() : session.timeNs());
-    session.splits().forEach(this::catchUpWith);
+    if (!session.splits().isEmpty()) {
+      long[] before = ledger.rebookings.holdings();
+      session.splits().forEach(this::catchUpWith);
+      ledger.rebookings.noteAll(runner, Rebooked.Kind.SPLIT, before, List.of());
+    }
     if (fields.raise(Field.DAY, Sequences.day(session.feedSequence()))) {
       ledger.beginDay();
     }

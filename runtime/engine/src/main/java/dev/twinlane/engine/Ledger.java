@@ -1,5 +1,6 @@
 package dev.twinlane.engine;
 
+import dev.twinlane.engine.orders.Rebookings;
 import dev.twinlane.engine.former.GuessedGroups;
 import dev.twinlane.engine.orders.Accounts;
 import dev.twinlane.engine.orders.DenialTally;
@@ -58,6 +59,8 @@ public final class Ledger {
   /** The intents that were left when it was wound up. They are no part of its state. */
   public final List<AuditEntry.Dropped> dropped = new ArrayList<>();
 
+  public final Rebookings rebookings;
+
   final BookWatch books = new BookWatch();
   public final HedgeCheck hedgeCheck;
   public final Shares shares;
@@ -114,6 +117,7 @@ public final class Ledger {
             fields);
     groupTable = new GroupTable(legs, orders, fields);
     restraints = new Restraints(fields);
+    rebookings = new Rebookings(this, deployment.strategy());
     hedgeCheck = new HedgeCheck(this);
     shares = new Shares(takeFromTail(Shares.words(symbols)), subscription);
     manual = new ManualBooks(this, symbols, limits.openOrders(), this::takeFromTail);

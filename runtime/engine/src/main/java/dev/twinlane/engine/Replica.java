@@ -1,5 +1,6 @@
 package dev.twinlane.engine;
 
+import dev.twinlane.wire.AuditEntry.Rebooked;
 import dev.twinlane.api.DataSet;
 import dev.twinlane.api.Strategy;
 import dev.twinlane.engine.artifact.Artifacts;
@@ -298,9 +299,26 @@ public final class Replica implements Stateful {
   /** Like {@link #revise(Artifacts)}, but takes any new memory from {@code room}. */
   public Replica revise(Artifacts artifacts, LongFunction<Memory> room) {
     Entry.Change change = stoppedBy().orElseThrow();
+    long[] before = ledger.rebookings.holdings();
     Revision revision = new Revision(this, change.action(), change.deployment(), artifacts, room);
     stoppedBy = null;
-    return revision.keep();
+    Replica next = revision.keep();
+    next.ledger.rebookings.continueFrom(ledger.rebookings);
+    // Positions that go to another lane are still the strategy's.
+    if (next.successor() == 0) {
+      next.noteRebookings(change.action(), deployment, before);
+    }
+    return next;
+  }
+
+  private void noteRebookings(Entry.Change.Action action, Deployment former, long[] before) {
+    boolean given = action.setsPositions() || !deployment.carried().equals(former.carried());
+    boolean split = !given || action == Entry.Change.Action.SPLIT_POSITIONS;
+    ledger.rebookings.noteAll(
+        runner,
+        split ? Rebooked.Kind.SPLIT : Rebooked.Kind.SET,
+        before,
+        given ? deployment.carried() : List.of());
   }
 
   /** Tries a change on the present state, which stays as it is. Slow, like {@link #revise}. */

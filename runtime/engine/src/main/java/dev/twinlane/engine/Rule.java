@@ -135,6 +135,8 @@ public enum Rule {
   PRICES_GO_BY_THE_BOOK(5),
   /** Held ticks that a strategy cannot hear in their turn count as a gap. */
   HELD_TICKS_ARE_A_GAP(5),
+  /** Each change of a position that is no fill is logged, for the stream. */
+  REBOOKINGS_LOGGED(5),
   ;
 
   private final int since;

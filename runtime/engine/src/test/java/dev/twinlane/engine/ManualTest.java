@@ -1,5 +1,8 @@
 package dev.twinlane.engine;
 
+import java.util.Optional;
+import java.util.ArrayList;
+import dev.twinlane.wire.AuditEntry.Rebooked;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.api.Context;
@@ -651,6 +654,28 @@ class ManualTest {
       round();
     }
     assertThat(result().openOrders()).isZero();
+  }
+
+  @Test
+  void positionsThatAreSetInManySymbolsAreLoggedInPartsOneAtATime() {
+    List<Deployment.Carried> given =
+        IntStream.range(1000, 11_000).mapToObj(id -> new Deployment.Carried(id, id, PRICE)).toList();
+    rig.change(
+        Entry.Change.Action.SET_POSITIONS,
+        draft -> {
+          given.forEach(held -> draft.subscribe(held.symbol()));
+          draft.carry(given);
+        });
+
+    List<Deployment.Carried> logged = new ArrayList<>();
+    for (Optional<Rebooked> next; (next = rig.replica.ledger().rebookings.oldestUnlogged()).isPresent(); ) {
+      assertThat(Entry.CODEC.toBytes(next.get()).length).isLessThan(64 << 10);
+      next.get()
+          .lines()
+          .forEach(line -> logged.add(new Deployment.Carried(line.symbol(), line.shares(), line.price())));
+      give(next.get());
+    }
+    assertThat(logged).isEqualTo(given);
   }
 
   @Test

@@ -125,6 +125,11 @@ public final class StrategyHistory {
     return requests.get(requests.containsKey(position) ? position : ofRoot ? root : flatten);
   }
 
+  /** Returns the manual request that was logged at a position, or null. */
+  public ManualEntry.@Nullable Request requestAt(long position) {
+    return requests.get(position);
+  }
+
   /** Returns the last version that was logged up to a position, which may have failed. */
   public @Nullable Version versionAt(long position) {
     Map.Entry<Long, Version> found = versions.floorEntry(position);

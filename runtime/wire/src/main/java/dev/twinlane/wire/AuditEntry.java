@@ -1,5 +1,8 @@
 package dev.twinlane.wire;
 
+import static dev.twinlane.wire.Handling.Replicas.ONE;
+import org.jspecify.annotations.Nullable;
+import java.util.List;
 import static dev.twinlane.wire.Handling.Origin.OPERATOR;
 import static dev.twinlane.wire.Handling.Origin.WORKER;
 import static dev.twinlane.wire.Handling.Replicas.NONE;
@@ -38,6 +41,43 @@ public sealed interface AuditEntry extends Entry {
   @Tag(86)
   @Handling(from = WORKER, replicas = NONE, laneState = false, audited = true)
   record Stopped(int strategy, long position, boolean on) implements AuditEntry {}
+
+  /**
+   * Positions moved by shares that no fill accounts for. Only a replica knows how an entry came out,
+   * so workers propose these one at a time, until their replicas find each in the log. A new leader
+   * may log one again.
+   *
+   * @param position that of the entry which moved them
+   * @param part counts those of one position, from 0
+   */
+  @Tag(114)
+  @Handling(from = WORKER, replicas = ONE, laneState = false, audited = true)
+  record Rebooked(
+      int strategy, long position, int part, long timeNs, Kind kind, List<Line> lines)
+      implements AuditEntry, Addressed {
+    /** The cluster version that brought it. */
+    public static final int SINCE = 5;
+
+    /** It is stored by its place, so a new constant goes last. */
+    public enum Kind {
+      ADJUST,
+      /** Start-of-day positions were given, with a deployment or later. */
+      SET,
+      SPLIT,
+      /** A trade of an order from before a split was booked in new shares. */
+      CONVERSION
+    }
+
+    /** So many {@code shares} were added, which left {@code held}. The price is 0 if there is none. */
+    public record Line(int symbol, long shares, long held, long price) {}
+
+    /** Returns whether it comes after another of its strategy's, or after none. */
+    public boolean isAfter(@Nullable Rebooked other) {
+      return other == null
+          || position > other.position
+          || (position == other.position && part > other.part);
+    }
+  }
 
   /**
    * An intent that only a retired strategy's standby had saved was cancelled unsent. The emitter

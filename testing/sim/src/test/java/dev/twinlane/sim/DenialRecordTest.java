@@ -165,7 +165,7 @@ class DenialRecordTest {
     return counts;
   }
 
-  private static List<Entry> entriesIn(FakeEndpoint<?> lane) throws IOException {
+  static List<Entry> entriesIn(FakeEndpoint<?> lane) throws IOException {
     List<Entry> found = new ArrayList<>();
     Trail trail = new StoredTrail(List.of(lane.archive()), 7, 0);
     Trail.Query entries = new Trail.Query(1, new int[0], 0, 0, 0, false);

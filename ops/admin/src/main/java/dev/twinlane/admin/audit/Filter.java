@@ -21,6 +21,7 @@ import java.util.stream.Stream;
  * @param toNs the time after the latest
  * @param tradingDay a day's number, or 0 for all
  * @param byOwnTime whether the times are those of outcomes, and not of their causes
+ * @param adjustments whether it also selects those, which are no reports
  */
 public record Filter(
     List<Report.Type> types,
@@ -28,9 +29,15 @@ public record Filter(
     long fromNs,
     long toNs,
     int tradingDay,
-    boolean byOwnTime) {
+    boolean byOwnTime,
+    boolean adjustments) {
   private static final List<Report.Type> OUTCOMES =
       Arrays.stream(Report.Type.values()).filter(Report.Type::isOutcome).toList();
+
+  public Filter(
+      List<Report.Type> types, List<String> strategies, long fromNs, long toNs, int tradingDay, boolean byOwnTime) {
+    this(types, strategies, fromNs, toNs, tradingDay, byOwnTime, false);
+  }
 
   /**
    * Reads a person's words, each of which may be empty, or throws {@link BadInputException}.
@@ -56,7 +63,9 @@ public record Filter(
         strategies.isEmpty()
             ? List.of()
             : Stream.of(strategies.split(",", -1)).map(String::strip).toList();
-    return new Filter(types(what, outcome), names, fromNs, toNs, tradingDay, false);
+    List<Table> tables = Stream.of(what.split(",", -1)).map(Table::named).distinct().toList();
+    return new Filter(
+        types(tables, outcome), names, fromNs, toNs, tradingDay, false, tables.contains(Table.ADJUSTMENTS));
   }
 
   /**
@@ -69,7 +78,7 @@ public record Filter(
     } else if (fromNs != Long.MIN_VALUE || tradingDay != 0) {
       throw new BadInputException("since goes with neither from nor day");
     }
-    return new Filter(types, strategies, time("since", time), toNs, tradingDay, true);
+    return new Filter(types, strategies, time("since", time), toNs, tradingDay, true, adjustments);
   }
 
   /** Like {@link #parse}, for an export, which can also be of denials. */
@@ -87,7 +96,7 @@ public record Filter(
 
   /** Denials are no reports, and so of no type. */
   boolean isOfDenials() {
-    return types.isEmpty();
+    return types.isEmpty() && !adjustments;
   }
 
   /** Returns its table. Only a stream of events may have several. */
@@ -95,18 +104,17 @@ public record Filter(
     if (isOfDenials()) {
       throw new BadInputException("denials cannot be followed");
     }
-    if (types.stream().map(Table::of).distinct().count() > 1) {
-      throw new BadInputException("an export is of one kind: orders, fills or updates");
+    if (types.stream().map(Table::of).distinct().count() > (adjustments ? 0 : 1)) {
+      throw new BadInputException("an export is of one kind: orders, fills, updates or adjustments");
     }
-    return Table.of(types.get(0));
+    return adjustments ? Table.ADJUSTMENTS : Table.of(types.get(0));
   }
 
-  private static List<Report.Type> types(String what, String outcome) {
-    List<Table> tables = Stream.of(what.split(",", -1)).map(Table::named).distinct().toList();
+  private static List<Report.Type> types(List<Table> tables, String outcome) {
     if (outcome.isEmpty()) {
       return tables.stream().flatMap(Table::types).toList();
     } else if (!tables.equals(List.of(Table.ORDERS))) {
-      throw new BadInputException("updates and fills have no outcome");
+      throw new BadInputException("adjustments, updates and fills have no outcome");
     }
     List<Report.Type> chosen =
         OUTCOMES.stream().filter(type -> outcome.equals(Spelling.of(type))).toList();

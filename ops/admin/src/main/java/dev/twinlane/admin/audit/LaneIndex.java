@@ -1,5 +1,6 @@
 package dev.twinlane.admin.audit;
 
+import dev.twinlane.wire.AuditEntry;
 import dev.twinlane.admin.client.SymbolLookup;
 import dev.twinlane.trail.DayIndex;
 import dev.twinlane.trail.StrategyHistory;
@@ -16,6 +17,9 @@ final class LaneIndex {
   final LoggedSymbols symbols;
   private final int clusterId;
 
+  /** From this position on, the log has all that moves a position. */
+  long rebookedFrom = Long.MAX_VALUE;
+
   LaneIndex(int clusterId, int lane, SymbolLookup symbols) {
     this.clusterId = clusterId;
     this.lane = lane;
@@ -24,6 +28,9 @@ final class LaneIndex {
 
   void add(long position, long timeNs, Entry entry) {
     dayIndex.add(position, timeNs, entry);
+    if (entry instanceof Entry.Rules rules && rules.version() >= AuditEntry.Rebooked.SINCE) {
+      rebookedFrom = Math.min(rebookedFrom, position);
+    }
     Deployment deployment = StrategyHistory.deploymentOf(entry);
     if (deployment != null) {
       symbols.add(position, deployment);

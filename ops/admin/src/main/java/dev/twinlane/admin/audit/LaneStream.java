@@ -1,5 +1,9 @@
 package dev.twinlane.admin.audit;
 
+import java.util.TreeMap;
+import java.util.NavigableMap;
+import java.util.List;
+import dev.twinlane.wire.AuditEntry;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.trail.StrategyHistory;
 import dev.twinlane.trail.Trail;
@@ -34,6 +38,10 @@ final class LaneStream {
   private final SymbolHistory symbols;
   private final Repeats repeats = new Repeats();
   private final ReadAhead ahead = new ReadAhead();
+  private final boolean wantsAdjustments;
+
+  /** Those that were read ahead of the reports, by their positions. */
+  private final NavigableMap<Long, AuditEntry.Rebooked> rebookings = new TreeMap<>();
 
   /** The index has all entries before this position. */
   private long indexedTo = 1;
@@ -66,6 +74,7 @@ final class LaneStream {
         new Trail.Query(
             1, ALL_STRATEGIES, filter.fromNs(), filter.toNs(), types, filter.byOwnTime());
     cancellationsFrom = place.position;
+    wantsAdjustments = filter.adjustments();
   }
 
   /** Throws if the lane has been out of reach for a while, or its log ends before the cursor. */
@@ -130,6 +139,7 @@ final class LaneStream {
       }
     }
     indexedTo = Math.max(indexedTo, tail.next());
+    offerAdjustmentsBefore(tail.next(), rows);
     if (tail.next() > place.position) {
       moveTo(tail.next(), 0);
     }
@@ -147,6 +157,11 @@ final class LaneStream {
   }
 
   private boolean readReports(Selection.Rows rows) throws IOException {
+    if (wanted.types() == 0) {
+      offerAdjustmentsBefore(indexedTo, rows);
+      moveTo(indexedTo, 0);
+      return true;
+    }
     long from = place.position;
     Trail.Step step =
         read(
@@ -166,7 +181,9 @@ final class LaneStream {
               }
             });
     if (step.held()) {
-      moveTo(Math.min(step.next(), indexedTo), 0);
+      long next = Math.min(step.next(), indexedTo);
+      offerAdjustmentsBefore(next, rows);
+      moveTo(next, 0);
     } else if (from <= step.end()) {
       throw lost(from);
     }
@@ -177,11 +194,35 @@ final class LaneStream {
     long position = Records.position(buffer, record);
     Entry entry = Records.entry(buffer, record);
     index.add(position, timeNs, entry);
-    symbols.add(entry);
+    symbols.add(entry, wantsAdjustments && position >= index.rebookedFrom);
+    if (wantsAdjustments
+        && entry instanceof AuditEntry.Rebooked rebooked
+        && repeats.admits(rebooked)
+        && position >= place.position) {
+      rebookings.put(position, rebooked);
+    }
     if (entry instanceof Entry.Deploy deploy && position < firstDeployedAt) {
       firstDeployedAt = position;
       lineage = index.series(deploy.deployment().strategy());
     }
+  }
+
+  private void offerAdjustmentsBefore(long end, Selection.Rows rows) throws IOException {
+    while (!rebookings.isEmpty() && rebookings.firstKey() < end) {
+      long position = rebookings.firstKey();
+      AuditEntry.Rebooked entry = rebookings.pollFirstEntry().getValue();
+      if (entry.timeNs() >= wanted.fromNs() && isChosen(entry.strategy())) {
+        List<Adjustment> all = Adjustment.in(entry, index);
+        for (int row = position == place.position ? place.rows : 0; row < all.size(); row++) {
+          moveTo(position, row + 1);
+          rows.takeAdjustment(all.get(row));
+        }
+      }
+    }
+  }
+
+  private boolean isChosen(int strategy) {
+    return strategies.isEmpty() || strategies.contains(index.history(strategy).name(strategy));
   }
 
   private void offer(long position, int leg, Report report, Selection.Rows rows)
@@ -189,6 +230,7 @@ final class LaneStream {
     if (position < place.position || (wanted.types() & Trail.Query.bit(report.type)) == 0) {
       return;
     }
+    offerAdjustmentsBefore(position, rows);
     requireSameLog();
     int strategy = report.order.strategy;
     StrategyHistory history = index.history(strategy);
@@ -196,8 +238,7 @@ final class LaneStream {
       throw new BadInputException(
           "neither site keeps the deployment of strategy %d of lane %d"
               .formatted(strategy, index.lane));
-    } else if (!wanted.isInTime(report)
-        || !(strategies.isEmpty() || strategies.contains(history.name(strategy)))) {
+    } else if (!wanted.isInTime(report) || !isChosen(strategy)) {
       return;
     }
     if (report.type == Report.Type.CANCELLED_UNSENT) {

@@ -1,5 +1,6 @@
 package dev.twinlane.admin.audit;
 
+import dev.twinlane.wire.AuditEntry;
 import dev.twinlane.trail.StrategyHistory;
 import dev.twinlane.wire.Report;
 import java.util.HashMap;
@@ -7,9 +8,19 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 
-/** Tells the one cancellation of an intent that counts from those that are void or repeat it. */
+/** Tells the cancellations and rebookings that count from those that are void or repeats. */
 final class Repeats {
   private final Map<Integer, NavigableSet<Long>> seen = new HashMap<>();
+  private final Map<Integer, AuditEntry.Rebooked> rebooked = new HashMap<>();
+
+  /** Takes them in log order. */
+  boolean admits(AuditEntry.Rebooked entry) {
+    boolean isNew = entry.isAfter(rebooked.get(entry.strategy()));
+    if (isNew) {
+      rebooked.put(entry.strategy(), entry);
+    }
+    return isNew;
+  }
 
   /**
    * Returns whether a report counts. A cancellation is proposed again only while its intent is in

@@ -62,6 +62,11 @@ public final class Row {
     return Objects.requireNonNullElse(index.dayIndex.dayAt(causeNs()), 0);
   }
 
+  /** Returns whether adjustments make up for all that splits do to its shares. */
+  public boolean isCoveredByAdjustments() {
+    return position >= index.rebookedFrom;
+  }
+
   /** An order from before the first open counts to the first day. */
   boolean isOfAnOrderOf(int day) {
     return Objects.requireNonNullElse(index.dayIndex.dayOf(report.order), 1) == day;
@@ -104,6 +109,7 @@ public final class Row {
           case ORDERS -> order(report.order);
           case FILLS -> fill(report.order);
           case UPDATES -> update(report.order);
+          case ADJUSTMENTS -> throw new IllegalStateException("no report is an adjustment");
         };
     ManualEntry.Request request = history.requestOf(report.order);
     @Nullable Object[] shared = {

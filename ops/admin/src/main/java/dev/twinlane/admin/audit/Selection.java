@@ -1,5 +1,6 @@
 package dev.twinlane.admin.audit;
 
+import java.util.Arrays;
 import dev.twinlane.admin.audit.LaneReader.Steps;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.output.CsvWriter;
@@ -28,6 +29,9 @@ public final class Selection {
   /** Takes rows, which it may keep. */
   public interface Rows {
     void take(Row row) throws IOException;
+
+    /** Only a stream that has asked for adjustments calls it. */
+    default void takeAdjustment(Adjustment row) throws IOException {}
   }
 
   /** The part of a lane from a position on, and how many reports of the exchange it selects. */
@@ -119,6 +123,8 @@ public final class Selection {
     csv.write(columns().toArray());
     if (filter.isOfDenials()) {
       writeDenials(csv);
+    } else if (filter.adjustments()) {
+      writeAdjustments(csv);
     } else {
       read(row -> csv.write(row.cells()));
     }
@@ -157,6 +163,30 @@ public final class Selection {
                         cause.getValue()
                       });
                 }
+              }
+            }
+          });
+    }
+    requireWhole();
+  }
+
+  /** They are selected by when they were logged, so that no daily export or poller misses one. */
+  private void writeAdjustments(CsvWriter csv) throws IOException {
+    for (LaneReader lane : chosen()) {
+      Trail.Query times = query(lane, List.of(), false);
+      long endNs = isUncut() ? times.toNs() : Math.min(times.toNs(), untilNs);
+      Repeats repeats = new Repeats();
+      lane.read(
+          LaneReader.REGISTERS,
+          (timeNs, buffer, record) -> {
+            if (Records.entry(buffer, record) instanceof AuditEntry.Rebooked entry
+                && repeats.admits(entry)
+                && timeNs >= times.fromNs()
+                && timeNs < endNs
+                && (filter.strategies().isEmpty()
+                    || Arrays.binarySearch(times.strategies(), entry.strategy()) >= 0)) {
+              for (Adjustment row : Adjustment.in(entry, lane.index)) {
+                csv.write(row.cells());
               }
             }
           });
@@ -245,7 +275,7 @@ public final class Selection {
         1,
         numbers(lane, filter.strategies()),
         Math.max(
-            filter.fromNs(), day == 0 ? Long.MIN_VALUE : lane.index.dayIndex.openAfterNs(day - 1)),
+            filter.fromNs(), day <= 1 ? Long.MIN_VALUE : lane.index.dayIndex.openAfterNs(day - 1)),
         Math.min(filter.toNs(), day == 0 ? Long.MAX_VALUE : lane.index.dayIndex.openAfterNs(day)),
         types.stream().mapToInt(Trail.Query::bit).sum(),
         filter.byOwnTime(),

@@ -1,5 +1,7 @@
 package dev.twinlane.admin.audit;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.twinlane.trail.StrategyHistory;
 import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Deployment;
@@ -20,6 +22,9 @@ public final class SymbolHistory {
   /** By symbol, and then by revision. */
   private final Map<Integer, NavigableMap<Long, Instrument>> logged = new HashMap<>();
 
+  /** The revisions whose splits the reader gets as adjustments, and so must not apply. */
+  private final Set<Long> covered = new HashSet<>();
+
   private final Map<Integer, Symbol> news = new TreeMap<>();
 
   SymbolHistory() {}
@@ -31,23 +36,32 @@ public final class SymbolHistory {
     return taken;
   }
 
-  void add(Entry entry) {
+  /** Splits are left out if they are {@code adjusted}, and every lane agrees on that. */
+  void add(Entry entry, boolean adjusted) {
     Deployment deployment = StrategyHistory.deploymentOf(entry);
     if (entry instanceof ChangeEntry.Relisted relisted) {
-      relisted.changes().instruments().forEach(this::add);
+      relisted.changes().instruments().forEach((symbol, terms) -> add(symbol, terms, adjusted));
     } else if (deployment != null && !deployment.instruments().plain()) {
-      deployment.instrumentsBySymbol().forEach(this::add);
+      deployment.instrumentsBySymbol().forEach((symbol, terms) -> add(symbol, terms, adjusted));
     }
   }
 
-  private void add(int symbol, Instrument terms) {
+  private void add(int symbol, Instrument terms, boolean adjusted) {
     if (terms.lineage().revision() == 0) {
       return;
     }
     NavigableMap<Long, Instrument> all = logged.computeIfAbsent(symbol, any -> new TreeMap<>());
-    if (all.putIfAbsent(terms.lineage().revision(), terms) == null) {
+    long revision = terms.lineage().revision();
+    boolean isNew = all.putIfAbsent(revision, terms) == null;
+    if (isNew && adjusted) {
+      covered.add(revision);
+    }
+    if (isNew || (!adjusted && covered.remove(revision))) {
       Map<Integer, Lineage.Split> byNight = new TreeMap<>();
-      all.values().forEach(one -> byNight.put(one.lineage().split().day(), one.lineage().split()));
+      all.values().stream()
+          .map(Instrument::lineage)
+          .filter(one -> !covered.contains(one.revision()))
+          .forEach(one -> byNight.put(one.split().day(), one.split()));
       byNight.values().removeIf(split -> split.newShares() == split.oldShares());
       news.put(
           symbol,

@@ -1,5 +1,14 @@
 package dev.twinlane.admin.audit;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.LongStream;
+import dev.twinlane.wire.SymbolTable;
+import dev.twinlane.wire.Lineage;
+import dev.twinlane.wire.Instrument;
+import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.ChangeEntry;
+import dev.twinlane.wire.AuditEntry.Rebooked;
 import static dev.twinlane.wire.Report.Type.CANCELLED_UNSENT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -62,6 +71,61 @@ class OrderStreamTest extends AuditFixture {
             .isEqualTo(rows.subList(i + 1, rows.size()));
       }
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"adjustments, 4", "'fills,adjustments', 6"})
+  void adjustmentsComeOnceFromEveryCursor(String what, int count) throws IOException {
+    Filter filter = Filter.parse(what, "", "", "", "", "");
+    Reader reader = new Reader("", filter).read();
+    Rebooked first = rebooked(1, 2, 3);
+    lane.add(first);
+    trade(1);
+    lane.add(first);
+    lane.add(rebooked(4));
+    trade(1);
+    List<List<Object>> rows = reader.read().rows;
+    assertThat(rows).hasSize(count);
+
+    lane.fill(3);
+    lane.expire();
+    live.rest();
+    assertThat(new Reader("", filter).read().rows).isEqualTo(rows);
+    for (int i = 0; i < count; i++) {
+      assertThat(new Reader(reader.cursors.get(i), filter).read().rows)
+          .isEqualTo(rows.subList(i + 1, count));
+    }
+    assertThat(export(Filter.parse("adjustments", "", "", "", "", ""), archive))
+        .map(row -> row.get("quantity"))
+        .containsExactly("1", "2", "3", "4");
+  }
+
+  private Rebooked rebooked(long... shares) {
+    List<Rebooked.Line> lines =
+        LongStream.of(shares).mapToObj(n -> new Rebooked.Line(ScriptedLane.SYMBOL, n, n, 0)).toList();
+    return new Rebooked(0, lane.ticks(1), 0, lane.timeNs, Rebooked.Kind.SET, lines);
+  }
+
+  @Test
+  void aReaderOfAdjustmentsIsToldOnlyTheSplitsThatThoseLack() throws IOException {
+    lane.add(split(1));
+    lane.add(new Entry.Rules(Rebooked.SINCE, lane.timeNs));
+    lane.add(split(2));
+    lane.settle();
+
+    assertThat(daysOfSplits("fills")).containsExactly(1, 2);
+    assertThat(daysOfSplits("fills,adjustments")).containsExactly(1);
+  }
+
+  private static Entry split(int day) {
+    Lineage lineage = Lineage.NONE.with(new Lineage.Split(day, 2, 1)).at(day);
+    return new ChangeEntry.Relisted(
+        SymbolTable.EMPTY.plus(ScriptedLane.SYMBOL, new Instrument("S", 100, 1).with(lineage)));
+  }
+
+  private List<Integer> daysOfSplits(String what) throws IOException {
+    Reader reader = new Reader("", Filter.parse(what, "", "", "", "", "")).read();
+    return reader.stream.symbols.takeNews().get(0).splits().stream().map(Lineage.Split::day).toList();
   }
 
   @Test
@@ -147,31 +211,42 @@ class OrderStreamTest extends AuditFixture {
         .hasMessageContaining(why);
   }
 
-  private final class Reader {
+  private final class Reader implements Selection.Rows {
     final List<List<Object>> rows = new ArrayList<>();
     final List<String> cursors = new ArrayList<>();
     private final OrderStream stream;
 
     Reader(String after) {
+      this(after, ALL);
+    }
+
+    Reader(String after, Filter filter) {
       var cluster =
           new OrderStream.Cluster(ScriptedLane.CLUSTER, List.of(live), any -> "S", any -> true);
-      stream = new OrderStream(cluster, after, ALL, () -> {});
+      stream = new OrderStream(cluster, after, filter, () -> {});
     }
 
     List<Object> ids() {
       return rows.stream().map(row -> row.get(0)).toList();
     }
 
+    @Override
+    public void take(Row row) {
+      rows.add(Arrays.asList(row.cells()));
+      cursors.add(stream.cursor());
+    }
+
+    @Override
+    public void takeAdjustment(Adjustment row) {
+      rows.add(Arrays.asList(row.cells()));
+      cursors.add(stream.cursor());
+    }
+
     Reader read() throws IOException {
       for (int i = 0; i < 50; i++) {
         nowNs += 100_000_000;
         live.fetch(nowNs);
-        stream.poll(
-            row -> {
-              rows.add(Arrays.asList(row.cells()));
-              cursors.add(stream.cursor());
-            },
-            nowNs);
+        stream.poll(this, nowNs);
       }
       return this;
     }

@@ -274,12 +274,14 @@ public final class Bookkeeper {
     if (report.type.isTrade() && update.symbol >= 0) {
       Report booked = ledger.splits.inTodaysShares(report, update.symbol);
       if (booked.fillQuantity == 0 && report.fillQuantity != 0) {
+        noteConversion(report, booked, update.symbol);
         if (open) {
           endWithoutShares(update, report.leavesQuantity);
         }
         return;
       }
       trade(booked, update.symbol, open);
+      noteConversion(report, booked, update.symbol);
       update.order.quantity = booked.fillQuantity;
       update.order.price = booked.fillPrice;
     }
@@ -306,6 +308,11 @@ public final class Bookkeeper {
           default -> Callback.CANCELLED;
         },
         update);
+  }
+
+  private void noteConversion(Report reported, Report booked, int symbol) {
+    long more = booked.bought() - reported.bought();
+    ledger.rebookings.note(runner, AuditEntry.Rebooked.Kind.CONVERSION, symbol, more, 0);
   }
 
   /** If a fill of no whole share ends an order, the strategy hears that as a cancellation. */

@@ -1,5 +1,6 @@
 package dev.twinlane.engine.orders;
 
+import dev.twinlane.wire.AuditEntry.Rebooked;
 import dev.twinlane.api.Denial;
 import dev.twinlane.engine.Ledger;
 import dev.twinlane.engine.ReplicaFields;
@@ -139,6 +140,7 @@ public final class ManualDesk {
     ledger.shareCheck.forgetSums();
     ledger.hedgeCheck.renewAllowance();
     books.onTrade(symbol, order.shares());
+    ledger.rebookings.note(runner, Rebooked.Kind.ADJUST, symbol, order.shares(), price);
     books.requests.addShares(id, positions.held(symbol));
     return Verdict.of(Fate.ADJUSTED);
   }

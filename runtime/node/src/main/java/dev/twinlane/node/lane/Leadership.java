@@ -41,6 +41,7 @@ final class Leadership {
   private static final int OUTCOME_TAG = Entry.CODEC.tagOf(ChangeEntry.Outcome.class);
   private static final int UNANSWERED_TAG = Entry.CODEC.tagOf(Entry.Unanswered.class);
   private static final int DENIED_TAG = Entry.CODEC.tagOf(AuditEntry.Denied.class);
+  private static final int REBOOKED_TAG = Entry.CODEC.tagOf(AuditEntry.Rebooked.class);
   private static final int USAGE_TAG = Entry.CODEC.tagOf(LimitEntry.Usage.class);
   private static final int HALT_TAG = Entry.CODEC.tagOf(Entry.Halt.class);
 
@@ -60,6 +61,9 @@ final class Leadership {
   private final Map<Map.Entry<Site, Integer>, Entry.SnapshotsHeld> named = new HashMap<>();
 
   private final Map<Map.Entry<Site, Integer>, AuditEntry.Denied> denied = new HashMap<>();
+
+  /** By strategy, the last of this term. */
+  private final Map<Integer, AuditEntry.Rebooked> rebooked = new HashMap<>();
 
   /** By strategy, how far the last outcome of this term reaches. */
   private final Map<Integer, Long> outcomesThrough = new HashMap<>();
@@ -116,6 +120,8 @@ final class Leadership {
       propose((Entry.Unanswered) Entry.CODEC.decode(buffer, offset, length));
     } else if (Codec.tag(buffer, offset) == DENIED_TAG) {
       propose((AuditEntry.Denied) Entry.CODEC.decode(buffer, offset, length));
+    } else if (Codec.tag(buffer, offset) == REBOOKED_TAG) {
+      propose((AuditEntry.Rebooked) Entry.CODEC.decode(buffer, offset, length));
     } else if (appender.hasRoom() && !wastesReserve(buffer, offset, length)) {
       if (Codec.tag(buffer, offset) == Report.TAG) {
         sequencer.addCancellation(buffer, offset, length);
@@ -149,6 +155,14 @@ final class Leadership {
     if (appender.hasRoom()
         && !counts.equals(denied.put(Map.entry(counts.site(), counts.strategy()), counts))) {
       appender.add(counts);
+    }
+  }
+
+  /** Both twins propose each, and the next only once that is committed. */
+  private void propose(AuditEntry.Rebooked next) {
+    if (appender.hasRoom() && next.isAfter(rebooked.get(next.strategy()))) {
+      rebooked.put(next.strategy(), next);
+      appender.add(next);
     }
   }
 

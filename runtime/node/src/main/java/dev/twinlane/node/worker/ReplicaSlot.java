@@ -478,6 +478,9 @@ final class ReplicaSlot {
       proposer.propose(new Entry.LoneStateCopied(strategy()));
     }
     proposeOutcome();
+    if (replica != null) {
+      replica.ledger().rebookings.oldestUnlogged().ifPresent(proposer::propose);
+    }
     if (standing.windsUp() && !lent()) {
       whenStill(this::proposeWoundUp);
     }

@@ -69,6 +69,11 @@ final class TrackedReplica implements Stateful {
   }
 
   @Override
+  public boolean hasUnloggedNews() {
+    return replica.ledger().rebookings.oldestUnlogged().isPresent();
+  }
+
+  @Override
   public void whenStill(Runnable task) {
     slot.whenStill(task);
   }

@@ -177,6 +177,10 @@ final class SnapshotPass extends Pass {
       account.damaged = true;
       return false;
     }
+    if (writes && source.hasUnloggedNews()) {
+      account.dueNs = Math.min(account.dueNs, context.nowNs() + FIRST_RETRY_NS);
+      return false;
+    }
     header =
         new Header(
             context.config.clusterId(),

@@ -11,6 +11,11 @@ public interface Stateful {
   /** Returns the memory, with everything up to {@link #position} written to it. */
   Memory memory();
 
+  /** Returns whether it holds news outside its memory, which a snapshot from now would lose. */
+  default boolean hasUnloggedNews() {
+    return false;
+  }
+
   /** Runs a task on the agent's thread as soon as no other thread is writing to the memory. */
   default void whenStill(Runnable task) {
     task.run();
