@@ -63,9 +63,12 @@ final class Changes {
         !before.topology().settings().equals(after.topology().settings())
             || !before.topology().preferredLeaders().equals(after.topology().preferredLeaders());
     if (Names.isDesk(node)) {
-      // A desk takes new lanes as it runs, and of the settings uses only this one.
-      return before.topology().settings().failureTimeoutMs()
-              != after.topology().settings().failureTimeoutMs()
+      // A desk takes new lanes as it runs, with the defaults that follow from them.
+      boolean onlyGrows =
+          before.topology().lanes() < after.topology().lanes()
+              && before.topology().settings().failureTimeoutMs()
+                  == after.topology().settings().failureTimeoutMs();
+      return (settingsDiffer && !onlyGrows)
           || !before.venues().equals(after.venues())
           || !Objects.equals(exchangeBefore, exchangeAfter)
           || !before.desk(node).equals(after.desk(node));
