@@ -13,4 +13,11 @@ Waiting at the worker for an agreed hash was weighed. It would add a checkpoint'
 
 **Cost.** While a twin is down, such a request gets 503 after 3 s, with what the other replica saw, in place of 409 or 400. A "no" takes three more round trips.
 A "yes" is still one replica's word. If a rebuild then takes the side of the twin that threw, the strategy is faulted, and the manual already says to publish again after a fault.
-If an operator adopts that twin, a repeat of a batch that had 200 gets 409, and the other twin's orders stay in the books.
+
+## A confirmed signal was called missed after an adoption
+
+If an operator adopted the twin that threw, a repeat of a batch that had got 200 got 409, which asks for a new sequence. The other twin's orders stayed in the books, so the signal could trade twice.
+
+Waiting for both twins before each 200 would stop all signals while one is down. Instead, from version 5, the lane remembers how many signals a strategy had when its replicas were last in doubt. A repeat of one of those that the replicas lack gets 410, and is told to check the orders. A signal that both twins truly missed before a rebuild gets that too. The number does not go along to another lane.
+
+**Test.** `UnconfirmedRefusalTest.aSignalThatOneTwinHeardIsNotCalledMissedOnceTheOtherIsAdopted`.

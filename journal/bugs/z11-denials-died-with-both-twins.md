@@ -6,12 +6,12 @@
 
 **Fix.** A worker proposes its counts just before it proposes a new snapshot.
 
-**What remains.** Counts are still lost if both twins die after writing a snapshot and before the log takes that proposal.
+That still lost counts if both twins died after writing a snapshot and before the log took the proposal. Proposing earlier cannot close that, since any proposal can be lost while the snapshot is written.
+Holding the snapshot back until the log has the counts would never end for a strategy that is denied all the time.
 
-The denials keep their number, and lose only their causes. Proposing earlier cannot close that, since any proposal can be lost while the snapshot is written. It would take counts inside the snapshot,
-or a restart that passes over a snapshot which the log does not list. Neither was built.
+**From version 5** the counts by cause are 32 words of the hashed state, so a restarted replica proposes them whole. The extra write of a denial does not count against a callback's budget.
 
-**Test.** `DenialRecordTest.denialsOutlastTheDeathOfBothTwins`. What remains is shown by `denialsOutlastItThoughNoProposalFollowsTheLastSnapshot`, which is marked.
+**Test.** `DenialRecordTest.denialsOutlastTheDeathOfBothTwins` and `denialsOutlastItThoughNoProposalFollowsTheLastSnapshot`.
 
 ## A vouch's record died with its desk
 

@@ -1,9 +1,5 @@
 package dev.twinlane.cli;
 
-import org.apache.commons.csv.CSVRecord;
-import org.apache.commons.csv.CSVFormat;
-import java.io.StringReader;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -12,6 +8,8 @@ import dev.twinlane.admin.client.Operator;
 import dev.twinlane.cli.FirmModel.Book;
 import dev.twinlane.cli.FirmModel.Symbol;
 import dev.twinlane.wire.LaneChange;
+import java.io.IOException;
+import java.io.StringReader;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,6 +24,8 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVRecord;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,12 +1,12 @@
 package dev.twinlane.desk;
 
-import dev.twinlane.admin.audit.Selection;
-import dev.twinlane.admin.audit.OrderStream;
-import dev.twinlane.admin.audit.Adjustment;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.SerializedString;
+import dev.twinlane.admin.audit.Adjustment;
+import dev.twinlane.admin.audit.OrderStream;
 import dev.twinlane.admin.audit.Row;
+import dev.twinlane.admin.audit.Selection;
 import dev.twinlane.admin.audit.Table;
 import dev.twinlane.server.Json;
 import java.io.ByteArrayOutputStream;

@@ -1,7 +1,5 @@
 package dev.twinlane.engine;
 
-import java.util.List;
-import dev.twinlane.wire.AuditEntry.Rebooked;
 import dev.twinlane.api.OrderEvent;
 import dev.twinlane.api.Signal;
 import dev.twinlane.engine.ReplicaFields.Field;
@@ -9,6 +7,7 @@ import dev.twinlane.engine.orders.ManualDesk;
 import dev.twinlane.engine.orders.MissedReports;
 import dev.twinlane.engine.orders.OrderDesk;
 import dev.twinlane.engine.orders.Valuation;
+import dev.twinlane.wire.AuditEntry.Rebooked;
 import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.FeedSilence;
@@ -22,6 +21,7 @@ import dev.twinlane.wire.ReportsLate;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.SignalEntry;
 import dev.twinlane.wire.TradingHours;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /**

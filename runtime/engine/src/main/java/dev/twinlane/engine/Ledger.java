@@ -1,8 +1,8 @@
 package dev.twinlane.engine;
 
-import dev.twinlane.engine.orders.Rebookings;
 import dev.twinlane.engine.former.GuessedGroups;
 import dev.twinlane.engine.orders.Accounts;
+import dev.twinlane.engine.orders.DenialCauses;
 import dev.twinlane.engine.orders.DenialTally;
 import dev.twinlane.engine.orders.ExactBooks;
 import dev.twinlane.engine.orders.GroupTable;
@@ -14,6 +14,7 @@ import dev.twinlane.engine.orders.MarketPrices;
 import dev.twinlane.engine.orders.MissedReports;
 import dev.twinlane.engine.orders.OpenOrders;
 import dev.twinlane.engine.orders.Positions;
+import dev.twinlane.engine.orders.Rebookings;
 import dev.twinlane.engine.orders.RecentFills;
 import dev.twinlane.engine.orders.ShareCheck;
 import dev.twinlane.engine.orders.Shares;
@@ -55,6 +56,7 @@ public final class Ledger {
   public final RecentFills recentFills;
   public final Restraints restraints;
   public final DenialTally denials = new DenialTally();
+  public final DenialCauses denialCauses;
 
   /** The intents that were left when it was wound up. They are no part of its state. */
   public final List<AuditEntry.Dropped> dropped = new ArrayList<>();
@@ -133,6 +135,7 @@ public final class Ledger {
     dayAt = end;
     accounts = new Accounts(this, symbols, this::takeFromTail, this::takeFromEnd);
     lastSetting = new LastSetting(takeFromEnd(LastSetting.words(symbols)), fields, subscription);
+    denialCauses = new DenialCauses(takeFromEnd(DenialCauses.WORDS));
     usageReporter = new UsageReporter(this);
     subscription.parameterUse.refuseLateReadsWhile(() -> fields.follows(Rule.EXACT_PARAMETERS));
   }
@@ -178,9 +181,9 @@ public final class Ledger {
             + dayWords(symbols));
   }
 
-  /** Returns what {@link Rule#ONE_START_OF_DAY} adds to the end of the tail. */
+  /** Returns what version 5 of the rules adds to the end of the tail. */
   private static long dayWords(int symbols) {
-    return Accounts.dayWords(symbols) + LastSetting.words(symbols);
+    return Accounts.dayWords(symbols) + LastSetting.words(symbols) + DenialCauses.WORDS;
   }
 
   static long headBytes(Deployment deployment) {

@@ -1,6 +1,5 @@
 package dev.twinlane.engine;
 
-import dev.twinlane.wire.AuditEntry.Rebooked;
 import dev.twinlane.api.DataSet;
 import dev.twinlane.api.Strategy;
 import dev.twinlane.engine.artifact.Artifacts;
@@ -19,6 +18,7 @@ import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Versions;
 import dev.twinlane.state.Memory;
 import dev.twinlane.state.snapshot.Stateful;
+import dev.twinlane.wire.AuditEntry.Rebooked;
 import dev.twinlane.wire.BookNews;
 import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Deployment;

@@ -137,6 +137,8 @@ public enum Rule {
   HELD_TICKS_ARE_A_GAP(5),
   /** Each change of a position that is no fill is logged, for the stream. */
   REBOOKINGS_LOGGED(5),
+  /** The counts of denials by cause are part of the state. */
+  DENIAL_CAUSES_KEPT(5),
   ;
 
   private final int since;

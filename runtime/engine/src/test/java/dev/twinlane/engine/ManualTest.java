@@ -1,8 +1,5 @@
 package dev.twinlane.engine;
 
-import java.util.Optional;
-import java.util.ArrayList;
-import dev.twinlane.wire.AuditEntry.Rebooked;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.api.Context;
@@ -14,6 +11,7 @@ import dev.twinlane.engine.artifact.Artifacts;
 import dev.twinlane.engine.orders.Holding;
 import dev.twinlane.engine.orders.ManualResult;
 import dev.twinlane.engine.orders.Verdict.Fate;
+import dev.twinlane.wire.AuditEntry.Rebooked;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Guards;
@@ -24,8 +22,10 @@ import dev.twinlane.wire.Measures;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Sequences;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -659,7 +659,9 @@ class ManualTest {
   @Test
   void positionsThatAreSetInManySymbolsAreLoggedInPartsOneAtATime() {
     List<Deployment.Carried> given =
-        IntStream.range(1000, 11_000).mapToObj(id -> new Deployment.Carried(id, id, PRICE)).toList();
+        IntStream.range(1000, 11_000)
+            .mapToObj(id -> new Deployment.Carried(id, id, PRICE))
+            .toList();
     rig.change(
         Entry.Change.Action.SET_POSITIONS,
         draft -> {
@@ -668,11 +670,14 @@ class ManualTest {
         });
 
     List<Deployment.Carried> logged = new ArrayList<>();
-    for (Optional<Rebooked> next; (next = rig.replica.ledger().rebookings.oldestUnlogged()).isPresent(); ) {
+    for (Optional<Rebooked> next;
+        (next = rig.replica.ledger().rebookings.oldestUnlogged()).isPresent(); ) {
       assertThat(Entry.CODEC.toBytes(next.get()).length).isLessThan(64 << 10);
       next.get()
           .lines()
-          .forEach(line -> logged.add(new Deployment.Carried(line.symbol(), line.shares(), line.price())));
+          .forEach(
+              line ->
+                  logged.add(new Deployment.Carried(line.symbol(), line.shares(), line.price())));
       give(next.get());
     }
     assertThat(logged).isEqualTo(given);

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Builds a lane's records, numbering them from position 2. */
@@ -29,7 +30,7 @@ final class TestLog {
   Reason reason = Reason.NONE;
   long timeNs = 1_000;
 
-  private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[4096]);
+  private final ExpandableArrayBuffer buffer = new ExpandableArrayBuffer(4096);
 
   static Deployment deployment(int strategy, Deployment.Limits limits, int... symbols) {
     return new Deployment(

@@ -1,16 +1,16 @@
 package dev.twinlane.wire;
 
-import static dev.twinlane.wire.Handling.Replicas.ONE;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
 import static dev.twinlane.wire.Handling.Origin.OPERATOR;
 import static dev.twinlane.wire.Handling.Origin.WORKER;
 import static dev.twinlane.wire.Handling.Replicas.NONE;
+import static dev.twinlane.wire.Handling.Replicas.ONE;
 
 import dev.twinlane.api.Side;
 import dev.twinlane.io.Site;
 import dev.twinlane.io.Tag;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Entries that change no state. They are logged so that both sites' audit trails keep them. */
 public sealed interface AuditEntry extends Entry {
@@ -43,17 +43,16 @@ public sealed interface AuditEntry extends Entry {
   record Stopped(int strategy, long position, boolean on) implements AuditEntry {}
 
   /**
-   * Positions moved by shares that no fill accounts for. Only a replica knows how an entry came out,
-   * so workers propose these one at a time, until their replicas find each in the log. A new leader
-   * may log one again.
+   * Positions moved by shares that no fill accounts for. Only a replica knows how an entry came
+   * out, so workers propose these one at a time, until their replicas find each in the log. A new
+   * leader may log one again.
    *
    * @param position that of the entry which moved them
    * @param part counts those of one position, from 0
    */
   @Tag(114)
   @Handling(from = WORKER, replicas = ONE, laneState = false, audited = true)
-  record Rebooked(
-      int strategy, long position, int part, long timeNs, Kind kind, List<Line> lines)
+  record Rebooked(int strategy, long position, int part, long timeNs, Kind kind, List<Line> lines)
       implements AuditEntry, Addressed {
     /** The cluster version that brought it. */
     public static final int SINCE = 5;
@@ -68,7 +67,9 @@ public sealed interface AuditEntry extends Entry {
       CONVERSION
     }
 
-    /** So many {@code shares} were added, which left {@code held}. The price is 0 if there is none. */
+    /**
+     * So many {@code shares} were added, which left {@code held}. The price is 0 if there is none.
+     */
     public record Line(int symbol, long shares, long held, long price) {}
 
     /** Returns whether it comes after another of its strategy's, or after none. */

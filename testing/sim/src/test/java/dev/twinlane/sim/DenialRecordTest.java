@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.api.Denial;
 import dev.twinlane.fakes.FakeEndpoint;
-import dev.twinlane.fakes.KnownBug;
 import dev.twinlane.fakes.World;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.StatusMessage;
@@ -19,7 +18,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Both sites' audit trails count a strategy's denied orders by cause. */
 class DenialRecordTest {
@@ -104,9 +102,6 @@ class DenialRecordTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Z11: counts by cause are no part of a snapshot",
-      withExceptions = KnownBug.class)
   void denialsOutlastItThoughNoProposalFollowsTheLastSnapshot() throws IOException {
     Setting setting = Setting.northTrades(1);
     setting.archiveRetentionMs = 500;
@@ -130,7 +125,7 @@ class DenialRecordTest {
     Map<String, Long> logged = countsIn(script.firstLane(Script.NORTH_LOG));
     logged.remove(Denial.OPEN_ORDERS.name()); // These come after the restart.
     long kept = logged.values().stream().mapToLong(Long::longValue).sum();
-    KnownBug.costs("denials with no cause", Math.max(0, denied - kept), denied);
+    assertThat(kept).isGreaterThanOrEqualTo(denied);
   }
 
   @Test

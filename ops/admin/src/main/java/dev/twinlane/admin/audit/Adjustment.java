@@ -9,7 +9,9 @@ import dev.twinlane.wire.Pricing;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Shares that one position gained or lost without a fill, as a row of {@link Table#ADJUSTMENTS}. */
+/**
+ * Shares that one position gained or lost without a fill, as a row of {@link Table#ADJUSTMENTS}.
+ */
 public final class Adjustment {
   private final LaneIndex index;
   private final Rebooked entry;
@@ -53,7 +55,9 @@ public final class Adjustment {
     };
   }
 
-  /** A deployment's positions are booked a few entries after it. An open or a trade has no operator. */
+  /**
+   * A deployment's positions are booked a few entries after it. An open or a trade has no operator.
+   */
   private @Nullable String changer(StrategyHistory history) {
     StrategyHistory.Version version = history.versionAt(entry.position());
     return version != null

@@ -35,7 +35,12 @@ public record Filter(
       Arrays.stream(Report.Type.values()).filter(Report.Type::isOutcome).toList();
 
   public Filter(
-      List<Report.Type> types, List<String> strategies, long fromNs, long toNs, int tradingDay, boolean byOwnTime) {
+      List<Report.Type> types,
+      List<String> strategies,
+      long fromNs,
+      long toNs,
+      int tradingDay,
+      boolean byOwnTime) {
     this(types, strategies, fromNs, toNs, tradingDay, byOwnTime, false);
   }
 
@@ -65,7 +70,13 @@ public record Filter(
             : Stream.of(strategies.split(",", -1)).map(String::strip).toList();
     List<Table> tables = Stream.of(what.split(",", -1)).map(Table::named).distinct().toList();
     return new Filter(
-        types(tables, outcome), names, fromNs, toNs, tradingDay, false, tables.contains(Table.ADJUSTMENTS));
+        types(tables, outcome),
+        names,
+        fromNs,
+        toNs,
+        tradingDay,
+        false,
+        tables.contains(Table.ADJUSTMENTS));
   }
 
   /**
@@ -105,7 +116,8 @@ public record Filter(
       throw new BadInputException("denials cannot be followed");
     }
     if (types.stream().map(Table::of).distinct().count() > (adjustments ? 0 : 1)) {
-      throw new BadInputException("an export is of one kind: orders, fills, updates or adjustments");
+      throw new BadInputException(
+          "an export is of one kind: orders, fills, updates or adjustments");
     }
     return adjustments ? Table.ADJUSTMENTS : Table.of(types.get(0));
   }

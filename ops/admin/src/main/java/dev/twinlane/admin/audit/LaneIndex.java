@@ -1,9 +1,9 @@
 package dev.twinlane.admin.audit;
 
-import dev.twinlane.wire.AuditEntry;
 import dev.twinlane.admin.client.SymbolLookup;
 import dev.twinlane.trail.DayIndex;
 import dev.twinlane.trail.StrategyHistory;
+import dev.twinlane.wire.AuditEntry;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import java.util.HashMap;

@@ -1,19 +1,19 @@
 package dev.twinlane.admin.audit;
 
-import java.util.TreeMap;
-import java.util.NavigableMap;
-import java.util.List;
-import dev.twinlane.wire.AuditEntry;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.trail.StrategyHistory;
 import dev.twinlane.trail.Trail;
 import dev.twinlane.trail.TrailMessage;
+import dev.twinlane.wire.AuditEntry;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Records;
 import dev.twinlane.wire.Report;
 import java.io.IOException;
+import java.util.List;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;

@@ -1,7 +1,7 @@
 package dev.twinlane.admin.audit;
 
-import dev.twinlane.wire.AuditEntry;
 import dev.twinlane.trail.StrategyHistory;
+import dev.twinlane.wire.AuditEntry;
 import dev.twinlane.wire.Report;
 import java.util.HashMap;
 import java.util.Map;

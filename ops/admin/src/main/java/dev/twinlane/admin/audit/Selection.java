@@ -1,6 +1,5 @@
 package dev.twinlane.admin.audit;
 
-import java.util.Arrays;
 import dev.twinlane.admin.audit.LaneReader.Steps;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.output.CsvWriter;
@@ -12,6 +11,7 @@ import dev.twinlane.wire.Report;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -1,7 +1,5 @@
 package dev.twinlane.admin.audit;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.twinlane.trail.StrategyHistory;
 import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Deployment;
@@ -9,9 +7,11 @@ import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.Lineage;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** The names and splits of the symbols that commands have changed, as a stream's lanes log them. */

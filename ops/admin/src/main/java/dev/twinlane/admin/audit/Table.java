@@ -24,7 +24,8 @@ public enum Table {
       "order_id,strategy,lane,update_position,symbol,side,kind,price,leaves,time,day"
           + Table.SHARED),
   /** What moved a position without a fill. No report makes these rows. */
-  ADJUSTMENTS("strategy,lane,position,symbol,kind,quantity,held,price,time,day,reason,operator,venue,multiplier");
+  ADJUSTMENTS(
+      "strategy,lane,position,symbol,kind,quantity,held,price,time,day,reason,operator,venue,multiplier");
 
   private static final String SHARED =
       ",reason,venue_text,account,tag,venue_order_id,venue_fields,operator,venue,multiplier,"
@@ -52,7 +53,7 @@ public enum Table {
         .orElseThrow(
             () ->
                 new BadInputException(
-                    "the exports are orders, fills, updates and adjustments, and denials, which cannot be followed"));
+                    "the exports are orders, adjustments, fills and updates, and denials, which cannot be followed"));
   }
 
   static Table of(Report.Type type) {

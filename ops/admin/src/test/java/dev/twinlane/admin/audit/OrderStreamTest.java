@@ -1,14 +1,5 @@
 package dev.twinlane.admin.audit;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.LongStream;
-import dev.twinlane.wire.SymbolTable;
-import dev.twinlane.wire.Lineage;
-import dev.twinlane.wire.Instrument;
-import dev.twinlane.wire.Entry;
-import dev.twinlane.wire.ChangeEntry;
-import dev.twinlane.wire.AuditEntry.Rebooked;
 import static dev.twinlane.wire.Report.Type.CANCELLED_UNSENT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -21,17 +12,26 @@ import dev.twinlane.io.Site;
 import dev.twinlane.trail.TailService;
 import dev.twinlane.trail.Trail;
 import dev.twinlane.trail.TrailMessage;
+import dev.twinlane.wire.AuditEntry.Rebooked;
+import dev.twinlane.wire.ChangeEntry;
+import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Instrument;
+import dev.twinlane.wire.Lineage;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Report;
+import dev.twinlane.wire.SymbolTable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The stream over a real log and trail, with the desk's threads played by hand. */
 class OrderStreamTest extends AuditFixture {
@@ -102,7 +102,9 @@ class OrderStreamTest extends AuditFixture {
 
   private Rebooked rebooked(long... shares) {
     List<Rebooked.Line> lines =
-        LongStream.of(shares).mapToObj(n -> new Rebooked.Line(ScriptedLane.SYMBOL, n, n, 0)).toList();
+        LongStream.of(shares)
+            .mapToObj(n -> new Rebooked.Line(ScriptedLane.SYMBOL, n, n, 0))
+            .toList();
     return new Rebooked(0, lane.ticks(1), 0, lane.timeNs, Rebooked.Kind.SET, lines);
   }
 
@@ -125,7 +127,9 @@ class OrderStreamTest extends AuditFixture {
 
   private List<Integer> daysOfSplits(String what) throws IOException {
     Reader reader = new Reader("", Filter.parse(what, "", "", "", "", "")).read();
-    return reader.stream.symbols.takeNews().get(0).splits().stream().map(Lineage.Split::day).toList();
+    return reader.stream.symbols.takeNews().get(0).splits().stream()
+        .map(Lineage.Split::day)
+        .toList();
   }
 
   @Test

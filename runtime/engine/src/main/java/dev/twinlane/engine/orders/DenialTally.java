@@ -6,8 +6,9 @@ import java.util.TreeMap;
 import org.agrona.collections.IntArrayList;
 
 /**
- * Counts a replica's denials by cause since it was loaded. It is no part of the hashed state, so an
- * undone callback does not take its denials back here. Their numbers, which are hashed, show that.
+ * Counts a replica's denials by cause since it was loaded, under rules that have no {@link
+ * DenialCauses}. It is no part of the hashed state, so an undone callback does not take its denials
+ * back here. Their numbers, which are hashed, show that.
  */
 public final class DenialTally {
   private static final Denial[] CAUSES = Denial.values();

@@ -1,12 +1,12 @@
 package dev.twinlane.engine.orders;
 
-import dev.twinlane.wire.AuditEntry.Rebooked;
 import dev.twinlane.api.Denial;
 import dev.twinlane.engine.Ledger;
 import dev.twinlane.engine.ReplicaFields;
 import dev.twinlane.engine.Rule;
 import dev.twinlane.engine.Runner;
 import dev.twinlane.engine.orders.Verdict.Fate;
+import dev.twinlane.wire.AuditEntry.Rebooked;
 import dev.twinlane.wire.ManualEntry;
 import java.util.Optional;
 

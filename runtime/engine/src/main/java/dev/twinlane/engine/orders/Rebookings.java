@@ -79,7 +79,10 @@ public final class Rebookings {
   void note(Runner runner, Rebooked.Kind kind, int symbol, long shares, long price) {
     if (shares != 0) {
       int id = ledger.subscription.symbolId(symbol);
-      add(runner, kind, List.of(new Rebooked.Line(id, shares, ledger.positions.held(symbol), price)));
+      add(
+          runner,
+          kind,
+          List.of(new Rebooked.Line(id, shares, ledger.positions.held(symbol), price)));
     }
   }
 

@@ -220,7 +220,12 @@ final class RiskLimits {
     Denial denial = verdict == Denial.NONE ? Denial.RATE : verdict;
     ReplicaFields fields = ledger.fields;
     fields.set(ReplicaFields.Field.DENIALS, fields.get(ReplicaFields.Field.DENIALS) + 1);
-    ledger.denials.add(denial, fields.get(ReplicaFields.Field.DENIALS), nowNs);
+    if (fields.follows(Rule.DENIAL_CAUSES_KEPT)) {
+      ledger.excuseWrites(1);
+      ledger.denialCauses.add(denial);
+    } else {
+      ledger.denials.add(denial, fields.get(ReplicaFields.Field.DENIALS), nowNs);
+    }
     if (fields.get(ReplicaFields.Field.RUNAWAY) == 0) {
       fields.set(ReplicaFields.Field.LAST_DENIAL, denial.ordinal());
       fields.set(ReplicaFields.Field.LAST_DENIAL_NS, nowNs);

@@ -54,7 +54,9 @@ final class DenialRecords {
     look(replica, site, log, nowNs);
   }
 
-  /** A replica that starts from a snapshot counts only the later denials again. */
+  /**
+   * Before version 5, a replica that starts from a snapshot counts only the later denials again.
+   */
   void beforeSnapshot(Replica replica, Site site, Consumer<AuditEntry> log) {
     if (proposalsLeft > 0 || replica.denialCount() != total) {
       propose(replica, site, replica.denialTally(), replica.denialCount(), log);
@@ -63,11 +65,16 @@ final class DenialRecords {
 
   private static void propose(
       Replica replica, Site site, DenialTally counted, long total, Consumer<AuditEntry> log) {
-    Map<String, Long> counts = counted.byCause(total);
+    Map<String, Long> kept = replica.ledger().denialCauses.byCause();
+    long earlier = total - sum(kept);
+    propose(replica, site, counted.before(), counted.byCause(earlier), log);
+    propose(replica, site, replica.denialCount() - sum(kept), kept, log);
+  }
+
+  private static void propose(
+      Replica replica, Site site, long before, Map<String, Long> counts, Consumer<AuditEntry> log) {
     if (!counts.isEmpty()) {
-      log.accept(
-          new AuditEntry.Denied(
-              replica.deployment().strategy(), site, counted.before(), counts, replica.timeNs()));
+      log.accept(new AuditEntry.Denied(replica.strategy(), site, before, counts, replica.timeNs()));
     }
   }
 
