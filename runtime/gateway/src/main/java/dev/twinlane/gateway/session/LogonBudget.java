@@ -57,6 +57,7 @@ final class LogonBudget {
     long longestNs = nowNs - firstNs < 4 * heartbeatNs ? heartbeatNs / 10 : LONGEST_GAP_NS;
     return logons < PROMPT_LOGONS
         ? 0
-        : (long) Math.min(longestNs, FIRST_GAP_NS * StrictMath.pow(GROWTH, logons - PROMPT_LOGONS));
+        : Math.min(
+            longestNs, (long) (FIRST_GAP_NS * StrictMath.pow(GROWTH, logons - PROMPT_LOGONS)));
   }
 }
