@@ -24,4 +24,11 @@
 **Test.** `CheckedReportsTest.theBooksAreNoNewerThanTheLastWordOnALoginThatHasTraded`.
 
 **Cost.** Such a login gets two TestRequests a second while it is quiet, and listings are up to 0.5 s older. While it is down, exports need `--partial`. The rule leaves out earlier days' fills, or one disused login would hold back every export for good.
- `CheckedReportsTest.norThanTheLastWordOnALoginThatTradedYesterday` shows that, and is expected to fail.
+
+## A login that traded on an earlier day
+
+**Fix.** From version 5 any fill counts, however old. A disused login can now be retired, which ends its hold on the books.
+
+**Rejected.** A limit of some days would only move the false answer, since the gateway books a bust of any age that its disks reach.
+
+**Test.** `CheckedReportsTest.norThanTheLastWordOnALoginThatTradedYesterday`.

@@ -20,7 +20,10 @@ public interface FixDialect {
    */
   default void logon(FixLogon logon) {}
 
-  /** Returns a report or a reject as standard FIX 4.4 would word it. */
+  /**
+   * Returns a reject, or any application message of an order login, as standard FIX 4.4 would word
+   * it. The books read what then has the type of a report or a reject.
+   */
   FixFields decode(FixFields message);
 
   /** Returns why the venue rejected or cancelled an order, by a message as it came. */

@@ -69,12 +69,15 @@ class LastingOrdersTest extends ScriptedOrder {
   }
 
   @Test
-  void aSplitMayDoubleWhatHasFilled() {
+  void anOrderThatASplitDoublesIsCancelledAndOnlyItsFillNeedsAnOperator() {
     accept();
     report(FILL);
     report("17=R1|150=D|378=0|39=1|14=60|151=140|");
-    report("17=E2|150=F|39=1|32=40|31=49|14=100|151=100|");
     assertThatTheLoginsGoOn();
+    assertThatItIsCancelled(id);
+
+    report("17=E2|150=F|39=1|32=40|31=49|14=100|151=100|");
+    awaitStop("after a split");
     assertThat(story).endsWith("RESTATED NEW, leaves 140", "FILL 40, leaves 100");
   }
 }

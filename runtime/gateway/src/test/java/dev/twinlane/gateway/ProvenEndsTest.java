@@ -98,6 +98,20 @@ class ProvenEndsTest extends ScriptedOrder {
     assertThatItIsCancelled(id);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"150=8|151=0|", "150=6|151=100|", "150=4|151=100|"})
+  void norDoesItProveAnEndIfItComesUnderTheOrdersId(String answer) {
+    accept();
+    rig.place(Order.Kind.CANCEL, id, 0);
+    report(answer + "39=8|14=0|");
+    assertThatTheLoginsGoOn();
+    assertThat(story).containsExactly("ACCEPTED NEW, leaves 100");
+    assertThatItIsCancelled(id);
+
+    refuse(last(), "39=8|102=0|");
+    rig.await(() -> story.contains("CANCELLED NEW, leaves 0"));
+  }
+
   @Test
   void anAcceptanceThatLeavesNothingIsAskedAfter() {
     report("150=0|39=0|14=0|151=0|");

@@ -106,7 +106,7 @@ final class ReportMapping {
     String id = kind == Kind.MESSAGE_REJECTED ? refusedId(in) : in.text(Tags.CL_ORD_ID);
     long refusedNumber = refusedNumber(in);
     String sent =
-        kind == Kind.PENDING || kind == Kind.INCONCLUSIVE || isLeg(in)
+        kind == Kind.PENDING || kind == Kind.INCONCLUSIVE || isLegOfAnother(in)
             ? ""
             : transcript.takeSent(id, refusedNumber);
 

@@ -19,12 +19,12 @@ import java.math.RoundingMode;
  */
 record ReportQuantities(long last, long filled, long leaves, boolean fractional) {
   /** Throws {@link MalformedException} if the books need a quantity that it lacks or garbles. */
-  static ReportQuantities of(FixFields in, Kind kind, boolean allowsFractions) {
+  static ReportQuantities of(FixFields in, Kind kind, boolean roundsFractions) {
     boolean fill = kind == Kind.FILL;
     boolean needsLeaves = fill || kind == Kind.RESTATED || in.text(Tags.EXEC_TYPE).equals("5");
-    boolean takesBack = kind == Kind.BUSTED || kind == Kind.CORRECTED;
-    BigDecimal last =
-        read(in, Tags.LAST_QTY, fill || kind == Kind.CORRECTED, allowsFractions && !takesBack);
+    // No fill in the books matches a fraction that is taken back.
+    boolean allowsFractions = roundsFractions && kind != Kind.BUSTED && kind != Kind.CORRECTED;
+    BigDecimal last = read(in, Tags.LAST_QTY, fill || kind == Kind.CORRECTED, allowsFractions);
     BigDecimal filled = read(in, Tags.CUM_QTY, fill, allowsFractions);
     MalformedException.check(
         !fill || (last.signum() > 0 && last.compareTo(filled) <= 0),

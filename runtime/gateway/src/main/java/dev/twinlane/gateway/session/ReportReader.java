@@ -18,8 +18,8 @@ import java.util.function.Supplier;
 final class ReportReader {
   private static final String TRADE_CAPTURE_REPORT = "AE";
 
-  /** News and Email. */
-  private static final Set<String> NOTICES = Set.of("B", "C");
+  /** News, Email, and the definition, list or status of securities or of a trading session. */
+  private static final Set<String> NOTICES = Set.of("B", "C", "d", "y", "f", "h");
 
   private static final int MOST_TYPES_NAMED = 256;
 

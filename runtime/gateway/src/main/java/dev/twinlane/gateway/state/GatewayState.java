@@ -276,8 +276,7 @@ public final class GatewayState {
 
   /** Returns the symbol of the order that a ClOrdID finds, or -1. */
   public int symbolOfOrder(String id) {
-    LiveOrder order = book.find(id);
-    return order == null ? -1 : order.root.symbol;
+    return book.symbolOf(id);
   }
 
   public long restingOrders() {

@@ -196,6 +196,12 @@ public final class Book {
     return touched(byId.get(id));
   }
 
+  /** Returns the symbol of the order that an ID finds, or -1. It changes nothing. */
+  public int symbolOf(String id) {
+    LiveOrder order = byId.get(id);
+    return order == null ? -1 : order.root.symbol;
+  }
+
   /** Returns the order that some news concerns, under any of the names that it gives. */
   public @Nullable LiveOrder find(Execution news) {
     LiveOrder order = findById(news);

@@ -110,7 +110,7 @@ public final class LiveOrder extends Indexed {
   /** How clearly the last refused cancel has called it gone, since it was last shown resting. */
   public Clues.Sign refusalSign = Clues.Sign.NONE;
 
-  /** Likewise, of the answers to questions. */
+  /** Likewise, of other messages, such as the answers to questions. */
   public Clues.Sign answerSign = Clues.Sign.NONE;
 
   /** How much was busted with no CumQty, which the venue's next total may or may not count. */
@@ -118,6 +118,9 @@ public final class LiveOrder extends Indexed {
 
   /** The {@link BookedFill#mark} of the ExecID that accepted its last replace, or 0. */
   public int replacedMark;
+
+  /** Whether the venue has converted it for a split. Its lane takes its fills for old shares. */
+  public boolean rescaled;
 
   /** See {@link Agenda}. */
   final Map<Agenda.Task, Long> dueNs = new EnumMap<>(Agenda.Task.class);
@@ -179,7 +182,8 @@ public final class LiveOrder extends Indexed {
       @Since(8) Clues.Sign refusalSign,
       @Since(8) Clues.Sign answerSign,
       @Since(8) long bustedInDoubt,
-      @Since(8) int replacedMark) {}
+      @Since(8) int replacedMark,
+      @Since(8) boolean rescaled) {}
 
   LiveOrder(Order root, String id, String strategy, Login login) {
     this.strategy = strategy;
@@ -226,6 +230,7 @@ public final class LiveOrder extends Indexed {
     answerSign = saved.answerSign;
     bustedInDoubt = saved.bustedInDoubt;
     replacedMark = saved.replacedMark;
+    rescaled = saved.rescaled;
   }
 
   Saved saved() {
@@ -265,7 +270,8 @@ public final class LiveOrder extends Indexed {
         refusalSign,
         answerSign,
         bustedInDoubt,
-        replacedMark);
+        replacedMark,
+        rescaled);
   }
 
   public boolean rests() {

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * one whose end is in doubt stays open. These are proofs:
  *
  * <ul>
- *   <li>A report calls the order cancelled, expired or rejected, or leaves nothing of it.
+ *   <li>A report calls the order cancelled, expired or rejected, or leaves nothing of it. A
+ *       rejection proves nothing while it may mean a change of the order.
  *   <li>A report calls a day order done for the day, or calculated with nothing left. A longer
  *       order comes back in the morning, whatever LeavesQty says.
  *   <li>A bust or a correction may speak of its trade, so its status and LeavesQty must agree.
@@ -57,7 +58,7 @@ final class Endings {
       ask(order);
       return asResting(news, order, named);
     }
-    return byItsStatus(news, named);
+    return byItsStatus(news, order, named);
   }
 
   private Execution weighDormant(Execution news, LiveOrder order, @Nullable Request named) {
@@ -66,7 +67,7 @@ final class Endings {
     boolean dayIsOver = order.term == Term.DAY && (done || !leavesSome);
     boolean staysEnded = !order.rests() && !(news.takesAFillBack() && leavesSome);
     if (dayIsOver || staysEnded) {
-      return byItsStatus(news.as(news.kind(), Status.ENDED, news.leavesQuantity()), named);
+      return byItsStatus(news.as(news.kind(), Status.ENDED, news.leavesQuantity()), order, named);
     } else if (news.isTrade() && !done) {
       ask(order); // Some venues call every corrected trade calculated.
     } else {
@@ -101,17 +102,38 @@ final class Endings {
   }
 
   /** Some venues answer every request with its own ExecType, and refuse it only by the status. */
-  private static Execution byItsStatus(Execution news, @Nullable Request named) {
+  private Execution byItsStatus(Execution news, LiveOrder order, @Nullable Request named) {
     Status status = news.facts().status();
-    boolean answers = news.kind() == Kind.ACCEPTED || news.kind() == Kind.PENDING;
     boolean leavesSome = news.leavesQuantity() > 0;
+    boolean refuses =
+        status == Status.REJECTED
+            && switch (news.kind()) {
+              case ACCEPTED, PENDING -> true;
+              case CANCELLED -> leavesSome;
+              default -> false;
+            };
     Kind kind = news.kind();
-    if (status == Status.REJECTED && (answers || (kind == Kind.CANCELLED && leavesSome))) {
+    if (refuses && named != null) {
       kind = isChange(named) ? Kind.NOTHING_TO_CHANGE : Kind.REJECTED;
+    } else if (refuses || mayRefuseAChange(news, order, named)) {
+      kind = Kind.CHANGE_REJECTED;
+      order.doomed |= order.rests();
+      onNotFound(order, Sign.HINT);
     } else if (status == Status.ENDED && kind == Kind.PENDING && !leavesSome) {
       kind = Kind.CANCELLED;
     }
     return kind == news.kind() ? news : news.as(kind, status, news.leavesQuantity());
+  }
+
+  /** Some venues answer a change under its order's ID. */
+  private static boolean mayRefuseAChange(
+      Execution news, LiveOrder order, @Nullable Request named) {
+    return news.kind() == Kind.REJECTED
+        && news.facts().status() == Status.REJECTED
+        && !news.facts().duplicate()
+        && named == null
+        && order.rests()
+        && !order.requests.isEmpty();
   }
 
   private static boolean isChange(@Nullable Request request) {
@@ -128,7 +150,7 @@ final class Endings {
     }
   }
 
-  /** Hears the answer to a question that calls the order gone. */
+  /** Hears another message that calls the order gone, such as the answer to a question. */
   void onNotFound(LiveOrder order, Sign sign) {
     if (applies()) {
       order.answerSign = max(order.answerSign, sign);

@@ -337,7 +337,6 @@ public final class Reading {
   private void onRestated(LiveOrder order, Execution news, boolean copy) {
     transitions.acceptIfNew(order, news.occasion().implied());
     boolean repeat = isRestatedAlready(order, news, copy);
-    boolean rescaled = news.facts().clues().rescaled();
     boolean outdated =
         copy
             && ((order.ended && !order.presumedEnded)
@@ -346,8 +345,10 @@ public final class Reading {
       endings.ask(order);
     } else if (!repeat && !outdated) {
       book.executions.put(BookedFill.of(order.login.name(), order.root, news), false, true);
-      if (rescaled) {
+      if (news.facts().clues().rescaled() && news.resting() != order.leavesQuantity) {
         totals.recount(order, news.filledQuantity());
+        order.rescaled = true;
+        order.doomed |= order.rests();
       }
       restate(order, news);
     }

@@ -284,6 +284,11 @@ public final class Trades {
     if (cancelsTheRest) {
       transitions.cancel(order, at.implied().because(news.reason()));
     }
+    if (order.rescaled) {
+      login.stop(
+          "the fill %s of %s is in the shares after a split, and is booked as if it were in those before"
+              .formatted(booked.id(), order.ids.get(0)));
+    }
     settled.accept(order);
   }
 
