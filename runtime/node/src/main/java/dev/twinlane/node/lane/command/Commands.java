@@ -211,7 +211,7 @@ public final class Commands {
 
   private void checkNew(Deployment deployment, LaneState state, LaneRoom room) {
     room.add(deployment);
-    check(deployment, state);
+    check(deployment);
     checkWorker(deployment.worker(), 1);
     checkOpen(deployment.worker(), state);
   }
@@ -238,7 +238,7 @@ public final class Commands {
     SymbolRevisions.requireCurrent(next, strategy.current().symbols().length, state);
     room.change(strategy, next);
     if (change.action().revises()) {
-      check(next, state);
+      check(next);
     }
     return true;
   }
@@ -255,7 +255,7 @@ public final class Commands {
         "an operator's name has up to 64 printable characters");
   }
 
-  private void check(Deployment deployment, LaneState state) {
+  private void check(Deployment deployment) {
     String name = "strategy " + deployment.name();
     require(deployment.lane() == lane, name + " belongs to another lane");
     require(
