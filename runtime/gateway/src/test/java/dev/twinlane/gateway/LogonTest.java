@@ -116,6 +116,14 @@ class LogonTest {
   }
 
   @Test
+  void soIsOneThatDemandsThatOfTheGateway() {
+    Rig rig = new Rig(1, "A");
+    rig.session("A").refusal = "ResetSeqNumFlag must be Y";
+    rig.world.runFor(2 * SECOND);
+    assertThat(rig.login("A").problem()).contains("must be Y", "lost or sent twice");
+  }
+
+  @Test
   void aBackupThatJumpsAheadCostsNoReport() {
     Rig rig = Rig.scripted("A");
     String id = rig.resting();

@@ -106,6 +106,11 @@ abstract class Connection implements ByteStream.Handler {
     return false;
   }
 
+  /** Returns what to add to the words with which the venue has refused the Logon, or empty. */
+  String adviceOn(String refusal) {
+    return "";
+  }
+
   /** Hears of a message past a limit, before that breaks the connection. */
   void onTooLong(String why) {}
 
@@ -258,7 +263,8 @@ abstract class Connection implements ByteStream.Handler {
     } else if (takesBeforeLogon(fields.type())) {
       onMessage(fields);
     } else {
-      end(Cause.REFUSED, "the venue refused the Logon: " + fields.remark());
+      String words = fields.remark();
+      end(Cause.REFUSED, "the venue refused the Logon: " + words + adviceOn(words));
     }
     return !ended();
   }

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.agrona.collections.IntHashSet;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongArrayQueue;
@@ -34,8 +35,12 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
   private static final Set<String> THROTTLED = Set.of("8", "9", "10");
 
   private static final String ANEW =
-      ". Unless that was its daily reset, Twinlane cannot trade there: "
+      ". For a daily reset, see the calendar's reset and reset_flag. Otherwise Twinlane cannot trade there: "
           + SessionRules.WHY_NUMBERS_MUST_LAST;
+
+  /** FIX has no code for this refusal of a Logon, so only its words can show it. */
+  private static final Pattern WANTS_RESET =
+      Pattern.compile("(?i)reset ?seq|\\b141\\b|too high|must (be|start (at|with|from)) 1\\b");
 
   /** A venue may leave it to the one who logged out to close the socket. */
   private static final long CLOSE_LIMIT_NS = 10_000_000L;
@@ -123,6 +128,11 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
   @Override
   boolean takesBeforeLogon(String type) {
     return type.equals(MsgTypes.RESEND_REQUEST);
+  }
+
+  @Override
+  String adviceOn(String refusal) {
+    return WANTS_RESET.matcher(refusal).find() ? ANEW : "";
   }
 
   /** It may have been garbled. If it comes again, it would on every connection. */
@@ -312,9 +322,10 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
     }
     long next = resend.number();
     for (Written request : requests) {
-      if (next < request.number() && !isAtItsRate()) {
-        write(new Outgoing.GapFill(next, request.number()));
+      long number = next;
+      if (number < request.number() && !isAtItsRate()) {
         next = request.number();
+        write(new Outgoing.GapFill(number, next));
       }
       if (isAtItsRate()) {
         List<Long> rest =

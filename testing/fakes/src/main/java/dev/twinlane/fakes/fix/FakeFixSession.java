@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -27,9 +26,6 @@ public final class FakeFixSession {
 
   /** The first field of the last message that arrived. It answers in kind. */
   public String beginString = "8=FIX.4.4";
-
-  /** Why it refuses a Logon, or empty. */
-  public Function<FakeFixMessage, String> checkingLogons = logon -> refusal();
 
   /** What it numbers and stores but does not write, as if that had been garbled on the way. */
   public Predicate<FakeFixMessage> losing = message -> false;
@@ -148,10 +144,6 @@ public final class FakeFixSession {
     stored.clear();
   }
 
-  private String refusal() {
-    return refusal;
-  }
-
   /** Its backup takes over, which has heard only of the application messages. */
   public void failOver() {
     disconnect();
@@ -219,7 +211,7 @@ public final class FakeFixSession {
       return false;
     }
     current = line;
-    String why = logon.number() < expected ? "MsgSeqNum too low" : checkingLogons.apply(logon);
+    String why = logon.number() < expected ? "MsgSeqNum too low" : refusal;
     send(why.isEmpty() ? "A" : "5", why.isEmpty() ? "98=0|108=1|" : "58=" + why + "|");
     if (why.isEmpty() && quirks.shows(Quirk.TESTS_AT_LOGON, 1)) {
       send("1", "112=welcome|");
