@@ -8,8 +8,8 @@ public record FeedLoad(Scenario scenario, double share) {
   /** Two for each site. */
   private static final int LINES = 4;
 
-  /** A packet of 40 messages takes about 4 us on loopback. This leaves a quarter of a core idle. */
-  private static final double MESSAGES_A_THREAD = 7_500_000;
+  /** A thread sends about 7 million. This leaves slack for a feed whose symbols are the busiest. */
+  private static final double MESSAGES_A_THREAD = 4_000_000;
 
   private static final int MESSAGE_BYTES = 40;
   private static final int KEPT_SECONDS = 2;
