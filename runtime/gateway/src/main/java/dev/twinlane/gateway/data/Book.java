@@ -10,6 +10,9 @@ final class Book {
   /** A venue that deletes each old top just after it adds the new never gives a clear answer. */
   private static final int MOST_UNCLEAR_ANSWERS = 16;
 
+  /** A true book may be crossed for a message or two, while one side's deletions are on their way. */
+  private static final int MOST_CROSSED_DOUBTS = 3;
+
   final int number;
   final BookSide bids;
   final BookSide offers;
@@ -25,12 +28,17 @@ final class Book {
   /** The ticker under which it was last subscribed to. */
   String askedAs = "";
 
+  /** What the venue calls it, or empty until data has come under its request's ID. */
+  String spelling = "";
+
   /** Whether its last snapshot had only a new trade, which may mean that no quote was left. */
   boolean mayBeEmptied;
 
   private final Habits habits;
   private boolean ownTopConfirmed;
   private int unclearAnswers;
+  private int crossedDoubts;
+  private final Teller teller;
 
   Book(
       int number,
@@ -41,6 +49,7 @@ final class Book {
     this.number = number;
     this.instrument = instrument;
     this.habits = habits;
+    this.teller = teller;
     lastTrade = new Teller.Quote(TickKind.TRADE, number);
     bids = new BookSide(this, TickKind.BID, sideById, habits, teller);
     offers = new BookSide(this, TickKind.ASK, sideById, habits, teller);
@@ -67,33 +76,35 @@ final class Book {
 
   /** Takes a whole snapshot of the subscription. */
   void replace(Entries newBids, Entries newOffers, long timeNs) {
-    long offer = offers.bestPrice();
     learnFrom(newBids, newOffers);
     bids.replace(newBids);
     offers.replace(newOffers);
-    tell(offer, timeNs);
+    tell(timeNs);
   }
 
   /**
    * Takes a snapshot that was asked for by itself. That need not be in step with the subscription,
-   * so it replaces only what the refreshes cannot have given. Returns false if it contradicts them
-   * and does not show why.
+   * so it replaces only what the refreshes cannot have given.
    */
-  boolean onAnswer(Entries newBids, Entries newOffers, long timeNs) {
+  void onAnswer(Entries newBids, Entries newOffers, long timeNs) {
     if (mayBeEmptied && newBids.size() + newOffers.size() == 0) {
       replace(newBids, newOffers, timeNs);
-      return true;
+      return;
     }
     habits.quotesOutlastTrades |= mayBeEmptied;
-    long offer = offers.bestPrice();
-    boolean contradicts = bids.isContradictedBy(newBids) || offers.isContradictedBy(newOffers);
-    boolean addsUp = learnFrom(newBids, newOffers);
-    if (addsUp) {
+    if (newBids.size() <= 1
+        && newOffers.size() <= 1
+        && (bids.isContradictedBy(newBids) || offers.isContradictedBy(newOffers))) {
+      // It is cut to one level of a deeper book, or it is older than the refreshes.
+      habits.cutsSnapshots = true;
+      decideWithoutSnapshot();
+      return;
+    }
+    if (learnFrom(newBids, newOffers)) {
       bids.mend(newBids);
       offers.mend(newOffers);
     }
-    tell(offer, timeNs);
-    return addsUp || !contradicts;
+    tell(timeNs);
   }
 
   /** Decides the doubts by a snapshot, and returns whether it found that entries add up. */
@@ -109,7 +120,9 @@ final class Book {
     boolean replacedSilently =
         !addsUp && (bids.hasMoreThan(newBids) || offers.hasMoreThan(newOffers));
     boolean unclear = !addsUp && (bids.hasDoubts() || offers.hasDoubts());
-    if (replacedSilently || (unclear && ++unclearAnswers >= MOST_UNCLEAR_ANSWERS)) {
+    // A snapshot that is cut to one level lacks entries too, but never the best of them.
+    boolean proved = replacedSilently && (bids.hasLostItsBestIn(newBids) || offers.hasLostItsBestIn(newOffers));
+    if (proved || (unclear && ++unclearAnswers >= MOST_UNCLEAR_ANSWERS)) {
       ownTopConfirmed = true;
       habits.keepsToTheTop = true;
     }
@@ -136,14 +149,35 @@ final class Book {
     return needs;
   }
 
-  /** With no snapshot, a venue is taken to send what was asked for, unless it has sent more. */
+  /** With no snapshot, only the refreshes can show the style. Until they do, nothing is guessed. */
   void decideWithoutSnapshot() {
     if (habits.fullBooks) {
       bids.keepAllStanding();
       offers.keepAllStanding();
     }
-    habits.keepsToTheTop |= hasMoreThanTheTop();
-    decide(habits.showsDepth);
+    crossedDoubts = bids.crossesOnlyInDepth(offers) ? crossedDoubts + 1 : 0;
+    if (!habits.showsDepth && (crossedDoubts >= MOST_CROSSED_DOUBTS || bids.isOvergrown() || offers.isOvergrown())) {
+      habits.keepsToTheTop = true;
+    }
+    if (isOfKnownStyle()) {
+      decide(habits.showsDepth);
+    } else if (!hasMoreThanTheTop()) {
+      decide(deletesEachEntry());
+    } else {
+      bids.hideDoubts();
+      offers.hideDoubts();
+    }
+  }
+
+  boolean isOfKnownStyle() {
+    return habits.showsDepth || habits.keepsToTheTop;
+  }
+
+  /** Notes that the venue has deleted an entry that a later one would have replaced at the top. */
+  void onDeletionBehindTheTop() {
+    if (teller.hasHidden() && deletesEachEntry()) {
+      onDepth();
+    }
   }
 
   private void decide(boolean entriesAddUp) {
@@ -151,12 +185,24 @@ final class Book {
     offers.decide(entriesAddUp);
   }
 
-  /** If the bid has reached the former offer, that goes first, so that no crossed book shows. */
-  private void tell(long formerOffer, long timeNs) {
-    if (formerOffer > 0 && bids.bestPrice() >= formerOffer) {
-      offers.tell(timeNs, false);
-    }
-    bids.tell(timeNs, false);
+  /** Tells whichever of its quotes have changed. */
+  void tell(long timeNs) {
+    tellWithoutCrossing(bids, timeNs);
     offers.tell(timeNs, false);
+  }
+
+  /** Returns whether a side's best has reached the price that was last told of the other. */
+  boolean wouldCross(BookSide side) {
+    long bid = side.equals(bids) ? bids.bestPrice() : bids.toldPrice();
+    long offer = side.equals(bids) ? offers.toldPrice() : offers.bestPrice();
+    return offer > 0 && bid >= offer;
+  }
+
+  /** Tells a side, after the other if that one has made way for it. */
+  void tellWithoutCrossing(BookSide side, long timeNs) {
+    if (wouldCross(side)) {
+      (side.equals(bids) ? offers : bids).tell(timeNs, false);
+    }
+    side.tell(timeNs, false);
   }
 }

@@ -15,6 +15,9 @@ final class BookSide {
   /** A price that only improves raises no doubt, and must not fill the side. */
   private static final int MOST_UNDECIDED_ENTRIES = 100;
 
+  /** A true book does not grow this deep before anything behind its top is deleted. */
+  private static final int MOST_NEVER_DELETED = 1000;
+
   final Book book;
   private final TickKind kind;
   private final Habits habits;
@@ -34,6 +37,7 @@ final class BookSide {
 
   private final List<Doubt> doubts = new ArrayList<>(0);
   private final Teller.Quote told;
+  private long toldPrice;
 
   /** A tick that waits, and what it becomes if the entries in doubt turn out to stand. */
   private record Doubt(Teller.Tick tick, long price, long size, Entries.@Nullable Shown restsOn) {}
@@ -67,6 +71,11 @@ final class BookSide {
   long bestPrice() {
     presumed().findBest();
     return presumed().bestPrice;
+  }
+
+  /** Returns the best price as of its last tick, even if that tick still waits. */
+  long toldPrice() {
+    return toldPrice;
   }
 
   boolean holds(String id) {
@@ -120,8 +129,13 @@ final class BookSide {
     if (book.showsDepth) {
       top.clear();
     }
+    int atTop = top.size();
+    int behindTop = all.size() - atTop;
     boolean aloneAtTop = !book.showsDepth && top.apply(entry);
     boolean aloneInAll = !abridged && all.apply(entry);
+    if (entry.action == DataEntry.DELETE && !aloneInAll && top.size() == atTop && all.size() - atTop < behindTop) {
+      book.onDeletionBehindTheTop();
+    }
     if (holds(entry.id)) {
       onId(entry.id);
     }
@@ -133,6 +147,7 @@ final class BookSide {
     Entries presumed = presumed();
     boolean undecided = !book.showsDepth && !abridged && !book.keepsToTheTop();
     presumed.findBest();
+    toldPrice = presumed.bestPrice;
     if (undecided && (!top.hasTheBestOf(all) || all.size() > MOST_UNDECIDED_ENTRIES)) {
       doubt(teller.hold(told, timeNs, top.bestPrice, top.bestSize, always), all.doubtful);
     } else if (presumed.doubtful != null) {
@@ -176,6 +191,20 @@ final class BookSide {
     return hasMoreThanTheTop() && (all.size() > snapshot.size() || !snapshot.hasTheBestOf(all));
   }
 
+  /** Returns whether a snapshot has the latest entry in place of a better one that came before. */
+  boolean hasLostItsBestIn(Entries snapshot) {
+    return hasMoreThanTheTop() && snapshot.hasTheBestOf(top) && !snapshot.hasTheBestOf(all);
+  }
+
+  /** Returns whether these bids reach some offers only if every entry of both still stands. */
+  boolean crossesOnlyInDepth(BookSide offers) {
+    return all.reaches(offers.all) && !top.reaches(offers.top);
+  }
+
+  boolean isOvergrown() {
+    return all.size() > MOST_NEVER_DELETED;
+  }
+
   /** Returns whether a snapshot lacks some entries, and yet its best is not the latest of them. */
   boolean isContradictedBy(Entries snapshot) {
     return hasMoreThan(snapshot) && snapshot.hasTheBestOf(all) && !snapshot.hasTheBestOf(top);
@@ -206,6 +235,19 @@ final class BookSide {
 
   void confirm(Entries snapshot) {
     widest().confirm(snapshot);
+  }
+
+  /** Lets its waiting ticks go, as an empty side wherever the two readings differ. */
+  void hideDoubts() {
+    for (Doubt doubt : doubts) {
+      if (doubt.tick.shows(doubt.price, doubt.size)) {
+        doubt.tick.release();
+      } else {
+        doubt.tick.releaseAs(0, 0);
+        teller.onHidden(book);
+      }
+    }
+    doubts.clear();
   }
 
   /** Lets its waiting ticks go, as all its entries give them or else as the latest does. */

@@ -27,6 +27,7 @@ final class DataEntry {
   static final char DELETE = '2';
 
   static final int SYMBOL = 55;
+  static final int SUFFIX = 65;
   static final int TYPE = 269;
   static final int ACTION = 279;
   private static final int PRICE = 270;
@@ -35,11 +36,15 @@ final class DataEntry {
   private static final int TIME = 273;
   private static final int MARKET = 275;
   private static final int QUOTE_CONDITION = 276;
+  private static final int TRADE_CONDITION = 277;
   private static final int ID = 278;
   private static final int FORMER_ID = 280;
   private static final int ORIGINATOR = 282;
   private static final int POSITION = 290;
+  private static final int TRADE_TYPE = 828;
   private static final int PRICE_LEVEL = 1023;
+  private static final int QUOTE_TYPE = 1070;
+  private static final char INDICATIVE = '0';
 
   private static final long PRICE_UNITS = 10_000;
   private static final long JUST_MADE_NS = 5_000_000L;
@@ -47,6 +52,7 @@ final class DataEntry {
   char action;
   char type;
   CharSequence symbol = "";
+  CharSequence suffix = "";
   String id = "";
   String formerId = "";
 
@@ -66,7 +72,12 @@ final class DataEntry {
   private @Nullable CharSequence size;
   private @Nullable CharSequence position;
 
+  private CharSequence tradeConditions = "";
+  private CharSequence tradeType = "";
+
   boolean hasCondition;
+
+  /** Whether nobody can trade on the quote, because it is closed, not firm or only indicative. */
   boolean inactive;
 
   /** Reads the entry that starts at a field, and returns where the next does, with the same tag. */
@@ -74,6 +85,9 @@ final class DataEntry {
     action = NEW;
     type = NO_TYPE;
     symbol = "";
+    suffix = "";
+    tradeConditions = "";
+    tradeType = "";
     id = "";
     formerId = "";
     maker = "";
@@ -101,6 +115,9 @@ final class DataEntry {
       case ACTION -> action = code(value);
       case TYPE -> type = code(value);
       case SYMBOL -> symbol = value;
+      case SUFFIX -> suffix = value;
+      case TRADE_CONDITION -> tradeConditions = value;
+      case TRADE_TYPE -> tradeType = value;
       case ID -> id = value.toString();
       case FORMER_ID -> formerId = value.toString();
       case MARKET, ORIGINATOR -> maker += value + " ";
@@ -109,7 +126,12 @@ final class DataEntry {
       case POSITION, PRICE_LEVEL -> position = value;
       case QUOTE_CONDITION -> {
         hasCondition = true;
-        inactive = (" " + value + " ").contains(" B ");
+        String conditions = " " + value + " ";
+        inactive |= conditions.contains(" B ") || conditions.contains(" I ");
+      }
+      case QUOTE_TYPE -> {
+        hasCondition = true;
+        inactive |= code(value) == INDICATIVE;
       }
       case PRICE -> price = value;
       case SIZE -> size = value;
@@ -135,6 +157,10 @@ final class DataEntry {
     return size == null
         ? ABSENT
         : Math.max(0, Math.min(Ticks.MAX_SIZE, FixValues.price(size) / PRICE_UNITS));
+  }
+
+  boolean isRegularTrade() {
+    return TradeConditions.areRegular(tradeConditions, tradeType);
   }
 
   /** Returns its place on its side of the book, from 1. */

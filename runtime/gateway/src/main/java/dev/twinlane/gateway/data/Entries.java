@@ -270,6 +270,13 @@ final class Entries {
     return bestPrice == other.bestPrice && bestSize == other.bestSize;
   }
 
+  /** Returns whether the best of these bids is at or above the best of some offers. */
+  boolean reaches(Entries offers) {
+    findBest();
+    offers.findBest();
+    return offers.bestPrice > 0 && bestPrice >= offers.bestPrice;
+  }
+
   private int indexOfId(String id) {
     for (int i = 0; i < entries.size() && !id.isEmpty(); i++) {
       if (entries.get(i).id.equals(id)) {

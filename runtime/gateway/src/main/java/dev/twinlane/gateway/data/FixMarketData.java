@@ -1,7 +1,6 @@
 package dev.twinlane.gateway.data;
 
 import com.paritytrading.philadelphia.FIXMessage;
-import com.paritytrading.philadelphia.FIXValue;
 import dev.twinlane.gateway.data.LastTrades.Trade;
 import dev.twinlane.gateway.fix.Fields;
 import dev.twinlane.gateway.fix.FixValues;
@@ -46,14 +45,13 @@ public final class FixMarketData implements MarketData {
   private final Consumer<String> alarms;
   private final Map<Integer, Book> bookByNumber = new TreeMap<>();
   private final Set<Book> unasked = new LinkedHashSet<>();
-  private final Map<TickerKey, Book> books = new HashMap<>();
+  private final Directory directory;
   private final Map<String, Book> bookByRequest = new HashMap<>();
   private final Map<String, BookSide> sideById = new HashMap<>();
-  private final TickerKey sought = new TickerKey();
   private final DataEntry entry = new DataEntry();
   private final List<BookSide> untold = new ArrayList<>();
   private final Habits habits = new Habits();
-  private final Teller teller = new Teller(this::canAsk);
+  private final Teller teller = new Teller(this::canAsk, this::onUnreadable);
 
   /** By ticker, the request under which the venue serves it. */
   private final Map<String, String> subscriptions = new HashMap<>();
@@ -68,9 +66,10 @@ public final class FixMarketData implements MarketData {
   private final Map<Long, String> questionByNumber = new HashMap<>();
   private long questions;
 
-  /** {@code alarms} hears of the refusals that do not end the connection. */
+  /** {@code alarms} hears of data that cannot be used, and of refusals that end no connection. */
   public FixMarketData(List<Instrument> symbols, Consumer<String> alarms) {
     this.alarms = alarms;
+    directory = new Directory(alarms);
     for (int number = 0; number < symbols.size(); number++) {
       list(number, symbols.get(number));
     }
@@ -82,8 +81,7 @@ public final class FixMarketData implements MarketData {
         bookByNumber.computeIfAbsent(
             symbol, any -> new Book(symbol, instrument, sideById, habits, teller));
     boolean followed =
-        books.remove(sought.set(book.instrument.name()), book)
-            && book.instrument.name().equals(instrument.name());
+        directory.drop(book) && book.instrument.name().equals(instrument.name());
     book.instrument = instrument;
     bookByRequest.put(requestId(book), book);
     if (instrument.lineage().delisted()) {
@@ -91,7 +89,7 @@ public final class FixMarketData implements MarketData {
       return;
     }
     // The configuration may have gained the ticker too, under another number.
-    unasked.remove(books.put(new TickerKey().set(instrument.name()), book));
+    unasked.remove(directory.follow(book));
     if (!followed) {
       unasked.add(book);
     }
@@ -102,12 +100,18 @@ public final class FixMarketData implements MarketData {
     habits.fullBooks = true;
   }
 
-  private boolean isFollowed(Book book) {
-    return book.equals(books.get(sought.set(book.instrument.name())));
+  private boolean canAsk(Book book) {
+    return habits.sendsSnapshots
+        && !habits.cutsSnapshots
+        && subscriptions.containsKey(book.instrument.name());
   }
 
-  private boolean canAsk(Book book) {
-    return habits.sendsSnapshots && subscriptions.containsKey(book.instrument.name());
+  private void onUnreadable(Book book) {
+    alarms.accept(
+        "no snapshot says whether a quote of "
+            + book.instrument.name()
+            + " replaces the last or lies behind it. Such quotes show as empty until the venue's"
+            + " refreshes tell. If those hold more than the top of the book, set full_book = true");
   }
 
   /** Each symbol has a request of its own, as many venues demand, and so a refusal names it. */
@@ -140,6 +144,7 @@ public final class FixMarketData implements MarketData {
           return request(former, UNSUBSCRIBE, ended);
         }
         book.askedAs = ticker;
+        directory.forgetSpelling(book);
         unasked.remove(book);
         book.awaitsSnapshot = true;
         book.clear();
@@ -186,7 +191,7 @@ public final class FixMarketData implements MarketData {
   public void retell(long timeNs, TickSink ticks) {
     teller.begin(ticks);
     for (Book book : bookByNumber.values()) {
-      if (isFollowed(book)) {
+      if (directory.isFollowed(book)) {
         book.bids.retell(timeNs);
         book.offers.retell(timeNs);
       }
@@ -197,22 +202,26 @@ public final class FixMarketData implements MarketData {
   @Override
   public void decode(FIXMessage message, TickSink ticks) {
     Fields fields = new Fields(message);
-    String request = questions > 0 || !endedRequests.isEmpty() ? text(message, REQUEST_ID) : "";
+    String request = text(message, REQUEST_ID);
     if (endedRequests.contains(request)) {
       return;
     }
     teller.begin(ticks);
     if (request.startsWith(QUESTION) && !fields.is(Tags.MSG_TYPE, "Y")) {
       Book book = fields.is(Tags.MSG_TYPE, "W") ? forgetQuestion(request) : null;
-      if (book != null && isFollowed(book) && teller.onSnapshot(book)) {
-        onAnswer(book, message, sentNs(fields));
+      if (book != null && directory.isFollowed(book) && teller.onSnapshot(book)) {
+        // Its trades are passed over, since the subscription gives them.
+        book.onAnswer(
+            entriesOf(book.bids, DataEntry.BID, message),
+            entriesOf(book.offers, DataEntry.OFFER, message),
+            sentNs(fields));
       }
     } else if (fields.is(Tags.MSG_TYPE, "X")) {
-      onRefresh(message, sentNs(fields));
+      onRefresh(message, bookByRequest.get(request), sentNs(fields));
     } else if (fields.is(Tags.MSG_TYPE, "W")) {
-      onSnapshot(message, sentNs(fields));
-    } else if (fields.is(Tags.MSG_TYPE, "Y") && !survives(message, text(message, REQUEST_ID))) {
-      throw new MalformedException(refusal(message, bookByRequest.get(text(message, REQUEST_ID))));
+      onSnapshot(message, bookByRequest.get(request), sentNs(fields));
+    } else if (fields.is(Tags.MSG_TYPE, "Y") && !survives(message, request)) {
+      throw new MalformedException(refusal(message, bookByRequest.get(request)));
     }
     teller.end();
   }
@@ -278,8 +287,8 @@ public final class FixMarketData implements MarketData {
   }
 
   /** Its quotes hold now, however long ago they were made, so they bear the message's time. */
-  private void onSnapshot(FIXMessage message, long sentNs) {
-    Book book = bookOf(message);
+  private void onSnapshot(FIXMessage message, @Nullable Book asked, long sentNs) {
+    Book book = bookOf(message, asked, message.getFieldCount(), true);
     if (book == null) {
       return;
     }
@@ -320,7 +329,7 @@ public final class FixMarketData implements MarketData {
 
   private Trade tradeOf(Book book) {
     long price = entry.price(book.instrument.pricing());
-    return new Trade(entry.id, entry.time.toString(), price, entry.size());
+    return new Trade(entry.id, entry.time.toString(), price, entry.size(), entry.isRegularTrade());
   }
 
   /** Others show their last trade in each snapshot, and so alone once no quote is left. */
@@ -329,20 +338,6 @@ public final class FixMarketData implements MarketData {
     if (!habits.quotesOutlastTrades && (sides == 1 || (sides == 2 && habits.showsLastTrade))) {
       book.mayBeEmptied = true;
       teller.ask(book);
-    }
-  }
-
-  /** Its trades are passed over, since the subscription gives them. */
-  private void onAnswer(Book book, FIXMessage message, long sentNs) {
-    if (!book.onAnswer(
-        entriesOf(book.bids, DataEntry.BID, message),
-        entriesOf(book.offers, DataEntry.OFFER, message),
-        sentNs)) {
-      alarms.accept(
-          "the venue's snapshot of "
-              + book.instrument.name()
-              + " differs from its refreshes. If those hold more than the top of the book, set"
-              + " full_book = true");
     }
   }
 
@@ -358,19 +353,23 @@ public final class FixMarketData implements MarketData {
   }
 
   /** A quote that is deleted and replaced within one message is never shown as empty. */
-  private void onRefresh(FIXMessage message, long sentNs) {
+  private void onRefresh(FIXMessage message, @Nullable Book asked, long sentNs) {
     long timeNs = sentNs;
     untold.clear();
+    int first = firstEntry(message);
     // An entry that names no symbol is of the one before it.
-    Book book = bookOf(message);
-    for (int at = firstEntry(message); at < message.getFieldCount(); ) {
+    Book book = bookOf(message, asked, first, false);
+    for (int at = first; at < message.getFieldCount(); ) {
       at = entry.read(message, at);
-      book = entry.symbol.isEmpty() ? bookReferredTo(book) : books.get(sought.set(entry.symbol));
+      book =
+          entry.symbol.isEmpty()
+              ? bookReferredTo(book)
+              : directory.find(asked, entry.symbol, entry.suffix, false);
       BookSide side = sideOf(book);
       timeNs = side == null ? timeNs : entry.quoteTimeNs(sentNs);
       if (side != null) {
         book = side.book;
-        if (side.apply(entry) && entry.action != DataEntry.DELETE) {
+        if (side.apply(entry) && entry.action != DataEntry.DELETE && !book.wouldCross(side)) {
           side.tell(timeNs, true);
         } else {
           untold.add(side);
@@ -378,14 +377,35 @@ public final class FixMarketData implements MarketData {
       } else if (book != null && entry.type == DataEntry.EMPTY_BOOK) {
         book.clear();
         untold.addAll(List.of(book.bids, book.offers));
-      } else if (book != null && entry.type == DataEntry.TRADE && entry.action == DataEntry.NEW) {
-        Trade trade = tradeOf(book);
-        book.trades.add(trade);
-        tellTrade(book, trade, entry.timeNs(sentNs));
+      } else if (book != null && entry.type == DataEntry.TRADE && entry.action != DataEntry.DELETE) {
+        onTrade(book, sentNs);
       }
     }
     for (BookSide side : untold) {
-      side.tell(timeNs, false);
+      side.book.tellWithoutCrossing(side, timeNs);
+    }
+  }
+
+  /**
+   * A change that names a trade corrects an earlier one, whose price is old. One that names none is
+   * from a venue that keeps a single entry for the last trade.
+   */
+  private void onTrade(Book book, long sentNs) {
+    if (entry.action == DataEntry.NEW || entry.knownId().isEmpty()) {
+      Trade trade = entry.action == DataEntry.NEW ? tradeOf(book) : book.trades.completed(tradeOf(book));
+      book.trades.add(trade);
+      tellTrade(book, trade, entry.timeNs(sentNs));
+      return;
+    }
+    book.trades.add(tradeOf(book));
+    if (!habits.correctsTrades) {
+      habits.correctsTrades = true;
+      alarms.accept(
+          "the venue changed its trade "
+              + entry.knownId()
+              + " of "
+              + book.instrument.name()
+              + ". Such a change is taken for a correction, and gives no tick");
     }
   }
 
@@ -420,15 +440,22 @@ public final class FixMarketData implements MarketData {
     return entry.symbol.isEmpty() ? sideById.getOrDefault(entry.knownId(), named) : null;
   }
 
-  private @Nullable Book bookOf(FIXMessage message) {
-    FIXValue symbol = message.valueOf(Tags.SYMBOL);
-    return symbol == null
-        ? bookByRequest.get(text(message, REQUEST_ID))
-        : books.get(sought.set(symbol));
+  /** Returns the book that a message names, which for one with an ID must be before {@code end}. */
+  private @Nullable Book bookOf(FIXMessage message, @Nullable Book asked, int end, boolean alone) {
+    int symbol = message.indexOf(DataEntry.SYMBOL);
+    int suffix = message.indexOf(DataEntry.SUFFIX);
+    if (symbol < 0 || (symbol >= end && asked != null)) {
+      return asked != null && directory.isFollowed(asked) ? asked : null;
+    }
+    return directory.find(
+        asked,
+        message.valueAt(symbol),
+        suffix == symbol + 1 || (suffix >= 0 && suffix < end) ? message.valueAt(suffix) : "",
+        alone);
   }
 
   private void tellTrade(Book book, Trade trade, long timeNs) {
-    if (trade.price() > 0 && trade.size() > 0) {
+    if (trade.regular() && trade.price() > 0 && trade.size() > 0) {
       teller.tell(book.lastTrade, timeNs, trade.price(), trade.size(), true);
     }
   }

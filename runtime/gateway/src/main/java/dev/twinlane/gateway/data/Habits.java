@@ -7,7 +7,10 @@ final class Habits {
 
   boolean sendsSnapshots;
 
-  /** Whether a snapshot has confirmed that a new quote replaces the last, as was asked. */
+  /** Whether a snapshot has shown less than the refreshes had, so that none can be trusted. */
+  boolean cutsSnapshots;
+
+  /** Whether it is proved that a new quote replaces the last, as was asked. */
   boolean keepsToTheTop;
 
   /** Whether it has shown more than the best price of some symbol. */
@@ -24,6 +27,9 @@ final class Habits {
 
   /** Whether it has reported a new trade in a snapshot without quotes. */
   boolean sendsTradesAlone;
+
+  /** Whether it has changed a trade that it names. */
+  boolean correctsTrades;
 
   /** Whether it has confirmed that the quotes still stood then. */
   boolean quotesOutlastTrades;

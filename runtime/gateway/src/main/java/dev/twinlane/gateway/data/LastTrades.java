@@ -9,7 +9,8 @@ final class LastTrades {
 
   private final List<Trade> known = new ArrayList<>(0);
 
-  record Trade(String id, String time, long price, long size) {
+  /** Only one that is {@code regular} becomes a tick. */
+  record Trade(String id, String time, long price, long size, boolean regular) {
     /** One kind of message may leave out the ID, or a part of the time. */
     boolean mayBe(Trade other) {
       boolean named = !id.isEmpty() && !other.id.isEmpty();
@@ -25,6 +26,21 @@ final class LastTrades {
     if (known.size() > KEPT) {
       known.remove(0);
     }
+  }
+
+  /** Completes a change of the last trade with what that change leaves as it was. */
+  Trade completed(Trade change) {
+    if (known.isEmpty()) {
+      return change;
+    }
+    Trade last = known.get(known.size() - 1);
+    boolean keepsPrice = change.price == DataEntry.ABSENT;
+    return new Trade(
+        change.id,
+        change.time,
+        keepsPrice ? last.price : change.price,
+        change.size == DataEntry.ABSENT ? last.size : change.size,
+        change.regular && (last.regular || !keepsPrice));
   }
 
   /** Takes the trades of a whole snapshot, and returns those that are new. */

@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
@@ -18,6 +19,7 @@ final class Teller {
   private static final long ASK_AGAIN_NS = 5_000_000_000L;
 
   private final Predicate<Book> canAsk;
+  private final Consumer<Book> onFirstHidden;
   private final ArrayDeque<Tick> waiting = new ArrayDeque<>();
   private final Set<Book> doubted = new LinkedHashSet<>();
   private final ArrayDeque<Book> toAsk = new ArrayDeque<>();
@@ -26,9 +28,13 @@ final class Teller {
   /** The books for whose snapshots ticks wait, each with the time of its doubt. */
   private final Map<Book, Long> awaited = new LinkedHashMap<>();
 
+  /** The books that have shown a side as empty, because the venue's style is not known. */
+  private final Set<Book> hidden = new LinkedHashSet<>();
+
   private MarketData.TickSink sink = MarketData.TickSink.NOBODY;
   private boolean venueAnswers = true;
   private long nowNs;
+  private long lastTickNs;
 
   /** The last tick of one kind for one symbol. */
   static final class Quote {
@@ -64,19 +70,24 @@ final class Teller {
       this.always = always;
     }
 
+    boolean shows(long otherPrice, long otherSize) {
+      return price == otherPrice && size == otherSize;
+    }
+
     void release() {
       inDoubt = false;
     }
 
     void releaseAs(long truePrice, long trueSize) {
-      always &= size == 0 || (truePrice == price && trueSize == size);
+      always &= size == 0 || shows(truePrice, trueSize);
       price = truePrice;
       size = trueSize;
       release();
     }
   }
 
-  Teller(Predicate<Book> canAsk) {
+  Teller(Predicate<Book> canAsk, Consumer<Book> onFirstHidden) {
+    this.onFirstHidden = onFirstHidden;
     this.canAsk = canAsk;
   }
 
@@ -87,6 +98,7 @@ final class Teller {
 
   /** Tells a tick if it differs from the last of its kind, or {@code always}. */
   void tell(Quote quote, long timeNs, long price, long size, boolean always) {
+    lastTickNs = timeNs;
     if (waiting.isEmpty()) {
       pass(quote, timeNs, price, size, always);
     } else {
@@ -95,6 +107,7 @@ final class Teller {
   }
 
   Tick hold(Quote quote, long timeNs, long price, long size, boolean always) {
+    lastTickNs = timeNs;
     Tick tick = new Tick(quote, timeNs, price, size, always);
     waiting.add(tick);
     return tick;
@@ -106,6 +119,17 @@ final class Teller {
 
   void onDoubt(Book book) {
     doubted.add(book);
+  }
+
+  void onHidden(Book book) {
+    if (hidden.isEmpty()) {
+      onFirstHidden.accept(book);
+    }
+    hidden.add(book);
+  }
+
+  boolean hasHidden() {
+    return !hidden.isEmpty();
   }
 
   /** Has a snapshot asked for unless one is under way, and returns whether one can be expected. */
@@ -122,10 +146,6 @@ final class Teller {
   /** Returns the books whose snapshots are still to be asked for, from which the caller takes. */
   ArrayDeque<Book> toAsk() {
     return toAsk;
-  }
-
-  boolean awaits(Book book) {
-    return awaited.containsKey(book);
   }
 
   /** Notes a whole snapshot, and returns whether one had been asked for. */
@@ -152,13 +172,23 @@ final class Teller {
 
   /** Ends a message: asks about its doubts, and passes on the ticks that need wait no longer. */
   void end() {
-    if (!doubted.isEmpty()) {
-      doubted.stream().filter(Book::needsSnapshot).forEach(this::await);
-      doubted.clear();
+    askAboutDoubts();
+    if (!hidden.isEmpty() && hidden.iterator().next().isOfKnownStyle()) {
+      long timeNs = lastTickNs;
+      hidden.forEach(book -> book.tell(timeNs));
+      hidden.clear();
+      askAboutDoubts();
     }
     while (!waiting.isEmpty() && !waiting.element().inDoubt) {
       Tick tick = waiting.remove();
       pass(tick.quote, tick.timeNs, tick.price, tick.size, tick.always);
+    }
+  }
+
+  private void askAboutDoubts() {
+    if (!doubted.isEmpty()) {
+      doubted.stream().filter(Book::needsSnapshot).forEach(this::await);
+      doubted.clear();
     }
   }
 

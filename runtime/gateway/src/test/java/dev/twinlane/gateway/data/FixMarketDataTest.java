@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.paritytrading.philadelphia.FIXMessage;
-import dev.twinlane.fakes.KnownBug;
 import dev.twinlane.gateway.fix.FixValues;
 import dev.twinlane.gateway.fix.FixVersion;
 import dev.twinlane.gateway.fix.FixWriter;
@@ -19,7 +18,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FixMarketDataTest {
   private static final Pricing FINE = new Pricing(1, 8, true);
@@ -63,13 +61,15 @@ class FixMarketDataTest {
       textBlock =
           """
           268=1 279=1 269=0 55=AAA 270=9.99 271=3|BID 0 9.99 3
-          268=1 279=0 269=0 55=AAA 270=9.99 271=3|BID 0 9.99 3
+          268=1 279=0 269=0 55=AAA 270=10.01 271=3|BID 0 10.01 3
           268=1 279=1 269=0 55=AAA 271=3.9|BID 0 10 3
           268=1 279=0 269=1 55=AAA 270=11.00005|ASK 0 11 4294967295
           268=1 279=2 269=1 55=AAA|ASK 0 0 0
           268=1 279=1 269=1 55=AAA 270=11 271=0|ASK 0 0 0
           268=1 279=1 269=1 55=AAA 270=-1 271=4|ASK 0 0 0
           268=1 279=1 269=1 55=AAA 276=B|ASK 0 0 0
+          268=1 279=1 269=0 55=AAA 270=10.5 276=A~I|BID 0 0 0
+          268=1 279=1 269=0 55=AAA 270=10.5 1070=0|BID 0 0 0
           268=1 279=0 269=J 55=AAA|BID 0 0 0, ASK 0 0 0
           268=2 279=2 269=0 55=AAA 270=10 279=0 269=0 270=9 271=1|BID 0 9 1
           268=2 279=0 269=0 55=AAA 270=9 271=1 279=2 269=0 270=10|BID 0 9 1
@@ -378,27 +378,117 @@ class FixMarketDataTest {
     subscribe();
   }
 
-  @Test
-  void aSnapshotThatContradictsTheRefreshesRaisesAnAlarm() {
-    subscribe();
-    read(TOP);
-    read("35=X 268=1 279=0 269=0 55=AAA 270=9 271=1");
-    subscribe();
-    assertThat(read(TOP.replace("35=W", "35=W 262=SNAP1"))).isEqualTo("BID 0 9 1");
+  /** Regression for K206. */
+  @ParameterizedTest
+  @CsvSource({"35=Y 262=SNAP1", "35=W 262=SNAP1 55=AAA 268=2 269=0 270=10 271=5 269=1 270=11 271=6"})
+  void depthIsSeenAtAVenueThatRefusesSnapshotsOrCutsThem(String answer) {
+    doubtALowerBid();
+    assertThat(read(answer)).isEqualTo("BID 0 0 0");
     assertThat(alarms).singleElement().asString().contains("AAA", "full_book");
+    assertThat(read("35=X 268=1 279=0 269=0 55=AAA 270=8 271=1")).isEmpty();
+    assertThat(read("35=X 268=1 279=2 269=0 55=AAA 270=9")).isEqualTo("BID 0 10 5");
+    assertThat(read("35=X 268=1 279=2 269=0 55=AAA 270=10")).isEqualTo("BID 0 8 1");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K206: with no snapshot, a deeper bid cannot be told from a top that falls",
-      withExceptions = KnownBug.class)
-  void depthIsSeenAtAVenueThatRefusesSnapshots() {
+  void withNoSnapshotAMarketThatPassesAnOldQuoteShowsThatOnlyTheTopIsSent() {
+    doubtALowerBid();
+    read("35=Y 262=SNAP1");
+    read("35=X 268=2 279=0 269=0 55=BBB 270=5 271=1 279=0 269=0 270=4 271=1");
+    read("35=X 268=2 279=0 269=0 55=AAA 270=8 271=1 279=0 269=1 270=9 271=1");
+    assertThat(read("35=X 268=1 279=0 269=0 55=AAA 270=7 271=1")).isEmpty();
+    assertThat(read("35=X 268=1 279=0 269=0 55=AAA 270=8 271=2"))
+        .startsWith("BID 0 8 2, BID 1 4 1");
+    assertThat(read("35=X 268=1 279=0 269=0 55=AAA 270=6 271=1")).isEqualTo("BID 0 6 1");
+    assertThat(alarms).hasSize(1);
+  }
+
+  @Test
+  void aSnapshotOfTheBestLevelAloneDoesNotProveThatNoneLiesBehindIt() {
+    doubtALowerBid();
+    read("35=X 268=1 279=0 269=0 55=AAA 270=10.5 271=1");
+    assertThat(read("35=W 262=SNAP1 55=AAA 268=2 269=0 270=10.5 271=1 269=1 270=11 271=6"))
+        .endsWith("BID 0 10.5 1");
+    assertThat(read("35=X 268=1 279=0 269=0 55=AAA 270=8 271=1")).isEmpty();
+  }
+
+  private void doubtALowerBid() {
     subscribe();
     read(TOP);
     read("35=X 268=1 279=0 269=0 55=AAA 270=9 271=1");
     subscribe();
-    String ticks = read("35=Y 262=SNAP1");
-    KnownBug.shows("BID 0 9 1", () -> assertThat(ticks).isEmpty());
+  }
+
+  /** Regression for OS2. */
+  @ParameterizedTest
+  @CsvSource({"55=AAA 65=WS", "55=AAA/WS", "55=AAA", "55=[N/A]"})
+  void theRequestsIdDecidesWhoseQuotesAVenuesOwnSpellingHas(String name) {
+    data.list(2, Instrument.named("AAA.WS"));
+    subscribe();
+    read(TOP.replace("55=AAA", "262=MD0 55=" + (name.contains("[") ? "[N/A]" : "AAA")));
+    assertThat(read("35=W 262=MD2 " + name + " 268=1 269=0 270=2 271=1"))
+        .isEqualTo("BID 2 2 1, ASK 2 0 0");
+    assertThat(read("35=X 262=MD2 268=1 279=1 269=0 " + name + " 270=3 271=1"))
+        .isEqualTo("BID 2 3 1");
+    assertThat(read("35=X 262=MD0 268=1 279=1 269=0 55=AAA 270=9 271=1")).isEqualTo("BID 0 9 1");
+    assertThat(alarms).isEmpty();
+
+    boolean shared = name.equals("55=AAA") || name.contains("[");
+    assertThat(read("35=X 268=1 279=1 269=0 " + name + " 270=4 271=1"))
+        .isEqualTo(shared ? "" : "BID 2 4 1");
+    assertThat(alarms).hasSize(shared ? 1 : 0);
+  }
+
+  @Test
+  void oneRequestsIdMayHeadOtherSymbolsButNoStrangerTakesItsPlace() {
+    read(TOP.replace("35=W", "35=W 262=MD0"));
+    String trades = "35=X 262=MD0 268=2 279=0 269=2 55=BBB 270=7 271=2 279=0 269=2 55=AAA 65=WS 270=1 271=1";
+    assertThat(read(trades) + read(trades)).isEqualTo("TRADE 1 7 2".repeat(2));
+    assertThat(alarms)
+        .singleElement()
+        .asString()
+        .contains("AAA with the suffix WS under the request for AAA");
+  }
+
+  /** Regression for OS8. */
+  @ParameterizedTest
+  @CsvSource({
+    "277=M, 0", "277=I, 0", "277=B, 0", "277=Z~AK, 0", "828=6, 0", "277=Z, 1", "277=AQ, 1", "828=0, 1"
+  })
+  void onlyATradeThatWasJustMadeInTheMarketIsATick(String mark, int ticks) {
+    String trade = " 269=2 270=90 271=1 273=00:00:00.250 ";
+    read(TOP);
+    assertThat(read("35=X 268=1 279=0 55=AAA" + trade + mark))
+        .isEqualTo("TRADE 0 90 1".repeat(ticks));
+    assertThat(read(TOP.replace("268=2", "268=3") + trade.stripTrailing())).isEmpty();
+    assertThat(read("35=W 55=AAA 268=1" + trade.replace("90", "80") + mark))
+        .isEqualTo("TRADE 0 80 1".repeat(ticks));
+  }
+
+  @Test
+  void aChangeOfTheLastTradeIsANewOneUnlessItNamesATrade() {
+    assertThat(read("35=X 268=1 279=1 269=2 55=AAA 270=7 271=2")).isEqualTo("TRADE 0 7 2");
+    assertThat(read("35=X 268=1 279=1 269=2 55=AAA 271=3")).isEqualTo("TRADE 0 7 3");
+    assertThat(alarms).isEmpty();
+    assertThat(read("35=X 268=1 279=1 269=2 55=AAA 278=T1 270=6 271=3")).isEmpty();
+    assertThat(alarms).singleElement().asString().contains("T1 of AAA");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          268=2 279=1 269=0 270=20 279=1 269=1 270=21|ASK 0 21 6, BID 0 20 5
+          268=2 279=1 269=0 270=11 279=1 269=1 270=12|ASK 0 12 6, BID 0 11 5
+          268=2 279=1 269=1 270=6 279=1 269=0 270=5|BID 0 5 5, ASK 0 6 6
+          268=4 279=2 269=0 279=2 269=1 279=0 269=0 270=20 271=1 279=0 269=1 270=21 271=1|ASK 0 21 1, BID 0 20 1
+          268=2 279=1 269=0 270=20 279=2 269=1|ASK 0 0 0, BID 0 20 5
+          268=1 279=1 269=0 270=20|BID 0 20 5
+          """)
+  void aRefreshShowsACrossedBookOnlyIfItLeavesOne(String entries, String ticks) {
+    read(TOP);
+    assertThat(read("35=X 55=AAA " + entries)).isEqualTo(ticks);
   }
 
   @Test
@@ -455,11 +545,12 @@ class FixMarketDataTest {
     return requests;
   }
 
+  /** A tilde stands for a space within a value. */
   private String read(String fields) {
     FIXMessage message = new FIXMessage(64, 64);
     for (String field : List.of(("52=" + SENT + " " + fields).split(" "))) {
       String[] parts = field.split("=", 2);
-      message.addField(Integer.parseInt(parts[0])).setString(parts[1]);
+      message.addField(Integer.parseInt(parts[0])).setString(parts[1].replace('~', ' '));
     }
     List<String> ticks = new ArrayList<>();
     data.decode(

@@ -9,6 +9,7 @@ import dev.twinlane.gateway.data.StyledVenue.Tick;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -42,7 +43,34 @@ class ReferenceBookTest {
   @ParameterizedTest
   @CsvSource({"SNAPSHOTS, 0", "TOP_BY_CHANGE, 0", "TOP_BY_NEW, 1", "TOP_BY_NEW_ID, 1"})
   void aVenueThatSendsWhatWasAskedForIsAskedOnceAtMost(Style style, int questions) {
-    assertThat(play(3, List.of(style), UnaryOperator.identity()).questions).isEqualTo(questions);
+    assertThat(play(3, List.of(style), UnaryOperator.identity(), 1).questions).isEqualTo(questions);
+  }
+
+  /** Regression for K206. */
+  @ParameterizedTest
+  @EnumSource
+  void whereSnapshotsAreRefusedAQuoteIsRightOrEmpty(Style style) {
+    for (int seed = 0; seed < SEEDS; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      StyledVenue venue = new StyledVenue(List.of(style, style));
+      venue.onAlarm = alarm -> assertThat(alarm).contains("full_book");
+      venue.line =
+          sent -> List.of(sent.get(0).replaceFirst("35=W (\\S+ 262=SNAP\\d+) .*", "35=Y $1"));
+      venue.answerRequests();
+      for (int step = 1; step <= 300; step++) {
+        change(venue, random, 2, 6, step);
+        venue.answerRequests();
+        venue.outlastPatience();
+        for (Map.Entry<Tick, Tick> quote : venue.heard.last.entrySet()) {
+          assertThat(quote.getValue())
+              .as(() -> String.join("\n", venue.said))
+              .isIn(quote.getKey(), venue.truth.last.get(quote.getKey()));
+        }
+      }
+      if (style == Style.BY_PRICE || style == Style.BY_ID) {
+        assertThat(venue.heard.last).as("once the style has shown").isEqualTo(venue.truth.last);
+      }
+    }
   }
 
   @ParameterizedTest
@@ -54,6 +82,11 @@ class ReferenceBookTest {
   }
 
   private static StyledVenue play(int seed, List<Style> styles, UnaryOperator<List<String>> line) {
+    return play(seed, styles, line, 12);
+  }
+
+  /** Answers come after up to {@code latest} steps. */
+  private static StyledVenue play(int seed, List<Style> styles, UnaryOperator<List<String>> line, int latest) {
     SplittableRandom random = new SplittableRandom(seed);
     StyledVenue venue = new StyledVenue(styles);
     venue.line = line;
@@ -65,9 +98,19 @@ class ReferenceBookTest {
     }
     venue.answerRequests();
     int prices = 3 + random.nextInt(7);
-    int answerEvery = 1 + random.nextInt(12);
+    int answerEvery = 1 + random.nextInt(latest);
     for (int step = 1; step <= 300; step++) {
-      int symbol = random.nextInt(styles.size());
+      change(venue, random, styles.size(), prices, step);
+      if (step % answerEvery == 0 || step == 300) {
+        venue.answerRequests();
+        compare(venue, seed, answerEvery > 1 && styles.stream().anyMatch(Style::letsLevelsFallOff));
+      }
+    }
+    return venue;
+  }
+
+  private static void change(StyledVenue venue, SplittableRandom random, int symbols, int prices, int step) {
+      int symbol = random.nextInt(symbols);
       TickKind side = StyledVenue.SIDES.get(random.nextInt(2));
       long price =
           side == TickKind.BID ? 1L + random.nextInt(prices) : 19L - random.nextInt(prices);
@@ -80,12 +123,6 @@ class ReferenceBookTest {
         boolean goes = venue.book(symbol, side).containsKey(price) && random.nextInt(4) > 0;
         venue.set(symbol, side, price, goes ? 0 : 1L + random.nextInt(99));
       }
-      if (step % answerEvery == 0 || step == 300) {
-        venue.answerRequests();
-        compare(venue, seed, answerEvery > 1 && styles.stream().anyMatch(Style::letsLevelsFallOff));
-      }
-    }
-    return venue;
   }
 
   /** A level that falls off again before the snapshot comes stays unknown, and shows as none. */

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -75,12 +76,20 @@ final class StyledVenue {
   /** Changes the messages on their way. */
   UnaryOperator<List<String>> line = UnaryOperator.identity();
 
+  Consumer<String> onAlarm =
+      alarm -> {
+        throw new AssertionError(alarm);
+      };
+
   private final List<Style> styles;
   private final FixMarketData data;
   private final Map<List<Object>, NavigableMap<Long, Long>> books = new HashMap<>();
   private final Map<Integer, String> lastTrades = new HashMap<>();
   private final ArrayDeque<Matcher> requests = new ArrayDeque<>();
+  private final MarketData.TickSink hearer =
+      (timeNs, kind, of, price, size) -> heard.add(of, kind, price / 10_000, size);
   private int serial;
+  private long nowNs;
 
   /** It has one symbol for each style. */
   StyledVenue(List<Style> styles) {
@@ -88,9 +97,7 @@ final class StyledVenue {
     data =
         new FixMarketData(
             IntStream.range(0, styles.size()).mapToObj(i -> Instrument.named("S" + i)).toList(),
-            alarm -> {
-              throw new AssertionError(alarm);
-            });
+            alarm -> onAlarm.accept(alarm));
   }
 
   /** Returns the sizes by price, the best first. */
@@ -106,6 +113,11 @@ final class StyledVenue {
       questions += request.group(2).equals("0") ? 1 : 0;
       snapshot(Integer.parseInt(request.group(3)), request.group(1));
     }
+  }
+
+  /** Lets so much time pass that no tick waits for a snapshot any longer. */
+  void outlastPatience() {
+    data.onTime(nowNs += 100_000_000, 0, hearer);
   }
 
   private void takeRequests() {
@@ -212,8 +224,7 @@ final class StyledVenue {
         String[] parts = field.split("=", 2);
         message.addField(Integer.parseInt(parts[0])).setString(parts[1]);
       }
-      data.decode(
-          message, (timeNs, kind, of, price, size) -> heard.add(of, kind, price / 10_000, size));
+      data.decode(message, hearer);
     }
   }
 }
