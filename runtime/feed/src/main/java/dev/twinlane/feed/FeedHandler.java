@@ -1,5 +1,6 @@
 package dev.twinlane.feed;
 
+import dev.twinlane.feed.book.Books;
 import dev.twinlane.feed.mold.MoldReceiver;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.Environment;
@@ -8,6 +9,7 @@ import dev.twinlane.io.Site;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.StreamMessage;
 import dev.twinlane.wire.Topology;
+import org.agrona.BitUtil;
 
 /**
  * One site's feed handler. Datagrams pass from the {@link Lines} through the {@link MoldReceiver}
@@ -17,10 +19,15 @@ import dev.twinlane.wire.Topology;
  */
 public final class FeedHandler implements Agent {
   static final int KEPT_MESSAGES = 1 << 19;
+
+  /** A node's heap has room for so many orders, and for a copy from the other site. */
+  public static final int MOST_ORDERS = 8_000_000;
+
   private static final long CLOSE_NUMBER = 1L << 47;
 
   private final Environment environment;
   private final long mostBehindNs;
+  private final int mostOrders;
   private final TickNumberer numberer;
   private final MoldReceiver receiver;
   private final Lines lines;
@@ -33,15 +40,25 @@ public final class FeedHandler implements Agent {
   private final QuietRepeats quietRepeats;
 
   public FeedHandler(Environment environment, Topology topology, Site site, FeedSettings settings) {
-    this(environment, topology, site, settings, KEPT_MESSAGES);
+    this(environment, topology, site, settings, KEPT_MESSAGES, MOST_ORDERS);
   }
 
-  /** It keeps the last {@code kept} messages, and twice as many ticks. */
+  /** It keeps the last {@code kept} messages, and at least twice as many ticks. */
   FeedHandler(
-      Environment environment, Topology topology, Site site, FeedSettings settings, int kept) {
+      Environment environment,
+      Topology topology,
+      Site site,
+      FeedSettings settings,
+      int kept,
+      int mostOrders) {
+    this.mostOrders = mostOrders;
     this.environment = environment;
     mostBehindNs = topology.settings().failureTimeoutNs() / 2;
-    Tape tape = new Tape(2 * kept, settings.symbols().size());
+    int ticks =
+        2
+            * Math.max(
+                kept, Books.mostTicksAtOnce(settings.symbols().size(), settings.depth().size()));
+    Tape tape = new Tape(BitUtil.findNextPositivePowerOfTwo(ticks), settings.symbols().size());
     days = new VenueDays(environment, topology.venueEndpoint(site));
     numberer = new TickNumberer(environment, settings, tape, days);
     receiver = new MoldReceiver(kept, numberer);
@@ -74,9 +91,19 @@ public final class FeedHandler implements Agent {
     return Sequences.first(day) + CLOSE_NUMBER;
   }
 
+  /** Returns whether a tick's number is a handler's. A venue counts its own from each open. */
+  public static boolean hasNumbered(long sequence) {
+    return Sequences.number(sequence) > TickServer.AT_OPEN / 2;
+  }
+
   @Override
   public long poll(long nowNs) {
     long dueNs = Math.min(lines.poll(nowNs), repairs.poll(nowNs));
+    if (numberer.orders() > mostOrders) {
+      environment.alarm(
+          "the feed has over %d resting orders, so the books start empty".formatted(mostOrders));
+      numberer.onLoss(receiver.next());
+    }
     boolean alive = lines.areAlive(nowNs) && numberer.isInStep();
     boolean complete = alive && receiver.missing() == 0;
     if (complete && receiver.hasEnded()) {
@@ -93,7 +120,9 @@ public final class FeedHandler implements Agent {
       numberer.leapPast(stranded, 0);
     }
     dueNs = Math.min(dueNs, Math.min(server.poll(nowNs), days.poll(nowNs)));
-    quietRepeats.poll(complete && days.isOpen() && !receiver.hasEnded(), nowNs);
+    dueNs =
+        Math.min(
+            dueNs, quietRepeats.poll(complete && days.isOpen() && !receiver.hasEnded(), nowNs));
     return Math.min(dueNs, Math.min(twin.poll(nowNs), twinService.poll(nowNs)));
   }
 

@@ -1,7 +1,7 @@
 package dev.twinlane.feed;
 
-import dev.twinlane.api.Depth;
 import dev.twinlane.api.TickKind;
+import dev.twinlane.feed.book.Books;
 import dev.twinlane.feed.book.TickSink;
 import dev.twinlane.wire.BookNews;
 import dev.twinlane.wire.Ticks;
@@ -15,7 +15,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class QuietRepeats implements TickSink {
   private static final long QUIET_NS = 500_000_000;
   private static final long EVERY_NS = 1_500_000_000;
-  private static final int MOST_OF_A_SYMBOL = 2 * Depth.LEVELS + 3;
+
+  /** A whole round at once could back a link up, and the same symbols would always be left out. */
+  private static final long RUN_GAP_NS = 2_000_000;
 
   private final TickNumberer numberer;
   private final TickServer server;
@@ -25,28 +27,35 @@ final class QuietRepeats implements TickSink {
   private long messageNs;
   private long dueNs;
 
+  /** Where the round stands. A message only interrupts it, so that every symbol has its turn. */
+  private int symbol;
+
+  private long roundBeganNs;
+
   QuietRepeats(TickNumberer numberer, TickServer server, int symbols) {
     this.numberer = numberer;
     this.server = server;
     this.symbols = symbols;
   }
 
-  /** The server's heartbeats wake the agent often enough, so it needs no deadline. */
-  void poll(boolean booksAreCurrent, long nowNs) {
+  /** Returns when it is next due. Between rounds, the server's heartbeats wake the agent. */
+  long poll(boolean booksAreCurrent, long nowNs) {
     if (numberer.timeNs() != messageNs || !booksAreCurrent || numberer.owesLeap()) {
       messageNs = numberer.timeNs();
       dueNs = Math.max(dueNs, nowNs + QUIET_NS);
     } else if (nowNs >= dueNs) {
-      dueNs = nowNs + EVERY_NS;
-      for (int symbol = 0; symbol < symbols; symbol++) {
-        numberer.repeat(symbol, this);
-        // A lane may pass over any run, so none parts a symbol's levels.
-        if (symbol == symbols - 1 || count + MOST_OF_A_SYMBOL > Ticks.MAX_COUNT) {
-          server.repeat(Arrays.copyOf(run.byteArray(), Ticks.at(0, count)));
-          count = 0;
-        }
+      roundBeganNs = symbol == 0 ? nowNs : roundBeganNs;
+      // A lane may pass over any run, so none parts a symbol's levels.
+      for (count = 0; symbol < symbols && count + Books.MOST_REPEATED <= Ticks.MAX_COUNT; ) {
+        numberer.repeat(symbol++, this);
       }
+      if (count > 0) {
+        server.repeat(Arrays.copyOf(run.byteArray(), Ticks.at(0, count)));
+      }
+      symbol = symbol == symbols ? 0 : symbol;
+      dueNs = symbol == 0 ? roundBeganNs + EVERY_NS : nowNs + RUN_GAP_NS;
     }
+    return symbol == 0 ? Long.MAX_VALUE : dueNs;
   }
 
   @Override

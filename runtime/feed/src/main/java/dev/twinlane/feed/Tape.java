@@ -158,14 +158,30 @@ final class Tape {
         place = added - capacity;
         lostUntilNs = Math.max(lostUntilNs, words[at(place)]);
       }
-      while (place < endOf(i) && words[at(place)] < fromNs) {
-        place++;
-      }
+      place = firstFrom(fromNs, place, endOf(i));
       if (place < endOf(i) || i == stretches.size() - 1) {
         return new Onward(stretch.number + place - stretch.place, lostUntilNs);
       }
     }
     return new Onward(number, 0);
+  }
+
+  /**
+   * Returns the first place in a part of a stretch whose tick is not before a time, or else its
+   * end.
+   */
+  private long firstFrom(long timeNs, long from, long to) {
+    long low = from;
+    // A reader that keeps up asks for the first.
+    for (long high = from < to && words[at(from)] >= timeNs ? from : to; low < high; ) {
+      long middle = (low + high) >>> 1;
+      if (words[at(middle)] < timeNs) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
   }
 
   /**

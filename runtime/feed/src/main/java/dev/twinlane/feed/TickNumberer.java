@@ -44,8 +44,8 @@ final class TickNumberer implements MoldReceiver.Listener, TickSink {
   /** So many packets in a row are no accident. */
   private static final int MISTIMED_PACKETS = 3;
 
-  /** The cluster version from which books allow for what a loss has left unknown. */
-  private static final int UNKNOWNS_SINCE = 4;
+  /** The last cluster version whose books take a hidden trade for proof of the best prices. */
+  private static final int HIDDEN_TRADES_PROVE_UNTIL = 4;
 
   /** Why the numbers are to leap at the next message. */
   enum Leap {
@@ -133,19 +133,21 @@ final class TickNumberer implements MoldReceiver.Listener, TickSink {
     return mistimedPackets == MISTIMED_PACKETS ? aheadNs : 0;
   }
 
-  /** Returns the books as a handler can read them that knows no later cluster version. */
-  byte[] saveBooks(int version) {
-    byte[] saved = books.save(numbers.size(), true);
-    return version >= UNKNOWNS_SINCE ? saved : Books.markStatuses(numbers.size(), saved, true);
+  int orders() {
+    return books.liveOrders();
+  }
+
+  byte[] saveBooks() {
+    return books.save(numbers.size(), true);
   }
 
   /** Beside a handler of an earlier release, it must give that one's ticks. */
   void onTwinsVersion(int version) {
-    twinIsOlder = version < UNKNOWNS_SINCE;
-    muted = true;
-    boolean changed = twinIsOlder && books.takeForWhole();
-    muted = false;
-    if (changed && due == Leap.NONE) {
+    boolean wasOlder = twinIsOlder;
+    twinIsOlder = version <= HIDDEN_TRADES_PROVE_UNTIL;
+    books.takeHiddenTradesForProof(twinIsOlder);
+    // Until now, the two may have given the same numbers to other ticks.
+    if (twinIsOlder != wasOlder && !hasWholeBooks() && due == Leap.NONE) {
       leapPast(tape.next(), 0);
     }
   }
@@ -205,7 +207,7 @@ final class TickNumberer implements MoldReceiver.Listener, TickSink {
    */
   void onLoss(long nextMessage) {
     byte[] halts = withoutStatuses(books.save(numbers.size(), false));
-    replaceBooks(twinIsOlder ? halts : Books.markPartial(numbers.size(), halts));
+    replaceBooks(Books.markPartial(numbers.size(), halts));
     booksFrom = nextMessage;
     due = Leap.LOSS;
     tape.voidQuotes();
@@ -273,13 +275,14 @@ final class TickNumberer implements MoldReceiver.Listener, TickSink {
   }
 
   private byte[] withoutStatuses(byte[] halts) {
-    return Books.markStatuses(numbers.size(), halts, false);
+    return Books.markStatusesUnknown(numbers.size(), halts);
   }
 
   private void replaceBooks(byte[] saved) {
     muted = true;
     books = new Books(this);
     books.repeatForLateReaders();
+    books.takeHiddenTradesForProof(twinIsOlder);
     for (String symbol : settings.symbols()) {
       books.book(symbol);
     }

@@ -21,7 +21,7 @@ final class TickServer extends StreamService {
   /**
    * The number in its day of a tick that leapt to the time of the open. 26 days lie either side.
    */
-  private static final long AT_OPEN = 1L << 46;
+  static final long AT_OPEN = 1L << 46;
 
   /** How long after the close a feed that is not in step may yet bring the day's last ticks. */
   private static final long CLOSE_WAIT_NS = 3_000_000_000L;
@@ -96,7 +96,7 @@ final class TickServer extends StreamService {
   void repeat(byte[] run) {
     if (isCurrent()) {
       Ticks.putHeader(new UnsafeBuffer(run), 0, 0, published(), 0);
-      tellAll(new StreamMessage.Repeated(run), StreamMessage.Repeated.SINCE);
+      tellAll(new StreamMessage.Repeated(run));
     }
   }
 
@@ -208,8 +208,7 @@ final class TickServer extends StreamService {
   /** Sends quotes in runs that each take one of the numbers in a gap, and returns the next. */
   private long restate(Link link, Tape quotes, long from, long to) {
     long sequence = from;
-    boolean understands = link.dialersVersion() >= StreamMessage.Repeated.SINCE;
-    for (long side = 1; understands && side <= openingTicks && sequence < to; sequence++) {
+    for (long side = 1; side <= openingTicks && sequence < to; sequence++) {
       int count = quotes.encode(side, sequence, Long.MAX_VALUE);
       Ticks.putHeader(quotes.run, 0, quotes.lastNs(), sequence, 1);
       StreamMessage.CODEC.send(

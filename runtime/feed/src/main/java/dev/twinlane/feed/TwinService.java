@@ -58,10 +58,7 @@ final class TwinService implements LinkHandler, Agent {
           link,
           new TwinMessage.Messages(kept ? receiver.repeat(ask.from(), ask.count()) : new byte[0]));
     } else if (message instanceof TwinMessage.AskBooks) {
-      Copy sent =
-          copy != null
-              ? copy
-              : new Copy(standing(), ByteBuffer.wrap(numberer.saveBooks(link.dialersVersion())));
+      Copy sent = copy != null ? copy : new Copy(standing(), ByteBuffer.wrap(numberer.saveBooks()));
       byte[] part = new byte[Math.min(PART_BYTES, sent.books.remaining())];
       sent.books.get(part);
       TwinMessage.CODEC.send(

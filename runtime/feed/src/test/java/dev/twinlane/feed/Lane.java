@@ -38,7 +38,6 @@ final class Lane implements Agent, LinkHandler {
   final List<String> events = new ArrayList<>();
   final List<String> handlers;
   Dialer dialer;
-  Runnable afterClose = () -> {};
   long timeNs;
   long latestNs;
   private final Environment environment;
@@ -153,9 +152,6 @@ final class Lane implements Agent, LinkHandler {
       events.add(session.open() ? "open" : "close");
       story.add(new Heard(session.timeNs(), events.get(events.size() - 1)));
       splits.putAll(session.splits());
-      if (!session.open()) {
-        afterClose.run();
-      }
     } else if (message instanceof StreamMessage.DayEnd end) {
       assertThat(end.next()).isEqualTo(next);
       next = Sequences.first(Sequences.day(next) + 1);

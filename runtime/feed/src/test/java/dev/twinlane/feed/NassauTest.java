@@ -119,7 +119,15 @@ class NassauTest {
         var venue = start(Names.EXCHANGE, own -> new Rig.Calendar(own, days));
         var handler =
             start(
-                HANDLER, own -> new FeedHandler(own, Rig.TOPOLOGY, Site.NORTH, settings, 1 << 14));
+                HANDLER,
+                own ->
+                    new FeedHandler(
+                        own,
+                        Rig.TOPOLOGY,
+                        Site.NORTH,
+                        settings,
+                        1 << 14,
+                        FeedHandler.MOST_ORDERS));
         var lane = start("north.log/0", own -> new Lane(own, List.of(HANDLER)))) {
       publish(ByteBuffer.wrap(file), access, requests, handler);
       await(() -> lane.ask(Lane::hasEcho));

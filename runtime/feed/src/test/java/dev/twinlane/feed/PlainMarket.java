@@ -72,8 +72,10 @@ final class PlainMarket {
       Order order = newOrder(side);
       writer.add(order.id, "BS".charAt(side % 2), order.size, SYMBOLS.get(symbol), order.price);
     } else if (kind < 5 && trading) {
-      writer.hiddenTrade(7, SYMBOLS.get(symbol), MIDDLE);
-      trades.put(timeNs, new Trade(symbol, MIDDLE, 7, timeNs));
+      // Orders at the midpoint of all markets may trade while this book shows a better price.
+      int price = MIDDLE + 500 * (kind - 3);
+      writer.hiddenTrade(7, SYMBOLS.get(symbol), price);
+      trades.put(timeNs, new Trade(symbol, price, 7, timeNs));
     } else if (kind < 35 && trading) {
       Order first =
           resting.stream()

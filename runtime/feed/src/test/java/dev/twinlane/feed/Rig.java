@@ -44,6 +44,7 @@ final class Rig {
   static final Datagrams.Place SERVER = new Datagrams.Place("192.0.2.1", 2);
   static final FeedSettings.Access ACCESS =
       new FeedSettings.Access(List.of(A, B), "eth0", List.of(SERVER));
+  static final int MOST_ORDERS = 1000;
   private static final Datagrams.Place ASKERS = new Datagrams.Place("0.0.0.0", 0);
 
   final World world;
@@ -84,7 +85,9 @@ final class Rig {
     for (Site site : Site.values()) {
       String endpoint = TOPOLOGY.feedEndpoint(site);
       handlers.put(
-          site, world.start(endpoint, own -> new FeedHandler(own, TOPOLOGY, site, settings, 2048)));
+          site,
+          world.start(
+              endpoint, own -> new FeedHandler(own, TOPOLOGY, site, settings, 2048, MOST_ORDERS)));
       // On a node of its own, so that it outlives its handler.
       lanes.put(
           site,

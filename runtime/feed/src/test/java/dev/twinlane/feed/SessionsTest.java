@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.twinlane.api.TickKind;
 import dev.twinlane.api.TradingStatus;
 import dev.twinlane.fakes.FakeNode;
-import dev.twinlane.fakes.KnownBug;
 import dev.twinlane.feed.mold.MoldPacket;
 import dev.twinlane.feed.mold.RecentMessages;
 import dev.twinlane.io.Names;
@@ -24,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What lanes hear as sessions, days and handlers begin and end. A trade's size is its serial. */
 class SessionsTest {
@@ -283,22 +281,15 @@ class SessionsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "NIGHT: only the handler that a lane left its day at knows how far it had got",
-      withExceptions = KnownBug.class)
-  void theyAreNotRepeatedIfTheLeadMovesJustAfterTheClose() {
-    tradePastACloseThatNorthMisses();
-    Lane lane = rig.lane(NORTH);
-    lane.afterClose = () -> lane.moveTo(Rig.TOPOLOGY.feedEndpoint(SOUTH));
-    rig.world.network().healAll();
-    rig.run(2000);
+  void booksThatOutgrowTheirLimitStartEmptyAsAfterALoss() {
+    for (int order = 0; order < Rig.MOST_ORDERS + 50; order++) {
+      rig.flow.writer.add(ORDER + order, 'B', 1, "BBB", 90);
+      rig.run(order % 20 == 0 ? 2 : 0);
+    }
+    trade(20, 10);
 
-    assertThat(lane.events).startsWith("open", "close", "open");
-    long trades =
-        lane.ticks.values().stream()
-            .filter(tick -> tick.kind() == TickKind.TRADE && tick.price() == 100)
-            .count();
-    KnownBug.costs("repeated trades", trades - serial, 20);
+    expectEachTradeOnce("open", "gap");
+    assertThat(rig.status(NORTH).wholeBooks()).isFalse();
   }
 
   private void tradePastACloseThatNorthMisses() {

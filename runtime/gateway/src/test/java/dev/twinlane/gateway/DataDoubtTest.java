@@ -36,6 +36,19 @@ class DataDoubtTest {
   }
 
   @Test
+  void ticksThatFillSeveralRunsAtOnceAllReachTheLane() {
+    long ticks = rig.lane.ticks;
+    int gaps = rig.lane.feedNews.size();
+    String trades = "268=1600|" + "279=0|269=2|55=AAA|270=7|271=2|".repeat(1600);
+    for (int message = 0; message < 10; message++) {
+      rig.venue.call(agent -> agent.session("DATA1").send("X", trades));
+    }
+    rig.world.runFor(100 * MS);
+    assertThat(rig.lane.ticks).isEqualTo(ticks + 16_000);
+    assertThat(rig.lane.feedNews).hasSize(gaps);
+  }
+
+  @Test
   void aLongNoticeCostsNoData() {
     int gaps = rig.lane.feedNews.size();
     String text = "x".repeat(5000);

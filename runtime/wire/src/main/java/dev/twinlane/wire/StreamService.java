@@ -54,13 +54,11 @@ public abstract class StreamService implements LinkHandler, Agent {
     Objects.requireNonNull(subscribers.get(link)).selection.send(run, count);
   }
 
-  /** Sends a message to each subscriber that knows a cluster version and is not backed up. */
-  protected final void tellAll(StreamMessage message, int version) {
+  /** Sends a message to each subscriber that is not backed up. */
+  protected final void tellAll(StreamMessage message) {
     subscribers.forEach(
         (link, subscriber) -> {
-          if (subscriber.greeted
-              && link.dialersVersion() >= version
-              && link.backlogBytes() < BACKED_UP_BYTES) {
+          if (subscriber.greeted && link.backlogBytes() < BACKED_UP_BYTES) {
             StreamMessage.CODEC.send(link, message);
           }
         });

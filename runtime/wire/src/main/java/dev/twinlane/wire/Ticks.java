@@ -63,6 +63,11 @@ public final class Ticks {
     return buffer.getInt(run + 17);
   }
 
+  /** Returns the time of a run's {@code i}th tick. */
+  public static long timeNs(DirectBuffer buffer, int run, int i) {
+    return baseTimeNs(buffer, run) + timeOffsetNs(buffer.getLong(at(run, i) + Long.BYTES));
+  }
+
   /** Returns how many ticks a run of {@code length} bytes holds. */
   public static int count(int length) {
     return (length - HEADER_BYTES) / TICK_BYTES;

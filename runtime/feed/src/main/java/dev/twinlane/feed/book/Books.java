@@ -1,5 +1,6 @@
 package dev.twinlane.feed.book;
 
+import dev.twinlane.api.Depth;
 import dev.twinlane.api.Side;
 import dev.twinlane.api.TickKind;
 import dev.twinlane.io.MalformedException;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 public final class Books {
   /** The most ticks of one symbol in {@link #startOver}. */
   public static final int TICKS_TO_START_OVER = 3;
+
+  /** The most ticks in which one symbol repeats its levels and its status. */
+  public static final int MOST_REPEATED = 2 * Depth.LEVELS + 3;
 
   /** How many events may be {@linkplain #expect expected} at once. */
   public static final int MOST_EXPECTED = 64;
@@ -71,11 +75,24 @@ public final class Books {
   /** Null while the books are whole. */
   private @Nullable Unseen unseen;
 
+  private boolean hiddenTradesProve;
   private long timeNs;
   private long nextTurnNs = Long.MAX_VALUE;
 
   public Books(TickSink sink) {
     this.sink = sink;
+  }
+
+  /**
+   * Returns how many ticks one message can bring about, as the first after a pause or a loss does.
+   */
+  public static int mostTicksAtOnce(int symbols, int withDepth) {
+    return symbols * (TICKS_TO_START_OVER + 1) + withDepth * MOST_REPEATED;
+  }
+
+  /** Has the books reason as those of an earlier release do, so that both give the same ticks. */
+  public void takeHiddenTradesForProof(boolean proof) {
+    hiddenTradesProve = proof;
   }
 
   public TickSink sink() {
@@ -292,9 +309,8 @@ public final class Books {
   }
 
   private void placeStrays(Unseen lacking, int book, long bidsUpTo, long asksFrom) {
-    for (Unseen.Stray stray : lacking.straysOf(book)) {
-      if ((stray.price() <= bidsUpTo || stray.price() >= asksFrom)
-          && orders.find(stray.id()) == LiveOrders.NONE) {
+    for (Unseen.Stray stray : lacking.straysBeyond(book, bidsUpTo, asksFrom)) {
+      if (orders.find(stray.id()) == LiveOrders.NONE) {
         lacking.remove(stray.id());
         enter(
             stray.id(),
@@ -349,8 +365,19 @@ public final class Books {
     sink.onTick(timeNs, symbol, TickKind.TRADE, price, (double) size);
   }
 
+  /**
+   * A hidden trade proves nothing of the book. Orders at the midpoint may trade only with each
+   * other, while a shown odd lot has a better price.
+   */
+  void onHiddenTrade(int book, long price, long size) {
+    trade(symbol(book), price, size);
+    if (hiddenTradesProve) {
+      onMatch(book, price);
+    }
+  }
+
   /** Notes a trade of continuous matching, which any better bid or ask would have had first. */
-  void onMatch(int book, long price) {
+  private void onMatch(int book, long price) {
     if (unseen != null && symbol(book) != TickSink.UNLISTED) {
       unseen.prove(2 * book, price + 1);
       unseen.prove(2 * book + 1, price - 1);
@@ -395,7 +422,7 @@ public final class Books {
   }
 
   public int liveOrders() {
-    return orders.count();
+    return orders.count() + (unseen == null ? 0 : unseen.strays());
   }
 
   /**
@@ -426,22 +453,10 @@ public final class Books {
     return saved;
   }
 
-  /**
-   * Returns whether they showed only what they could prove. From now on they show all they have.
-   */
-  public boolean takeForWhole() {
-    boolean partial = unseen != null;
-    unseen = null;
-    if (partial) {
-      listed.forEach(book -> publishBoth(book.number()));
-    }
-    return partial;
-  }
-
-  /** Marks every status in saved books as known or not, and returns those. */
-  public static byte[] markStatuses(int symbols, byte[] saved, boolean known) {
+  /** Marks every status in saved books as unknown, and returns those. */
+  public static byte[] markStatusesUnknown(int symbols, byte[] saved) {
     for (int i = 0; i < symbols; i++) {
-      saved[i] = (byte) (known ? saved[i] & ~STATUS_UNKNOWN : saved[i] | STATUS_UNKNOWN);
+      saved[i] |= STATUS_UNKNOWN;
     }
     return saved;
   }

@@ -104,7 +104,7 @@ public final class ItchDecoder {
       case 'X' -> books.cancel(id, number(19));
       case 'D' -> books.delete(id);
       case 'U' -> books.replace(locate(), id, longAt(19), number(31), number(27));
-      case 'P' -> onHiddenExecution();
+      case 'P' -> books.onHiddenTrade(locatedBook(), number(32), number(20));
       case 'H' -> onTradingAction(timeNs);
       case 'h' -> onOperationalHalt(timeNs);
       default -> onCross();
@@ -137,12 +137,6 @@ public final class ItchDecoder {
     int book = book(24);
     books.onLocate(locate(), book);
     return book;
-  }
-
-  private void onHiddenExecution() {
-    int book = locatedBook();
-    books.trade(books.symbol(book), number(32), number(20));
-    books.onMatch(book, number(32));
   }
 
   private void onExecutionAtPrice(long id) {

@@ -2,18 +2,21 @@ package dev.twinlane.feed.book;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.agrona.collections.Int2IntHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What trades have proved about the orders that books lack after a loss. No order rests at a better
- * price than a trade's, and none that is older than an executed one rests at its price. So each
- * side is exact from some price on, its <em>horizon</em>.
+ * price than an executed one's, and none that is older than an executed one rests at its price. So
+ * each side is exact from some price on, its <em>horizon</em>.
  *
  * <p>An unseen order may be replaced by one at any price, in a message that names no side. That is
  * a <em>stray</em> until its side shows.
@@ -29,6 +32,9 @@ final class Unseen {
   private static final int LOCATE = -2;
   private static final int FIRST_STRAY = -3;
 
+  private static final Comparator<Stray> BY_PRICE =
+      Comparator.comparingLong(Stray::price).thenComparingLong(Stray::id);
+
   record Stray(long id, int book, long price, long size) {}
 
   /** By ladder, the price times its sign. */
@@ -36,10 +42,15 @@ final class Unseen {
 
   private final Int2IntHashMap bookByLocate = new Int2IntHashMap(NO_BOOK);
   private final Map<Long, Stray> strays = new HashMap<>();
-  private final List<List<Stray>> straysByBook;
+
+  /** By price, since a busy symbol can have thousands. */
+  private final List<NavigableSet<Stray>> straysByBook;
 
   Unseen(int books) {
-    straysByBook = IntStream.range(0, books).<List<Stray>>mapToObj(i -> new ArrayList<>()).toList();
+    straysByBook =
+        IntStream.range(0, books)
+            .<NavigableSet<Stray>>mapToObj(i -> new TreeSet<>(BY_PRICE))
+            .toList();
   }
 
   /** {@code book} is {@link TickSink#UNLISTED} for a symbol that has none. */
@@ -72,9 +83,9 @@ final class Unseen {
   /** Returns whether a ladder's best level is the venue's. */
   boolean isExact(int ladder, long bestPrice) {
     int sign = Ladder.sign(ladder);
+    NavigableSet<Stray> own = straysByBook.get(ladder / 2);
     return sign * bestPrice >= horizons.getOrDefault(ladder, Long.MAX_VALUE)
-        && straysByBook.get(ladder / 2).stream()
-            .noneMatch(stray -> sign * stray.price >= sign * bestPrice);
+        && (own.isEmpty() || sign * (sign > 0 ? own.last() : own.first()).price < sign * bestPrice);
   }
 
   void add(Stray stray) {
@@ -91,8 +102,17 @@ final class Unseen {
     return stray;
   }
 
-  List<Stray> straysOf(int book) {
-    return List.copyOf(straysByBook.get(book));
+  int strays() {
+    return strays.size();
+  }
+
+  /** Returns a book's strays at or below one price, and those at or above another. */
+  List<Stray> straysBeyond(int book, long upTo, long from) {
+    NavigableSet<Stray> own = straysByBook.get(book);
+    Stray lastBelow = new Stray(Long.MAX_VALUE, book, upTo, 0);
+    List<Stray> beyond = new ArrayList<>(own.headSet(lastBelow, true));
+    beyond.addAll(own.tailSet(new Stray(Long.MIN_VALUE, book, Math.max(from, upTo + 1), 0), true));
+    return beyond;
   }
 
   int savedBytes() {

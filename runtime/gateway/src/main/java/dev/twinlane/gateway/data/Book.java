@@ -10,7 +10,9 @@ final class Book {
   /** A venue that deletes each old top just after it adds the new never gives a clear answer. */
   private static final int MOST_UNCLEAR_ANSWERS = 16;
 
-  /** A true book may be crossed for a message or two, while one side's deletions are on their way. */
+  /**
+   * A true book may be crossed for a message or two, while one side's deletions are on their way.
+   */
   private static final int MOST_CROSSED_DOUBTS = 3;
 
   final int number;
@@ -121,7 +123,8 @@ final class Book {
         !addsUp && (bids.hasMoreThan(newBids) || offers.hasMoreThan(newOffers));
     boolean unclear = !addsUp && (bids.hasDoubts() || offers.hasDoubts());
     // A snapshot that is cut to one level lacks entries too, but never the best of them.
-    boolean proved = replacedSilently && (bids.hasLostItsBestIn(newBids) || offers.hasLostItsBestIn(newOffers));
+    boolean proved =
+        replacedSilently && (bids.hasLostItsBestIn(newBids) || offers.hasLostItsBestIn(newOffers));
     if (proved || (unclear && ++unclearAnswers >= MOST_UNCLEAR_ANSWERS)) {
       ownTopConfirmed = true;
       habits.keepsToTheTop = true;
@@ -156,7 +159,8 @@ final class Book {
       offers.keepAllStanding();
     }
     crossedDoubts = bids.crossesOnlyInDepth(offers) ? crossedDoubts + 1 : 0;
-    if (!habits.showsDepth && (crossedDoubts >= MOST_CROSSED_DOUBTS || bids.isOvergrown() || offers.isOvergrown())) {
+    if (!habits.showsDepth
+        && (crossedDoubts >= MOST_CROSSED_DOUBTS || bids.isOvergrown() || offers.isOvergrown())) {
       habits.keepsToTheTop = true;
     }
     if (isOfKnownStyle()) {

@@ -133,7 +133,10 @@ final class BookSide {
     int behindTop = all.size() - atTop;
     boolean aloneAtTop = !book.showsDepth && top.apply(entry);
     boolean aloneInAll = !abridged && all.apply(entry);
-    if (entry.action == DataEntry.DELETE && !aloneInAll && top.size() == atTop && all.size() - atTop < behindTop) {
+    if (entry.action == DataEntry.DELETE
+        && !aloneInAll
+        && top.size() == atTop
+        && all.size() - atTop < behindTop) {
       book.onDeletionBehindTheTop();
     }
     if (holds(entry.id)) {

@@ -61,7 +61,8 @@ final class Directory {
    * @param asked the book of the message's MDReqID
    * @param alone whether the message can be of only one symbol, as a snapshot is
    */
-  @Nullable Book find(@Nullable Book asked, CharSequence symbol, CharSequence suffix, boolean alone) {
+  @Nullable Book find(
+      @Nullable Book asked, CharSequence symbol, CharSequence suffix, boolean alone) {
     CharSequence name = suffix.isEmpty() ? symbol : symbol + " with the suffix " + suffix;
     if (asked != null && isMeant(asked, name)) {
       if (!isFollowed(asked)) {
@@ -97,7 +98,8 @@ final class Directory {
       book.spelling = name.toString();
       TickerKey spelling = new TickerKey().set(book.spelling);
       Book other = bySpelling.put(spelling, book);
-      if ((other != null && isFollowed(other)) || !book.equals(byTicker.getOrDefault(spelling, book))) {
+      if ((other != null && isFollowed(other))
+          || !book.equals(byTicker.getOrDefault(spelling, book))) {
         shared.add(spelling);
       }
     }

@@ -78,8 +78,13 @@ final class Entries {
     return indexOfId(id) >= 0;
   }
 
+  /** The IDs go only once the list is empty, since each is then looked for in it. */
   void clear() {
-    keepFirst(0);
+    if (!entries.isEmpty()) {
+      List<Shown> gone = List.copyOf(entries);
+      entries.clear();
+      gone.forEach(this::forget);
+    }
   }
 
   /** Adds an entry of a snapshot. */
@@ -347,9 +352,13 @@ final class Entries {
 
   private Shown remove(int index) {
     Shown entry = entries.remove(index);
+    forget(entry);
+    return entry;
+  }
+
+  private void forget(Shown entry) {
     if (!entry.id.isEmpty()) {
       onIdGone.accept(entry.id);
     }
-    return entry;
   }
 }

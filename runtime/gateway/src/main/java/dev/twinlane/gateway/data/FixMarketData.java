@@ -80,8 +80,7 @@ public final class FixMarketData implements MarketData {
     Book book =
         bookByNumber.computeIfAbsent(
             symbol, any -> new Book(symbol, instrument, sideById, habits, teller));
-    boolean followed =
-        directory.drop(book) && book.instrument.name().equals(instrument.name());
+    boolean followed = directory.drop(book) && book.instrument.name().equals(instrument.name());
     book.instrument = instrument;
     bookByRequest.put(requestId(book), book);
     if (instrument.lineage().delisted()) {
@@ -377,7 +376,9 @@ public final class FixMarketData implements MarketData {
       } else if (book != null && entry.type == DataEntry.EMPTY_BOOK) {
         book.clear();
         untold.addAll(List.of(book.bids, book.offers));
-      } else if (book != null && entry.type == DataEntry.TRADE && entry.action != DataEntry.DELETE) {
+      } else if (book != null
+          && entry.type == DataEntry.TRADE
+          && entry.action != DataEntry.DELETE) {
         onTrade(book, sentNs);
       }
     }
@@ -392,7 +393,8 @@ public final class FixMarketData implements MarketData {
    */
   private void onTrade(Book book, long sentNs) {
     if (entry.action == DataEntry.NEW || entry.knownId().isEmpty()) {
-      Trade trade = entry.action == DataEntry.NEW ? tradeOf(book) : book.trades.completed(tradeOf(book));
+      Trade trade =
+          entry.action == DataEntry.NEW ? tradeOf(book) : book.trades.completed(tradeOf(book));
       book.trades.add(trade);
       tellTrade(book, trade, entry.timeNs(sentNs));
       return;

@@ -11,13 +11,48 @@ final class TradeConditions {
   private static final Set<String> IRREGULAR =
       Set.of(
           // Reported late, or out of sequence.
-          "I", "K", "M", "k", "m", "o", "r", "u", "AL", "AM",
+          "I",
+          "K",
+          "M",
+          "k",
+          "m",
+          "o",
+          "r",
+          "u",
+          "AL",
+          "AM",
           // At an average, an earlier, a converted or an official price, or outside the spread.
-          "B", "N", "T", "AE", "AF", "AJ", "AK", "AN", "AV",
+          "B",
+          "N",
+          "T",
+          "AE",
+          "AF",
+          "AJ",
+          "AK",
+          "AN",
+          "AV",
           // With its own terms of settlement, or made away from the book.
-          "C", "J", "L", "S", "W",
+          "C",
+          "J",
+          "L",
+          "S",
+          "W",
           // No new trade: an imbalance, volume alone, a cancel or an adjustment.
-          "P", "Q", "a", "0", "h", "i", "j", "l", "n", "p", "q", "s", "t", "y", "z");
+          "P",
+          "Q",
+          "a",
+          "0",
+          "h",
+          "i",
+          "j",
+          "l",
+          "n",
+          "p",
+          "q",
+          "s",
+          "t",
+          "y",
+          "z");
 
   /**
    * Values of TrdType (828): blocks, exchanges for physical, risk or swap, transfers, late trades,

@@ -380,7 +380,10 @@ class FixMarketDataTest {
 
   /** Regression for K206. */
   @ParameterizedTest
-  @CsvSource({"35=Y 262=SNAP1", "35=W 262=SNAP1 55=AAA 268=2 269=0 270=10 271=5 269=1 270=11 271=6"})
+  @CsvSource({
+    "35=Y 262=SNAP1",
+    "35=W 262=SNAP1 55=AAA 268=2 269=0 270=10 271=5 269=1 270=11 271=6"
+  })
   void depthIsSeenAtAVenueThatRefusesSnapshotsOrCutsThem(String answer) {
     doubtALowerBid();
     assertThat(read(answer)).isEqualTo("BID 0 0 0");
@@ -442,7 +445,8 @@ class FixMarketDataTest {
   @Test
   void oneRequestsIdMayHeadOtherSymbolsButNoStrangerTakesItsPlace() {
     read(TOP.replace("35=W", "35=W 262=MD0"));
-    String trades = "35=X 262=MD0 268=2 279=0 269=2 55=BBB 270=7 271=2 279=0 269=2 55=AAA 65=WS 270=1 271=1";
+    String trades =
+        "35=X 262=MD0 268=2 279=0 269=2 55=BBB 270=7 271=2 279=0 269=2 55=AAA 65=WS 270=1 271=1";
     assertThat(read(trades) + read(trades)).isEqualTo("TRADE 1 7 2".repeat(2));
     assertThat(alarms)
         .singleElement()
@@ -453,7 +457,14 @@ class FixMarketDataTest {
   /** Regression for OS8. */
   @ParameterizedTest
   @CsvSource({
-    "277=M, 0", "277=I, 0", "277=B, 0", "277=Z~AK, 0", "828=6, 0", "277=Z, 1", "277=AQ, 1", "828=0, 1"
+    "277=M, 0",
+    "277=I, 0",
+    "277=B, 0",
+    "277=Z~AK, 0",
+    "828=6, 0",
+    "277=Z, 1",
+    "277=AQ, 1",
+    "828=0, 1"
   })
   void onlyATradeThatWasJustMadeInTheMarketIsATick(String mark, int ticks) {
     String trade = " 269=2 270=90 271=1 273=00:00:00.250 ";

@@ -86,7 +86,8 @@ class ReferenceBookTest {
   }
 
   /** Answers come after up to {@code latest} steps. */
-  private static StyledVenue play(int seed, List<Style> styles, UnaryOperator<List<String>> line, int latest) {
+  private static StyledVenue play(
+      int seed, List<Style> styles, UnaryOperator<List<String>> line, int latest) {
     SplittableRandom random = new SplittableRandom(seed);
     StyledVenue venue = new StyledVenue(styles);
     venue.line = line;
@@ -109,20 +110,20 @@ class ReferenceBookTest {
     return venue;
   }
 
-  private static void change(StyledVenue venue, SplittableRandom random, int symbols, int prices, int step) {
-      int symbol = random.nextInt(symbols);
-      TickKind side = StyledVenue.SIDES.get(random.nextInt(2));
-      long price =
-          side == TickKind.BID ? 1L + random.nextInt(prices) : 19L - random.nextInt(prices);
-      int choice = random.nextInt(100);
-      if (choice < 10) {
-        venue.trade(symbol, 10, 1L + random.nextInt(2));
-      } else if (choice == 10 && step > 100) {
-        venue.snapshot(symbol);
-      } else {
-        boolean goes = venue.book(symbol, side).containsKey(price) && random.nextInt(4) > 0;
-        venue.set(symbol, side, price, goes ? 0 : 1L + random.nextInt(99));
-      }
+  private static void change(
+      StyledVenue venue, SplittableRandom random, int symbols, int prices, int step) {
+    int symbol = random.nextInt(symbols);
+    TickKind side = StyledVenue.SIDES.get(random.nextInt(2));
+    long price = side == TickKind.BID ? 1L + random.nextInt(prices) : 19L - random.nextInt(prices);
+    int choice = random.nextInt(100);
+    if (choice < 10) {
+      venue.trade(symbol, 10, 1L + random.nextInt(2));
+    } else if (choice == 10 && step > 100) {
+      venue.snapshot(symbol);
+    } else {
+      boolean goes = venue.book(symbol, side).containsKey(price) && random.nextInt(4) > 0;
+      venue.set(symbol, side, price, goes ? 0 : 1L + random.nextInt(99));
+    }
   }
 
   /** A level that falls off again before the snapshot comes stays unknown, and shows as none. */

@@ -35,7 +35,7 @@ public final class SoloLog implements ReplicatedLog {
 
   public final List<Stored> batches = new ArrayList<>();
   public final List<String> alarms = new ArrayList<>();
-  final LaneState.Listener listener = new Alarms();
+  public final LaneState.Listener listener = new Alarms();
   public final LaneState state = new LaneState(new byte[0], listener);
   public final Appender appender = new Appender(this, SETTINGS);
   int batchesRead;

@@ -1,6 +1,7 @@
 package dev.twinlane.lab.scenario;
 
 import dev.twinlane.admin.toml.Section;
+import dev.twinlane.feed.FeedHandler;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -14,7 +15,6 @@ import java.util.stream.Stream;
 public record FeedBooks(int feeds, int orders, double deepRatio) {
   private static final List<String> KEYS = List.of("feeds", "book_orders", "deep_ratio");
   private static final int MOST_FEEDS = 64;
-  private static final int MOST_ORDERS = 20_000_000;
   private static final double MOST_DEEP_RATIO = 0.99;
 
   /** What books hold if a scenario asks only for deep messages, which need orders to change. */
@@ -33,8 +33,9 @@ public record FeedBooks(int feeds, int orders, double deepRatio) {
     int feeds = market.count("feeds", 1, MOST_FEEDS, 1);
     market.require(feeds == 1, "feeds", "a cluster can have only one feed so far");
     double deepRatio = market.number("deep_ratio", 0, MOST_DEEP_RATIO, 0);
-    int usual = deepRatio > 0 ? USUAL_ORDERS_A_SYMBOL * symbols : 0;
-    int orders = market.count("book_orders", 0, MOST_ORDERS, usual);
+    int usual =
+        deepRatio > 0 ? Math.min(FeedHandler.MOST_ORDERS, USUAL_ORDERS_A_SYMBOL * symbols) : 0;
+    int orders = market.count("book_orders", 0, FeedHandler.MOST_ORDERS, usual);
     market.require(
         deepRatio == 0 || orders >= 4 * symbols,
         "book_orders",

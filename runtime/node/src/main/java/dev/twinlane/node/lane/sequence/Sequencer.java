@@ -8,6 +8,7 @@ import dev.twinlane.node.lane.feed.TickFilter;
 import dev.twinlane.node.lane.grant.WorkerHealth;
 import dev.twinlane.node.lane.limits.LimitAppender;
 import dev.twinlane.node.lane.state.LaneState;
+import dev.twinlane.node.lane.state.LastTick;
 import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.node.venue.Source;
 import dev.twinlane.wire.Entry;
@@ -393,6 +394,11 @@ public final class Sequencer {
     /** Whether a heartbeat has come in this term. */
     boolean heard;
 
+    private final LastTick lastTick = state.lastTick.copy();
+
+    /** The day of which it has left out ticks that the day before had, and has logged a gap. */
+    private int repeatingDay;
+
     Feed(Inputs inputs, int window) {
       super(Input.FEED, inputs, window);
     }
@@ -501,19 +507,45 @@ public final class Sequencer {
         return;
       }
       long baseNs = Ticks.baseTimeNs(buffer, run);
+      if (baseNs <= lastTick.repeatedUntilNs(next)) {
+        passRepeats(buffer, run, count);
+        if (next == end) {
+          return;
+        }
+      }
       tellTimeBefore(baseNs);
-      long lastWord = count == 0 ? 0 : buffer.getLong(Ticks.at(run, count - 1) + Long.BYTES);
-      long lastNs = baseNs + Ticks.timeOffsetNs(lastWord);
+      long lastNs = count == 0 ? baseNs : Ticks.timeNs(buffer, run, count - 1);
       tellLateness(lastNs);
       MutableDirectBuffer batch = appender.buffer();
       Ticks.putHeader(batch, appender.body(), baseNs, next, (int) (end - next));
       Symbols symbols = inputs.share.symbols();
       int kept = TickFilter.pick(symbols, buffer, run, count, next, batch, appender.body(), 0);
       if (kept > 0) {
+        lastTick.take(batch, appender.body(), kept);
         appender.finish(Ticks.at(0, kept), kept);
       }
       next = end;
       timeNs = Math.max(timeNs, lastNs);
+    }
+
+    /**
+     * The open's quotes are among them, so strategies are told that they do not know the prices.
+     */
+    private void passRepeats(DirectBuffer buffer, int run, int count) {
+      int fresh = 0;
+      while (fresh < count && Ticks.timeNs(buffer, run, fresh) <= lastTick.repeatedUntilNs(next)) {
+        fresh++;
+      }
+      long to =
+          fresh == count
+              ? Ticks.nextSequence(buffer, run)
+              : Ticks.firstSequence(buffer, run)
+                  + Ticks.index(buffer.getLong(Ticks.at(run, fresh) + Long.BYTES));
+      if (to > next && repeatingDay != Sequences.day(next)) {
+        repeatingDay = Sequences.day(next);
+        onGap(next + 1, 0);
+      }
+      next = Math.max(next, to);
     }
   }
 

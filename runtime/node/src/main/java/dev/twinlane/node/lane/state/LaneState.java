@@ -94,7 +94,8 @@ public final class LaneState {
       @Since(4) SignalSources.Saved signals,
       @Since(4) List<ManualEntry.Key> manualKeys,
       @Since(6) Map<Integer, Lineage> symbols,
-      @Since(6) Map<Integer, Map<String, Long>> unsplitLimits) {}
+      @Since(6) Map<Integer, Map<String, Long>> unsplitLimits,
+      @Since(8) LastTick.Saved lastTick) {}
 
   private final Listener listener;
   private final StrategyEntries strategyEntries;
@@ -151,6 +152,7 @@ public final class LaneState {
   public long cancelledAt;
 
   public final Cursors cursors = new Cursors();
+  public final LastTick lastTick = new LastTick();
   public final LeaseLimits leaseLimits = new LeaseLimits();
   public long ticks;
   public long bytes;
@@ -181,6 +183,7 @@ public final class LaneState {
       cursors.load(saved.cursors());
       feedSilentSinceNs = saved.feedSilentSinceNs();
       ticks = saved.ticks();
+      lastTick.load(saved.lastTick());
       leaseLimits.apply(new Entry.LeaseLimit(saved.leaseLimitNs(), 0));
       saved.holderLimits().forEach(leaseLimits::apply);
       bytes = saved.bytes();
@@ -249,7 +252,8 @@ public final class LaneState {
             signals.save(),
             manualKeys.save(),
             new TreeMap<>(symbols),
-            new TreeMap<>(unsplitLimits));
+            new TreeMap<>(unsplitLimits),
+            version() >= LastTick.SAVED_SINCE ? lastTick.save() : LastTick.Saved.NONE);
     return () -> CODEC.toBytes(summary);
   }
 
@@ -361,6 +365,7 @@ public final class LaneState {
       switch (Records.tag(buffer, record)) {
         case Ticks.TAG -> {
           ticks += Ticks.count(length);
+          lastTick.take(buffer, body, Ticks.count(length));
           cursors.set(Input.FEED, Ticks.nextSequence(buffer, body));
         }
         case Report.TAG -> {

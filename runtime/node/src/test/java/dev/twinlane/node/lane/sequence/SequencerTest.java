@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.twinlane.api.TickKind;
+import dev.twinlane.feed.FeedHandler;
 import dev.twinlane.gateway.TradingCalendar;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.lane.SoloLog;
+import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.venue.Source;
 import dev.twinlane.wire.BookNews;
 import dev.twinlane.wire.ChangeEntry;
@@ -35,6 +37,8 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 public class SequencerTest {
   private static final long MS = 1_000_000;
@@ -380,6 +384,59 @@ public class SequencerTest {
 
     assertThat(log.state.ticks).isOne();
     assertThat(log.state.cursors.next(Input.FEED)).isOne();
+  }
+
+  /** Regression for NIGHT. The second day opens at 100, and the lane has had ticks up to 102. */
+  @ParameterizedTest
+  @CsvSource({"0, 1", "1, 1", "2, 1", "3, 1", "4, 2", "5, 1"})
+  void ticksThatAHandlerServedPastTheCloseAreNotLoggedAgain(int newLeaderAfter, int gaps) {
+    long tape = 1L << 46;
+    long close = FeedHandler.closeSequence(1);
+    long open = Sequences.first(2);
+    List<Runnable> steps =
+        List.of(
+            () -> {
+              feed.give(new StreamMessage.Skip(0, tape));
+              feed.give(ticksFrom(tape, 101, 2));
+            },
+            () -> {
+              feed.give(new StreamMessage.Skip(tape + 2, close));
+              feed.give(new StreamMessage.Session(close, 90, false));
+            },
+            () -> {
+              feed.give(new StreamMessage.DayEnd(close + 1));
+              reports.give(new StreamMessage.DayEnd(0));
+              feed.give(new StreamMessage.Session(open, 100, true));
+            },
+            () -> feed.give(ticksFrom(open + 1, 100, 1)),
+            () -> {
+              feed.give(new StreamMessage.Skip(open + 2, open + tape));
+              feed.give(ticksFrom(open + tape, 101, 4));
+            });
+    for (int step = 0; step < steps.size(); step++) {
+      steps.get(step).run();
+      log.commit();
+      if (step + 1 == newLeaderAfter) {
+        sequencer = newLeader();
+      }
+    }
+
+    assertThat(log.state.ticks).as("those at 101 to 104").isEqualTo(4);
+    assertThat(log.state.cursors.next(Input.FEED)).isEqualTo(open + tape + 4);
+    assertThat(log.entries(Entry.FeedGap.class)).hasSize(gaps);
+    LaneState restarted = new LaneState(log.state.summary().get(), log.listener);
+    assertThat(restarted.lastTick.repeatedUntilNs(Sequences.first(3))).isEqualTo(104);
+  }
+
+  /** Returns ticks of the wanted symbol, a nanosecond apart. */
+  private static UnsafeBuffer ticksFrom(long firstSequence, long firstNs, int count) {
+    UnsafeBuffer run = new UnsafeBuffer(new byte[Ticks.at(0, count)]);
+    Ticks.putHeader(run, 0, firstNs, firstSequence, count);
+    for (int i = 0; i < count; i++) {
+      run.putLong(Ticks.at(0, i), Ticks.firstWord(TickKind.TRADE, 1, 1));
+      run.putLong(Ticks.at(0, i) + Long.BYTES, Ticks.secondWord(1, i, i));
+    }
+    return run;
   }
 
   @Test
