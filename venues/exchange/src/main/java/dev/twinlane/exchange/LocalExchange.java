@@ -1,5 +1,6 @@
 package dev.twinlane.exchange;
 
+import org.agrona.DirectBuffer;
 import dev.twinlane.exchange.journal.Event;
 import dev.twinlane.market.MarketConfig;
 import dev.twinlane.wire.CancelScope;
@@ -60,6 +61,12 @@ public final class LocalExchange {
   public void onTick(long timeNs, long firstWord, long size) {
     nowNs = timeNs;
     matcher.onTicks(run, Ticks.putSingle(run, 0, timeNs, firstWord, size));
+  }
+
+  /** Follows a whole run of {@link Ticks}, which is several times cheaper for each. */
+  public void onTicks(long timeNs, DirectBuffer ticks) {
+    nowNs = timeNs;
+    matcher.onTicks(ticks, ticks.capacity());
   }
 
   /** Cancels a strategy's resting orders. */

@@ -1,5 +1,7 @@
 package dev.twinlane.fixvenue;
 
+import org.agrona.DirectBuffer;
+import dev.twinlane.wire.Ticks;
 import dev.twinlane.api.Reason;
 import dev.twinlane.fixvenue.VenueEvent.Kind;
 import dev.twinlane.fixvenue.VenueEvent.Trade;
@@ -25,8 +27,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One running venue. The engine's threads bring requests, and a thread of its own plays the market
- * and sends delayed replies, each under one lock. A login's orders are cancelled when it
+ * One running venue. The engine's threads bring requests, and a thread of its own draws the market's ticks and sends delayed replies. All state is under one lock. A login's orders are cancelled when it
  * disconnects, and all at a restart.
  */
 final class FixVenue implements Closeable {
@@ -35,6 +36,9 @@ final class FixVenue implements Closeable {
 
   private static final long BATCH_NS = 1_000_000;
   private static final long MOST_SLEEP_NS = 5_000_000;
+
+  /** Requests wait for at most so many runs of ticks, which are more than come in a busy turn. */
+  private static final int MOST_RUNS = 256;
 
   final Sessions sessions;
   final VenueJournal journal;
@@ -48,8 +52,7 @@ final class FixVenue implements Closeable {
   private final Lag lag = new Lag();
   private final Thread ticker;
 
-  /** Fair, so that a market that is behind does not keep orders waiting. */
-  private final ReentrantLock lock = new ReentrantLock(true);
+  private final ReentrantLock lock = new ReentrantLock();
 
   private final EndedOrders ended;
   private final NetPositions positions;
@@ -63,6 +66,7 @@ final class FixVenue implements Closeable {
   private long timeNs;
 
   private volatile long openNs;
+  private volatile boolean allDrawn;
   private long ticksSent;
   private boolean closed;
   private volatile boolean stopped;
@@ -140,7 +144,7 @@ final class FixVenue implements Closeable {
   }
 
   FixVenues.Pace pace() {
-    return read(lag::pace);
+    return read(() -> lag.pace(ticks.leftOut()));
   }
 
   void copyPositionsTo(Map<Integer, Map<String, Long>> all) {
@@ -202,31 +206,22 @@ final class FixVenue implements Closeable {
     }
   }
 
-  /** Sends one message's worth of ticks and the replies that are due, and returns when more are. */
+  /** Draws a run of ticks, sends what is due unless the lock is taken, and returns when to go on. */
   private long step(long nowNs) {
-    boolean trading = openNs != 0 && !closed;
-    long durationNs = config.exchange().durationNs();
-    long untilNs = Math.min(nowNs - openNs, durationNs);
-    long leftOut = trading ? ticks.draw(untilNs) : 0;
-    lock.lock();
+    long dueNs = Long.MAX_VALUE;
+    if (openNs != 0 && !allDrawn) {
+      long durationNs = config.exchange().durationNs();
+      long untilNs = Math.min(nowNs - openNs, durationNs);
+      ticks.draw(openNs, untilNs);
+      long nextNs = ticks.nextNs();
+      allDrawn = untilNs == durationNs && nextNs >= durationNs;
+      long batchNs = quotes.hasSubscribers() ? SUBSCRIBED_BATCH_NS : BATCH_NS;
+      dueNs = openNs + Math.min(durationNs, nextNs < untilNs ? nextNs : Math.max(nextNs, untilNs + batchNs));
+    }
+    if (!lock.tryLock()) {
+      return Math.min(dueNs, nowNs + SUBSCRIBED_BATCH_NS);
+    }
     try {
-      long dueNs = Long.MAX_VALUE;
-      if (trading) {
-        advanceTo(nowNs);
-        lag.onLeftOut(leftOut);
-        ticks.deal(this::onTick);
-        quotes.flush();
-        long nextNs = ticks.nextNs();
-        if (untilNs == durationNs && nextNs >= durationNs) {
-          closed = true;
-          orders.matcher().close(nowNs);
-        }
-        long batchNs = quotes.hasSubscribers() ? SUBSCRIBED_BATCH_NS : BATCH_NS;
-        dueNs =
-            openNs
-                + Math.min(
-                    durationNs, nextNs < untilNs ? nextNs : Math.max(nextNs, untilNs + batchNs));
-      }
       commit();
       return Math.min(dueNs, outbox.nextDueNs());
     } finally {
@@ -234,12 +229,22 @@ final class FixVenue implements Closeable {
     }
   }
 
-  private void onTick(long sinceOpenNs, long firstWord, long size) {
-    if (!config.dataLogins().isEmpty()) {
-      quotes.onTick(openNs + sinceOpenNs, firstWord, size);
+  private void moveMarket() {
+    boolean closes = allDrawn && !closed;
+    DirectBuffer run = null;
+    for (int i = 0; i < MOST_RUNS && (run = ticks.take()) != null; i++) {
+      advanceTo(Wire.nowNs());
+      ticksSent += Ticks.count(run.capacity());
+      if (!config.dataLogins().isEmpty()) {
+        quotes.onTicks(run);
+      }
+      orders.matcher().onTicks(timeNs, run);
     }
-    orders.matcher().onTick(openNs + sinceOpenNs, firstWord, size);
-    ticksSent++;
+    if (closes && run == null) {
+      closed = true;
+      advanceTo(Wire.nowNs());
+      orders.matcher().close(timeNs);
+    }
   }
 
   private void advanceTo(long nowNs) {
@@ -247,6 +252,10 @@ final class FixVenue implements Closeable {
   }
 
   private void commit() {
+    // A send that fails in QuickFIX/J calls back at once, from the midst of other work.
+    if (lock.getHoldCount() == 1) {
+      moveMarket();
+    }
     journal.flush();
     outbox.sendDue(Math.max(timeNs, Wire.nowNs()));
     sessions.flush();

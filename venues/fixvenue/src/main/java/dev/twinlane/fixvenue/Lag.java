@@ -10,7 +10,6 @@ final class Lag {
   private long messages;
   private long lateMessages;
   private long worstNs;
-  private long ticksLeftOut;
 
   /** Takes messages that may have lain at their socket for up to {@code blindNs}. */
   void onRead(int count, long blindNs) {
@@ -21,11 +20,7 @@ final class Lag {
     }
   }
 
-  void onLeftOut(long ticks) {
-    ticksLeftOut += ticks;
-  }
-
-  FixVenues.Pace pace() {
+  FixVenues.Pace pace(long ticksLeftOut) {
     return new FixVenues.Pace(messages, lateMessages, worstNs, ticksLeftOut);
   }
 }

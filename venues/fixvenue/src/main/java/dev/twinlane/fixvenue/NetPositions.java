@@ -1,5 +1,6 @@
 package dev.twinlane.fixvenue;
 
+import java.util.HashMap;
 import dev.twinlane.wire.OrderIds;
 import java.util.Map;
 import java.util.TreeMap;
@@ -9,13 +10,13 @@ import java.util.TreeMap;
  * they happen, since reading a long journal takes longer than anybody waits for a status.
  */
 final class NetPositions {
-  private final Map<Integer, Map<String, Long>> held = new TreeMap<>();
+  private final Map<Integer, Map<String, Long>> held = new HashMap<>();
 
   void add(VenueEvent event) {
     VenueEvent.OrderState order = event.order();
     if (event.bought() != 0 && order != null) {
       int strategy = VenueRecord.parse(order.firstId()).map(OrderIds.Parts::strategy).orElse(-1);
-      held.computeIfAbsent(strategy, any -> new TreeMap<>())
+      held.computeIfAbsent(strategy, any -> new HashMap<>())
           .merge(order.symbol(), event.bought(), Long::sum);
     }
   }

@@ -1,5 +1,7 @@
 package dev.twinlane.fixvenue;
 
+import org.agrona.AsciiEncoding;
+import java.util.Arrays;
 import dev.twinlane.wire.Pricing;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -13,6 +15,9 @@ final class Outbound {
       DateTimeFormatter.ofPattern("uuuuMMdd-HH:mm:ss.").withZone(ZoneOffset.UTC);
   private static final int DATE_LETTERS = "uuuuMMdd-".length();
 
+  /** More than any field takes, apart from a text. */
+  private static final int FIELD_BYTES = 64;
+
   char type;
   boolean possResend;
 
@@ -22,7 +27,7 @@ final class Outbound {
   /** What {@link Sessions.Listener#recall} needs to word it again, or 0 if it is never resent. */
   long key;
 
-  private final ExpandableArrayBuffer text = new ExpandableArrayBuffer();
+  private byte[] text = new byte[256];
   private int length;
   private long second = -1;
   private String dateAndTime = "";
@@ -38,7 +43,7 @@ final class Outbound {
   }
 
   byte[] bytes() {
-    return text.byteArray();
+    return text;
   }
 
   int length() {
@@ -46,6 +51,7 @@ final class Outbound {
   }
 
   Outbound add(int tag, String value) {
+    makeRoom(value.length() + FIELD_BYTES);
     return tag(tag).put(value).end();
   }
 
@@ -71,7 +77,7 @@ final class Outbound {
     long fraction = Math.abs(steps) % pricing.unit();
     if (fraction > 0) {
       put('.').digits(fraction, pricing.decimals());
-      while (text.getByte(length - 1) == '0') {
+      while (text[length - 1] == '0') {
         length--;
       }
     }
@@ -91,7 +97,8 @@ final class Outbound {
   }
 
   Outbound addAll(Outbound fields) {
-    text.putBytes(length, fields.bytes(), 0, fields.length);
+    makeRoom(fields.length);
+    System.arraycopy(fields.text, 0, text, length, fields.length);
     length += fields.length;
     return this;
   }
@@ -105,6 +112,7 @@ final class Outbound {
   }
 
   private Outbound tag(int tag) {
+    makeRoom(FIELD_BYTES);
     return number(tag).put('=');
   }
 
@@ -113,23 +121,37 @@ final class Outbound {
   }
 
   private Outbound put(char letter) {
-    text.putByte(length++, (byte) letter);
+    text[length++] = (byte) letter;
     return this;
   }
 
   private Outbound put(String letters) {
-    length += text.putStringWithoutLengthAscii(length, letters);
+    for (int i = 0; i < letters.length(); i++) {
+      text[length + i] = (byte) letters.charAt(i);
+    }
+    length += letters.length();
     return this;
   }
 
   private Outbound number(long value) {
-    length += text.putLongAscii(length, value);
-    return this;
+    if (value < 0) {
+      return put(Long.toString(value));
+    }
+    return digits(value, AsciiEncoding.digitCount(value));
   }
 
   private Outbound digits(long value, int count) {
-    text.putNaturalPaddedIntAscii(length, count, (int) value);
+    long rest = value;
+    for (int at = length + count - 1; at >= length; at--, rest /= 10) {
+      text[at] = (byte) ('0' + rest % 10);
+    }
     length += count;
     return this;
+  }
+
+  private void makeRoom(int bytes) {
+    if (length + bytes > text.length) {
+      text = Arrays.copyOf(text, 2 * (length + bytes));
+    }
   }
 }

@@ -1,5 +1,6 @@
 package dev.twinlane.fixvenue;
 
+import org.agrona.DirectBuffer;
 import dev.twinlane.api.TickKind;
 import dev.twinlane.wire.Pricing;
 import dev.twinlane.wire.Ticks;
@@ -87,8 +88,16 @@ final class Quotes {
     return !subscribers.isEmpty();
   }
 
-  /** Adds a tick to the refreshes that {@link #flush} sends. */
-  void onTick(long timeNs, long firstWord, long size) {
+  /** Sends each subscriber its part of a run, in one refresh. */
+  void onTicks(DirectBuffer run) {
+    for (int i = 0; i < Ticks.count(run.capacity()); i++) {
+      long second = run.getLong(Ticks.at(0, i) + Long.BYTES);
+      onTick(Ticks.baseTimeNs(run, 0) + Ticks.timeOffsetNs(second), run.getLong(Ticks.at(0, i)), Ticks.size(second));
+    }
+    flush();
+  }
+
+  private void onTick(long timeNs, long firstWord, long size) {
     TickKind kind = Ticks.kind(firstWord);
     int symbol = Ticks.symbol(firstWord);
     char action = NEW;
@@ -118,7 +127,7 @@ final class Quotes {
     }
   }
 
-  void flush() {
+  private void flush() {
     subscribers.forEach(
         (login, subscriber) -> {
           if (subscriber.count > 0) {

@@ -163,7 +163,10 @@ abstract class EitherEngine {
       assertThatThrownBy(() -> silent.await(" 35=A ")).isInstanceOf(EOFException.class);
       assertThat(System.nanoTime() - lastWordNs).isGreaterThan(2_390_000_000L);
     }
-    new Client(port, "ORDERS", 2).close();
+    // QuickFIX/J closes the socket a moment before it frees the login.
+    while (!logsOn(2)) {
+      LockSupport.parkNanos(10_000_000);
+    }
   }
 
   @Test
@@ -239,6 +242,15 @@ abstract class EitherEngine {
       assertThat(orders.await(" 35=")).contains(" 35=5 ", "too low");
     }
     assertThat(record()).hasSize(2);
+  }
+
+  private boolean logsOn(int number) {
+    try {
+      new Client(port, "ORDERS", number).close();
+      return true;
+    } catch (IOException busy) {
+      return false;
+    }
   }
 
   void awaitIdle() {
