@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class FixLabTest extends LabFixture {
@@ -40,6 +42,44 @@ class FixLabTest extends LabFixture {
         .hasSizeGreaterThan(1)
         .anyMatch(header -> header.contains("replay_ns,to_gateway_ns"));
     assertThat(out.resolve("report.json")).content().contains("fix_floor_us", "north_gateway");
+  }
+
+  @Test
+  void runThatEndsWhileOrdersFlowHasEachAcceptedIntentInTheVenuesRecord() throws Exception {
+    Path out = directory.resolve("out");
+    String text =
+        SMALL.replace("\"4s\"", "\"200s\"").replace("= 40 ", "= 400 ")
+            + "[exchange]\nprotocol = 'fix'\nfeed = 'venue'";
+    Path file = Files.writeString(directory.resolve("fix.toml"), text);
+    CompletableFuture<Integer> run =
+        CompletableFuture.supplyAsync(() -> Lab.run(file, out, false, console));
+    Path samples = out.resolve("resources.csv");
+    List<String> ofWitness = List.of();
+    while (!run.isDone() && ofWitness.size() < 2) {
+      Thread.sleep(50);
+      if (Files.exists(samples)) {
+        ofWitness =
+            Files.readAllLines(samples).stream()
+                .filter(row -> row.matches("\\d+,witness,\\d+,.*"))
+                .toList();
+      }
+    }
+
+    ProcessHandle.of(Long.parseLong(ofWitness.get(0).split(",", -1)[2]))
+        .orElseThrow()
+        .destroyForcibly();
+
+    assertThat(run.get()).isOne();
+    assertThat(accepted(out.resolve("intents.csv"), 1))
+        .isNotEmpty()
+        .isSubsetOf(accepted(out.resolve("exchange.csv"), 5));
+  }
+
+  private static List<String> accepted(Path table, int idColumn) throws IOException {
+    return Files.readAllLines(table).stream()
+        .filter(row -> row.endsWith(",accepted"))
+        .map(row -> row.split(",", -1)[idColumn])
+        .toList();
   }
 
   @Test

@@ -1,6 +1,5 @@
 package dev.twinlane.exchange;
 
-import org.agrona.DirectBuffer;
 import dev.twinlane.exchange.journal.Event;
 import dev.twinlane.market.MarketConfig;
 import dev.twinlane.wire.CancelScope;
@@ -11,6 +10,7 @@ import dev.twinlane.wire.Ticks;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 

@@ -92,7 +92,7 @@ final class BuiltInSessions implements Sessions {
     this.venue = venue;
     this.lag = lag;
     this.log = log;
-    thread = new Thread(this::run, FixVenues.threadName(config.share().venue()));
+    thread = new Thread(this::run, FixVenues.readerThread(config.share().venue()));
     Path stores = Files.createDirectories(config.directory().resolve(DIRECTORY));
     for (String login : config.allLogins()) {
       // A CompID may hold any character.

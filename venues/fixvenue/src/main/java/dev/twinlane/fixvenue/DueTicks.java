@@ -10,8 +10,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The market's next ticks, as runs of {@link Ticks}. One thread draws them without the venue's lock,
- * and whichever thread holds the lock next takes them, so that neither waits for the other.
+ * The market's next ticks, as runs of {@link Ticks}. One thread draws them without the venue's
+ * lock, and whichever thread holds the lock next takes them, so that neither waits for the other.
  */
 final class DueTicks {
   private static final int MOST = 512;
@@ -46,7 +46,8 @@ final class DueTicks {
       if (share.has(Ticks.symbol(firstWord))) {
         int at = Ticks.at(0, count);
         draft.putLong(at, firstWord);
-        draft.putLong(at + Long.BYTES, Ticks.secondWord(market.size(next), (int) (timeNs - baseNs), count++));
+        draft.putLong(
+            at + Long.BYTES, Ticks.secondWord(market.size(next), (int) (timeNs - baseNs), count++));
       }
     }
     if (count > 0) {

@@ -1,7 +1,5 @@
 package dev.twinlane.fixvenue;
 
-import org.agrona.DirectBuffer;
-import dev.twinlane.wire.Ticks;
 import dev.twinlane.api.Reason;
 import dev.twinlane.fixvenue.VenueEvent.Kind;
 import dev.twinlane.fixvenue.VenueEvent.Trade;
@@ -10,6 +8,7 @@ import dev.twinlane.io.BadInputException;
 import dev.twinlane.market.Market;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Pricing;
+import dev.twinlane.wire.Ticks;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -24,11 +23,13 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One running venue. The engine's threads bring requests, and a thread of its own draws the market's ticks and sends delayed replies. All state is under one lock. A login's orders are cancelled when it
- * disconnects, and all at a restart.
+ * One running venue. The engine's threads bring requests, and a thread of its own draws the
+ * market's ticks and sends delayed replies. All state is under one lock. A login's orders are
+ * cancelled when it disconnects, and all at a restart.
  */
 final class FixVenue implements Closeable {
   /** Ticks gather for this long while somebody subscribes, and else only move the matcher. */
@@ -75,7 +76,7 @@ final class FixVenue implements Closeable {
   FixVenue(VenueConfig config, Market market, Consumer<String> log) throws IOException {
     this.config = config;
     ticks = new DueTicks(market, config.share());
-    ticker = new Thread(this::playMarket, "market-" + config.share().venue());
+    ticker = new Thread(this::playMarket, FixVenues.marketThread(config.share().venue()));
     Map<String, Integer> symbols = config.listed();
     Function<String, Pricing> pricings = config.pricings(market);
     replies = new Replies(pricings, config.rules().version());
@@ -197,7 +198,7 @@ final class FixVenue implements Closeable {
   }
 
   private void playMarket() {
-    OwnCores.leave();
+    OwnCores.moveTo(ticker.getName());
     while (!stopped) {
       long sleepNs = step(Wire.nowNs()) - Wire.nowNs();
       if (sleepNs > 0) {
@@ -206,7 +207,9 @@ final class FixVenue implements Closeable {
     }
   }
 
-  /** Draws a run of ticks, sends what is due unless the lock is taken, and returns when to go on. */
+  /**
+   * Draws a run of ticks, sends what is due unless the lock is taken, and returns when to go on.
+   */
   private long step(long nowNs) {
     long dueNs = Long.MAX_VALUE;
     if (openNs != 0 && !allDrawn) {
@@ -216,7 +219,10 @@ final class FixVenue implements Closeable {
       long nextNs = ticks.nextNs();
       allDrawn = untilNs == durationNs && nextNs >= durationNs;
       long batchNs = quotes.hasSubscribers() ? SUBSCRIBED_BATCH_NS : BATCH_NS;
-      dueNs = openNs + Math.min(durationNs, nextNs < untilNs ? nextNs : Math.max(nextNs, untilNs + batchNs));
+      dueNs =
+          openNs
+              + Math.min(
+                  durationNs, nextNs < untilNs ? nextNs : Math.max(nextNs, untilNs + batchNs));
     }
     if (!lock.tryLock()) {
       return Math.min(dueNs, nowNs + SUBSCRIBED_BATCH_NS);

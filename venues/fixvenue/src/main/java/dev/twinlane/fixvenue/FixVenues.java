@@ -73,8 +73,12 @@ public final class FixVenues implements Closeable {
   }
 
   /** Returns the name of the thread that reads a venue's sockets with the built-in engine. */
-  public static String threadName(int venue) {
+  public static String readerThread(int venue) {
     return "venue-" + venue;
+  }
+
+  public static String marketThread(int venue) {
+    return "market-" + venue;
   }
 
   /** Starts the market's schedule, unless it has been started. */

@@ -1,7 +1,7 @@
 package dev.twinlane.fixvenue;
 
-import java.util.HashMap;
 import dev.twinlane.wire.OrderIds;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 

@@ -1,12 +1,11 @@
 package dev.twinlane.fixvenue;
 
-import org.agrona.AsciiEncoding;
-import java.util.Arrays;
 import dev.twinlane.wire.Pricing;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
-import org.agrona.ExpandableArrayBuffer;
+import java.util.Arrays;
+import org.agrona.AsciiEncoding;
 
 /** The fields of a message as text, without its header. It is reused for the next message. */
 final class Outbound {

@@ -1,6 +1,5 @@
 package dev.twinlane.fixvenue;
 
-import org.agrona.DirectBuffer;
 import dev.twinlane.api.TickKind;
 import dev.twinlane.wire.Pricing;
 import dev.twinlane.wire.Ticks;
@@ -9,6 +8,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import org.agrona.DirectBuffer;
 
 /** Serves the top of each book and the trades: a snapshot, and then incremental refreshes. */
 final class Quotes {
@@ -92,7 +92,10 @@ final class Quotes {
   void onTicks(DirectBuffer run) {
     for (int i = 0; i < Ticks.count(run.capacity()); i++) {
       long second = run.getLong(Ticks.at(0, i) + Long.BYTES);
-      onTick(Ticks.baseTimeNs(run, 0) + Ticks.timeOffsetNs(second), run.getLong(Ticks.at(0, i)), Ticks.size(second));
+      onTick(
+          Ticks.baseTimeNs(run, 0) + Ticks.timeOffsetNs(second),
+          run.getLong(Ticks.at(0, i)),
+          Ticks.size(second));
     }
     flush();
   }

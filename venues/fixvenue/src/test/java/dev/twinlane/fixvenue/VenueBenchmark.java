@@ -51,20 +51,20 @@ public final class VenueBenchmark {
       double tookSeconds = (double) (System.nanoTime() - startNs) / SECOND_NS;
       long[] warm = Arrays.stream(waitsNs).skip((long) WARM_UP_SECONDS * rate).sorted().toArray();
       System.out.printf(
-          "offered %d/s, answered %.0f/s; round trip p50 %d us, p99 %d us, max %d us; %d ns of the reader each; %s%n",
+          "offered %d/s, answered %.0f/s; round trip p50 %d us, p99 %d us, max %d us; %d ns of the reader each; %d ticks left out%n",
           rate,
           waitsNs.length / tookSeconds,
           warm[warm.length / 2] / 1000,
           warm[warm.length / 100 * 99] / 1000,
           warm[warm.length - 1] / 1000,
           (readerCpuNs() - warmCpuNs) / warm.length,
-          venue.paces().get(0));
+          venue.paces().get(0).ticksLeftOut());
     }
   }
 
   private static long readerCpuNs() {
     return Thread.getAllStackTraces().keySet().stream()
-        .filter(thread -> thread.getName().equals(FixVenues.threadName(0)))
+        .filter(thread -> thread.getName().equals(FixVenues.readerThread(0)))
         .mapToLong(thread -> ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.getId()))
         .sum();
   }

@@ -45,6 +45,9 @@ public final class MoldFeed implements AutoCloseable {
   private static final int WARM_UP_SLICES = 200;
   private static final int WARM_UP_RING_BYTES = 1 << 20;
 
+  /** The cores that its threads have to themselves. Either set may be empty. */
+  public record Cores(BitSet lines, BitSet writer) {}
+
   private interface Work {
     void run() throws IOException;
   }
@@ -55,6 +58,7 @@ public final class MoldFeed implements AutoCloseable {
   private final PacketRing ring;
   private final ItchMarket market;
   private final long durationNs;
+  private final BitSet writersCore;
   private final Consumer<String> onFailure;
   private volatile boolean running = true;
 
@@ -63,10 +67,11 @@ public final class MoldFeed implements AutoCloseable {
       Scenario scenario,
       ExchangeConfig exchange,
       FeedSettings settings,
-      BitSet ownCores,
+      Cores ownCores,
       Consumer<String> onFailure)
       throws IOException {
     this.onFailure = onFailure;
+    writersCore = ownCores.writer;
     durationNs = exchange.durationNs();
     Market ticks = exchange.loadMarket();
     FeedBooks books = scenario.venue().books();
@@ -86,7 +91,7 @@ public final class MoldFeed implements AutoCloseable {
       lines.addAll(way.lines);
       start("feed-requests", () -> answerRequests(way));
     }
-    startLines(Math.min(load.lineThreads(), lines.size()), ownCores);
+    startLines(Math.min(load.lineThreads(), lines.size()), ownCores.lines);
   }
 
   /**
@@ -177,6 +182,9 @@ public final class MoldFeed implements AutoCloseable {
   }
 
   private void writeDay(long openNs, Timeline timeline) {
+    if (!writersCore.isEmpty()) {
+      Affinity.confineThisThread(writersCore);
+    }
     while (running) {
       long turns = (timeline.nowNs() + AHEAD_NS) / ItchMarket.TURN_NS;
       long beforeNs = Math.min(turns * ItchMarket.TURN_NS, durationNs);

@@ -9,6 +9,7 @@ import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.lab.feed.FeedLoad;
+import dev.twinlane.lab.feed.MoldFeed;
 import dev.twinlane.lab.scenario.FixTerms;
 import dev.twinlane.lab.scenario.Scenario;
 import dev.twinlane.lab.shaper.Shaper;
@@ -47,11 +48,15 @@ final class CorePlan implements AutoCloseable {
   /** Each further log node has compilers and writers, and socket threads at the exchange. */
   private static final int SHARED_A_FURTHER_LOG_NODE = 2;
 
+  /** A FIX venue has one that reads its sockets, and one for its market. */
+  private static final int VENUE_THREADS = 2;
+
   private record BusyThread(String process, String thread) {}
 
   private final Map<String, Map<String, Integer>> byProcess = new HashMap<>();
   private final Map<String, BitSet> coresByProcess = new HashMap<>();
   private final BitSet ofFeed = new BitSet();
+  private final BitSet ofFeedWriter = new BitSet();
   private final @Nullable ServerSocket claim;
   private final BitSet all;
 
@@ -93,10 +98,16 @@ final class CorePlan implements AutoCloseable {
       }
     }
     if (!groups.isEmpty() && topology.hasFeed() && spare > 0) {
-      // One core is left for a FIX venue, unless that is the last.
-      int lines = Math.min(new FeedLoad(scenario, 1).lineThreads(), Math.max(1, spare - 1));
-      spare -= lines;
+      // Beside an overloaded cluster, a thread that must keep a rate gets too little of a shared
+      // core.
+      int others = 1 + (topology.hasGateway() ? VENUE_THREADS : 0);
+      int lines =
+          Math.min(
+              new FeedLoad(scenario, 1).lineThreads(),
+              Integer.highestOneBit(Math.max(1, spare - others)));
       ofFeed.or(take(lines, shared));
+      ofFeedWriter.or(take(Math.min(1, spare - lines), shared));
+      spare -= lines + ofFeedWriter.cardinality();
     }
     if (!groups.isEmpty() && topology.hasGateway() && spare > 0) {
       seatVenues(scenario.venue().fix(), spare, shared);
@@ -107,18 +118,23 @@ final class CorePlan implements AutoCloseable {
   }
 
   /**
-   * Each venue's reader gets a core if there is one for each. Otherwise, and with QuickFIX/J, which
-   * makes its own threads, the venues have the spare cores together and spill over to the shared
-   * ones.
+   * One venue's reader and market get a core each. Several venues have some cores together. With
+   * too few, and with QuickFIX/J, which makes its own threads, they spill over to the shared ones.
    */
   private void seatVenues(FixTerms fix, int spare, BitSet shared) {
-    BitSet cores = take(Math.min(spare, fix.venues()), shared);
-    if (cores.cardinality() == fix.venues() && fix.rules().engine() == VenueRules.Engine.BUILT_IN) {
-      Map<String, Integer> readers =
-          byProcess.computeIfAbsent(Names.EXCHANGE, any -> new TreeMap<>());
-      cores.stream().forEach(core -> readers.put(FixVenues.threadName(readers.size()), core));
+    BitSet cores = take(Math.min(spare, fix.venues() - 1 + VENUE_THREADS), shared);
+    if (cores.cardinality() < VENUE_THREADS || fix.rules().engine() != VenueRules.Engine.BUILT_IN) {
+      cores.or(shared);
+    } else if (fix.venues() == 1) {
+      byProcess.put(
+          Names.EXCHANGE,
+          Map.of(
+              FixVenues.readerThread(0),
+              cores.nextSetBit(0),
+              FixVenues.marketThread(0),
+              cores.length() - 1));
+      cores.or(shared);
     }
-    cores.or(shared);
     coresByProcess.put(Names.EXCHANGE, cores);
   }
 
@@ -131,9 +147,8 @@ final class CorePlan implements AutoCloseable {
     return cores;
   }
 
-  /** Returns the cores of the lab's own feed, which may be none. */
-  BitSet ofFeed() {
-    return ofFeed;
+  MoldFeed.Cores ofFeed() {
+    return new MoldFeed.Cores(ofFeed, ofFeedWriter);
   }
 
   private void seatWithinItsWorker(BusyThread busy) {

@@ -71,7 +71,7 @@ final class StandIns implements AutoCloseable {
               scenario,
               scenario.exchange(true, Settings.DEFAULTS, List.of()),
               settings.get(feed),
-              new BitSet(),
+              new MoldFeed.Cores(new BitSet(), new BitSet()),
               failures::add));
     }
   }
