@@ -10,6 +10,7 @@ import dev.twinlane.api.TickKind;
 import dev.twinlane.engine.artifact.Artifacts;
 import dev.twinlane.engine.orders.Holding;
 import dev.twinlane.engine.orders.ManualResult;
+import dev.twinlane.engine.orders.Rebookings;
 import dev.twinlane.engine.orders.Verdict.Fate;
 import dev.twinlane.wire.AuditEntry.Rebooked;
 import dev.twinlane.wire.Deployment;
@@ -25,7 +26,6 @@ import dev.twinlane.wire.Sequences;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -670,15 +670,14 @@ class ManualTest {
         });
 
     List<Deployment.Carried> logged = new ArrayList<>();
-    for (Optional<Rebooked> next;
-        (next = rig.replica.ledger().rebookings.oldestUnlogged()).isPresent(); ) {
-      assertThat(Entry.CODEC.toBytes(next.get()).length).isLessThan(64 << 10);
-      next.get()
-          .lines()
-          .forEach(
-              line ->
-                  logged.add(new Deployment.Carried(line.symbol(), line.shares(), line.price())));
-      give(next.get());
+    Rebookings rebookings = rig.replica.ledger().rebookings;
+    while (rebookings.oldestUnlogged().isPresent()) {
+      Rebooked next = rebookings.oldestUnlogged().orElseThrow();
+      assertThat(Entry.CODEC.toBytes(next).length).isLessThan(64 << 10);
+      for (Rebooked.Line line : next.lines()) {
+        logged.add(new Deployment.Carried(line.symbol(), line.shares(), line.price()));
+      }
+      give(next);
     }
     assertThat(logged).isEqualTo(given);
   }
