@@ -12,4 +12,18 @@
 
 **Cost.** A lane that never had those ticks is given the same gap, if it reads that handler later.
 
-**Open.** If the lead moves after the lane has logged the late close and before it has logged the gap, its request no longer shows how far it had got. `theyAreNotRepeatedIfTheLeadMovesJustAfterTheClose` is expected to fail. Two cures were weighed and not built. Going on from the time of the request would cost ticks at every failover near an open. Asking the other handler fails in just this case, since that one is cut off. The lane would have to keep its last number of the day, and name it in its request.
+## If the lead moves just after the close
+
+Once the lane had logged the late close, its request no longer showed how far it had got, and the ticks came twice.
+
+| Option | Outcome |
+|---|---|
+| Go on from the time of the request | Rejected: it costs ticks at every failover near an open. |
+| Ask the other handler | Rejected: that one is cut off in just this case. |
+| The lane names its last number in its request | Rejected: a node's lanes share one subscription, and may have got differently far. |
+| Go by log time | Rejected: that can be a little behind the last tick, or ahead of it. |
+| The lane keeps the time of its last tick, and leaves out what a later day repeats | Chosen (`LastTick`). |
+
+The leader logs a gap for what it leaves out. From cluster version 5 a lane's summary keeps the time, so it also outlasts a restart. The handler's own check stays for lanes at version 4.
+
+**Test.** `SequencerTest.ticksThatAHandlerServedPastTheCloseAreNotLoggedAgain`, with a new leader after each step. A whole simulated cluster did not show the bug at any of 67 moments of a crash, so `ItchClusterTest` covers only the common case.
