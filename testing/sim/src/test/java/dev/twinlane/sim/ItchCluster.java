@@ -61,7 +61,7 @@ final class ItchCluster {
     Topology topology = new Topology(7, 1, List.of(Site.SOUTH), settings).withFeed();
     Setting setting = Setting.northTrades(1);
     setting.subscribed = symbolCount;
-    setting.extraStateBytes = 16 << 20;
+    setting.extraStateBytes = 1024 * symbolCount;
     // Only this one of the setting's strategies has room for the depth of all symbols.
     Deployment deployment = setting.plan().deployments().get(2).withNumber(0);
     ExchangeConfig exchange =
@@ -110,7 +110,8 @@ final class ItchCluster {
     private final Environment environment;
     private final Datagrams socket;
     private final ItchWriter writer = new ItchWriter();
-    private final RecentMessages messages = new RecentMessages(1 << 19);
+    private final RecentMessages messages =
+        new RecentMessages(Integer.highestOneBit(64 * symbols.size() + 4096));
     private long turnAtNs;
     private long heartbeatAtNs;
 

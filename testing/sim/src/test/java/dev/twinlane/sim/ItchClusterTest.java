@@ -26,7 +26,9 @@ import org.junit.jupiter.api.Test;
 
 /** What a strategy hears of an ITCH feed, through handlers, lanes, the witness and its workers. */
 class ItchClusterTest {
+  /** {@code -Ditch.symbols=65536} plays it with as many as a venue can have. */
   private static final int SYMBOLS = Integer.getInteger("itch.symbols", 12_000);
+
   private static final int LEVELS = 10;
   private static final int BEST_BID = 990_000;
 
