@@ -5,7 +5,6 @@ import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.gateway.state.Input;
 import dev.twinlane.gateway.state.login.Connections;
 import dev.twinlane.gateway.state.login.Login;
-import dev.twinlane.gateway.state.order.Book;
 import dev.twinlane.gateway.state.order.Router;
 import dev.twinlane.gateway.state.report.Answers;
 import dev.twinlane.gateway.state.report.Execution;
@@ -16,13 +15,9 @@ final class FormerConnections extends Connections {
   private final LostWriteCounts counts;
 
   FormerConnections(
-      LostWriteCounts counts,
-      GatewayState state,
-      Book book,
-      Router router,
-      Answers answers,
-      Effects effects) {
-    super(state, book, router, answers, effects);
+      LostWriteCounts counts, GatewayState state, Router router, Answers answers, Effects effects) {
+
+    super(state, router, answers, effects);
     this.counts = counts;
   }
 

@@ -52,7 +52,7 @@ public final class FormerRelease {
     strays = new Strays(state, book, router);
     appliers =
         new Appliers(
-            router, answers, new FormerConnections(counts, state, book, router, answers, effects));
+            router, answers, new FormerConnections(counts, state, router, answers, effects));
   }
 
   /** Returns whether a state needs one. */

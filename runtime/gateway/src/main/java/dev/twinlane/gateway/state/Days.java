@@ -1,6 +1,8 @@
 package dev.twinlane.gateway.state;
 
 import dev.twinlane.gateway.state.order.Book;
+import dev.twinlane.gateway.state.order.LiveOrder;
+import dev.twinlane.gateway.state.order.Sweep;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Sequences;
 
@@ -35,7 +37,7 @@ public final class Days {
   }
 
   void closeVenue(Input.CloseVenue close) {
-    book.endedBy(close).forEach(state.router()::doom);
+    state.router().sweep(Sweep.Cause.of(close));
     state.feed().shut(close.venue(), close.shutUntilNs());
     if (close.auctionToo()) {
       state.feed().onSessionOver(close.venue(), close.closedNs());
@@ -59,6 +61,7 @@ public final class Days {
       if (awaitsAuction) {
         endAuction();
       }
+      book.sweeps.finish(state.router());
       state.feed().open(state.timeNs());
       state.reports().beginDay(day);
       effects.onNote("day " + day + " is open");
@@ -73,11 +76,7 @@ public final class Days {
     } else if (day == state.feed().today() && state.feed().isOpen()) {
       state.feed().close(state.timeNs(), close.goingOn());
       awaitsAuction = close.byCalendar();
-      book.unfinished()
-          .filter(order -> !state.feed().outlastsTheDay(order))
-          .filter(order -> !state.feed().isForComingOpen(order, state.timeNs()))
-          .filter(order -> !awaitsAuction || order.root.auction != Order.Auction.CLOSE)
-          .forEach(state.router()::doom);
+      state.router().sweep(Sweep.Cause.of(Sweep.Kind.DAY_CLOSED, state.timeNs()));
       effects.onNote("day " + day + " has closed");
     }
     return "";
@@ -85,10 +84,22 @@ public final class Days {
 
   private void endAuction() {
     awaitsAuction = false;
-    book.unfinished()
-        .filter(
-            order ->
-                order.root.auction == Order.Auction.CLOSE && !state.feed().outlastsTheDay(order))
-        .forEach(state.router()::doom);
+    state.router().sweep(Sweep.Cause.of(Sweep.Kind.AUCTION_OVER, 0));
+  }
+
+  public static boolean endsWithItsVenue(LiveOrder order, Input.CloseVenue close) {
+    return order.login.venue() == close.venue()
+        && order.root.causeTimeNs <= Math.max(close.closedNs(), close.nightUntilNs())
+        && (close.auctionToo() || order.root.auction != Order.Auction.CLOSE);
+  }
+
+  public boolean endsWithTheDay(LiveOrder order, long closedNs) {
+    return !state.feed().outlastsTheDay(order)
+        && !state.feed().isForComingOpen(order, closedNs)
+        && (!awaitsAuction || order.root.auction != Order.Auction.CLOSE);
+  }
+
+  public boolean endsWithTheAuction(LiveOrder order) {
+    return order.root.auction == Order.Auction.CLOSE && !state.feed().outlastsTheDay(order);
   }
 }

@@ -92,7 +92,7 @@ public final class GatewayState {
     Router router = new Router(this, book, ownCancels, effects);
     Answers answers =
         new Answers(this, book, router, new Transitions(this, book, effects), effects);
-    return new Appliers(router, answers, new Connections(this, book, router, answers, effects));
+    return new Appliers(router, answers, new Connections(this, router, answers, effects));
   }
 
   /** Chooses anew, once the version has risen or the last early write is accounted for. */
@@ -402,6 +402,7 @@ public final class GatewayState {
     }
     reports.onCompleteUpTo(Math.min(readUpToNs, appliers.answers().bookedUpToNs()));
     feed.onTime(timeNs);
+    router().onPulse();
     days.onTime();
     router().advanceAll();
   }

@@ -49,10 +49,7 @@ class LargeBookTest extends StateStories {
   @Test
   void allAreCancelledAtOnceWhileTheVenueStalls() {
     for (Order order : resting) {
-      Order cancel = intent(Order.Kind.CANCEL, ++lastId, order.id);
-      cancel.strategy = order.strategy;
-      cancel.symbol = order.symbol;
-      log(new Input.Submit(1, OrderBytes.of(cancel)));
+      cancel(order);
       if (lastId % 1000 == 0) {
         pulse(STEP_NS);
       }
@@ -84,6 +81,8 @@ class LargeBookTest extends StateStories {
     assertThat(state.saveOrders(1, true)).as("only what has changed is saved anew").isTrue();
 
     log(new Input.Recall(Entry.Halt.ALL, CancelScope.ALL));
+    assertThat(state.saveOrders(3000, true)).as("one step of a halt changes few").isTrue();
+    state = new GatewayState(state.summary().get(), this);
     assertThat(state.uncancelled())
         .hasSize(STRATEGIES)
         .allMatch(one -> one.count() >= ORDERS / STRATEGIES);
@@ -94,18 +93,15 @@ class LargeBookTest extends StateStories {
     assertThat(state.uncancelled()).isEmpty();
     assertThat(state.saveOrders(0, true)).as("what was loaded is saved already").isTrue();
     log(new Input.CloseDay(1, false));
+    assertThat(state.saveOrders(3000, true)).as("and one of a close").isTrue();
     endAll();
     assertThat(state.apply(Site.NORTH, new Input.OpenDay(2))).isEmpty();
   }
 
   @Test
   void afterATakeoverTheVenueEndsEachByItsOwnNameAlone() {
-    long unused = state.login("A").nextOutgoing();
     log(new Input.Disconnect(connection, "lost", false));
-    log(new Input.Connect("A", ++connection, 0, false));
-    log(new Input.Cut(connection, unused));
-    log(test(connection));
-    log(new Input.Opened(connection));
+    logOn();
     assertThat(state.saveOrders(ORDERS, true)).isTrue();
     pulse(3 * SECOND);
     assertThat(numbered).anyMatch(Outgoing.StatusRequest.class::isInstance);
@@ -115,6 +111,30 @@ class LargeBookTest extends StateStories {
       say(Execution.Kind.CANCELLED, "", resting.get(i), 0);
     }
     assertThat(state.restingOrders()).isZero();
+  }
+
+  @Test
+  void cancelsThatHaveWaitedForTheirLoginGoAFewAtATime() {
+    log(new Input.Disconnect(connection, "lost", false));
+    resting.forEach(this::cancel);
+    logOn();
+    assertThat(numbered).hasSizeBetween(100, 1000);
+    endAll();
+  }
+
+  private void logOn() {
+    long unused = state.login("A").nextOutgoing();
+    log(new Input.Connect("A", ++connection, 0, false));
+    log(new Input.Cut(connection, unused));
+    log(test(connection));
+    log(new Input.Opened(connection));
+  }
+
+  private void cancel(Order order) {
+    Order cancel = intent(Order.Kind.CANCEL, ++lastId, order.id);
+    cancel.strategy = order.strategy;
+    cancel.symbol = order.symbol;
+    log(new Input.Submit(1, OrderBytes.of(cancel)));
   }
 
   private void endAll() {

@@ -3,8 +3,8 @@ package dev.twinlane.gateway.state.login;
 import dev.twinlane.gateway.state.Effects;
 import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.gateway.state.Input;
-import dev.twinlane.gateway.state.order.Book;
 import dev.twinlane.gateway.state.order.Router;
+import dev.twinlane.gateway.state.order.Sweep;
 import dev.twinlane.gateway.state.report.Answers;
 import dev.twinlane.gateway.state.report.Execution;
 import dev.twinlane.io.Site;
@@ -17,15 +17,14 @@ public class Connections {
   private static final String VOID = "it names a connection that has ended";
 
   protected final GatewayState state;
-  private final Book book;
+
   private final Router router;
   private final Answers answers;
   private final Effects effects;
 
-  public Connections(
-      GatewayState state, Book book, Router router, Answers answers, Effects effects) {
+  public Connections(GatewayState state, Router router, Answers answers, Effects effects) {
     this.state = state;
-    this.book = book;
+
     this.router = router;
     this.answers = answers;
     this.effects = effects;
@@ -56,7 +55,7 @@ public class Connections {
   protected void onRenumbered(Login login) {}
 
   private void doomAllOf(Login login) {
-    book.unfinished().filter(one -> one.login == login).forEach(router::doom);
+    router.sweep(Sweep.Cause.renumbering(login));
   }
 
   /** A new incoming number may skip reports, so only a cancel can show which orders still rest. */

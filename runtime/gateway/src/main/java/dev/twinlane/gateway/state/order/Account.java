@@ -61,6 +61,9 @@ public final class Account {
 
   private long uncancelledFrom = Long.MAX_VALUE;
 
+  /** How many {@link Sweeps} have yet to look at some of its orders. */
+  int sweeps;
+
   /** What the holder of the epoch may do. The log stores these by position. */
   public enum Right {
     /** {@code FENCED} is yet to be reported. */
@@ -194,9 +197,18 @@ public final class Account {
                 : uncancelledFrom;
   }
 
-  /** Returns what rests though it must end, if anything does. */
+  boolean hasOrdersAt(int venue) {
+    return venue < tracks.size() && !tracks.get(venue).orders.isEmpty();
+  }
+
+  /**
+   * Returns what rests though it must end, if anything does. During a sweep, any order may be such.
+   */
   @Nullable Uncancelled uncancelled() {
-    if (uncancelled > 0) {
+    if (sweeps > 0 && !orders.isEmpty()) {
+      LiveOrder oldest = orders.firstEntry().getValue();
+      return new Uncancelled(name, orders.size(), oldest.ids.get(0), oldest.login.name());
+    } else if (uncancelled > 0) {
       for (LiveOrder order : orders.tailMap(uncancelledFrom).values()) {
         if (order.countsAsUncancelled) {
           uncancelledFrom = order.root.id;

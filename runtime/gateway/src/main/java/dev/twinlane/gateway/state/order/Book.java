@@ -2,7 +2,6 @@ package dev.twinlane.gateway.state.order;
 
 import dev.twinlane.gateway.former.InheritedIntents;
 import dev.twinlane.gateway.state.Effects;
-import dev.twinlane.gateway.state.Input;
 import dev.twinlane.gateway.state.fill.BookedFill;
 import dev.twinlane.gateway.state.fill.Executions;
 import dev.twinlane.gateway.state.fill.FillFinder;
@@ -50,6 +49,9 @@ public final class Book {
   private final Census census = new Census(this::accountOf, savedOrders);
   private int size;
 
+  /** How many more intents have left the queues than have come, since the last pulse. */
+  int movedSincePulse;
+
   /** The strategies whose {@link InheritedIntents} has news parked. */
   public final Set<Integer> parking = new TreeSet<>();
 
@@ -57,6 +59,7 @@ public final class Book {
   public final Agenda agenda = new Agenda(census);
 
   public final Survey survey = new Survey(this);
+  public final Sweeps sweeps = new Sweeps(this);
 
   /** {@code orders} ends with the finished ones, oldest first. */
   public record Saved(
@@ -64,9 +67,18 @@ public final class Book {
       List<LiveOrder.Saved> orders,
       Executions.Saved executions,
       @Since(2) Map<String, Long> surveyedNs,
-      @Since(8) Map<String, Survey.Place> surveys) {
+      @Since(8) Map<String, Survey.Place> surveys,
+      @Since(8) Sweeps.Saved sweeps,
+      @Since(8) int movedSincePulse) {
     public static final Saved EMPTY =
-        new Saved(List.of(), List.of(), Executions.Saved.EMPTY, Map.of(), Map.of());
+        new Saved(
+            List.of(),
+            List.of(),
+            Executions.Saved.EMPTY,
+            Map.of(),
+            Map.of(),
+            Sweeps.Saved.EMPTY,
+            0);
   }
 
   public Book(
@@ -80,6 +92,8 @@ public final class Book {
     accounts.values().stream()
         .filter(one -> !one.inherited.parked.isEmpty())
         .forEach(one -> parking.add(one.strategy));
+    sweeps.load(saved.sweeps);
+    movedSincePulse = saved.movedSincePulse;
     for (LiveOrder.Saved stored : saved.orders) {
       LiveOrder order = new LiveOrder(stored, Objects.requireNonNull(logins.get(stored.login())));
       add(order);
@@ -103,13 +117,17 @@ public final class Book {
     Executions.Saved fills = executions.saved();
     Map<String, Long> surveyedNs = new TreeMap<>(survey.begunNs);
     Map<String, Survey.Place> surveys = new TreeMap<>(survey.places);
+    Sweeps.Saved unfinishedSweeps = sweeps.saved();
+    int moved = movedSincePulse;
     return () ->
         new Saved(
             savedAccounts,
             Stream.concat(unfinished.get(), ended.stream()).toList(),
             fills,
             surveyedNs,
-            surveys);
+            surveys,
+            unfinishedSweeps,
+            moved);
   }
 
   /** See {@link SavedOrders#save}. */
@@ -171,13 +189,6 @@ public final class Book {
 
   public Stream<LiveOrder> unfinished() {
     return accounts.values().stream().flatMap(account -> account.orders.values().stream());
-  }
-
-  public Stream<LiveOrder> endedBy(Input.CloseVenue close) {
-    return unfinished()
-        .filter(order -> order.login.venue() == close.venue())
-        .filter(order -> order.root.causeTimeNs <= Math.max(close.closedNs(), close.nightUntilNs()))
-        .filter(order -> close.auctionToo() || order.root.auction != Order.Auction.CLOSE);
   }
 
   public Account account(int strategy) {

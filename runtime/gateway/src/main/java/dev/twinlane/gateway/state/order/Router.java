@@ -1,6 +1,7 @@
 package dev.twinlane.gateway.state.order;
 
 import dev.twinlane.api.Reason;
+import dev.twinlane.gateway.state.Days;
 import dev.twinlane.gateway.state.Effects;
 import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.gateway.state.Input;
@@ -37,6 +38,9 @@ public class Router {
 
   /** Hedges and later legs may be so many more. */
   public static final int RESERVED_ORDERS = 50_000;
+
+  /** From version 5, long queues drain by so many intents between two pulses. */
+  private static final int MOVED_BETWEEN_PULSES = 512;
 
   /** After this a queue goes back to its emitter, where halts and leases can reach it. */
   static final long LONGEST_WAIT_NS = 1_000_000_000L;
@@ -106,6 +110,7 @@ public class Router {
           "dropped " + account.clientOrderId(intent) + ", which is not its strategy's newest ID");
       return;
     }
+    book.movedSincePulse = Math.max(0, book.movedSincePulse - 1);
     onSubmitted(account, intent);
     account.enqueue(intent, submit.order(), state.timeNs());
     advance(account);
@@ -135,9 +140,24 @@ public class Router {
     if (queued && halt.cancels() != CancelScope.QUOTES) {
       revoke(account);
     }
-    account.orders.values().stream()
-        .filter(order -> isToBeDoomed(account, order, halt.cancels(), untilNs))
-        .forEach(this::doom);
+    book.sweeps.begin(
+        account, Sweep.Cause.halt(halt.cancels(), untilNs), this, state.version() >= 5);
+  }
+
+  /** Cancels the orders of all strategies that something has ended. */
+  public void sweep(Sweep.Cause cause) {
+    book.accounts()
+        .forEach(account -> book.sweeps.begin(account, cause, this, state.version() >= 5));
+  }
+
+  boolean isEndedBy(Sweep.Cause cause, Account account, LiveOrder order) {
+    return switch (cause.kind()) {
+      case HALT -> isToBeDoomed(account, order, cause.scope(), cause.timeNs());
+      case LOGIN_RENUMBERED -> order.login.name().equals(cause.login());
+      case VENUE_CLOSED -> Days.endsWithItsVenue(order, cause.close().orElseThrow());
+      case DAY_CLOSED -> state.days().endsWithTheDay(order, cause.timeNs());
+      case AUCTION_OVER -> state.days().endsWithTheAuction(order);
+    };
   }
 
   protected boolean isToBeDoomed(
@@ -235,6 +255,12 @@ public class Router {
     }
   }
 
+  /** Begins the work that is spread over the pulses anew. */
+  public void onPulse() {
+    book.movedSincePulse = 0;
+    book.sweeps.onPulse(this);
+  }
+
   /** Gives each queue that waits one intent's turn at a time, the urgent ones first. */
   public void advanceAll() {
     state.logins().forEach(this::sendOwnRequests);
@@ -260,9 +286,13 @@ public class Router {
   }
 
   private boolean step(StrategyTrack track) {
-    boolean moves = !track.queue.isEmpty() && handle(track, track.queue.first());
+    boolean moves =
+        !track.queue.isEmpty()
+            && book.movedSincePulse < MOVED_BETWEEN_PULSES
+            && handle(track, track.queue.first());
     if (moves) {
       track.queue.remove(track.queue.first());
+      book.movedSincePulse += state.version() >= 5 ? 1 : 0;
     }
     return moves;
   }

@@ -17,6 +17,7 @@ record Unwritten(Order intent, long firstId, long sinceNs) {
     LiveOrder.Request late = dead.get(0).request();
     if (track.account.right != Account.Right.TRADING
         || late.epoch() != track.account.epoch
+        || track.account.sweeps > 0
         || dead.stream().anyMatch(Unwritten::wouldEscapeItsEnd)) {
       return List.of();
     }
