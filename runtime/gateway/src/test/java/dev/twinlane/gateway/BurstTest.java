@@ -4,13 +4,16 @@ import static dev.twinlane.gateway.Rig.MS;
 import static dev.twinlane.gateway.Rig.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.fakes.fix.FakeFixMessage;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.CancelScope;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Report;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -81,6 +84,28 @@ class BurstTest {
 
     assertThat(rig.lane.strategy(0).outbox).isEmpty();
     assertThat(rig.market().restingOrders()).isZero();
+  }
+
+  @Test
+  void underLastingOverloadOrdersLeaveTimeForTheVenuesQueue() {
+    rig.world.network().throttle("north.log", Rig.VENUE, BYTES_A_SECOND);
+    Map<String, Long> causesNs = new HashMap<>();
+    long oldestNs = 0;
+    for (int step = 0, seen = 0; step < 150; step++) {
+      for (int i = 0; i < 60; i++) {
+        causesNs.put(FakeLane.text(save(0, Order.Kind.NEW, 0, SECOND / 2)), rig.timeNs());
+      }
+      long beforeNs = rig.timeNs();
+      rig.world.runFor(10 * MS);
+      for (List<FakeFixMessage> all = rig.market().consumed; seen < all.size(); seen++) {
+        oldestNs = Math.max(oldestNs, beforeNs - causesNs.get(all.get(seen).get(11)));
+      }
+    }
+
+    assertThat(rig.market().consumed).as("most of what the way can carry").hasSizeGreaterThan(4000);
+    assertThat(oldestNs)
+        .as("the oldest at its arrival, by an estimate of the queue")
+        .isLessThan(560 * MS);
   }
 
   private void tradeUntilTheBurstIsAnswered() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.api.Reason;
 import dev.twinlane.api.Side;
+import dev.twinlane.gateway.state.login.Login;
 import dev.twinlane.gateway.state.login.Outgoing;
 import dev.twinlane.gateway.state.order.OrderBytes;
 import dev.twinlane.gateway.state.report.Execution;
@@ -16,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -62,6 +64,19 @@ class MassCancelTest extends StateStories {
         .noneMatch(one -> one.strategy() == 1);
     assertThat(state.uncancelled()).isEmpty();
     assertThat(state.restingOrders()).isEqualTo(resting.size()).isEqualTo(others);
+  }
+
+  @Test
+  void anotherStrategysBacklogStarvesNoHalt() {
+    log(new Input.Fence(0, 1, 1, 1, "other", List.of(1L)));
+    place(0, 1);
+    answer();
+    for (long id = 1; id <= 2 * Login.WINDOW; id++) {
+      place(1, id);
+    }
+    log(new Input.Recall("maker", CancelScope.ALL));
+
+    assertThat(requests()).anyMatch(one -> one.intent().kind == Order.Kind.CANCEL);
   }
 
   private void place(int strategy, long id) {

@@ -31,6 +31,7 @@ public final class Login {
   private static final long STALLED_NS = 500_000_000L;
   private static final long DOUBT_NS = 50_000_000L;
   private static final long SLOW_NS = 400_000_000L;
+
   private static final long ECHO_LOST_NS = 2_000_000_000L;
   private static final long DELAY_REMEMBERED_NS = 10_000_000_000L;
 
@@ -338,19 +339,38 @@ public final class Login {
   }
 
   /**
-   * Returns whether the venue answers, but has more requests to work off than it soon will.
-   * Whatever gets a number now waits behind those.
+   * Returns whether the venue answers, but has more requests to work off than it soon will,
+   * counting some that are about to get numbers. Whatever gets a number now waits behind those.
    */
-  public boolean isBacklogged(long timeNs) {
-    return unanswered.size() >= WINDOW && isBehindBy(congestion.mostUnderWay(), timeNs);
+  public boolean isBacklogged(long timeNs, int coming) {
+    if (unanswered.size() + coming < WINDOW || !holding.isOpen() || isSilent(timeNs)) {
+      return false;
+    }
+    Map.Entry<Long, AwaitedRequest> behind =
+        unanswered.floorEntry(nextOutgoing + coming - congestion.mostUnderWay());
+    return behind != null && !hasReached(behind.getValue().request());
   }
 
-  private boolean isBehindBy(long numbers, long timeNs) {
-    Map.Entry<Long, AwaitedRequest> behind = unanswered.floorEntry(nextOutgoing - numbers);
-    return behind != null
-        && holding.isOpen()
-        && !isSilent(timeNs)
-        && !hasReached(behind.getValue().request());
+  /**
+   * Returns how long a request may queue on its way to the venue. Until the oldest of a window
+   * shows more, a window is taken to cost a third of an intent's age limit, and more of them half.
+   */
+  public long queueNs(long timeNs, long maxAgeNs) {
+    long ahead = Math.min(unanswered.size(), nextOutgoing - consumedBelow);
+    Map.Entry<Long, AwaitedRequest> oldest =
+        ahead < WINDOW / 8 ? null : unanswered.ceilingEntry(consumedBelow);
+    if (oldest == null || hasReached(oldest.getValue().request())) {
+      return 0;
+    }
+    long shownNs =
+        ahead < WINDOW ? 0 : timeNs - oldest.getValue().request().sentNs() - pulseLeadNs / 2;
+    return Math.max(
+        shownNs * 9 / 8,
+        Math.min(maxAgeNs / 2, maxAgeNs / 3 / WINDOW * Math.min(ahead, 2 * WINDOW)));
+  }
+
+  public int unansweredOwnCount() {
+    return index.allOwn().size();
   }
 
   public void await(AwaitedRequest one) {
@@ -785,7 +805,7 @@ public final class Login {
     throttle.onTime(timeNs);
     ownShare.onTime(timeNs);
     congestion.measure(timeNs, consumedBelow, pulseLeadNs);
-    congestion.onTime(timeNs, isBacklogged(timeNs), nextIncoming);
+    congestion.onTime(timeNs, isBacklogged(timeNs, 0), nextIncoming);
     countsAnew = countedAnewNs != 0 && timeNs - countedAnewNs > Answers.OVERDUE_NS;
     if (liveOrders == 0 && !mayGetABust(feed)) {
       onReadUpTo(timeNs);

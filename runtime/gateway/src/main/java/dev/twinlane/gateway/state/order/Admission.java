@@ -43,10 +43,12 @@ public final class Admission {
         || (!intent.linked && Order.tooOldToSend(timeNs - intent.causeTimeNs, intent.maxAgeNs))) {
       return false;
     }
+    // Queued changes do not count, since they step aside only for a new order that the log has.
+    int coming = proposed + track.queue.newOrders();
     Login login = track.login() != null ? track.login() : track.loginOfNewestOrder();
     return login != null
-        ? login.isBacklogged(timeNs)
-        : state.loginsAt(track.venue).stream().anyMatch(one -> one.isBacklogged(timeNs));
+        ? login.isBacklogged(timeNs, coming)
+        : state.loginsAt(track.venue).stream().anyMatch(one -> one.isBacklogged(timeNs, coming));
   }
 
   /** Returns the name under which a strategy was last fenced. */

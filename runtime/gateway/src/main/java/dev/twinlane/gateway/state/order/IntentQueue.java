@@ -79,6 +79,10 @@ public final class IntentQueue {
     return intents.size() > expiring.size();
   }
 
+  int newOrders() {
+    return newOrders;
+  }
+
   boolean hasNewOrders() {
     return newOrders > 0;
   }

@@ -379,7 +379,7 @@ public class Router {
     Login login = loginFor(track, intent, order);
     if (login == null) {
       return false;
-    } else if (wouldBeTooOld(intent, login.writeDelayNs())) {
+    } else if (wouldBeTooOld(intent, login.writeDelayNs()) || wouldArriveTooOld(intent, login)) {
       onLate(account, intent.id);
       return true;
     } else if (track.queue.stale && needsItsEmittersWord(track, intent)) {
@@ -414,6 +414,13 @@ public class Router {
   private boolean wouldBeTooOld(Order intent, long delayNs) {
     long ageNs = state.timeNs() - intent.causeTimeNs + Math.min(delayNs, intent.maxAgeNs / 3);
     return !intent.linked && Order.tooOldToSend(ageNs, intent.maxAgeNs);
+  }
+
+  /** Nothing takes an order back from a socket, so it must be able to outlast the queue ahead. */
+  private boolean wouldArriveTooOld(Order intent, Login login) {
+    long ageNs =
+        state.timeNs() - intent.causeTimeNs + login.queueNs(state.timeNs(), intent.maxAgeNs);
+    return state.version() >= 5 && !intent.linked && Order.tooOldToSend(ageNs, intent.maxAgeNs);
   }
 
   /** Neither a halt nor a lease takes a cancel, so that would only come back. */
@@ -599,8 +606,12 @@ public class Router {
     }
   }
 
+  /**
+   * From version 5, strategies that keep a login crowded cannot starve the gateway's own cancels.
+   */
   protected boolean isCrowded(Login login) {
-    return login.isCrowded(state.timeNs());
+    return (state.version() < 5 || login.unansweredOwnCount() >= Login.WINDOW / 2)
+        && login.isCrowded(state.timeNs());
   }
 
   /** An order that must end does not wait for good for the answer to its replace. */
