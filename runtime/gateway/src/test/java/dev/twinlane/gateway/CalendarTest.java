@@ -179,8 +179,7 @@ class CalendarTest {
     assertThat(rig.market().restingOrders()).as("before the reset").isZero();
   }
 
-  @Test
-  void anOrderForAnOpeningAuctionOutlastsAnotherVenuesCloseAndARestart() {
+  private static Rig withAnOrderForALaterVenuesOpening() {
     FixSettings earlier =
         VenuesTest.FAR_VENUE.with(
             new SessionRules(0, List.of(), List.of(), hours(2, 9, 900), false));
@@ -207,6 +206,21 @@ class CalendarTest {
     runTo(rig, 7);
     rig.grant(0, Site.NORTH);
     send(rig, Order.Auction.OPEN, rig.timeNs());
+    return rig;
+  }
+
+  @Test
+  void anOperatorsCloseEndsAnOrderForAnOpeningAuction() {
+    Rig rig = withAnOrderForALaterVenuesOpening();
+    assertThat(rig.market().restingOrders()).isOne();
+    rig.command(new GatewayControl.Close(1));
+    rig.world.runFor(SECOND);
+    assertThat(rig.market().restingOrders()).isZero();
+  }
+
+  @Test
+  void anOrderForAnOpeningAuctionOutlastsAnotherVenuesCloseAndARestart() {
+    Rig rig = withAnOrderForALaterVenuesOpening();
     runTo(rig, 16);
     assertThat(rig.status(Site.NORTH).open()).isFalse();
     assertThat(rig.market().restingOrders()).isOne();

@@ -76,7 +76,9 @@ public final class Days {
     } else if (day == state.feed().today() && state.feed().isOpen()) {
       state.feed().close(state.timeNs(), close.goingOn());
       awaitsAuction = close.byCalendar();
-      state.router().sweep(Sweep.Cause.of(Sweep.Kind.DAY_CLOSED, state.timeNs()));
+      // An operator's close spares no order for a coming open.
+      long closedNs = close.byCalendar() ? state.timeNs() : Long.MAX_VALUE;
+      state.router().sweep(Sweep.Cause.of(Sweep.Kind.DAY_CLOSED, closedNs));
       effects.onNote("day " + day + " has closed");
     }
     return "";
