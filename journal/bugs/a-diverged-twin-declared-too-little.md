@@ -9,7 +9,7 @@ The gateway took that for proof that they did not exist. The login stopped at th
 | Park the venue's news until an emitter declares the order | If the lost replica is the one that diverged, none ever does. |
 | **Remember the IDs that were not declared, and believe the venue** | Chosen. Sound replicas wait no longer than before. |
 
-[The gateway's page](../../docs/internals/gateway.md#early-writes) has the rule, and `EarlyWritesTest` the stories. `counting.pml` has no divergence, so it does not check this rule.
+[The gateway's page](../../docs/internals/gateway.md#release-04) has the rule, and `EarlyWritesTest` the stories. `counting.pml` has no divergence, so it does not check this rule.
 A count that never balances now stays until its login's numbers are reset, and meanwhile each report's ID is parsed once more.
 
 The first version took an intent that was logged for one venue as undeclared at the other, and booked it twice. No scripted test showed that, but 3 of 2,227 seeds did.
