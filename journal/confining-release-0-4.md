@@ -9,6 +9,6 @@
 | An interface that today's classes call at each place | Some 30 calls, which stay on the path of every order. |
 | **Subclasses that stand in while anything of that release is left** | Chosen. The state makes its router, answers and connections anew when the version rises, and when the last doubt ends. |
 
-Four one-line tests of version 4 remain, in `Throttle`, `ReportStream` and `Book`. `RandomReportsTest` still gives release 0.4's checksum, stored bytes included.
+Five one-line tests of version 4 remain, in `Throttle`, `ReportStream` and `Book`. `RandomReportsTest` still gives release 0.4's checksum, stored bytes included.
 
 The subclasses override about 25 protected methods. If the router is redesigned, the cheapest way is to move today's router into `former` whole.

@@ -3,7 +3,10 @@ package dev.twinlane.io;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
@@ -203,5 +206,23 @@ class CodecTest {
     assertThatThrownBy(() -> BEFORE.fromBytes(bytes))
         .isInstanceOf(MalformedException.class)
         .hasMessageContaining("cannot read version 3 of Before");
+  }
+
+  record Large(List<List<String>> lists, int last) {}
+
+  @Test
+  void aLongMessageIsWrittenInPiecesAndComesOutTheSame() throws IOException {
+    Codec<Large> codec = Codec.of(Large.class);
+    Large message = new Large(Collections.nCopies(3, Collections.nCopies(20_000, "an element")), 7);
+    ByteArrayOutputStream out =
+        new ByteArrayOutputStream() {
+          @Override
+          public synchronized void write(byte[] bytes, int offset, int length) {
+            assertThat(length).isLessThan(100_000);
+            super.write(bytes, offset, length);
+          }
+        };
+    codec.write(message, out);
+    assertThat(out.toByteArray()).isEqualTo(codec.toBytes(message));
   }
 }

@@ -7,7 +7,6 @@ import dev.twinlane.gateway.log.Proposer;
 import dev.twinlane.gateway.state.Feed;
 import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.gateway.state.Input;
-import dev.twinlane.gateway.state.report.Execution;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -135,7 +134,7 @@ public final class Schedule {
                 atNs ->
                     atNs > openedNs
                         && all.stream().noneMatch(one -> one.calendar.phaseAt(atNs).inSession()));
-    return hadNight || state.version() < Execution.CHECKED_FROM
+    return hadNight
         ? List.of()
         : all.stream()
             .filter(one -> one.phase().inSession() && one.phase().open().lastNs() < closedNs)
@@ -159,8 +158,7 @@ public final class Schedule {
         || trades(state.feed())
         || phase().inSession()
         || !clock.isSet()
-        || nowNs < closeAloneAtNs
-        || state.version() < Execution.CHECKED_FROM) {
+        || nowNs < closeAloneAtNs) {
       return;
     }
     long closedNs = phase().close().lastNs();

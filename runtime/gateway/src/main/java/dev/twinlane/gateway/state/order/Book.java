@@ -47,7 +47,7 @@ public final class Book {
 
   private final SavedOrders savedOrders = new SavedOrders();
   private final Census census = new Census(this::accountOf, savedOrders);
-  private int size;
+  private final Collection<Login> logins;
 
   /** How many more intents have left the queues than have come, since the last pulse. */
   int movedSincePulse;
@@ -84,6 +84,7 @@ public final class Book {
   public Book(
       Saved saved, Map<String, Login> logins, Effects effects, BooleanSupplier keepsOldIds) {
     this.effects = effects;
+    this.logins = logins.values();
     this.keepsOldIds = keepsOldIds;
     executions = new Executions(saved.executions, effects);
     survey.begunNs.putAll(saved.surveyedNs);
@@ -109,7 +110,7 @@ public final class Book {
   public Supplier<Saved> saved() {
     census.onApplied();
     Supplier<Stream<LiveOrder.Saved>> unfinished = savedOrders.share();
-    assert size > MOST_CHECKED || unfinished().allMatch(savedOrders::matches)
+    assert size() > MOST_CHECKED || unfinished().allMatch(savedOrders::matches)
         : "an order has changed untouched";
     List<Account.Saved> savedAccounts = accounts.values().stream().map(Account::saved).toList();
     List<LiveOrder.Saved> ended =
@@ -154,6 +155,10 @@ public final class Book {
 
   /** Returns how many orders are not finished. */
   public int size() {
+    int size = 0;
+    for (Login login : logins) {
+      size += login.liveOrders;
+    }
     return size;
   }
 
@@ -363,7 +368,7 @@ public final class Book {
     order.login.liveOrders++;
     trackOf(order).orders.put(order.root.id, order);
     order.isListed = true;
-    size++;
+
     touch(order);
     order.ids.forEach(id -> byId.put(id, order));
   }
@@ -442,7 +447,7 @@ public final class Book {
       order.login.liveOrders--;
       trackOf(order).orders.remove(order.root.id);
       order.isListed = false;
-      size--;
+
       touch(order);
     }
     return listed;
