@@ -14,6 +14,7 @@ import dev.twinlane.wire.Report;
 import dev.twinlane.wire.VenueMessage;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -172,5 +173,25 @@ class RouterTest extends StateStories {
     assertThat(state.login("A").isThrottled()).isTrue();
     pass(SECOND * 11 / 10);
     assertThat(state.login("A").isThrottled()).isFalse();
+  }
+
+  @Test
+  void aDeadOrderLeavesNoQuestionThatAMemberWithASummaryWouldLack() {
+    pass(SECOND);
+    reconnect();
+    openAt(state.login("A").nextOutgoing() - 2);
+    long number = state.login("A").nextOutgoing() + 1;
+    LongStream.rangeClosed(1, 3).forEach(id -> submit(1, id));
+    accept(1);
+    accept(3);
+    pass(3 * SECOND);
+
+    log(new Input.Withdraw(connection, 0, number));
+    numbered.clear();
+    state.moveTo(state.position(), state.timeNs() + SECOND);
+    log(new Input.Pulse(0, state.timeNs()));
+
+    assertThat(numbered)
+        .anyMatch(one -> one instanceof Outgoing.StatusRequest asked && asked.id().equals(text(3)));
   }
 }

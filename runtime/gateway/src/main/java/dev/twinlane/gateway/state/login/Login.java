@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -442,14 +443,14 @@ public final class Login {
     if (version.getAsInt() < 5) {
       return unansweredBefore(beforeNs).toList();
     }
-    TreeMap<Long, AwaitedRequest> some =
+    NavigableMap<Long, AwaitedRequest> some =
         firstFew(reviewedNumber == 0 ? Long.MIN_VALUE : reviewedNumber + 1, beforeNs);
     reviewedNumber = some.size() < REVIEWED_AT_ONCE ? 0 : some.lastKey();
     some.putAll(firstFew(queriedBelow, beforeNs));
     return List.copyOf(some.values());
   }
 
-  private TreeMap<Long, AwaitedRequest> firstFew(long fromNumber, long beforeNs) {
+  private NavigableMap<Long, AwaitedRequest> firstFew(long fromNumber, long beforeNs) {
     TreeMap<Long, AwaitedRequest> few = new TreeMap<>();
     for (AwaitedRequest one : unanswered.tailMap(fromNumber).values()) {
       if (one.request().sentNs() >= beforeNs || few.size() == REVIEWED_AT_ONCE) {

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -78,7 +79,7 @@ final class Census {
         .toList();
   }
 
-  private TreeSet<LiveOrder> vanishedOn(Login login) {
+  private NavigableSet<LiveOrder> vanishedOn(Login login) {
     return vanished.computeIfAbsent(
         login,
         any ->

@@ -248,6 +248,10 @@ public class Router {
     if (request.kind() == Order.Kind.NEW) {
       order.leavesQuantity = 0;
       book.forget(order);
+      if (state.version() >= 5) {
+        // No summary has a forgotten order, so a member that starts from one would lack its tasks.
+        book.agenda.clear(order);
+      }
     }
     if (!request.isOwn()) {
       order.cancelsSent -= order.cancelsSent > 0 && request.kind() == Order.Kind.CANCEL ? 1 : 0;
