@@ -83,6 +83,8 @@ final class QuickFixSessions implements Sessions {
     settings.setBool(NetworkingOptions.SETTING_SOCKET_REUSE_ADDRESS, true);
     settings.setBool(NetworkingOptions.SETTING_SOCKET_TCP_NODELAY, true);
     settings.setString(Session.SETTING_DEFAULT_APPL_VER_ID, FixVersions.FIX50SP2);
+    // The engine applies its rules, as for custom tags, only to a dictionary that is named.
+    settings.setString(Session.SETTING_APP_DATA_DICTIONARY, "FIX50SP2.xml");
     settings.setBool(Session.SETTING_NON_STOP_SESSION, true);
     settings.setBool(Session.SETTING_VALIDATE_USER_DEFINED_FIELDS, false);
     settings.setString(Session.SETTING_TIMESTAMP_PRECISION, "MICROS");

@@ -38,7 +38,7 @@ class QuickFixVenueTest extends EitherEngine {
       orders.await(" 35=A ");
       orders.send("D", "11=x 21=1 " + LOW_BID + " " + foreign);
       assertThat(orders.await(" 45=2 ")).contains(" 35=3 ");
-      orders.send("D", "11=a 21=1 " + LOW_BID);
+      orders.send("D", "11=a 21=1 7928=1 " + LOW_BID);
       replies.add(orders.await(" 150=0 "));
       orders.send("H", "11=a 55=AAA 54=1");
       replies.add(orders.await(" 17=0 "));
