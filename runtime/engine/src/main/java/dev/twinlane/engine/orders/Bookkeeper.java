@@ -255,6 +255,8 @@ public final class Bookkeeper {
       setLeaves(update, rests);
     } else if (intent.kind == (accepted ? Order.Kind.CANCEL : Order.Kind.NEW)) {
       setLeaves(update, 0);
+    } else if (intent.kind == Order.Kind.CANCEL) {
+      ledger.orders.noteNotCancelling(intent.rootId);
     }
   }
 

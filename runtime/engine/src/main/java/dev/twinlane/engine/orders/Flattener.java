@@ -146,8 +146,11 @@ final class Flattener {
   }
 
   private boolean hasWork() {
-    for (int symbol = 0; symbol < ledger.subscription.symbolCount(); symbol++) {
-      if (isWanted(symbol) || isWorking(symbol)) {
+    // The symbols before the round's place are mostly closed.
+    int symbols = ledger.subscription.symbolCount();
+    for (int passed = 0; passed < symbols; passed++) {
+      int symbol = (state.nextSymbol() + passed) % symbols;
+      if (isWorking(symbol) || isWanted(symbol)) {
         return true;
       }
     }

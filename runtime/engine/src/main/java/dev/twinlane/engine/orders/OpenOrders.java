@@ -46,6 +46,9 @@ public final class OpenOrders {
   private final PriceValues values;
   private final ReplicaFields fields;
 
+  /** Every order with a lower ID is being cancelled. It only spares a scan, and is no state. */
+  private long cancellingBelowId;
+
   public OpenOrders(
       Region words, int capacity, Positions positions, PriceValues values, ReplicaFields fields) {
     this.fields = fields;
@@ -73,6 +76,20 @@ public final class OpenOrders {
     return rows.find(orderId);
   }
 
+  /** Returns the first row that may not be being cancelled. */
+  int firstUncancelled() {
+    return rows.firstAbove(cancellingBelowId - 1);
+  }
+
+  /** Notes that an order and all before it are being cancelled. No rollback may follow. */
+  void noteCancellingUpTo(long orderId) {
+    cancellingBelowId = orderId + 1;
+  }
+
+  void noteNotCancelling(long orderId) {
+    cancellingBelowId = Math.min(cancellingBelowId, orderId);
+  }
+
   void add(Order order, int symbol, long tag, long nowNs, boolean mustSend) {
     int row = rows.append(order.id);
     fill(row, order, symbol, tag, nowNs);
@@ -87,6 +104,7 @@ public final class OpenOrders {
       int row = rows.insert(order.id);
       fill(row, order, symbol, tag, nowNs);
       rows.set(row, PENDING, 0);
+      noteNotCancelling(order.id);
     }
   }
 

@@ -377,20 +377,27 @@ public final class OrderDesk implements Receipt {
     return first == Denial.NONE ? second : first;
   }
 
+  /** Returns whether a cancel was denied for a reason that the next would meet too. */
+  private static boolean lacksRoom(Denial verdict) {
+    return verdict != Denial.NONE && verdict != Denial.ALREADY_CANCELLING;
+  }
+
   /**
    * Cancels the strategy's orders with IDs below {@code id}, and the manual orders that are due to
    * be cancelled, as far as the outbox has room. Returns whether any of them is still open.
    */
   public boolean cancelBelow(long id) {
-    int row = 0;
-    for (; row < ledger.orders.size() && target.at(row).orderId() < id; row++) {
-      if (target.orderId() < ledger.manual.flatten.id()) {
-        cancelByHand(target.orderId());
-      } else {
-        cancel(target.orderId());
+    OpenOrders orders = ledger.orders;
+    boolean any = orders.size() > 0 && target.at(0).orderId() < id;
+    int row = orders.firstUncancelled();
+    for (; row < orders.size() && target.at(row).orderId() < id; row++) {
+      long orderId = target.orderId();
+      if (lacksRoom(
+          orderId < ledger.manual.flatten.id() ? cancelByHand(orderId) : cancel(orderId).denial())) {
+        break;
       }
+      orders.noteCancellingUpTo(orderId);
     }
-    boolean any = row > 0;
     for (row = 0; row < ledger.manual.orders.size(); row++) {
       long manualId = manualTarget.at(row).orderId();
       if (manualId < ledger.manual.cancelledBelowId()
@@ -406,14 +413,18 @@ public final class OrderDesk implements Receipt {
 
   /**
    * Cancels the orders that are older than a restriction of their symbol. Returns whether any is
-   * open.
+   * open, but for those that {@link #cancelBelow} has reached.
    */
   public boolean cancelRestricted() {
     boolean any = false;
-    for (int row = 0; ledger.shares.isLimited() && row < ledger.orders.size(); row++) {
+    for (int row = ledger.orders.firstUncancelled();
+        ledger.shares.isLimited() && row < ledger.orders.size();
+        row++) {
       if (target.at(row).orderId() < ledger.shares.restrictedFromId(target.symbol())) {
-        cancel(target.orderId());
         any = true;
+        if (lacksRoom(cancel(target.orderId()).denial())) {
+          break;
+        }
       }
     }
     return any;
