@@ -10,4 +10,5 @@
 
 **Test.** `TimeTest.timeDoesNotGoBackInAnotherLane`.
 
-**Left.** From a backup the time is still 0 in `onRestore`, as in `onStart`, and the API now says so. The backup's time would fire such a timer early too, and would hold time still in a cluster whose clock is earlier. `TimeTest.timeDoesNotGoBackInARestore` is expected to fail.
+**From a backup** the time was 0 too. `restore` now writes its own clock into the saved state, but no time before the backup's. The hook sees that time, and the replica does not keep it, since a clock that is ahead would hold log time still.
+The backup's time alone would fire a short timer at once. Running the hook at the first clock entry would put a long hook on the lane's replay, and a new cluster has no time before its first open. A repeated `restore` leaves deployed strategies alone, so the changing bytes do no harm. `TimeTest.aRestoreShowsItsOwnTimeButNoneBeforeTheBackups` guards it.
