@@ -15,6 +15,8 @@
 | Believe the second odd trade of any time | Two late prints a minute apart stop a group. |
 | **Believe the second tick in a row** | A real gap is marked one tick late. Two odd prints with no quote between them still count. |
 
+**A wrong turn.** The first fix passed its unit tests and failed on real processes. A log node starts to follow prices only when a group exists, so it had no quotes to check the trade against. Until such a node has seen a day begin, it checks a lone trade against the replica's mark.
+
 **Tests.** `ManualTest.aFlattenTakesNoQuoteThatItsMarkTakesForAStub` and the case after it, `ValuationTest` and `LivePricesTest`.
 
 **Cost.** A few comparisons for each trade tick, which were not timed. Replicas follow it from cluster version 5.

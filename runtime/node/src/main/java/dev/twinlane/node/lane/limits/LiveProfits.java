@@ -51,6 +51,7 @@ final class LiveProfits {
     this.onCut = onCut;
     knownAfter = state.position;
     if (state.session != null) {
+      day = Sequences.day(state.session.feedSequence());
       onSession(state.session, knownAfter);
     }
   }
@@ -186,7 +187,7 @@ final class LiveProfits {
     closedAt = session.open() ? Long.MAX_VALUE : Math.min(closedAt, position);
     if (Sequences.day(session.feedSequence()) > day) {
       day = Sequences.day(session.feedSequence());
-      prices.clear();
+      prices.beginDay();
     }
   }
 }

@@ -30,9 +30,19 @@ class LivePricesTest {
   }
 
   @Test
+  void aNodeThatHasMissedTheQuotesChecksATradeByTheReplicasMark() {
+    assertThat(after(TickKind.TRADE, 90)).isZero();
+    assertThat(prices.price(7, 90)).isEqualTo(90);
+    assertThat(after(TickKind.TRADE, 89)).isEqualTo(89);
+
+    prices.beginDay();
+    assertThat(after(TickKind.TRADE, 80)).isEqualTo(80);
+  }
+
+  @Test
   void aStubThatCameAloneIsNoPrice() {
     after(TickKind.TRADE, 100);
-    prices.clear();
+    prices.beginDay();
     assertThat(prices.price(7, 100)).isZero();
     assertThat(after(TickKind.BID, 1)).isEqualTo(100);
 
@@ -42,7 +52,7 @@ class LivePricesTest {
   @Test
   void aStubAfterASplitLeavesYesterdaysPriceInNewShares() {
     after(TickKind.TRADE, 100);
-    prices.clear();
+    prices.beginDay();
     after(TickKind.BID, 2);
     after(TickKind.ASK, 999);
     assertThat(prices.price(7, 25)).isEqualTo(25);
