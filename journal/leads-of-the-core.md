@@ -5,7 +5,7 @@ Testers left these suspicions. A verdict "by reading" has had no run.
 | Lead | Verdict |
 |---|---|
 | A late mass cancel for a suspension or for pulled quotes takes later orders. | Mended already, by reading. `UnattendedOrders` dates both ([TI1](bugs/ti1-ti4-a-mass-cancel-was-dated-too-late.md)). |
-| Under an age limit below 0.5 s, quotes are not pulled though orders expire. | True, and open: [TIGHT](bugs/tight-quotes-outlast-a-tight-age-limit.md). |
+| Under an age limit below 0.5 s, quotes are not pulled though orders expire. | True, and fixed later: [TIGHT](bugs/tight-quotes-outlast-a-tight-age-limit.md). |
 | After a `rebuild`, the old tally of denials is logged with the new replica's count. | True, and [fixed](bugs/a-rebuild-renumbered-denials.md). |
 | A lane that stops leading leaves old claims in `TradingSide`. | False while the lane serves, by reading. A follower counts its claims anew too. |
 | After a long outage, a hedge is denied for lack of a price. | By reading, one that closes a position passes. One that opens a position in a symbol with no fresh price is denied. |

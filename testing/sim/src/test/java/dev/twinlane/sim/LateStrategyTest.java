@@ -43,9 +43,6 @@ class LateStrategyTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "TIGHT: quotes are pulled only 0.5 s behind, whatever the age limit",
-      withExceptions = KnownBug.class)
   void itsQuotesArePulledWithinASecondUnderATightAgeLimitToo() {
     Setting setting = setting(1);
     setting.ticksPerSecond = 3000;
@@ -61,7 +58,7 @@ class LateStrategyTest {
     script.runMs(200);
 
     assertThat(script.count("cancelled")).isGreaterThan(expired);
-    KnownBug.costs("late strategies that keep their quotes", pulled.contains(MAKER) ? 0 : 1, 1);
+    assertThat(pulled).contains(MAKER);
   }
 
   @Seeds

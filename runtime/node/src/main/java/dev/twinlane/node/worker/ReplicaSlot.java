@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * stays when the strategy moves away, so that an old standing or epoch is never taken for new.
  */
 final class ReplicaSlot {
+  /** A replica that keeps up can still be a clock entry or two behind. */
+  private static final long CLOCK_STEP_NS = 10_000_000;
+
   /** Where the replica is in its life. */
   enum State {
     /** There is none, since the strategy has moved away. */
@@ -375,12 +378,15 @@ final class ReplicaSlot {
   /**
    * Returns whether the replica is so far behind a time of the venue's that its quotes would expire
    * unsent. Log time itself stands still for a while when the feed is lost, which is no lateness.
+   * So a shorter lag counts only as far as the replica trails the log that its worker has read.
    */
   boolean isTooLate(long venueNs) {
-    long reachedNs = task == null ? 0 : task.timeNs();
-    long lagNs = reachedNs == 0 ? 0 : venueNs - reachedNs;
-    return lagNs > FeedSilence.AFTER_NS
-        && lagNs > Objects.requireNonNull(replica).deployment().limits().maxAgeNs();
+    if (task == null || task.timeNs() == 0) {
+      return false;
+    }
+    long lagNs = venueNs - task.timeNs();
+    long ownLagNs = lagNs > FeedSilence.AFTER_NS ? lagNs : task.trailsNs() - CLOCK_STEP_NS;
+    return ownLagNs > Objects.requireNonNull(replica).deployment().limits().maxAgeNs();
   }
 
   @Nullable ReplayTask task() {
