@@ -25,7 +25,7 @@ The options were weighed by reading. Only the chosen ones were built.
 
 | Question | Option | Against |
 |---|---|---|
-| What does a late split do to accounts? | Forget them, and ask the operator. | If today's fills bring the sum to 0, nothing is in doubt, and `flatten` says flat. |
+| What does a late split do to accounts? | Forget them, and ask the operator. | The fills show the accounts, so the question is needless. |
 | | Keep each profile's shares at the open. | They must be copied at each open, and follow a change of lanes and an operator's statement. |
 | | **Keep today's fills by profile.** | A second write for each fill. |
 | Who gets the share that rounding leaves (TV1)? | One of the profiles | With two accounts, neither holds it. |
@@ -51,6 +51,6 @@ The options were weighed by reading. Only the chosen ones were built.
 
 ## Left
 
-- `set-positions --split` gives the ratio only as two rounded sums. 101 shares that become 151 make a profile's 1,000 into 1,495, where the broker has 1,500. Accounts that offset each other are therefore forgotten unless they come out whole, and `flatten` asks for them. If today's fills have brought the sum to exactly 0, it cannot ask.
+- `set-positions --split` gives the ratio only as two rounded sums. 101 shares that become 151 make a profile's 1,000 into 1,495, where the broker has 1,500. Accounts that offset each other are therefore forgotten unless they come out whole, and `flatten` asks for them.
 - After two uneven splits with no flatten between them, the first one's remainder is in doubt, as it was before.
 - Two accounts of 101 shares hold 302 after 3:2, and the books 303. `flatten` closes 302 and names the last.

@@ -26,14 +26,11 @@ public record Lineage(
     Split split,
     boolean delisted,
     @Since(6) Map<String, Long> reusedNames) {
-  /** The cluster version that brought {@code reusedNames}, and the reach of a split. */
-  public static final int REUSE_SINCE = 4;
-
   public static final Lineage NONE = new Lineage(0, List.of(), Split.NONE, false);
 
   /** What a split has yet to convert. It is stored by its place, so a new constant goes last. */
   public enum Reach {
-    /** Before {@link #REUSE_SINCE}, it was for the operator to convert the groups' limits. */
+    /** Before cluster version 4, it was for the operator to convert the groups' limits. */
     STRATEGIES,
     GROUPS_TOO,
     /** It comes from a backup, and all that the cluster is told holds it already. */

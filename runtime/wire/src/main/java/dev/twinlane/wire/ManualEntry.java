@@ -131,9 +131,6 @@ public sealed interface ManualEntry extends Entry, Entry.Addressed {
       @Since(6) List<Account> accounts,
       @Since(6) List<Held> held)
       implements ManualEntry {
-    /** The cluster version that brought {@code accounts} and {@code held}. */
-    public static final int ACCOUNTS_SINCE = 4;
-
     public Flatten(Request request, int seconds, int slippageBps) {
       this(request, seconds, slippageBps, List.of(), List.of());
     }

@@ -140,11 +140,10 @@ public final class Flattening {
   }
 
   /** The accounts are no part of the terms, so a repeat counts once although they have changed. */
-  private ManualEntry withAccounts(StrategyHealth one, ManualEntry.Flatten order)
-      throws IOException {
+  private ManualEntry withAccounts(StrategyHealth one, ManualEntry.Flatten order) {
     List<ManualEntry.Account> accounts =
         accountsOf(one).stream().flatMap(at -> at.list().stream()).toList();
-    return accounts.isEmpty() || !keepsAccounts(one)
+    return accounts.isEmpty()
         ? order
         : new ManualEntry.Flatten(
             order.request(),
@@ -154,12 +153,7 @@ public final class Flattening {
             held.getOrDefault(one.number(), List.of()));
   }
 
-  private List<ManualEntry.Held> stated(StrategyHealth one, List<String> accounts)
-      throws IOException {
-    if (!accounts.isEmpty() && !keepsAccounts(one)) {
-      throw new BadInputException(
-          "naming accounts needs the cluster's new version; run cluster finalize first");
-    }
+  private List<ManualEntry.Held> stated(StrategyHealth one, List<String> accounts) {
     try {
       return new StatedAccounts(accountsOf(one), name -> roster.symbols.number("account", name))
           .read(accounts);
@@ -170,11 +164,6 @@ public final class Flattening {
 
   private List<OwnAccounts> accountsOf(StrategyHealth one) {
     return OwnAccounts.atEachVenue(roster.operator.config(), one.name());
-  }
-
-  private boolean keepsAccounts(StrategyHealth one) throws IOException {
-    return Releases.versionOf(roster.operator, one.lane(), roster.timeout)
-        >= ManualEntry.Flatten.ACCOUNTS_SINCE;
   }
 
   private Function<ManualEntry.Request, ManualEntry> terms(int slippageBps) {

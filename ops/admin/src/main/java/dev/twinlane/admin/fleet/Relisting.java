@@ -154,15 +154,15 @@ public record Relisting(Roster roster, Venue venue, int closedDay, String who, l
   }
 
   /** A repeat changes nothing, and no correction converts limits that the first split left. */
-  private Lineage.Split inPlaceOf(Lineage.Split known, Lineage.Split asked) throws IOException {
+  private static Lineage.Split inPlaceOf(Lineage.Split known, Lineage.Split asked) {
     if (known.equals(asked.with(known.reach()))) {
       return known;
     }
     boolean leftGroups =
         known.day() == asked.day()
             && known.reach() == Lineage.Reach.STRATEGIES
-            && known.newShares() != known.oldShares();
-    return leftGroups || !keepsWholeLineage() ? asked : asked.with(Lineage.Reach.GROUPS_TOO);
+            && known.changesShares();
+    return leftGroups ? asked : asked.with(Lineage.Reach.GROUPS_TOO);
   }
 
   /**
@@ -175,9 +175,6 @@ public record Relisting(Roster roster, Venue venue, int closedDay, String who, l
             ? Lineage.Split.NONE
             : new Lineage.Split(closedDay, split.newShares(), split.oldShares())
                 .with(Lineage.Reach.NOTHING);
-    require(
-        tonight.equals(Lineage.Split.NONE) || keepsWholeLineage(),
-        "restoring a split needs the cluster's new version; run cluster finalize first");
     roster.symbols.instrument(symbol).ifPresent(saved::checkFollows);
     return change(symbol, saved.with(saved.lineage().with(tonight)), this::listedWith);
   }
@@ -262,9 +259,7 @@ public record Relisting(Roster roster, Venue venue, int closedDay, String who, l
         (symbol, terms) ->
             news.add(new ChangeEntry.Relisted(SymbolTable.EMPTY.plus(symbol, terms))));
     for (int lane = 0; lane < operator.config().topology().lanes(); lane++) {
-      if (Releases.versionOf(operator, lane, roster.timeout) >= ChangeEntry.Relisted.SINCE) {
-        operator.command(lane, news, roster.timeout);
-      }
+      operator.command(lane, news, roster.timeout);
     }
     Roster present =
         new Roster(
@@ -364,7 +359,7 @@ public record Relisting(Roster roster, Venue venue, int closedDay, String who, l
   }
 
   /** The name that it gives up goes on meaning this symbol, even if another had it before. */
-  private Instrument renamed(int symbol, String name) throws IOException {
+  private Instrument renamed(int symbol, String name) {
     Instrument before = instrument(symbol);
     Instrument after = before.renamed(name);
     SymbolTable table = roster.symbols.table();
@@ -374,25 +369,9 @@ public record Relisting(Roster roster, Venue venue, int closedDay, String who, l
                 other ->
                     other.getKey() != symbol
                         && other.getValue().lineage().formerNames().contains(before.name()));
-    return reused && keepsWholeLineage()
+    return reused
         ? after.with(after.lineage().withReused(before.name(), table.revision() + 1))
         : after;
-  }
-
-  /** The simulated exchange keeps the table, and may be left on the former release. */
-  private boolean keepsWholeLineage() throws IOException {
-    Operator operator = roster.operator;
-    boolean exchangeIsOld =
-        operator.config().endpoints().containsKey(Names.EXCHANGE)
-            && operator.ask(
-                    Names.EXCHANGE,
-                    Telemetry.SERVICE,
-                    Telemetry.CODEC,
-                    new Telemetry.Ask(0, 0),
-                    roster.timeout)
-                instanceof Telemetry.Reading reading
-            && reading.versions().newest() < Lineage.REUSE_SINCE;
-    return !exchangeIsOld && Releases.versionOf(operator, 0, roster.timeout) >= Lineage.REUSE_SINCE;
   }
 
   private String listedWith(Instrument one) {
