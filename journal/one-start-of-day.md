@@ -49,6 +49,11 @@ The options were weighed by reading. Only the chosen ones were built.
 - A harmless repeat of one command renewed its symbol's time. A repeat of an earlier `--clear-others` then passed, and zeroed the day's fills. A symbol that is zeroed without being named now remembers that too.
 - Setting a symbol to 0 forgot its accounts if they did not add up to 0. After an uneven split they do not, by one share, so `flatten` said flat with 71 shares in each account. Accounts are now forgotten only when the start of the day goes from some shares to none.
 
+## Orders for the opening auction
+
+Once such orders could rest at dawn, a model testing them gave a 2:1 split while a buy of 80 rested. It filled 80 new shares, and the books took it for an order of the old day and booked 160.
+An order for the opening auction that was made after the close now counts in new shares. The first fix moved that boundary for all orders, but a hedge after the close can still fill in old shares. A split also cancels its symbol's orders, whose sizes and limits were meant in old shares. Cancelling all of the strategy's orders was simpler, but would cost it the auction in every other symbol.
+
 ## Left
 
 - `set-positions --split` gives the ratio only as two rounded sums. 101 shares that become 151 make a profile's 1,000 into 1,495, where the broker has 1,500. Accounts that offset each other are therefore forgotten unless they come out whole, and `flatten` asks for them.

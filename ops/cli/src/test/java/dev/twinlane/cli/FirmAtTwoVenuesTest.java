@@ -128,7 +128,8 @@ class FirmAtTwoVenuesTest {
   /** Even quantities leave no fraction, which the books and the brokers would round differently. */
   private void trade() throws Exception {
     int listing = random.nextInt(LISTINGS.size());
-    trade(listing, (random.nextInt(3) == 0 ? -4 : 12) * (1 + random.nextInt(3)), random.nextInt(3));
+    trade(
+        listing, (random.nextInt(3) == 0 ? -4L : 12L) * (1 + random.nextInt(3)), random.nextInt(3));
   }
 
   private void trade(int listing, long shares, int profile) throws Exception {

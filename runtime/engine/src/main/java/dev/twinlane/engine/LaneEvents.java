@@ -201,6 +201,9 @@ final class LaneEvents {
         ledger.rebookings.noteAll(
             runner, Rebooked.Kind.SET, new long[0], replica.deployment().carried());
       }
+      if (fields.get(Field.CLOSED_BELOW_ID) == 0) {
+        noteClose();
+      }
       cancelIfFaulted();
       if (fields.follows(Rule.PRICED_WORK)) {
         runner.countWork(true);
@@ -299,7 +302,7 @@ final class LaneEvents {
     }
     tellNews();
     hasChores = desk.cancelBelow(fields.get(Field.CANCEL_BELOW_ID)) || runner.catchingUp;
-    hasChores |= desk.cancelRestricted();
+    hasChores |= desk.cancelBySymbol();
     runner.announceIntents();
     runner.cursor().causedBy(Order.Cause.TIMER, clockNs);
   }
@@ -319,12 +322,22 @@ final class LaneEvents {
     if (fields.raise(Field.DAY, Sequences.day(session.feedSequence()))) {
       ledger.beginDay();
     }
+    if (!session.open() && fields.get(Field.MARKET_OPEN) != 0) {
+      noteClose();
+    }
     fields.set(Field.MARKET_OPEN, session.open() ? 1 : 0);
     if (revised && session.open()) {
       fields.set(Field.OPENED_NS, session.timeNs());
     }
     carryOverOpen(session);
     tellNews();
+  }
+
+  /** A replica that has seen no close under these rules takes their start for one. */
+  private void noteClose() {
+    if (fields.follows(Rule.ONE_START_OF_DAY)) {
+      fields.set(Field.CLOSED_BELOW_ID, fields.firstIdAt(runner.cursor().position));
+    }
   }
 
   /** The command that made a split may have been cut short before it changed this strategy. */

@@ -40,7 +40,13 @@ record OwedSplit(int symbol, long newShares, long oldShares, Lineage.Split corre
 
   /** Books and tells it with no change around it. If either fails, the strategy faults. */
   void catchUp(Runner runner, Ledger ledger) {
-    if (ledger.fields.follows(Rule.TERMS_ALWAYS_BOOKED)) {
+    ReplicaFields fields = ledger.fields;
+    if (fields.follows(Rule.ONE_START_OF_DAY)) {
+      // Orders for today's auction in other symbols stay.
+      fields.raise(
+          ReplicaFields.Field.CANCEL_BELOW_ID, fields.get(ReplicaFields.Field.CLOSED_BELOW_ID));
+      runner.expectNews();
+    } else if (fields.follows(Rule.TERMS_ALWAYS_BOOKED)) {
       // What is still open is of the day before, and counts in its shares.
       runner.cancelOrders();
     }

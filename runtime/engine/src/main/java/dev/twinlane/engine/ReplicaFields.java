@@ -93,6 +93,8 @@ public final class ReplicaFields {
     WOUND_UP(50),
     /** As {@link LastSetting} packs it, or 0. */
     LAST_SETTING(47),
+    /** The orders from before the last close have IDs below this. Later ones are the next day's. */
+    CLOSED_BELOW_ID(46),
     ;
 
     private final int slot;

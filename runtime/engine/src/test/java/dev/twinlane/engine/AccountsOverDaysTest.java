@@ -44,7 +44,7 @@ class AccountsOverDaysTest {
   private long[] broker = new long[2];
   private long[] atClose = broker;
   private Lineage lineage = Lineage.NONE;
-  private int day;
+  private int day = 1;
 
   static LongStream seeds() {
     return LongStream.range(0, Long.getLong("twinlane.seeds", 300));
@@ -55,7 +55,7 @@ class AccountsOverDaysTest {
   void aFlattenClosesWhatTheBrokerHoldsInEachAccount(long seed) {
     random = new SplittableRandom(seed);
     describe();
-    session(day = 1, true);
+    session(day, true);
     while (day < 4) {
       steps(this::trade, this::trade, this::trade, this::setAsItIs, this::setAnother);
       session(day, false);
@@ -65,7 +65,8 @@ class AccountsOverDaysTest {
       boolean late = random.nextInt(3) == 0 && sum() != 0;
       steps(late ? this::repeat : () -> split(ratios), this::changeLanes, this::repeat);
       repeats.clear();
-      session(++day, true);
+      day++;
+      session(day, true);
       if (late) {
         splitLate();
       }

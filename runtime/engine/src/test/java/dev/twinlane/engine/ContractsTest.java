@@ -411,6 +411,30 @@ class ContractsTest {
     assertThat(rig.replica.ledger().splits.limits.maxPosition(1)).isEqualTo(30);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSplitCancelsItsSymbolsOrderForTheAuctionWhoseFillIsInNewShares(boolean withTheOpen) {
+    holdOvernight(100);
+    rig.tick(context -> context.order(Side.BUY, 0, 5, 100).atOpen().send());
+    rig.report(Report.Type.ACCEPTED, rig.last());
+    rig.tick(context -> context.order(Side.BUY, 1, 80, Prices.of(30)).atOpen().send());
+    Order atDawn = rig.last();
+    rig.report(Report.Type.ACCEPTED, atDawn);
+    int sent = rig.intents.size();
+
+    if (!withTheOpen) {
+      split(1, 1, 2, 1);
+    }
+    openAfterSplit(2);
+    rig.clock(rig.replica.timeNs() + 1);
+    rig.fill(atDawn, 80, 0);
+
+    assertThat(rig.intents.subList(sent, rig.intents.size()))
+        .map(intent -> intent.kind + " " + intent.rootId)
+        .containsExactly("CANCEL " + atDawn.id);
+    assertThat(books().quantity()).isEqualTo(280);
+  }
+
   @Test
   void aRepeatedSettingDoesNotUndoTheNightsSplit() {
     holdOvernight(100);

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.admin.health.AlertKind;
 import dev.twinlane.engine.TickRation;
-import dev.twinlane.fakes.KnownBug;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.StatusMessage.ReplicaStatus;
 import dev.twinlane.wire.CancelScope;
@@ -19,7 +18,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Both replicas of a strategy need more time than there is. */
 class LateStrategyTest {

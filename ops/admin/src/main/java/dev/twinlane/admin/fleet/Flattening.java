@@ -2,7 +2,6 @@ package dev.twinlane.admin.fleet;
 
 import dev.twinlane.admin.client.OwnAccounts;
 import dev.twinlane.admin.client.Parallel;
-import dev.twinlane.admin.client.Releases;
 import dev.twinlane.admin.client.StrategyClient;
 import dev.twinlane.admin.health.Health.StrategyHealth;
 import dev.twinlane.engine.orders.ManualResult;

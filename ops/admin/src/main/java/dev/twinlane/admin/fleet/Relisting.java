@@ -1,7 +1,6 @@
 package dev.twinlane.admin.fleet;
 
 import dev.twinlane.admin.client.Operator;
-import dev.twinlane.admin.client.Releases;
 import dev.twinlane.admin.client.SymbolNames;
 import dev.twinlane.admin.health.Health;
 import dev.twinlane.admin.health.StrategyState;
@@ -9,10 +8,8 @@ import dev.twinlane.admin.toml.Listings;
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.host.Failures;
 import dev.twinlane.io.BadInputException;
-import dev.twinlane.io.Names;
 import dev.twinlane.node.admin.DeployMessage;
 import dev.twinlane.node.admin.LaneChangeMessage;
-import dev.twinlane.server.Telemetry;
 import dev.twinlane.server.Venue;
 import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Deployment;
@@ -142,7 +139,7 @@ public record Relisting(Roster roster, Venue venue, int closedDay, String who, l
         .filter(
             other -> {
               Lineage.Split its = instrument(other).lineage().split();
-              return its.day() == split.day() && its.changesShares()
+              return (its.day() == split.day() && its.changesShares())
                   ? !its.with(split.reach()).equals(split)
                   : split.changesShares();
             })

@@ -35,6 +35,7 @@ public final class OpenOrders {
   private static final long FOR_CLOSE = 1L << 34;
   private static final long POST_ONLY = 1L << 35;
   private static final int SELF_TRADE_GROUP_SHIFT = 36;
+  private static final long OUTDATED = 1L << 62;
 
   /** One ring is quicker to scan. Stored snapshots of this size have one, so it cannot be less. */
   private static final int MOST_IN_ONE_RING = 1024;
@@ -48,6 +49,9 @@ public final class OpenOrders {
 
   /** Every order with a lower ID is being cancelled. It only spares a scan, and is no state. */
   private long cancellingBelowId;
+
+  /** Whether any order may be {@linkplain #outdate outdated}. It too only spares a scan. */
+  boolean mayHaveOutdated = true;
 
   public OpenOrders(
       Region words, int capacity, Positions positions, PriceValues values, ReplicaFields fields) {
@@ -88,6 +92,19 @@ public final class OpenOrders {
 
   void noteNotCancelling(long orderId) {
     cancellingBelowId = Math.min(cancellingBelowId, orderId);
+  }
+
+  /**
+   * Has a symbol's orders cancelled, since their terms were meant for the shares before a split.
+   */
+  void outdate(int symbol) {
+    boolean any = positions.working(symbol, Side.BUY) + positions.working(symbol, Side.SELL) != 0;
+    for (int row = 0; any && row < size(); row++) {
+      if ((int) rows.get(row, SYMBOL) == symbol) {
+        rows.set(row, SIDE, rows.get(row, SIDE) | OUTDATED);
+        mayHaveOutdated = true;
+      }
+    }
   }
 
   void add(Order order, int symbol, long tag, long nowNs, boolean mustSend) {
@@ -206,6 +223,10 @@ public final class OpenOrders {
 
     boolean isForOpen() {
       return (rows.get(row, SIDE) & FOR_OPEN) != 0;
+    }
+
+    boolean isOutdated() {
+      return (rows.get(row, SIDE) & OUTDATED) != 0;
     }
 
     boolean isMustSend() {

@@ -393,7 +393,9 @@ public final class OrderDesk implements Receipt {
     for (; row < orders.size() && target.at(row).orderId() < id; row++) {
       long orderId = target.orderId();
       if (lacksRoom(
-          orderId < ledger.manual.flatten.id() ? cancelByHand(orderId) : cancel(orderId).denial())) {
+          orderId < ledger.manual.flatten.id()
+              ? cancelByHand(orderId)
+              : cancel(orderId).denial())) {
         break;
       }
       orders.noteCancellingUpTo(orderId);
@@ -412,21 +414,25 @@ public final class OrderDesk implements Receipt {
   }
 
   /**
-   * Cancels the orders that are older than a restriction of their symbol. Returns whether any is
-   * open, but for those that {@link #cancelBelow} has reached.
+   * Cancels the orders that are older than a restriction or a split of their symbol. Returns
+   * whether any is open, but for those that {@link #cancelBelow} has reached.
    */
-  public boolean cancelRestricted() {
+  public boolean cancelBySymbol() {
+    OpenOrders orders = ledger.orders;
+    boolean limited = ledger.shares.isLimited();
     boolean any = false;
-    for (int row = ledger.orders.firstUncancelled();
-        ledger.shares.isLimited() && row < ledger.orders.size();
+    for (int row = orders.firstUncancelled();
+        (limited || orders.mayHaveOutdated) && row < orders.size();
         row++) {
-      if (target.at(row).orderId() < ledger.shares.restrictedFromId(target.symbol())) {
+      if (target.at(row).isOutdated()
+          || (limited && target.orderId() < ledger.shares.restrictedFromId(target.symbol()))) {
         any = true;
         if (lacksRoom(cancel(target.orderId()).denial())) {
           break;
         }
       }
     }
+    orders.mayHaveOutdated = any;
     return any;
   }
 }

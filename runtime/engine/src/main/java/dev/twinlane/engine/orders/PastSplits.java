@@ -2,6 +2,7 @@ package dev.twinlane.engine.orders;
 
 import dev.twinlane.engine.Region;
 import dev.twinlane.wire.Order;
+import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Ticks;
 import java.math.BigInteger;
@@ -18,6 +19,9 @@ final class PastSplits {
   private static final int PRICE_AFTER = 6;
 
   private static final int WIDTH = 7;
+
+  /** Above the symbol, its word has how many positions of the log lie between close and split. */
+  private static final int NIGHT_SHIFT = 24;
 
   private static final int MOST_KEPT = 256;
 
@@ -40,13 +44,18 @@ final class PastSplits {
     return SortedRows.words(Math.min(2 + openOrders / 32, MOST_KEPT), WIDTH);
   }
 
-  /** Notes a split whose ratio {@link #multiply} will give. */
-  void begin(int symbol, long firstId, long timeNs, long held) {
+  /**
+   * Notes a split whose ratio {@link #multiply} will give.
+   *
+   * @param closeId the lowest ID that an order from after the close can have
+   */
+  void begin(int symbol, long closeId, long firstId, long timeNs, long held) {
     if (rows.isFull()) {
       rows.remove(0);
     }
     int row = rows.append(firstId);
-    rows.set(row, SYMBOL, symbol);
+    long night = OrderIds.position(firstId) - OrderIds.position(closeId);
+    rows.set(row, SYMBOL, night << NIGHT_SHIFT | symbol);
     rows.set(row, TIME_NS, timeNs);
     rows.set(row, NEW_SHARES, 1);
     rows.set(row, OLD_SHARES, 1);
@@ -84,7 +93,7 @@ final class PastSplits {
     double cash = (double) -shares * price;
     Trade trade = null;
     for (int row = 0; row < rows.size(); row++) {
-      if (rows.get(row, SYMBOL) == symbol && follows(row, report.order)) {
+      if (symbol(row) == symbol && follows(row, report.order)) {
         long newShares = rows.get(row, NEW_SHARES);
         long oldShares = rows.get(row, OLD_SHARES);
         long before = rows.get(row, HELD_BEFORE) * newShares;
@@ -109,15 +118,26 @@ final class PastSplits {
     return trade;
   }
 
+  private int symbol(int row) {
+    return (int) (rows.get(row, SYMBOL) & ((1L << NIGHT_SHIFT) - 1));
+  }
+
+  /** An order of the night for the opening auction trades in new shares, whenever it was made. */
   private boolean follows(int row, Order order) {
-    return order.rootId < rows.get(row, SortedRows.ID)
+    long firstId = rows.get(row, SortedRows.ID);
+    long night = rows.get(row, SYMBOL) >>> NIGHT_SHIFT;
+    boolean forNextOpen =
+        order.auction == Order.Auction.OPEN
+            && night != 0
+            && OrderIds.position(order.rootId) >= OrderIds.position(firstId) - night;
+    return (order.rootId < firstId && !forNextOpen)
         || (order.rootId == Bookkeeper.ORDER_OF_ANOTHER_LANE
             && order.causeTimeNs < rows.get(row, TIME_NS));
   }
 
   private int latest(int symbol) {
     int row = rows.size() - 1;
-    while (row >= 0 && rows.get(row, SYMBOL) != symbol) {
+    while (row >= 0 && symbol(row) != symbol) {
       row--;
     }
     return row;

@@ -105,11 +105,13 @@ public final class Splitter {
     ledger.prices.split(symbol, scale(symbol, Part.PRICES, priceFactor));
     if (ledger.fields.follows(Rule.SPLITS_CONVERT_ALL)) {
       price = (double) ledger.prices.last(symbol);
+      boolean byDay = ledger.fields.follows(Rule.ONE_START_OF_DAY);
       if (!corrects || !past.has(symbol)) {
-        past.begin(symbol, ledger.fields.firstIdAt(position), timeNs, books.held(symbol));
+        long firstId = ledger.fields.firstIdAt(position);
+        long closeId = byDay ? ledger.fields.get(ReplicaFields.Field.CLOSED_BELOW_ID) : firstId;
+        past.begin(symbol, closeId, firstId, timeNs, books.held(symbol));
       }
       past.multiply(symbol, newShares, oldShares, ledger.prices.last(symbol));
-      boolean byDay = ledger.fields.follows(Rule.ONE_START_OF_DAY);
       if (byDay ? corrected.changesShares() : corrects) {
         limits.correct(symbol, factor);
       } else {
@@ -119,6 +121,10 @@ public final class Splitter {
         ledger.accounts.foldFills(symbol);
         ledger.accounts.split(symbol, factor, corrects);
         ledger.lastSetting.onSplit(symbol);
+        if (newShares != oldShares) {
+          ledger.excuseWrites(ledger.orders.size());
+          ledger.orders.outdate(symbol);
+        }
       } else {
         ledger.accounts.splitAll(symbol, scale(symbol, Part.ACCOUNTS, factor));
       }

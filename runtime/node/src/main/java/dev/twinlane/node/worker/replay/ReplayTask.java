@@ -132,7 +132,9 @@ public final class ReplayTask {
     return timeNs;
   }
 
-  /** Returns how far it is behind the log time that its worker has read, or 0 if that is unknown. */
+  /**
+   * Returns how far it is behind the log time that its worker has read, or 0 if that is unknown.
+   */
   public long trailsNs() {
     return Math.max(0, replay.restingTimeNs() - timeNs());
   }
