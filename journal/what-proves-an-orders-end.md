@@ -36,4 +36,7 @@ A claim and any second sign prove the end, and so does a second NONE. Silence an
 
 The first version read any answer with the status Rejected as the order's rejection. Rereading showed that a venue which answers a cancel under the order's own ID would then lose the order, which the older code had kept. Such a report is now only a hint.
 
+A model testing this then played 29 doubtful ends, and four still lost a live order. Three are mended: a refusal with the status Calculated for an order that had rested under it, the cancel of an ID that a replace had succeeded, and "unknown order" with no status, which was never asked after.
+The fourth is NONE twice while every question is refused. That is FIX's own wording for an unknown order, so it stays a proof.
+
 **Tests.** `ProvenEndsTest` and `LastingOrdersTest`.

@@ -113,6 +113,42 @@ class ProvenEndsTest extends ScriptedOrder {
   }
 
   @Test
+  void aRefusalCallsNoOrderGoneByAStatusThatItHasHadWhileItRested() {
+    accept();
+    report("17=E1|150=F|39=B|32=30|31=99|14=30|151=70|");
+    rig.command(new GatewayControl.Recall("*", CancelScope.ALL));
+    rig.await(() -> last().type().equals("F"));
+    refuse(last(), "39=B|102=2|");
+    rig.await(() -> rig.session(login).heard("F").size() == 2);
+    assertThatItIsCancelled(id);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"39=0|151=50|, 1", "39=4|151=0|, 0"})
+  void theCancelOfAReplacedIdLeavesItToAQuestion(String answer, int resting) {
+    accept();
+    String replace = rig.place(Order.Kind.REPLACE, id, 50);
+    report(replace, "150=5|39=0|14=0|151=50|");
+    report("150=4|39=4|14=0|151=0|");
+    rig.await(() -> !rig.session(login).heard("H").isEmpty());
+    report(replace, "150=I|14=0|" + answer);
+    assertThatTheLoginsGoOn();
+    assertThat(rig.status(Site.NORTH).restingOrders()).isEqualTo(resting);
+    assertThat(rig.session(login).heard("F")).isEmpty();
+  }
+
+  @Test
+  void anOrderThatARefusalWithNoStatusCallsUnknownIsAskedAfter() {
+    accept();
+    rig.place(Order.Kind.CANCEL, id, 0);
+    refuse(last(), "102=1|");
+    rig.await(() -> !rig.session(login).heard("H").isEmpty());
+    report("150=I|39=0|14=0|151=100|");
+    rig.await(() -> rig.session(login).heard("F").size() == 2);
+    assertThatItIsCancelled(id);
+  }
+
+  @Test
   void anAcceptanceThatLeavesNothingIsAskedAfter() {
     report("150=0|39=0|14=0|151=0|");
     rig.await(() -> !rig.session(login).heard("H").isEmpty());

@@ -122,6 +122,9 @@ public final class LiveOrder extends Indexed {
   /** Whether the venue has converted it for a split. Its lane takes its fills for old shares. */
   public boolean rescaled;
 
+  /** Whether the venue has called it calculated while a part of it rested. */
+  public boolean restsCalculated;
+
   /** See {@link Agenda}. */
   final Map<Agenda.Task, Long> dueNs = new EnumMap<>(Agenda.Task.class);
 
@@ -183,7 +186,8 @@ public final class LiveOrder extends Indexed {
       @Since(8) Clues.Sign answerSign,
       @Since(8) long bustedInDoubt,
       @Since(8) int replacedMark,
-      @Since(8) boolean rescaled) {}
+      @Since(8) boolean rescaled,
+      @Since(8) boolean restsCalculated) {}
 
   LiveOrder(Order root, String id, String strategy, Login login) {
     this.strategy = strategy;
@@ -231,6 +235,7 @@ public final class LiveOrder extends Indexed {
     bustedInDoubt = saved.bustedInDoubt;
     replacedMark = saved.replacedMark;
     rescaled = saved.rescaled;
+    restsCalculated = saved.restsCalculated;
   }
 
   Saved saved() {
@@ -271,7 +276,8 @@ public final class LiveOrder extends Indexed {
         answerSign,
         bustedInDoubt,
         replacedMark,
-        rescaled);
+        rescaled,
+        restsCalculated);
   }
 
   public boolean rests() {

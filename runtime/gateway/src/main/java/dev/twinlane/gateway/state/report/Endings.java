@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>A report calls the order cancelled, expired or rejected, or leaves nothing of it. A
- *       rejection proves nothing while it may mean a change of the order.
+ *       rejection proves nothing while it may mean a change of the order, nor a cancel of an ID
+ *       that a replace has succeeded.
  *   <li>A report calls a day order done for the day, or calculated with nothing left. A longer
  *       order comes back in the morning, whatever LeavesQty says.
  *   <li>A bust or a correction may speak of its trade, so its status and LeavesQty must agree.
@@ -57,6 +58,10 @@ final class Endings {
     } else if (news.takesAFillBack() && order.rests() && contradictsItself(news)) {
       ask(order);
       return asResting(news, order, named);
+    } else if (mayCancelOnlyAnOldId(news, order, named)) {
+      ask(order);
+      onNotFound(order, Sign.HINT);
+      return news.as(Kind.INCONCLUSIVE, Status.ENDED, 0);
     }
     return byItsStatus(news, order, named);
   }
@@ -64,16 +69,31 @@ final class Endings {
   private Execution weighDormant(Execution news, LiveOrder order, @Nullable Request named) {
     boolean done = news.facts().status() == Status.DONE_FOR_DAY;
     boolean leavesSome = news.leavesQuantity() > 0;
-    boolean dayIsOver = order.term == Term.DAY && (done || !leavesSome);
+    order.restsCalculated |= !done && leavesSome;
+    boolean nothingLeft = order.restsCalculated ? news.leavesQuantity() == 0 : !leavesSome;
+    boolean dayIsOver = order.term == Term.DAY && (done || nothingLeft);
     boolean staysEnded = !order.rests() && !(news.takesAFillBack() && leavesSome);
     if (dayIsOver || staysEnded) {
       return byItsStatus(news.as(news.kind(), Status.ENDED, news.leavesQuantity()), order, named);
-    } else if (news.isTrade() && !done) {
+    } else if (!done && (news.isTrade() || news.kind() == Kind.NOTHING_TO_CHANGE)) {
       ask(order); // Some venues call every corrected trade calculated.
     } else {
       order.doomed |= order.rests();
     }
     return asResting(news, order, named);
+  }
+
+  /** Some venues replace an order by cancelling it and entering another. */
+  private static boolean mayCancelOnlyAnOldId(
+      Execution news, LiveOrder order, @Nullable Request named) {
+    return news.kind() == Kind.CANCELLED
+        && news.resting() <= 0
+        && named == null
+        && order.rests()
+        && order.ids.contains(news.clientOrderId())
+        && !news.clientOrderId().equals(order.acceptedId())
+        && !news.originalId().equals(order.acceptedId())
+        && order.requests.stream().noneMatch(request -> request.kind() == Order.Kind.CANCEL);
   }
 
   private static boolean contradictsItself(Execution news) {

@@ -320,7 +320,8 @@ public final class Reading {
     } else if (decisive && gone) {
       book.onVanished(order, state.timeNs());
       endings.onCancelMissed(order, news);
-      if (news.facts().status() == Status.REJECTED) {
+      Status status = news.facts().status();
+      if (status == Status.REJECTED || (status == Status.UNSTATED && hasClues())) {
         book.agenda.put(Agenda.Task.ASK, order, state.timeNs() + SECOND_OPINION_NS);
       } else {
         book.agenda.remove(Agenda.Task.ASK, order);
