@@ -30,13 +30,13 @@ The first guess was that LeavesQty decides. It does not: FIX allows 0 there for 
 
 The status Rejected on a refusal may mean the order or only the request, and "too late" is also said of an order that waits for an auction. Before, the order ended after 2 s unless an answer showed it resting, so a venue without status requests lost it.
 Never ending an order on such words would need an operator for each order that a venue drops in silence. So signs add up. "Unknown order" as a reason is a proof. "Too late", an OrderID of NONE, and an answer of "unknown" are claims. A bare Rejected is a hint.
-A claim and any second sign prove the end, and so does a second NONE. Silence and the refusal of a whole message count for nothing.
+A claim and any second sign prove the end. Silence and the refusal of a whole message count for nothing.
 
 **Left.** A venue that gives two such signs of an order that lives still loses it. It is cancelled again if a later report shows it resting.
 
 The first version read any answer with the status Rejected as the order's rejection. Rereading showed that a venue which answers a cancel under the order's own ID would then lose the order, which the older code had kept. Such a report is now only a hint.
 
-A model testing this then played 29 doubtful ends, and four still lost a live order. Three are mended: a refusal with the status Calculated for an order that had rested under it, the cancel of an ID that a replace had succeeded, and "unknown order" with no status, which was never asked after.
-The fourth is NONE twice while every question is refused. That is FIX's own wording for an unknown order, so it stays a proof.
+A model testing this then played 29 doubtful ends, and four still lost a live order. Three were a refusal with the status Calculated for an order that had rested under it, the cancel of an ID that a replace had succeeded, and "unknown order" with no status, which was never asked after.
+The fourth was a rule of the first version, that a second NONE is a proof. But a venue that words every refusal so only repeats itself, and the rule is gone.
 
 **Tests.** `ProvenEndsTest` and `LastingOrdersTest`.

@@ -43,7 +43,9 @@ class ProvenEndsTest extends ScriptedOrder {
     "37=V1|39=8|434=1|, j",
     "37=V1|39=8|434=1|, 8",
     "37=V1|39=8|102=0|, ''",
-    "37=V1|39=8|102=0|, j"
+    "37=V1|39=8|102=0|, j",
+    "37=NONE|39=8|434=1|, ''",
+    "37=NONE|39=8|434=1|, j"
   })
   void aRefusedOrUnansweredQuestionProvesNothing(String refusal, String answer) {
     accept();
@@ -69,14 +71,16 @@ class ProvenEndsTest extends ScriptedOrder {
   }
 
   @Test
-  void twoCancelsThatFindNoOrderEndIt() {
+  void anOperatorMayEndAnOrderWhoseEndTheVenueNeverProves() {
     accept();
     rig.place(Order.Kind.CANCEL, id, 0);
     refuse(last(), "37=NONE|39=8|434=1|");
     rig.await(() -> rig.session(login).heard("F").size() == 2);
-    assertThat(story).noneMatch(line -> line.startsWith("CANCELLED"));
     refuse(last(), "37=NONE|39=8|434=1|");
-    rig.await(() -> story.contains("CANCELLED NEW, leaves 0"));
+    rig.command(new GatewayControl.Settle(id, false));
+    assertThatTheLoginsGoOn();
+    assertThat(story).endsWith("REJECTED CANCEL, leaves 100", "CANCELLED NEW, leaves 0");
+    assertThat(rig.status(Site.NORTH).uncancelled()).isEmpty();
   }
 
   @ParameterizedTest

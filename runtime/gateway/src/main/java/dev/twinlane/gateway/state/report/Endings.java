@@ -163,10 +163,7 @@ final class Endings {
   /** Hears the refusal of a cancel that calls the order gone. */
   void onCancelMissed(LiveOrder order, Execution refusal) {
     if (applies()) {
-      boolean unknownAgain =
-          order.refusalSign == Sign.CLAIM && refusal.details().venueOrderId().equals("NONE");
-      order.refusalSign =
-          unknownAgain ? Sign.PROOF : max(Sign.HINT, refusal.facts().clues().sign());
+      order.refusalSign = max(Sign.HINT, refusal.facts().clues().sign());
     }
   }
 
