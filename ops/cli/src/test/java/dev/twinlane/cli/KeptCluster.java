@@ -1,5 +1,8 @@
 package dev.twinlane.cli;
 
+import org.apache.commons.csv.CSVRecord;
+import org.apache.commons.csv.CSVFormat;
+import java.io.StringReader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.host.Certificates;
@@ -106,19 +109,19 @@ final class KeptCluster {
     read(directory, moreStrategies, "DIR/read");
     Path known = directory.resolve("known");
     for (Path file : files(known)) {
-      List<String> read =
-          Files.readAllLines(directory.resolve("read").resolve(known.relativize(file)));
-      List<String> expected = Files.readAllLines(file);
-      // A table may have gained last columns.
-      int gained = columns(read.get(0)) - columns(expected.get(0));
-      assertThat(read.stream().map(row -> row.replaceFirst("(,[^,]*){" + gained + "}$", "")))
-          .as("%s", file)
-          .containsExactlyElementsOf(expected);
+      List<Map<String, String>> expected = rows(file);
+      List<Map<String, String>> read = rows(directory.resolve("read").resolve(known.relativize(file)));
+      // A table may have gained columns.
+      expected.stream().limit(1).forEach(first -> read.forEach(row -> row.keySet().retainAll(first.keySet())));
+      assertThat(read).as("%s", file).containsExactlyElementsOf(expected);
     }
   }
 
-  private static int columns(String header) {
-    return header.split(",", -1).length;
+  private static List<Map<String, String>> rows(Path file) throws IOException {
+    StringReader text = new StringReader(Files.readString(file));
+    return CSVFormat.DEFAULT.builder().setHeader().get().parse(text).stream()
+        .map(CSVRecord::toMap)
+        .toList();
   }
 
   private static void read(Path directory, List<String> moreStrategies, String out) {

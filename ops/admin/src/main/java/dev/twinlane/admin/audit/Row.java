@@ -120,10 +120,10 @@ public final class Row {
       orNull(report.details.venueOrderId()),
       orNull(VenueTime.withFields(report)),
       request == null ? null : request.operator(),
-      orNull(symbols.venue(report.order.symbol)),
-      pricing().multiplier() == 1 ? null : pricing().exactMultiplier()
+      orNull(symbols.venue(report.order.symbol))
     };
-    return joined(own, shared, terms(report.order));
+    @Nullable Object[] last = {pricing().multiplier() == 1 ? null : pricing().exactMultiplier()};
+    return joined(own, shared, terms(report.order), last);
   }
 
   private @Nullable Object[] terms(Order order) {
