@@ -11,7 +11,6 @@ import dev.twinlane.io.BadInputException;
 import dev.twinlane.node.admin.DeployMessage;
 import dev.twinlane.wire.Entry;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
@@ -36,21 +35,26 @@ public record Steering(Roster roster, LogSeen seen, String who) {
           if (!now.paused() || !now.deployment().retired()) {
             now = client.change(now, Entry.Change.Action.PAUSE, now.deployment(), who);
           }
-          List<String> lines = new ArrayList<>(List.of(one.name() + " is paused."));
-          if (cancelOrders) {
-            now =
-                client.changeFurther(now, Entry.Change.Action.CANCEL_ORDERS, now.deployment(), who);
-            String suspended = roster.suspensions.reason(one.number());
-            if (!suspended.isEmpty()) {
-              lines.add(
-                  "Its workers have the exchange cancel its orders, but its books may be wrong.");
-              return new Outcome(lines, false).suspendedFor(suspended);
-            }
-            client.await(now, books -> books.openOrders() == 0);
-            lines.add("It has no open orders.");
+          if (!cancelOrders) {
+            return () -> Outcome.of(one.name() + " is paused.");
           }
-          return new Outcome(lines, true);
+          DeployMessage.Description cancelling =
+              client.changeFurther(now, Entry.Change.Action.CANCEL_ORDERS, now.deployment(), who);
+          return () -> awaitCancels(one, client, cancelling);
         });
+  }
+
+  private Outcome awaitCancels(
+      Health.StrategyHealth one, StrategyClient client, DeployMessage.Description now)
+      throws IOException {
+    String paused = one.name() + " is paused.";
+    String suspended = roster.suspensions.reason(one.number());
+    if (!suspended.isEmpty()) {
+      String doubt = "Its workers have the exchange cancel its orders, but its books may be wrong.";
+      return new Outcome(List.of(paused, doubt), false).suspendedFor(suspended);
+    }
+    client.await(now, books -> books.openOrders() == 0);
+    return new Outcome(List.of(paused, "It has no open orders."), true);
   }
 
   /** {@code shown} lists the restraints that the operator saw. */
@@ -63,7 +67,7 @@ public record Steering(Roster roster, LogSeen seen, String who) {
           String suspended = roster.suspensions.reason(one.number());
           String runs =
               now.halt().isEmpty() ? "is running" : "waits only for its halt to be lifted,";
-          return Outcome.past(
+          return () -> Outcome.past(
                   client, now, client.hasFailed(now), suspended.isEmpty() ? runs : "is not paused")
               .suspendedFor(suspended);
         });
@@ -114,7 +118,7 @@ public record Steering(Roster roster, LogSeen seen, String who) {
         begun,
         (one, client) -> {
           DeployMessage.Description retired = client.retirement().retire(seen, who, keepPositions);
-          return roster.suspensions.reason(one.number()).isEmpty()
+          return () -> roster.suspensions.reason(one.number()).isEmpty()
               ? Outcome.of(one.name() + " is retired, and has no open orders.")
                   .followedBy(client.retirement().lastBooks(retired).holdings(), roster.symbols)
               : cancelByHalt(one.name());
@@ -144,37 +148,56 @@ public record Steering(Roster roster, LogSeen seen, String who) {
         .cancelAsked();
   }
 
-  /** What is done to one strategy. */
+  /** Logs what is done to one strategy. */
   private interface Action {
-    Outcome make(Health.StrategyHealth one, StrategyClient client) throws IOException;
+    Sequel log(Health.StrategyHealth one, StrategyClient client) throws IOException;
+  }
+
+  /** Waits for the strategy's replicas, and says how it went. */
+  private interface Sequel {
+    Outcome await() throws IOException;
   }
 
   /**
-   * Deals with several strategies of each lane at a time, since most of the time goes in waiting
-   * for replicas.
+   * Logs the changes of a lane several at a time, and all before it waits for any replica.
    *
    * @param begun whether the request has changed something already, and so cannot be refused
    */
   private Outcome each(List<Health.StrategyHealth> chosen, boolean begun, Action action)
       throws IOException {
     if (chosen.size() == 1 && !begun) {
-      return action.make(chosen.get(0), roster.client(chosen.get(0)));
+      return action.log(chosen.get(0), roster.client(chosen.get(0))).await();
     }
-    return Outcome.join(
+    List<List<Sequel>> logged =
         Parallel.map(
             chosen.stream().collect(Collectors.groupingBy(Health.StrategyHealth::lane)).entrySet(),
             lane -> {
               SharedLane way = new SharedLane(roster.operator, lane.getKey(), roster.timeout);
-              return Outcome.join(Parallel.map(lane.getValue(), one -> attempt(one, way, action)));
-            }));
+              return Parallel.map(lane.getValue(), one -> attempt(one, way, action));
+            });
+    return Outcome.join(
+        Parallel.map(logged, lane -> Outcome.join(Parallel.map(lane, Sequel::await))));
   }
 
-  private Outcome attempt(Health.StrategyHealth one, SharedLane way, Action action) {
+  private Sequel attempt(Health.StrategyHealth one, SharedLane way, Action action) {
     try {
-      return action.make(one, roster.client(one).through(way));
+      Sequel sequel = action.log(one, roster.client(one).through(way));
+      return () -> await(one, sequel);
     } catch (IOException | BadInputException failure) {
-      return new Outcome(
-          List.of("NOT DONE for " + one.name() + ": " + Failures.reason(failure)), false);
+      return () -> notDone(one, failure);
     }
+  }
+
+  private static Outcome await(Health.StrategyHealth one, Sequel sequel) {
+    try {
+      return sequel.await();
+    } catch (IOException | BadInputException failure) {
+      return notDone(one, failure);
+    }
+  }
+
+  private static Outcome notDone(Health.StrategyHealth one, Exception failure) {
+    return new Outcome(
+        List.of("NOT DONE for " + one.name() + ": " + Failures.reason(failure)), false);
   }
 }
