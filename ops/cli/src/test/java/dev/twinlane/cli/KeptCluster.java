@@ -1,14 +1,12 @@
 package dev.twinlane.cli;
 
-import org.apache.commons.csv.CSVRecord;
-import org.apache.commons.csv.CSVFormat;
-import java.io.StringReader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.host.Certificates;
 import dev.twinlane.io.Names;
 import dev.twinlane.server.ClusterFiles;
 import java.io.IOException;
+import java.io.StringReader;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
@@ -17,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVRecord;
 
 /**
  * A stopped cluster's files in a zip, with the orders and hashes that its own build read from them.
@@ -110,9 +110,12 @@ final class KeptCluster {
     Path known = directory.resolve("known");
     for (Path file : files(known)) {
       List<Map<String, String>> expected = rows(file);
-      List<Map<String, String>> read = rows(directory.resolve("read").resolve(known.relativize(file)));
+      List<Map<String, String>> read =
+          rows(directory.resolve("read").resolve(known.relativize(file)));
       // A table may have gained columns.
-      expected.stream().limit(1).forEach(first -> read.forEach(row -> row.keySet().retainAll(first.keySet())));
+      expected.stream()
+          .limit(1)
+          .forEach(first -> read.forEach(row -> row.keySet().retainAll(first.keySet())));
       assertThat(read).as("%s", file).containsExactlyElementsOf(expected);
     }
   }

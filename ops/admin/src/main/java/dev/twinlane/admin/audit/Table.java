@@ -6,21 +6,28 @@ import dev.twinlane.wire.Report;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** The kinds of row that exports and the stream have. A new column goes just before the multiplier, which readers take to be the last. */
+/**
+ * The kinds of row that exports and the stream have. A new column goes just before the multiplier,
+ * which readers take to be the last.
+ */
 public enum Table {
   /** The outcome of each intent. */
   ORDERS(
       "order_id,strategy,lane,position,ordinal,kind,root_order_id,symbol,side,quantity,price,"
-          + "immediate,cause,cause_time,outcome,outcome_time,epoch,site,change,jar,day" + Table.SHARED + ",max_age_ns,sent_time,multiplier"),
+          + "immediate,cause,cause_time,outcome,outcome_time,epoch,site,change,jar,day"
+          + Table.SHARED
+          + ",max_age_ns,sent_time,multiplier"),
   /** Fills and busts. */
   FILLS(
       "order_id,strategy,lane,fill_position,symbol,side,quantity,price,leaves,time,day,"
           + "execution_id,kind,refers_to"
-          + Table.SHARED + ",multiplier"),
+          + Table.SHARED
+          + ",multiplier"),
   /** What the venue did to a resting order unasked. */
   UPDATES(
       "order_id,strategy,lane,update_position,symbol,side,kind,price,leaves,time,day"
-          + Table.SHARED + ",multiplier"),
+          + Table.SHARED
+          + ",multiplier"),
   /** What moved a position without a fill. No report makes these rows. */
   ADJUSTMENTS(
       "strategy,lane,position,symbol,kind,quantity,held,price,time,day,reason,operator,venue,multiplier");

@@ -67,9 +67,13 @@ public record Steering(Roster roster, LogSeen seen, String who) {
           String suspended = roster.suspensions.reason(one.number());
           String runs =
               now.halt().isEmpty() ? "is running" : "waits only for its halt to be lifted,";
-          return () -> Outcome.past(
-                  client, now, client.hasFailed(now), suspended.isEmpty() ? runs : "is not paused")
-              .suspendedFor(suspended);
+          return () ->
+              Outcome.past(
+                      client,
+                      now,
+                      client.hasFailed(now),
+                      suspended.isEmpty() ? runs : "is not paused")
+                  .suspendedFor(suspended);
         });
   }
 
@@ -118,10 +122,11 @@ public record Steering(Roster roster, LogSeen seen, String who) {
         begun,
         (one, client) -> {
           DeployMessage.Description retired = client.retirement().retire(seen, who, keepPositions);
-          return () -> roster.suspensions.reason(one.number()).isEmpty()
-              ? Outcome.of(one.name() + " is retired, and has no open orders.")
-                  .followedBy(client.retirement().lastBooks(retired).holdings(), roster.symbols)
-              : cancelByHalt(one.name());
+          return () ->
+              roster.suspensions.reason(one.number()).isEmpty()
+                  ? Outcome.of(one.name() + " is retired, and has no open orders.")
+                      .followedBy(client.retirement().lastBooks(retired).holdings(), roster.symbols)
+                  : cancelByHalt(one.name());
         });
   }
 
