@@ -57,6 +57,11 @@ class RestoredIdentityTest {
       assertThat(cluster.run("groups").out())
           .contains("ESH7 long", "restricts NEWCO.")
           .containsPattern("S0 long .* 1,?400 ");
+      Files.writeString(
+          fresh.resolve("groups.toml"),
+          "[[groups]]\nname = 'firm'\nstrategies = ['*']\nmax_position = { S0 = 700 }\n");
+      cluster.run("apply DIR/groups.toml --yes").succeeded();
+      assertThat(cluster.run("groups").out()).containsPattern("S0 long .* 1,?400 ");
     }
   }
 
