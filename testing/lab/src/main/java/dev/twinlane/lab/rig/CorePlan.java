@@ -51,6 +51,8 @@ final class CorePlan implements AutoCloseable {
   /** A FIX venue has one that reads its sockets, and one for its market. */
   private static final int VENUE_THREADS = 2;
 
+  private static final int LEAST_SHARED_TO_GIVE_ONE = 8;
+
   private record BusyThread(String process, String thread) {}
 
   private final Map<String, Map<String, Integer>> byProcess = new HashMap<>();
@@ -98,16 +100,12 @@ final class CorePlan implements AutoCloseable {
       }
     }
     if (!groups.isEmpty() && topology.hasFeed() && spare > 0) {
-      // Beside an overloaded cluster, a thread that must keep a rate gets too little of a shared
-      // core.
-      int others = 1 + (topology.hasGateway() ? VENUE_THREADS : 0);
-      int lines =
-          Math.min(
-              new FeedLoad(scenario, 1).lineThreads(),
-              Integer.highestOneBit(Math.max(1, spare - others)));
+      // One core is left for a FIX venue, unless that is the last.
+      int lines = Math.min(new FeedLoad(scenario, 1).lineThreads(), Math.max(1, spare - 1));
+      spare -= lines;
       ofFeed.or(take(lines, shared));
-      ofFeedWriter.or(take(Math.min(1, spare - lines), shared));
-      spare -= lines + ofFeedWriter.cardinality();
+      // Beside an overloaded cluster the writer gets too little of a shared core, so one is taken from those.
+      ofFeedWriter.or(take(shared.cardinality() >= LEAST_SHARED_TO_GIVE_ONE ? 1 : 0, shared));
     }
     if (!groups.isEmpty() && topology.hasGateway() && spare > 0) {
       seatVenues(scenario.venue().fix(), spare, shared);
@@ -118,21 +116,19 @@ final class CorePlan implements AutoCloseable {
   }
 
   /**
-   * One venue's reader and market get a core each. Several venues have some cores together. With
-   * too few, and with QuickFIX/J, which makes its own threads, they spill over to the shared ones.
+   * One venue's reader gets a core, and its market another or else the feed writer's. Several venues
+   * have some cores together. With too few, and with QuickFIX/J, which makes its own threads, they
+   * spill over to the shared ones.
    */
   private void seatVenues(FixTerms fix, int spare, BitSet shared) {
     BitSet cores = take(Math.min(spare, fix.venues() - 1 + VENUE_THREADS), shared);
-    if (cores.cardinality() < VENUE_THREADS || fix.rules().engine() != VenueRules.Engine.BUILT_IN) {
+    int reader = cores.nextSetBit(0);
+    int market = cores.cardinality() > 1 ? cores.length() - 1 : ofFeedWriter.nextSetBit(0);
+    if (market < 0 || fix.rules().engine() != VenueRules.Engine.BUILT_IN) {
       cores.or(shared);
     } else if (fix.venues() == 1) {
-      byProcess.put(
-          Names.EXCHANGE,
-          Map.of(
-              FixVenues.readerThread(0),
-              cores.nextSetBit(0),
-              FixVenues.marketThread(0),
-              cores.length() - 1));
+      byProcess.put(Names.EXCHANGE, Map.of(FixVenues.readerThread(0), reader, FixVenues.marketThread(0), market));
+      cores.set(market);
       cores.or(shared);
     }
     coresByProcess.put(Names.EXCHANGE, cores);
