@@ -1,5 +1,7 @@
 package dev.twinlane.evidence;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import static dev.twinlane.evidence.Sample.MS;
 import static dev.twinlane.evidence.Sample.NEVER;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -237,6 +239,34 @@ class FixVenueTest {
     Sample.Saved sent = new Sample.Saved("maker", cells.replace(",100,", "," + rests + ","));
     s.send(sent, 0, "north", atMs, "accepted");
     state(atMs, 0, rests);
+  }
+
+  @Test
+  void ordersMayOvertakeEachOtherOnlyAtDifferentVenues() throws IOException {
+    Sample.Saved first = s.save(1000, "accepted");
+    s.send(s.save(1001, "accepted"), 0, "north", 1003, "accepted");
+    s.send(first, 0, "north", 1005, "accepted");
+    s.edit(Table.INTENTS, "AAPL(.*,1001000000,)", "MSFT$1");
+    s.edit(Table.EXCHANGE, "AAPL(.*,1001000000,)", "MSFT$1");
+    Path listings = directory.resolve(MeterTable.LISTINGS.file);
+
+    Files.writeString(listings, "symbol,venue\nAAPL,1\nMSFT,1\n");
+    assertThat(broken()).containsExactly("P3");
+    Files.writeString(listings, "symbol,venue\nAAPL,0\nMSFT,1\n");
+    assertThat(broken()).isEmpty();
+  }
+
+  @Test
+  void theReportHasTheFloorOfTwoCommitsAndTellsOfALateVenue() throws IOException {
+    Files.writeString(
+        directory.resolve(MeterTable.VENUES.file), MeterTable.VENUES.header + "\n0,1000,50,7000000,9\n");
+
+    assertThat(s.judge(directory).summary())
+        .anyMatch(line -> line.matches("The lab itself fell behind: its venue .* 5.00% .* left out 9 ticks."));
+    JsonNode report = new ObjectMapper().readTree(directory.resolve(Json.REPORT).toFile());
+    assertThat(report.path("lab_behind")).hasSize(2);
+    assertThat(report.path("fix_floor_us").asDouble())
+        .isEqualTo(3000 + 2 * report.at("/sync_us/p50").asDouble());
   }
 
   private void state(long atMs, long bought, long leaves) {
