@@ -1,11 +1,11 @@
 package dev.twinlane.evidence;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import static dev.twinlane.evidence.Sample.MS;
 import static dev.twinlane.evidence.Sample.NEVER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.twinlane.evidence.check.Verdict;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -259,10 +259,14 @@ class FixVenueTest {
   @Test
   void theReportHasTheFloorOfTwoCommitsAndTellsOfALateVenue() throws IOException {
     Files.writeString(
-        directory.resolve(MeterTable.VENUES.file), MeterTable.VENUES.header + "\n0,1000,50,7000000,9\n");
+        directory.resolve(MeterTable.VENUES.file),
+        MeterTable.VENUES.header + "\n0,1000,50,7000000,9\n");
 
     assertThat(s.judge(directory).summary())
-        .anyMatch(line -> line.matches("The lab itself fell behind: its venue .* 5.00% .* left out 9 ticks."));
+        .anyMatch(
+            line ->
+                line.matches(
+                    "The lab itself fell behind: its venue .* 5.00% .* left out 9 ticks."));
     JsonNode report = new ObjectMapper().readTree(directory.resolve(Json.REPORT).toFile());
     assertThat(report.path("lab_behind")).hasSize(2);
     assertThat(report.path("fix_floor_us").asDouble())

@@ -104,7 +104,8 @@ final class CorePlan implements AutoCloseable {
       int lines = Math.min(new FeedLoad(scenario, 1).lineThreads(), Math.max(1, spare - 1));
       spare -= lines;
       ofFeed.or(take(lines, shared));
-      // Beside an overloaded cluster the writer gets too little of a shared core, so one is taken from those.
+      // Beside an overloaded cluster the writer gets too little of a shared core, so one is taken
+      // from those.
       ofFeedWriter.or(take(shared.cardinality() >= LEAST_SHARED_TO_GIVE_ONE ? 1 : 0, shared));
     }
     if (!groups.isEmpty() && topology.hasGateway() && spare > 0) {
@@ -116,9 +117,9 @@ final class CorePlan implements AutoCloseable {
   }
 
   /**
-   * One venue's reader gets a core, and its market another or else the feed writer's. Several venues
-   * have some cores together. With too few, and with QuickFIX/J, which makes its own threads, they
-   * spill over to the shared ones.
+   * One venue's reader gets a core, and its market another or else the feed writer's. Several
+   * venues have some cores together. With too few, and with QuickFIX/J, which makes its own
+   * threads, they spill over to the shared ones.
    */
   private void seatVenues(FixTerms fix, int spare, BitSet shared) {
     BitSet cores = take(Math.min(spare, fix.venues() - 1 + VENUE_THREADS), shared);
@@ -127,7 +128,9 @@ final class CorePlan implements AutoCloseable {
     if (market < 0 || fix.rules().engine() != VenueRules.Engine.BUILT_IN) {
       cores.or(shared);
     } else if (fix.venues() == 1) {
-      byProcess.put(Names.EXCHANGE, Map.of(FixVenues.readerThread(0), reader, FixVenues.marketThread(0), market));
+      byProcess.put(
+          Names.EXCHANGE,
+          Map.of(FixVenues.readerThread(0), reader, FixVenues.marketThread(0), market));
       cores.set(market);
       cores.or(shared);
     }

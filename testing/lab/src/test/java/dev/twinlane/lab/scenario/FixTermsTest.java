@@ -1,12 +1,12 @@
 package dev.twinlane.lab.scenario;
 
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.twinlane.fixvenue.VenueRules;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.wire.VenueSymbols;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,7 +16,8 @@ class FixTermsTest {
   @Test
   void protocolAloneGivesOneBuiltInVenueWithTheAdvisedLogins() {
     assertThat(parse("protocol = 'fix'").venue().fix())
-        .isEqualTo(new FixTerms(1, 2, false, new VenueRules(VenueRules.Engine.BUILT_IN, 1, false, false)));
+        .isEqualTo(
+            new FixTerms(1, 2, false, new VenueRules(VenueRules.Engine.BUILT_IN, 1, false, false)));
   }
 
   @Test
@@ -27,7 +28,8 @@ class FixTermsTest {
     Scenario scenario = parse(keys);
 
     assertThat(scenario.venue().fix())
-        .isEqualTo(new FixTerms(3, 4, true, new VenueRules(VenueRules.Engine.BUILT_IN, 30, true, true)));
+        .isEqualTo(
+            new FixTerms(3, 4, true, new VenueRules(VenueRules.Engine.BUILT_IN, 30, true, true)));
     List<String> numbered = scenario.venue().fix().numbered(scenario.symbols());
     assertThat(numbered.get(VenueSymbols.first(2) + 1)).isEqualTo("S5");
     assertThat(Arrays.stream(Workload.of(scenario).deployments().get(0).symbols()))
@@ -47,7 +49,9 @@ class FixTermsTest {
           protocol = 'fix';engine = 'quickfix';takeover = 'evicts' | cannot evict
           """)
   void impossibleKeysAreRefused(String keys, String cause) {
-    assertThatThrownBy(() -> parse(keys)).isInstanceOf(BadInputException.class).hasMessageContaining(cause);
+    assertThatThrownBy(() -> parse(keys))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining(cause);
   }
 
   private static Scenario parse(String keys) {
