@@ -54,6 +54,7 @@ so it may name classes and figures that have since changed. [The manual](../READ
 - [A strategy that falls behind](falling-behind.md)
 - [Ten thousand resting orders, and thousands of requests on one tick](large-books.md)
 - [Small snapshots are fetched first](small-snapshots-first.md)
+- [One model of a position](one-start-of-day.md)
 
 ## Formats and upgrades
 
@@ -62,6 +63,8 @@ so it may name classes and figures that have since changed. [The manual](../READ
 - [Upgrading the runtime while it trades](cluster-version.md)
 - [Changing a running cluster's settings and lanes](growing-a-cluster.md)
 - [Upgrading from 0.4.0](upgrading-from-0.4.0.md)
+- [Clearing the ground for cluster version 5](clearing-the-ground.md)
+- [Confining release 0.4 in the gateway](confining-release-0-4.md)
 
 ## A real venue
 
@@ -81,6 +84,11 @@ so it may name classes and figures that have since changed. [The manual](../READ
 - [Log, then send](log-then-send.md)
 - [Reading a venue's reports](reading-a-venues-reports.md)
 - [Reading FIX books without guessing](reading-fix-books.md)
+- [Connecting to real venues](connecting-to-real-venues.md)
+- [Evicting a crashed site early](evicting-a-crashed-site.md)
+- [Holding back a burst](holding-back-a-burst.md)
+- [Summaries of a large book](summaries-of-a-large-book.md)
+- [What proves an order's end](what-proves-an-orders-end.md)
 
 ## Speed
 
@@ -142,6 +150,8 @@ so it may name classes and figures that have since changed. [The manual](../READ
 - [Judging a group's loss](judging-a-groups-loss.md)
 - [Sharing a desk between its users](sharing-a-desk.md)
 - [What follows a strategy to another lane, or through a split](what-follows-a-move-or-a-split.md)
+- [A wish outlives its dialog (WB13, WB14, WB16, WB18)](a-wish-outlives-its-dialog.md)
+- [Positions in the stream](positions-in-the-stream.md)
 
 ## Authors, and the simulated exchange
 
@@ -166,9 +176,6 @@ so it may name classes and figures that have since changed. [The manual](../READ
 - [The link shaper](link-shaper.md)
 - [Judging a run from its files](judging-from-files.md)
 - [Judging P9](judging-p9.md)
-- [Checking every promise on real processes](checking-the-promises.md)
-- [Checking the second release](checking-the-second-release.md)
-- [Checking the release with the FIX gateway](checking-the-fix-release.md)
 - [A run's report is static SVG, drawn from buckets](run-report.md)
 - [Testing power loss on real machines](power-loss.md)
 - [What "flat" and "bounded" mean](soak.md)
@@ -177,25 +184,15 @@ so it may name classes and figures that have since changed. [The manual](../READ
 - [What the fixes since 0.2.0 cost](cost-of-the-fixes.md)
 - [Tests that were changed](changed-tests.md)
 - [Judging a FIX run as strictly as its promises](strict-fix-checks.md)
-- [Checking groups and the stream](checking-groups-and-the-stream.md)
 - [Auditing what strategies hear](auditing-inputs.md)
-- [Checking signals, manual control, the feed and several venues](checking-inputs-and-venues.md)
-- [Following the manual as a newcomer](following-the-manual.md)
 - [Names, and the review's five worst](names.md)
-- [The check of an earlier build](checking-an-earlier-build.md)
-- [Each promise's verdict](checking-every-promise.md)
-- [Testing release 0.4.0, and its fixes](testing-0.4.0-and-its-fixes.md)
-- [Checking market data against plain books](checking-market-data.md)
-- [The gateway's leads](the-gateways-leads.md)
-- [Testing the fixes of 0.5.0 again](testing-the-fixes-again.md)
-- [The leads about market data, signals and backtests](leads-about-market-data.md)
-- [Leads of the books and the desk](leads-of-the-books-and-the-desk.md)
 - [Making the checks of real processes strict](strict-real-checks.md)
 - [Making the simulator's checks strict](strict-simulator.md)
-- [The heavy storms, before and after K401's third cause](heavy-storms-again.md)
-- [Testing the fixes a third time](testing-the-fixes-a-third-time.md)
-- [Leads of the core](leads-of-the-core.md)
-- [Testing the fixes a fourth time](testing-the-fixes-a-fourth-time.md)
+- [The lab's ITCH has real books](lab-itch.md)
+
+## Checks
+
+[The folder `checks`](checks/README.md) has the report of each independent round of testing.
 
 ## Bugs
 

@@ -1,6 +1,6 @@
 # Moving a login, a first leadership, and silent links
 
-[An earlier check of every promise](checking-an-earlier-build.md) broke R4 and P9 at a FIX venue.
+[An earlier check of every promise](checks/checking-an-earlier-build.md) broke R4 and P9 at a FIX venue.
 
 ## A planned move
 

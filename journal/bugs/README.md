@@ -552,7 +552,7 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [A cancel named the wrong operator](ti5-a-cancel-names-the-wrong-operator.md)
 - [TI6: a retired strategy kept a live one from its guest](ti6-a-retired-strategy-chose-the-side.md)
 - [TI7: a witness that crashed with no inodes called its disk old](ti7-a-full-witness-condemned-its-disk.md)
-- [TIGHT: quotes outlast a tight age limit (open)](tight-quotes-outlast-a-tight-age-limit.md)
+- [TIGHT: quotes outlast a tight age limit](tight-quotes-outlast-a-tight-age-limit.md)
 - [An order that its cancel had missed rested unseen](tj1-order-accepted-after-unknown.md)
 - [A cancel of a part hid the rest](tj2-partial-cancel.md)
 - [An order rested at a venue that had closed](tj3-order-after-one-venues-close.md)
@@ -592,7 +592,7 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [A deployment after the close left its group unjudged](tt9-night-deployment-unjudges-its-group.md)
 - [TU1: a bust put a position's account in doubt](tu1-a-bust-put-an-account-in-doubt.md)
 - [TU2: an order that still rested was ended in the books](tu2-a-resting-order-was-ended.md)
-- [TV1: a split leaves a share with no account (open)](tv1-a-split-leaves-a-share-in-doubt.md)
+- [TV1: a split leaves a share with no account](tv1-a-split-leaves-a-share-in-doubt.md)
 - [TW1: a backtest kept a session that had closed](tw1-a-backtest-kept-an-old-session.md)
 - [TW2: depth never returned after a backtest lost its feed](tw2-depth-never-returned-in-a-backtest.md)
 - [TW3: the harness cancelled a market order for a far order of its own](tw3-the-harness-cancelled-a-market-order.md)
@@ -619,3 +619,32 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [Z12: a very old halt came back](z12-a-very-old-halt-came-back.md)
 - [A poller of exports missed intents that were cancelled unsent](z15-poller-misses-cancelled-intents.md)
 - [Z16: a thin link that allows bursts passes for a wide one (open)](z16-a-link-that-allows-bursts.md)
+
+## Bugs of release 0.5.0, and of their fixes
+
+- [A burst of cancels froze both gateways](a-burst-froze-both-gateways.md)
+- [A correction counted a stopped login's fills twice](a-correction-counted-unread-fills-twice.md)
+- [A crowded login starved the gateway's own cancels](a-crowded-login-starved-a-halt.md)
+- [A dead order's question made the sites number differently](a-dead-orders-question-outlived-it.md)
+- [A halt looked every order up at each clock entry](a-halt-scanned-every-order-at-each-clock.md)
+- [A hidden trade passed for proof of the best price](a-hidden-trade-passed-for-proof.md)
+- [A large lane's stakes stopped both log nodes](a-large-lanes-stakes-stopped-both-log-nodes.md)
+- [A venue's limit on replays kept the login down](a-limit-on-replays-kept-the-login-down.md)
+- [A silent lane's leases could outlast a change of sides](a-silent-lanes-leases-outlasted-a-change-of-sides.md)
+- [A weekly reset at the close stopped the login](a-weekly-reset-at-the-close.md)
+- [FD1: restated quotes stopped both log nodes](fd1-restated-quotes-stopped-both-log-nodes.md)
+- [Ticks that a ration held were lost untold](held-ticks-were-lost-untold.md)
+- [No order could rest for the opening auction (US1, US2)](no-order-could-rest-for-the-opening-auction.md)
+- [Only the first address of a venue's name was dialled](only-the-first-address-was-dialled.md)
+- [OS1, OS5, OS6, OS9 to OS11: legal reports were misread, dropped or stopped the login](os1-os11-unusual-reports.md)
+- [OS2: one symbol's quotes went to another](os2-quotes-went-to-another-symbol.md)
+- [OS8: an old print, and other entries that were misread](os8-what-becomes-a-tick.md)
+- [PC1, PC2, PC4, PC5, US4: accounts, splits and repeats disagreed on a position](pc1-pc2-pc4-pc5-us4-ideas-of-a-position.md)
+- [PC3, OS8: flatten sold into a stub, and one odd trade stopped a group](pc3-os8-stubs-and-odd-trades.md)
+- [Exports lacked an order of the day, and terms of every order (PC6, US3)](pc6-exports-lacked-orders-and-terms.md)
+- [A session's own messages passed the throttle](session-messages-passed-the-throttle.md)
+- [Statements were misread in three more ways, and a halt was refused for one letter](statements-misread-in-three-more-ways.md)
+- [The gateway's lead went to and fro beside a node in maintenance](the-lead-flapped-beside-maintenance.md)
+- [US5: a loss limit on stale books passed for sound](us5-a-loss-limit-on-stale-books.md)
+- [`resume '*'` waited for each strategy in turn (US6)](us6-resume-waited-for-each-strategy.md)
+- [Unseen intents were acknowledged, and four smaller slips (WB12, WB15, WB17, WB19)](wb12-the-dashboards-other-slips.md)

@@ -10,4 +10,4 @@
 
 **Test.** `ReferenceMarketTest.afterALossThatNobodyRepairsQuotesComeBackAsTradesProveThem`, and its seeds.
 
-**Cost.** After such a loss, a symbol has no quotes until it trades. [The real file](../checking-market-data.md) shows how soon they return.
+**Cost.** After such a loss, a symbol has no quotes until it trades. [The real file](../checks/checking-market-data.md) shows how soon they return.

@@ -1,6 +1,6 @@
 # What a comparison with a plain book found in the ITCH handler
 
-**Found by** a model writing [that comparison](../checking-market-data.md).
+**Found by** a model writing [that comparison](../checks/checking-market-data.md).
 
 | Seed | Seen | Cause | Fix |
 |---|---|---|---|

@@ -33,7 +33,7 @@ None of these is fixed, and none has a test of its own.
 | P9 | 999044 | The lab found 2,660 breaches after the last fault, a kill of the venue. Intents of all strategies kept expiring until the close, 5 s after the logins were back. | The strategies made about 3,800 intents a second, where 1,357 were planned. The gateway wrote in bursts, the venue read each within 70 ms, and emitters gave up their rights about once a second. No process waited for a core for over a seventh of that time. The root is not known. The earlier check's 997055 also stayed slow after its last fault. |
 | P9 | 999043 | The lab found 15 expired intents of one market maker, while South was healthy and held both logins. | Its orders rested on both logins, and it stayed 0.44 s behind. A strategy waits for its answers before each change of login, which probably kept it from catching up. |
 | P9 | 999042 | The lab found 45 breaches, from 1.5 s after North was paused. | South's worker had just restarted. It was granted its strategies in turn, and the last two 2.1 s after the pause. |
-| P9 | 999041, 999043 | The audit found 44 and 14 expired intents of three hedgers, after one site's link to the venue was delayed. | In the two that were traced, a cancel had followed its order onto the slow login. The gateway gave that login up, and the strategy waited for the takeover. [The guarantees](../docs/guarantees.md#at-a-fix-venue) name that wait, but for a delay the audit allows only the delay. |
+| P9 | 999041, 999043 | The audit found 44 and 14 expired intents of three hedgers, after one site's link to the venue was delayed. | In the two that were traced, a cancel had followed its order onto the slow login. The gateway gave that login up, and the strategy waited for the takeover. [The guarantees](../../docs/guarantees.md#at-a-fix-venue) name that wait, but for a delay the audit allows only the delay. |
 | P7 | 999041 | The lab found 104 orders that arrived up to 659 ms old, with a limit of 500 ms. | The tap shows each written by 438 ms, in a burst that the venue read 0.23 s later. The lab goes by the arrival. By the tap, which the audit uses, no order of the run was written late. |
 | R4 | `grow` | 15 of 20,045 requests waited over 100 ms as the witness's maintenance ended. None expired. | Not known |
 
@@ -44,7 +44,7 @@ The two checkers agree on none of these. The audit gives a part 7 s to recover f
 | Verdict | Promises |
 |---|---|
 | Broken | P9 at a FIX venue; R4 (its delay, in `grow` only) |
-| Broken by [a known issue](../README.md#known-issues) that this check's review found | S16. The runs' own jumps of the clock, at the simulated exchange, changed no order. |
+| Broken by [a known issue](../../README.md#known-issues) that this check's review found | S16. The runs' own jumps of the clock, at the simulated exchange, changed no order. |
 | Held by the time of each write, and failed once by the time of arrival | P7, F5 |
 | Held | B1, B3 to B6, B11, P1 to P6, P8, P9 at the simulated exchange, F1 to F4, F6, F7, F11, F13, O2 to O4, O6 to O8, N3, I1 to I3, I5, I6, G1, G3, G5, S1 to S7, S18, D2, D9, H1 to H6, C1, C2, C4, C6 to C8, C11, C14, M1, M2, T2, T6 to T8, T10, T13, R9 |
 | Held in the part that ran | N1 (prices and profits, but no limit), N2 and C13 (one split, and changes of lanes in two runs), O14 and F12 (one storm), H7 (true answers), H10 (no order after a confirmed halt), R5 (the upgrade drills' replays) |
@@ -60,7 +60,7 @@ These ran an hour earlier at `350eaa08`, on 10 cores of a busy machine.
 | Run | Result |
 |---|---|
 | `--heavy-storms 998011..998011`, `--probed --operated 998021..998021`, `tools.peer`, `tools.peer.instruments 998031` | All passed. |
-| `--fix --itch --operated 998001..998002` | The second failed I1, through [a wrong check](changed-tests.md#a-deployment-while-the-venue-is-down). |
+| `--fix --itch --operated 998001..998002` | The second failed I1, through [a wrong check](../changed-tests.md#a-deployment-while-the-venue-is-down). |
 | The drills `upgrade --fix` and `grow` | Both failed. 24 requests and 1 waited over 100 ms, for at most 115 and 104, all around a worker's maintenance. None expired. |
 
 [The earlier check](checking-an-earlier-build.md), at `bc54f36f`, broke C2, H7, P9, R4 and S7. Its wrong answer to a halt, its late alerts and its expiries in an upgrade did not come back.

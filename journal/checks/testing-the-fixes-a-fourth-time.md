@@ -4,11 +4,11 @@ Three models tested `dac3ae05` on real processes, with mock venues and feeds. Ea
 
 | Part | Finds | All have a fix |
 |---|---|---|
-| The core | TR1 to TR3 | [Ticks missed with no gap](bugs/tr1-ticks-missed-with-no-gap.md), [time in another lane](bugs/tr3-time-went-back-in-another-lane.md) |
-| Clients and connectors | TW1 to TW12 | TW4 and TW10 are of TR1's kind. TW5 is [a shadow's lost terms](bugs/a-shadow-forgot-an-orders-terms.md). The others have [files](bugs/README.md) under their IDs. |
-| The operator's tools | TT1 to TT9 | Each has [a file](bugs/README.md) under its ID. |
+| The core | TR1 to TR3 | [Ticks missed with no gap](../bugs/tr1-ticks-missed-with-no-gap.md), [time in another lane](../bugs/tr3-time-went-back-in-another-lane.md) |
+| Clients and connectors | TW1 to TW12 | TW4 and TW10 are of TR1's kind. TW5 is [a shadow's lost terms](../bugs/a-shadow-forgot-an-orders-terms.md). The others have [files](../bugs/README.md) under their IDs. |
+| The operator's tools | TT1 to TT9 | Each has [a file](../bugs/README.md) under its ID. |
 
-Two more models then attacked the fixes, and found three regressions: TU1 and [TV1](bugs/tv1-a-split-leaves-a-share-in-doubt.md) from TM2's fix, and TU2 from TO1's. The scripts of TU1 and TU2 now pass, and TV1 is open.
+Two more models then attacked the fixes, and found three regressions: TU1 and [TV1](../bugs/tv1-a-split-leaves-a-share-in-doubt.md) from TM2's fix, and TU2 from TO1's. The scripts of TU1 and TU2 now pass, and TV1 is open.
 Their other tries held, once or twice each: FIX refusals and replays, `flatten`, refusals by both twins, gaps, parallel commands, renames, renewed certificates and a witness that returns into a split.
 
 ## The promises

@@ -20,7 +20,7 @@ Two storms at two venues passed, and so did the takeovers at QuickFIX's executor
 
 | Runs | Breach | Cause |
 |---|---|---|
-| 995056, 990011 | 2 and 29 orders reached the venue after a halt was confirmed, the first of them 0.15 s after it. | By reading: workers had handed them to a gateway that was cold and behind, and a halt's answer did not wait for the gateway. [It does now](bugs/orders-passed-a-confirmed-halt.md). |
+| 995056, 990011 | 2 and 29 orders reached the venue after a halt was confirmed, the first of them 0.15 s after it. | By reading: workers had handed them to a gateway that was cold and behind, and a halt's answer did not wait for the gateway. [It does now](../bugs/orders-passed-a-confirmed-halt.md). |
 | 990125 | Five strategies did not trade again within the limit, and the lab had too few cores to judge P9. | Not found. Both log nodes and the venue had just restarted. The first orders came 7 s after the last fault. |
 
 ## Not checked

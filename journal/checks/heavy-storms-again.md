@@ -2,7 +2,7 @@
 
 Each run had ten cores of a machine that did other work, and some shared those with drills or tests. None was on a quiet machine. Each ran once. The figures count the lab's breaches of P9.
 
-| Storm | At `c2252b27` | With [the fix](bugs/k401-proposals-lost-at-a-full-log.md) |
+| Storm | At `c2252b27` | With [the fix](../bugs/k401-proposals-lost-at-a-full-log.md) |
 |---|---|---|
 | 999041 | Failed: 180 | Only safe, since the host withheld cores: 53 |
 | 999042 | Failed: 1,011, and the status | Passed |
@@ -26,5 +26,5 @@ The drills `exchange` and `disk` passed with the fix.
 ## Traced afterwards
 
 - **999045's 65 breaches of P7 are K105.** They are one burst, 0.4 s after a Logon. The record of the gateway's writes shows each written at an age of 375 to 376 ms, within the limit of 500. The venue took them 225 to 231 ms later, while it and the lab's links waited for cores. Of all the orders that can expire and arrived over 100 ms late, none had been written past its limit. The lab judges by arrival, and was left so.
-- **999043's status** was a true look at a hold of 0.1 s, as the login moved. [The product no longer calls that waiting](bugs/waiting-while-a-login-moved.md), and the audit was left as it was.
-- [The wait for one report](bugs/k401-a-replay-left-out-a-report.md) and [the drill `links`](bugs/lagging-a-late-standby-was-ready.md) are fixed.
+- **999043's status** was a true look at a hold of 0.1 s, as the login moved. [The product no longer calls that waiting](../bugs/waiting-while-a-login-moved.md), and the audit was left as it was.
+- [The wait for one report](../bugs/k401-a-replay-left-out-a-report.md) and [the drill `links`](../bugs/lagging-a-late-standby-was-ready.md) are fixed.

@@ -1,6 +1,6 @@
 # Testing the fixes of 0.5.0 again
 
-This follows [the first tests](testing-0.4.0-and-its-fixes.md), by the same method. The machine was crowded, so nothing here judges times. Each find has [a file](bugs/README.md).
+This follows [the first tests](testing-0.4.0-and-its-fixes.md), by the same method. The machine was crowded, so nothing here judges times. Each find has [a file](../bugs/README.md).
 
 ## At `58fb92d5`
 

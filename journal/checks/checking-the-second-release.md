@@ -1,7 +1,7 @@
 # Checking the second release
 
 The audit, the sweep and new simulator seeds ran on the main line while it changed, on virtual machines of 8 cores (AMD EPYC), one cluster
-to a machine. Two clusters on one such machine added up to 370 ms to p99, and one added about 9 ms. [Judging P9](judging-p9.md) describes the judge.
+to a machine. Two clusters on one such machine added up to 370 ms to p99, and one added about 9 ms. [Judging P9](../judging-p9.md) describes the judge.
 
 ## What the checks found in the product
 
@@ -44,7 +44,7 @@ The causes of these were not found. The worst five were not repeated at the refe
 
 The reference load with default settings, on 12 machines: 4 workers of 4 cores and a log node of 8 at each site, a witness of 2 and an exchange of 6. Idle
 round trips were 3.6 ms between the sites, 2.7 to 4.0 ms to the exchange and about 3 ms inside a site; the witness was set 10 ms away. The network is a tunnel in
-software that [stalls busy links](many-machines.md#stalls-of-150-ms-were-the-networks), and sets these tails. Loss and the slow disk lasted 50 s. Waits are in ms.
+software that [stalls busy links](../many-machines.md#stalls-of-150-ms-were-the-networks), and sets these tails. Loss and the slow disk lasted 50 s. Waits are in ms.
 
 | Fault | Commit | Expired of 192,100 | p50 | p99 | Longest | Changes of emitter |
 |---|---|---|---|---|---|---|
@@ -91,7 +91,7 @@ the first release took 11 s.
 | The 14 seeds above, the two that broke P4, and the three old ones | 18 held. **2040070 still fails:** a strategy whose hashes differ stays suspended. |
 | The audit: 11 systematic, 8 short, 9 random and 5 operated scenarios | All 33 passed. |
 
-The sweep and the runs on separate machines were not repeated on it. One way to break P4 [remains open](retention.md#a-spoiled-replica-that-was-trusted-alone), and no
+The sweep and the runs on separate machines were not repeated on it. One way to break P4 [remains open](../retention.md#a-spoiled-replica-that-was-trusted-alone), and no
 seed of these reached it.
 
 ## Promises that the audit did not check
@@ -108,7 +108,7 @@ A model that wrote none of the runtime compared the design's, the README's and t
 | A late strategy waits for its emitter | Intents that expire while it loads |
 | A stopped strategy is not shown as trading | A desk that said so after a confirmed `pause` |
 
-The [audit's page](../tools/audit/README.md#what-is-promised-and-how-it-is-checked) lists what is left to other layers.
+The [audit's page](../../tools/audit/README.md#what-is-promised-and-how-it-is-checked) lists what is left to other layers.
 
 ## The final audit
 

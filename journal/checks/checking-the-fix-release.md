@@ -1,6 +1,6 @@
 # Checking the release with the FIX gateway
 
-A model that wrote none of the runtime checked `e792e343` against [the promises](../testing/promises.md), with seeds that had not been used. Each scenario ran once, on 8 cores of a
+A model that wrote none of the runtime checked `e792e343` against [the promises](../../testing/promises.md), with seeds that had not been used. Each scenario ran once, on 8 cores of a
 machine of 32 that had a load of 30 to 50. In 40 of the audit's 71 runs some process waited 100 ms for a core, and P9 is judged less strictly there.
 
 **No order was lost, repeated or reordered, and no final position was wrong.** P9, S7, T2 and T6 were broken, mostly at a FIX venue.
@@ -26,7 +26,7 @@ So did the loss of the feed at both sites: 775 quotes rested at the cut, and non
 | FIX `random-960209` | P9 | For the last 10 s, with no fault, one market maker's orders took about 430 ms and the others' 20 ms. 129 of its intents expired. | Perhaps its queue at the gateway, which never drained. Not proven. |
 | FIX `random-960206` | P9 | 11 intents expired half a second after the open, before any fault. | Perhaps cold code on a busy machine. Not proven. |
 | FIX `operated-960304`, `random-960202`, `random-960208` | T6 | `positions` gave too low an age, at worst 0.6 s for rows that were 5 s old. Each answer did say that it was incomplete. | Each came from a site or worker that was cut off or catching up. |
-| FIX `storm-960403` | P9 | Both sites died in turn. A desk that had just restarted showed the outage at once, but raised its alert after 2.85 s. | See [the alerts](alerts.md). |
+| FIX `storm-960403` | P9 | Both sites died in turn. A desk that had just restarted showed the outage at once, but raised its alert after 2.85 s. | See [the alerts](../alerts.md). |
 | `late-reports-on-slow-links` | P9, T2 | With both sites 2 s from the exchange, four strategies sent nothing for 3.2 s. The status mostly said `trading`, and no alert said otherwise. | The feed counted as silent by fits, so orders were denied. |
 | `sick-leader-in-a-split-200ms` | P9 | 196 intents expired. | The known issue FAR |
 
@@ -67,5 +67,5 @@ The rest of this page is about `e792e343`.
 | **Of 114** | **64** | **4** | **46** |
 
 Some held only in part. The audit does not model O6's limit on a position's value, D7's jars and denials, or F2's alert.
-The sweep, the run on separate machines and the reference load were not repeated. The checks for a FIX venue are new, and [six were corrected](changed-tests.md) after they had failed runs.
+The sweep, the run on separate machines and the reference load were not repeated. The checks for a FIX venue are new, and [six were corrected](../changed-tests.md) after they had failed runs.
 A later review found five of those weaker than their promises, so F4 to F6, and T6 at that venue, are shown only loosely.

@@ -6,11 +6,11 @@
 
 `PlainMarket` is a list of orders that trade by price and time. It shares only the message writer with the product. `Hearer` keeps what a strategy would know, and after each message compares its trades, quotes, ten levels and statuses with the list. Anything may be unknown only after a gap. `ReferenceMarketTest` adds losses, a late line, cuts, pauses, restarts of one site or both, nights and fresh sessions. It reads one lane at each site, and a third whose lead keeps changing sites. Five planted breaches are each caught.
 
-Before the fixes, 9 of the first 20 seeds failed. It found [K205](bugs/k205-partial-books-gave-false-quotes.md) again, and [six new faults](bugs/what-a-plain-book-found.md).
+Before the fixes, 9 of the first 20 seeds failed. It found [K205](../bugs/k205-partial-books-gave-false-quotes.md) again, and [six new faults](../bugs/what-a-plain-book-found.md).
 
 **What it leaves out.** No fault outlasts a night. The first form of the test had nights of under a second. A handler that heard nothing of the gateway from the close until the next open then served the first ticks of the new day under the old, and then again. It now leaves them out, with a gap (`ticksThatWereServedPastAnUnheardCloseAreNotRepeatedNextDay`). The other handler cannot know of them, so by reading they would still be repeated if the lead also moved just then. In a cluster a handler shares its process with the gateway.
 
-[FIX books](reading-fix-books.md) have a comparison of their own.
+[FIX books](../reading-fix-books.md) have a comparison of their own.
 
 ## Nasdaq's file on real processes
 

@@ -1,6 +1,6 @@
 # Checking every promise on real processes
 
-A model that wrote none of the code built a check of its own for [the promises](../testing/promises.md). It plays up to 22 runs on fresh seeds, several at a time, with every node as a process.
+A model that wrote none of the code built a check of its own for [the promises](../../testing/promises.md). It plays up to 22 runs on fresh seeds, several at a time, with every node as a process.
 Some draw faults at random and others follow an operator's story, while operators work at both desks. Its checker reads the exchange's journal, and compares the orders, positions, exports and status with it, also during faults.
 
 | Run | Broken |
@@ -8,7 +8,7 @@ Some draw faults at random and others follow an operator's story, while operator
 | Before any fix, with an earlier form of the check | 43 promises |
 | Halfway | B11 and P5 (NC6, NC12), S4 (EM6), T6 (OP1), T7 (NC14), and T5 by a mistake in the checker |
 | At "Tell the operator how to free a full witness in a split", seed 488703, 15 runs | B11, S8, P9, S5, S7, T2 |
-| At "Say when a small witness lets intents expire", seed 389280, 16 runs | T2, which [was examined](bugs/t2-waiting-while-trading.md) |
+| At "Say when a small witness lets intents expire", seed 389280, 16 runs | T2, which [was examined](../bugs/t2-waiting-while-trading.md) |
 | At "Record the fixes of L3, L7, D8, NC15 and NO23, and the slow site", seed 558568, 20 runs | S4, S5, S6, S7, S10, D10 |
 | At "Record the rerun of NC33", seed 824138, 22 runs | B11, P5, S8, P9, S10, S13, C10, and T9 by the checker |
 
@@ -19,7 +19,7 @@ The third run's breaches:
 
 | Promise | What happened | Verdict |
 |---|---|---|
-| B11, S8 | The choice passed from one site to the other, 3 to 6 s into a split. The lab's own P5 failed too. | A bug. [NC12's fix](bugs/nc12-nc15-choice-and-backlog.md) came after this run. |
+| B11, S8 | The choice passed from one site to the other, 3 to 6 s into a split. The lab's own P5 failed too. | A bug. [NC12's fix](../bugs/nc12-nc15-choice-and-backlog.md) came after this run. |
 | P9 | A cut of 160 ms to the witness, in a long split, let 79 intents expire. | NC12 |
 | S5, S7 | After all three members lost power, three probes' first fresh orders came 7.1 s after the last restart. The check allows 7 s. | Trading resumed with no operator. Starting a JVM took about 3 s of that time. |
 | T2 | A desk showed a strategy as halted "while it trades steadily". | It was halted, for 0.2 s, and sent no new order meanwhile. The checker's measure of steady trading is too coarse. |
@@ -34,9 +34,9 @@ The sixth run's breaches:
 
 | Promise | What happened | Verdict |
 |---|---|---|
-| B11, P5, S8 | After a full witness had stalled a split, the sites traded one after the other. | [NC34](bugs/nc34-choice-after-a-standstill.md), fixed since |
-| P9 | A chosen site's log node kept stalling in a split, and 191 intents expired. | [NC35](bugs/nc35-a-stutter-in-a-split.md), fixed since |
-| S10, S13 | A worker stopped on a full disk. | [NC36](bugs/nc36-a-mark-on-a-full-disk.md), fixed since |
+| B11, P5, S8 | After a full witness had stalled a split, the sites traded one after the other. | [NC34](../bugs/nc34-choice-after-a-standstill.md), fixed since |
+| P9 | A chosen site's log node kept stalling in a split, and 191 intents expired. | [NC35](../bugs/nc35-a-stutter-in-a-split.md), fixed since |
+| S10, S13 | A worker stopped on a full disk. | [NC36](../bugs/nc36-a-mark-on-a-full-disk.md), fixed since |
 | C10 | A site that was handed over sent orders while its twins were paused. | NC20, open |
 | T9 | `log verify` exited with 1 for the gap of a site that had been declared gone. | The answer is right. The checker allows that gap, but knew it only by the old word `DAMAGED`. |
 

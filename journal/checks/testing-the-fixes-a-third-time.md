@@ -4,10 +4,10 @@ Three models tested `c2252b27` on real processes. Two of them ran little beyond 
 
 | Find | Seen | State |
 |---|---|---|
-| [TN1](bugs/tn1-a-missed-signal-was-heard.md): a signal that was called missed is heard after a rebuild | Twice, with a control | Fixed |
+| [TN1](../bugs/tn1-a-missed-signal-was-heard.md): a signal that was called missed is heard after a rebuild | Twice, with a control | Fixed |
 | TO1: a cancel that is refused with 39=8 and no 102 never ends its order, since `ReportMapping.refusalOf` wants a reason | Twice, with a control | Fixed |
 | TO2: a replace that is confirmed at another price is listed at the price asked | Three times, with a control | Fixed |
-| [TP1](bugs/tp1-undoing-a-split-multiplied-a-new-limit.md): undoing a split multiplies a newer limit | Once | Fixed |
+| [TP1](../bugs/tp1-undoing-a-split-multiplied-a-new-limit.md): undoing a split multiplies a newer limit | Once | Fixed |
 
 ## What held
 

@@ -1,7 +1,7 @@
 # Testing release 0.4.0, and its fixes
 
 Models that wrote none of the code tested unchanged nodes, as separate processes, against mock venues. Each had three or four shared cores and a failure timeout of 500 ms, so nothing here judges times.
-A find counts if it repeats and passes without its trigger. Each has [a file](bugs/README.md).
+A find counts if it repeats and passes without its trigger. Each has [a file](../bugs/README.md).
 
 ## The release, at `98c6137b`
 

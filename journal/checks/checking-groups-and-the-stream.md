@@ -1,6 +1,6 @@
 # Checking groups and the stream
 
-A model that wrote none of the code checked `70a36002` against [the promises](../testing/promises.md), on real processes. Each scenario ran once, and no check, limit or seed was changed.
+A model that wrote none of the code checked `70a36002` against [the promises](../../testing/promises.md), on real processes. Each scenario ran once, and no check, limit or seed was changed.
 
 **No order was lost, repeated or reordered, and no position, listing, export or streamed event was found wrong.** No group passed a limit. Five of 61 runs failed, and broke P1, P9, S5, S7 and T2.
 In one of them, a replace left more resting than the strategy had asked for.
@@ -67,5 +67,5 @@ No earlier commit was run, so whether this is new is unknown.
 | Backup and tools | | | R1 to R8 |
 | **Of 125** | **58** | **5** | **62** |
 
-Some held only in part: see [the audit's limits](../tools/audit/README.md#limits). Of T13, it checks that each outcome comes once and each order's fills in order, but not the order across a strategy's orders.
+Some held only in part: see [the audit's limits](../../tools/audit/README.md#limits). Of T13, it checks that each outcome comes once and each order's fills in order, but not the order across a strategy's orders.
 The sample is small, with two to four seeds of each kind and 5 of the 14 takeovers, one of them in the short set. The sweep, most systematic scenarios, separate machines and the reference load were not run.

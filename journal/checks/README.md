@@ -1,0 +1,22 @@
+# Checks
+
+Each file reports one round of testing, by models that had written none of the code, or gives the verdicts on its leads. The oldest comes first.
+
+- [Checking every promise on real processes](checking-the-promises.md)
+- [Checking the second release](checking-the-second-release.md)
+- [Checking the release with the FIX gateway](checking-the-fix-release.md)
+- [Checking groups and the stream](checking-groups-and-the-stream.md)
+- [Checking signals, manual control, the feed and several venues](checking-inputs-and-venues.md)
+- [Following the manual as a newcomer](following-the-manual.md)
+- [The check of an earlier build](checking-an-earlier-build.md)
+- [Each promise's verdict](checking-every-promise.md)
+- [Testing release 0.4.0, and its fixes](testing-0.4.0-and-its-fixes.md)
+- [Checking market data against plain books](checking-market-data.md)
+- [The gateway's leads](the-gateways-leads.md)
+- [Testing the fixes of 0.5.0 again](testing-the-fixes-again.md)
+- [The leads about market data, signals and backtests](leads-about-market-data.md)
+- [Leads of the books and the desk](leads-of-the-books-and-the-desk.md)
+- [The heavy storms, before and after K401's third cause](heavy-storms-again.md)
+- [Testing the fixes a third time](testing-the-fixes-a-third-time.md)
+- [Leads of the core](leads-of-the-core.md)
+- [Testing the fixes a fourth time](testing-the-fixes-a-fourth-time.md)
