@@ -114,3 +114,13 @@ The next thing to try is the same rate of orders with few ticks.
 [Three short runs](../docs/performance.md#this-release) at `4f45aabb` are all that was timed, and none in turn with 0.4.0. The direct path's p50 and p99 lie within that release's spread.
 The wait when North died was 221 ms, against 80 to 123. At a FIX venue the p50 was 11.9 ms, against 4.7 and 11.4, and 5.3 ms of it lay between the emitter and the venue, against 1.3.
 The second commit explains about 2.2 ms of that. The rest of both differences was not traced.
+
+## Single runs of 0.5.0
+
+Each row is one run at the full load, cut to 6 s of calm and 12 s of the peak, on a processor of family 26. All passed, and nothing expired. The link shaper was 0.6 to 1 ms late at p99. Release 0.4.0 was not run in turn, so these show no cost exactly.
+
+| `brief.py` | p50, ms | p99, ms | The longest wait when North died, ms | CPU seconds that the host withheld |
+|---|---|---|---|---|
+| `scenarios/open.toml 6 12` | 3.7 | 8.8 | | 13.4 |
+| `scenarios/site-loss.toml 6 12`, with North down | 15.0 | 22.3 | 221 | 4.1 |
+| `scenarios/open.toml 6 12 protocol=fix` | 11.9 | 43 | | 2.0 |
