@@ -128,12 +128,12 @@ class ProvenEndsTest extends ScriptedOrder {
   }
 
   @ParameterizedTest
-  @CsvSource({"39=0|151=50|, 1", "39=4|151=0|, 0"})
-  void theCancelOfAReplacedIdLeavesItToAQuestion(String answer, int resting) {
+  @CsvSource({"4, 39=0|151=50|, 1", "4, 39=4|151=0|, 0", "3, 39=0|151=50|, 1"})
+  void theCancelOfAReplacedIdLeavesItToAQuestion(String end, String answer, int resting) {
     accept();
     String replace = rig.place(Order.Kind.REPLACE, id, 50);
     report(replace, "150=5|39=0|14=0|151=50|");
-    report("150=4|39=4|14=0|151=0|");
+    report("150=" + end + "|39=" + end + "|14=0|151=0|");
     rig.await(() -> !rig.session(login).heard("H").isEmpty());
     report(replace, "150=I|14=0|" + answer);
     assertThatTheLoginsGoOn();

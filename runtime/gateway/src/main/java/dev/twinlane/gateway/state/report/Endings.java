@@ -58,10 +58,6 @@ final class Endings {
     } else if (news.takesAFillBack() && order.rests() && contradictsItself(news)) {
       ask(order);
       return asResting(news, order, named);
-    } else if (mayCancelOnlyAnOldId(news, order, named)) {
-      ask(order);
-      onNotFound(order, Sign.HINT);
-      return news.as(Kind.INCONCLUSIVE, Status.ENDED, 0);
     }
     return byItsStatus(news, order, named);
   }
@@ -138,6 +134,10 @@ final class Endings {
     } else if (refuses || mayRefuseAChange(news, order, named)) {
       kind = Kind.CHANGE_REJECTED;
       order.doomed |= order.rests();
+      onNotFound(order, Sign.HINT);
+    } else if (mayCancelOnlyAnOldId(news, order, named)) {
+      kind = Kind.INCONCLUSIVE;
+      ask(order);
       onNotFound(order, Sign.HINT);
     } else if (status == Status.ENDED && kind == Kind.PENDING && !leavesSome) {
       kind = Kind.CANCELLED;
