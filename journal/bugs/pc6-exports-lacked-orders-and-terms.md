@@ -6,6 +6,8 @@
 
 Raising the cause's time in the engine would make stale ticks look fresh to the age limit, and would not mend old trails. Starting day 1 earlier would mend only day 1. So the day is now the later of that of the cause's time and that of the order's place in the log, and an order for the opening auction in a closed market has the coming day. The export reads up to the last close by time, as before, and from there on by place.
 
-**US3.** The rows had no short-sale mark, post-only, fill-or-kill, auction, profile, self-trade group or age limit. These are new last columns, and `side` is as it was, so readers go on working. `sent_time` comes from the FIX request that a report keeps. The simulated exchange keeps none.
+A second model then found the cancels and replaces of such an order in the day before. They do not name the auction. So one whose order is from the same night goes with the nearer of the close and the open. Until that open is logged, as in a live stream, its `day` is still the earlier one.
+
+**US3.** The rows had no short-sale mark, post-only, fill-or-kill, auction, profile, self-trade group or age limit. These are new columns, and `side` is as it was. They came last at first, which broke two earlier checks that take `multiplier` from the end of the row, so they now stand before it. `sent_time` comes from the FIX request that a report keeps. The simulated exchange keeps none.
 
 **Test.** `ExportedOrdersTest`.

@@ -52,13 +52,27 @@ public final class DayIndex {
   public @Nullable Integer dayOf(Order intent) {
     Map.Entry<Long, Entry.Session> last = sessions.floorEntry(OrderIds.position(intent.id));
     int logged = last == null ? 0 : dayOf(last.getValue());
-    boolean early =
-        intent.auction == Order.Auction.OPEN && (last == null || !last.getValue().open());
+    boolean early = (last == null || !last.getValue().open()) && isForComingOpen(intent, last);
     int day =
         Math.max(
             early ? dayAfter(logged) : logged,
             Objects.requireNonNullElse(dayAt(intent.causeTimeNs), 0));
     return day == 0 ? null : day;
+  }
+
+  /**
+   * A cancel or a replace does not name its order's auction. One of an order from the same night
+   * goes with the nearer of the close and the open, once that is known.
+   */
+  private boolean isForComingOpen(Order intent, Map.@Nullable Entry<Long, Entry.Session> close) {
+    if (intent.kind == Order.Kind.NEW) {
+      return intent.auction == Order.Auction.OPEN;
+    } else if (close == null) {
+      return true;
+    }
+    long nextOpenNs = openAfterNs(dayOf(close.getValue()));
+    return OrderIds.position(intent.rootId) > close.getKey()
+        && nextOpenNs - intent.causeTimeNs < intent.causeTimeNs - close.getValue().timeNs();
   }
 
   private int dayAfter(int day) {
