@@ -80,7 +80,10 @@ class UnconfirmedRefusalTest {
     try (LocalCluster cluster = new LocalCluster(directory)) {
       String jar = deployWithAnOddSouth(cluster);
 
-      cluster.run("upgrade one --class Touchy$Next" + jar);
+      // The dry run falls to South if North is behind or emits, and the change is then not logged.
+      while (cluster.run("upgrade one --class Touchy$Next" + jar).err().contains("in a dry run")) {
+        cluster.awaitStatus("1 from south");
+      }
       mendSouth(cluster);
       cluster.awaitStatus("1 from south");
 

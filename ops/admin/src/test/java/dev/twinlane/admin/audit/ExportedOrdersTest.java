@@ -29,7 +29,10 @@ class ExportedOrdersTest extends AuditFixture {
     }
   }
 
-  /** Logs an order for the opening auction, its replace, one on an old trade, and some up to after hours. */
+  /**
+   * Logs an order for the opening auction, its replace, one on an old trade, and some up to after
+   * hours.
+   */
   private List<String> tradeDay(int day) {
     lane.timeNs += DAY_NS / 2;
     Order forAuction = order(lane.ticks(1), 0);
@@ -44,7 +47,8 @@ class ExportedOrdersTest extends AuditFixture {
     Order onOldTrade = order(lane.ticks(1), 0);
     onOldTrade.causeTimeNs -= DAY_NS;
     log(ACCEPTED, onOldTrade, 100);
-    List<String> ids = new ArrayList<>(List.of(id(forAuction).text(), id(replace).text(), id(onOldTrade).text()));
+    List<String> ids =
+        new ArrayList<>(List.of(id(forAuction).text(), id(replace).text(), id(onOldTrade).text()));
     ids.addAll(trade(100));
     lane.timeNs += DAY_NS / 2;
     lane.add(new Entry.Session(Sequences.first(day) + 9999, lane.timeNs, false));
