@@ -11,4 +11,6 @@ Pulling after 0.75 s of any lag beyond the limit would be wrong, by reading: in 
 
 **Test.** `LateStrategyTest.itsQuotesArePulledWithinASecondUnderATightAgeLimitToo`.
 
+**A test that it upset.** `TrailRoomScriptsTest` took the first 5 s with no order for the final pause on full disks. The fix changed that seed's course, and ticks came again after such a gap. With the fix switched off, two of three seeds also had gaps of 6 to 44 s before their last tick, since each dropped segment frees a little room. The test now waits for 60 s with no order.
+
 **Left.** If the log itself stays between the age limit and 0.5 s late, orders expire and quotes stay. A worker cannot tell that from a feed that has just been lost.

@@ -66,7 +66,8 @@ class TrailRoomScriptsTest {
     Script script = withFullArchives(1, 600);
     script.runMs(30_000);
     assertThat(ordersIn(script, 2000)).isGreaterThan(100);
-    while (ordersIn(script, 5000) > 0) {
+    // Near the end, each segment that is dropped makes room for a few more ticks.
+    while (ordersIn(script, 60_000) > 0) {
       assertThat(script.nowNs()).isLessThan(500 * SECOND_NS);
     }
     long ticks = script.lane(SOUTH_LOG).ticks();
