@@ -42,8 +42,9 @@ public final class LastTick {
         : -1;
   }
 
+  /** Only a handler's ticks can come again, so a lane on any other feed saves nothing. */
   Saved save() {
-    return new Saved(sequence, timeNs);
+    return FeedHandler.hasNumbered(sequence) ? new Saved(sequence, timeNs) : Saved.NONE;
   }
 
   void load(Saved saved) {
