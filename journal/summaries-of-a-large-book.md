@@ -27,4 +27,8 @@ These figures are for 500,000 orders, in memory, from one run on a busy machine.
 
 **The heap.** A log node that held 500,000 orders had 1,100 MB live, or 1.5 KB an order. The limit is 600,000, and the heap may grow by 1.5 GB for it.
 
-**What remains.** A summary still copies each strategy's queue, the reports that a lane has yet to log, and 40,000 fills. Loading one takes the gateway's thread, but only in a member that has no tenure.
+**On real processes,** with 500,000 orders resting and 2,000 requests a second, the longest wait was 20 to 115 ms in eight runs. On hosts that withheld 5 to 15% of the CPU time, most runs never built so large a book, and some lost a tenure. The book outlasted the loss of a site in all three tries.
+
+**What remains.** Of two halts of 500,000 orders with sweeps, one kept its logins. In the other, a member stood still for 1.2 s, six seconds into the halt, and a login dropped; nothing was lost. On starved cores, two smaller halts dropped logins too. 35 thread dumps of one showed no hot spot, and the cause is unknown.
+
+A summary still copies each strategy's queue, the reports that a lane has yet to log, and 40,000 fills. Loading one takes the gateway's thread, but only in a member that has no tenure.

@@ -15,3 +15,13 @@ Found by a model that raised the load at a FIX venue until something broke (F1).
 **What it costs.** A login that carries over about 1,000 requests a second, and never drains, is no longer given up for a slow way alone. From the holder, a slow way and a queue look the same. It is still given up when it falls silent.
 
 **Tests.** `BurstTest` and `LargeBookTest`.
+
+**On real processes,** with 11 cores for each cluster and three runs each, before the sweeps were added:
+
+| Load | Longest silence of a strategy | Before |
+|---|---|---|
+| 40,000 cancels | 2.3 to 3.0 s | 6.6 to over 14 s |
+| 40,000 replaces | 0.5 to 0.9 s | A login dropped, even with the first cause mended |
+| A halt in a surge of 30,000 a second | Confirmed, with exit code 0 | Failed in the one run |
+
+200,000 cancels took 19 s in two later runs, on a host that withheld about 15% of the CPU time, and lost nothing. What is left is the gateway's speed, since a strategy's next order waits behind its own cancels.
