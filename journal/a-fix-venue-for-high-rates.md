@@ -38,8 +38,8 @@ market thread that had no core. Now the market's thread draws runs without the l
 
 ## Cores for the lab
 
-Each row is one run of `open.toml` through FIX and ITCH, at 2 million ticks a second, which overloads the cluster. The first
-three have a peak of 12 or 15 s.
+Each row is from one or two runs of `open.toml` through FIX and ITCH, at 2 million ticks a second, which overloads the cluster.
+The peak lasts 12 or 15 s.
 
 | Plan | Feed messages over 1 ms late | Worst | Ticks that the venue left out |
 |---|---|---|---|
