@@ -30,7 +30,8 @@ class RebookingRecordTest {
       SmallDisks.LOGS.forEach(log -> script.network.cutOneWay(worker, log));
     }
     adjust(1, symbol(), 30);
-    script.runMs(5000);
+    // Twins that cannot be compared take their next snapshot only after 40 s.
+    script.runMs(45_000);
     assertThat(loggedShares()).isEmpty();
 
     script.powerOff(100, Script.NORTH_WORKER, Script.SOUTH_WORKER);
