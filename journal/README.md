@@ -89,6 +89,7 @@ so it may name classes and figures that have since changed. [The manual](../READ
 - [Holding back a burst](holding-back-a-burst.md)
 - [Summaries of a large book](summaries-of-a-large-book.md)
 - [What proves an order's end](what-proves-an-orders-end.md)
+- [A FIX venue for high rates](a-fix-venue-for-high-rates.md)
 
 ## Speed
 
@@ -116,6 +117,7 @@ so it may name classes and figures that have since changed. [The manual](../READ
 - [The next size, on separate machines](next-size.md)
 - [Pages, instructions and pauses of a worker](pages-and-pauses.md)
 - [The start of a command](start-of-a-command.md)
+- [The baseline of the FIX path, and where its time goes](baseline-of-the-fix-path.md)
 
 ## Operating
 

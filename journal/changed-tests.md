@@ -633,3 +633,40 @@ Since that review, `FirmOverDaysTest` plays its two seeds without busts again, w
 `SlowClockTest.driftBetweenTwoEchoesSendsNoStaleOrder` no longer waits for South to lead before it begins. That wait passed by 0.4 s on its seed, and failed CI once the timing moved. A model that did not write the change found it as strict: the seed, the faults and the claims are the same, and none names the leader.
 
 `GroupScriptsTest.aSymbolThatAFailedChangeNamedGetsItsShareWhenItIsAddedAfterAll` waited for the strategy to use its share on the buying side. Its fills now leave it short, so the test takes either side. The same reader found that it still fails if the symbol gets no share, but no longer shows which side has one.
+
+## From 0.5.0 to 0.6.0
+
+A model that wrote none of these changes read every hunk that removes a line from a test, a fake or a check, from `cfd86d8e` to `a1d942e2`. It judged by reading, and ran no test against the old code.
+
+| Change | Old test wrong? | New one as strict? |
+|---|---|---|
+| `ReplayTest.smallLimitsTakeLittleMemory` allows 24,750 bytes, not 24,000 | No | No, by 3%. The new state takes 712 bytes, and the slack is about as before. |
+| `ReferenceBookTest.aVenueThatSendsWhatWasAskedForIsAskedOnceAtMost` answers at once, not up to 12 steps late | No | No. With late answers a venue is now asked up to three times, and nothing bounds that count. The ticks are still compared exactly. |
+| `KeptCluster` compares kept CSV files by column name, not by prefix | No | No. Every known cell is still compared, but neither the order of the columns nor the header of a file with no rows. `multiplier` has in fact moved. |
+| The lab's and the audit's FIX scenarios use the built-in engine, not QuickFIX/J | No | The faults and limits are the same, but no third-party engine reads the gateway's messages in those runs. The drills, the kept formats and one `FixLabTest` still use QuickFIX/J. |
+| NIGHT's marked test in `SessionsTest` is replaced by `SequencerTest.ticksThatAHandlerServedPastTheCloseAreNotLoggedAgain` | Its stand-in lane has no sequencer | Stricter on the sequencer, with a new leader after each step. But the handler's messages are scripted, so no test now joins real handlers to that move of the lead. |
+| `RestoredDayTest` saves state in the format of version 4 | No | Yes for that format. Its cases do not cover the new one. |
+| `LaneStateTest.summaryRestoresEveryField` ignores `sessionAt` | No: the field is new | Yes for every old field. A restart forgets that field, which only feeds a line of the status. |
+| The fake FIX venue takes any BeginString, honours EndSeqNo, and rests an order with 59=2 | It ignored EndSeqNo | Stricter on resends. It no longer fails on a wrong BeginString, which QuickFIX/J still would. |
+| K206's marked test and `aSnapshotThatContradictsTheRefreshesRaisesAnAlarm` became `depthIsSeenAtAVenueThatRefusesSnapshotsOrCutsThem`; `refreshOfTheTop` has 10.01 for 9.99 | Yes. The second asserted the wrong bid, and the first wanted what no reader can know. | Yes. It claims less than the marked test (an empty side, not the old bid), and a seeded test adds that every quote is right or empty. |
+| `CancelDutyTest.anOrderEndsIfItsCancelIsRefusedAsRejectedWithNoReason` lost its case with no answer | Yes. It asserted PC7's cause. | Stricter: `ProvenEndsTest` demands that the order stays. |
+| `OlderTwinTest` has a twin of version 4, not 3 | This build runs beside no version 3 | Yes, for the twin that it can meet |
+| `KeptFixFormatsTest` takes either answer to a repeated manual order | No, but the new fixture gives the other answer | Nearly. Either fixture may now give either answer. The position is still checked. |
+| `TrailRoomScriptsTest.fullArchivesPause...` waits for 60 s with no order, not 5 s. It had failed CI after TIGHT's fix. | Yes, by its author's runs: trading resumes after gaps of 6 to 44 s, also without that fix. | Nearly. The seed, the bound of 500 s and the assertions stay. But trading may now stop and go before the final pause, and the check that ticks stand still follows 60 s of silence. |
+| `UnconfirmedRefusalTest.changeThatFailedInOneTwin...` repeats its upgrade if the dry run refuses it. It had failed CI. | Yes. Its set-up assumed which twin makes the dry run. That this was the cause in CI is inferred. | Yes for its claim. A dry run that always went to the wrong twin ends at the timeout, and one that sometimes does now passes. |
+| `ExportedOrdersTest` gains a replace before the open, and `RebookingRecordTest` waits 45 s, not 5 s. Both are new in this release. | The second ended before any snapshot was due. | Stricter |
+| NX10's marked test is renamed from a pause to a rival change, with the same body | Its name was | Yes. It still fails, and the pause has a passing test. |
+| `VenueTableTest` lost the rows "logins cannot change" and "needs data_logins" | The rules were lifted | Yes. New rows cover a changed sender, target and version. |
+| P3 is judged within each venue, and `Logons` passes over logins named `COPY...` | No | Yes with one venue, and it is what P3 promises at several. A drop copy takes no orders. |
+| `FinalStatuses` stops the FIX venues before it takes their record | Yes. The record could lack an order that the log held. | Yes |
+| `FixVenueTest` became `EitherEngine` | No | Yes. All six claims stay, and run on both engines. |
+| The marks of TV1, TIGHT, LISTED, Z11 and TR3 are gone | No | Yes. Each bound became an exact assertion, and TR3's test has two cases. |
+| `DashboardRetriesTest`, `DashboardRestraintsTest`, `ApplyOrderTest`, `PlainMarket`, `ItchLabTest`, `FixLabTest`, `RandomReportsTest`, `SeededFaultsTest` | No | Stricter. The old seeds and cases stay. |
+| `FirmOverDaysTest`, `OrderStatesTest`, `MassCancelTest`, `GroupSplitsTest`, `LivePricesTest`, `FailingDialectTest`, `AfterthoughtTest`, `LateReportRelayTest`, `ModulesTest`, `TestLog`, and the mutants | No | Yes. Helpers, names and lines moved, and `fixvenue` may use `host`. The moved mutants were not run. |
+
+No note listed the `COPY` logins, the early stop of the venues or the BeginString. `LastStartScriptsTest` is unchanged, but passes again only because the product's summary became shorter. Its author says that the weakness behind it stays.
+No test was disabled, and none gained a mark.
+
+**Written by the same model, so still to be read by another.** The simulator holds a gateway's status only against the 5,000 oldest resting orders (`FixVenueNode.comparedOrders`). No seed has that many, so only `FirmSizeTest` is checked in part.
+`FixCheck.isJustified` tries two of its reasons in the other order.
+A second model read those two. The limit is above every seed's book, so the seeds are checked as before. The two reasons are joined by "or", so their order changes nothing.

@@ -648,3 +648,4 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [US5: a loss limit on stale books passed for sound](us5-a-loss-limit-on-stale-books.md)
 - [`resume '*'` waited for each strategy in turn (US6)](us6-resume-waited-for-each-strategy.md)
 - [Unseen intents were acknowledged, and four smaller slips (WB12, WB15, WB17, WB19)](wb12-the-dashboards-other-slips.md)
+- [The lab took the venue's record too early](the-lab-took-the-record-too-early.md)
