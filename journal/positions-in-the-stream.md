@@ -15,6 +15,6 @@ The list is not in a snapshot, so no snapshot is taken while it has anything. Ot
 
 **Older history.** A cluster logs these from version 5 on. A reader that asks for `adjustments` still gets the splits from before then as `symbols` events, and `orderDay` on those fills. Adjustments from before then stay missing. A row at `cluster finalize` for "held less all fills" would close that, but a strategy's sum of fills starts anew in each lane.
 
-**Tests.** `FirmOverDaysTest` now adds up both exports after every command, through splits, corrections, changes of lanes and a restore. `RebookingRecordTest` kills both twins while no proposal gets through. `OrderStreamTest` resumes from every cursor, `ManualTest` sets 10,000 positions, and `LaneChangeTest` runs the reader in Python.
+**Tests.** `FirmOverDaysTest` now adds up both exports after every command, through splits, corrections, changes of lanes and a restore. `RebookingRecordTest` kills both twins while no proposal gets through. At first it passed without the rule on snapshots too, since twins that are cut off take their next one only after 40 s. `OrderStreamTest` resumes from every cursor, `ManualTest` sets 10,000 positions, and `LaneChangeTest` runs the reader in Python.
 
 **Left.** While twins differ, the first to propose is believed. If the other is then adopted, its books can differ from the rows.
