@@ -124,3 +124,16 @@ Each row is one run at the full load, cut to 6 s of calm and 12 s of the peak, o
 | `scenarios/open.toml 6 12` | 3.7 | 8.8 | | 13.4 |
 | `scenarios/site-loss.toml 6 12`, with North down | 15.0 | 22.3 | 221 | 4.1 |
 | `scenarios/open.toml 6 12 protocol=fix` | 11.9 | 43 | | 2.0 |
+
+## The fixes since 0.5.0
+
+`brief.py scenarios/open.toml 6 12`, at the simulated exchange, in turn on a machine of 32 cores that ran nothing else. Every run passed, and nothing expired.
+
+| | `cfd86d8e` | `64956c3d` |
+|---|---|---|
+| p50, ms | 3.36, 3.23, 3.22 | 4.67, 3.22, 3.20 |
+| p99, ms | 5.27, 4.69, 4.64 | 13.6, 4.54, 4.81 |
+| Busy cores | 13.9, 13.1, 13.3 | 16.0, 13.6, 12.9 |
+| CPU seconds that the host withheld | 17.5, 0.9, 1.1 | 15.7, 0.3, 0.4 |
+
+The two quiet pairs show no cost. In the first pair the new build was much slower on a like host, and moved two emitters; a quarter of its orders waited longest for the other copy. The cause was not traced. The FIX path was not compared, since the lab's venue and feed have changed.

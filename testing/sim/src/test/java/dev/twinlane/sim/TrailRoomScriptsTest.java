@@ -134,6 +134,10 @@ class TrailRoomScriptsTest {
 
     List<Order> answered =
         script.tap.reports(Report.Type.ACCEPTED).stream().map(at -> at.report().order).toList();
+    // Trading goes on, so the last order's cause may still be on its way to North.
+    assertThat(lostCauses(script, NORTH_LOG, answered))
+        .isSubsetOf(answered.get(answered.size() - 1).id);
+    script.runMs(100);
     assertThat(lostCauses(script, NORTH_LOG, answered)).isEmpty();
   }
 
