@@ -63,9 +63,9 @@ public final class EarlyWrites {
   }
 
   private void book(Login login, Input.Wrote wrote) {
-    login.unanswered.tailMap(wrote.number()).values().forEach(moved -> book.touch(moved.order()));
+    login.requests.from(wrote.number()).forEach(moved -> book.touch(moved.order()));
     login.insert(wrote.number());
-    login.onAsked(state.timeNs());
+    login.hearing.onAsked(state.timeNs());
     router.addWritten(
         login,
         new LiveOrder.Request(

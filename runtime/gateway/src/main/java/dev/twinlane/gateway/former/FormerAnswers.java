@@ -74,8 +74,8 @@ final class FormerAnswers extends Answers {
       if (one.order().pendingNew && one.request().kind() == Order.Kind.NEW) {
         transitions.acceptIfNew(one.order(), state.now("the venue keeps it pending"));
         router.onSettled(one.order());
-      } else if (!login.hasQueried(one.request())) {
-        login.askAfter(one);
+      } else if (!login.requests.hasQueried(one.request())) {
+        login.requests.askAfter(one);
       }
     }
   }

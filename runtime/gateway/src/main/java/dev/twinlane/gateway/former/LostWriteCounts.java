@@ -96,9 +96,7 @@ public final class LostWriteCounts {
       }
     }
     List<String> logged =
-        login.unanswered.tailMap(licence.exactBelow()).values().stream()
-            .map(one -> one.request().id())
-            .toList();
+        login.requests.from(licence.exactBelow()).stream().map(one -> one.request().id()).toList();
     login.loseLicence();
     counts.add(
         new LostWriteCount(
@@ -260,7 +258,7 @@ public final class LostWriteCounts {
     InheritedIntents inherited = account.inherited;
     inherited.doubtful.remove(intent.id);
     inherited.onLogged(account.series, intent.id);
-    long number = Math.min(0, login.unanswered.isEmpty() ? 0 : login.unanswered.firstKey()) - 1;
+    long number = Math.min(0, login.requests.isEmpty() ? 0 : login.requests.firstNumber()) - 1;
     LiveOrder order =
         router.addWritten(
             login,
@@ -283,7 +281,7 @@ public final class LostWriteCounts {
   }
 
   private Stream<AwaitedRequest> unanswered(LostWriteCount count) {
-    return state.login(count.login).unanswered.values().stream()
+    return state.login(count.login).requests.from(Long.MIN_VALUE).stream()
         .filter(one -> count.logged.contains(one.request().id()));
   }
 

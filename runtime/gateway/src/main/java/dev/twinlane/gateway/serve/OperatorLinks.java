@@ -176,7 +176,7 @@ public final class OperatorLinks implements LinkHandler {
   private GatewayControl.LoginStatus status(Login login) {
     LoginHolder holder = holders.get(login.venue());
     Holding holding = login.holding();
-    boolean silent = login.isStalled(replica.state().timeNs());
+    boolean silent = login.hearing.isStalled(replica.state().timeNs());
     return new GatewayControl.LoginStatus(
         login.venue(),
         login.name(),
@@ -188,7 +188,7 @@ public final class OperatorLinks implements LinkHandler {
         problem(holding, silent, holder.problem(login.name())),
         login.nextOutgoing(),
         login.nextIncoming(),
-        login.unansweredCount(),
+        login.requests.count(),
         login.hasOrders(),
         !holder.problem(login.name()).isEmpty());
   }

@@ -143,7 +143,7 @@ public final class LoginHolder {
   private void giveWayIfUnheard(LoginSlot slot, Login login, GatewayState state) {
     Holding data = state.feed().holding(context.venue().number());
     if (login.holding().isAt(site)
-        && login.isWorthGivingUp(state.timeNs())
+        && login.hearing.isWorthGivingUp(state.timeNs())
         && ((data.isOpen() && data.isAt(site.other()))
             || state.choice().echoesAt(site.other(), login.venue()))) {
       slot.giveWay("the venue does not answer in time");

@@ -391,14 +391,15 @@ public final class GatewayState {
   private void onPulse(Site site, Input.Pulse pulse) {
     reports.dropBelow(pulse.reportsLogged());
     long readUpToNs = timeNs;
-    boolean anyUnheard = logins.values().stream().anyMatch(login -> login.isUnheard(timeNs));
+    boolean anyUnheard =
+        logins.values().stream().anyMatch(login -> login.hearing.isUnheard(timeNs));
     for (Login login : logins.values()) {
       if (login.holding().isAt(site)) {
         login.onHoldersPulse(timeNs, pulse.nextDueNs());
       }
       appliers.answers().query(login);
       login.onTime(timeNs, feed, anyUnheard);
-      readUpToNs = Math.min(readUpToNs, login.readUpToNs());
+      readUpToNs = Math.min(readUpToNs, login.hearing.readUpToNs());
     }
     reports.onCompleteUpTo(Math.min(readUpToNs, appliers.answers().bookedUpToNs()));
     feed.onTime(timeNs);
@@ -433,7 +434,7 @@ public final class GatewayState {
     LiveOrder.Request request = order == null ? null : order.awaited(id);
     if (order == null
         || request == null
-        || !order.login.mayLoseOneBefore(request.number(), order.root.strategy)) {
+        || !order.login.requests.mayLoseOneBefore(request.number(), order.root.strategy)) {
       return appliers.answers().settle(id, accepted);
     }
     StrategyTrack track = book.trackOf(order);

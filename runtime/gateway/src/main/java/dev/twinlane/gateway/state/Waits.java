@@ -37,15 +37,18 @@ public final class Waits {
         .filter(track -> track.queue.waitedNs(state.timeNs()) > HELD_NS)
         .forEach(track -> held.add(new Held(track.account.strategy, track.venue)));
     for (Login login : state.logins()) {
-      if (!login.holding().isOpen() || login.isStalled(state.timeNs())) {
+      if (!login.holding().isOpen() || login.hearing.isStalled(state.timeNs())) {
         Set<Integer> sending =
-            login.unanswered.descendingMap().values().stream()
+            login
+                .requests
+                .newestFirst()
                 .takeWhile(one -> state.timeNs() - one.request().sentNs() < SENDING_NS)
                 .filter(one -> !one.request().isOwn())
                 .map(one -> one.order().root.strategy)
                 .collect(Collectors.toSet());
         login
-            .unansweredBefore(state.timeNs() - HELD_NS)
+            .requests
+            .sentBefore(state.timeNs() - HELD_NS)
             .filter(one -> !one.request().isOwn() && !sending.contains(one.order().root.strategy))
             .forEach(one -> held.add(new Held(one.order().root.strategy, login.venue())));
       }

@@ -47,12 +47,12 @@ class CrowdedGatewayTest extends StateStories {
         log(new Input.Received(A, next, next + 1, 0, Optional.empty()));
       }
       pulseAfter(SECOND / 10);
-      assertThat(login.isWorthGivingUp(state.timeNs())).isFalse();
+      assertThat(login.hearing.isWorthGivingUp(state.timeNs())).isFalse();
     }
-    assertThat(login.isSilent(state.timeNs())).isTrue();
+    assertThat(login.hearing.isSilent(state.timeNs())).isTrue();
 
     pulseAfter(SECOND);
-    assertThat(login.isWorthGivingUp(state.timeNs())).as("once nothing comes").isTrue();
+    assertThat(login.hearing.isWorthGivingUp(state.timeNs())).as("once nothing comes").isTrue();
   }
 
   private void pulseAfter(long durationNs) {

@@ -2,7 +2,6 @@ package dev.twinlane.gateway.state;
 
 import dev.twinlane.api.Reason;
 import dev.twinlane.api.Side;
-import dev.twinlane.gateway.state.login.Login;
 import dev.twinlane.gateway.state.login.Outgoing;
 import dev.twinlane.gateway.state.order.OrderBytes;
 import dev.twinlane.gateway.state.report.Execution;
@@ -152,7 +151,7 @@ abstract class StateStories implements Effects {
   }
 
   int unanswered() {
-    return state.logins().stream().mapToInt(Login::unansweredCount).sum();
+    return state.logins().stream().mapToInt(login -> login.requests.count()).sum();
   }
 
   List<Report.Type> reports() {

@@ -3,7 +3,6 @@ package dev.twinlane.gateway.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.gateway.state.login.Holding;
-import dev.twinlane.gateway.state.login.Login;
 import dev.twinlane.gateway.state.login.Outgoing;
 import dev.twinlane.io.Site;
 import dev.twinlane.io.Versions;
@@ -172,7 +171,7 @@ class TakeoverTest extends StateStories {
     apply(
         new Input.Cut(connection, 5), test(connection), new Input.Opened(connection), cancel(3, 1));
     assertThat(state.logins())
-        .extracting(Login::unansweredCount)
+        .extracting(login -> login.requests.count())
         .as("unanswered orders by login")
         .containsExactly(0, 1);
   }
@@ -188,7 +187,7 @@ class TakeoverTest extends StateStories {
     apply(
         new Input.Cut(connection, 5), test(connection), new Input.Opened(connection), cancel(3, 1));
     submit(1, 4);
-    assertThat(state.logins()).extracting(Login::unansweredCount).containsExactly(1, 0);
+    assertThat(state.logins()).extracting(login -> login.requests.count()).containsExactly(1, 0);
   }
 
   @Test

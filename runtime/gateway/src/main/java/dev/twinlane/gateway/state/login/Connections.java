@@ -149,7 +149,7 @@ public class Connections {
     } else if (news instanceof Input.Resend resend) {
       login.resend(resend);
     } else if (news instanceof Input.Echoed) {
-      login.onEchoed(state.timeNs());
+      login.hearing.onEchoed(state.timeNs());
     } else if (news instanceof Input.Throttled) {
       login.throttle.onExceeded(state.timeNs());
     } else if (news instanceof Input.Withdraw withdraw) {
@@ -174,11 +174,11 @@ public class Connections {
       }
       state.onReached(news.timeNs());
       if (showsTheDelay(news)) {
-        login.onReport(news.timeNs(), received.sentNs());
+        login.hearing.onReport(news.timeNs(), received.sentNs());
       }
       read(login, news);
     }
-    login.onReadUpTo(received.sentNs());
+    login.hearing.onReadUpTo(received.sentNs());
   }
 
   /** Ends a takeover. */

@@ -6,38 +6,17 @@ import dev.twinlane.gateway.state.Effects;
 import dev.twinlane.gateway.state.Feed;
 import dev.twinlane.gateway.state.Input;
 import dev.twinlane.gateway.state.order.DueOrders;
-import dev.twinlane.gateway.state.order.LiveOrder;
 import dev.twinlane.gateway.state.report.Answers;
 import dev.twinlane.io.Since;
 import dev.twinlane.io.Site;
-import dev.twinlane.wire.Order;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.IntSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One order login's numbers, and the takeover that each of its connections goes through. */
 public final class Login {
   private static final long NONE = 0;
-  private static final long QUIET_NS = 500_000_000L;
-  private static final long SILENT_NS = 1_000_000_000L;
-  private static final long STALLED_NS = 500_000_000L;
-  private static final long DOUBT_NS = 50_000_000L;
-  private static final long SLOW_NS = 400_000_000L;
-
-  private static final long ECHO_LOST_NS = 2_000_000_000L;
-  private static final long DELAY_REMEMBERED_NS = 10_000_000_000L;
-
-  /** At a tiny rate it asks for an echo only this often, which still keeps the books current. */
-  private static final long SPARING_PROBE_GAP_NS = 1_500_000_000L;
 
   /** No venue resets its numbers this often, and no request is repeated this late. */
   private static final long REPEAT_NS = 3_600_000_000_000L;
@@ -48,24 +27,16 @@ public final class Login {
   /** So many cancels in bulk may be under way, ahead of other strategies' orders. */
   public static final int WINDOW = 512;
 
-  /**
-   * A pulse looks at so many overdue requests that were not asked after, and at as many in turn.
-   */
-  private static final int REVIEWED_AT_ONCE = 64;
-
-  /** By their numbers. Only {@link #await} and {@link #stopAwaiting} change it. */
-  public final TreeMap<Long, AwaitedRequest> unanswered = new TreeMap<>();
-
   /** The orders that the gateway cancels or trims as soon as this login is open and has room. */
   public final DueOrders ownRequestsDue = new DueOrders();
 
+  public final OpenRequests requests;
+  public final Hearing hearing;
   public final Throttle throttle;
   public final OwnShare ownShare;
   private final int venue;
   private final Effects effects;
   private final IntSupplier version;
-  private final RequestIndex index = new RequestIndex();
-  private final Congestion congestion = new Congestion();
   private Holding holding;
 
   /** Only a {@link FormerRelease} uses it. */
@@ -113,28 +84,12 @@ public final class Login {
   /** The number behind the last GapFill, which the echo shows to be consumed. */
   private long filledTo;
 
-  /** No request below this is asked after again. */
-  private long queriedBelow;
-
-  /** The overdue request after which the next pulse goes on, or 0 for the oldest. */
-  private long reviewedNumber;
-
   private long openedNs;
-  private long readUpToNs;
-  private Probe probe = Probe.NONE;
-
-  /** When it first asked for an answer since the venue last gave one, or 0. */
-  private long askedNs;
 
   /** A reset of the venue's up to this time does not concern the present numbers. */
   private long numberedNs;
 
   private long restartedNs;
-
-  /** How long after its event the venue sent its last report, and when. */
-  private long reportDelayNs;
-
-  private long reportedNs;
 
   /** Whether it has not been open since its numbers were reset. */
   private boolean unused;
@@ -189,6 +144,8 @@ public final class Login {
     this.effects = effects;
     holding = Holding.free(name);
     this.version = version;
+    requests = new OpenRequests(this, version);
+    hearing = new Hearing(this);
     throttle = new Throttle(version);
     ownShare = new OwnShare(Optional.empty(), version);
   }
@@ -196,6 +153,8 @@ public final class Login {
   public Login(Saved saved, Effects effects, IntSupplier version) {
 
     this.effects = effects;
+    requests = new OpenRequests(this, version);
+    hearing = new Hearing(this);
     venue = saved.venue;
     holding = saved.holding;
     listed = saved.listed;
@@ -205,15 +164,15 @@ public final class Login {
     hole = saved.hole;
     cut = saved.cut;
     filledTo = saved.filledTo;
-    queriedBelow = saved.queriedBelow;
+    requests.queriedBelow = saved.queriedBelow;
     openedNs = saved.openedNs;
-    readUpToNs = saved.readUpToNs;
-    probe = saved.probe;
-    askedNs = saved.askedNs;
+    hearing.readUpToNs = saved.readUpToNs;
+    hearing.probe = saved.probe;
+    hearing.askedNs = saved.askedNs;
     numberedNs = saved.numberedNs;
     restartedNs = saved.restartedNs;
-    reportDelayNs = saved.reportDelayNs;
-    reportedNs = saved.reportedNs;
+    hearing.reportDelayNs = saved.reportDelayNs;
+    hearing.reportedNs = saved.reportedNs;
     unused = saved.unused;
     pulseDueNs = saved.pulseDueNs;
     pulseLeadNs = saved.pulseLeadNs;
@@ -226,7 +185,7 @@ public final class Login {
     filledNs = saved.filledNs;
     loggedOut = saved.loggedOut;
     kept = saved.kept;
-    reviewedNumber = saved.reviewedNumber;
+    requests.reviewedNumber = saved.reviewedNumber;
     licence = saved.licence.orElse(null);
     this.version = version;
     throttle = new Throttle(saved.throttle, version);
@@ -243,15 +202,15 @@ public final class Login {
         hole,
         cut,
         filledTo,
-        queriedBelow,
+        requests.queriedBelow,
         openedNs,
-        readUpToNs,
-        probe,
-        askedNs,
+        hearing.readUpToNs,
+        hearing.probe,
+        hearing.askedNs,
         numberedNs,
         restartedNs,
-        reportDelayNs,
-        reportedNs,
+        hearing.reportDelayNs,
+        hearing.reportedNs,
         unused,
         throttle.saved(),
         Optional.ofNullable(licence),
@@ -266,7 +225,7 @@ public final class Login {
         filledNs,
         loggedOut,
         kept,
-        reviewedNumber);
+        requests.reviewedNumber);
   }
 
   public String name() {
@@ -303,6 +262,10 @@ public final class Login {
     return nextIncoming;
   }
 
+  long consumedBelow() {
+    return consumedBelow;
+  }
+
   public boolean hasOrders() {
     return liveOrders > 0;
   }
@@ -327,186 +290,8 @@ public final class Login {
     return holding.isOpen() && (pulseDueNs == 0 || timeNs <= pulseDueNs + PULSE_GRACE_NS);
   }
 
-  /**
-   * Returns whether the venue is a window behind. A request that it never answers counts briefly.
-   */
-  public boolean isCrowded(long timeNs) {
-    Map.Entry<Long, AwaitedRequest> behind = unanswered.floorEntry(nextOutgoing - WINDOW);
-    if (behind == null) {
-      return false;
-    }
-    long sentNs = behind.getValue().request().sentNs();
-    return timeNs - sentNs < (probe.echoedNs() >= sentNs ? STALLED_NS : ECHO_LOST_NS);
-  }
-
-  /**
-   * Returns whether the venue answers, but has more requests to work off than it soon will,
-   * counting some that are about to get numbers. Whatever gets a number now waits behind those.
-   */
-  public boolean isBacklogged(long timeNs, int coming) {
-    if (unanswered.size() + coming < WINDOW || !holding.isOpen() || isSilent(timeNs)) {
-      return false;
-    }
-    Map.Entry<Long, AwaitedRequest> behind =
-        unanswered.floorEntry(nextOutgoing + coming - congestion.mostUnderWay());
-    return behind != null && !hasReached(behind.getValue().request());
-  }
-
-  /**
-   * Returns how long a request may queue on its way to the venue. Until the oldest of a window
-   * shows more, a window is taken to cost a third of an intent's age limit, and more of them half.
-   */
-  public long queueNs(long timeNs, long maxAgeNs) {
-    long ahead = Math.min(unanswered.size(), nextOutgoing - consumedBelow);
-    Map.Entry<Long, AwaitedRequest> oldest =
-        ahead < WINDOW / 8 ? null : unanswered.ceilingEntry(consumedBelow);
-    if (oldest == null || hasReached(oldest.getValue().request())) {
-      return 0;
-    }
-    long shownNs =
-        ahead < WINDOW ? 0 : timeNs - oldest.getValue().request().sentNs() - pulseLeadNs / 2;
-    return Math.max(
-        shownNs * 9 / 8,
-        Math.min(maxAgeNs / 2, maxAgeNs / 3 / WINDOW * Math.min(ahead, 2 * WINDOW)));
-  }
-
-  public int unansweredOwnCount() {
-    return index.allOwn().size();
-  }
-
-  public void await(AwaitedRequest one) {
-    unanswered.put(one.request().number(), one);
-    index.add(one);
-  }
-
-  public void stopAwaiting(long number) {
-    AwaitedRequest one = unanswered.remove(number);
-    if (one != null) {
-      index.remove(one);
-    }
-  }
-
-  /** Returns whether a takeover may yet find one of a strategy's earlier requests dead. */
-  public boolean mayLoseOneBefore(long number, int strategy) {
-    Long last = index.intentsOf(strategy).lowerKey(number);
-    return last != null && last >= consumedBelow;
-  }
-
-  /** Likewise, of those before an intent that has no number. Numbers and IDs rise together. */
-  public boolean mayLoseOneBefore(Order intent) {
-    Map.Entry<Long, AwaitedRequest> first =
-        index.intentsOf(intent.strategy).ceilingEntry(consumedBelow);
-    return first != null && first.getValue().request().intentId() < intent.id;
-  }
-
-  /** Returns the oldest unanswered request for any of a strategy's orders. */
-  public LiveOrder.@Nullable Request oldestFor(int strategy) {
-    Map.Entry<Long, AwaitedRequest> intent = index.intentsOf(strategy).firstEntry();
-    Map.Entry<Long, AwaitedRequest> own = index.ownFor(strategy).firstEntry();
-    Map.Entry<Long, AwaitedRequest> oldest =
-        own == null || (intent != null && intent.getKey() < own.getKey()) ? intent : own;
-    return oldest == null ? null : oldest.getValue().request();
-  }
-
-  /** Returns whether at least so many of the gateway's own requests since a time are unanswered. */
-  public boolean awaitsOwnRequests(int count, long afterNs) {
-    Iterator<AwaitedRequest> newestFirst = index.allOwn().descendingMap().values().iterator();
-    int found = 0;
-    while (found < count
-        && newestFirst.hasNext()
-        && newestFirst.next().request().sentNs() > afterNs) {
-      found++;
-    }
-    return found == count;
-  }
-
-  /** Returns whether the venue has answered or echoed anything from a request on. */
-  public boolean hasReached(LiveOrder.Request request) {
-    return request.number() < consumedBelow
-        || probe.echoedNs() - probe.roundTripNs() > request.sentNs();
-  }
-
-  public int unansweredCount() {
-    return unanswered.size();
-  }
-
-  /** Returns the unanswered requests that were sent before a time, oldest first. */
-  public Stream<AwaitedRequest> unansweredBefore(long timeNs) {
-    return unanswered.values().stream().takeWhile(one -> one.request().sentNs() < timeNs);
-  }
-
-  /**
-   * Returns the requests from before a time that this pulse should look at, oldest first. From
-   * version 5 these are the next to be asked after, and a few in turn.
-   */
-  public List<AwaitedRequest> takeForReview(long beforeNs) {
-    if (version.getAsInt() < 5) {
-      return unansweredBefore(beforeNs).toList();
-    }
-    NavigableMap<Long, AwaitedRequest> some =
-        firstFew(reviewedNumber == 0 ? Long.MIN_VALUE : reviewedNumber + 1, beforeNs);
-    reviewedNumber = some.size() < REVIEWED_AT_ONCE ? 0 : some.lastKey();
-    some.putAll(firstFew(queriedBelow, beforeNs));
-    return List.copyOf(some.values());
-  }
-
-  private NavigableMap<Long, AwaitedRequest> firstFew(long fromNumber, long beforeNs) {
-    TreeMap<Long, AwaitedRequest> few = new TreeMap<>();
-    for (AwaitedRequest one : unanswered.tailMap(fromNumber).values()) {
-      if (one.request().sentNs() >= beforeNs || few.size() == REVIEWED_AT_ONCE) {
-        break;
-      }
-      few.put(one.request().number(), one);
-    }
-    return few;
-  }
-
-  /** Asks the venue what became of a request, if that is the next and the rate has room. */
-  public void query(AwaitedRequest awaited) {
-    Long next = unanswered.ceilingKey(queriedBelow);
-    if (next != null && next == awaited.request().number() && hasRoomToAsk(awaited.request())) {
-      askAfter(awaited);
-    }
-  }
-
-  public void askAfter(AwaitedRequest awaited) {
-    LiveOrder.Request request = awaited.request();
-    queriedBelow = request.number() + 1;
-    send(number -> new Outgoing.StatusRequest(number, request.id(), awaited.order().subject()));
-  }
-
-  public boolean hasQueried(LiveOrder.Request request) {
-    return request.number() < queriedBelow;
-  }
-
-  /** Questions leave half of the rate to orders, but a busy login still asks after its oldest. */
-  private boolean hasRoomToAsk(LiveOrder.Request request) {
-    return throttle.hasRoom(false)
-        && (throttle.isHalfFree() || request.number() == unanswered.firstKey());
-  }
-
   public long openedNs() {
     return openedNs;
-  }
-
-  /**
-   * Returns the venue's time up to which all that happened on this login is logged. Its session may
-   * run ahead of its reports, as an unanswered request or a late report shows.
-   */
-  public long readUpToNs() {
-    long upToNs = readUpToNs - (readUpToNs - reportedNs < DELAY_REMEMBERED_NS ? reportDelayNs : 0);
-    return unanswered.isEmpty()
-        ? upToNs
-        : Math.min(upToNs, unanswered.firstEntry().getValue().request().sentNs());
-  }
-
-  long reportDelayNs() {
-    return reportDelayNs;
-  }
-
-  void onReport(long eventNs, long sentNs) {
-    reportDelayNs = Math.max(0, sentNs - eventNs);
-    reportedNs = sentNs;
   }
 
   boolean countsFromBefore(long resetNs) {
@@ -515,7 +300,7 @@ public final class Login {
 
   /** Counts from 1 again, or stops and returns false if that could hide what became of an order. */
   boolean followReset(long resetNs) {
-    if (!unanswered.isEmpty() || (hasOrders() && restartedNs < resetNs)) {
+    if (!requests.isEmpty() || (hasOrders() && restartedNs < resetNs)) {
       stop(
           "the venue reset its numbers while %d orders were unfinished, so reports may be lost"
               .formatted(liveOrders));
@@ -557,7 +342,7 @@ public final class Login {
     pulseDueNs = 0;
     consumedSinceConnect = 0;
     if (hole == NONE) {
-      throttle.onWrittenLate(unanswered.tailMap(consumedBelow).size());
+      throttle.onWrittenLate(requests.from(consumedBelow).size());
     }
     if (unused && resetFlag) {
       countFrom(1, 1);
@@ -606,12 +391,12 @@ public final class Login {
    */
   void resend(Input.Resend asked) {
     long end = asked.through() == 0 ? nextOutgoing : Math.min(nextOutgoing, asked.through() + 1);
-    List<Long> requests = List.copyOf(unanswered.subMap(Math.min(asked.from(), end), end).keySet());
-    boolean safe = requests.isEmpty() || (asked.allRead() && asked.from() >= consumedBelow);
+    List<Long> again = requests.numbers(Math.min(asked.from(), end), end);
+    boolean safe = again.isEmpty() || (asked.allRead() && asked.from() >= consumedBelow);
     if (asked.from() > 0 && asked.from() < end && safe) {
-      requests.forEach(number -> throttle.onSent());
-      throttle.onGapFills(gapsAmong(asked.from(), requests, end));
-      effects.onNumbered(holding.connection(), new Outgoing.Resend(asked.from(), end, requests));
+      again.forEach(number -> throttle.onSent());
+      throttle.onGapFills(gapsAmong(asked.from(), again, end));
+      effects.onNumbered(holding.connection(), new Outgoing.Resend(asked.from(), end, again));
     } else {
       disconnect("the venue asked for our messages from " + asked.from() + " again");
       effects.onAlarm("the login " + name() + " logs on anew: " + holding.problem());
@@ -643,18 +428,7 @@ public final class Login {
 
   /** Makes room for an early write. What was numbered meanwhile is written behind it. */
   public void insert(long number) {
-    for (Long last = unanswered.lowerKey(nextOutgoing);
-        last != null && last >= number;
-        last = unanswered.lowerKey(last)) {
-      AwaitedRequest one = Objects.requireNonNull(unanswered.get(last));
-      stopAwaiting(last);
-      LiveOrder.Request old = one.request();
-      LiveOrder.Request moved =
-          new LiveOrder.Request(
-              old.number() + 1, old.id(), old.intent(), old.epoch(), old.sentNs());
-      Collections.replaceAll(one.order().requests, old, moved);
-      await(new AwaitedRequest(one.order(), moved));
-    }
+    requests.shiftFrom(number);
     throttle.onSent();
     nextOutgoing++;
   }
@@ -677,8 +451,8 @@ public final class Login {
 
   /** Ends a takeover. Returns the requests that the venue can no longer consume. */
   public List<AwaitedRequest> open(long timeNs) {
-    List<AwaitedRequest> dead = List.copyOf(unanswered.tailMap(firstUnconsumed()).values());
-    keepConsumed(unanswered.lowerKey(firstUnconsumed()));
+    List<AwaitedRequest> dead = requests.from(firstUnconsumed());
+    keepConsumed(requests.numberBefore(firstUnconsumed()));
     consumedBelow = filledTo + 1;
     hole = NONE;
     cut = NONE;
@@ -686,8 +460,7 @@ public final class Login {
     numberedNs = Math.max(numberedNs, timeNs);
     unused = false;
     loggedOut = false;
-    onAnswered();
-    probe = Probe.NONE;
+    hearing.onOpened();
     holding = holding.at(Holding.Stage.OPEN);
     return dead;
   }
@@ -695,10 +468,7 @@ public final class Login {
   /** Returns a strategy's requests from a number on, which will not be written. */
   List<AwaitedRequest> withdraw(int strategy, long number) {
     effects.onNumbered(holding.connection(), new Outgoing.Withdrawal(number, strategy));
-    return Stream.of(index.intentsOf(strategy), index.ownFor(strategy))
-        .flatMap(some -> some.tailMap(number).values().stream())
-        .sorted(Comparator.comparingLong(one -> one.request().number()))
-        .toList();
+    return requests.ofStrategyFrom(strategy, number);
   }
 
   public void recall(int strategy) {
@@ -719,24 +489,6 @@ public final class Login {
     return isNext;
   }
 
-  /**
-   * Returns for how long the venue has owed an answer. That it sends shows nothing of what it
-   * hears.
-   */
-  long silentNs(long timeNs) {
-    return askedNs == 0 ? 0 : timeNs - askedNs;
-  }
-
-  /** Returns whether an order that is written now would only grow old on its way. */
-  public boolean isSilent(long timeNs) {
-    return silentNs(timeNs) > SILENT_NS;
-  }
-
-  /** Returns whether the status calls it silent, which must be early enough for an alert. */
-  public boolean isStalled(long timeNs) {
-    return silentNs(timeNs) > STALLED_NS;
-  }
-
   public void onCountedAnew(long timeNs) {
     countedAnewNs = countedAnewNs == 0 ? timeNs : countedAnewNs;
   }
@@ -750,83 +502,15 @@ public final class Login {
     countsAnew = false;
   }
 
-  public void onAsked(long timeNs) {
-    askedNs = askedNs == 0 ? timeNs : askedNs;
-  }
-
-  void onEchoed(long timeNs) {
-    probe = probe.echoed(timeNs);
-    onAnswered();
-  }
-
-  /** Returns how long the way to the venue and back seems to take. */
-  public long delayNs(long timeNs) {
-    boolean probed = timeNs - probe.echoedNs() <= 2 * QUIET_NS;
-    return Math.max(
-        Math.max(probe.roundTripNs(), probe.waitedNs(timeNs)), probed ? 0 : silentNs(timeNs));
-  }
-
-  /** Returns whether two echoes in a row have been too slow for the usual age limit. */
-  private boolean isSlow(long timeNs) {
-    return Math.min(probe.roundTripNs(), probe.waitedNs(timeNs)) > SLOW_NS;
-  }
-
-  /** Returns whether it is open, and yet of no use. */
-  public boolean isUnheard(long timeNs) {
-    return holding.isOpen() && (isSilent(timeNs) || isSlow(timeNs));
-  }
-
-  /** Returns whether it is unheard, and its own traffic is not why. */
-  public boolean isWorthGivingUp(long timeNs) {
-    return isUnheard(timeNs)
-        && !(isSilent(timeNs)
-            ? congestion.explainsSilence(timeNs)
-            : congestion.explainsSlowness(timeNs));
-  }
-
-  boolean hasJustEchoed(long timeNs) {
-    return holding.isOpen() && timeNs - probe.echoedNs() < QUIET_NS;
-  }
-
-  private void onAnswered() {
-    askedNs = 0;
-  }
-
-  void onReadUpTo(long venueNs) {
-    readUpToNs = Math.max(readUpToNs, venueNs);
-  }
-
-  /**
-   * Only the venue's next message shows that no fill is on its way, so a quiet login that may get a
-   * report asks for one. Any other has nothing to wait for, but on an open market it asks too, or
-   * only an order would find its link dead. An echo also tells a request that is slow from a venue
-   * that does not hear, and shows whether a login that is unheard would fare better here.
-   */
   public void onTime(long timeNs, Feed feed, boolean anyUnheard) {
     throttle.onTime(timeNs);
     ownShare.onTime(timeNs);
-    congestion.measure(timeNs, consumedBelow, pulseLeadNs);
-    congestion.onTime(timeNs, isBacklogged(timeNs, 0), nextIncoming);
+    hearing.onTime(timeNs);
     countsAnew = countedAnewNs != 0 && timeNs - countedAnewNs > Answers.OVERDUE_NS;
     if (liveOrders == 0 && !mayGetABust(feed)) {
-      onReadUpTo(timeNs);
+      hearing.onReadUpTo(timeNs);
     }
-    boolean doubtful =
-        anyUnheard
-            || timeNs - readUpToNs > QUIET_NS
-            || (feed.isOpen() && timeNs - lastAnswerNs() > QUIET_NS)
-            || Math.max(silentNs(timeNs), probe.roundTripNs()) > DOUBT_NS
-            || unansweredBefore(timeNs - DOUBT_NS).findAny().isPresent();
-    boolean spares = throttle.isScarce() && timeNs - probe.sentNs() < SPARING_PROBE_GAP_NS;
-    if (holding.isOpen()
-        && doubtful
-        && !spares
-        && !throttle.delaysAProbe()
-        && timeNs - probe.sentNs() > (probe.awaited() ? ECHO_LOST_NS : QUIET_NS)) {
-      probe = probe.sent(timeNs);
-      onAsked(timeNs);
-      say(Outgoing.Word.TEST_REQUEST, "quiet");
-    }
+    hearing.probeIfInDoubt(timeNs, feed, anyUnheard);
   }
 
   /**
@@ -841,13 +525,9 @@ public final class Login {
         && (!loggedOut || feed.isOpenAt(venue));
   }
 
-  private long lastAnswerNs() {
-    return Math.max(openedNs, Math.max(reportedNs, probe.echoedNs()));
-  }
-
   /** The venue has shown that it has one of our messages. */
   public void onConsumed(long number) {
-    onAnswered();
+    hearing.onAnswered();
     consumedSinceConnect += Math.max(0, number + 1 - consumedBelow);
     consumedBelow = Math.max(consumedBelow, number + 1);
     keepConsumed(number);
@@ -866,9 +546,9 @@ public final class Login {
   String restartRefusal(long newOutgoing, long newIncoming) {
     if (newOutgoing < 0 || newIncoming < 0) {
       return "a sequence number is at least 1";
-    } else if (newOutgoing > 0 && !unanswered.isEmpty()) {
+    } else if (newOutgoing > 0 && !requests.isEmpty()) {
       return "only the present numbers can show what became of the "
-          + unanswered.size()
+          + requests.count()
           + " unanswered requests of "
           + name()
           + "; settle them first";
@@ -903,7 +583,7 @@ public final class Login {
     nextIncoming = incoming;
     consumedBelow = 1;
     kept = Optional.empty();
-    queriedBelow = 0;
+    requests.queriedBelow = 0;
     hole = NONE;
     cut = NONE;
   }

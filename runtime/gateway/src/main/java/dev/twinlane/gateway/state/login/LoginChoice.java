@@ -24,7 +24,7 @@ public final class LoginChoice {
   public long leastDelayNs() {
     return state.logins().stream()
         .filter(login -> login.holding().isOpen())
-        .mapToLong(login -> login.delayNs(state.timeNs()))
+        .mapToLong(login -> login.hearing.delayNs(state.timeNs()))
         .min()
         .orElse(0);
   }
@@ -35,14 +35,14 @@ public final class LoginChoice {
         .anyMatch(
             login ->
                 login.holding().isAt(site)
-                    && login.hasJustEchoed(state.timeNs())
-                    && login.delayNs(state.timeNs()) <= LIVELY_NS);
+                    && login.hearing.hasJustEchoed(state.timeNs())
+                    && login.hearing.delayNs(state.timeNs()) <= LIVELY_NS);
   }
 
   /** Returns whether an open login is slow beside a lively one, and the venue itself is not. */
   public boolean isWorthLeaving(Login login) {
     return !isLively(login)
-        && login.reportDelayNs() <= LIVELY_NS
+        && login.hearing.reportDelayNs() <= LIVELY_NS
         && state.loginsAt(login.venue()).stream()
             .anyMatch(one -> one.holding().isOpen() && isLively(one));
   }
@@ -50,7 +50,7 @@ public final class LoginChoice {
   private boolean isLively(Login open) {
     long holderSilentNs =
         state.timeNs() - state.tenure(open.holding().holder().orElseThrow()).heardNs();
-    return Math.max(holderSilentNs, open.delayNs(state.timeNs())) <= LIVELY_NS;
+    return Math.max(holderSilentNs, open.hearing.delayNs(state.timeNs())) <= LIVELY_NS;
   }
 
   /** Returns whether a site is back, and the other has orders on all of a venue's logins. */
@@ -75,7 +75,9 @@ public final class LoginChoice {
     Login full = null;
     Login silent = null;
     for (Login login : state.loginsAt(venue)) {
-      if (login.holding().isOpen() && !login.isSilent(state.timeNs()) && !login.isRetired()) {
+      if (login.holding().isOpen()
+          && !login.hearing.isSilent(state.timeNs())
+          && !login.isRetired()) {
         if (!isLively(login)) {
           silent = silent == null ? login : silent;
         } else if (!login.throttle.hasRoom(urgent)) {

@@ -47,8 +47,9 @@ public final class Admission {
     int coming = proposed + track.queue.newOrders();
     Login login = track.login() != null ? track.login() : track.loginOfNewestOrder();
     return login != null
-        ? login.isBacklogged(timeNs, coming)
-        : state.loginsAt(track.venue).stream().anyMatch(one -> one.isBacklogged(timeNs, coming));
+        ? login.requests.isBacklogged(timeNs, coming)
+        : state.loginsAt(track.venue).stream()
+            .anyMatch(one -> one.requests.isBacklogged(timeNs, coming));
   }
 
   /** Returns the name under which a strategy was last fenced. */

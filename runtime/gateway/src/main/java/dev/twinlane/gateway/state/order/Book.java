@@ -388,7 +388,7 @@ public final class Book {
 
   private void index(LiveOrder order, LiveOrder.Request request) {
     touch(order);
-    order.login.await(new AwaitedRequest(order, request));
+    order.login.requests.await(new AwaitedRequest(order, request));
     byId.put(request.id(), order);
     if (!request.isOwn()) {
       StrategyTrack track = trackOf(order);
@@ -403,7 +403,7 @@ public final class Book {
     order.requests.remove(request);
     order.chainBroken &= !order.requests.isEmpty();
     touch(order);
-    order.login.stopAwaiting(request.number());
+    order.login.requests.stopAwaiting(request.number());
     if (!order.ids.contains(request.id())) {
       byId.remove(request.id());
     }

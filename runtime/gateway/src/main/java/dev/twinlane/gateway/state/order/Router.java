@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,11 +54,10 @@ public class Router {
   protected final Book book;
   private final Effects effects;
   private final StuckChanges stuck;
+  private final Routes routes;
   private final TreeSet<Integer> waiting = new TreeSet<>();
   private long ownCancels;
   private long turns;
-
-  record Objection(Reason reason, String words) {}
 
   public Router(GatewayState state, Book book, long ownCancels, Effects effects) {
     this.state = state;
@@ -67,6 +65,7 @@ public class Router {
     this.ownCancels = ownCancels;
     this.effects = effects;
     stuck = new StuckChanges(state);
+    routes = new Routes(state, this, stuck);
     book.accounts().stream().filter(Account::waits).forEach(one -> waiting.add(one.strategy));
     turns = book.tracks().mapToLong(one -> one.turn).max().orElse(0);
     book.unfinished()
@@ -193,7 +192,7 @@ public class Router {
   protected void askAgainIfEnded(LiveOrder order) {
     if (!order.rests()
         && !order.requests.isEmpty()
-        && order.login.hasQueried(order.requests.get(0))) {
+        && order.login.requests.hasQueried(order.requests.get(0))) {
       book.agenda.put(Agenda.Task.ASK, order, state.timeNs() + Answers.OVERDUE_NS);
     }
   }
@@ -376,11 +375,12 @@ public class Router {
     if (order != null && chained && !(track.queue.isPressed(state.timeNs()) && order.mayChain())) {
       return false;
     }
-    Objection objection = objection(track, intent, order);
+    Objection objection =
+        isBeyondObjection(intent, order) ? null : Objection.to(state, track, intent, order);
     if (objection != null) {
       return refuse(track, head, objection);
     }
-    Login login = loginFor(track, intent, order);
+    Login login = routes.loginFor(track, intent, order);
     if (login == null) {
       return false;
     } else if (wouldBeTooOld(intent, login.writeDelayNs()) || wouldArriveTooOld(intent, login)) {
@@ -423,7 +423,9 @@ public class Router {
   /** Nothing takes an order back from a socket, so it must be able to outlast the queue ahead. */
   private boolean wouldArriveTooOld(Order intent, Login login) {
     long ageNs =
-        state.timeNs() - intent.causeTimeNs + login.queueNs(state.timeNs(), intent.maxAgeNs);
+        state.timeNs()
+            - intent.causeTimeNs
+            + login.requests.queueNs(state.timeNs(), intent.maxAgeNs);
     return state.version() >= 5 && !intent.linked && Order.tooOldToSend(ageNs, intent.maxAgeNs);
   }
 
@@ -440,42 +442,8 @@ public class Router {
     track.refusals.put(
         head.id(),
         new StrategyTrack.Refusal(
-            head.id(), head.intent(), track.account.epoch, why.reason, why.words));
+            head.id(), head.intent(), track.account.epoch, why.reason(), why.words()));
     return true;
-  }
-
-  /** Returns why the gateway itself rejects an intent, if it does. It changes nothing. */
-  private @Nullable Objection objection(
-      StrategyTrack track, Order intent, @Nullable LiveOrder order) {
-    Account account = track.account;
-    if (isBeyondObjection(intent, order)) {
-      return null;
-    } else if (intent.causeTimeNs < state.feed().dayEndedNs(track.venue)) {
-      return new Objection(Reason.NONE, "the gateway found its day over");
-    } else if ((intent.kind == Order.Kind.NEW) != (order == null)) {
-      return new Objection(Reason.NONE, "the gateway knows no such resting order");
-    } else if (track.venue >= state.venues().size()) {
-      return new Objection(Reason.NONE, "the gateway has no venue for its symbol");
-    } else if (!account.hasProfile(track.venue, intent.profile)) {
-      String words = "the venue's settings give " + account.name + " no profile " + intent.profile;
-      return new Objection(Reason.NONE, words);
-    } else if (intent.auction == Order.Auction.CLOSE && !state.feed().isOpenAt(track.venue)) {
-      return new Objection(Reason.AUCTION_OVER, "the market has closed");
-    } else if (intent.kind == Order.Kind.NEW
-        && !intent.immediate
-        && state.timeNs() < state.feed().shutUntilNs(track.venue)) {
-      Reason reason = intent.auction == Order.Auction.CLOSE ? Reason.AUCTION_OVER : Reason.NONE;
-      return new Objection(reason, "its venue has closed");
-    } else if (intent.kind == Order.Kind.NEW && isBookFull(intent)) {
-      return new Objection(
-          Reason.NONE, "the gateway holds its limit of " + MOST_ORDERS + " open orders");
-    }
-    return null;
-  }
-
-  private boolean isBookFull(Order intent) {
-    boolean mustGo = intent.linked || intent.maxAgeNs == Order.NEVER_EXPIRES;
-    return book.size() >= MOST_ORDERS + (mustGo ? RESERVED_ORDERS : 0) && state.version() >= 5;
   }
 
   protected final LiveOrder open(Order intent, String id, Login login) {
@@ -487,69 +455,14 @@ public class Router {
     return order;
   }
 
-  /** Returns the login that could take an intent now, if any. It changes nothing. */
-  private @Nullable Login loginFor(StrategyTrack track, Order intent, @Nullable LiveOrder order) {
-    boolean bound = !track.unanswered.isEmpty();
-    boolean urgent = track.queue.isUrgent();
-    Login login =
-        order != null
-            ? order.login
-            : bound
-                ? track.login()
-                : state.choice().loginForNewOrders(track.venue, preference(track), urgent);
-    // Two logins share no order of arrival.
-    if (login == null || !login.holding().isOpen() || (bound && login != track.login())) {
-      return null;
-    }
-    if ((order == null && bound && isLeaving(track, login, urgent))
-        || isHeldBack(track, intent, login)) {
-      return null;
-    }
-    boolean heard = intent.kind == Order.Kind.CANCEL || !login.isSilent(state.timeNs());
-
-    return heard && login.throttle.hasRoom(urgent) ? login : null;
-  }
-
   protected boolean isHeldBack(StrategyTrack track, Order intent, Login login) {
     if (intent.kind == Order.Kind.NEW) {
       return state.reports().isFull();
     }
     boolean inBulk = intent.kind == Order.Kind.CANCEL && track.unanswered.size() >= Login.WINDOW;
     // A number on a lost holder's login would bind the track until the takeover.
-    return (inBulk && login.isCrowded(state.timeNs())) || !track.reaches(login, state.timeNs());
-  }
-
-  /**
-   * Returns whether a new order should wait for a track's answers, and then use another login. A
-   * busy strategy always has a request unanswered, and would otherwise never leave.
-   */
-  private boolean isLeaving(StrategyTrack track, Login login, boolean urgent) {
-    Login newest = track.loginOfNewestOrder();
-    if (login.isRetired()) {
-      return !stuck.staysPending(track, login);
-    } else if (newest != null && newest != login) {
-      // With orders on two logins it waits at each change between them, so the older must drain.
-      return newest == state.choice().loginForNewOrders(track.venue, preference(track), urgent)
-          && !(watchesForStuckChanges() && stuck.staysPending(track, login));
-    }
-    // One that keeps replacing its orders would have to come back, and wait again each time.
-    return state.timeNs() - track.replacedNs > LONGEST_WAIT_NS
-        && state.choice().isWorthLeaving(login)
-        && !(watchesForStuckChanges() && stuck.staysPending(track, login));
-  }
-
-  /**
-   * A login at the emitter's site fails only with it. But each change of login costs a round trip,
-   * so a strategy stays where its orders rest, unless that holder has missed its pulses, or must
-   * drain a login to hand it back.
-   */
-  private Predicate<Login> preference(StrategyTrack track) {
-    Login last = track.loginOfNewestOrder();
-    Site holder = last == null ? null : punctualHolder(track, last);
-    if (holder != null && !state.choice().awaitsLogin(holder.other(), track.venue)) {
-      return login -> login == last;
-    }
-    return login -> login.holding().isAt(track.account.site);
+    return (inBulk && login.requests.isCrowded(state.timeNs()))
+        || !track.reaches(login, state.timeNs());
   }
 
   protected @Nullable Site punctualHolder(StrategyTrack track, Login login) {
@@ -587,7 +500,7 @@ public class Router {
   }
 
   protected boolean mayLoseOneBefore(Login login, Order intent) {
-    return login.mayLoseOneBefore(intent);
+    return login.requests.mayLoseOneBefore(intent);
   }
 
   private void askIfDue(LiveOrder order) {
@@ -614,8 +527,8 @@ public class Router {
    * From version 5, strategies that keep a login crowded cannot starve the gateway's own cancels.
    */
   protected boolean isCrowded(Login login) {
-    return (state.version() < 5 || login.unansweredOwnCount() >= Login.WINDOW / 2)
-        && login.isCrowded(state.timeNs());
+    return (state.version() < 5 || login.requests.ownCount() >= Login.WINDOW / 2)
+        && login.requests.isCrowded(state.timeNs());
   }
 
   /** An order that must end does not wait for good for the answer to its replace. */
@@ -651,7 +564,7 @@ public class Router {
 
   private void send(LiveOrder order, String id, Order intent, byte[] bytes, long epoch) {
     long number = order.login.send(next -> order.request(next, id, intent));
-    order.login.onAsked(state.timeNs());
+    order.login.hearing.onAsked(state.timeNs());
     book.await(order, new LiveOrder.Request(number, id, bytes, epoch, state.timeNs()));
   }
 

@@ -84,7 +84,7 @@ final class StuckChanges {
                           || !isNearItsRate(track.venue))
                       && harms(track, waitedNs))
                   || (change.kind == Order.Kind.CANCEL
-                      && order.login.delayNs(timeNs) > PATIENCE_NS
+                      && order.login.hearing.delayNs(timeNs) > PATIENCE_NS
                       && state.choice().isWorthLeaving(order.login));
         };
     return due || waitsForAnotherLogin(track, change, order) ? obstacle : null;
@@ -104,11 +104,11 @@ final class StuckChanges {
 
   /** Returns whether the venue takes its time over a track's request, and the way is not why. */
   boolean staysPending(StrategyTrack track, Login login) {
-    LiveOrder.Request oldest = login.oldestFor(track.account.strategy);
+    LiveOrder.Request oldest = login.requests.oldestFor(track.account.strategy);
     return oldest != null
         && login.holding().isOpen()
         && oldest.sentNs() < state.timeNs() - PATIENCE_NS
-        && (login.hasReached(oldest) || !state.choice().isWorthLeaving(login));
+        && (login.requests.hasReached(oldest) || !state.choice().isWorthLeaving(login));
   }
 
   /** Returns whether a rate may be why a strategy waits, and uses two logins. */

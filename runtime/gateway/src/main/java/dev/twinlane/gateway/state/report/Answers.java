@@ -52,7 +52,7 @@ public class Answers {
   public void apply(Login login, Execution news) {
     boolean ofMessage = news.kind() == Execution.Kind.MESSAGE_REJECTED;
     boolean byNumber = ofMessage && news.refusedNumber() > 0;
-    AwaitedRequest refused = byNumber ? login.unanswered.get(news.refusedNumber()) : null;
+    AwaitedRequest refused = byNumber ? login.requests.get(news.refusedNumber()) : null;
     LiveOrder order = refused != null ? refused.order() : byNumber ? null : find(login, news);
     if (ofMessage) {
       effects.onAlarm(
@@ -175,7 +175,7 @@ public class Answers {
     }
     survey(login);
     book.takeVanished(login, state.timeNs() - OVERDUE_NS).forEach(this::endVanished);
-    for (AwaitedRequest one : login.takeForReview(state.timeNs() - OVERDUE_NS)) {
+    for (AwaitedRequest one : login.requests.takeForReview(state.timeNs() - OVERDUE_NS)) {
       LiveOrder order = one.order();
       if (order.pendingNew && one.request().kind() == Order.Kind.NEW) {
         transitions.acceptIfNew(order, state.now("the venue keeps it pending"));
@@ -185,7 +185,7 @@ public class Answers {
             order, one.request(), order.leavesQuantity, state.now("the venue has filled it"));
         router.onSettled(order);
       } else {
-        login.query(one);
+        login.requests.query(one);
         router.cancelPastAReplace(order);
       }
     }
@@ -202,7 +202,7 @@ public class Answers {
     while ((order = book.agenda.due(Agenda.Task.CANCEL_AGAIN, login, state.timeNs())) != null
         && login.holding().isOpen()
         && login.throttle.hasRoom(true)
-        && !login.awaitsOwnRequests(RETRIES_AT_ONCE, state.timeNs() - OVERDUE_NS)) {
+        && !login.requests.awaitsOwnRequests(RETRIES_AT_ONCE, state.timeNs() - OVERDUE_NS)) {
       book.agenda.remove(Agenda.Task.CANCEL_AGAIN, order);
       router.onSettled(order);
     }
@@ -233,7 +233,7 @@ public class Answers {
 
   /** Returns a login's requests that should have been answered by now, oldest first. */
   public Stream<AwaitedRequest> overdue(Login login) {
-    return login.unansweredBefore(state.timeNs() - OVERDUE_NS);
+    return login.requests.sentBefore(state.timeNs() - OVERDUE_NS);
   }
 
   /** Reports an outcome on an operator's word, and sends nothing again. Returns a refusal. */

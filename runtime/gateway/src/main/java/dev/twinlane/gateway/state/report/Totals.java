@@ -137,7 +137,7 @@ final class Totals {
   boolean stopsForMissingFills(Login login) {
     LiveOrder order;
     while ((order = book.agenda.due(Agenda.Task.MISS_FILLS, login, state.timeNs())) != null
-        && !login.isStalled(state.timeNs())
+        && !login.hearing.isStalled(state.timeNs())
         && book.executions.waiting.isEmpty()) {
       long promised = Math.max(0, order.promisedQuantity - order.filledQuantity);
       login.stop(
