@@ -66,6 +66,7 @@ public final class GatewayReplica implements Agent, GatewayLog {
   private final Member member;
   private final ReplicatedLog log;
   private final Proposer proposer;
+  private final Eviction eviction;
   private final Background summaries;
   private final long patienceNs;
   private GatewayState state;
@@ -92,7 +93,6 @@ public final class GatewayReplica implements Agent, GatewayLog {
 
   private long otherPulses;
   private long readingAtNs;
-  private long otherSilentNs;
   private long summaryAtNs;
   private long unsummedBytes;
   private boolean summing;
@@ -135,6 +135,7 @@ public final class GatewayReplica implements Agent, GatewayLog {
     state = new GatewayState(new byte[0], member);
     proposer = new Proposer(site, this::toLeader);
     log = Logs.open(environment, config, site, topology.gatewayLog(), new Owner());
+    eviction = new Eviction(site, log, proposer, settings.failureTimeoutNs(), patienceNs);
     joiningLife = environment.random().nextLong() | 1;
   }
 
@@ -248,7 +249,6 @@ public final class GatewayReplica implements Agent, GatewayLog {
     Site from = Proposal.site(buffer, offset);
     long life = Proposal.life(buffer, offset);
     Input input = Proposal.input(buffer, offset, length);
-    Tenure other = state.tenure(site.other());
     if (input instanceof Input.Join join) {
       state.join(from, life, join);
     } else if (state.admit(from, life, Proposal.number(buffer, offset))) {
@@ -270,8 +270,6 @@ public final class GatewayReplica implements Agent, GatewayLog {
         otherPulses++;
       }
     }
-    // A member that can store nothing goes on asking to join, and that is void.
-    otherSilentNs = state.tenure(site.other()).equals(other) ? otherSilentNs : 0;
     long logged = state.tenure(site).life();
     if (proposer.joined() && logged != proposer.life()) {
       endTenure("the other site found it silent");
@@ -359,25 +357,16 @@ public final class GatewayReplica implements Agent, GatewayLog {
     proposer.propose(new Input.Pulse(member.reportsLogged(), nextDueNs), refusal -> onPulsed());
   }
 
-  /** A time in which this site could commit nothing either does not count against the other. */
   private void onPulsed() {
     pulsing = false;
     long nowNs = environment.nowNs();
-    otherSilentNs += Math.min(nowNs - pulsedNs, patienceNs / 10);
     pulsedNs = nowNs;
     appliedPulseNs = pulseSentNs;
     Tenure other = state.tenure(site.other());
     if (!other.present() && state.logins().stream().noneMatch(login -> login.holding().isOpen())) {
       member.clock().onHeard(); // Nobody can be asked, and a Logon will tell the time.
-    } else if (other.present() && otherSilentNs > silenceBorneNs()) {
-      otherSilentNs = 0;
-      proposer.propose(new Input.Evict(other.generation()));
     }
-  }
-
-  /** A site that is merely silent may go on. One whose process has ended has closed its sockets. */
-  private long silenceBorneNs() {
-    return log.peerHungUp() ? settings.failureTimeoutNs() : patienceNs / 2;
+    eviction.onOwnPulse(state, nowNs);
   }
 
   private void endTenure(String why) {
