@@ -18,6 +18,7 @@ import subprocess
 import time
 from collections import defaultdict
 from pathlib import Path
+from typing import NamedTuple
 
 from tools.speed.brief import withheld_seconds
 
@@ -26,8 +27,24 @@ STEP_SECONDS = 3
 CARRIED_MS = 50
 
 
+class Steps(NamedTuple):
+    """Steps of equal length, which follow a calm start. Times are in seconds."""
+
+    calm: int
+    seconds: int
+
+    def start(self, step: int) -> int:
+        return self.calm + self.seconds * step
+
+    def at(self, time_ns: int) -> int:
+        return int((time_ns / 1e9 - self.calm) // self.seconds)
+
+
+STEPS = Steps(CALM_SECONDS, STEP_SECONDS)
+
+
 def scenario(seed: int, log_nodes: int, lanes: int, millions: list[float], orders: int) -> str:
-    steps = [(0, 0.4, 3000)] + [(CALM_SECONDS + STEP_SECONDS * i, rate, orders) for i, rate in enumerate(millions)]
+    steps = [(0, 0.4, 3000)] + [(STEPS.start(i), rate, orders) for i, rate in enumerate(millions)]
     rates = ", ".join(f'{{ from = "{at}s", ticks_per_second = {rate * 1e6:.0f}, orders_per_second = {n} }}' for at, rate, n in steps)
     return f"""
 name = "ramp"
@@ -40,7 +57,7 @@ strategies = [{{ kind = "momentum", count = 160, symbols = 100, state = "64KB" }
 """
 
 
-def waits_by_step(out: Path) -> dict[int, list[float]]:
+def waits_by_step(out: Path, steps: Steps) -> dict[int, list[float]]:
     with (out / "exchange.csv").open() as file:
         arrivals = {(row["strategy"], row["order_id"]): int(row["time_ns"]) for row in reversed(list(csv.DictReader(file)))}
     waits: dict[int, list[float]] = defaultdict(list)
@@ -49,20 +66,26 @@ def waits_by_step(out: Path) -> dict[int, list[float]]:
             if row["cause"] == "tick":
                 caused_ns = int(row["cause_time_ns"])
                 arrived_ns = arrivals.get((row["strategy"], row["order_id"]), math.inf)
-                waits[int((caused_ns / 1e9 - CALM_SECONDS) // STEP_SECONDS)].append((arrived_ns - caused_ns) / 1e6)
+                waits[steps.at(caused_ns)].append((arrived_ns - caused_ns) / 1e6)
     return waits
+
+
+def busy_by_name(out: Path, steps: Steps, step: int) -> dict[str, float]:
+    """Gives the cores that each process kept busy in a step, and each thread, whose name follows the word "thread"."""
+    busy: dict[str, float] = defaultdict(float)
+    from_ns = steps.start(step) * 1e9
+    with (out / "busy.csv").open() as file:
+        for row in csv.DictReader(file):
+            start, end = int(row["from_ns"]), int(row["to_ns"])
+            within = max(0, min(end, from_ns + steps.seconds * 1e9) - max(start, from_ns)) / (end - start)
+            for name in (row["process"], "thread " + row["thread"]):
+                busy[name] += within * int(row["busy_ns"]) / steps.seconds / 1e9
+    return busy
 
 
 def busy_cores(out: Path, step: int) -> str:
     """Gives the busiest log node, the busiest lane's thread and the exchange's own thread."""
-    busy: dict[str, float] = defaultdict(float)
-    from_ns = (CALM_SECONDS + STEP_SECONDS * step) * 1e9
-    with (out / "busy.csv").open() as file:
-        for row in csv.DictReader(file):
-            start, end = int(row["from_ns"]), int(row["to_ns"])
-            within = max(0, min(end, from_ns + STEP_SECONDS * 1e9) - max(start, from_ns)) / (end - start)
-            for name in (row["process"], "thread " + row["thread"]):
-                busy[name] += within * int(row["busy_ns"]) / STEP_SECONDS / 1e9
+    busy = busy_by_name(out, STEPS, step)
     kinds = {"log node": r"\w+\.log\d*", "lane": r"thread \w+\.log\d*/\d+", "exchange": "thread exchange"}
     return " ".join(f"{kind} {max(n for name, n in busy.items() if re.fullmatch(form, name)):.2f}" for kind, form in kinds.items())
 
@@ -81,7 +104,7 @@ def describe(out: Path, millions: list[float]) -> None:
     report = json.loads((out / "report.json").read_text())
     print("bytes a tick:", *(f"{link} {size:.1f}" for link, size in report["bytes_per_tick"].items()))
     carried = 0.0
-    waits = waits_by_step(out)
+    waits = waits_by_step(out, STEPS)
     for step, rate in enumerate(millions):
         ordered = sorted(waits[step]) or [math.inf]
         p50, p99 = (ordered[int(share * len(ordered))] for share in (0.5, 0.99))
