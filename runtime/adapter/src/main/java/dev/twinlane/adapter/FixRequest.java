@@ -3,18 +3,15 @@ package dev.twinlane.adapter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Set;
 
 /** The body of a new order, a cancel, a replace or a status request, before it is written. */
 public final class FixRequest implements FixFields {
-  /** The session's fields, those of passwords, and the IDs by which answers are found. */
-  private static final Set<Integer> RESERVED =
-      Set.of(8, 9, 10, 11, 34, 35, 41, 43, 49, 52, 56, 97, 122, 554, 925);
+  private static final int USUAL_FIELDS = 16;
 
   private final String type;
   private final String strategy;
   private final int profile;
-  private final List<FixField> fields = new ArrayList<>();
+  private final List<FixField> fields = new ArrayList<>(USUAL_FIELDS);
 
   public FixRequest(String type, String strategy, int profile) {
     this.type = type;
@@ -44,11 +41,12 @@ public final class FixRequest implements FixFields {
 
   @Override
   public String text(int tag) {
-    return fields.stream()
-        .filter(field -> field.tag() == tag)
-        .map(FixField::value)
-        .findFirst()
-        .orElse("");
+    for (FixField field : fields) {
+      if (field.tag() == tag) {
+        return field.value();
+      }
+    }
+    return "";
   }
 
   /**
@@ -57,7 +55,7 @@ public final class FixRequest implements FixFields {
    * @throws IllegalArgumentException if only the gateway may write that tag
    */
   public FixRequest add(int tag, String value) {
-    if (RESERVED.contains(tag)) {
+    if (isReserved(tag)) {
       throw new IllegalArgumentException("only the gateway writes the field " + tag);
     }
     fields.add(new FixField(tag, value));
@@ -72,5 +70,13 @@ public final class FixRequest implements FixFields {
   public FixRequest remove(int tag) {
     fields.removeIf(field -> field.tag() == tag);
     return this;
+  }
+
+  /** The session's fields, those of passwords, and the IDs by which answers are found. */
+  private static boolean isReserved(int tag) {
+    return switch (tag) {
+      case 8, 9, 10, 11, 34, 35, 41, 43, 49, 52, 56, 97, 122, 554, 925 -> true;
+      default -> false;
+    };
   }
 }

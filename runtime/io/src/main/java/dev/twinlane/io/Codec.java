@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes Java records as a one-byte tag followed by their components, little-endian. It allocates,
- * so it serves control messages and not ticks or orders. Safe for any thread.
+ * so it does not serve ticks. A record on the path of each order gets a {@link Layout}. Safe for
+ * any thread.
  *
  * <p>Each record of a sealed family names its {@link Tag}. See {@link Shape} for the component
  * types.
@@ -55,9 +56,26 @@ public final class Codec<T> {
     add(family);
   }
 
+  private Codec(Codec<T> like, Format<T> replacing) {
+    family = like.family;
+    byType.putAll(like.byType);
+    byType.put(replacing.type, replacing);
+    byType.values().forEach(format -> byTag.put(format.tag, format));
+  }
+
   /** Returns the codec of one record, or of all records below a sealed interface, at any depth. */
   public static <T> Codec<T> of(Class<T> family) {
     return new Codec<>(family);
+  }
+
+  /** Returns a codec like this one, in which a layout serves one of the records. */
+  public <R extends T> Codec<T> with(Class<R> type, Layout<R> layout) {
+    Format<T> reflected = formatOf(type);
+    List<Shape> shapes =
+        IntStream.rangeClosed(1, reflected.version())
+            .mapToObj(version -> Shape.of(type, layout, version))
+            .toList();
+    return new Codec<>(this, new Format<>(reflected.tag, type, shapes));
   }
 
   private void add(Class<?> type) {
@@ -181,7 +199,7 @@ public final class Codec<T> {
 
   /** Reads a message that fills the range exactly, or throws {@link MalformedException}. */
   public T decode(DirectBuffer buffer, int offset, int length) {
-    Shape.Input head = new Shape.Input(buffer, offset, offset + length, 1);
+    Components head = new Components(buffer, offset, offset + length, 1);
     Format<T> format = formatOf(tag(buffer, head.take(1)));
     boolean versioned = (buffer.getByte(offset) & VERSION_FOLLOWS) != 0;
     int version = versioned ? buffer.getByte(head.take(1)) & 0xff : 1;
@@ -189,7 +207,7 @@ public final class Codec<T> {
       throw new MalformedException(
           "this release cannot read version " + version + " of " + format.type.getSimpleName());
     }
-    Shape.Input input = new Shape.Input(buffer, head.take(0), offset + length, version);
+    Components input = new Components(buffer, head.take(0), offset + length, version);
     Object message = format.shape(version).read(input);
     MalformedException.check(input.remaining() == 0, "a message has bytes left over");
     return family.cast(message);

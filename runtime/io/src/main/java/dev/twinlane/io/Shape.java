@@ -1,5 +1,7 @@
 package dev.twinlane.io;
 
+import static dev.twinlane.io.Layout.putInt;
+
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -11,7 +13,6 @@ import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -23,10 +24,8 @@ import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,20 +39,30 @@ final class Shape {
       ThreadLocal.withInitial(ExpandableArrayBuffer::new);
 
   private final Writer writer;
-  private final Function<Input, Object> reader;
+  private final Function<Components, Object> reader;
 
   /** Gives the oldest version of the format that can hold a value. Null if any version can. */
   private final @Nullable ToIntFunction<Object> versions;
 
-  private Shape(Writer writer, Function<Input, Object> reader) {
+  private Shape(Writer writer, Function<Components, Object> reader) {
     this(writer, reader, null);
   }
 
   private Shape(
-      Writer writer, Function<Input, Object> reader, @Nullable ToIntFunction<Object> versions) {
+      Writer writer,
+      Function<Components, Object> reader,
+      @Nullable ToIntFunction<Object> versions) {
     this.writer = writer;
     this.reader = reader;
     this.versions = versions;
+  }
+
+  /** Returns the shape that a layout gives a record in one version of its format. */
+  static <T> Shape of(Class<T> type, Layout<T> layout, int version) {
+    return new Shape(
+        (value, buffer, at) -> layout.write(type.cast(value), version, buffer, at),
+        layout::read,
+        value -> layout.versionFor(type.cast(value)));
   }
 
   /** Returns the oldest version of the format that can hold a value. */
@@ -86,7 +95,7 @@ final class Shape {
     return writer.write(value, buffer, offset);
   }
 
-  Object read(Input input) {
+  Object read(Components input) {
     return reader.apply(input);
   }
 
@@ -149,33 +158,32 @@ final class Shape {
     Class<?> raw = (Class<?>) type;
     if (raw == int.class || raw == Integer.class) {
       return new Shape(
-          (value, buffer, at) -> putInt(buffer, at, (Integer) value),
-          input -> input.buffer.getInt(input.take(Integer.BYTES)));
+          (value, buffer, at) -> putInt(buffer, at, (Integer) value), Components::nextInt);
     } else if (raw == long.class || raw == Long.class) {
       return new Shape(
-          (value, buffer, at) -> {
-            buffer.putLong(at, (Long) value);
-            return at + Long.BYTES;
-          },
-          input -> input.buffer.getLong(input.take(Long.BYTES)));
+          (value, buffer, at) -> Layout.putLong(buffer, at, (Long) value), Components::nextLong);
     } else if (raw == double.class) {
       return of(long.class)
           .as(
               value -> Double.doubleToLongBits((Double) value),
               bits -> Double.longBitsToDouble((Long) bits));
     } else if (raw == boolean.class) {
-      return choice(List.of(false, true));
+      return new Shape(
+          (value, buffer, at) -> Layout.putFlag(buffer, at, (Boolean) value), Components::nextFlag);
     } else if (raw.isEnum()) {
-      return choice(Arrays.asList(raw.getEnumConstants()));
+      Object[] values = raw.getEnumConstants();
+      return new Shape(
+          (value, buffer, at) -> Layout.putChoice(buffer, at, (Enum<?>) value),
+          input -> input.nextChoice(values));
     } else if (raw == byte[].class) {
-      return bytes();
+      return new Shape(
+          (value, buffer, at) -> Layout.putBytes(buffer, at, (byte[]) value),
+          Components::nextBytes);
     } else if (raw == int[].class) {
       return ints();
     } else if (raw == String.class) {
-      return bytes()
-          .as(
-              text -> ((String) text).getBytes(StandardCharsets.UTF_8),
-              bytes -> new String((byte[]) bytes, StandardCharsets.UTF_8));
+      return new Shape(
+          (value, buffer, at) -> Layout.putText(buffer, at, (String) value), Components::nextText);
     } else if (raw.isArray()) {
       return array(raw.getComponentType(), of(raw.getComponentType(), version));
     } else if (raw.isRecord()) {
@@ -193,34 +201,6 @@ final class Shape {
         versions == null ? null : value -> versionFor(toStored.apply(value)));
   }
 
-  private static Shape choice(List<?> values) {
-    return new Shape(
-        (value, buffer, at) -> {
-          buffer.putByte(at, (byte) values.indexOf(value));
-          return at + 1;
-        },
-        input -> {
-          int index = input.buffer.getByte(input.take(1)) & 0xff;
-          MalformedException.check(index < values.size(), "a choice is out of range");
-          return values.get(index);
-        });
-  }
-
-  private static Shape bytes() {
-    return new Shape(
-        (value, buffer, at) -> {
-          byte[] bytes = (byte[]) value;
-          int start = putInt(buffer, at, bytes.length);
-          buffer.putBytes(start, bytes);
-          return start + bytes.length;
-        },
-        input -> {
-          byte[] bytes = new byte[input.count()];
-          input.buffer.getBytes(input.take(bytes.length), bytes);
-          return bytes;
-        });
-  }
-
   /** The same bytes as {@link #array} gives, with no box for each element. */
   private static Shape ints() {
     return new Shape(
@@ -233,8 +213,8 @@ final class Shape {
           return next;
         },
         input -> {
-          int[] ints = new int[input.count()];
-          Arrays.setAll(ints, i -> input.buffer.getInt(input.take(Integer.BYTES)));
+          int[] ints = new int[input.nextCount()];
+          Arrays.setAll(ints, i -> input.nextInt());
           return ints;
         });
   }
@@ -250,7 +230,7 @@ final class Shape {
               return next;
             },
             input -> {
-              int length = input.count();
+              int length = input.nextCount();
               Object array = Array.newInstance(elementType, length);
               for (int i = 0; i < length; i++) {
                 Array.set(array, i, element.read(input));
@@ -279,7 +259,7 @@ final class Shape {
         ? this
         : new Shape(
             writer,
-            input -> read(input.version < version ? Input.zeros() : input),
+            input -> read(input.version() < version ? Components.zeros() : input),
             value -> isZero(value) ? 1 : Math.max(version, versionFor(value)));
   }
 
@@ -289,7 +269,7 @@ final class Shape {
     return new Shape(
         writer,
         input ->
-            input.version < former.before() ? ((Supplier<?>) old.read(input)).get() : read(input),
+            input.version() < former.before() ? ((Supplier<?>) old.read(input)).get() : read(input),
         value -> Math.max(former.before(), versionFor(value)));
   }
 
@@ -308,7 +288,7 @@ final class Shape {
             },
             input -> {
               Map<Object, Object> map = new TreeMap<>();
-              for (int i = input.count(); i > 0; i--) {
+              for (int i = input.nextCount(); i > 0; i--) {
                 map.put(key.read(input), value.read(input));
               }
               return map;
@@ -378,11 +358,6 @@ final class Shape {
     }
   }
 
-  private static int putInt(MutableDirectBuffer buffer, int offset, int value) {
-    buffer.putInt(offset, value);
-    return offset + Integer.BYTES;
-  }
-
   private interface Writer {
     int write(Object value, MutableDirectBuffer buffer, int offset);
   }
@@ -412,44 +387,6 @@ final class Shape {
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
-    }
-  }
-
-  /** A range of bytes that is read from the front. */
-  static final class Input {
-    private static final DirectBuffer ZEROS = new UnsafeBuffer(new byte[1024]);
-
-    private final DirectBuffer buffer;
-    private final int limit;
-    private final int version;
-    private int offset;
-
-    Input(DirectBuffer buffer, int offset, int limit, int version) {
-      this.version = version;
-      this.buffer = buffer;
-      this.offset = offset;
-      this.limit = limit;
-    }
-
-    private static Input zeros() {
-      return new Input(ZEROS, 0, ZEROS.capacity(), 1);
-    }
-
-    int remaining() {
-      return limit - offset;
-    }
-
-    /** Consumes {@code bytes} and returns where they start. */
-    int take(int bytes) {
-      MalformedException.check(bytes <= remaining(), "a message is cut short");
-      offset += bytes;
-      return offset - bytes;
-    }
-
-    private int count() {
-      int count = buffer.getInt(take(Integer.BYTES));
-      MalformedException.check(count >= 0 && count <= remaining(), "a length is impossible");
-      return count;
     }
   }
 }

@@ -26,7 +26,8 @@ public final class Report {
   public static final int MAX_BYTES = BYTES + 1620;
 
   /**
-   * What a venue says beside the numbers. It gains components by {@link dev.twinlane.io.Since}.
+   * What a venue says beside the numbers. It gains components by {@link dev.twinlane.io.Since},
+   * here and in {@link DetailsLayout}.
    *
    * @param executionId the venue's name for a fill, or empty
    * @param reason why it rejected or cancelled, in its own words, or empty
@@ -47,10 +48,13 @@ public final class Report {
       String received) {
     public static final Details NONE = new Details("", "");
 
-    private static final Codec<Details> CODEC = Codec.of(Details.class);
+    private static final Codec<Details> CODEC =
+        Codec.of(Details.class).with(Details.class, DetailsLayout.INSTANCE);
 
     /** The codec's own bytes take the rest. */
     private static final int TEXT_BYTES = MAX_BYTES - BYTES - 48;
+
+    private static final int MOST_BYTES_A_CHAR = 3;
 
     /** Cuts texts that are longer than any venue's should be, so that a report always fits. */
     public Details {
@@ -60,10 +64,18 @@ public final class Report {
       venueOrderId = cut(venueOrderId, 128);
       refersTo = cut(refersTo, 128);
       fields = cut(fields, 256);
-      int room =
-          TEXT_BYTES - bytes(executionId + reason + account + venueOrderId + refersTo + fields);
-      sent = cut(sent, Math.max(room / 2, room - bytes(received)));
-      received = cut(received, room - bytes(sent));
+      int names =
+          executionId.length() + account.length() + venueOrderId.length() + refersTo.length();
+      int texts = reason.length() + fields.length() + sent.length() + received.length();
+      if (MOST_BYTES_A_CHAR * (names + texts) > TEXT_BYTES) {
+        int room =
+            TEXT_BYTES - bytes(executionId + reason + account + venueOrderId + refersTo + fields);
+        int receivedBytes = bytes(received);
+        if (bytes(sent) + receivedBytes > room) {
+          sent = cut(sent, Math.max(room / 2, room - receivedBytes));
+          received = cut(received, room - bytes(sent));
+        }
+      }
     }
 
     public Details(String executionId, String reason) {
@@ -75,7 +87,7 @@ public final class Report {
     }
 
     private static String cut(String text, int bytes) {
-      if (3 * text.length() <= bytes) {
+      if (MOST_BYTES_A_CHAR * text.length() <= bytes) {
         return text;
       }
       CharBuffer characters = CharBuffer.wrap(text);
@@ -135,6 +147,8 @@ public final class Report {
   /** The type and the reason share a byte. */
   private static final int REASON_SHIFT = 4;
 
+  private static final ThreadLocal<ExpandableArrayBuffer> SCRATCH =
+      ThreadLocal.withInitial(ExpandableArrayBuffer::new);
   private static final Unsent[] UNSENT = Unsent.values();
   private static final Reason[] REASONS = Reason.values();
   private static final Type[] TYPES = Type.values();
@@ -221,7 +235,7 @@ public final class Report {
   }
 
   public byte[] toBytes() {
-    ExpandableArrayBuffer buffer = new ExpandableArrayBuffer();
+    ExpandableArrayBuffer buffer = SCRATCH.get();
     int length = write(buffer, 0);
     return Arrays.copyOf(buffer.byteArray(), length);
   }

@@ -51,7 +51,11 @@ public abstract class StreamService implements LinkHandler, Agent {
 
   /** Sends a subscriber its part of a run of so many ticks. */
   protected final void sendTicks(Link link, DirectBuffer run, int count) {
-    Objects.requireNonNull(subscribers.get(link)).selection.send(run, count);
+    selectionOf(link).send(run, count);
+  }
+
+  protected final Selection selectionOf(Link link) {
+    return Objects.requireNonNull(subscribers.get(link)).selection;
   }
 
   /** Sends a message to each subscriber that is not backed up. */

@@ -4,15 +4,30 @@ import com.paritytrading.philadelphia.FIXMessage;
 import com.paritytrading.philadelphia.FIXValue;
 import dev.twinlane.io.MalformedException;
 import java.nio.charset.StandardCharsets;
+import java.util.stream.IntStream;
 
 /**
  * Reads the fields of a message. One that is needed and absent draws a {@link MalformedException}.
  */
 public record Fields(FIXMessage message) {
+  /** Most codes are one of these, which thus need no copy. */
+  private static final String[] ONE_LETTER =
+      IntStream.range(0, 0x80)
+          .mapToObj(Character::toString)
+          .map(String::intern)
+          .toArray(String[]::new);
+
   /** Returns a field's text, or empty. */
   public String text(int tag) {
     FIXValue value = message.valueOf(tag);
-    return value == null ? "" : tag == Tags.TEXT ? letters(value) : value.toString();
+    return value == null ? "" : text(tag, value);
+  }
+
+  static String text(int tag, FIXValue value) {
+    if (value.length() == 1 && value.charAt(0) < ONE_LETTER.length) {
+      return ONE_LETTER[value.charAt(0)];
+    }
+    return tag == Tags.TEXT ? letters(value) : value.toString();
   }
 
   /** FIX names no encoding for Text. What is not valid UTF-8 is read as Latin-1. */
@@ -25,17 +40,23 @@ public record Fields(FIXMessage message) {
     return text.indexOf(0xfffd) < 0 ? text : new String(bytes, StandardCharsets.ISO_8859_1);
   }
 
+  /** Returns whether a field is there and has a value. */
+  public boolean has(int tag) {
+    FIXValue value = message.valueOf(tag);
+    return value != null && value.length() > 0;
+  }
+
   public boolean is(int tag, String text) {
     FIXValue value = message.valueOf(tag);
     return value != null && value.contentEquals(text);
   }
 
   public String required(int tag) {
-    return value(tag).toString();
+    return text(tag, value(tag));
   }
 
   /** Like {@link #required}, with no copy. It is valid for as long as the message. */
-  public CharSequence value(int tag) {
+  public FIXValue value(int tag) {
     FIXValue value = message.valueOf(tag);
     if (value == null || value.length() == 0) {
       throw new MalformedException(

@@ -3,12 +3,10 @@ package dev.twinlane.gateway.fix;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.wire.Pricing;
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
-import java.time.Instant;
 import java.time.LocalDate;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
-import java.util.Locale;
+import org.agrona.AsciiEncoding;
 
 /**
  * The text of prices, quantities and times. None passes through a double, and reading makes no
@@ -17,14 +15,15 @@ import java.util.Locale;
 public final class FixValues {
   public static final long DAY_NS = 86_400_000_000_000L;
 
+  static final int TIMESTAMP_LENGTH = "20270108-09:30:00.000".length();
+
   private static final long SECOND_NS = 1_000_000_000L;
   private static final int PRICE_DIGITS = 4;
   private static final int NANO_DIGITS = 9;
   private static final int DATE_LENGTH = "20270108".length();
   private static final int TIME_LENGTH = "09:30:00".length();
   private static final long LARGEST_BEFORE_A_DIGIT = Long.MAX_VALUE / 10 - 1;
-  private static final DateTimeFormatter WRITTEN =
-      DateTimeFormatter.ofPattern("uuuuMMdd-HH:mm:ss.SSS", Locale.ROOT).withZone(ZoneOffset.UTC);
+  private static final int MILLI_NS = 1_000_000;
 
   private FixValues() {}
 
@@ -39,7 +38,23 @@ public final class FixValues {
   }
 
   public static String priceText(long stored, Pricing pricing) {
-    return pricing.decimal(stored).stripTrailingZeros().toPlainString();
+    long steps = pricing.steps(stored);
+    long whole = Math.abs(steps / pricing.unit());
+    long fraction = Math.abs(steps % pricing.unit());
+    int places = pricing.decimals();
+    for (; places > 0 && fraction % 10 == 0; places--) {
+      fraction /= 10;
+    }
+    int sign = steps < 0 ? 1 : 0;
+    int wholeDigits = digitCount(whole);
+    byte[] text = new byte[sign + wholeDigits + (places > 0 ? 1 + places : 0)];
+    text[0] = '-';
+    int point = putDigits(text, sign, whole, wholeDigits);
+    if (places > 0) {
+      text[point] = '.';
+      putDigits(text, point + 1, fraction, places);
+    }
+    return new String(text, StandardCharsets.ISO_8859_1);
   }
 
   /** Returns a whole number, which a quantity may write with a fraction of zeros. */
@@ -104,7 +119,48 @@ public final class FixValues {
   }
 
   public static String timestampText(long timeNs) {
-    return WRITTEN.format(Instant.ofEpochSecond(0, timeNs));
+    byte[] text = new byte[TIMESTAMP_LENGTH];
+    putTimestamp(text, 0, timeNs);
+    return new String(text, StandardCharsets.ISO_8859_1);
+  }
+
+  /** Writes a UTCTimestamp in milliseconds, and returns the index after it. */
+  static int putTimestamp(byte[] text, int from, long timeNs) {
+    LocalDate date = LocalDate.ofEpochDay(Math.floorDiv(timeNs, DAY_NS));
+    int ms = (int) (Math.floorMod(timeNs, DAY_NS) / MILLI_NS);
+    int day = (100 * date.getYear() + date.getMonthValue()) * 100 + date.getDayOfMonth();
+    int at = putDigits(text, from, day, DATE_LENGTH);
+    text[at] = '-';
+    at = putDigits(text, at + 1, ms / 3_600_000, 2);
+    text[at] = ':';
+    at = putDigits(text, at + 1, ms / 60_000 % 60, 2);
+    text[at] = ':';
+    at = putDigits(text, at + 1, ms / 1000 % 60, 2);
+    text[at] = '.';
+    return putDigits(text, at + 1, ms % 1000, 3);
+  }
+
+  /** Writes so many digits of a number that is not negative, and returns the index after them. */
+  static int putDigits(byte[] text, int from, long number, int digits) {
+    long rest = number;
+    for (int at = from + digits - 1; at >= from; at--) {
+      text[at] = (byte) ('0' + rest % 10);
+      rest /= 10;
+    }
+    return from + digits;
+  }
+
+  /** Returns how many digits a number has that is not negative. */
+  static int digitCount(long number) {
+    return AsciiEncoding.digitCount(number);
+  }
+
+  static int checksum(byte[] message, int from, int to) {
+    int sum = 0;
+    for (int at = from; at < to; at++) {
+      sum += message[at];
+    }
+    return sum & 0xff;
   }
 
   private static int digits(CharSequence text, int from, int count) {

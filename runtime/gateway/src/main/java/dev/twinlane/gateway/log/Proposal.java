@@ -3,7 +3,9 @@ package dev.twinlane.gateway.log;
 import dev.twinlane.gateway.state.Input;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Site;
+import java.util.Arrays;
 import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -18,16 +20,18 @@ final class Proposal {
   /** The number of a {@link Input.Join}, which precedes its tenure. */
   static final long JOIN = 0;
 
+  private static final ThreadLocal<ExpandableArrayBuffer> SCRATCH =
+      ThreadLocal.withInitial(ExpandableArrayBuffer::new);
+
   private Proposal() {}
 
   static DirectBuffer of(Site site, long life, long number, Input input) {
-    byte[] encoded = Input.CODEC.toBytes(input);
-    UnsafeBuffer proposal = new UnsafeBuffer(new byte[INPUT + encoded.length]);
-    proposal.putByte(0, (byte) site.ordinal());
-    proposal.putLong(LIFE, life);
-    proposal.putLong(NUMBER, number);
-    proposal.putBytes(INPUT, encoded);
-    return proposal;
+    ExpandableArrayBuffer scratch = SCRATCH.get();
+    scratch.putByte(0, (byte) site.ordinal());
+    scratch.putLong(LIFE, life);
+    scratch.putLong(NUMBER, number);
+    int length = INPUT + Input.CODEC.encode(input, scratch, INPUT);
+    return new UnsafeBuffer(Arrays.copyOf(scratch.byteArray(), length));
   }
 
   static Site site(DirectBuffer buffer, int offset) {

@@ -5,6 +5,9 @@ import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.OrderIds;
+import dev.twinlane.wire.OthersReports;
+import dev.twinlane.wire.Report;
+import dev.twinlane.wire.Selection;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.StreamMessage;
 import dev.twinlane.wire.Topology;
@@ -14,6 +17,10 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** Serves the reports, and hears how far each lane has logged them. */
 public final class ReportServer extends StreamServer {
+  private static final int LONGEST_RUN = 64;
+
+  private final UnsafeBuffer report = new UnsafeBuffer(0, 0);
+  private final OthersReports others = new OthersReports();
   private final int neighbour;
   private long[] logged;
   private boolean otherSiteGone;
@@ -83,13 +90,37 @@ public final class ReportServer extends StreamServer {
   @Override
   protected long send(Link link, long sequence) {
     GatewayState state = replica.state();
-    byte[] report = state.reports().report(sequence);
-    if (report != null) {
-      link.send(new UnsafeBuffer(report), 0, report.length);
-      return sequence + 1;
+    if (view(sequence)) {
+      return sendOrPassOver(link, sequence);
     }
     long end = Math.min(state.reports().firstKept(), endOf(Sequences.day(sequence)));
     StreamMessage.CODEC.send(link, new StreamMessage.Gap(sequence, end));
     return end;
+  }
+
+  /** A lane gets only its own strategies' reports, and one frame for each run of the others. */
+  private long sendOrPassOver(Link link, long sequence) {
+    Selection strategies = selectionOf(link);
+    if (strategies.has(Report.strategy(report, 0))) {
+      link.send(report, 0, report.capacity());
+      return sequence + 1;
+    }
+    long next = sequence;
+    do {
+      others.add(next++);
+    } while (next - sequence < LONGEST_RUN
+        && view(next)
+        && !strategies.has(Report.strategy(report, 0)));
+    others.flush(link);
+    return next;
+  }
+
+  /** Has {@link #report} show a report, and returns whether the state has that. */
+  private boolean view(long sequence) {
+    byte[] bytes = replica.state().reports().report(sequence);
+    if (bytes != null) {
+      report.wrap(bytes);
+    }
+    return bytes != null;
   }
 }

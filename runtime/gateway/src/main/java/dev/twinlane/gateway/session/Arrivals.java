@@ -43,7 +43,9 @@ final class Arrivals<T> {
   }
 
   void add(long number, T message) {
-    if (number >= expected) {
+    if (number == expected && early.isEmpty() && filledTo <= expected) {
+      taker.take(expected++, message);
+    } else if (number >= expected) {
       early.putIfAbsent(number, message);
       MalformedException.check(
           early.size() <= MOST_EARLY, "it sends on, and leaves a gap unfilled");

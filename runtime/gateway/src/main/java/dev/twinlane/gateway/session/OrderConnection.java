@@ -7,6 +7,7 @@ import dev.twinlane.gateway.fix.FixValues;
 import dev.twinlane.gateway.fix.FixWriter;
 import dev.twinlane.gateway.fix.MsgTypes;
 import dev.twinlane.gateway.fix.Tags;
+import dev.twinlane.gateway.fix.Texts;
 import dev.twinlane.gateway.session.WrittenRequests.Written;
 import dev.twinlane.gateway.state.Input;
 import dev.twinlane.gateway.state.login.Outgoing;
@@ -55,6 +56,7 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
   private final Transcript transcript;
   private final ReportReader reports;
   private final Replay replay;
+  private final Texts texts = new Texts(MAX_FIELDS);
   private final ArrayDeque<Outgoing> numbered = new ArrayDeque<>();
   private Arrivals<Arrival> arrivals = new Arrivals<>(1, this);
   private final WrittenRequests written = new WrittenRequests();
@@ -157,7 +159,7 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
       recalledBelow.put(recall.strategy(), recall.number());
       return;
     } else if (message instanceof Outgoing.Earlier earlier) {
-      earlier.agesNs().forEach(ageNs -> writtenNs.addLong(context.environment().nowNs() - ageNs));
+      earlier.agesNs().forEach(this::countTowardsRate);
       return;
     } else if (message instanceof Outgoing.Logon logon) {
       logonNumber = logon.number();
@@ -278,7 +280,7 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
       return;
     } else if (message instanceof Outgoing.Logon) {
       writeLogon(message.number() == 1, message.number());
-      writtenNs.addLong(context.environment().nowNs());
+      countTowardsRate(0);
       return;
     }
     try {
@@ -288,7 +290,7 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
         return;
       }
       byte[] bytes = write(encoded, message.number());
-      writtenNs.addLong(context.environment().nowNs());
+      countTowardsRate(0);
       if (message instanceof Outgoing.Request request) {
         transcript.onSent(request.id(), request.number(), bytes);
         written.add(
@@ -335,7 +337,7 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
       }
 
       write(request.message().behind(possibleDuplicate(request.sentNs())), request.number());
-      writtenNs.addLong(context.environment().nowNs());
+      countTowardsRate(0);
       next = request.number() + 1;
     }
     if (next < resend.end()) {
@@ -351,12 +353,17 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
 
   /** The session's messages are numbered without room, and others bunch up behind a slow commit. */
   private boolean isAtItsRate() {
-    long nowNs = context.environment().nowNs();
-    while (!writtenNs.isEmpty() && nowNs - writtenNs.peekLong() > SECOND_NS) {
+    while (!writtenNs.isEmpty()
+        && context.environment().nowNs() - writtenNs.peekLong() > SECOND_NS) {
       writtenNs.pollLong();
     }
-    int rate = context.venue().session().rate();
-    return rate > 0 && writtenNs.size() >= rate;
+    return !writtenNs.isEmpty() && writtenNs.size() >= context.venue().session().rate();
+  }
+
+  private void countTowardsRate(long ageNs) {
+    if (context.venue().session().rate() > 0) {
+      writtenNs.addLong(context.environment().nowNs() - ageNs);
+    }
   }
 
   private boolean mustWithdraw(Outgoing.Request request, long waitNs) {
@@ -540,34 +547,29 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
   }
 
   private Arrival read(Fields message) {
+    texts.of(message);
     try {
-      boolean repeated = message.flag(Tags.POSS_DUP_FLAG);
-      long sentNs =
-          time(
-              message,
-              repeated ? Tags.ORIG_SENDING_TIME : Tags.SENDING_TIME,
-              0,
-              context.clock().timeNs());
+      boolean repeated = texts.text(Tags.POSS_DUP_FLAG).equals("Y");
+      long nowNs = context.clock().timeNs();
+      long sentNs = time(message, repeated ? Tags.ORIG_SENDING_TIME : Tags.SENDING_TIME, 0, nowNs);
       long namedNs = time(message, Tags.TRANSACT_TIME, sentNs, sentNs);
       // Nothing happens after the message that tells of it.
-      long latestNs = Math.max(sentNs, context.clock().timeNs());
+      long latestNs = Math.max(sentNs, nowNs);
       long timeNs = namedNs - latestNs > SKEW_NS ? latestNs : namedNs;
-      Optional<Execution> execution = reports.read(message::text, this::raw, timeNs);
+      Optional<Execution> execution = reports.read(texts, this::raw, timeNs);
       boolean isEcho =
           message.type().equals(MsgTypes.HEARTBEAT)
               && message.text(Tags.TEST_REQ_ID).equals(echoId());
       return new Arrival(sentNs, execution, isEcho, "");
     } catch (MalformedException e) {
-      String flaw = reports.onFlaw(message::text, String.valueOf(e.getMessage()));
+      String flaw = reports.onFlaw(texts, String.valueOf(e.getMessage()));
       return new Arrival(0, Optional.empty(), false, flaw);
     }
   }
 
   /** {@code nearNs} supplies the fraction that a time in whole seconds lacks. */
   private long time(Fields message, int tag, long otherwiseNs, long nearNs) {
-    return message.text(tag).isEmpty()
-        ? otherwiseNs
-        : context.clock().believe(message.timeNs(tag, nearNs));
+    return !message.has(tag) ? otherwiseNs : context.clock().believe(message.timeNs(tag, nearNs));
   }
 
   @Override

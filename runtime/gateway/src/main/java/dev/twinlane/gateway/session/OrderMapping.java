@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /** Words requests in standard FIX 4.4, adds what is configured, and lets the dialect edit that. */
 final class OrderMapping {
@@ -32,9 +33,9 @@ final class OrderMapping {
   private final Tickers tickers;
   private final OrderSettings settings;
   private final FixDialect dialect;
-  private final Map<Sender, List<Profile>> profiles = new HashMap<>();
 
-  private record Sender(String strategy, int profile) {}
+  /** By strategy, and by the number that its order names. */
+  private final Map<String, Int2ObjectHashMap<List<Profile>>> profiles = new HashMap<>();
 
   OrderMapping(FixSettings venue, Tickers tickers, FixDialect dialect) {
     this.tickers = tickers;
@@ -146,9 +147,13 @@ final class OrderMapping {
   }
 
   private List<Profile> profilesOf(String strategy, int number) {
-    return profiles.computeIfAbsent(
-        new Sender(strategy, number),
-        sender -> settings.profilesOf(sender.strategy, sender.profile));
+    var byNumber = profiles.computeIfAbsent(strategy, any -> new Int2ObjectHashMap<>());
+    List<Profile> found = byNumber.get(number);
+    if (found == null) {
+      found = settings.profilesOf(strategy, number);
+      byNumber.put(number, found);
+    }
+    return found;
   }
 
   private FixWriter write(FixRequest body, Outgoing.Subject order, String id, String originalId) {

@@ -21,22 +21,14 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.StringJoiner;
 import java.util.function.IntSupplier;
 import java.util.function.ToIntFunction;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** Reads what a venue's messages say of orders, once its dialect has made them standard. */
 final class ReportMapping {
-  private static final Pattern PRICE = Pattern.compile("\\|44=(-?[0-9]+\\.?[0-9]*)\\|");
-  private static final Pattern TIME_IN_FORCE = Pattern.compile("\\|59=([^|]*)\\|");
-
-  /** The values of TimeInForce with which an order ends by the close. */
-  private static final Set<String> WITHIN_THE_DAY = Set.of("0", "2", "3", "4", "7");
-
-  private static final Set<String> BUYING = Set.of("1", "3");
-  private static final Set<String> SELLING = Set.of("2", "4", "5", "6");
+  // How these fields begin in the text of a request.
+  private static final String PRICE = "|" + Tags.PRICE + "=";
+  private static final String TIME_IN_FORCE = "|" + Tags.TIME_IN_FORCE + "=";
 
   /** The ExecRestatementReason for a split or the like. */
   private static final String CORPORATE_ACTION = "0";
@@ -99,7 +91,8 @@ final class ReportMapping {
    */
   Execution decode(FixFields in, Event event, boolean secondhand) {
     Transcript transcript = event.transcript;
-    Kind stated = isLeg(in) && bearersOf(in).isEmpty() ? Kind.INCONCLUSIVE : ReportKinds.kindOf(in);
+    Set<Integer> bearers = bearersOf(in);
+    Kind stated = isLeg(in) && bearers.isEmpty() ? Kind.INCONCLUSIVE : ReportKinds.kindOf(in);
     ReportQuantities quantities = ReportQuantities.of(in, stated, givesClues());
     // A fill that completes no unit still says what rests.
     Kind kind = stated == Kind.FILL && quantities.last() == 0 ? Kind.RESTATED : stated;
@@ -112,7 +105,7 @@ final class ReportMapping {
 
     int symbol = symbolOf(in);
     String priceText = priceText(in, stated, kind);
-    boolean acceptsAPrice = kind == Kind.ACCEPTED && priceIn(in).find();
+    boolean acceptsAPrice = kind == Kind.ACCEPTED && hasPrice(in);
     boolean uncompared = acceptsAPrice && sent.isEmpty();
     boolean repriced =
         uncompared ? isStandard : acceptsAPrice && hasAnotherPrice(event.fields, sent);
@@ -122,9 +115,7 @@ final class ReportMapping {
                 ? ReportKinds.statusOf(in, kind, quantities.leaves())
                 : ReportKinds.plainStatusOf(in),
             wholeTicker(in),
-            bearersOf(in).stream()
-                .map(bearer -> new Execution.Bearer(bearer, price(priceText, bearer)))
-                .toList(),
+            priced(bearers, priceText),
             isSided(in),
             isLeg(in),
             in.text(Tags.EXEC_TYPE).equals("5"),
@@ -144,7 +135,7 @@ final class ReportMapping {
         event.timeNs,
         in.text(Tags.POSS_RESEND).equals("Y"),
         isSided(in) ? symbol : -1,
-        BUYING.contains(in.text(Tags.SIDE)) ? Side.BUY : Side.SELL,
+        isBuying(in) ? Side.BUY : Side.SELL,
         quantities.last(),
         unpriced ? 0 : price(priceText, symbol),
         quantities.filled(),
@@ -152,6 +143,15 @@ final class ReportMapping {
         Objects.requireNonNull(dialect.reason(event.fields)),
         detailsOf(in, kind, event, sent),
         facts);
+  }
+
+  private List<Execution.Bearer> priced(Set<Integer> symbols, String priceText) {
+    Execution.Bearer[] bearers = new Execution.Bearer[symbols.size()];
+    int count = 0;
+    for (int symbol : symbols) {
+      bearers[count++] = new Execution.Bearer(symbol, price(priceText, symbol));
+    }
+    return List.of(bearers);
   }
 
   private boolean givesClues() {
@@ -174,23 +174,25 @@ final class ReportMapping {
   private Clues.Term termOf(FixFields in, String sent) {
     String timeInForce = in.text(Tags.TIME_IN_FORCE);
     if (sent.contains("|35=D|") || sent.contains("|35=G|")) {
-      Matcher written = TIME_IN_FORCE.matcher(sent);
-      timeInForce = written.find() ? written.group(1) : timeInForce.isEmpty() ? "0" : timeInForce;
+      String written = valueIn(sent, TIME_IN_FORCE);
+      timeInForce = !written.isEmpty() ? written : timeInForce.isEmpty() ? "0" : timeInForce;
     }
-    if (timeInForce.isEmpty()) {
-      return sendsOnlyDayOrders ? Clues.Term.DAY : Clues.Term.UNKNOWN;
-    }
-    return WITHIN_THE_DAY.contains(timeInForce) ? Clues.Term.DAY : Clues.Term.LONGER;
+    return switch (timeInForce) {
+      case "" -> sendsOnlyDayOrders ? Clues.Term.DAY : Clues.Term.UNKNOWN;
+      case "0", "2", "3", "4", "7" -> Clues.Term.DAY;
+      default -> Clues.Term.LONGER;
+    };
+  }
+
+  /** Returns the value of the first field of a request's text that begins so, or empty. */
+  private static String valueIn(String request, String start) {
+    int at = request.indexOf(start);
+    int end = at < 0 ? -1 : request.indexOf('|', at + start.length());
+    return end < 0 ? "" : request.substring(at + start.length(), end);
   }
 
   private Report.Details detailsOf(FixFields in, Kind kind, Event event, String sent) {
     String words = event.transcript.text(in.text(Tags.TEXT));
-    StringJoiner kept = new StringJoiner(" ");
-    for (int tag : reportTags) {
-      if (!event.fields.text(tag).isEmpty()) {
-        kept.add(tag + "=" + event.fields.text(tag));
-      }
-    }
     return new Report.Details(
         in.text(Tags.EXEC_ID),
         switch (kind) {
@@ -201,9 +203,20 @@ final class ReportMapping {
         in.text(Tags.ACCOUNT),
         in.text(Tags.ORDER_ID),
         in.text(Tags.EXEC_REF_ID),
-        event.transcript.text(kept.toString()),
+        event.transcript.text(keptFields(event.fields)),
         sent,
         event.received);
+  }
+
+  private String keptFields(FixFields message) {
+    String kept = "";
+    for (int i = 0; i < reportTags.size(); i++) {
+      int tag = reportTags.get(i);
+      if (!message.text(tag).isEmpty()) {
+        kept += (kept.isEmpty() ? "" : " ") + tag + "=" + message.text(tag);
+      }
+    }
+    return kept;
   }
 
   /** Returns whether the books take a bust of this message's order from a trade report. */
@@ -258,7 +271,14 @@ final class ReportMapping {
 
   /** The other values, as for a cross or an undisclosed side, contradict no order. */
   private static boolean isSided(FixFields in) {
-    return BUYING.contains(in.text(Tags.SIDE)) || SELLING.contains(in.text(Tags.SIDE));
+    return switch (in.text(Tags.SIDE)) {
+      case "1", "2", "3", "4", "5", "6" -> true;
+      default -> false;
+    };
+  }
+
+  private static boolean isBuying(FixFields in) {
+    return in.text(Tags.SIDE).equals("1") || in.text(Tags.SIDE).equals("3");
   }
 
   /** With a suffix, Symbol is only a part of the ticker. */
@@ -307,7 +327,7 @@ final class ReportMapping {
       case FILL, CORRECTED, BUSTED -> last;
       case RESTATED -> stated == kind ? in.text(Tags.PRICE) : "";
       case ACCEPTED ->
-          in.text(Tags.EXEC_TYPE).equals("5") || priceIn(in).find() ? in.text(Tags.PRICE) : "";
+          in.text(Tags.EXEC_TYPE).equals("5") || hasPrice(in) ? in.text(Tags.PRICE) : "";
       default -> "";
     };
   }
@@ -325,15 +345,30 @@ final class ReportMapping {
 
   /** Compares them as they were on the wire, since a dialect may rescale only one. */
   private static boolean hasAnotherPrice(FixFields answer, String request) {
-    Matcher asked = PRICE.matcher(request);
-    Matcher given = priceIn(answer);
-    return asked.find()
-        && given.find()
-        && new BigDecimal(asked.group(1)).compareTo(new BigDecimal(given.group(1))) != 0;
+    String asked = valueIn(request, PRICE);
+    String given = answer.text(Tags.PRICE);
+    return !asked.equals(given)
+        && isPlainDecimal(asked)
+        && isPlainDecimal(given)
+        && new BigDecimal(asked).compareTo(new BigDecimal(given)) != 0;
   }
 
-  private static Matcher priceIn(FixFields answer) {
-    return PRICE.matcher("|44=" + answer.text(Tags.PRICE) + "|");
+  private static boolean hasPrice(FixFields answer) {
+    return isPlainDecimal(answer.text(Tags.PRICE));
+  }
+
+  /**
+   * Returns whether it is digits, perhaps after a minus, and with at most one point behind them.
+   */
+  private static boolean isPlainDecimal(String text) {
+    int first = text.startsWith("-") ? 1 : 0;
+    int point = text.indexOf('.');
+    for (int at = first; at < text.length(); at++) {
+      if (at != point && (text.charAt(at) < '0' || text.charAt(at) > '9')) {
+        return false;
+      }
+    }
+    return text.length() > first && point != first;
   }
 
   /** A refused OrderStatusRequest bears an order's ID too, and says nothing of that order. */

@@ -10,6 +10,15 @@ final class Transcript {
   private static final int MOST_KEPT = 10_000;
   private static final char SEPARATOR = 1;
 
+  /** How each character of Latin-1 is shown. */
+  private static final byte[] SHOWN = new byte[256];
+
+  static {
+    for (char raw = 0; raw < SHOWN.length; raw++) {
+      SHOWN[raw] = (byte) shown(raw);
+    }
+  }
+
   private final List<String> secrets;
   private final Map<String, Sent> sent = new LinkedHashMap<>();
 
@@ -50,18 +59,40 @@ final class Transcript {
     return found == null ? "" : text(found.message);
   }
 
+  /** Like {@link #text(String)}. It writes over the message. */
   String text(byte[] message) {
-    return text(new String(message, StandardCharsets.ISO_8859_1));
+    if (hasSecret(message)) {
+      return text(new String(message, StandardCharsets.ISO_8859_1));
+    }
+    for (int i = 0; i < message.length; i++) {
+      message[i] = SHOWN[message[i] & 0xff];
+    }
+    return new String(message, StandardCharsets.ISO_8859_1);
+  }
+
+  private boolean hasSecret(byte[] message) {
+    if (secrets.isEmpty()) {
+      return false;
+    }
+    String raw = new String(message, StandardCharsets.ISO_8859_1);
+    return !without(secrets, raw).equals(raw);
   }
 
   /**
    * Makes it safe for a line of a log. A venue may quote our Logon, so the passwords are taken out.
    */
   String text(String raw) {
+    if (raw.isEmpty()) {
+      return raw;
+    }
     char[] text = without(secrets, raw).toCharArray();
     for (int i = 0; i < text.length; i++) {
-      text[i] = text[i] == SEPARATOR ? '|' : Character.isISOControl(text[i]) ? ' ' : text[i];
+      text[i] = shown(text[i]);
     }
     return new String(text);
+  }
+
+  private static char shown(char raw) {
+    return raw == SEPARATOR ? '|' : Character.isISOControl(raw) ? ' ' : raw;
   }
 }

@@ -24,7 +24,10 @@ import java.util.Optional;
  * holder drew. An input that names any but a login's present connection is void.
  */
 public sealed interface Input {
-  Codec<Input> CODEC = Codec.of(Input.class);
+  Codec<Input> CODEC =
+      Codec.of(Input.class)
+          .with(Submit.class, new InputLayouts.OfSubmit())
+          .with(Received.class, new InputLayouts.OfReceived());
 
   /** Begins a site's tenure and ends its last one, unless the site has left that generation. */
   @Tag(1)

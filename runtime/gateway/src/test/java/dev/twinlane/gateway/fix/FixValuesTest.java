@@ -4,8 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.twinlane.io.MalformedException;
+import dev.twinlane.wire.Pricing;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.Locale;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,10 +30,25 @@ class FixValuesTest {
   }
 
   @Test
-  void timestampsAreReadAsTheJdkWritesThem() {
+  void timestampsAreReadAndWrittenAsTheJdkWritesThem() {
+    DateTimeFormatter jdk =
+        DateTimeFormatter.ofPattern("uuuuMMdd-HH:mm:ss.SSS", Locale.ROOT).withZone(ZoneOffset.UTC);
     for (int i = 0; i < 2000; i++) {
       long timeNs = random.nextLong(4_000_000_000_000L) * 1_000_000;
-      assertThat(FixValues.timestampNs(FixValues.timestampText(timeNs))).isEqualTo(timeNs);
+      String text = jdk.format(Instant.ofEpochSecond(0, timeNs));
+      assertThat(FixValues.timestampNs(text)).isEqualTo(timeNs);
+      assertThat(FixValues.timestampText(timeNs + random.nextInt(1_000_000))).isEqualTo(text);
+    }
+  }
+
+  @Test
+  void pricesAreWrittenAsBigDecimalDoes() {
+    for (int i = 0; i < 20_000; i++) {
+      Pricing pricing = new Pricing(1, 4 + random.nextInt(6), random.nextBoolean());
+      long steps = (random.nextInt(2001) - 1000) * (long) Math.pow(10, random.nextInt(9));
+      long stored = pricing.zero() + (pricing.signed() ? steps : Math.abs(steps));
+      assertThat(FixValues.priceText(stored, pricing))
+          .isEqualTo(pricing.decimal(stored).stripTrailingZeros().toPlainString());
     }
   }
 
