@@ -80,13 +80,15 @@ final class Checker {
     HaltCheck halts = new HaltCheck(run.faults(), reach);
     VenueOrders orders = new VenueOrders(directory, run, log);
     Takeovers takeovers = new Takeovers(directory, run, reach, orders);
-    Amendments amendments = new Amendments(log, orders, new Reactions(run, health, takeovers));
+    Listings listings = new Listings(directory);
+    Amendments amendments =
+        new Amendments(log, orders, listings, new Reactions(run, health, takeovers));
     List<Check> checks =
         new ArrayList<>(
             List.of(
                 new NothingLostCheck(log, run.fix(), amendments),
                 run.fix() ? new NoRepeatCheck() : new AtMostOnceCheck(),
-                new LogOrderCheck(log, new Listings(directory)),
+                new LogOrderCheck(log, listings),
                 sameState,
                 oneSite,
                 new CatchUpCheck(directory, run, log, replayHashes, sameState),

@@ -19,7 +19,11 @@ public final class Listings {
   }
 
   public int venueOf(Arrival.OfOrder order) {
-    return venues.isEmpty() ? 0 : venues.getOrDefault(order.at().row().text("symbol"), 0);
+    return venues.isEmpty() ? 0 : venueOf(order.at().row().text("symbol"));
+  }
+
+  public int venueOf(String symbol) {
+    return venues.getOrDefault(symbol, 0);
   }
 
   private void add(Row row) {

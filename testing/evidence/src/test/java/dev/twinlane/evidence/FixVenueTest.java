@@ -257,6 +257,21 @@ class FixVenueTest {
   }
 
   @Test
+  void aRequestAtAnotherVenueDoesNotDateARejectedReplace() throws IOException {
+    change("replace", 1000, 500, "rejected");
+    s.trade("maker", 0, "north", 1001, 1010);
+    s.edit(Table.INTENTS, "AAPL(.*,1001000000,)", "MSFT$1");
+    s.edit(Table.EXCHANGE, "AAPL(.*,1001000000,)", "MSFT$1");
+    s.trade("maker", 0, "north", 1002, 1200);
+    Path listings = directory.resolve(MeterTable.LISTINGS.file);
+
+    Files.writeString(listings, "symbol,venue\nAAPL,1\nMSFT,1\n");
+    assertThat(broken()).containsExactly("P1");
+    Files.writeString(listings, "symbol,venue\nAAPL,1\nMSFT,0\n");
+    assertThat(broken()).isEmpty();
+  }
+
+  @Test
   void theReportHasTheFloorOfTwoCommitsAndTellsOfALateVenue() throws IOException {
     Files.writeString(
         directory.resolve(MeterTable.VENUES.file),

@@ -2,6 +2,7 @@ package dev.twinlane.evidence.check;
 
 import dev.twinlane.evidence.Arrival;
 import dev.twinlane.evidence.Fault;
+import dev.twinlane.evidence.Listings;
 import dev.twinlane.evidence.Replayed;
 import dev.twinlane.evidence.Row;
 import dev.twinlane.evidence.VenueOrders;
@@ -27,10 +28,14 @@ public final class Amendments {
   /** It rejects a change that holds up others for this long, or for half of one's age limit. */
   private static final long STUCK_NS = 200_000_000;
 
-  private record Taken(long timeNs, long quantity, boolean accepted) {}
+  private record Taken(long timeNs, long quantity, boolean accepted, int venue) {}
+
+  /** A strategy's requests keep their order only within one venue. */
+  private record Track(int strategy, int venue) {}
 
   private final Replayed log;
   private final VenueOrders orders;
+  private final Listings listings;
   private final Reactions reactions;
   private final Map<Integer, Taken> takenByIntent = new HashMap<>();
   private final Map<History, NavigableSet<Long>> replacedNs = new HashMap<>();
@@ -38,7 +43,8 @@ public final class Amendments {
   /** By symbol, since the record does not say which order the gateway's own is for. */
   private final Map<String, NavigableSet<Long>> refusedCancelsNs = new HashMap<>();
 
-  public Amendments(Replayed log, VenueOrders orders, Reactions reactions) {
+  public Amendments(Replayed log, VenueOrders orders, Listings listings, Reactions reactions) {
+    this.listings = listings;
     this.log = log;
     this.orders = orders;
     this.reactions = reactions;
@@ -48,7 +54,8 @@ public final class Amendments {
     Arrival at = order.at();
     boolean accepted = at.result().equals(Words.ACCEPTED);
     takenByIntent.put(
-        intent.index(), new Taken(at.timeNs(), at.row().number("quantity"), accepted));
+        intent.index(),
+        new Taken(at.timeNs(), at.row().number("quantity"), accepted, listings.venueOf(order)));
     History changed = orders.changedBy(intent);
     if (changed != null && accepted) {
       replacedNs.computeIfAbsent(changed, any -> new TreeSet<>()).add(at.timeNs());
@@ -65,32 +72,39 @@ public final class Amendments {
   /** Tells of each breach, and returns how many changes the evidence names no order for. */
   long judge(BiConsumer<Replayed.Intent, String> breaches) {
     long unjudged = 0;
-    Map<Integer, Long> nextTakenNs = new HashMap<>();
+    Map<Track, Long> nextTakenNs = new HashMap<>();
     for (int index = log.intents.size() - 1; index >= 0; index--) {
       Replayed.Intent intent = log.intents.get(index);
       Taken taken = takenByIntent.get(index);
       History order = orders.changedBy(intent);
-      // The gateway rejected it before it sent its strategy's next request.
-      long rejectedNs = nextTakenNs.getOrDefault(intent.strategy().index(), reactions.closeNs());
+      int strategy = intent.strategy().index();
       String breach = "";
       if (order == null) {
         unjudged += intent.kind().equals(Words.NEW) ? 0 : 1;
       } else if (taken != null) {
         breach = intent.kind().equals(Words.CANCEL) ? "" : ofReplace(intent, taken, order);
-      } else if (intent.outcome().equals(Words.REJECTED) && rejectedNs < order.endedNs()) {
-        breach =
-            intent.kind().equals(Words.CANCEL)
-                ? ofRejectedCancel(order, rejectedNs)
-                : ofRejectedReplace(intent, rejectedNs);
+      } else if (intent.outcome().equals(Words.REJECTED)) {
+        // The gateway rejected the change before it sent the track's next request.
+        Track track = new Track(strategy, listings.venueOf(order.symbol()));
+        breach = ofRejected(intent, order, nextTakenNs.getOrDefault(track, reactions.closeNs()));
       }
       if (!breach.isEmpty()) {
         breaches.accept(intent, breach);
       }
       if (taken != null) {
-        nextTakenNs.put(intent.strategy().index(), taken.timeNs);
+        nextTakenNs.put(new Track(strategy, taken.venue), taken.timeNs);
       }
     }
     return unjudged;
+  }
+
+  private String ofRejected(Replayed.Intent change, History order, long rejectedNs) {
+    if (rejectedNs >= order.endedNs()) {
+      return "";
+    }
+    return change.kind().equals(Words.CANCEL)
+        ? ofRejectedCancel(order, rejectedNs)
+        : ofRejectedReplace(change, rejectedNs);
   }
 
   /** The gateway's own cancel must come, and again while the venue refuses it. */
