@@ -275,7 +275,8 @@ final class Lines implements Agent {
       }
       outdated = outdated && order.timeNs() < restartedNs;
       boolean overtaken =
-          order.number() == numberOf(buffer, offset)
+          restartedNs != 0
+              && order.number() == numberOf(buffer, offset)
               && order.number() > restartedAt
               && order.timeNs() < restartedNs;
       return !outdated && !overtaken;

@@ -280,7 +280,7 @@ final class TickNumberer implements MoldReceiver.Listener, TickSink {
 
   private void replaceBooks(byte[] saved) {
     muted = true;
-    books = new Books(this);
+    books = new Books(this, numbers.size());
     books.repeatForLateReaders();
     books.takeHiddenTradesForProof(twinIsOlder);
     for (String symbol : settings.symbols()) {

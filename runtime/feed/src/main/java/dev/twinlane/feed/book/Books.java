@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.agrona.BitUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Rebuilds each symbol's order book from its events, and turns changes at the top to ticks. */
@@ -21,7 +22,7 @@ public final class Books {
   /** The most ticks in which one symbol repeats its levels and its status. */
   public static final int MOST_REPEATED = 2 * Depth.LEVELS + 3;
 
-  /** How many events may be {@linkplain #expect expected} at once. */
+  /** How many events may be {@linkplain #fetch fetched} for at once. */
   public static final int MOST_EXPECTED = 64;
 
   /** The bit beside a symbol's saved halts that says that its status is unknown. */
@@ -30,6 +31,9 @@ public final class Books {
   /** The bit that says that the books lack the orders from before a loss, and allow for that. */
   private static final byte PARTIAL = 1 << 5;
 
+  private static final int RING_SLOTS_A_SYMBOL = 256;
+  private static final int LEAST_RING_SLOTS = 1 << 16;
+  private static final int MOST_RING_SLOTS = 1 << 21;
   private static final int THROUGH_TOP = Integer.MIN_VALUE;
   private static final long REPEAT_NS = 2_000_000_000;
 
@@ -62,15 +66,11 @@ public final class Books {
   /** For each book, its symbol while it {@linkplain #bypassTop bypasses its top}. */
   private int[] bypassing = new int[1];
 
-  private final long[] expectedIds = new long[2 * MOST_EXPECTED];
-  private final int[] expectedSlots = new int[2 * MOST_EXPECTED];
-  private int expectedEnd;
-
-  /** Keeps the compiler from dropping the reads of {@link #fetchExpected}. */
+  /** Keeps the compiler from dropping the reads of {@link #fetch}. */
   long fetched;
 
   private final List<Book> listed = new ArrayList<>();
-  private final LiveOrders orders = new LiveOrders();
+  private final LiveOrders orders;
 
   /** Null while the books are whole. */
   private @Nullable Unseen unseen;
@@ -80,7 +80,14 @@ public final class Books {
   private long nextTurnNs = Long.MAX_VALUE;
 
   public Books(TickSink sink) {
+    this(sink, 0);
+  }
+
+  /** Makes books that are quickest if they get about so many symbols. */
+  public Books(TickSink sink, int symbols) {
     this.sink = sink;
+    int slots = Math.max(LEAST_RING_SLOTS, Math.min(MOST_RING_SLOTS, RING_SLOTS_A_SYMBOL * symbols));
+    orders = new LiveOrders(BitUtil.findNextPositivePowerOfTwo(slots));
   }
 
   /**
@@ -117,7 +124,13 @@ public final class Books {
     MalformedException.check(newTimeNs >= timeNs, "the time goes backwards");
     long formerNs = timeNs;
     timeNs = newTimeNs;
-    if (timeNs >= nextTurnNs && !listed.isEmpty()) {
+    if (timeNs >= nextTurnNs) {
+      takeTurnsSince(formerNs);
+    }
+  }
+
+  private void takeTurnsSince(long formerNs) {
+    if (!listed.isEmpty()) {
       long turnNs = REPEAT_NS / listed.size();
       long last = timeNs / turnNs;
       for (long turn = Math.max(formerNs / turnNs, last - listed.size()); turn < last; turn++) {
@@ -187,7 +200,7 @@ public final class Books {
 
   private Ladder newLadder(int symbol) {
     Ladder ladder = ladders.add(symbol);
-    ladder.shown = sink.wantsDepth(symbol) ? new ShownLevels(ladder, sink) : null;
+    ladder.shown = sink.wantsDepth(symbol) ? new ShownLevels(ladders, ladder, sink) : null;
     return ladder;
   }
 
@@ -242,18 +255,16 @@ public final class Books {
    * Takes shares off an order. Here and below, an order from before the events began is ignored.
    */
   public void cancel(long id, long size) {
-    int slot = orders.find(id);
-    if (slot != LiveOrders.NONE) {
-      cancel(id, slot, size);
+    if (orders.find(id)) {
+      reduce(id, size);
     } else {
       reduceStray(id, size);
     }
   }
 
   public void delete(long id) {
-    int slot = orders.find(id);
-    if (slot != LiveOrders.NONE) {
-      cancel(id, slot, orders.size(slot));
+    if (orders.find(id)) {
+      reduce(id, orders.size());
     } else {
       reduceStray(id, Long.MAX_VALUE);
     }
@@ -261,16 +272,18 @@ public final class Books {
 
   /** Swaps an order for a new one on the same side, with no tick for the moment in between. */
   public void replace(long id, long newId, long price, long size) {
-    int slot = orders.find(id);
-    if (slot != LiveOrders.NONE) {
-      int ladder = orders.ladder(slot);
+    if (orders.find(id)) {
+      int ladder = orders.ladder();
       long bestPrice = ladders.bestPrice(ladder);
       long bestSize = ladders.bestSize(ladder);
-      ladders.change(ladder, orders.price(slot), -orders.size(slot));
-      orders.reduce(slot, orders.size(slot));
+      long formerPrice = orders.price();
+      long formerSize = orders.size();
+      orders.reduce(formerSize);
       try {
         enter(newId, ladder, price, size);
       } finally {
+        // Taking the old order off last spares the search for a new best level.
+        ladders.change(ladder, formerPrice, -formerSize);
         // A live feed goes on after a bad message, so what is shown must follow from the orders.
         publish(
             ladder, bestPrice != ladders.bestPrice(ladder) || bestSize != ladders.bestSize(ladder));
@@ -280,7 +293,7 @@ public final class Books {
 
   /** Likewise, for a message that bears its symbol's locate code. */
   void replace(int locate, long id, long newId, long price, long size) {
-    if (unseen == null || orders.find(id) != LiveOrders.NONE) {
+    if (unseen == null || orders.find(id)) {
       replace(id, newId, price, size);
       return;
     }
@@ -310,7 +323,7 @@ public final class Books {
 
   private void placeStrays(Unseen lacking, int book, long bidsUpTo, long asksFrom) {
     for (Unseen.Stray stray : lacking.straysBeyond(book, bidsUpTo, asksFrom)) {
-      if (orders.find(stray.id()) == LiveOrders.NONE) {
+      if (!orders.find(stray.id())) {
         lacking.remove(stray.id());
         enter(
             stray.id(),
@@ -341,12 +354,11 @@ public final class Books {
 
   /** Trades shares of an order at {@code price}, or at its own price if that is 0. */
   public void execute(long id, long price, long size) {
-    int slot = orders.find(id);
-    if (slot != LiveOrders.NONE) {
-      int ladder = orders.ladder(slot);
-      long ownPrice = orders.price(slot);
+    if (orders.find(id)) {
+      int ladder = orders.ladder();
+      long ownPrice = orders.price();
       trade(symbol(ladder / 2), price == 0 ? ownPrice : price, size);
-      cancel(id, slot, size);
+      reduce(id, size);
       if (unseen != null && price == 0) {
         unseen.prove(ladder, ownPrice);
         onMatch(ladder / 2, ownPrice);
@@ -401,24 +413,9 @@ public final class Books {
     return levels;
   }
 
-  /** Notes that an event is about to name an order, and perhaps to add one. */
-  void expect(long id, long newId) {
-    expectedIds[expectedEnd++] = id;
-    expectedIds[expectedEnd++] = newId;
-  }
-
-  /** Reads the expected orders and their ladders, and those books whose numbers are not -1. */
-  void fetchExpected(long[] bookNumbers, int count) {
-    long sum = orders.fetch(expectedIds, expectedEnd, expectedSlots);
-    for (int i = 0; i < expectedEnd; i += 2) {
-      sum += ladders.fetch(orders.ladder(expectedSlots[i]));
-    }
-    for (int i = 0; i < count; i++) {
-      int bids = 2 * (int) Math.max(0, bookNumbers[i]);
-      sum += ladders.fetch(bids) + ladders.fetch(bids + 1);
-    }
-    fetched = sum;
-    expectedEnd = 0;
+  /** Brings orders and books into the cache. The IDs are in pairs, of an old and a new order. */
+  void fetch(long[] ids, int[] bookNumbers, int events) {
+    fetched = ladders.fetch(bookNumbers, events) + orders.fetch(ids, 2 * events);
   }
 
   public int liveOrders() {
@@ -437,7 +434,8 @@ public final class Books {
       out.put((byte) (tops.get(i).halts | flags));
     }
     if (withOrders) {
-      orders.save(out);
+      orders.beginCopy(out);
+      orders.continueCopy(Integer.MAX_VALUE);
       if (unseen != null) {
         unseen.save(out);
       }
@@ -489,15 +487,16 @@ public final class Books {
     publishThroughTop(ladders.get(2 * book + 1));
   }
 
-  private void cancel(long id, int slot, long size) {
-    if (size > orders.size(slot)) {
+  /** Takes shares off the order that was just found. */
+  private void reduce(long id, long size) {
+    if (size > orders.size()) {
       throw new MalformedException(
-          "order " + id + " has " + orders.size(slot) + " shares, not " + size);
+          "order " + id + " has " + orders.size() + " shares, not " + size);
     }
     if (size > 0) {
-      int ladder = orders.ladder(slot);
-      boolean bestMoved = ladders.change(ladder, orders.price(slot), -size);
-      orders.reduce(slot, size);
+      int ladder = orders.ladder();
+      boolean bestMoved = ladders.change(ladder, orders.price(), -size);
+      orders.reduce(size);
       publish(ladder, bestMoved);
     }
   }
@@ -522,7 +521,7 @@ public final class Books {
     if (unseen != null) {
       size = size > 0 && unseen.isExact(ladder.number, price) ? size : 0;
     } else if (ladder.shown != null) {
-      ladder.shown.update(timeNs, price, size);
+      ladder.shown.update(timeNs);
     }
     tops.get(ladder.number / 2).set(timeNs, ladder.kind, price, (double) size);
   }

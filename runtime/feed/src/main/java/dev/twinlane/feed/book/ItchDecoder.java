@@ -17,6 +17,11 @@ public final class ItchDecoder {
   public static final long DAY_NS = TimeUnit.DAYS.toNanos(1);
   public static final int SYMBOL_BYTES = 8;
   public static final int HEADER_BYTES = 11;
+
+  /** Nasdaq uses about 12,000 codes. Higher ones share a place with lower ones. */
+  private static final int LOCATES = 1 << 14;
+
+  private static final int REPLACE_BYTES = 35;
   private static final long TIME_BITS = 0xffff_ffff_ffffL;
 
   /** By type. A table, since a switch would cost a mispredicted branch for most messages. */
@@ -35,7 +40,16 @@ public final class ItchDecoder {
   /** By a symbol's eight bytes, the number of its book. */
   private final Long2LongHashMap bySymbol = new Long2LongHashMap(-1);
 
-  private final long[] expectedSymbols = new long[Books.MOST_EXPECTED];
+  /**
+   * By locate code, the eight bytes of the symbol that last bore it, and that symbol's book. Every
+   * message has a code, so its book can be fetched before its order is found.
+   */
+  private final long[] symbolsByLocate = new long[LOCATES];
+
+  private final int[] booksByLocate = new int[LOCATES];
+
+  private final long[] expectedIds = new long[2 * Books.MOST_EXPECTED];
+  private final int[] expectedBooks = new int[Books.MOST_EXPECTED];
   private int expectedCount;
   private byte[] bytes = new byte[0];
 
@@ -54,22 +68,18 @@ public final class ItchDecoder {
   public void expect(byte[] packet, int offset, int length) {
     if (length >= 11 + Long.BYTES) {
       // Only a replace has this length, and its new ID follows the old one.
-      int newIdAt = length == LENGTHS['U'] ? 19 : 11;
-      books.expect(
-          (long) LONGS.get(packet, offset + 11), (long) LONGS.get(packet, offset + newIdAt));
-      // Most longer messages have their symbol here. For a shorter one, the next overwrites it.
-      expectedSymbols[expectedCount] =
-          (long) LONGS.get(packet, offset + Math.min(24, length - Long.BYTES));
-      expectedCount += (LENGTHS['U'] - length) >>> 31;
+      int newIdAt = 11 + (Long.BYTES & (((length ^ REPLACE_BYTES) - 1) >> 31));
+      int event = expectedCount++;
+      expectedIds[2 * event] = (long) LONGS.get(packet, offset + 11);
+      expectedIds[2 * event + 1] = (long) LONGS.get(packet, offset + newIdAt);
+      expectedBooks[event] =
+          booksByLocate[((int) INTS.get(packet, offset + 1) >>> Short.SIZE) & (LOCATES - 1)];
     }
   }
 
   /** Brings what the expected messages need into the cache, all at once. */
   public void fetchExpected() {
-    for (int i = 0; i < expectedCount; i++) {
-      expectedSymbols[i] = bySymbol.get(expectedSymbols[i]);
-    }
-    books.fetchExpected(expectedSymbols, expectedCount);
+    books.fetch(expectedIds, expectedBooks, expectedCount);
     expectedCount = 0;
   }
 
@@ -121,7 +131,7 @@ public final class ItchDecoder {
       case 'X' -> 23;
       case 'H' -> 25;
       case 'E' -> 31;
-      case 'U' -> 35;
+      case 'U' -> REPLACE_BYTES;
       case 'A', 'C' -> 36;
       case 'F', 'Q' -> 40;
       case 'P' -> 44;
@@ -134,9 +144,14 @@ public final class ItchDecoder {
   }
 
   private int locatedBook() {
-    int book = book(24);
-    books.onLocate(locate(), book);
-    return book;
+    int place = locate() & (LOCATES - 1);
+    long symbol = longAt(24);
+    if (symbolsByLocate[place] != symbol || symbol == 0) {
+      booksByLocate[place] = book(24);
+      symbolsByLocate[place] = symbol;
+    }
+    books.onLocate(locate(), booksByLocate[place]);
+    return booksByLocate[place];
   }
 
   private void onExecutionAtPrice(long id) {

@@ -1,213 +1,240 @@
 package dev.twinlane.feed.book;
 
+import static dev.twinlane.feed.book.OrderTable.SIZE;
+import static dev.twinlane.feed.book.OrderTable.TERMS;
+import static dev.twinlane.feed.book.OrderTable.WIDTH;
+
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The orders in the books, by ID. With millions of them, each cache line fetched is most of the
- * cost. But IDs mostly count up and most orders end young, so a new order takes the slot that its
- * ID's low bits name, in a ring that stays in the cache. Only one that is still there when its slot
- * is needed again moves on to a hash table.
+ * cost. But IDs mostly count up, so a new order takes the slot that its ID's low bits name in a
+ * ring, beside the order before it. Only one that is still there when its slot is needed again
+ * moves on to a hash table. There are many tables, which grow at different loads, so that no
+ * message waits long for one.
+ *
+ * <p>{@link #find} makes an order the <em>present</em> one, until the next search or change.
  */
 final class LiveOrders {
-  static final int NONE = -1;
   static final int SAVED_BYTES = Long.BYTES + 3 * Integer.BYTES;
 
-  private static final int RING_SLOTS = 1 << 16;
-  private static final int SAVE_STRIDE = 1024;
-  private static final int SAVE_RUN = 16;
-  private static final int WIDTH = 3;
-  private static final int TERMS = 1;
-  private static final int SIZE = 2;
+  private static final int TABLES = 1 << OrderTable.TABLE_BITS;
+  private static final int LEAST_LOAD = 300;
   private static final int LADDER_SHIFT = 40;
+  private static final int RING = -1;
 
-  private int tableBits = 10;
+  /** The sign bit of an order's terms. It differs from {@link #mark} if a copy lacks the order. */
+  private static final long MARK = Long.MIN_VALUE;
 
-  /**
-   * The ring's slots, then the table's. Each has the ID, the ladder above the price, and the size,
-   * which is 0 if the slot is free.
-   */
-  private long[] words = new long[WIDTH * slots()];
+  /** Slots as a table has them. */
+  private final long[] ring;
 
+  private final int ringMask;
+  private final OrderTable[] tables = new OrderTable[TABLES];
+  private final long[] expectedInTables = new long[2 * Books.MOST_EXPECTED + 1];
   private int count;
-  private int countInTable;
-  private long highestInTable = Long.MIN_VALUE;
+  private long highestInTables = Long.MIN_VALUE;
+
+  // The present order.
+  private int table;
+  private int at;
+  private long terms;
+  private long size;
+
+  // The copy under way, and where its walk stands.
+  private @Nullable ByteBuffer copy;
+  private long mark;
+  private int uncopied;
+  private int walkedTable;
+  private int walkedTo;
+
+  /** {@code ringSlots} is a power of two. */
+  LiveOrders(int ringSlots) {
+    ring = new long[WIDTH * ringSlots];
+    ringMask = ringSlots - 1;
+    Arrays.setAll(tables, i -> new OrderTable(LEAST_LOAD + LEAST_LOAD * i / TABLES));
+  }
 
   /**
    * Reads the slots that these IDs will need, and returns a sum of no meaning. Each loop is bare,
    * so that its cache misses overlap.
    *
    * @param ids in pairs: one to be found, and one to be added
-   * @param slots gets the slot at which each of the first kind is likely to be
    */
-  long fetch(long[] ids, int length, int[] slots) {
+  long fetch(long[] ids, int length) {
+    long[] slots = ring;
     long sum = 0;
-    for (int i = 0; i < length; i++) {
-      sum += id(ringSlot(ids[i])) + size(ringSlot(ids[i]));
+    for (int i = 0; i < length; i += 2) {
+      int slot = ringSlot(ids[i]);
+      sum += slots[slot] + slots[slot + SIZE];
     }
+    // It chooses without a branch, which would often be mispredicted.
+    long[] old = expectedInTables;
+    int olds = 0;
     for (int i = 0; i < length; i += 2) {
       long id = ids[i];
+      old[olds] = id;
+      olds += oneUnlessZero((id ^ slots[ringSlot(id)]) & ((id - highestInTables - 1) >> 63));
       int taken = ringSlot(ids[i + 1]);
-      slots[i] =
-          pick((id ^ id(ringSlot(id))) & ((id - highestInTable - 1) >> 63), home(id), ringSlot(id));
-      slots[i + 1] = pick((ids[i + 1] ^ id(taken)) & (-size(taken) >> 63), home(id(taken)), taken);
+      old[olds] = slots[taken];
+      olds += oneUnlessZero((ids[i + 1] ^ slots[taken]) & (-slots[taken + SIZE] >> 63));
     }
-    for (int i = 0; i < length; i++) {
-      sum += id(slots[i]) + words[Math.min(WIDTH * (slots[i] + 1) + SIZE, words.length - 1)];
+    for (int i = 0; i < olds; i++) {
+      OrderTable one = tables[tableOf(old[i])];
+      int home = one.home(old[i]);
+      sum += one.words[home] + one.words[Math.min(home + WIDTH + SIZE, one.words.length - 1)];
     }
     return sum;
   }
 
-  /** Chooses without a branch, which would be mispredicted half of the time. */
-  private static int pick(long test, int unlessZero, int ifZero) {
-    return ifZero + ((unlessZero - ifZero) & (int) ((test | -test) >> 63));
+  private static int oneUnlessZero(long test) {
+    return (int) ((test | -test) >>> 63);
   }
 
   int count() {
     return count;
   }
 
-  /** Returns an order's slot, which holds until the next change, or {@link #NONE}. */
-  int find(long id) {
+  /** Returns whether there is such an order. */
+  boolean find(long id) {
     int slot = ringSlot(id);
-    if (id(slot) == id && size(slot) != 0) {
-      return slot;
+    if (ring[slot] == id && ring[slot + SIZE] != 0) {
+      return select(RING, ring, slot);
     }
-    if (id > highestInTable) {
-      return NONE;
-    }
-    slot = probe(id);
-    return size(slot) == 0 ? NONE : slot;
+    return id <= highestInTables && findInTables(id);
+  }
+
+  private boolean findInTables(long id) {
+    OrderTable one = tables[tableOf(id)];
+    return select(tableOf(id), one.words, one.probe(id));
+  }
+
+  private boolean select(int ofTable, long[] words, int slot) {
+    table = ofTable;
+    at = slot;
+    terms = words[slot + TERMS];
+    size = words[slot + SIZE];
+    return size != 0;
   }
 
   /** Adds an order, unless its ID is in use. */
-  boolean add(long id, int ladder, long price, long size) {
-    if (find(id) != NONE) {
+  boolean add(long id, int ladder, long price, long newSize) {
+    if (find(id)) {
       return false;
     }
     int slot = ringSlot(id);
-    if (size(slot) != 0) {
-      moveToTable(slot);
+    if (ring[slot + SIZE] != 0) {
+      highestInTables = Math.max(highestInTables, ring[slot]);
+      tables[tableOf(ring[slot])].put(ring, slot);
     }
-    words[WIDTH * slot] = id;
-    words[WIDTH * slot + TERMS] = (long) ladder << LADDER_SHIFT | price;
-    words[WIDTH * slot + SIZE] = size;
+    ring[slot] = id;
+    ring[slot + TERMS] = mark | (long) ladder << LADDER_SHIFT | price;
+    ring[slot + SIZE] = newSize;
     count++;
     return true;
   }
 
-  int ladder(int slot) {
-    return (int) (words[WIDTH * slot + TERMS] >>> LADDER_SHIFT);
+  int ladder() {
+    return ladderIn(terms);
   }
 
-  long price(int slot) {
-    return words[WIDTH * slot + TERMS] & ((1L << LADDER_SHIFT) - 1);
+  long price() {
+    return priceIn(terms);
   }
 
-  long size(int slot) {
-    return words[WIDTH * slot + SIZE];
+  long size() {
+    return size;
   }
 
-  /** Takes from an order's size, and removes it at 0. */
-  void reduce(int slot, long size) {
-    words[WIDTH * slot + SIZE] -= size;
-    if (size(slot) == 0) {
+  /** Takes from the present order's size, and removes the order at 0. */
+  void reduce(long by) {
+    long[] words = wordsOf(table);
+    if ((terms ^ mark) < 0) {
+      copyOrder(words, at);
+    }
+    words[at + SIZE] = size - by;
+    if (size == by) {
       count--;
-      if (slot >= RING_SLOTS) {
-        countInTable--;
-        closeGap(slot);
+      if (table != RING) {
+        tables[table].onFreed(at);
       }
     }
   }
 
   /** Removes the orders of one level. It looks at every slot. */
   void removeAll(int ladder, long price) {
-    for (int slot = 0; slot < slots(); slot++) {
-      while (size(slot) != 0 && ladder(slot) == ladder && price(slot) == price) {
-        reduce(slot, size(slot));
-      }
-    }
-  }
-
-  /**
-   * Writes each order's ID, ladder, price and size, the last two in 32 bits as ITCH has them. It
-   * strides, since orders in the table's own order would all collide in a table that is still
-   * small.
-   */
-  void save(ByteBuffer out) {
-    for (int start = 0; start < SAVE_STRIDE; start += SAVE_RUN) {
-      for (int run = start; run < slots(); run += SAVE_STRIDE) {
-        for (int slot = run; slot < run + SAVE_RUN; slot++) {
-          if (size(slot) != 0) {
-            out.putLong(id(slot))
-                .putInt(ladder(slot))
-                .putInt((int) price(slot))
-                .putInt((int) size(slot));
-          }
+    for (int one = RING; one < TABLES; one++) {
+      long[] words = wordsOf(one);
+      for (int slot = 0; slot < words.length; slot += WIDTH) {
+        while (select(one, words, slot) && ladder() == ladder && price() == price) {
+          reduce(size);
         }
       }
     }
   }
 
-  private long id(int slot) {
-    return words[WIDTH * slot];
+  /**
+   * Begins to write the orders as they are now: each one's ID, ladder, price and size, the last two
+   * in 32 bits as ITCH has them. An order that changes before its turn is written first. The last
+   * copy must be whole.
+   */
+  void beginCopy(ByteBuffer out) {
+    copy = out;
+    mark ^= MARK;
+    uncopied = count;
+    walkedTable = RING;
+    walkedTo = 0;
   }
 
-  private void moveToTable(int slot) {
-    highestInTable = Math.max(highestInTable, id(slot));
-    System.arraycopy(words, WIDTH * slot, words, WIDTH * probe(id(slot)), WIDTH);
-    if (2 * ++countInTable > mask()) {
-      grow();
-    }
-  }
-
-  private int probe(long id) {
-    int slot = home(id);
-    while (size(slot) != 0 && id(slot) != id) {
-      slot = after(slot);
-    }
-    return slot;
-  }
-
-  private void closeGap(int freed) {
-    int gap = freed;
-    for (int slot = after(gap); size(slot) != 0; slot = after(slot)) {
-      if (((slot - home(id(slot))) & mask()) >= ((slot - gap) & mask())) {
-        System.arraycopy(words, WIDTH * slot, words, WIDTH * gap, WIDTH);
-        words[WIDTH * slot + SIZE] = 0;
-        gap = slot;
+  /** Looks at so many more slots, and returns whether the copy is whole. */
+  boolean continueCopy(int slots) {
+    for (int left = slots; left > 0 && uncopied > 0; ) {
+      long[] words = wordsOf(walkedTable);
+      for (; left > 0 && walkedTo < words.length; left--, walkedTo += WIDTH) {
+        if (words[walkedTo + SIZE] != 0 && (words[walkedTo + TERMS] ^ mark) < 0) {
+          copyOrder(words, walkedTo);
+        }
+      }
+      if (walkedTo >= words.length) {
+        // An order that has moved to a slot behind the walk is found in the next round of it.
+        walkedTable = walkedTable + 1 == TABLES ? RING : walkedTable + 1;
+        walkedTo = 0;
       }
     }
+    copy = uncopied == 0 ? null : copy;
+    return uncopied == 0;
   }
 
-  private void grow() {
-    long[] old = words;
-    tableBits++;
-    words = new long[WIDTH * slots()];
-    System.arraycopy(old, 0, words, 0, WIDTH * RING_SLOTS);
-    for (int at = WIDTH * RING_SLOTS; at < old.length; at += WIDTH) {
-      if (old[at + SIZE] != 0) {
-        System.arraycopy(old, at, words, WIDTH * probe(old[at]), WIDTH);
-      }
-    }
+  private void copyOrder(long[] words, int slot) {
+    words[slot + TERMS] ^= MARK;
+    uncopied--;
+    Objects.requireNonNull(copy)
+        .putLong(words[slot])
+        .putInt(ladderIn(words[slot + TERMS]))
+        .putInt((int) priceIn(words[slot + TERMS]))
+        .putInt((int) words[slot + SIZE]);
   }
 
-  private static int ringSlot(long id) {
-    return (int) id & (RING_SLOTS - 1);
+  private long[] wordsOf(int one) {
+    return one == RING ? ring : tables[one].words;
   }
 
-  private int home(long id) {
-    return RING_SLOTS + (int) ((id * 0x9E37_79B9_7F4A_7C15L) >>> (Long.SIZE - tableBits));
+  private static int ladderIn(long terms) {
+    return (int) ((terms & ~MARK) >>> LADDER_SHIFT);
   }
 
-  private int after(int slot) {
-    return RING_SLOTS + ((slot + 1 - RING_SLOTS) & mask());
+  private static long priceIn(long terms) {
+    return terms & ((1L << LADDER_SHIFT) - 1);
   }
 
-  private int mask() {
-    return (1 << tableBits) - 1;
+  private int ringSlot(long id) {
+    return WIDTH * ((int) id & ringMask);
   }
 
-  private int slots() {
-    return RING_SLOTS + (1 << tableBits);
+  private static int tableOf(long id) {
+    return (int) (OrderTable.hash(id) >>> (Long.SIZE - OrderTable.TABLE_BITS));
   }
 }

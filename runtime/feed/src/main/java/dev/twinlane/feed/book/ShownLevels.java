@@ -6,6 +6,7 @@ import dev.twinlane.wire.BookNews;
 
 /** The best levels of a ladder as they were last told. It tells each change to them. */
 final class ShownLevels {
+  private final Ladders ladders;
   private final Ladder ladder;
   private final TickSink sink;
   private final BookNews kind;
@@ -17,7 +18,8 @@ final class ShownLevels {
   private long[] shown = new long[2 * Depth.LEVELS];
   private long[] next = new long[2 * Depth.LEVELS];
 
-  ShownLevels(Ladder ladder, TickSink sink) {
+  ShownLevels(Ladders ladders, Ladder ladder, TickSink sink) {
+    this.ladders = ladders;
     this.ladder = ladder;
     this.sink = sink;
     kind = ladder.kind == TickKind.BID ? BookNews.BID_LEVEL : BookNews.ASK_LEVEL;
@@ -26,10 +28,8 @@ final class ShownLevels {
   }
 
   /** Levels leave before others come, so that a reader never holds too many. */
-  void update(long timeNs, long bestPrice, long bestSize) {
-    next[0] = bestPrice;
-    next[1] = bestSize;
-    ladder.copyFirst(next);
+  void update(long timeNs) {
+    ladders.copyFirst(ladder.number, next);
     for (int at = 0; at < shown.length && shown[at] != 0; at += 2) {
       if (sizeAt(next, shown[at]) == 0) {
         hold(timeNs, shown[at], 0);

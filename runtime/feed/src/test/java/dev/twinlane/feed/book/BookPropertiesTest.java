@@ -13,21 +13,19 @@ class BookPropertiesTest {
   @Property(seed = "5", tries = 20)
   void liveOrdersAgreeWithAMap(@ForAll long seed) {
     Random random = new Random(seed);
-    LiveOrders orders = new LiveOrders();
+    LiveOrders orders = new LiveOrders(1 << 10);
     Map<Long, Long> prices = new HashMap<>();
     for (int step = 1; step <= 20_000; step++) {
       long id = random.nextLong(4000) << (seed & 31);
       long price = random.nextLong(1, 20);
-      int slot = orders.find(id);
-      assertThat(slot == LiveOrders.NONE ? null : (Long) orders.price(slot))
-          .isEqualTo(prices.get(id));
+      assertThat(orders.find(id) ? (Long) orders.price() : null).isEqualTo(prices.get(id));
       if (step % 500 == 0) {
         orders.removeAll(1, price);
         prices.values().removeIf(other -> other == price);
       } else if (orders.add(id, 1, price, 5)) {
         prices.put(id, price);
       } else {
-        orders.reduce(slot, 5);
+        orders.reduce(5);
         prices.remove(id);
       }
       assertThat(orders.count()).isEqualTo(prices.size());
