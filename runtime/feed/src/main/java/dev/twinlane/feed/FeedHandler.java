@@ -23,6 +23,9 @@ public final class FeedHandler implements Agent {
   /** A node's heap has room for so many orders, and for a copy from the other site. */
   public static final int MOST_ORDERS = 8_000_000;
 
+  /** A busy handler leaves the lead to the other site if that is so much further. */
+  private static final long MOST_BUSY_NS = 100_000_000;
+
   private static final long CLOSE_NUMBER = 1L << 47;
 
   private final Environment environment;
@@ -98,6 +101,7 @@ public final class FeedHandler implements Agent {
 
   @Override
   public long poll(long nowNs) {
+    receiver.endRound();
     long dueNs = Math.min(lines.poll(nowNs), repairs.poll(nowNs));
     if (numberer.orders() > mostOrders) {
       environment.alarm(
@@ -151,7 +155,12 @@ public final class FeedHandler implements Agent {
     return !receiver.hasEnded() && !oldQuotesStand;
   }
 
+  /** A burst puts both sites behind, and then each must go on serving what it has applied. */
   private boolean isBehind(long nowNs) {
-    return repairs.behindNs(nowNs) >= mostBehindNs;
+    boolean onlyBusy =
+        receiver.hasBacklog()
+            && receiver.lacking() < receiver.missing() / 2
+            && twin.leadNs(nowNs) < MOST_BUSY_NS;
+    return repairs.behindNs(nowNs) >= mostBehindNs && !onlyBusy;
   }
 }

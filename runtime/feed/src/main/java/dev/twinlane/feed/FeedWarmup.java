@@ -60,6 +60,7 @@ public final class FeedWarmup {
       sent.copy(
           MoldPacket.start(packet, SESSION, first, MESSAGES_A_PACKET), first, MESSAGES_A_PACKET);
       receiver.take(new UnsafeBuffer(packet), 0, packet.position());
+      receiver.endRound();
       nextTick = tape.find(nextTick, 0).number();
       int count = tape.encode(nextTick, nextTick, Long.MAX_VALUE);
       nextTick += count;

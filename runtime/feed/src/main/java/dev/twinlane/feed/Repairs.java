@@ -23,6 +23,9 @@ final class Repairs implements Agent {
   /** A repair that has lost ground at so many looks in a row will not catch up. */
   private static final int HOPELESS_LOOKS = 6;
 
+  /** Each message that must wait beyond so many is lost ground too. */
+  private static final int MOST_KEPT_WAITING = 1 << 19;
+
   private static final long LOOK_NS = 5_000_000_000L;
 
   /** Attempts are counted, and not time, so that a pause of this process gives nothing up. */
@@ -68,7 +71,7 @@ final class Repairs implements Agent {
     this.twin = twin;
   }
 
-  /** Returns for how long it has known of a message that it still lacks. */
+  /** Returns for how long it has known of a message that it has yet to apply. */
   long behindNs(long nowNs) {
     return owed == 0 ? 0 : nowNs - behindSinceNs;
   }
@@ -95,6 +98,9 @@ final class Repairs implements Agent {
       behindSinceNs = nowNs;
     }
     watchProgress(nowNs);
+    if (receiver.hasBacklog()) {
+      return nowNs;
+    }
     boolean overtaken = receiver.gapEnd() < askedUntil;
     if (receiver.next() != stuckAt || overtaken) {
       stuckAt = receiver.next();
@@ -126,7 +132,7 @@ final class Repairs implements Agent {
       periodEndNs = nowNs + PERIOD_NS;
     }
     if (nowNs >= lookAtNs) {
-      long lacking = receiver.lacking();
+      long lacking = Math.max(receiver.lacking(), receiver.missing() - MOST_KEPT_WAITING);
       losingLooks =
           lacking < lackingAtLook ? 0 : losingLooks + (behindNs(nowNs) >= LOOK_NS ? 1 : 0);
       lackingAtLook = lacking;

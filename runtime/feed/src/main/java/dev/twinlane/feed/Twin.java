@@ -70,6 +70,13 @@ final class Twin implements LinkHandler, Agent {
         && standing.next() > receiver.next();
   }
 
+  /** Returns by how much its books are later than this handler's, or 0 if it is not ahead. */
+  long leadNs(long nowNs) {
+    return standing != null && isAhead(nowNs)
+        ? standing.numberer().timeNs() - numberer.timeNs()
+        : 0;
+  }
+
   /** Returns whether lanes may still need ticks from before the books came, which only it has. */
   boolean hasJustGivenBooks(long nowNs) {
     return joinedNs != 0 && nowNs - joinedNs < SILENT_NS && isHeard(nowNs);

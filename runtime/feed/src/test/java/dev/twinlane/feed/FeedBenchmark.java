@@ -71,6 +71,7 @@ public final class FeedBenchmark {
     for (DirectBuffer packet : packets) {
       receiver.take(packet, 0, packet.capacity());
       receiver.take(packet, 0, packet.capacity());
+      receiver.endRound();
       next = tape.find(next, 0).number();
       int sent = tape.encode(next, next, Long.MAX_VALUE);
       next += sent;

@@ -18,8 +18,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** One host's UDP sockets. Only the host's thread touches it. */
 final class DatagramSockets {
-
-  private static final int READS_PER_ROUND = 64;
+  /** A millisecond or two of reading. A datagram that stays in its socket may be lost. */
+  private static final int READS_PER_ROUND = 512;
 
   private final Host host;
   private final EventLoop loop;

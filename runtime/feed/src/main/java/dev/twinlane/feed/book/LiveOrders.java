@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 final class LiveOrders {
   static final int SAVED_BYTES = Long.BYTES + 3 * Integer.BYTES;
 
-  private static final int TABLES = 1 << OrderTable.TABLE_BITS;
+  private static final int TABLE_BITS = 7;
+  private static final int TABLES = 1 << TABLE_BITS;
   private static final int LEAST_LOAD = 300;
   private static final int LADDER_SHIFT = 40;
   private static final int RING = -1;
@@ -235,6 +236,6 @@ final class LiveOrders {
   }
 
   private static int tableOf(long id) {
-    return (int) (OrderTable.hash(id) >>> (Long.SIZE - OrderTable.TABLE_BITS));
+    return (int) (id * 0xD6E8_FEB8_6659_FD93L >>> (Long.SIZE - TABLE_BITS));
   }
 }

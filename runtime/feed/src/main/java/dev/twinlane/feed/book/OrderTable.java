@@ -9,9 +9,6 @@ final class OrderTable {
   static final int TERMS = 1;
   static final int SIZE = 2;
 
-  /** So many of a hash's highest bits choose among tables. */
-  static final int TABLE_BITS = 7;
-
   private static final int FIRST_BITS = 2;
 
   long[] words;
@@ -27,13 +24,13 @@ final class OrderTable {
     words = new long[WIDTH << bits];
   }
 
-  static long hash(long id) {
-    return id * 0x9E37_79B9_7F4A_7C15L;
-  }
-
-  /** Returns the slot at which the search for an ID begins. */
+  /**
+   * Returns the slot at which the search for an ID begins. Each size has its own hash, or else the
+   * orders of a copy, which come in a table's order, would all collide in one that is still small.
+   */
   int home(long id) {
-    return WIDTH * (int) (hash(id) << TABLE_BITS >>> (Long.SIZE - bits));
+    long mixed = (id + bits) * (0x9E37_79B9_7F4A_7C15L + ((long) bits << 32));
+    return WIDTH * (int) ((mixed ^ mixed >>> 32) * 0xBF58_476D_1CE4_E5B9L >>> (Long.SIZE - bits));
   }
 
   /** Returns the slot of an ID, or else the free one that it would take. */

@@ -8,10 +8,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Passes on each message of one session once and in order, from whichever packet brings it first.
- * Packets beyond a gap wait until it is filled or given up.
+ * Packets beyond a gap wait until it is filled or given up. So do those beyond a round's allowance,
+ * since the sockets must be read on while the listener is busy.
  */
 public final class MoldReceiver {
   /** Takes the next messages, valid only during the call. */
@@ -27,7 +29,10 @@ public final class MoldReceiver {
   }
 
   /** Past this, a packet is dropped, and asked for again in its turn. */
-  private static final long MOST_WAITING_BYTES = 16 << 20;
+  private static final long MOST_WAITING_BYTES = 192 << 20;
+
+  /** The books take so many messages in about half a millisecond. */
+  public static final int MESSAGES_A_ROUND = 2048;
 
   private static final int PACKET_OVERHEAD_BYTES = 96;
 
@@ -38,6 +43,8 @@ public final class MoldReceiver {
   private final TreeMap<Long, byte[]> waiting = new TreeMap<>();
   private final byte[] offeredName = new byte[MoldPacket.SESSION_BYTES];
   private long waitingBytes;
+  private long waitingMessages;
+  private int allowance = MESSAGES_A_ROUND;
   private String session = "";
   private byte[] sessionBytes = new byte[0];
   private long published = 1;
@@ -74,10 +81,18 @@ public final class MoldReceiver {
 
   /** Returns about how many of the missing messages are in no packet that waits. */
   public long lacking() {
-    return missing()
-        - waiting.values().stream()
-            .mapToLong(one -> MoldPacket.messages(ByteBuffer.wrap(one)))
-            .sum();
+    return missing() - waitingMessages;
+  }
+
+  /** Returns whether the next message is in a packet that waits only for its turn. */
+  public boolean hasBacklog() {
+    return !waiting.isEmpty() && waiting.firstKey() <= next();
+  }
+
+  /** Passes on what the round's allowance has left room for, and begins the next round. */
+  public void endRound() {
+    drain();
+    allowance = MESSAGES_A_ROUND;
   }
 
   public boolean hasEnded() {
@@ -91,6 +106,7 @@ public final class MoldReceiver {
     sessionBytes = newSession.getBytes(StandardCharsets.ISO_8859_1);
     waiting.clear();
     waitingBytes = 0;
+    waitingMessages = 0;
     published = 1;
     ended = false;
     recent.restartAt(1);
@@ -114,8 +130,7 @@ public final class MoldReceiver {
   /** Takes back a packet whose number has turned out to be false. */
   public void retract(long number) {
     ended = false;
-    byte[] bytes = waiting.remove(number);
-    waitingBytes -= bytes == null ? 0 : bytes.length + PACKET_OVERHEAD_BYTES;
+    count(waiting.remove(number), -1);
     Map.Entry<Long, byte[]> last = waiting.lastEntry();
     published =
         last == null
@@ -154,7 +169,7 @@ public final class MoldReceiver {
     boolean ours = isOfThisSession(buffer, offset);
     long number = MoldPacket.number(packet);
     int count = MoldPacket.messages(packet);
-    if (ours && count > 0 && number + count <= next()) {
+    if (ours && count > 0 && (number + count <= next() || isWaiting(number, length))) {
       // Every other packet is the slower line's copy.
       return Verdict.OF_THIS_SESSION;
     }
@@ -170,15 +185,13 @@ public final class MoldReceiver {
             ? ended || number >= next()
             : ended && number + count <= published;
     onPublished(number + count);
-    if (number <= next()) {
+    if (number <= next() && allowance > 0) {
       deliver();
       drain();
     } else if (count > 0 && waitingBytes < MOST_WAITING_BYTES) {
-      byte[] known = waiting.get(number);
-      if (known == null || known.length < length) {
-        waiting.put(number, Arrays.copyOf(bytes, length));
-        waitingBytes += known == null ? length + PACKET_OVERHEAD_BYTES : length - known.length;
-      }
+      byte[] copy = Arrays.copyOf(bytes, length);
+      count(waiting.put(number, copy), -1);
+      count(copy, 1);
     }
     return Verdict.OF_THIS_SESSION;
   }
@@ -212,10 +225,22 @@ public final class MoldReceiver {
     return Arrays.copyOf(packet.array(), packet.position());
   }
 
+  private boolean isWaiting(long number, int length) {
+    byte[] known = waiting.get(number);
+    return known != null && known.length >= length;
+  }
+
+  private void count(byte @Nullable [] waitingPacket, int sign) {
+    if (waitingPacket != null) {
+      waitingBytes += (long) sign * (waitingPacket.length + PACKET_OVERHEAD_BYTES);
+      waitingMessages += (long) sign * MoldPacket.messages(ByteBuffer.wrap(waitingPacket));
+    }
+  }
+
   private void drain() {
-    while (!waiting.isEmpty() && waiting.firstKey() <= next()) {
+    while (allowance > 0 && hasBacklog()) {
       byte[] bytes = Objects.requireNonNull(waiting.pollFirstEntry()).getValue();
-      waitingBytes -= bytes.length + PACKET_OVERHEAD_BYTES;
+      count(bytes, -1);
       messages.find(ByteBuffer.wrap(bytes));
       deliver();
     }
@@ -223,6 +248,7 @@ public final class MoldReceiver {
 
   private void deliver() {
     messages.skip(next() - MoldPacket.number(messages.packet()));
+    allowance -= messages.count();
     recent.add(messages);
     listener.onMessages(messages);
   }
