@@ -86,7 +86,8 @@ public final class Books {
   /** Makes books that are quickest if they get about so many symbols. */
   public Books(TickSink sink, int symbols) {
     this.sink = sink;
-    int slots = Math.max(LEAST_RING_SLOTS, Math.min(MOST_RING_SLOTS, RING_SLOTS_A_SYMBOL * symbols));
+    int slots =
+        Math.max(LEAST_RING_SLOTS, Math.min(MOST_RING_SLOTS, RING_SLOTS_A_SYMBOL * symbols));
     orders = new LiveOrders(BitUtil.findNextPositivePowerOfTwo(slots));
   }
 

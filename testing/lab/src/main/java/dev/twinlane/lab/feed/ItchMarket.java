@@ -14,11 +14,11 @@ import java.util.BitSet;
  * then each tick, followed by its share of messages that change no best price.
  */
 final class ItchMarket {
-  /** Messages leave in turns, since each packet costs a handler a system call. */
-  static final long TURN_NS = 250_000;
+  /** A packet leaves when it is full or its turn ends, which is as long as an exchange's batch. */
+  static final long TURN_NS = 100_000;
 
-  /** Half a million a second, which a handler takes even while its table of orders grows. */
-  private static final int RESTING_ORDERS_A_TURN = 125;
+  /** Half a million a second. */
+  private static final int RESTING_ORDERS_A_TURN = 50;
 
   /** One call writes about so many messages at most. */
   private static final int SLICE_MESSAGES = 2000;
@@ -57,7 +57,7 @@ final class ItchMarket {
    * @param timeNs the exchange's time at the {@link System#nanoTime} {@code dueNs}
    */
   boolean fillBooks(long timeNs, long dueNs) {
-    ring.dueAt(dueNs);
+    ring.dueAt(dueNs, dueNs);
     writer.timeNs = timeNs % ItchDecoder.DAY_NS;
     for (int left = RESTING_ORDERS_A_TURN; left > 0 && filledSides < plan.orders.length; left--) {
       if (!own.get(filledSides / 2) || filledOfSide == plan.orders[filledSides]) {
@@ -92,7 +92,8 @@ final class ItchMarket {
       long timeNs = market.timeNs(tick);
       long word = market.firstWord(tick, timeNs);
       if (own.get(Ticks.symbol(word))) {
-        ring.dueAt(timeline.openNanoTime() + (timeNs / TURN_NS + 1) * TURN_NS);
+        long turnEndNs = (timeNs / TURN_NS + 1) * TURN_NS;
+        ring.dueAt(timeline.openNanoTime() + timeNs, timeline.openNanoTime() + turnEndNs);
         writer.timeNs = (openNs + timeNs) % ItchDecoder.DAY_NS;
         write(word, (int) market.size(tick));
         writer.drainTo(store);

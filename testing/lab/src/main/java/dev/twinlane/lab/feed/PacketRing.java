@@ -26,6 +26,7 @@ final class PacketRing {
   private long written;
   private long nextMessage = 1;
   private int drafted;
+  private long messageNs;
   private long draftDueNs;
   private volatile long oldest;
   private volatile long count;
@@ -39,18 +40,22 @@ final class PacketRing {
     return MoldPacket.start(out, SESSION, message, 0);
   }
 
-  /** Sets the {@link System#nanoTime} at which the messages that follow leave the exchange. */
-  void dueAt(long dueNs) {
-    if (dueNs != draftDueNs) {
+  /**
+   * Sets the {@link System#nanoTime} at which the messages that follow happen, and the one at which
+   * their packet leaves the exchange unless it is full sooner.
+   */
+  void dueAt(long atNs, long latestNs) {
+    if (latestNs != draftDueNs) {
       flush();
-      draftDueNs = dueNs;
+      draftDueNs = latestNs;
     }
+    messageNs = atNs;
   }
 
   /** Takes a message behind its length. */
   void add(byte[] from, int offset, int length) {
     if (length > draft.remaining()) {
-      flush();
+      flush(messageNs);
     }
     if (drafted++ == 0) {
       header(draft, nextMessage);
@@ -61,6 +66,10 @@ final class PacketRing {
 
   /** Ends the packet in hand, and lets the lines have it. */
   void flush() {
+    flush(draftDueNs);
+  }
+
+  private void flush(long dueNs) {
     if (drafted == 0) {
       return;
     }
@@ -78,7 +87,7 @@ final class PacketRing {
     bytes.put(offsetOf(place), draft.array(), 0, length);
     places[slot(packet)] = place;
     lengths[slot(packet)] = (short) length;
-    dueTimes[slot(packet)] = draftDueNs;
+    dueTimes[slot(packet)] = dueNs;
     count = packet + 1;
     drafted = 0;
     draft.clear();

@@ -142,7 +142,7 @@ final class HandlerSite implements LinkHandler {
     return handler.ask(ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime);
   }
 
-  /** Starts to time ticks from their turn, by a clock that is so far ahead of their times. */
+  /** Starts to time ticks, by a clock that is so far ahead of their times. */
   Histogram timeTicks(long aheadNs) {
     clockAheadNs = aheadNs;
     waitsUs = new SynchronizedHistogram(2);
@@ -158,8 +158,7 @@ final class HandlerSite implements LinkHandler {
   public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
     if (Codec.tag(buffer, offset) == Ticks.TAG) {
       int count = Ticks.count(length);
-      long middleNs = Ticks.timeNs(buffer, offset, count / 2);
-      long dueNs = (middleNs / ItchMarket.TURN_NS + 1) * ItchMarket.TURN_NS + clockAheadNs;
+      long dueNs = Ticks.timeNs(buffer, offset, count / 2) + clockAheadNs;
       waitsUs.recordValueWithCount(Math.max(0, System.nanoTime() - dueNs) / 1000, count);
       lastTickNs = Ticks.timeNs(buffer, offset, count - 1);
     }

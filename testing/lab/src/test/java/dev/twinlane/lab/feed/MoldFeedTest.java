@@ -61,7 +61,7 @@ class MoldFeedTest {
   void aRingRepeatsOnlyWhatItStillHolds() {
     PacketRing ring = new PacketRing(10_000);
     for (int number = 1; number <= 5000; number++) {
-      ring.dueAt(number / 70);
+      ring.dueAt(number / 70, number / 70);
       ring.add(ByteBuffer.allocate(22).putShort((short) 20).putInt(number).array(), 0, 22);
     }
     ring.flush();
