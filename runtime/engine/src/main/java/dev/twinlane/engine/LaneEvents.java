@@ -158,7 +158,7 @@ final class LaneEvents {
       if (gap.to() > gap.from()) {
         ledger.noteFeedGap(gap);
       }
-      if (ledger.subscription.hasAnyAt(gap.venues())
+      if (ledger.subscription.hasAnyIn(gap)
           && !runner.run(Callback.FEED_GAP, gap.to() - gap.from())) {
         noteUnheard(Math.max(0, gap.to() - gap.from()));
       }

@@ -1,5 +1,6 @@
 package dev.twinlane.engine;
 
+import dev.twinlane.wire.Entry;
 import dev.twinlane.api.Configuration;
 import dev.twinlane.api.Parameters;
 import dev.twinlane.engine.orders.PriceValues;
@@ -120,9 +121,8 @@ public final class SubscribedSymbols implements Configuration {
     return !dropped.get(Objects.checkIndex(symbol, symbolIds.length));
   }
 
-  /** The venues are given as bits, or as 0 for all. */
-  boolean hasAnyAt(int venues) {
-    return venues == 0 || (VenueSymbols.venuesOf(symbolIds) & venues) != 0;
+  boolean hasAnyIn(Entry.FeedGap gap) {
+    return gap.concernsAny(symbolIds);
   }
 
   /** Returns the index of a feed number, or -1 if it is not subscribed. */

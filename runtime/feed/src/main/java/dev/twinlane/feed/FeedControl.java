@@ -1,5 +1,7 @@
 package dev.twinlane.feed;
 
+import dev.twinlane.io.Since;
+import dev.twinlane.io.Names;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Tag;
 import java.util.List;
@@ -22,6 +24,7 @@ public sealed interface FeedControl {
    * @param strayPackets those that were malformed or of another session
    * @param timeErrorNs how far its messages' times are ahead of the venue's clock, or 0 if they are
    *     credible
+   * @param feed the name of a named feed, or empty
    */
   @Tag(2)
   record Status(
@@ -37,8 +40,14 @@ public sealed interface FeedControl {
       long malformedMessages,
       long strayPackets,
       long timeErrorNs,
-      List<Line> lines)
-      implements FeedControl {}
+      List<Line> lines,
+      @Since(8) String feed)
+      implements FeedControl {
+    /** Returns what operators call the handler at an endpoint. */
+    public String label(String endpoint) {
+      return Names.nodeOf(endpoint) + (feed.isEmpty() ? "" : " " + feed);
+    }
+  }
 
   /** {@code problem} says why its socket is not open, or is empty. */
   record Line(String address, boolean heard, long packets, String problem) {}

@@ -29,6 +29,7 @@ public final class FeedHandler implements Agent {
   private static final long CLOSE_NUMBER = 1L << 47;
 
   private final Environment environment;
+  private final String name;
   private final long mostBehindNs;
   private final int mostOrders;
   private final TickNumberer numberer;
@@ -42,8 +43,15 @@ public final class FeedHandler implements Agent {
   private final TickServer server;
   private final QuietRepeats quietRepeats;
 
+  /** Makes the handler of feed 0. */
   public FeedHandler(Environment environment, Topology topology, Site site, FeedSettings settings) {
-    this(environment, topology, site, settings, KEPT_MESSAGES, MOST_ORDERS);
+    this(environment, topology, site, 0, settings);
+  }
+
+  /** The settings list a named feed's symbols in the order of the cluster's numbers for them. */
+  public FeedHandler(
+      Environment environment, Topology topology, Site site, int feed, FeedSettings settings) {
+    this(environment, topology, site, feed, settings, KEPT_MESSAGES, MOST_ORDERS);
   }
 
   /** It keeps the last {@code kept} messages, and at least twice as many ticks. */
@@ -51,11 +59,13 @@ public final class FeedHandler implements Agent {
       Environment environment,
       Topology topology,
       Site site,
+      int feed,
       FeedSettings settings,
       int kept,
       int mostOrders) {
     this.mostOrders = mostOrders;
     this.environment = environment;
+    name = feed == 0 ? "" : topology.feed(feed).name();
     mostBehindNs = topology.settings().failureTimeoutNs() / 2;
     int ticks =
         2
@@ -70,14 +80,17 @@ public final class FeedHandler implements Agent {
     twin =
         new Twin(
             environment,
-            topology.feedEndpoint(site.other()),
+            topology.feedEndpoint(site.other(), feed),
             settings.fingerprint(),
             lines,
             receiver,
             numberer);
     twinService = new TwinService(settings.fingerprint(), receiver, numberer);
     repairs = new Repairs(environment, lines, receiver, numberer, twin);
-    server = new TickServer(topology.settings(), settings.symbols().size(), tape, days, clock);
+    Outlet outlet =
+        feed == 0 ? Outlet.OF_THE_VENUE : Outlet.of(topology.feed(feed), settings.fingerprint());
+    server =
+        new TickServer(topology.settings(), settings.symbols().size(), tape, days, clock, outlet);
     quietRepeats = new QuietRepeats(numberer, server, settings.symbols().size());
     environment.network().listen(StreamMessage.FEED, Names::isLogNode, server);
     environment.network().listen(TwinMessage.SERVICE, Names::isLogNode, twinService);
@@ -144,7 +157,8 @@ public final class FeedHandler implements Agent {
         numberer.malformed(),
         lines.strayPackets(),
         numberer.timeErrorNs(),
-        lines.status(environment.nowNs()));
+        lines.status(environment.nowNs()),
+        name);
   }
 
   /** The open restates all quotes, and otherwise only a new session's first message does. */

@@ -1,5 +1,9 @@
 package dev.twinlane.feed;
 
+import org.agrona.concurrent.UnsafeBuffer;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.ArrayList;
 import dev.twinlane.api.TickKind;
 import dev.twinlane.wire.Ticks;
 import org.agrona.BitUtil;
@@ -32,6 +36,24 @@ final class Quotes {
       prices[side] = Ticks.price(firstWord);
       sizes[side] = size;
     }
+  }
+
+  /** Returns the sides that are not empty, as runs whose headers are not written. */
+  List<byte[]> asRuns() {
+    int[] shown = IntStream.range(0, sizes.length).filter(side -> sizes[side] != 0).toArray();
+    List<byte[]> runs = new ArrayList<>();
+    for (int from = 0; from < shown.length; from += Ticks.MAX_COUNT) {
+      int count = Math.min(Ticks.MAX_COUNT, shown.length - from);
+      UnsafeBuffer run = new UnsafeBuffer(new byte[Ticks.at(0, count)]);
+      for (int i = 0; i < count; i++) {
+        int side = shown[from + i];
+        run.putLong(
+            Ticks.at(0, i), Ticks.firstWord(side % PER_SYMBOL, side / PER_SYMBOL, prices[side]));
+        run.putLong(Ticks.at(0, i) + Long.BYTES, Ticks.secondWord(sizes[side], 0, i));
+      }
+      runs.add(run.byteArray());
+    }
+    return runs;
   }
 
   /** Returns a tick for each side, even an empty one, numbered from 1. */

@@ -1,5 +1,6 @@
 package dev.twinlane.feed;
 
+import java.util.List;
 import dev.twinlane.io.Link;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.Settings;
@@ -45,6 +46,7 @@ final class TickServer extends StreamService {
   private final Tape tape;
   private final VenueDays days;
   private final FeedClock clock;
+  private final Outlet outlet;
 
   /** So many numbers follow a day's open, for the quotes that the night has left. */
   private final int openingTicks;
@@ -59,8 +61,9 @@ final class TickServer extends StreamService {
 
   private record Opening(int day, Tape quotes) {}
 
-  TickServer(Settings settings, int symbols, Tape tape, VenueDays days, FeedClock clock) {
+  TickServer(Settings settings, int symbols, Tape tape, VenueDays days, FeedClock clock, Outlet outlet) {
     super(settings);
+    this.outlet = outlet;
     this.tape = tape;
     this.days = days;
     this.clock = clock;
@@ -95,7 +98,9 @@ final class TickServer extends StreamService {
   /** Sends a run that holds behind the last tick, once it has written the header. */
   void repeat(byte[] run) {
     if (isCurrent()) {
-      Ticks.putHeader(new UnsafeBuffer(run), 0, 0, published(), 0);
+      UnsafeBuffer ticks = new UnsafeBuffer(run);
+      Ticks.putHeader(ticks, 0, 0, published(), 0);
+      outlet.renumber(ticks, Ticks.count(run.length));
       tellAll(new StreamMessage.Repeated(run));
     }
   }
@@ -116,7 +121,7 @@ final class TickServer extends StreamService {
   @Override
   protected StreamMessage.Heartbeat heartbeat() {
     return new StreamMessage.Heartbeat(
-        days.source(),
+        outlet.numbering(days),
         StreamMessage.Life.UNKNOWN,
         days.isOpen() ? clock.presumedNs() : clock.punctualNs(),
         published(),
@@ -191,6 +196,7 @@ final class TickServer extends StreamService {
     }
     int sent = tape.encode(number, sequence, day.closeNs());
     if (sent > 0) {
+      outlet.renumber(tape.run, sent);
       sendTicks(link, tape.run, sent);
       noteReached(day, number + sent);
     }
@@ -199,6 +205,23 @@ final class TickServer extends StreamService {
       return pass(link, sequence, close, !whole || unknown);
     }
     return sequence + sent;
+  }
+
+  @Override
+  protected void onOther(Link link, StreamMessage message) {
+    StreamMessage.Hours today = days.today();
+    if (!(message instanceof StreamMessage.AskQuotes ask)) {
+      super.onOther(link, message);
+    } else if (today != null
+        && days.isOpen()
+        && healthy
+        && clock.provenNs() > Math.max(ask.afterNs(), today.openNs())) {
+      List<byte[]> runs = tape.next() == 0 ? List.of() : tape.quotesAt(tape.next()).asRuns();
+      runs.forEach(run -> outlet.renumber(new UnsafeBuffer(run), Ticks.count(run.length)));
+      StreamMessage.CODEC.send(
+          link,
+          new StreamMessage.Quotes(outlet.numbering(days), published(), clock.provenNs(), runs));
+    }
   }
 
   private void noteReached(StreamMessage.Hours day, long number) {
@@ -211,6 +234,7 @@ final class TickServer extends StreamService {
     for (long side = 1; side <= openingTicks && sequence < to; sequence++) {
       int count = quotes.encode(side, sequence, Long.MAX_VALUE);
       Ticks.putHeader(quotes.run, 0, quotes.lastNs(), sequence, 1);
+      outlet.renumber(quotes.run, count);
       StreamMessage.CODEC.send(
           link,
           new StreamMessage.Repeated(Arrays.copyOf(quotes.run.byteArray(), Ticks.at(0, count))));
@@ -237,6 +261,7 @@ final class TickServer extends StreamService {
       opening = new Opening(day.day(), tape.quotesBefore(day.openNs()).restated(day.openNs()));
     }
     int sent = opening.quotes.encode(Sequences.number(sequence), sequence, Long.MAX_VALUE);
+    outlet.renumber(opening.quotes.run, sent);
     sendTicks(link, opening.quotes.run, sent);
     return sequence + sent;
   }

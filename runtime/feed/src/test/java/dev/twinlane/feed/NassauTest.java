@@ -124,7 +124,7 @@ class NassauTest {
                     new FeedHandler(
                         own,
                         Rig.TOPOLOGY,
-                        Site.NORTH,
+                        Site.NORTH, 0,
                         settings,
                         1 << 14,
                         FeedHandler.MOST_ORDERS));

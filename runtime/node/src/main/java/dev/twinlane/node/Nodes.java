@@ -1,5 +1,6 @@
 package dev.twinlane.node;
 
+import dev.twinlane.node.venue.EitherHandler;
 import dev.twinlane.feed.FeedHandler;
 import dev.twinlane.feed.FeedSettings;
 import dev.twinlane.gateway.FixSettings;
@@ -77,10 +78,8 @@ public final class Nodes {
     String ticks = topology.feedEndpoint(site);
     LaneShare share =
         new LaneShare(recent, lane, environment.waker(), settings.failureTimeoutNs() / 2);
-    FeedTap tap =
-        !tapsRunApart(topology) && lane == tapLane(topology, site, lane)
-            ? new FeedTap(environment, ticks, settings, recent, lane)
-            : null;
+    boolean taps = !tapsRunApart(topology) && lane == tapLane(topology, site, lane);
+    FeedTap tap = taps ? new FeedTap(environment, ticks, settings, recent, lane) : null;
     Inputs inputs =
         new Inputs(
                 input ->
@@ -90,6 +89,15 @@ public final class Nodes {
                             environment, topology.venueEndpoint(site), input.service(), settings),
                 share)
             .withHours(timeNs -> TradingCalendar.hoursAt(calendars, timeNs));
+    for (int feed = 1; feed <= topology.feeds().size(); feed++) {
+      inputs.add(
+          topology.feed(feed),
+          new LaneFeed(
+              new EitherHandler(environment, topology, site, feed),
+              settings,
+              share.addNamed(settings),
+              taps ? namedTap(environment, topology, site, recent, feed, lane) : null));
+    }
     return new LogLane(environment, topology, logConfig(topology), site, lane, inputs, side, hooks);
   }
 
@@ -108,8 +116,36 @@ public final class Nodes {
   /** Makes the agent that reads the feed for a log node's lanes. It only dials. */
   public static Agent feedTap(
       Environment environment, Topology topology, Site site, RecentFeed recent) {
+    FeedTap[] taps = new FeedTap[1 + topology.feeds().size()];
+    taps[0] =
+        new FeedTap(
+            environment, topology.feedEndpoint(site), topology.settings(), recent, FeedTap.NO_LANE);
+    for (int feed = 1; feed < taps.length; feed++) {
+      taps[feed] = namedTap(environment, topology, site, recent, feed, FeedTap.NO_LANE);
+    }
+    return nowNs -> {
+      long dueNs = Long.MAX_VALUE;
+      for (FeedTap tap : taps) {
+        dueNs = Math.min(dueNs, tap.poll(nowNs));
+      }
+      return dueNs;
+    };
+  }
+
+  private static FeedTap namedTap(
+      Environment environment,
+      Topology topology,
+      Site site,
+      RecentFeed recent,
+      int feed,
+      int lane) {
+    Settings settings = topology.settings();
     return new FeedTap(
-        environment, topology.feedEndpoint(site), topology.settings(), recent, FeedTap.NO_LANE);
+        environment,
+        new EitherHandler(environment, topology, site, feed),
+        settings,
+        recent.ofNamed(feed, settings),
+        lane);
   }
 
   /**
@@ -161,10 +197,10 @@ public final class Nodes {
     return new Gateway(environment, topology, logConfig(topology), site, venues, passwords);
   }
 
-  /** Makes a site's feed handler, at {@link Topology#feedEndpoint}. */
+  /** Makes a site's handler of an ITCH feed, at {@link Topology#feedEndpoint(Site, int)}. */
   public static Agent feedHandler(
-      Environment environment, Topology topology, Site site, FeedSettings feed) {
-    return new FeedHandler(environment, topology, site, feed);
+      Environment environment, Topology topology, Site site, int feed, FeedSettings settings) {
+    return new FeedHandler(environment, topology, site, feed, settings);
   }
 
   /** Makes the witness, at {@code witness}. */

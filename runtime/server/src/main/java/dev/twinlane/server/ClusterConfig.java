@@ -33,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  * @param revoked the serials of certificates that were replaced
  * @param desks by name. They are clients of the nodes, and no part of the topology
  * @param venues the one that the gateway trades at, if the topology has a gateway
- * @param feeds the one that the feed handlers read, if the topology has them
+ * @param feeds feed 0, if the topology has handlers for that
+ * @param origins one for each of the topology's named feeds
  */
 public record ClusterConfig(
     int version,
@@ -44,7 +45,8 @@ public record ClusterConfig(
     List<String> revoked,
     Map<String, DeskConfig> desks,
     List<FixSettings> venues,
-    List<FeedSettings> feeds) {
+    List<FeedSettings> feeds,
+    List<FeedOrigin> origins) {
   public static final int VERSION = 1;
   public static final String GATEWAY_DIRECTORY = "gateway";
 
@@ -131,6 +133,11 @@ public record ClusterConfig(
     venues = List.copyOf(venues);
     feeds = List.copyOf(feeds);
     check(feeds.size() == (topology.hasFeed() ? 1 : 0), "feed handlers read one feed");
+    origins = List.copyOf(origins);
+    check(origins.size() == topology.feeds().size(), "each named feed has one origin");
+    check(
+        origins.isEmpty() || (topology.hasGateway() && !topology.hasFeed()),
+        "named feeds need a gateway, and no other feed");
     check(
         !topology.hasFeed() || venues.stream().allMatch(venue -> venue.dataLogins().isEmpty()),
         "ticks come either from a venue's logins for data or from a feed");
@@ -148,12 +155,17 @@ public record ClusterConfig(
       Map<String, Node> nodes,
       Map<String, Endpoint> endpoints,
       @Nullable JsonNode exchange) {
-    this(version, topology, nodes, endpoints, exchange, List.of(), Map.of(), List.of(), List.of());
+    this(version, topology, nodes, endpoints, exchange, List.of(), Map.of(), List.of(), List.of(), List.of());
   }
 
   public ClusterConfig withRevoked(List<String> serials) {
     return new ClusterConfig(
-        version, topology, nodes, endpoints, exchange, serials, desks, venues, feeds);
+        version, topology, nodes, endpoints, exchange, serials, desks, venues, feeds, origins);
+  }
+
+  /** Returns the settings of a feed, if it is one of ITCH. */
+  public Optional<FeedSettings> itch(int feed) {
+    return feed == 0 ? feeds.stream().findAny() : Optional.ofNullable(origins.get(feed - 1).itch());
   }
 
   /** Returns the operator's way to the gateway, if there is one. */
@@ -222,7 +234,11 @@ public record ClusterConfig(
   public static List<String> endpointsOf(Topology topology, String node) {
     Stream<String> others =
         Names.siteOf(node).stream()
-            .flatMap(site -> Stream.of(topology.gatewayEndpoint(site), topology.feedEndpoint(site)))
+            .flatMap(
+                site ->
+                    Stream.concat(
+                        Stream.of(topology.gatewayEndpoint(site)),
+                        topology.handledFeeds().mapToObj(feed -> topology.feedEndpoint(site, feed))))
             .distinct()
             .filter(endpoint -> Names.nodeOf(endpoint).equals(node))
             .filter(endpoint -> isGateway(topology, endpoint) || isFeedHandler(topology, endpoint));
@@ -231,8 +247,10 @@ public record ClusterConfig(
 
   /** Returns whether an endpoint is a feed handler, which is no lane and has no log. */
   public static boolean isFeedHandler(Topology topology, String endpoint) {
-    return topology.hasFeed()
-        && Stream.of(Site.values()).map(topology::feedEndpoint).anyMatch(endpoint::equals);
+    int feed = Topology.feedAt(endpoint);
+    return topology.handledFeeds().anyMatch(handled -> handled == feed)
+        && Stream.of(Site.values())
+            .anyMatch(site -> topology.feedEndpoint(site, feed).equals(endpoint));
   }
 
   /** Returns whether an endpoint is a member of the gateway, which is no lane. */
@@ -332,7 +350,7 @@ public record ClusterConfig(
     if (isGateway(topology, endpoint)) {
       return GATEWAY_DIRECTORY;
     } else if (isFeedHandler(topology, endpoint)) {
-      return "feed";
+      return Topology.feedAt(endpoint) == 0 ? "feed" : "feed" + Topology.feedAt(endpoint);
     }
     int slash = endpoint.indexOf('/');
     return slash < 0 ? "main" : "lane" + endpoint.substring(slash + 1);

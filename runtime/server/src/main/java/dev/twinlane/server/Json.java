@@ -1,5 +1,6 @@
 package dev.twinlane.server;
 
+import dev.twinlane.wire.NamedFeed;
 import com.fasterxml.jackson.annotation.JacksonInject;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
@@ -132,6 +133,10 @@ public final class Json {
 
     @JacksonInject(value = EMPTY_LIST, useInput = OptBoolean.TRUE)
     List<Integer> addedLanes();
+
+    @JacksonInject(value = EMPTY_LIST, useInput = OptBoolean.TRUE)
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    List<NamedFeed> feeds();
   }
 
   /** Likewise. */
@@ -141,6 +146,10 @@ public final class Json {
 
     @JacksonInject(value = EMPTY_LIST, useInput = OptBoolean.TRUE)
     List<FeedSettings> feeds();
+
+    @JacksonInject(value = EMPTY_LIST, useInput = OptBoolean.TRUE)
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    List<FeedOrigin> origins();
   }
 
   /** Likewise. A share is written as such a release would write it. */

@@ -1,5 +1,6 @@
 package dev.twinlane.server;
 
+import dev.twinlane.feed.FeedSettings;
 import dev.twinlane.feed.FeedWarmup;
 import dev.twinlane.gateway.Passwords;
 import dev.twinlane.gateway.warmup.Warmup;
@@ -134,6 +135,12 @@ final class RunningNode implements Closeable {
     directories.close();
   }
 
+  private Agent feedHandler(Environment environment, Site site, int feed) {
+    FeedSettings itch = config.itch(feed).orElseThrow();
+    FeedWarmup.run(environment, itch);
+    return Nodes.feedHandler(environment, config.topology(), site, feed, itch);
+  }
+
   private Agent agent(Environment environment, int lane) {
     Topology topology = config.topology();
     if (node.equals(Names.EXCHANGE)) {
@@ -147,8 +154,7 @@ final class RunningNode implements Closeable {
       Warmup.run(environment::nowNs);
       return Nodes.gateway(environment, topology, site, config.venuesOf(node), passwords);
     } else if (ClusterConfig.isFeedHandler(topology, Names.endpoint(node, lane))) {
-      FeedWarmup.run(environment, config.feeds().get(0));
-      return Nodes.feedHandler(environment, topology, site, config.feeds().get(0));
+      return feedHandler(environment, site, Topology.feedAt(Names.endpoint(node, lane)));
     } else if (worker == 0) {
       String endpoint = Names.endpoint(node, lane);
       List<Disk> disks =

@@ -1,5 +1,6 @@
 package dev.twinlane.wire;
 
+import java.util.stream.IntStream;
 import static dev.twinlane.wire.Handling.Origin.LEADER;
 import static dev.twinlane.wire.Handling.Origin.LOG_NODE;
 import static dev.twinlane.wire.Handling.Origin.NOBODY;
@@ -38,6 +39,7 @@ public sealed interface Entry
         Entry.DrainWorker,
         Entry.EndHalts,
         Entry.FeedGap,
+        FeedPlaces,
         FeedSilence,
         PeakLoad,
         RationEntry,
@@ -132,16 +134,31 @@ public sealed interface Entry
    * The feed could not supply its items from {@code from} up to but excluding {@code to}.
    *
    * @param venues those whose ticks they were, as bits, or 0 for all
+   * @param scope the named feed whose items they were, if any. It then stands in for the venues
    */
   @Tag(18)
   @Handling(from = LEADER, replicas = ALL, laneState = true, audited = true)
-  record FeedGap(long from, long to, @Since(2) int venues) implements Entry {
+  record FeedGap(long from, long to, @Since(2) int venues, @Since(8) Optional<Scope> scope) implements Entry {
+    /** A {@link NamedFeed} and its number. */
+    public record Scope(int feed, String name, SymbolRanges symbols) {}
+
     public FeedGap(long from, long to) {
       this(from, to, 0);
     }
 
+    public FeedGap(long from, long to, int venues) {
+      this(from, to, venues, Optional.empty());
+    }
+
+    /** Returns whether a strategy with these symbols is to hear of the gap. */
+    public boolean concernsAny(int[] symbols) {
+      return (venues == 0 && scope.isEmpty()) || IntStream.of(symbols).anyMatch(this::concerns);
+    }
+
     public boolean concerns(int symbol) {
-      return VenueSymbols.isAmong(VenueSymbols.venueOf(symbol), venues);
+      return scope.isPresent()
+          ? scope.get().symbols.has(symbol)
+          : VenueSymbols.isAmong(VenueSymbols.venueOf(symbol), venues);
     }
   }
 

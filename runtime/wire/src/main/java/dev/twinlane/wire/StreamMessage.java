@@ -140,6 +140,23 @@ public sealed interface StreamMessage {
     public static final int SINCE = 4;
   }
 
+  /**
+   * A lane that has lost its place in a named feed asks for {@link Quotes}. The handler answers only
+   * if it has come past {@code afterNs}, so that no later tick can be one that the lane has had.
+   */
+  @Tag(121)
+  record AskQuotes(long afterNs) implements StreamMessage {}
+
+  /**
+   * The bids and asks that hold before the item {@code next}. Empty sides are left out.
+   *
+   * @param timeNs no later tick is older
+   * @param runs runs of {@link Ticks}, whose headers mean nothing
+   */
+  @Tag(122)
+  record Quotes(Source source, long next, long timeNs, List<byte[]> runs)
+      implements StreamMessage {}
+
   /** A feed handler asks the venue's feed for the {@link Hours} of a day that has opened. */
   @Tag(116)
   record AskHours(int day) implements StreamMessage {}

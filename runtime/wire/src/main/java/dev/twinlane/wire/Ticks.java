@@ -9,7 +9,7 @@ import org.agrona.MutableDirectBuffer;
  * A run of ticks, 16 bytes each, as the feed, the log and a worker's stream all carry it.
  *
  * <p>The header holds the tag, a base time, and the range of feed sequence numbers that the run
- * covers. Each tick is two words. The first holds its kind (4 bits), symbol (20) and price (40);
+ * covers. In the log it also says of which feed those are: see {@link NamedFeed}. Each tick is two words. The first holds its kind (4 bits), symbol (20) and price (40);
  * the second its size (32), time past the base (20) and index (12). In the log a tick's position is
  * its record's position plus its index, and in the feed its sequence number is the run's first plus
  * its index. So a run can be filtered without renumbering.
@@ -24,6 +24,8 @@ public final class Ticks {
   public static final long MAX_PRICE = (1L << 40) - 1;
   public static final long MAX_SIZE = (1L << 32) - 1;
 
+  private static final int COVERED_BITS = 24;
+  private static final int COVERED_MASK = (1 << COVERED_BITS) - 1;
   private static final TickKind[] KINDS = TickKind.values();
 
   private Ticks() {}
@@ -60,7 +62,17 @@ public final class Ticks {
 
   /** Returns how many ticks of the feed the run covers, with those that were filtered out. */
   public static int covered(DirectBuffer buffer, int run) {
-    return buffer.getInt(run + 17);
+    return buffer.getInt(run + 17) & COVERED_MASK;
+  }
+
+  /** Returns the number of the feed that a run of the log is from. */
+  public static int feed(DirectBuffer buffer, int run) {
+    return buffer.getInt(run + 17) >>> COVERED_BITS;
+  }
+
+  /** Adds a feed's number to a header that is written. */
+  public static void putFeed(MutableDirectBuffer buffer, int run, int feed) {
+    buffer.putInt(run + 17, feed << COVERED_BITS | covered(buffer, run));
   }
 
   /** Returns the time of a run's {@code i}th tick. */
@@ -81,7 +93,7 @@ public final class Ticks {
         "a run of ticks has an impossible length");
     int covered = covered(buffer, run);
     MalformedException.check(
-        covered > 0 && covered >= count && covered <= MAX_COUNT,
+        covered > 0 && covered >= count && covered <= MAX_COUNT && feed(buffer, run) == 0,
         "a run of ticks has an impossible range");
     boolean known = true;
     for (int i = 0; i < count; i++) {

@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
  * @param hasGateway whether orders go through a gateway, and not to the simulated exchange
  * @param hasFeed whether ticks come from a feed handler at each site, and not from the venue
  * @param addedLanes see {@link LogNodes#added}
+ * @param feeds the named feeds, from feed 1 on
  */
 public record Topology(
     int clusterId,
@@ -24,7 +25,8 @@ public record Topology(
     int logNodesPerSite,
     boolean hasGateway,
     boolean hasFeed,
-    List<Integer> addedLanes) {
+    List<Integer> addedLanes,
+    List<NamedFeed> feeds) {
   /** The number of the gateway's log. No lane can have it, however many are added. */
   public static final int GATEWAY_LOG = OrderIds.MAX_LANES;
 
@@ -45,6 +47,7 @@ public record Topology(
         logNodesPerSite,
         false,
         false,
+        List.of(),
         List.of());
   }
 
@@ -69,7 +72,8 @@ public record Topology(
         logNodesPerSite,
         hasGateway,
         hasFeed,
-        added);
+        added,
+        feeds);
   }
 
   public Topology withGateway() {
@@ -81,7 +85,8 @@ public record Topology(
         logNodesPerSite,
         true,
         hasFeed,
-        addedLanes);
+        addedLanes,
+        feeds);
   }
 
   public Topology withFeed() {
@@ -93,12 +98,52 @@ public record Topology(
         logNodesPerSite,
         hasGateway,
         true,
-        addedLanes);
+        addedLanes,
+        feeds);
   }
 
   /** Returns the endpoint at which a site reads its ticks. */
   public String feedEndpoint(Site site) {
     return hasFeed ? logNodes().endpoint(site, FEED_HANDLER) : venueEndpoint(site);
+  }
+
+  public Topology withFeeds(List<NamedFeed> named) {
+    return new Topology(
+        clusterId,
+        workersPerSite,
+        preferredLeaders,
+        settings,
+        logNodesPerSite,
+        hasGateway,
+        hasFeed,
+        addedLanes,
+        List.copyOf(named));
+  }
+
+  /** Returns the endpoint at which a site serves a feed. See {@link NamedFeed} for the numbers. */
+  public String feedEndpoint(Site site, int feed) {
+    return feed == 0
+        ? feedEndpoint(site)
+        : Names.endpoint(Names.logNode(site, feed(feed).logNode()), FEED_HANDLER + feed);
+  }
+
+  public NamedFeed feed(int number) {
+    return feeds.get(number - 1);
+  }
+
+  /** Returns the numbers of the feeds that have handlers. */
+  public IntStream handledFeeds() {
+    return IntStream.rangeClosed(hasFeed ? 0 : 1, feeds.size());
+  }
+
+  /** Returns the feed whose handler an endpoint would be. It is negative for any other endpoint. */
+  public static int feedAt(String endpoint) {
+    return Names.laneOf(endpoint) - FEED_HANDLER;
+  }
+
+  /** Returns the log node for a further feed. They take turns, and the gateway's comes last. */
+  public int logNodeFor(int feed) {
+    return 1 + (logNodes().number(GATEWAY_LOG) + feed - 1) % logNodesPerSite;
   }
 
   /** Returns the number of the gateway's log. */

@@ -44,6 +44,11 @@ public record VenueConfig(
       return VenueSymbols.first(symbol % venues) + symbol / venues;
     }
 
+    /** The reverse of {@link #numberOf}. */
+    public static int symbolOf(int number, int venues) {
+      return number % VenueSymbols.PER_VENUE * venues + VenueSymbols.venueOf(number);
+    }
+
     public boolean has(int symbol) {
       return symbol % venues == venue;
     }

@@ -15,7 +15,7 @@ final class FeedAlerts {
     List<Alert> alerts = new ArrayList<>();
     handlers.forEach(
         (endpoint, handler) -> {
-          String node = Names.nodeOf(endpoint);
+          String node = handler.label(endpoint);
           for (FeedControl.Line line : handler.lines()) {
             if (!line.problem().isEmpty() || (handler.marketOpen() && !line.heard())) {
               String text =

@@ -167,7 +167,7 @@ public final class StatusText {
                 lines.add(
                     format(
                         row,
-                        Names.nodeOf(endpoint),
+                        feed.label(endpoint),
                         feed.session(),
                         feed.serving() ? "yes" : "no",
                         feed.lines().stream().filter(FeedControl.Line::heard).count()

@@ -33,6 +33,7 @@ final class Changes {
         before.feeds().size() == after.feeds().size(),
         "feed",
         "whether a cluster has a [feed]" + FIXED);
+    NamedFeedTables.checkChange(file.top, before.topology().feeds(), after.topology().feeds());
     VenueTable.checkChange(file.top, before.venues(), after.venues());
     checkShape(before.topology(), after.topology());
     file.top
@@ -70,6 +71,7 @@ final class Changes {
                   == after.topology().settings().failureTimeoutMs();
       return (settingsDiffer && !onlyGrows)
           || !before.venues().equals(after.venues())
+          || !before.topology().feeds().equals(after.topology().feeds())
           || !Objects.equals(exchangeBefore, exchangeAfter)
           || !before.desk(node).equals(after.desk(node));
     }
@@ -81,6 +83,9 @@ final class Changes {
             && !before.calendars().equals(after.calendars())
             && after.calendars().stream().anyMatch(TradingCalendar::exists))
         || (!before.venuesOf(node).isEmpty() && !before.feeds().equals(after.feeds()))
+        || (Names.isLogNode(node)
+            && !(before.topology().feeds().equals(after.topology().feeds())
+                && before.origins().equals(after.origins())))
         || !before.node(node).equals(after.node(node))
         || !first(before, node).equals(first(after, node));
   }

@@ -69,6 +69,7 @@ public final class ClusterToml {
         "exchange",
         "venues",
         "feed",
+        "feeds",
         "nodes");
     Path data = directory(top, "data");
     Path archive = directory(top, "archive");
@@ -89,7 +90,11 @@ public final class ClusterToml {
     List<FeedSettings> feeds = FeedTable.read(top, venues);
     Topology trading = venues.isEmpty() ? lanes : lanes.withGateway();
     Topology asNew = feeds.isEmpty() ? trading : trading.withFeed();
-    topology = before == null ? asNew : grown(before.topology(), asNew);
+    Topology shape = before == null ? asNew : grown(before.topology(), asNew);
+    NamedFeedTables named =
+        new NamedFeedTables(
+            top, venues, shape, before == null ? List.of() : before.topology().feeds());
+    topology = shape.withFeeds(named.feeds);
     ports = new Ports(topology, basePort, before == null ? Map.of() : before.endpoints());
     List<String> names = ClusterConfig.nodeNames(topology);
     for (String name : top.table("nodes").keys()) {
@@ -120,7 +125,8 @@ public final class ClusterToml {
             List.of(),
             desks,
             venues,
-            feeds);
+            feeds,
+            named.origins);
   }
 
   public ClusterConfig config() {

@@ -15,8 +15,11 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Reads {@code [feed]}. */
+/** Reads the table of an ITCH feed. */
 final class FeedTable {
+  static final String KIND = "moldudp64";
+  static final String KEYS = "kind,zone,depth,north,south";
+
   private static final int MOST_ADDRESSES = 4;
   private static final ZoneId USUAL_ZONE = ZoneId.of("America/New_York");
   private static final Pattern ADDRESS = Pattern.compile("([\\d.]+):(\\d{1,5})");
@@ -30,13 +33,24 @@ final class FeedTable {
     }
     top.require(
         !venues.isEmpty(), "feed", "a [feed] needs a [venues.NAME], whose symbols it follows");
-    Section table = top.table("feed").allow("kind", "zone", "depth", "north", "south");
-    table.choice("kind", List.of("moldudp64"));
+    Section table = top.table("feed").allow(KEYS.split(","));
+    table.choice("kind", List.of(KIND));
+    Section venue = top.table("venues").table(venues.get(0).name());
+    return List.of(itch(top, "feed", venues.get(0).symbols(), venue));
+  }
+
+  /**
+   * Reads the table under a key as an ITCH feed of some tickers.
+   *
+   * @param listing the table whose {@code symbols} are at fault if ITCH cannot carry one
+   */
+  static FeedSettings itch(Section parent, String key, List<Instrument> tickers, Section listing) {
+    Section table = parent.table(key);
     ZoneId zone = table.has("zone") ? SessionTable.zone(table) : USUAL_ZONE;
-    List<String> symbols = venues.get(0).symbols().stream().map(Instrument::name).toList();
-    top.require(
-        venues.get(0).symbols().stream().allMatch(one -> one.pricing().storesAs(Pricing.USUAL)),
-        "feed",
+    List<String> symbols = tickers.stream().map(Instrument::name).toList();
+    parent.require(
+        tickers.stream().allMatch(one -> one.pricing().storesAs(Pricing.USUAL)),
+        key,
         "ITCH has prices of 4 decimals, and none that is negative");
     FeedSettings.Access north = access(table, Site.NORTH);
     FeedSettings.Access south = access(table, Site.SOUTH);
@@ -47,8 +61,7 @@ final class FeedTable {
       table.require(
           listed.contains(symbol), "depth", Section.quote(symbol) + " is not among the symbols");
     }
-    Section venue = top.table("venues").table(venues.get(0).name());
-    return List.of(venue.at("symbols", () -> new FeedSettings(zone, symbols, depth, north, south)));
+    return listing.at("symbols", () -> new FeedSettings(zone, symbols, depth, north, south));
   }
 
   private static FeedSettings.Access access(Section feed, Site site) {
@@ -57,7 +70,7 @@ final class FeedTable {
     table.require(
         !lines.isEmpty(),
         "lines",
-        "[feed." + site.label() + "] needs lines: the addresses at which lines A and B arrive");
+        "the feed's [" + site.label() + "] table needs lines: the addresses at which lines A and B arrive");
     boolean joins = lines.stream().anyMatch(FeedTable::isGroup);
     table.require(
         !joins || table.has("interface"),

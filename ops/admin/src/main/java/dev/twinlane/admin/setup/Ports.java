@@ -22,17 +22,19 @@ final class Ports {
   private final List<Integer> columns;
 
   private final Map<String, Integer> earlier = new HashMap<>();
+  private final boolean hasSpares;
   private int nextSpare;
 
   Ports(Topology topology, int basePort, Map<String, ClusterConfig.Endpoint> before) {
     this.basePort = basePort;
     lanes = topology.lanes();
     foundingLanes = topology.logNodes().foundingLanes();
+    hasSpares = lanes > foundingLanes || !topology.feeds().isEmpty();
     columns =
         ClusterConfig.nodeNames(topology).stream()
             .filter(Names::isLogNode)
             .flatMap(node -> ClusterConfig.endpointsOf(topology, node).stream())
-            .filter(endpoint -> !isOfAddedLane(endpoint))
+            .filter(endpoint -> !isOfAddedLane(endpoint) && !isOfNamedFeed(endpoint))
             .map(Names::laneOf)
             .distinct()
             .toList();
@@ -43,7 +45,7 @@ final class Ports {
 
   /** Returns the port of an endpoint whose node has chosen none. */
   int of(String endpoint) {
-    if (isOfAddedLane(endpoint)) {
+    if (isOfAddedLane(endpoint) || isOfNamedFeed(endpoint)) {
       return spare(endpoint);
     }
     Site site = Names.siteOf(endpoint).orElse(null);
@@ -52,10 +54,10 @@ final class Ports {
     }
     int worker = Names.workerOf(Names.nodeOf(endpoint));
     int usual = rowStart(2 * worker + site.ordinal()) + columns.indexOf(Names.laneOf(endpoint));
-    // Lanes that were added before this worker may have the ports of its row.
+    // Lanes and feeds that were added before this worker may have the ports of its row.
     boolean taken =
         worker > 0
-            && lanes > foundingLanes
+            && hasSpares
             && earlier.containsValue(usual)
             && earlier.getOrDefault(endpoint, 0) != usual;
     return taken ? spare(endpoint) : usual;
@@ -63,9 +65,14 @@ final class Ports {
 
   /** Likewise for a node that has. Behind a worker's chosen ports, another's may begin. */
   int chosen(String endpoint, int wish) {
-    return isOfAddedLane(endpoint) && !Names.isLogNode(Names.nodeOf(endpoint))
+    return isOfNamedFeed(endpoint)
+            || (isOfAddedLane(endpoint) && !Names.isLogNode(Names.nodeOf(endpoint)))
         ? spare(endpoint)
         : wish;
+  }
+
+  private static boolean isOfNamedFeed(String endpoint) {
+    return Topology.feedAt(endpoint) > 0;
   }
 
   private boolean isOfAddedLane(String endpoint) {

@@ -57,7 +57,7 @@ final class VenueTable {
     venues.require(
         names.size() == 1 || !top.has("feed"),
         last,
-        "a cluster with a [feed] has one venue; several need data_logins instead");
+        "a cluster with a [feed] has one venue; several need [feeds.NAME] or data_logins");
     List<FixSettings> all = new ArrayList<>();
     names.forEach(name -> all.add(read(top, name, all, before)));
     for (FixSettings venue : all) {

@@ -69,7 +69,7 @@ public final class TestCluster {
             List.of(),
             Map.of(),
             venues,
-            List.of());
+            List.of(), List.of());
     NewCluster.write(directory, config);
     return config;
   }

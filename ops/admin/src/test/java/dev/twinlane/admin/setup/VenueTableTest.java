@@ -287,6 +287,47 @@ class VenueTableTest {
         .hasMessageContaining(error);
   }
 
+  private static final String TWO_FEEDS =
+      (TOML + SECOND).replace("data_logins = [\"DATA1\"]\n", "")
+          + FEED.replace("[feed]", "[feeds.one]\nsymbols = [\"AAA\", \"CCC\"]")
+          + FEED.replace("[feed]", "[feeds.rest]").replace("26400", "26500");
+
+  @Test
+  void namedFeedsDivideTheSymbolsOfSeveralVenuesAndMoveNoPort() throws IOException {
+    ClusterConfig before = apply(TWO_FEEDS.substring(0, TWO_FEEDS.indexOf("[feeds"))).config();
+    ClusterConfig config = apply(TWO_FEEDS).config();
+
+    assertThat(config.topology().feed(1).symbols().stream()).containsExactly(0, 65_537);
+    assertThat(config.topology().feed(2).symbols().stream()).containsExactly(1, 65_536);
+    assertThat(config.itch(2).orElseThrow().symbols()).containsExactly("7203", "AAA");
+    assertThat(config.endpoints())
+        .containsAllEntriesOf(before.endpoints())
+        .containsKeys("north.log/64", "south.log/65");
+    assertThat(ClusterFiles.read(directory.resolve("prod"))).isEqualTo(config);
+    assertThat(apply(TWO_FEEDS.replace("eth1", "eth2")).toRestart())
+        .containsExactly("north.log", "south.log");
+    assertThatThrownBy(() -> apply(TWO_FEEDS.replace("feeds.one", "feeds.two")))
+        .hasMessageContaining("keep [feeds.one] in place 1");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          one]\\nsymbols = ["AAA"|one]\\nsymbols = ["ZZZ"|"ZZZ" is no venue's symbol
+          one]\\nsymbols = ["AAA"|one]\\nsymbols = ["AAA", "AAA@b"|would have AAA at two venues
+          one]\\nsymbols = ["AAA", "CCC"]|one]|only one feed can take the symbols that are left
+          rest]|rest]\\nsymbols = ["CCC"]|CCC is already in the feed one
+          rest]|rest]\\nvenues = ["b"]|7203 is in no feed
+          rest]|rest]\\nvenues = ["c"]|no venue is named "c"
+          rest]|rest]\\nlog_node = 2|log_node
+          """)
+  void mistakeInNamedFeedsIsRefused(String right, String wrong, String error) {
+    String toml = TWO_FEEDS.replace(right.replace("\\n", "\n"), wrong.replace("\\n", "\n"));
+    assertThatThrownBy(() -> apply(toml)).hasMessageContaining(error);
+  }
+
   @Test
   void venueTakesThePlaceOfTheExchangeNode() throws IOException {
     ClusterConfig config = apply(TOML).config();

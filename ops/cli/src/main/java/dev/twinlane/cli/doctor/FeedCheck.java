@@ -1,5 +1,6 @@
 package dev.twinlane.cli.doctor;
 
+import dev.twinlane.wire.Topology;
 import dev.twinlane.feed.FeedSettings;
 import dev.twinlane.io.Datagrams;
 import dev.twinlane.io.Names;
@@ -24,13 +25,18 @@ final class FeedCheck {
 
   static List<Finding> of(ClusterConfig config, String node) {
     List<Finding> findings = new ArrayList<>();
-    for (Site site : Site.values()) {
-      if (config.topology().hasFeed()
-          && Names.nodeOf(config.topology().feedEndpoint(site)).equals(node)) {
-        FeedSettings.Access access = config.feeds().get(0).at(site);
-        access.lines().forEach(line -> findings.add(line(line, access.networkInterface())));
-        findings.add(buffers());
+    for (String endpoint : ClusterConfig.endpointsOf(config.topology(), node)) {
+      if (ClusterConfig.isFeedHandler(config.topology(), endpoint)) {
+        config
+            .itch(Topology.feedAt(endpoint))
+            .map(feed -> feed.at(Names.siteOf(node).orElseThrow()))
+            .ifPresent(
+                access ->
+                    access.lines().forEach(line -> findings.add(line(line, access.networkInterface()))));
       }
+    }
+    if (!findings.isEmpty()) {
+      findings.add(buffers());
     }
     return findings;
   }

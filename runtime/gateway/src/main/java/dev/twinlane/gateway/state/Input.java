@@ -45,7 +45,7 @@ public sealed interface Input {
                           one.name(),
                           one.logins(),
                           one.session().rate(),
-                          mayBorrow && !one.session().pricesFrom().isEmpty()))
+                          mayBorrow && one.dataLogins().isEmpty()))
               .toList());
     }
 

@@ -179,7 +179,7 @@ public final class LogLane implements Agent {
     boolean more = applying && follow();
     fitness.onApplied(log.serving() && state.position >= log.commitPosition(), nowNs);
     if (log.serving()) {
-      inputs.wanted.poll(state, fitness.caughtUp(), nowNs);
+      inputs.onCommitted(state, fitness.caughtUp(), nowNs);
     }
     long lastPosition = log.lastPosition();
     deadlineNs = Math.min(deadlineNs, halts.poll(nowNs));

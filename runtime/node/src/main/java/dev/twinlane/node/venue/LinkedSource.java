@@ -26,6 +26,7 @@ public final class LinkedSource implements Source, LinkHandler {
   private static final int LIVES_TAG = StreamMessage.CODEC.tagOf(StreamMessage.EarlierLives.class);
   private static final int PING_TAG = StreamMessage.CODEC.tagOf(StreamMessage.Ping.class);
 
+  private static final int QUOTES_TAG = StreamMessage.CODEC.tagOf(StreamMessage.Quotes.class);
   private static final int SELECTED_TAG = StreamMessage.CODEC.tagOf(StreamMessage.Selected.class);
 
   /** A shorter silence counts as a delay. */
@@ -37,6 +38,7 @@ public final class LinkedSource implements Source, LinkHandler {
   private final Lag echoes = new Lag();
   private StreamMessage.@Nullable Source identity;
   private Source.@Nullable Consumer consumer;
+  private Source.@Nullable QuoteTaker quoteTaker;
   private StreamMessage.@Nullable Heartbeat last;
   private int day = 1;
   private StreamMessage.Life life = StreamMessage.Life.UNKNOWN;
@@ -126,6 +128,17 @@ public final class LinkedSource implements Source, LinkHandler {
     subscribe(0);
   }
 
+  @Override
+  public void askQuotes(long afterNs, Source.QuoteTaker taker) {
+    quoteTaker = taker;
+    StreamMessage.CODEC.send(dialer.link(), new StreamMessage.AskQuotes(afterNs));
+  }
+
+  /** Like {@link #poll}, for an owner that does not ask for {@link #delayNs}. */
+  long pollWithoutPing(long nowNs) {
+    return dialer.poll(nowNs);
+  }
+
   /** The simulated exchange keeps its reports by their age, and needs no word. */
   @Override
   public void onLogged(int lane, long next, boolean otherSiteGone, Predicate<Site> inMaintenance) {
@@ -201,6 +214,9 @@ public final class LinkedSource implements Source, LinkHandler {
     } else if (Codec.tag(buffer, offset) == LIVES_TAG) {
       var told = (StreamMessage.EarlierLives) StreamMessage.CODEC.decode(buffer, offset, length);
       earlierLives = told.lives();
+    } else if (Codec.tag(buffer, offset) == QUOTES_TAG && quoteTaker != null) {
+      quoteTaker.onQuotes(
+          (StreamMessage.Quotes) StreamMessage.CODEC.decode(buffer, offset, length));
     } else if (Codec.tag(buffer, offset) == SELECTED_TAG) {
       MalformedException.check(unconfirmed-- > 0, "the feed confirmed symbols unasked");
     } else if (consumer != null && unconfirmed == 0) {

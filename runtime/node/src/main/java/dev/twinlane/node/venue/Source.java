@@ -58,6 +58,14 @@ public interface Source extends Agent {
 
   void stop();
 
+  /** Asks a named feed for its present quotes. The answer may never come. */
+  default void askQuotes(long afterNs, QuoteTaker taker) {}
+
+  /** Receives the answer to {@link #askQuotes}. */
+  interface QuoteTaker {
+    void onQuotes(StreamMessage.Quotes quotes);
+  }
+
   /** Hears at every poll how far its lane has committed the items, and which log node is away. */
   default void onLogged(
       int lane, long next, boolean otherSiteGone, Predicate<Site> inMaintenance) {}
@@ -68,6 +76,11 @@ public interface Source extends Agent {
 
     /** No item from {@code next} on is older than {@code timeNs}. */
     void onHeartbeat(StreamMessage.Source identity, long timeNs, long next);
+
+    /** Returns false if a run of ticks from this time is to wait, and to be offered again. */
+    default boolean isReadyFor(long runNs) {
+      return true;
+    }
 
     /** Returns the first item that it still lacks. */
     long next();

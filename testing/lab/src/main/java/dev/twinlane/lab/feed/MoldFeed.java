@@ -1,5 +1,7 @@
 package dev.twinlane.lab.feed;
 
+import java.util.function.BiFunction;
+import dev.twinlane.wire.Topology;
 import dev.twinlane.evidence.MeterTable;
 import dev.twinlane.exchange.ExchangeConfig;
 import dev.twinlane.feed.FeedSettings;
@@ -114,13 +116,14 @@ public final class MoldFeed implements AutoCloseable {
     start("feed-writer", () -> writeDay(openNs, timeline));
   }
 
-  /** Writes {@code feed.csv}, if there is a feed, with the endpoints of the sites' handlers. */
-  public static void writeTallies(List<MoldFeed> feeds, Function<Site, String> handlers, Path run)
+  /** Writes {@code feed.csv}, if there is a feed, with each handler's endpoint by site and index. */
+  public static void writeTallies(List<MoldFeed> feeds, BiFunction<Site, Integer, String> handlers, Path run)
       throws IOException {
     if (!feeds.isEmpty()) {
       try (TableWriter table = MeterTable.FEED.writerIn(run)) {
-        for (MoldFeed feed : feeds) {
-          feed.sites.forEach((site, way) -> way.writeTallies(handlers.apply(site), table));
+        for (int i = 0; i < feeds.size(); i++) {
+          int index = i;
+          feeds.get(i).sites.forEach((site, way) -> way.writeTallies(handlers.apply(site, index), table));
         }
       }
     }

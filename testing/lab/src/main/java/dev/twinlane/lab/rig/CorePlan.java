@@ -108,6 +108,10 @@ final class CorePlan implements AutoCloseable {
       // from those.
       ofFeedWriter.or(take(shared.cardinality() >= LEAST_SHARED_TO_GIVE_ONE ? 1 : 0, shared));
     }
+    if (!groups.isEmpty() && scenario.cluster().feed() && !topology.hasFeed() && spare > 1) {
+      ofFeed.or(take(Math.min(topology.feeds().size(), spare - 1), shared));
+      spare -= ofFeed.cardinality();
+    }
     if (!groups.isEmpty() && topology.hasGateway() && spare > 0) {
       seatVenues(scenario.venue().fix(), spare, shared);
     }
@@ -146,8 +150,11 @@ final class CorePlan implements AutoCloseable {
     return cores;
   }
 
-  MoldFeed.Cores ofFeed() {
-    return new MoldFeed.Cores(ofFeed, ofFeedWriter);
+  /** The lines of a named feed have one core, as far as those go. */
+  MoldFeed.Cores ofFeed(int feed) {
+    BitSet lines = new BitSet();
+    ofFeed.stream().skip(Math.max(0, feed - 1)).limit(1).forEach(lines::set);
+    return new MoldFeed.Cores(feed == 0 ? ofFeed : lines, ofFeedWriter);
   }
 
   private void seatWithinItsWorker(BusyThread busy) {

@@ -1,5 +1,7 @@
 package dev.twinlane.lab.scenario;
 
+import dev.twinlane.wire.NamedFeed;
+import java.util.stream.IntStream;
 import dev.twinlane.admin.toml.Section;
 import dev.twinlane.feed.FeedHandler;
 import java.util.List;
@@ -14,7 +16,6 @@ import java.util.stream.Stream;
  */
 public record FeedBooks(int feeds, int orders, double deepRatio) {
   private static final List<String> KEYS = List.of("feeds", "book_orders", "deep_ratio");
-  private static final int MOST_FEEDS = 64;
   private static final double MOST_DEEP_RATIO = 0.99;
 
   /** What books hold if a scenario asks only for deep messages, which need orders to change. */
@@ -25,13 +26,18 @@ public record FeedBooks(int feeds, int orders, double deepRatio) {
     return Stream.concat(Stream.of(keys), KEYS.stream()).toArray(String[]::new);
   }
 
+  /** Returns the market's numbers of a feed's symbols. The feeds count from 0 here. */
+  public IntStream symbolsOf(int feed, int symbols) {
+    return IntStream.iterate(feed, symbol -> symbol < symbols, symbol -> symbol + feeds);
+  }
+
   static FeedBooks read(Section market, int symbols, boolean itch) {
     for (String key : KEYS) {
       market.require(
           itch || !market.has(key), key, key + " needs feed = \"moldudp64\" in [exchange]");
     }
-    int feeds = market.count("feeds", 1, MOST_FEEDS, 1);
-    market.require(feeds == 1, "feeds", "a cluster can have only one feed so far");
+    int feeds = market.count("feeds", 1, NamedFeed.MOST, 1);
+    market.require(feeds <= symbols, "feeds", "each feed needs a symbol");
     double deepRatio = market.number("deep_ratio", 0, MOST_DEEP_RATIO, 0);
     int usual =
         deepRatio > 0 ? Math.min(FeedHandler.MOST_ORDERS, USUAL_ORDERS_A_SYMBOL * symbols) : 0;

@@ -1,5 +1,10 @@
 package dev.twinlane.lab.scenario;
 
+import dev.twinlane.wire.SymbolRanges;
+import dev.twinlane.wire.NamedFeed;
+import java.util.stream.IntStream;
+import java.util.ArrayList;
+import dev.twinlane.fixvenue.VenueConfig;
 import dev.twinlane.admin.toml.ClusterTable;
 import dev.twinlane.exchange.ExchangeConfig;
 import dev.twinlane.io.BadInputException;
@@ -63,12 +68,12 @@ public record Scenario(
       Settings settings,
       boolean gateway,
       boolean feed) {
+    /** Returns its shape, but for the feeds. */
     public Topology topology(int clusterId) {
       Topology direct =
           new ClusterTable(lanes, crossed, settings)
               .topology(clusterId, workersPerSite, logNodesPerSite);
-      Topology trading = gateway ? direct.withGateway() : direct;
-      return feed ? trading.withFeed() : trading;
+      return gateway ? direct.withGateway() : direct;
     }
 
     /** Returns the names of all nodes, with the exchange even if it is a FIX venue. */
@@ -153,6 +158,25 @@ public record Scenario(
     return Math.max(1, Math.round((double) venue.ticks / Math.max(1, orders)));
   }
 
+  /** Returns the cluster's shape. One feed for one venue is feed 0, and any others are named. */
+  public Topology topology(int clusterId) {
+    int venues = cluster.gateway ? venue.fix.venues() : 1;
+    Topology shape = cluster.topology(clusterId);
+    if (!cluster.feed || (venue.books.feeds() == 1 && venues == 1)) {
+      return cluster.feed ? shape.withFeed() : shape;
+    }
+    List<NamedFeed> feeds = new ArrayList<>();
+    for (int feed = 1; feed <= venue.books.feeds(); feed++) {
+      IntStream symbols =
+          venue
+              .books
+              .symbolsOf(feed - 1, symbols().size())
+              .map(symbol -> VenueConfig.Share.numberOf(symbol, venues));
+      feeds.add(new NamedFeed("itch" + feed, shape.logNodeFor(feed), SymbolRanges.of(symbols)));
+    }
+    return shape.withFeeds(feeds);
+  }
+
   /** Returns the same load and faults on a cluster that has its own shape and settings. */
   public Scenario on(Topology real) {
     Cluster shape =
@@ -165,7 +189,7 @@ public record Scenario(
             0,
             real.settings(),
             real.hasGateway(),
-            real.hasFeed());
+            real.handledFeeds().findAny().isPresent());
     for (PlannedFault fault : faults) {
       if (shape.nodes().stream().noneMatch(fault.effect()::hits)) {
         throw new BadInputException(

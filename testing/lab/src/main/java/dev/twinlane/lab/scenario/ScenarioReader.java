@@ -1,5 +1,6 @@
 package dev.twinlane.lab.scenario;
 
+import dev.twinlane.wire.NamedFeed;
 import static dev.twinlane.admin.toml.Section.MAX_NS;
 import static dev.twinlane.admin.toml.Section.SECOND_NS;
 
@@ -83,17 +84,15 @@ final class ScenarioReader {
           "the file has no ticks of " + listed.name());
     }
     FixTerms terms = FixTerms.read(exchange, ticks.symbols().size(), fix);
-    // FIX market data goes through the gateway's log, and suits only low rates.
     boolean feed =
         exchange.has("feed")
             ? exchange.choice("feed", List.of("venue", "moldudp64")).equals("moldudp64")
-            : fix
-                && terms.venues() == 1
-                && ticks.symbols().stream().allMatch(FeedSettings::canCarry);
+            : fix && ticks.symbols().stream().allMatch(FeedSettings::canCarry);
+    FeedBooks books = FeedBooks.read(market, ticks.symbols().size(), feed);
     exchange.require(
-        !feed || terms.venues() == 1,
+        fix || books.feeds() == 1,
         "feed",
-        "a cluster with an ITCH feed has only one venue so far");
+        "several feeds need protocol = \"fix\"");
     top.require(!feed || days.count() == 1, "days", "the lab's MoldUDP64 feed plays one day");
     Scenario.Cluster cluster = cluster(top.table("cluster"), links, fix, feed);
     long reportDelayNs = exchange.duration("report_delay", 0, 30 * SECOND_NS, 0);
@@ -108,7 +107,7 @@ final class ScenarioReader {
             rejectRatio,
             exchange.number("surprise_ratio", 0, 1, 0),
             days,
-            FeedBooks.read(market, ticks.symbols().size(), feed),
+            books,
             terms);
     List<PlannedFault> faults = FaultReader.read(top, cluster, durationNs);
     Scenario scenario =

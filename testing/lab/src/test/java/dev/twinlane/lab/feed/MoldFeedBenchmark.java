@@ -64,7 +64,7 @@ public final class MoldFeedBenchmark {
 
   private static void printLateness(StandIns standIns) throws IOException {
     Path directory = Files.createTempDirectory("feeds");
-    MoldFeed.writeTallies(standIns.feeds, Site::label, directory);
+    MoldFeed.writeTallies(standIns.feeds, (site, index) -> site.label(), directory);
     Path file = directory.resolve(MeterTable.FEED.file);
     List<String[]> rows =
         Files.readAllLines(file).stream().skip(1).map(row -> row.split(",", -1)).toList();

@@ -48,7 +48,7 @@ class MoldFeedTest {
       assertThat(standIns.receivers)
           .allMatch(line -> line.messages > 0 && line.longestBytes <= 1400);
       assertThat(repeated(standIns, 0) + repeated(standIns, 1)).isEqualTo(TICKS);
-      MoldFeed.writeTallies(standIns.feeds, Site::label, directory);
+      MoldFeed.writeTallies(standIns.feeds, (site, index) -> site.label(), directory);
       List<String> rows = Files.readAllLines(directory.resolve(MeterTable.FEED.file));
       assertThat(rows.subList(1, rows.size()))
           .hasSize(4)

@@ -23,7 +23,8 @@ class FeedBooksTest {
       textBlock =
           """
           venue     | book_orders = 100                  | 9: book_orders needs feed = "moldudp64"
-          moldudp64 | feeds = 2                          | 9: a cluster can have only one feed
+          moldudp64 | feeds = 21                         | 9: each feed needs a symbol
+          moldudp64 | feeds = 2                          | several feeds need protocol
           moldudp64 | deep_ratio = 1                     | 9: deep_ratio must be from 0 to 0.99
           moldudp64 | book_orders = 79\\ndeep_ratio = 0.5 | 9: with a deep_ratio, book_orders must be
           """)

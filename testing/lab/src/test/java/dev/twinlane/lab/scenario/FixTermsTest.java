@@ -45,7 +45,6 @@ class FixTermsTest {
           logins = 2 | needs protocol
           protocol = 'fix';heartbeat = '1500ms' | whole seconds
           protocol = 'fix';venues = 17 | 16
-          protocol = 'fix';venues = 2;feed = 'moldudp64' | only one venue
           protocol = 'fix';engine = 'quickfix';takeover = 'evicts' | cannot evict
           """)
   void impossibleKeysAreRefused(String keys, String cause) {

@@ -32,8 +32,8 @@ public final class FeedTap implements Agent, Source.Consumer {
 
   private final RecentFeed recent;
   private final FeedRing ring;
-  private final LinkedSource source;
-  private final WitnessSupply supply;
+  private final Source source;
+  private final Agent supply;
   private final int hostLane;
   private final int window;
 
@@ -52,11 +52,33 @@ public final class FeedTap implements Agent, Source.Consumer {
 
   public FeedTap(
       Environment environment, String endpoint, Settings settings, RecentFeed recent, int lane) {
+    this(
+        environment,
+        new LinkedSource(environment, endpoint, StreamMessage.FEED, settings),
+        new WitnessSupply(environment, recent),
+        settings,
+        recent,
+        lane);
+  }
+
+  /** Makes the tap of a named feed. Each lane sends the witness its own ticks of such a feed. */
+  public FeedTap(
+      Environment environment, Source source, Settings settings, RecentFeed recent, int lane) {
+    this(environment, source, nowNs -> Long.MAX_VALUE, settings, recent, lane);
+  }
+
+  private FeedTap(
+      Environment environment,
+      Source source,
+      Agent supply,
+      Settings settings,
+      RecentFeed recent,
+      int lane) {
     PackingWarmup.ensure();
     this.recent = recent;
     ring = recent.ring;
-    source = new LinkedSource(environment, endpoint, StreamMessage.FEED, settings);
-    supply = new WitnessSupply(environment, recent);
+    this.source = source;
+    this.supply = supply;
     hostLane = lane;
     window = RecentFeed.window(settings);
     recent.tapWaker = environment.waker();

@@ -1,5 +1,9 @@
 package dev.twinlane.node.lane.feed;
 
+import org.agrona.concurrent.UnsafeBuffer;
+import dev.twinlane.wire.Ticks;
+import java.util.Queue;
+import java.util.ArrayDeque;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Environment;
 import dev.twinlane.node.lane.feed.RecentFeed.Cover;
@@ -22,13 +26,17 @@ public final class LaneFeed implements Source {
 
   private static final int REPEATED_TAG = StreamMessage.CODEC.tagOf(StreamMessage.Repeated.class);
 
-  private final LinkedSource own;
+  private final Source own;
   private final Source.Consumer ownItems = new OwnItems();
   private final LaneShare share;
   private final RecentFeed recent;
   private final @Nullable FeedTap tap;
   private final long tapPatienceNs;
   private final FeedItem item = new FeedItem();
+
+  /** What the lane's own link has brought before the consumer was ready. Credit bounds it. */
+  private final Queue<DirectBuffer> waiting = new ArrayDeque<>();
+
   private Source.@Nullable Consumer consumer;
   private long until;
 
@@ -45,7 +53,12 @@ public final class LaneFeed implements Source {
       Settings settings,
       LaneShare share,
       @Nullable FeedTap tap) {
-    own = new LinkedSource(environment, endpoint, StreamMessage.FEED, settings);
+    this(new LinkedSource(environment, endpoint, StreamMessage.FEED, settings), settings, share, tap);
+  }
+
+  /** Likewise, with the lane's own link given. */
+  public LaneFeed(Source own, Settings settings, LaneShare share, @Nullable FeedTap tap) {
+    this.own = own;
     this.share = share;
     this.tap = tap;
     recent = share.recent;
@@ -66,7 +79,8 @@ public final class LaneFeed implements Source {
         && taker.next() < until
         && cover != null
         && cover.isFrom(own.heartbeat())
-        && load(cover, taker.next())) {
+        && load(cover, taker.next())
+        && isDue(taker, item.buffer, 0)) {
       taker.onItem(item.buffer, 0, item.length);
     }
   }
@@ -79,6 +93,10 @@ public final class LaneFeed implements Source {
       return dueNs;
     }
     boolean more = draw(taker, nowNs);
+    if (consumer == null) {
+      // An item has made the consumer stop.
+      return dueNs;
+    }
     share.reader.cursor = taker.next();
     if (early != null && early.next() <= taker.next()) {
       taker.onHeartbeat(early.source(), early.timeNs(), early.next());
@@ -95,18 +113,37 @@ public final class LaneFeed implements Source {
       boolean level = recent.ring.end() == next;
       if (cover == null || !(level || load(cover, next))) {
         fetch(share.symbols(), next);
-        return false;
+        return offerWaiting(taker);
       }
       fetch(null, next);
       if (level || next >= until) {
         return false;
+      } else if (!isDue(taker, item.buffer, 0)) {
+        // What it has taken may have let another feed go on, and that one this.
+        return bytes > 0;
       }
       taker.onItem(item.buffer, 0, item.length);
-      if (taker.next() == next) {
+      if (taker.next() == next || consumer == null) {
         return false;
       }
     }
     return true;
+  }
+
+  /** Returns whether the consumer took any. */
+  private boolean offerWaiting(Source.Consumer taker) {
+    int bytes = 0;
+    while (bytes < SLICE_BYTES && !waiting.isEmpty() && isDue(taker, waiting.element(), 0)) {
+      DirectBuffer first = waiting.remove();
+      taker.onItem(first, 0, first.capacity());
+      bytes += first.capacity();
+    }
+    return bytes > 0;
+  }
+
+  private static boolean isDue(Source.Consumer taker, DirectBuffer buffer, int offset) {
+    return Codec.tag(buffer, offset) != Ticks.TAG
+        || taker.isReadyFor(Ticks.baseTimeNs(buffer, offset));
   }
 
   /** Returns the tap's word, if it is of these symbols and of the venue that the lane hears. */
@@ -129,6 +166,7 @@ public final class LaneFeed implements Source {
   private void fetch(@Nullable Symbols symbols, long from) {
     if (symbols != fetched) {
       fetched = symbols;
+      waiting.clear();
       own.start(from, ownItems);
       if (symbols != null) {
         own.select(symbols);
@@ -143,6 +181,7 @@ public final class LaneFeed implements Source {
     until = from;
     fetched = null;
     early = null;
+    waiting.clear();
     own.start(from, ownItems);
     share.reader.cursor = from;
     share.reader.leads = true;
@@ -164,8 +203,14 @@ public final class LaneFeed implements Source {
   public void stop() {
     consumer = null;
     fetched = null;
+    waiting.clear();
     share.reader.leads = false;
     own.stop();
+  }
+
+  @Override
+  public void askQuotes(long afterNs, Source.QuoteTaker taker) {
+    own.askQuotes(afterNs, taker);
   }
 
   @Override
@@ -207,17 +252,23 @@ public final class LaneFeed implements Source {
   private final class OwnItems implements Source.Consumer {
     @Override
     public void onItem(DirectBuffer buffer, int offset, int length) {
-      if (consumer != null
-          && (fetched == share.symbols() || Codec.tag(buffer, offset) == REPEATED_TAG)) {
+      if (consumer == null
+          || (fetched != share.symbols() && Codec.tag(buffer, offset) != REPEATED_TAG)) {
+        return;
+      } else if (waiting.isEmpty() && isDue(consumer, buffer, offset)) {
         consumer.onItem(buffer, offset, length);
+      } else {
+        byte[] copy = new byte[length];
+        buffer.getBytes(offset, copy);
+        waiting.add(new UnsafeBuffer(copy));
       }
     }
 
     @Override
     public void onHeartbeat(StreamMessage.Source identity, long timeNs, long published) {
       if (consumer != null) {
-        consumer.onHeartbeat(identity, timeNs, published);
         early = published > consumer.next() ? own.heartbeat() : null;
+        consumer.onHeartbeat(identity, timeNs, published);
       }
     }
 

@@ -1,5 +1,8 @@
 package dev.twinlane.node.lane.feed;
 
+import dev.twinlane.wire.Settings;
+import java.util.List;
+import java.util.ArrayList;
 import dev.twinlane.node.lane.feed.RecentFeed.Cover;
 import dev.twinlane.wire.Symbols;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +12,7 @@ public final class LaneShare {
   final RecentFeed recent;
   final RecentFeed.Reader reader;
   private final long settleNs;
+  private final List<LaneShare> named = new ArrayList<>();
   private long settledAtNs;
 
   /** The ticks from here on were picked by the present symbols, which the other members know. */
@@ -19,6 +23,22 @@ public final class LaneShare {
     this.recent = recent;
     this.settleNs = settleNs;
     reader = recent.join(lane, waker);
+  }
+
+  /** Adds the lane's part of the next named feed, which wants the same symbols, and returns it. */
+  public LaneShare addNamed(Settings settings) {
+    RecentFeed next = recent.ofNamed(named.size() + 1, settings);
+    named.add(new LaneShare(next, reader.lane, reader.waker, settleNs));
+    return of(named.size());
+  }
+
+  public int namedFeeds() {
+    return named.size();
+  }
+
+  /** Returns the lane's part of a feed, where this one is of feed 0. */
+  public LaneShare of(int feed) {
+    return feed == 0 ? this : named.get(feed - 1);
   }
 
   public Symbols symbols() {
@@ -33,6 +53,7 @@ public final class LaneShare {
       settledAtNs = 0;
       recent.tapWaker.run();
       reader.waker.run();
+      named.forEach(share -> share.want(symbols));
     }
   }
 
@@ -52,7 +73,9 @@ public final class LaneShare {
       settledAtNs = nowNs + settleNs;
     }
     if (agreed && nowNs >= settledAtNs) {
-      settledFrom = settledFrom == Long.MAX_VALUE ? reader.cursor : settledFrom;
+      // A named feed's numbers may go back.
+      boolean stands = settledFrom != Long.MAX_VALUE && settledFrom != FeedRing.NONE;
+      settledFrom = stands ? Math.min(settledFrom, reader.cursor) : reader.cursor;
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.twinlane.node.lane.feed;
 
+import java.util.Map;
+import java.util.HashMap;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.StreamMessage;
 import dev.twinlane.wire.Symbols;
@@ -55,6 +57,8 @@ public final class RecentFeed {
   @SuppressWarnings("VolatileArrayField")
   private volatile Reader[] readers = {};
 
+  private final Map<Integer, RecentFeed> named = new HashMap<>();
+
   public RecentFeed(Settings settings) {
     this(FeedRing.siteBytes(settings), FeedRing.witnessBytes(settings));
   }
@@ -67,6 +71,17 @@ public final class RecentFeed {
   /** Returns how many items a source may send ahead. At the default a far feed keeps up too. */
   public static int window(Settings settings) {
     return Math.max(256, settings.logMemoryBytes() / Ticks.TICK_BYTES / 8);
+  }
+
+  /** Returns how much memory a log node takes for the recent ticks of each named feed. */
+  public static int namedBytes(Settings settings) {
+    return Math.max(FeedRing.LEAST_BYTES, FeedRing.siteBytes(settings) / 4);
+  }
+
+  /** Returns what the same lanes share of a named feed. */
+  public synchronized RecentFeed ofNamed(int feed, Settings settings) {
+    return named.computeIfAbsent(
+        feed, any -> new RecentFeed(namedBytes(settings), FeedRing.LEAST_BYTES));
   }
 
   static boolean sameLife(

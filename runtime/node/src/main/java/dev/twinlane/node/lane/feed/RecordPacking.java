@@ -1,5 +1,7 @@
 package dev.twinlane.node.lane.feed;
 
+import dev.twinlane.wire.NamedFeed;
+import java.util.Arrays;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.VarintReader;
 import dev.twinlane.io.VarintWriter;
@@ -22,15 +24,18 @@ public class RecordPacking implements Packing {
   private static final int PACKED_TICKS = 1;
   private static final int NAMED_TICKS = 2;
 
+  /** Each further feed has its own two forms of ticks, which follow those of the feed before. */
+  private static final int FORMS_A_FEED = 2;
+
   private final TickColumns columns = new TickColumns();
 
   /** A named run is told by how far it lies past the end and the time of the one before it. */
-  private long namedEnd;
+  private final long[] namedEnds = new long[1 + NamedFeed.MOST];
 
   private long namedBaseNs;
 
   /** Returns whether the other members could pick out the ticks from a sequence number on. */
-  boolean mayName(long first) {
+  boolean mayName(int feed, long first) {
     return false;
   }
 
@@ -45,7 +50,7 @@ public class RecordPacking implements Packing {
   void onPacked(int bytes, int otherBytes) {}
 
   /** Hears which range of the feed a run covers, in either form. */
-  void onUnpacking(long first, long end) {}
+  void onUnpacking(int feed, long first, long end) {}
 
   @Override
   public boolean pack(Batch batch, boolean refer, VarintWriter out) {
@@ -57,7 +62,7 @@ public class RecordPacking implements Packing {
     long position = first;
     int start = out.length();
     int otherBytes = 0;
-    namedEnd = 0;
+    Arrays.fill(namedEnds, 0);
     namedBaseNs = 0;
     for (int record = offset; record < offset + length; record += Records.length(in, record)) {
       if (Records.position(in, record) != position) {
@@ -84,18 +89,19 @@ public class RecordPacking implements Packing {
   /** Returns false for a run that the short forms could not give back exactly. */
   private boolean packTicks(DirectBuffer in, int run, int count, boolean refer, VarintWriter out) {
     int covered = Ticks.covered(in, run);
-    if (covered < count || covered > Ticks.MAX_COUNT) {
+    if (covered < count || covered > Ticks.MAX_COUNT || Ticks.feed(in, run) > NamedFeed.MOST) {
       return false;
     }
     long first = Ticks.firstSequence(in, run);
     long baseNs = Ticks.baseTimeNs(in, run);
-    boolean naming = refer && mayName(first);
-    out.put(naming ? NAMED_TICKS : PACKED_TICKS).put(count).put(covered - count);
+    int feed = Ticks.feed(in, run);
+    boolean naming = refer && mayName(feed, first);
+    out.put((naming ? NAMED_TICKS : PACKED_TICKS) + FORMS_A_FEED * feed).put(count).put(covered - count);
     if (!naming) {
       return columns.write(in, run, count, out.put(first).put(baseNs));
     }
-    out.put(first - namedEnd).put(baseNs - namedBaseNs);
-    namedEnd = first + covered;
+    out.put(first - namedEnds[feed]).put(baseNs - namedBaseNs);
+    namedEnds[feed] = first + covered;
     namedBaseNs = baseNs;
     return true;
   }
@@ -104,11 +110,11 @@ public class RecordPacking implements Packing {
   public boolean unpack(VarintReader in, long firstPosition, VarintWriter out) {
     MutableDirectBuffer buffer = out.buffer();
     long position = firstPosition;
-    namedEnd = 0;
+    Arrays.fill(namedEnds, 0);
     namedBaseNs = 0;
     while (in.hasMore()) {
       int record = out.skip(Records.HEADER_BYTES);
-      int form = (int) in.get(NAMED_TICKS);
+      int form = (int) in.get(NAMED_TICKS + FORMS_A_FEED * NamedFeed.MOST);
       int count = 1;
       if (form == OTHER) {
         int length = (int) in.get(ReplicatedLog.MAX_PAYLOAD_BYTES);
@@ -130,13 +136,16 @@ public class RecordPacking implements Packing {
 
   private boolean unpackTicks(VarintReader in, int form, int count, VarintWriter out) {
     int covered = count + (int) in.get(Ticks.MAX_COUNT - count);
-    long first = in.get() + (form == NAMED_TICKS ? namedEnd : 0);
-    long baseNs = in.get() + (form == NAMED_TICKS ? namedBaseNs : 0);
+    int feed = (form - PACKED_TICKS) / FORMS_A_FEED;
+    boolean named = form - FORMS_A_FEED * feed == NAMED_TICKS;
+    long first = in.get() + (named ? namedEnds[feed] : 0);
+    long baseNs = in.get() + (named ? namedBaseNs : 0);
     int run = out.skip(Ticks.at(0, count));
     Ticks.putHeader(out.buffer(), run, baseNs, first, covered);
-    onUnpacking(first, first + covered);
-    if (form == NAMED_TICKS) {
-      namedEnd = first + covered;
+    Ticks.putFeed(out.buffer(), run, feed);
+    onUnpacking(feed, first, first + covered);
+    if (named) {
+      namedEnds[feed] = first + covered;
       namedBaseNs = baseNs;
       return findTicks(out.buffer(), run, count);
     }

@@ -25,18 +25,27 @@ public final class SitePacking extends RecordPacking {
   }
 
   @Override
-  boolean mayName(long first) {
-    return first >= share.settledFrom;
+  boolean mayName(int feed, long first) {
+    return knows(feed) && first >= share.of(feed).settledFrom;
   }
 
   @Override
   boolean findTicks(MutableDirectBuffer out, int run, int count) {
-    return named.build(ring, share.symbols(), out, run, count);
+    int feed = Ticks.feed(out, run);
+    return knows(feed) && named.build(share.of(feed).recent.ring, share.symbols(), out, run, count);
+  }
+
+  /** Another site may have been told of a new feed first. */
+  private boolean knows(int feed) {
+    return feed <= share.namedFeeds();
   }
 
   @Override
-  void onUnpacking(long first, long end) {
-    inputInTime = end <= ring.end() && covered(first) != FeedRing.NONE;
+  void onUnpacking(int feed, long first, long end) {
+    inputInTime =
+        knows(feed)
+            && end <= share.of(feed).recent.ring.end()
+            && covered(share.of(feed), first) != FeedRing.NONE;
   }
 
   @Override
@@ -67,7 +76,8 @@ public final class SitePacking extends RecordPacking {
       if (Records.tag(in, record) == Ticks.TAG) {
         long first = Ticks.firstSequence(in, Records.body(record));
         end = Ticks.nextSequence(in, Records.body(record));
-        long entry = mayName(first) ? covered(first) : FeedRing.NONE;
+        boolean supplied = Ticks.feed(in, Records.body(record)) == 0 && mayName(0, first);
+        long entry = supplied ? covered(share, first) : FeedRing.NONE;
         // The witness is not told the ticks' own numbers, so it can use only whole runs.
         if (entry == FeedRing.NONE
             || !ring.spans(entry, first, end)
@@ -80,9 +90,9 @@ public final class SitePacking extends RecordPacking {
     return end;
   }
 
-  private long covered(long sequence) {
-    Cover cover = share.cover();
-    long entry = ring.find(sequence);
+  private static long covered(LaneShare part, long sequence) {
+    Cover cover = part.cover();
+    long entry = part.recent.ring.find(sequence);
     return cover != null && entry >= cover.fromEntry() ? entry : FeedRing.NONE;
   }
 }

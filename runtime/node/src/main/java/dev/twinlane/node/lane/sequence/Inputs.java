@@ -1,5 +1,9 @@
 package dev.twinlane.node.lane.sequence;
 
+import dev.twinlane.wire.NamedFeed;
+import java.util.List;
+import dev.twinlane.node.lane.state.LaneState;
+import java.util.ArrayList;
 import dev.twinlane.io.Agent;
 import dev.twinlane.node.lane.feed.LaneShare;
 import dev.twinlane.node.venue.Source;
@@ -16,11 +20,18 @@ public final class Inputs implements Agent {
   private static final long GAP_NS = FeedSilence.AFTER_NS * 2 / 5;
 
   private final Source[] sources;
+  final List<Named> named = new ArrayList<>();
   public final LaneShare share;
   public final WantedSymbols wanted;
   LongFunction<TradingHours> hours = timeNs -> TradingHours.NONE;
+
+  /** Whether the log has begun to read the named feeds, which waits for its version. */
+  private boolean namedInUse;
+
   private boolean feedInGap;
   private long burstyUntilNs;
+
+  record Named(NamedFeed feed, Source source) {}
 
   public Inputs(Function<Input, Source> open, LaneShare share) {
     this.sources = Input.ALL.stream().map(open).toArray(Source[]::new);
@@ -32,18 +43,41 @@ public final class Inputs implements Agent {
     return sources[input.ordinal()];
   }
 
-  /** Returns whether none is silent. A site that lacks one lets the other site lead. */
+  /** Adds the next named feed. Call it before the lane starts. */
+  public void add(NamedFeed feed, Source source) {
+    named.add(new Named(feed, source));
+  }
+
+  /** Takes how far the log has committed. A lane that is catching up has no use for the feeds. */
+  public void onCommitted(LaneState state, boolean caughtUp, long nowNs) {
+    namedInUse = !named.isEmpty() && state.feeds.count() > 0;
+    wanted.poll(state, caughtUp, nowNs);
+  }
+
+  /**
+   * Returns whether none is silent, where the named feeds count as one. A site that lacks one lets
+   * the other site lead.
+   */
   public boolean heard(long nowNs) {
     for (Source source : sources) {
       if (source.identity(nowNs) == null) {
         return false;
       }
     }
-    return true;
+    for (int i = 0; i < named.size(); i++) {
+      if (named.get(i).source.identity(nowNs) != null) {
+        return true;
+      }
+    }
+    return !namedInUse;
   }
 
   long feedUnheardNs(long nowNs) {
-    return source(Input.FEED).unheardNs(nowNs);
+    long leastNs = namedInUse ? Long.MAX_VALUE : 0;
+    for (int i = 0; i < named.size(); i++) {
+      leastNs = Math.min(leastNs, named.get(i).source.unheardNs(nowNs));
+    }
+    return Math.max(leastNs, source(Input.FEED).unheardNs(nowNs));
   }
 
   /**
@@ -78,6 +112,9 @@ public final class Inputs implements Agent {
     long deadlineNs = Long.MAX_VALUE;
     for (Source source : sources) {
       deadlineNs = Math.min(deadlineNs, source.poll(nowNs));
+    }
+    for (int i = 0; i < named.size(); i++) {
+      deadlineNs = Math.min(deadlineNs, named.get(i).source.poll(nowNs));
     }
     return deadlineNs;
   }

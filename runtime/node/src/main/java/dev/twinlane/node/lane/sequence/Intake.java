@@ -8,7 +8,6 @@ import dev.twinlane.wire.StreamMessage;
 
 /** Draws one input for a term: from the log's cursor on, and no faster than there is room. */
 abstract class Intake implements Source.Consumer {
-  final Input input;
   final Source source;
   private final int window;
   private long allowed;
@@ -22,10 +21,9 @@ abstract class Intake implements Source.Consumer {
   boolean refused;
 
   /** It lets the source send {@code window} items ahead at most. */
-  Intake(Input input, Inputs inputs, Cursors cursors, int window) {
-    this.input = input;
-    this.source = inputs.source(input);
-    this.next = cursors.next(input);
+  Intake(Source source, long next, int window) {
+    this.source = source;
+    this.next = next;
     this.window = window;
   }
 
@@ -35,7 +33,11 @@ abstract class Intake implements Source.Consumer {
   }
 
   void moveTo(int day) {
-    next = Sequences.first(day);
+    startAt(Sequences.first(day));
+  }
+
+  void startAt(long item) {
+    next = item;
     ended = false;
     allowed = next;
     source.start(next, this);

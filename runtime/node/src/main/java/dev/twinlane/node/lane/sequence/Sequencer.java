@@ -1,5 +1,6 @@
 package dev.twinlane.node.lane.sequence;
 
+import dev.twinlane.wire.NamedFeed;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.node.lane.command.CommandAppender;
@@ -38,6 +39,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Log time is the feed's. While that is silent, it goes on as {@link FeedWatch} says, but never
  * past an open that is not logged, since a decision's time tells its trading day.
+ *
+ * <p>{@link NamedFeeds} adds the ticks of any further feeds.
  */
 public final class Sequencer {
   private static final long CLOCK_INTERVAL_NS = 5_000_000L;
@@ -59,6 +62,8 @@ public final class Sequencer {
 
   private final Feed feed;
   private final Reports reports;
+  private final TickRuns runs;
+  private final NamedFeeds named;
   private final EarlyReports early;
   private final FeedWatch watch;
   private final ReportWatch reportWatch = new ReportWatch();
@@ -86,6 +91,7 @@ public final class Sequencer {
   /** The latest time of a report in the log. */
   private long loggedReportNs;
 
+  private long polledNs;
   private long checkpointAtNs;
   private boolean rested;
 
@@ -100,6 +106,8 @@ public final class Sequencer {
     int window = RecentFeed.window(settings);
     this.feed = new Feed(inputs, window);
     this.reports = new Reports(inputs, Math.max(64, window / 16));
+    runs = new TickRuns(appender, inputs.share);
+    named = new NamedFeeds(state, inputs, appender, runs, new NamedTime(), settings);
     early = new EarlyReports(settings.readyLagNs());
     watch = new FeedWatch(settings.readyLagNs());
     lateness = new ReportLateness(appender, !state.strategies().isEmpty());
@@ -178,10 +186,11 @@ public final class Sequencer {
       boolean stopped = !feed.started || feed.ended || appender.roomForTicks() == 0;
       early.watch(timeNs, stopped, reports.source.delayNs(nowNs), nowNs);
       reports.takeDue();
-      feed.allow(appender.roomForTicks());
+      feed.allow(named.holdTheClose() ? 0 : appender.roomForTicks());
       reports.allow(appender.resting() ? 0 : Long.MAX_VALUE);
     }
     long venueNs = Math.max(reportsNs, health.venueNs);
+    pollNamedFeeds(venueNs, nowNs);
     watch.look(timeNs + feed.next, venueNs, nowNs);
     if (!feed.heard) {
       watch.inherit(Math.min(inputs.feedUnheardNs(nowNs), venueNs - timeNs));
@@ -197,6 +206,15 @@ public final class Sequencer {
       if (!appender.resting() || health.couldAgreeAnew(state, nowNs)) {
         appender.add(new Entry.Checkpoint());
       }
+    }
+  }
+
+  private void pollNamedFeeds(long venueNs, long nowNs) {
+    polledNs = nowNs;
+    if (halted) {
+      named.stop();
+    } else if (sources != null && isOpen() && version >= NamedFeed.SINCE) {
+      named.poll(Objects.requireNonNull(session), venueNs, nowNs);
     }
   }
 
@@ -267,6 +285,7 @@ public final class Sequencer {
   public void stop() {
     inputs.wanted.onTermEnded();
     feed.source.stop();
+    named.stop();
     reports.source.stop();
   }
 
@@ -349,10 +368,39 @@ public final class Sequencer {
     }
   }
 
+  private void tellTimeBefore(long runNs) {
+    endSilenceAt(runNs);
+    if (runNs - clockNs > backlogClockNs) {
+      tellTimeUpTo(runNs);
+    }
+  }
+
+  private final class NamedTime implements NamedFeeds.Timekeeper {
+    @Override
+    public long feedNs() {
+      return timeNs;
+    }
+
+    @Override
+    public void beforeTicks(long firstNs, long lastNs) {
+      tellTimeBefore(firstNs);
+      tellLateness(lastNs);
+    }
+
+    @Override
+    public void onFeedsReached(long feedNs) {
+      timeNs = Math.max(timeNs, feedNs);
+      reports.takeDue();
+    }
+  }
+
   /** An input that the venue numbers by trading day. */
   private abstract class VenueIntake extends Intake {
+    private final Input input;
+
     VenueIntake(Input input, Inputs inputs, int window) {
-      super(input, inputs, state.cursors, window);
+      super(inputs.source(input), state.cursors.next(input), window);
+      this.input = input;
     }
 
     void start(StreamMessage.Source identity) {
@@ -407,7 +455,7 @@ public final class Sequencer {
     public void onHeartbeat(StreamMessage.Source identity, long heartbeatNs, long published) {
       super.onHeartbeat(identity, heartbeatNs, published);
       heard = true;
-      if (published <= next) {
+      if (published <= next && !named.keepTheTime()) {
         timeNs = Math.max(timeNs, heartbeatNs);
       }
     }
@@ -427,6 +475,10 @@ public final class Sequencer {
       } else if (message instanceof StreamMessage.Repeated repeated) {
         takeRepeated(new UnsafeBuffer(repeated.run()));
       } else if (message instanceof StreamMessage.Session news && news.sequence() == next) {
+        if (!news.open() && !namedFeedsHaveEnded()) {
+          refused = true;
+          return;
+        }
         endSilenceAt(news.timeNs());
         if (news.timeNs() - clockNs > CLOCK_INTERVAL_NS) {
           tellTimeUpTo(news.timeNs());
@@ -439,9 +491,16 @@ public final class Sequencer {
         if (Sequences.day(next) > Sequences.day(reports.next)) {
           reports.moveTo(Sequences.day(next));
         }
+        pollNamedFeeds(Math.max(reportsNs, health.venueNs), polledNs);
       } else if (message instanceof StreamMessage.DayEnd end) {
         take(end);
       }
+    }
+
+    /** The close may be the first item of a term, before the named feeds have been started. */
+    private boolean namedFeedsHaveEnded() {
+      pollNamedFeeds(Math.max(reportsNs, health.venueNs), polledNs);
+      return named.mayClose();
     }
 
     @Override
@@ -466,30 +525,10 @@ public final class Sequencer {
           tellTimeBefore(Ticks.baseTimeNs(run, 0));
           timeNs = Math.max(timeNs, Ticks.baseTimeNs(run, 0));
         }
-        logUnnumbered(run, count);
+        tellLateness(timeNs);
+        runs.logUnnumbered(0, next, timeNs, run);
       }
       next += isItem ? 1 : 0;
-    }
-
-    private void tellTimeBefore(long runNs) {
-      endSilenceAt(runNs);
-      if (runNs - clockNs > backlogClockNs) {
-        tellTimeUpTo(runNs);
-      }
-    }
-
-    private void logUnnumbered(MutableDirectBuffer run, int count) {
-      Ticks.putHeader(run, 0, timeNs, next, count);
-      Ticks.checkFeedRun(run, 0, run.capacity());
-      tellLateness(timeNs);
-      MutableDirectBuffer batch = appender.buffer();
-      Ticks.putHeader(batch, appender.body(), timeNs, next, count);
-      int kept =
-          TickFilter.pick(inputs.share.symbols(), run, 0, count, next, batch, appender.body(), 0);
-      if (kept > 0) {
-        Ticks.putHeader(batch, appender.body(), timeNs, next, 0);
-        appender.finish(Ticks.at(0, kept), kept);
-      }
     }
 
     private void takeTicks(DirectBuffer buffer, int run, int length) {
@@ -516,13 +555,8 @@ public final class Sequencer {
       tellTimeBefore(baseNs);
       long lastNs = count == 0 ? baseNs : Ticks.timeNs(buffer, run, count - 1);
       tellLateness(lastNs);
-      MutableDirectBuffer batch = appender.buffer();
-      Ticks.putHeader(batch, appender.body(), baseNs, next, (int) (end - next));
-      Symbols symbols = inputs.share.symbols();
-      int kept = TickFilter.pick(symbols, buffer, run, count, next, batch, appender.body(), 0);
-      if (kept > 0) {
-        lastTick.take(batch, appender.body(), kept);
-        appender.finish(Ticks.at(0, kept), kept);
+      if (runs.log(0, next, buffer, run, count)) {
+        lastTick.take(next, runs.lastNs);
       }
       next = end;
       timeNs = Math.max(timeNs, lastNs);

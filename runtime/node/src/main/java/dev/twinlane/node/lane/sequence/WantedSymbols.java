@@ -83,6 +83,9 @@ public final class WantedSymbols {
     if (caughtUp) {
       share.onCommitted(
           state.cursors.next(Input.FEED), state.ticks - ticks, uncommitted.isEmpty(), nowNs);
+      for (int feed = 1; feed <= share.namedFeeds(); feed++) {
+        share.of(feed).onCommitted(state.feeds.next(feed), 0, uncommitted.isEmpty(), nowNs);
+      }
     }
     ticks = state.ticks;
   }

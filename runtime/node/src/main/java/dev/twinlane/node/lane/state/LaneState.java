@@ -1,5 +1,6 @@
 package dev.twinlane.node.lane.state;
 
+import dev.twinlane.wire.FeedPlaces;
 import dev.twinlane.io.About;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Since;
@@ -95,7 +96,8 @@ public final class LaneState {
       @Since(4) List<ManualEntry.Key> manualKeys,
       @Since(6) Map<Integer, Lineage> symbols,
       @Since(6) Map<Integer, Map<String, Long>> unsplitLimits,
-      @Since(8) LastTick.Saved lastTick) {}
+      @Since(8) LastTick.Saved lastTick,
+      @Since(8) List<FeedPlaces.Place> feeds) {}
 
   private final Listener listener;
   private final StrategyEntries strategyEntries;
@@ -152,6 +154,7 @@ public final class LaneState {
   public long cancelledAt;
 
   public final Cursors cursors = new Cursors();
+  public final FeedCursors feeds = new FeedCursors();
   public final LastTick lastTick = new LastTick();
   public final LeaseLimits leaseLimits = new LeaseLimits();
   public long ticks;
@@ -184,6 +187,7 @@ public final class LaneState {
       feedSilentSinceNs = saved.feedSilentSinceNs();
       ticks = saved.ticks();
       lastTick.load(saved.lastTick());
+      feeds.load(saved.feeds());
       leaseLimits.apply(new Entry.LeaseLimit(saved.leaseLimitNs(), 0));
       saved.holderLimits().forEach(leaseLimits::apply);
       bytes = saved.bytes();
@@ -253,7 +257,8 @@ public final class LaneState {
             manualKeys.save(),
             new TreeMap<>(symbols),
             new TreeMap<>(unsplitLimits),
-            version() >= LastTick.SAVED_SINCE ? lastTick.save() : LastTick.Saved.NONE);
+            version() >= LastTick.SAVED_SINCE ? lastTick.save() : LastTick.Saved.NONE,
+            feeds.save());
     return () -> CODEC.toBytes(summary);
   }
 
@@ -365,8 +370,12 @@ public final class LaneState {
       switch (Records.tag(buffer, record)) {
         case Ticks.TAG -> {
           ticks += Ticks.count(length);
-          lastTick.take(buffer, body, Ticks.count(length));
-          cursors.set(Input.FEED, Ticks.nextSequence(buffer, body));
+          if (Ticks.feed(buffer, body) == 0) {
+            lastTick.take(buffer, body, Ticks.count(length));
+            cursors.set(Input.FEED, Ticks.nextSequence(buffer, body));
+          } else {
+            feeds.take(buffer, body, Ticks.count(length));
+          }
         }
         case Report.TAG -> {
           report.read(buffer, body, length);
@@ -481,6 +490,11 @@ public final class LaneState {
         feedBackAtNs = timeNs;
       }
       feedSilentSinceNs = silence.sinceNs();
+    } else if (entry instanceof FeedPlaces places) {
+      feeds.load(places.places());
+    } else if (entry instanceof Entry.FeedGap gap && gap.scope().isPresent()) {
+      feeds.take(gap.scope().get().feed(), gap);
+      listener.onAlarm(About.ALL, "ticks of the feed " + gap.scope().get().name() + " are missing");
     } else if (entry instanceof Entry.FeedGap gap) {
       cursors.set(Input.FEED, gap.to());
       listener.onAlarm(

@@ -30,9 +30,14 @@ public final class LastTick {
   /** Takes a run of the log that holds so many ticks. */
   public void take(DirectBuffer buffer, int run, int count) {
     if (count > 0 && Ticks.covered(buffer, run) > 0) {
-      sequence = Ticks.firstSequence(buffer, run);
-      timeNs = Ticks.timeNs(buffer, run, count - 1);
+      take(Ticks.firstSequence(buffer, run), Ticks.timeNs(buffer, run, count - 1));
     }
+  }
+
+  /** Takes the first number of a run of the log, and the time of its last tick. */
+  public void take(long firstSequence, long lastNs) {
+    sequence = firstSequence;
+    timeNs = lastNs;
   }
 
   /** Returns the time up to which an item's day can only repeat the day before, or -1. */

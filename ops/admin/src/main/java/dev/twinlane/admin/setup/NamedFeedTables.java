@@ -1,0 +1,163 @@
+package dev.twinlane.admin.setup;
+
+import dev.twinlane.admin.toml.Section;
+import dev.twinlane.wire.VenueSymbols;
+import java.util.TreeMap;
+import dev.twinlane.wire.Topology;
+import dev.twinlane.wire.SymbolRanges;
+import java.util.Set;
+import java.util.Objects;
+import dev.twinlane.wire.NamedFeed;
+import java.util.Map;
+import java.util.List;
+import java.util.stream.IntStream;
+import dev.twinlane.wire.Instrument;
+import java.util.HashSet;
+import java.util.HashMap;
+import dev.twinlane.gateway.FixSettings;
+import dev.twinlane.server.FeedOrigin;
+import java.util.ArrayList;
+/** Reads {@code [feeds.NAME]}, which divide the symbols of the venues that have no data of their own. */
+final class NamedFeedTables {
+  private static final String COMMON_KEYS = "kind,symbols,venues,log_node";
+
+  private final Section top;
+  private final List<FixSettings> venues;
+  private final Map<String, Integer> numbers = new HashMap<>();
+
+  /** By symbol, the feed that has it. */
+  private final Map<Integer, String> owners = new TreeMap<>();
+
+  final List<NamedFeed> feeds = new ArrayList<>();
+  final List<FeedOrigin> origins = new ArrayList<>();
+
+  /** The feeds of {@code before} stay on their log nodes, unless the file names others. */
+  NamedFeedTables(Section top, List<FixSettings> venues, Topology shape, List<NamedFeed> before) {
+    this.top = top;
+    this.venues = venues;
+    if (!top.has("feeds")) {
+      return;
+    }
+    Section tables = top.table("feeds");
+    List<String> names = tables.keys();
+    top.require(!top.has("feed"), "feeds", "a cluster has [feed] or [feeds.NAME], not both");
+    top.require(!venues.isEmpty(), "feeds", "feeds need a [venues.NAME], whose symbols they follow");
+    top.require(
+        !names.isEmpty() && !tables.has("kind"), "feeds", "give the feed a name, as in [feeds.nasdaq]");
+    top.require(
+        names.size() <= NamedFeed.MOST, "feeds", "a cluster has at most " + NamedFeed.MOST + " feeds");
+    top.require(
+        venues.stream().allMatch(venue -> venue.dataLogins().isEmpty()),
+        "feeds",
+        "ticks come either from the venues' data_logins or from feeds");
+    venues.forEach(venue -> symbolsOf(venue).forEach(one -> numbers.put(listed(one).name(), one)));
+    divide(tables, names);
+    for (String name : names) {
+      int number = feeds.size() + 1;
+      int usual =
+          number <= before.size() ? before.get(number - 1).logNode() : shape.logNodeFor(number);
+      add(tables, name, tables.table(name).count("log_node", 1, shape.logNodesPerSite(), usual));
+    }
+  }
+
+  /** Lists of symbols go first, then those of venues, and a feed with neither takes the rest. */
+  private void divide(Section tables, List<String> names) {
+    for (String name : names) {
+      tables.require(
+          name.matches("[\\w-]{1,32}"), name, "a feed's name is 1 to 32 letters, digits, - or _");
+      Section table = tables.table(name);
+      table.require(
+          !table.has("symbols") || !table.has("venues"),
+          "venues",
+          "a feed has symbols or venues, not both");
+      table.texts("symbols").forEach(symbol -> claim(table, name, symbol));
+    }
+    Map<String, String> ofVenue = new HashMap<>();
+    for (String name : names) {
+      Section table = tables.table(name);
+      for (String listed : table.texts("venues")) {
+        FixSettings venue = venue(table, listed);
+        String other = ofVenue.put(listed, name);
+        table.require(other == null, "venues", listed + " is already a venue of the feed " + other);
+        symbolsOf(venue).forEach(symbol -> owners.putIfAbsent(symbol, name));
+      }
+    }
+    List<String> takers =
+        names.stream()
+            .filter(name -> !tables.table(name).has("symbols") && !tables.table(name).has("venues"))
+            .toList();
+    tables.require(
+        takers.size() <= 1,
+        takers.isEmpty() ? "" : takers.get(takers.size() - 1),
+        "only one feed can take the symbols that are left; give the others symbols or venues");
+    for (FixSettings venue : venues) {
+      for (int symbol : symbolsOf(venue).filter(one -> !owners.containsKey(one)).toArray()) {
+        top.require(!takers.isEmpty(), "feeds", listed(symbol).name() + " is in no feed");
+        owners.put(symbol, takers.get(0));
+      }
+    }
+  }
+
+  private void claim(Section table, String feed, String symbol) {
+    table.require(
+        numbers.containsKey(symbol), "symbols", Section.quote(symbol) + " is no venue's symbol");
+    String other = owners.put(Objects.requireNonNull(numbers.get(symbol)), feed);
+    table.require(other == null, "symbols", symbol + " is already in the feed " + other);
+  }
+
+  private FixSettings venue(Section table, String name) {
+    return venues.stream()
+        .filter(venue -> venue.name().equals(name))
+        .findAny()
+        .orElseThrow(() -> table.refusal("venues", "no venue is named " + Section.quote(name)));
+  }
+
+  private void add(Section tables, String name, int logNode) {
+    Section table = tables.table(name);
+    SymbolRanges symbols =
+        SymbolRanges.of(
+            owners.entrySet().stream()
+                .filter(owned -> owned.getValue().equals(name))
+                .mapToInt(Map.Entry::getKey));
+    tables.require(!symbols.bounds().isEmpty(), name, "no symbol is left for the feed " + name);
+    List<Instrument> tickers = symbols.stream().mapToObj(this::ticker).toList();
+    Set<String> seen = new HashSet<>();
+    for (Instrument ticker : tickers) {
+      tables.require(
+          seen.add(ticker.name()),
+          name,
+          "the feed %s would have %s at two venues; give each of them a feed of its own"
+              .formatted(name, ticker.name()));
+    }
+    table.choice("kind", List.of(FeedTable.KIND));
+    table.allow((COMMON_KEYS + "," + FeedTable.KEYS).split(","));
+    feeds.add(new NamedFeed(name, logNode, symbols));
+    origins.add(new FeedOrigin(FeedTable.itch(tables, name, tickers, table)));
+  }
+
+  private static IntStream symbolsOf(FixSettings venue) {
+    return IntStream.range(venue.firstSymbol(), venue.firstSymbol() + venue.symbols().size());
+  }
+
+  private Instrument listed(int symbol) {
+    FixSettings venue = venues.get(VenueSymbols.venueOf(symbol));
+    return venue.symbols().get(symbol - venue.firstSymbol());
+  }
+
+  /** Returns a symbol under its venue's own name. */
+  private Instrument ticker(int symbol) {
+    Instrument listed = listed(symbol);
+    return listed.called(venues.get(VenueSymbols.venueOf(symbol)).plain(listed.name()));
+  }
+
+  /** The lanes' logs count the feeds by their places in this list. */
+  static void checkChange(Section top, List<NamedFeed> before, List<NamedFeed> after) {
+    for (int i = 0; i < before.size(); i++) {
+      String name = before.get(i).name();
+      top.require(
+          i < after.size() && after.get(i).name().equals(name),
+          "feeds",
+          "feeds can only be added at the end; keep [feeds.%s] in place %d".formatted(name, i + 1));
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package dev.twinlane.feed;
+
+import dev.twinlane.wire.Ticks;
+import dev.twinlane.wire.StreamMessage;
+import org.jspecify.annotations.Nullable;
+import dev.twinlane.wire.NamedFeed;
+import org.agrona.MutableDirectBuffer;
+/** How a handler's ticks appear to the lanes: under which symbols, and in whose numbering. */
+final class Outlet {
+  /** That of feed 0, whose symbols are the first venue's and whose numbering counts as its. */
+  static final Outlet OF_THE_VENUE = new Outlet(new int[0], 0);
+
+  /** For each of the handler's symbols, the cluster's number. It is empty if they are the same. */
+  private final int[] symbols;
+
+  private StreamMessage.@Nullable Source numbering;
+
+  private Outlet(int[] symbols, long id) {
+    this.symbols = symbols;
+    numbering = id == 0 ? null : new StreamMessage.Source(id);
+  }
+
+  /** Handlers share a numbering only if they give the same {@code fingerprint}. */
+  static Outlet of(NamedFeed feed, int fingerprint) {
+    long id = (long) feed.name().hashCode() << Integer.SIZE ^ feed.symbols().bounds().hashCode();
+    return new Outlet(feed.symbols().stream().toArray(), positive(31 * id + fingerprint));
+  }
+
+  /** Keeps clear of the values that {@link FeedPlaces.Place} has a use for. */
+  private static long positive(long id) {
+    return id & Long.MAX_VALUE | 1;
+  }
+
+  StreamMessage.Source numbering(VenueDays days) {
+    return numbering == null ? days.source() : numbering;
+  }
+
+  /** Gives the ticks of a run the cluster's numbers for their symbols, in place. */
+  void renumber(MutableDirectBuffer run, int count) {
+    for (int i = 0; i < count && symbols.length > 0; i++) {
+      long word = run.getLong(Ticks.at(0, i));
+      int symbol = symbols[Ticks.symbol(word)];
+      run.putLong(
+          Ticks.at(0, i), Ticks.firstWord(Ticks.kindOrdinal(word), symbol, Ticks.price(word)));
+    }
+  }
+}

@@ -1,0 +1,176 @@
+package dev.twinlane.node.lane.sequence;
+
+import java.util.stream.Stream;
+import dev.twinlane.wire.Settings;
+import java.util.List;
+import dev.twinlane.node.lane.state.LaneState;
+import dev.twinlane.wire.FeedPlaces;
+import dev.twinlane.wire.Entry;
+import java.util.ArrayList;
+/**
+ * Merges the named feeds into the log, for one term. Each has its own numbers, so the log holds a
+ * place for each.
+ *
+ * <p>Ticks are logged as they come, and none waits for a feed that has nothing. Only backlogs are
+ * merged by their times, so that no feed, and no timer, runs far ahead of another feed.
+ *
+ * <p>The venue's stream opens and closes the day for all. Its close waits until each feed has ended
+ * the day too, or is lost. Between the two, the feed's time is that of the foremost named feed.
+ */
+final class NamedFeeds {
+  /** How far apart two backlogs may be in the log. */
+  private static final long BACKLOGS_APART_NS = 10_000_000;
+
+  /** A place that moves without a wanted tick is logged this often. */
+  private static final long PLACES_EVERY_NS = 50_000_000;
+
+  /** The sequencer's time. */
+  interface Timekeeper {
+    /** Returns how far the feeds have come. */
+    long feedNs();
+
+    /** Logs what must precede ticks from {@code firstNs} to {@code lastNs}. */
+    void beforeTicks(long firstNs, long lastNs);
+
+    void onFeedsReached(long feedNs);
+  }
+
+  final Timekeeper time;
+  final Appender appender;
+  final TickRuns runs;
+  private final NamedIntake[] feeds;
+  private final long readyLagNs;
+  private boolean inSession;
+  private boolean closeWaits;
+
+  /** The latest time that the venue or a handler had told at the last poll. */
+  private long presentNs;
+
+  private long nowNs;
+
+  /** Until then, any feed may have a backlog in its socket, since this thread has been away. */
+  private long wakesUntilNs;
+
+  private long placesAtNs;
+
+  NamedFeeds(
+      LaneState state,
+      Inputs inputs,
+      Appender appender,
+      TickRuns runs,
+      Timekeeper time,
+      Settings settings) {
+    this.time = time;
+    this.appender = appender;
+    this.runs = runs;
+    readyLagNs = settings.readyLagNs();
+    feeds = new NamedIntake[inputs.named.size()];
+    for (int feed = 1; feed <= feeds.length; feed++) {
+      FeedPlaces.Place place = feed <= state.feeds.count() ? state.feeds.place(feed) : null;
+      feeds[feed - 1] = new NamedIntake(this, feed, inputs.named.get(feed - 1), place, settings);
+    }
+  }
+
+  /** Returns whether the feed's time is that of the named feeds, and not of the venue's stream. */
+  boolean keepTheTime() {
+    return inSession;
+  }
+
+  /**
+   * Starts, watches and rejoins the feeds while the market is open.
+   *
+   * @param open the day's open, which is logged
+   * @param venueNs the latest time that the venue has told
+   */
+  void poll(Entry.Session open, long venueNs, long newNowNs) {
+    presentNs = Math.max(presentNs, venueNs);
+    wakesUntilNs = newNowNs - nowNs > readyLagNs ? newNowNs + readyLagNs : wakesUntilNs;
+    nowNs = newNowNs;
+    if (!inSession && feeds.length > 0) {
+      inSession = true;
+      begin(open);
+    }
+    boolean moved = false;
+    for (NamedIntake feed : feeds) {
+      // A cluster's only feed is never given up for lateness, since the lane's silence tells that.
+      feed.poll(feeds.length > 1 || closeWaits, venueNs, nowNs);
+      presentNs = Math.max(presentNs, feed.heardNs);
+      moved |= feed.hasMovedUnlogged();
+    }
+    if (moved && nowNs >= placesAtNs && !appender.resting()) {
+      logPlaces();
+    }
+  }
+
+  /** A gap names its feed's place, so all places are logged before any. */
+  private void begin(Entry.Session open) {
+    List<NamedIntake> unsure = new ArrayList<>();
+    for (NamedIntake feed : feeds) {
+      if (!feed.enter(open)) {
+        unsure.add(feed);
+      }
+    }
+    appender.addLeavingOpen(places());
+    unsure.forEach(NamedIntake::lose);
+    for (NamedIntake feed : feeds) {
+      feed.resume();
+    }
+  }
+
+  /** Returns whether the venue's close may be logged. If so, the feeds rest until the next open. */
+  boolean mayClose() {
+    closeWaits = inSession && !haveEnded();
+    if (inSession && !closeWaits) {
+      logPlaces();
+      stop();
+    }
+    return !closeWaits;
+  }
+
+  /** Returns whether {@link #mayClose} has refused, and would again. */
+  boolean holdTheClose() {
+    return closeWaits && !haveEnded();
+  }
+
+  private boolean haveEnded() {
+    for (NamedIntake feed : feeds) {
+      if (feed.started) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  void stop() {
+    inSession = false;
+    for (NamedIntake feed : feeds) {
+      feed.rest();
+    }
+  }
+
+  void logPlaces() {
+    placesAtNs = nowNs + PLACES_EVERY_NS;
+    appender.add(places());
+  }
+
+  private FeedPlaces places() {
+    return new FeedPlaces(Stream.of(feeds).map(NamedIntake::placeToLog).toList());
+  }
+
+  /** Returns the time that ticks and timers may reach without leaving a backlog behind. */
+  long limitNs() {
+    if (feeds.length == 1) {
+      return Long.MAX_VALUE;
+    }
+    // Anything later waits for the next poll, which shows whether this thread has been away.
+    long limitNs = presentNs + readyLagNs;
+    for (NamedIntake feed : feeds) {
+      if (feed.started
+          && feed.reachedNs < presentNs - readyLagNs
+          && (nowNs < wakesUntilNs || feed.isInBacklog(nowNs - readyLagNs))) {
+        limitNs = Math.min(limitNs, feed.reachedNs + BACKLOGS_APART_NS);
+      }
+    }
+    return limitNs;
+  }
+}

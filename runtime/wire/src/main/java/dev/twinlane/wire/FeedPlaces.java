@@ -1,0 +1,30 @@
+package dev.twinlane.wire;
+
+import dev.twinlane.io.Tag;
+import java.util.List;
+import static dev.twinlane.wire.Handling.Replicas.NONE;
+import static dev.twinlane.wire.Handling.Origin.LEADER;
+/** Says where the lane stands in each {@link NamedFeed}. Their ticks and gaps then move that on. */
+@Tag(119)
+@Handling(from = LEADER, replicas = NONE, laneState = true, audited = false)
+public record FeedPlaces(List<Place> places) implements Entry {
+  /**
+   * The place in one feed.
+   *
+   * @param numbering the {@link StreamMessage.Source} that {@code next} belongs to, {@link #ANY} or
+   *     {@link #LOST}
+   * @param next the first item that the log does not account for
+   * @param lastTickNs the time of the feed's last tick in the log
+   */
+  public record Place(long numbering, long next, long lastTickNs) {
+    /** The lane is at the start of a day, which is the same in every numbering. */
+    public static final long ANY = 0;
+
+    /** Strategies have been told of a gap, and the lane has yet to get the present quotes. */
+    public static final long LOST = -1;
+
+    public boolean isLost() {
+      return numbering == LOST;
+    }
+  }
+}

@@ -1,0 +1,259 @@
+package dev.twinlane.sim;
+
+import java.util.function.BiFunction;
+import dev.twinlane.fakes.World;
+import dev.twinlane.node.WorkerLaneId;
+import dev.twinlane.node.WorkerHooks;
+import dev.twinlane.wire.VenueSymbols;
+import java.util.TreeMap;
+import dev.twinlane.wire.Topology;
+import dev.twinlane.wire.SymbolRanges;
+import java.util.stream.Stream;
+import dev.twinlane.io.Site;
+import dev.twinlane.wire.Settings;
+import dev.twinlane.node.lane.feed.RecentFeed;
+import dev.twinlane.gateway.Passwords;
+import java.util.Objects;
+import dev.twinlane.node.Nodes;
+import dev.twinlane.io.Names;
+import dev.twinlane.wire.NamedFeed;
+import java.util.Map;
+import java.util.List;
+import dev.twinlane.node.LaneHooks;
+import java.util.stream.IntStream;
+import dev.twinlane.wire.Instrument;
+import java.util.HashMap;
+import dev.twinlane.gateway.GatewayControl;
+import java.util.function.Function;
+import dev.twinlane.gateway.FixSettings;
+import dev.twinlane.fakes.fix.FakeFixVenue;
+import dev.twinlane.fakes.FakeEndpoint;
+import dev.twinlane.io.Environment;
+import dev.twinlane.wire.Deployment;
+import java.util.ArrayList;
+import dev.twinlane.io.Agent;
+import dev.twinlane.engine.artifact.Artifacts;
+import dev.twinlane.api.Strategy;
+import static org.assertj.core.api.Assertions.assertThat;
+import static dev.twinlane.fakes.World.SECOND_NS;
+import static dev.twinlane.fakes.World.MILLISECOND_NS;
+/**
+ * Two lanes at two FIX venues, whose ticks come from named feeds. Each feed has a strategy of its
+ * own, and one more strategy follows them all.
+ */
+final class FeedsCluster {
+  /** A node that no story stops or cuts off. */
+  static final String SOURCES = "sources";
+
+  private static final int LANES = 2;
+  private static final int VENUES = 2;
+  private static final int SYMBOLS_A_VENUE = 6;
+
+  /** Starts a feed's source, and makes its handlers. */
+  interface Kind {
+    void startSource(World world, TrueFeed feed, int number);
+
+    Agent handler(Environment environment, Topology topology, Site site, TrueFeed feed, int number);
+  }
+
+  static final Kind ITCH =
+      new Kind() {
+        @Override
+        public void startSource(World world, TrueFeed feed, int number) {
+          world.start(Names.endpoint(SOURCES, number), env -> new ItchPublisher(env, feed, number));
+        }
+
+        @Override
+        public Agent handler(Environment env, Topology topology, Site site, TrueFeed feed, int number) {
+          return Nodes.feedHandler(env, topology, site, number, ItchPublisher.settings(feed, number));
+        }
+      };
+
+  final World world;
+  final Topology topology;
+  final List<TrueFeed> feeds = new ArrayList<>();
+
+  /** By strategy, its two replicas. */
+  private final Map<String, List<FeedListener>> replicas = new TreeMap<>();
+
+  private final Map<String, RecentFeed> recent = new HashMap<>();
+  private final List<FakeEndpoint<AdminLine<GatewayControl>>> controls = new ArrayList<>();
+  private int day;
+
+  FeedsCluster(long seed, int logNodes, List<Kind> kinds) {
+    this(seed, logNodes, kinds, Topology::logNodeFor);
+  }
+
+  /** The feeds take the venues' symbols in turns, so each has some of both. */
+  FeedsCluster(long seed, int logNodes, List<Kind> kinds, BiFunction<Topology, Integer, Integer> logNodeOfFeed) {
+    world = new World(seed);
+    Settings settings = Settings.DEFAULTS.withFailureTimeoutMs(40);
+    Topology shape = new Topology(7, 1, Topology.crossedLanes(LANES), settings, logNodes).withGateway();
+    List<NamedFeed> named = new ArrayList<>();
+    for (int number = 1; number <= kinds.size(); number++) {
+      int[] symbols =
+          IntStream.iterate(number - 1, i -> i < VENUES * SYMBOLS_A_VENUE, i -> i + kinds.size())
+              .map(i -> VenueSymbols.first(i / SYMBOLS_A_VENUE) + i % SYMBOLS_A_VENUE)
+              .toArray();
+      feeds.add(new TrueFeed("feed" + number, seed + number, symbols));
+      named.add(
+          new NamedFeed("feed" + number, logNodeOfFeed.apply(shape, number), SymbolRanges.of(IntStream.of(symbols))));
+    }
+    topology = shape.withFeeds(named);
+    feeds.forEach(feed -> feed.busy = false);
+    List<FixSettings> venues = IntStream.range(0, VENUES).mapToObj(this::startVenue).toList();
+    world.start(Names.WITNESS, env -> Nodes.witness(env, topology));
+    for (Site site : Site.values()) {
+      startSite(site, venues);
+    }
+    for (int i = 0; i < kinds.size(); i++) {
+      startFeed(kinds.get(i), feeds.get(i), i + 1);
+    }
+    for (String north : logNodes(Site.NORTH)) {
+      logNodes(Site.SOUTH).forEach(south -> world.network().delay(north, south, MILLISECOND_NS, MILLISECOND_NS / 4));
+    }
+    deploy();
+  }
+
+  private FixSettings startVenue(int number) {
+    String host = "venue" + number;
+    world.start(host, FakeFixVenue::new);
+    List<Instrument> symbols =
+        IntStream.range(0, SYMBOLS_A_VENUE)
+            .mapToObj(i -> Instrument.numbered(i).called(TrueFeed.ticker(VenueSymbols.first(number) + i)))
+            .toList();
+    return new FixSettings(
+            host, host, FakeFixVenue.PORT, false, FakeFixVenue.COMP_ID, List.of("A" + number), List.of(), 1, symbols)
+        .numbered(number);
+  }
+
+  private void startSite(Site site, List<FixSettings> venues) {
+    for (int number = 0; number < LANES; number++) {
+      int lane = number;
+      String node = topology.logNodes().name(site, lane);
+      world.start(
+          topology.logNodes().endpoint(site, lane),
+          env -> Nodes.logLane(env, topology, site, lane, recent(node), new LaneHooks() {}));
+      world.start(
+          Names.endpoint(Names.worker(site, 1), lane),
+          env -> Nodes.workerLane(env, topology, new WorkerLaneId(site, 1, lane), new Hooks()));
+    }
+    for (String node : Nodes.tapsRunApart(topology) ? logNodes(site) : List.<String>of()) {
+      world.start(Names.endpoint(node, 9), env -> Nodes.feedTap(env, topology, site, recent(node)));
+    }
+    String gateway = topology.gatewayEndpoint(site);
+    world.start(gateway, env -> Nodes.gateway(env, topology, site, venues, Passwords.NONE));
+    controls.add(
+        world.start(
+            Names.endpoint(Names.OPERATOR, 1 + site.ordinal()),
+            env -> new AdminLine<>(env, gateway, GatewayControl.SERVICE, GatewayControl.CODEC)));
+  }
+
+  /** It dies with its process. */
+  private RecentFeed recent(String node) {
+    return recent.computeIfAbsent(
+        node + " " + world.node(node).lives(), any -> new RecentFeed(topology.settings()));
+  }
+
+  private void startFeed(Kind kind, TrueFeed feed, int number) {
+    kind.startSource(world, feed, number);
+    for (Site site : Site.values()) {
+      world.start(
+          topology.feedEndpoint(site, number), env -> kind.handler(env, topology, site, feed, number));
+    }
+  }
+
+  List<String> logNodes(Site site) {
+    return IntStream.rangeClosed(1, topology.logNodesPerSite())
+        .mapToObj(number -> Names.logNode(site, number))
+        .toList();
+  }
+
+  private void deploy() {
+    List<String> members =
+        Stream.of(Site.values())
+            .flatMap(site -> IntStream.range(0, LANES).mapToObj(lane -> topology.logNodes().endpoint(site, lane)))
+            .toList();
+    Operator operator = Operator.start(world, members);
+    Deployment model = Setting.northTrades(1).plan().deployments().get(0);
+    List<String> deployed = new ArrayList<>();
+    for (int number = 0; number <= feeds.size(); number++) {
+      String name = number == 0 ? "all" : feeds.get(number - 1).name;
+      Deployment one =
+          new Deployment(
+              number, name, number % LANES, Site.values()[number % 2], 1, model.jarHash(), name, Map.of(),
+              FeedListener.symbolsOf(followedBy(name)), model.stateBytes(), model.limits());
+      operator.deploy(one, Strategies.jar(), () -> deployed.add(name));
+    }
+    world.runUntil(() -> deployed.size() == feeds.size() + 1, 20 * SECOND_NS);
+    runMs(300);
+  }
+
+  private List<TrueFeed> followedBy(String strategy) {
+    return feeds.stream().filter(feed -> strategy.equals("all") || feed.name.equals(strategy)).toList();
+  }
+
+  void runMs(long ms) {
+    world.runFor(ms * MILLISECOND_NS);
+  }
+
+  void open() {
+    command(new GatewayControl.Open(++day));
+    feeds.forEach(feed -> feed.busy = true);
+  }
+
+  void close() {
+    command(new GatewayControl.Close(day));
+  }
+
+  private void command(GatewayControl request) {
+    List<GatewayControl> answers = new ArrayList<>();
+    for (int i = 0; answers.stream().noneMatch(GatewayControl.Status.class::isInstance); i++) {
+      assertThat(i).as("tries of " + request).isLessThan(200);
+      controls.get(i % 2).call(line -> line.ask(request, answers::add));
+      world.tryRunUntil(() -> !answers.isEmpty(), 100 * MILLISECOND_NS);
+      answers.removeIf(answer -> !(answer instanceof GatewayControl.Status));
+    }
+  }
+
+  /** Returns a replica of the strategy that follows one feed. */
+  FeedListener of(TrueFeed feed) {
+    return Objects.requireNonNull(replicas.get(feed.name)).get(0);
+  }
+
+  FeedListener ofAll() {
+    return Objects.requireNonNull(replicas.get("all")).get(0);
+  }
+
+  /** Lets the sources fall quiet, and expects each feed's strategy to show its last quotes. */
+  void settleAndJudge() {
+    feeds.forEach(feed -> feed.busy = false);
+    runMs(500);
+    judge();
+    for (TrueFeed feed : feeds) {
+      assertThat(of(feed).unknownQuotes()).as("quotes that are not known of " + feed.name).isEmpty();
+    }
+  }
+
+  void judge() {
+    replicas.forEach(
+        (name, both) -> {
+          assertThat(both).as("replicas of " + name).hasSize(2);
+          both.forEach(one -> assertThat(one.flaws).as("what " + name + " has heard").isEmpty());
+        });
+  }
+
+  private final class Hooks implements WorkerHooks {
+    @Override
+    public void warm(Deployment deployment, Artifacts artifacts) {}
+
+    @Override
+    public Function<String, Strategy> load(byte[] jar) {
+      return name -> {
+        FeedListener replica = new FeedListener(followedBy(name));
+        replicas.computeIfAbsent(name, any -> new ArrayList<>()).add(replica);
+        return replica;
+      };
+    }
+  }
+}

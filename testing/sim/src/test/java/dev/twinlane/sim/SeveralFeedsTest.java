@@ -1,0 +1,139 @@
+package dev.twinlane.sim;
+
+import dev.twinlane.api.TickKind;
+import org.junit.jupiter.api.Test;
+import java.util.stream.Stream;
+import java.util.SplittableRandom;
+import dev.twinlane.io.Site;
+import dev.twinlane.io.Names;
+import java.util.List;
+import dev.twinlane.fakes.FakeNode;
+import java.util.Collections;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.LongStream;
+import static org.assertj.core.api.Assertions.assertThat;
+import static dev.twinlane.fakes.World.SECOND_NS;
+import static dev.twinlane.fakes.World.MILLISECOND_NS;
+/** What strategies hear of several feeds, through handlers, lanes, the witness and workers. */
+class SeveralFeedsTest {
+  private static final List<FeedsCluster.Kind> THREE = Collections.nCopies(3, FeedsCluster.ITCH);
+
+  private static FeedsCluster trading(int logNodes) {
+    FeedsCluster cluster = new FeedsCluster(1, logNodes, THREE);
+    cluster.open();
+    cluster.runMs(500);
+    return cluster;
+  }
+
+  @Test
+  void aSilentFeedTouchesOnlyItsOwnStrategiesAndComesBackWithItsQuotes() {
+    FeedsCluster cluster = trading(1);
+    TrueFeed silent = cluster.feeds.get(1);
+    silent.heard = false;
+    cluster.runMs(2000);
+    assertThat(cluster.of(silent).gaps).isEqualTo(1);
+    assertThat(cluster.ofAll().gaps).isEqualTo(1);
+    for (TrueFeed sound : List.of(cluster.feeds.get(0), cluster.feeds.get(2))) {
+      assertThat(cluster.of(sound).lastTrade(sound)).isGreaterThan(sound.events.size() - 30);
+      assertThat(cluster.ofAll().lastTrade(sound)).isGreaterThan(sound.events.size() - 30);
+    }
+
+    silent.heard = true;
+    cluster.runMs(1000);
+    cluster.settleAndJudge();
+    assertThat(cluster.feeds).extracting(feed -> cluster.of(feed).gaps).containsExactly(0, 1, 0);
+    assertThat(cluster.ofAll().silences).isZero();
+  }
+
+  @Test
+  void whenAllFeedsAreSilentSoIsTheLane() {
+    FeedsCluster cluster = trading(1);
+    cluster.feeds.forEach(feed -> feed.heard = false);
+    cluster.runMs(2000);
+    assertThat(cluster.ofAll().silences).isEqualTo(1);
+    cluster.feeds.forEach(feed -> feed.heard = true);
+    cluster.runMs(1000);
+    cluster.settleAndJudge();
+  }
+
+  @Test
+  void feedsThatAreHeardAtOppositeSitesLoseNothing() {
+    FeedsCluster cluster = trading(2);
+    for (Site site : Site.values()) {
+      String handler = cluster.topology.feedEndpoint(site, 1 + site.ordinal());
+      cluster.world.network().cut(FeedsCluster.SOURCES, Names.nodeOf(handler));
+    }
+    cluster.runMs(4000);
+    cluster.settleAndJudge();
+    assertThat(cluster.ofAll().gaps + cluster.ofAll().silences).isZero();
+  }
+
+  @Test
+  void aSitesLossCostsNoTick() {
+    FeedsCluster cluster = trading(2);
+    for (Site site : Site.values()) {
+      List<FakeNode> nodes = cluster.logNodes(site).stream().map(cluster.world::node).toList();
+      nodes.forEach(FakeNode::powerLoss);
+      cluster.runMs(1000);
+      nodes.forEach(FakeNode::restart);
+      cluster.runMs(2500);
+    }
+    cluster.settleAndJudge();
+    assertThat(cluster.ofAll().gaps).isZero();
+  }
+
+  @Test
+  void backlogsAreMergedByTheirTimes() {
+    // The first log nodes then have lane 0, and nothing else.
+    FeedsCluster cluster = new FeedsCluster(1, 2, THREE, (shape, feed) -> 2);
+    cluster.open();
+    cluster.runMs(500);
+    cluster.feeds.get(0).busy = false;
+    FeedListener all = cluster.ofAll();
+    Stream.of(Site.values()).forEach(site -> cluster.world.node(Names.logNode(site)).pauseFor(SECOND_NS));
+    cluster.runMs(3000);
+    cluster.settleAndJudge();
+    assertThat(all.gaps).isZero();
+    assertThat(all.worstDisorderNs).isLessThan(150 * MILLISECOND_NS);
+  }
+
+  @Test
+  void theCloseWaitsForEachFeedThatLivesAndEachDayBeginsWithAllQuotes() {
+    FeedsCluster cluster = trading(1);
+    TrueFeed late = cluster.feeds.get(0);
+    late.heard = false;
+    cluster.feeds.get(1).heard = false;
+    cluster.runMs(100);
+    int lastTrade =
+        late.events.stream().filter(event -> event.kind() == TickKind.TRADE).mapToInt(TrueFeed.Event::serial).max().orElseThrow();
+    cluster.close();
+    cluster.runMs(200);
+    assertThat(cluster.ofAll().closes).isZero();
+
+    late.heard = true;
+    cluster.runMs(4000);
+    assertThat(cluster.ofAll().closes).isEqualTo(1);
+    assertThat(cluster.of(late).lastTrade(late)).isGreaterThanOrEqualTo(lastTrade);
+    assertThat(cluster.feeds).extracting(feed -> cluster.of(feed).gaps).containsExactly(0, 1, 0);
+
+    cluster.feeds.get(1).heard = true;
+    cluster.runMs(500);
+    cluster.open();
+    cluster.runMs(500);
+    cluster.settleAndJudge();
+  }
+
+  /** {@code -Dfeeds.seeds=500} draws more. */
+  static LongStream seeds() {
+    return LongStream.rangeClosed(Long.getLong("feeds.from", 1), Long.getLong("feeds.seeds", 3));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void underAnyFaultsAStrategyHearsWhatTheSourceSaidOrIsToldOfAGap(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    List<FeedsCluster.Kind> kinds = Collections.nCopies(1 + random.nextInt(4), FeedsCluster.ITCH);
+    new FeedFaults(new FeedsCluster(seed, 1 + random.nextInt(2), kinds), random).play();
+  }
+}

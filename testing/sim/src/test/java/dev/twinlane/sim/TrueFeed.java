@@ -1,0 +1,71 @@
+package dev.twinlane.sim;
+
+import dev.twinlane.wire.VenueSymbols;
+import dev.twinlane.api.TickKind;
+import java.util.SplittableRandom;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.ArrayList;
+/**
+ * What one feed's source has said, as a plain list. Each event has its place in the list as its
+ * size, so a strategy's tick names the event that it stands for.
+ */
+final class TrueFeed {
+  /** The price of the best bid and ask lies within this many cents of 100. */
+  private static final int SPREAD_CENTS = 50;
+
+  /** {@code symbol} is the cluster's number, and {@code serial} counts from 1. */
+  record Event(int serial, int symbol, TickKind kind, int price) {}
+
+  final String name;
+  final int[] symbols;
+  final List<Event> events = new ArrayList<>();
+
+  /** Whether the source makes events, and whether anybody can hear it. */
+  boolean busy = true;
+
+  boolean heard = true;
+
+  private final SplittableRandom random;
+
+  TrueFeed(String name, long seed, int... symbols) {
+    this.name = name;
+    this.symbols = symbols;
+    random = new SplittableRandom(seed);
+  }
+
+  /** Returns a symbol's name at its venue. */
+  static String ticker(int symbol) {
+    return "S" + symbol % VenueSymbols.PER_VENUE + "V" + VenueSymbols.venueOf(symbol);
+  }
+
+  List<String> tickers() {
+    return IntStream.of(symbols).mapToObj(TrueFeed::ticker).toList();
+  }
+
+  boolean has(int symbol) {
+    return IntStream.of(symbols).anyMatch(own -> own == symbol);
+  }
+
+  /** The last symbol is quoted once and then rests, so only a restatement can bring it back. */
+  Event next() {
+    int serial = events.size() + 1;
+    boolean first = serial <= 2 * symbols.length;
+    int symbol = symbols[first ? (serial - 1) / 2 : random.nextInt(symbols.length - 1)];
+    TickKind kind = TickKind.values()[first ? serial % 2 : random.nextInt(3)];
+    int away = 100 * (1 + random.nextInt(SPREAD_CENTS));
+    int price = 1_000_000 + (kind == TickKind.BID ? -away : kind == TickKind.ASK ? away : 0);
+    events.add(new Event(serial, symbol, kind, price));
+    return events.get(serial - 1);
+  }
+
+  /** Returns the serial of a side's quote as it stood after an event, or 0. */
+  int quoteAfter(int serial, int symbol, TickKind side) {
+    for (int i = serial - 1; i >= 0; i--) {
+      if (events.get(i).symbol == symbol && events.get(i).kind == side) {
+        return i + 1;
+      }
+    }
+    return 0;
+  }
+}
