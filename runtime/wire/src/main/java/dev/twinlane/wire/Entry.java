@@ -139,7 +139,7 @@ public sealed interface Entry
   @Tag(18)
   @Handling(from = LEADER, replicas = ALL, laneState = true, audited = true)
   record FeedGap(long from, long to, @Since(2) int venues, @Since(8) Optional<Scope> scope) implements Entry {
-    /** A {@link NamedFeed} and its number. */
+    /** The {@link NamedFeed} of a number, or with 0 all that there were. */
     public record Scope(int feed, String name, SymbolRanges symbols) {}
 
     public FeedGap(long from, long to) {

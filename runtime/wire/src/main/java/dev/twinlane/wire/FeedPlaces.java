@@ -2,12 +2,17 @@ package dev.twinlane.wire;
 
 import dev.twinlane.io.Tag;
 import java.util.List;
-import static dev.twinlane.wire.Handling.Replicas.NONE;
 import static dev.twinlane.wire.Handling.Origin.LEADER;
-/** Says where the lane stands in each {@link NamedFeed}. Their ticks and gaps then move that on. */
+/**
+ * Says where the lane stands in each {@link NamedFeed}. Their ticks and gaps then move that on.
+ *
+ * @param layout a hash of the feeds' names and symbols. The places mean nothing under another
+ */
 @Tag(119)
-@Handling(from = LEADER, replicas = NONE, laneState = true, audited = false)
-public record FeedPlaces(List<Place> places) implements Entry {
+@Handling(from = LEADER, replicas = Handling.Replicas.NONE, laneState = true, audited = false)
+public record FeedPlaces(int layout, List<Place> places) implements Entry {
+  public static final FeedPlaces NONE = new FeedPlaces(0, List.of());
+
   /**
    * The place in one feed.
    *

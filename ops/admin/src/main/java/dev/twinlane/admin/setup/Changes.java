@@ -33,7 +33,6 @@ final class Changes {
         before.feeds().size() == after.feeds().size(),
         "feed",
         "whether a cluster has a [feed]" + FIXED);
-    NamedFeedTables.checkChange(file.top, before.topology().feeds(), after.topology().feeds());
     VenueTable.checkChange(file.top, before.venues(), after.venues());
     checkShape(before.topology(), after.topology());
     file.top

@@ -54,8 +54,7 @@ final class NamedFeedTables {
     divide(tables, names);
     for (String name : names) {
       int number = feeds.size() + 1;
-      int usual =
-          number <= before.size() ? before.get(number - 1).logNode() : shape.logNodeFor(number);
+      int usual = before.stream().filter(was -> was.name().equals(name)).mapToInt(NamedFeed::logNode).findAny().orElse(shape.logNodeFor(number));
       add(tables, name, tables.table(name).count("log_node", 1, shape.logNodesPerSite(), usual));
     }
   }
@@ -148,16 +147,5 @@ final class NamedFeedTables {
   private Instrument ticker(int symbol) {
     Instrument listed = listed(symbol);
     return listed.called(venues.get(VenueSymbols.venueOf(symbol)).plain(listed.name()));
-  }
-
-  /** The lanes' logs count the feeds by their places in this list. */
-  static void checkChange(Section top, List<NamedFeed> before, List<NamedFeed> after) {
-    for (int i = 0; i < before.size(); i++) {
-      String name = before.get(i).name();
-      top.require(
-          i < after.size() && after.get(i).name().equals(name),
-          "feeds",
-          "feeds can only be added at the end; keep [feeds.%s] in place %d".formatted(name, i + 1));
-    }
   }
 }

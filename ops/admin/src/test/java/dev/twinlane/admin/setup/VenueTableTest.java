@@ -306,8 +306,6 @@ class VenueTableTest {
     assertThat(ClusterFiles.read(directory.resolve("prod"))).isEqualTo(config);
     assertThat(apply(TWO_FEEDS.replace("eth1", "eth2")).toRestart())
         .containsExactly("north.log", "south.log");
-    assertThatThrownBy(() -> apply(TWO_FEEDS.replace("feeds.one", "feeds.two")))
-        .hasMessageContaining("keep [feeds.one] in place 1");
   }
 
   @ParameterizedTest

@@ -1,5 +1,8 @@
 package dev.twinlane.node.lane.sequence;
 
+import dev.twinlane.wire.Ticks;
+import dev.twinlane.wire.SymbolRanges;
+import java.util.Optional;
 import java.util.stream.Stream;
 import dev.twinlane.wire.Settings;
 import java.util.List;
@@ -40,6 +43,11 @@ final class NamedFeeds {
   final TickRuns runs;
   private final NamedIntake[] feeds;
   private final long readyLagNs;
+  private final int layout;
+
+  /** Whether the log's places are of feeds that have been configured otherwise since. */
+  private boolean followsOtherFeeds;
+
   private boolean inSession;
   private boolean closeWaits;
 
@@ -65,10 +73,25 @@ final class NamedFeeds {
     this.runs = runs;
     readyLagNs = settings.readyLagNs();
     feeds = new NamedIntake[inputs.named.size()];
-    for (int feed = 1; feed <= feeds.length; feed++) {
-      FeedPlaces.Place place = feed <= state.feeds.count() ? state.feeds.place(feed) : null;
-      feeds[feed - 1] = new NamedIntake(this, feed, inputs.named.get(feed - 1), place, settings);
+    layout = layoutOf(inputs.named);
+    FeedPlaces logged = state.feeds.save();
+    boolean placed = logged.layout() == layout && logged.places().size() == feeds.length;
+    followsOtherFeeds = !placed && !logged.places().isEmpty();
+    long lastTickNs = logged.places().stream().mapToLong(FeedPlaces.Place::lastTickNs).max().orElse(0);
+    for (int i = 0; i < feeds.length; i++) {
+      FeedPlaces.Place place =
+          placed ? logged.places().get(i) : new FeedPlaces.Place(FeedPlaces.Place.ANY, 0, lastTickNs);
+      feeds[i] = new NamedIntake(this, i + 1, inputs.named.get(i), place, placed, settings);
     }
+  }
+
+  private static int layoutOf(List<Inputs.Named> feeds) {
+    return feeds.isEmpty()
+        ? FeedPlaces.NONE.layout()
+        : feeds.stream()
+            .map(named -> List.of(named.feed().name(), named.feed().symbols().bounds()))
+            .toList()
+            .hashCode();
   }
 
   /** Returns whether the feed's time is that of the named feeds, and not of the venue's stream. */
@@ -86,8 +109,8 @@ final class NamedFeeds {
     presentNs = Math.max(presentNs, venueNs);
     wakesUntilNs = newNowNs - nowNs > readyLagNs ? newNowNs + readyLagNs : wakesUntilNs;
     nowNs = newNowNs;
-    if (!inSession && feeds.length > 0) {
-      inSession = true;
+    if (followsOtherFeeds || (!inSession && feeds.length > 0)) {
+      inSession = feeds.length > 0;
       begin(open);
     }
     boolean moved = false;
@@ -110,6 +133,13 @@ final class NamedFeeds {
         unsure.add(feed);
       }
     }
+    if (followsOtherFeeds && time.feedNs() > open.timeNs()) {
+      // Some symbols may have no feed any more.
+      SymbolRanges all = new SymbolRanges(List.of(0, Ticks.MAX_SYMBOLS));
+      var scope = new Entry.FeedGap.Scope(0, "the former feeds", all);
+      appender.addLeavingOpen(new Entry.FeedGap(0, 1, 0, Optional.of(scope)));
+    }
+    followsOtherFeeds = false;
     appender.addLeavingOpen(places());
     unsure.forEach(NamedIntake::lose);
     for (NamedIntake feed : feeds) {
@@ -154,7 +184,7 @@ final class NamedFeeds {
   }
 
   private FeedPlaces places() {
-    return new FeedPlaces(Stream.of(feeds).map(NamedIntake::placeToLog).toList());
+    return new FeedPlaces(layout, Stream.of(feeds).map(NamedIntake::placeToLog).toList());
   }
 
   /** Returns the time that ticks and timers may reach without leaving a backlog behind. */

@@ -39,7 +39,7 @@ final class NamedIntake extends Intake {
   private final long readyLagNs;
   private FeedWatch watch;
 
-  /** Whether the log has ever had a place in this feed. */
+  /** Whether the log has a place in this feed. */
   private boolean placed;
 
   private long numbering;
@@ -66,16 +66,17 @@ final class NamedIntake extends Intake {
       NamedFeeds all,
       int number,
       Inputs.Named input,
-      FeedPlaces.@Nullable Place place,
+      FeedPlaces.Place place,
+      boolean placed,
       Settings settings) {
-    super(input.source(), place == null ? 0 : place.next(), RecentFeed.window(settings));
+    super(input.source(), place.next(), RecentFeed.window(settings));
     this.all = all;
-    scope = new Entry.FeedGap.Scope(number, input.feed().name(), input.feed().symbols());
+    scope = new Entry.FeedGap.Scope(number, "the feed " + input.feed().name(), input.feed().symbols());
     readyLagNs = settings.readyLagNs();
     watch = new FeedWatch(readyLagNs);
-    placed = place != null;
-    numbering = place == null ? FeedPlaces.Place.ANY : place.numbering();
-    lastTickNs = place == null ? 0 : place.lastTickNs();
+    this.placed = placed;
+    numbering = place.numbering();
+    lastTickNs = place.lastTickNs();
   }
 
   /**
@@ -88,7 +89,7 @@ final class NamedIntake extends Intake {
     if (placed && Sequences.day(next) == day) {
       return true;
     }
-    boolean whole = placed ? lastTickNs < open.timeNs() : all.time.feedNs() <= open.timeNs();
+    boolean whole = lastTickNs < open.timeNs() && (placed || all.time.feedNs() <= open.timeNs());
     placed = true;
     numbering = FeedPlaces.Place.ANY;
     next = Sequences.first(day);

@@ -8,6 +8,7 @@ import dev.twinlane.wire.Entry;
 import org.agrona.DirectBuffer;
 /** Where a lane stands in each named feed. See {@link FeedPlaces}. */
 public final class FeedCursors {
+  private int layout;
   private long[] numberings = {};
   private long[] nexts = {};
   private long[] lastTickNs = {};
@@ -17,7 +18,7 @@ public final class FeedCursors {
     return nexts.length;
   }
 
-  public FeedPlaces.Place place(int feed) {
+  private FeedPlaces.Place place(int feed) {
     return new FeedPlaces.Place(numberings[feed - 1], nexts[feed - 1], lastTickNs[feed - 1]);
   }
 
@@ -26,14 +27,16 @@ public final class FeedCursors {
     return feed > count() || numberings[feed - 1] == FeedPlaces.Place.LOST ? -1 : nexts[feed - 1];
   }
 
-  void load(List<FeedPlaces.Place> places) {
+  void load(FeedPlaces logged) {
+    List<FeedPlaces.Place> places = logged.places();
+    layout = logged.layout();
     numberings = places.stream().mapToLong(FeedPlaces.Place::numbering).toArray();
     nexts = places.stream().mapToLong(FeedPlaces.Place::next).toArray();
     lastTickNs = places.stream().mapToLong(FeedPlaces.Place::lastTickNs).toArray();
   }
 
-  List<FeedPlaces.Place> save() {
-    return IntStream.rangeClosed(1, count()).mapToObj(this::place).toList();
+  public FeedPlaces save() {
+    return new FeedPlaces(layout, IntStream.rangeClosed(1, count()).mapToObj(this::place).toList());
   }
 
   /** Takes a run of the log that holds so many ticks. */
@@ -46,6 +49,8 @@ public final class FeedCursors {
   }
 
   void take(int feed, Entry.FeedGap gap) {
-    nexts[feed - 1] = gap.to();
+    if (feed > 0) {
+      nexts[feed - 1] = gap.to();
+    }
   }
 }

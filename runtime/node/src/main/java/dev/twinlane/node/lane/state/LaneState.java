@@ -97,7 +97,7 @@ public final class LaneState {
       @Since(6) Map<Integer, Lineage> symbols,
       @Since(6) Map<Integer, Map<String, Long>> unsplitLimits,
       @Since(8) LastTick.Saved lastTick,
-      @Since(8) List<FeedPlaces.Place> feeds) {}
+      @Since(8) FeedPlaces feeds) {}
 
   private final Listener listener;
   private final StrategyEntries strategyEntries;
@@ -491,10 +491,10 @@ public final class LaneState {
       }
       feedSilentSinceNs = silence.sinceNs();
     } else if (entry instanceof FeedPlaces places) {
-      feeds.load(places.places());
+      feeds.load(places);
     } else if (entry instanceof Entry.FeedGap gap && gap.scope().isPresent()) {
       feeds.take(gap.scope().get().feed(), gap);
-      listener.onAlarm(About.ALL, "ticks of the feed " + gap.scope().get().name() + " are missing");
+      listener.onAlarm(About.ALL, "ticks of " + gap.scope().get().name() + " are missing");
     } else if (entry instanceof Entry.FeedGap gap) {
       cursors.set(Input.FEED, gap.to());
       listener.onAlarm(
