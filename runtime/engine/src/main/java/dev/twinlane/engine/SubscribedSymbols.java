@@ -1,14 +1,13 @@
 package dev.twinlane.engine;
 
-import dev.twinlane.wire.Entry;
 import dev.twinlane.api.Configuration;
 import dev.twinlane.api.Parameters;
 import dev.twinlane.engine.orders.PriceValues;
 import dev.twinlane.engine.sandbox.ParameterUse;
 import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.Lineage;
-import dev.twinlane.wire.VenueSymbols;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;

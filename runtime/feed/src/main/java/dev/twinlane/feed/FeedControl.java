@@ -1,8 +1,8 @@
 package dev.twinlane.feed;
 
-import dev.twinlane.io.Since;
-import dev.twinlane.io.Names;
 import dev.twinlane.io.Codec;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Since;
 import dev.twinlane.io.Tag;
 import java.util.List;
 

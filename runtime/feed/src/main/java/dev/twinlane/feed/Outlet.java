@@ -1,10 +1,11 @@
 package dev.twinlane.feed;
 
-import dev.twinlane.wire.Ticks;
-import dev.twinlane.wire.StreamMessage;
-import org.jspecify.annotations.Nullable;
 import dev.twinlane.wire.NamedFeed;
+import dev.twinlane.wire.StreamMessage;
+import dev.twinlane.wire.Ticks;
 import org.agrona.MutableDirectBuffer;
+import org.jspecify.annotations.Nullable;
+
 /** How a handler's ticks appear to the lanes: under which symbols, and in whose numbering. */
 final class Outlet {
   /** That of feed 0, whose symbols are the first venue's and whose numbering counts as its. */

@@ -1,12 +1,12 @@
 package dev.twinlane.feed;
 
-import org.agrona.concurrent.UnsafeBuffer;
-import java.util.List;
-import java.util.stream.IntStream;
-import java.util.ArrayList;
 import dev.twinlane.api.TickKind;
 import dev.twinlane.wire.Ticks;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.agrona.BitUtil;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** The last bid and ask of each symbol, as a run of ticks leaves them. */
 final class Quotes {

@@ -1,6 +1,5 @@
 package dev.twinlane.feed;
 
-import java.util.List;
 import dev.twinlane.io.Link;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.Settings;
@@ -9,6 +8,7 @@ import dev.twinlane.wire.StreamService;
 import dev.twinlane.wire.Ticks;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -61,7 +61,8 @@ final class TickServer extends StreamService {
 
   private record Opening(int day, Tape quotes) {}
 
-  TickServer(Settings settings, int symbols, Tape tape, VenueDays days, FeedClock clock, Outlet outlet) {
+  TickServer(
+      Settings settings, int symbols, Tape tape, VenueDays days, FeedClock clock, Outlet outlet) {
     super(settings);
     this.outlet = outlet;
     this.tape = tape;

@@ -124,7 +124,8 @@ class NassauTest {
                     new FeedHandler(
                         own,
                         Rig.TOPOLOGY,
-                        Site.NORTH, 0,
+                        Site.NORTH,
+                        0,
                         settings,
                         1 << 14,
                         FeedHandler.MOST_ORDERS));

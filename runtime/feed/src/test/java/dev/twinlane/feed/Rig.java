@@ -87,7 +87,8 @@ final class Rig {
       handlers.put(
           site,
           world.start(
-              endpoint, own -> new FeedHandler(own, TOPOLOGY, site, 0, settings, 2048, MOST_ORDERS)));
+              endpoint,
+              own -> new FeedHandler(own, TOPOLOGY, site, 0, settings, 2048, MOST_ORDERS)));
       // On a node of its own, so that it outlives its handler.
       lanes.put(
           site,

@@ -1,6 +1,5 @@
 package dev.twinlane.node;
 
-import dev.twinlane.node.venue.EitherHandler;
 import dev.twinlane.feed.FeedHandler;
 import dev.twinlane.feed.FeedSettings;
 import dev.twinlane.gateway.FixSettings;
@@ -27,6 +26,7 @@ import dev.twinlane.node.lane.grant.TradingSide;
 import dev.twinlane.node.lane.sequence.Inputs;
 import dev.twinlane.node.link.HaltCourier;
 import dev.twinlane.node.link.SideRelay;
+import dev.twinlane.node.venue.EitherHandler;
 import dev.twinlane.node.venue.LinkedSource;
 import dev.twinlane.node.venue.LinkedVenue;
 import dev.twinlane.node.venue.Venue;

@@ -155,7 +155,9 @@ public record ClusterConfig(
       Map<String, Node> nodes,
       Map<String, Endpoint> endpoints,
       @Nullable JsonNode exchange) {
-    this(version, topology, nodes, endpoints, exchange, List.of(), Map.of(), List.of(), List.of(), List.of());
+    this(
+        version, topology, nodes, endpoints, exchange, List.of(), Map.of(), List.of(), List.of(),
+        List.of());
   }
 
   public ClusterConfig withRevoked(List<String> serials) {
@@ -238,7 +240,9 @@ public record ClusterConfig(
                 site ->
                     Stream.concat(
                         Stream.of(topology.gatewayEndpoint(site)),
-                        topology.handledFeeds().mapToObj(feed -> topology.feedEndpoint(site, feed))))
+                        topology
+                            .handledFeeds()
+                            .mapToObj(feed -> topology.feedEndpoint(site, feed))))
             .distinct()
             .filter(endpoint -> Names.nodeOf(endpoint).equals(node))
             .filter(endpoint -> isGateway(topology, endpoint) || isFeedHandler(topology, endpoint));

@@ -77,7 +77,9 @@ public final class GatewayVenue implements Venue {
 
   @Override
   public String whyTickersAreFixed() {
-    return topology.handledFeeds().findAny().isPresent() ? "the feed handlers take their tickers from cluster.toml" : "";
+    return topology.handledFeeds().findAny().isPresent()
+        ? "the feed handlers take their tickers from cluster.toml"
+        : "";
   }
 
   @Override

@@ -1,6 +1,5 @@
 package dev.twinlane.server;
 
-import dev.twinlane.wire.NamedFeed;
 import com.fasterxml.jackson.annotation.JacksonInject;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
@@ -36,6 +35,7 @@ import dev.twinlane.host.Failures;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.Lineage;
+import dev.twinlane.wire.NamedFeed;
 import dev.twinlane.wire.Pricing;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Topology;

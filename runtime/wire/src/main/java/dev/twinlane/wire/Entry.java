@@ -1,6 +1,5 @@
 package dev.twinlane.wire;
 
-import java.util.stream.IntStream;
 import static dev.twinlane.wire.Handling.Origin.LEADER;
 import static dev.twinlane.wire.Handling.Origin.LOG_NODE;
 import static dev.twinlane.wire.Handling.Origin.NOBODY;
@@ -20,6 +19,7 @@ import dev.twinlane.io.Versions;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * The log's entries, other than {@link Ticks} and {@link Report}. Each has a {@link Tag} and a
@@ -138,7 +138,8 @@ public sealed interface Entry
    */
   @Tag(18)
   @Handling(from = LEADER, replicas = ALL, laneState = true, audited = true)
-  record FeedGap(long from, long to, @Since(2) int venues, @Since(8) Optional<Scope> scope) implements Entry {
+  record FeedGap(long from, long to, @Since(2) int venues, @Since(8) Optional<Scope> scope)
+      implements Entry {
     /** The {@link NamedFeed} of a number, or with 0 all that there were. */
     public record Scope(int feed, String name, SymbolRanges symbols) {}
 

@@ -1,8 +1,10 @@
 package dev.twinlane.wire;
 
+import static dev.twinlane.wire.Handling.Origin.LEADER;
+
 import dev.twinlane.io.Tag;
 import java.util.List;
-import static dev.twinlane.wire.Handling.Origin.LEADER;
+
 /**
  * Says where the lane stands in each {@link NamedFeed}. Their ticks and gaps then move that on.
  *

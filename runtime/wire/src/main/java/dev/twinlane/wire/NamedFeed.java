@@ -1,6 +1,7 @@
 package dev.twinlane.wire;
 
 import dev.twinlane.io.Site;
+
 /**
  * One of several sources of ticks, which has a handler at each site. Named feeds count from 1. Feed
  * 0 is the stream at {@link Topology#feedEndpoint(Site)}, which opens and closes their days.

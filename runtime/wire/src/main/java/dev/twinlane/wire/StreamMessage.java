@@ -141,8 +141,9 @@ public sealed interface StreamMessage {
   }
 
   /**
-   * A lane that has lost its place in a named feed asks for {@link Quotes}. The handler answers only
-   * if it has come past {@code afterNs}, so that no later tick can be one that the lane has had.
+   * A lane that has lost its place in a named feed asks for {@link Quotes}. The handler answers
+   * only if it has come past {@code afterNs}, so that no later tick can be one that the lane has
+   * had.
    */
   @Tag(121)
   record AskQuotes(long afterNs) implements StreamMessage {}

@@ -1,10 +1,11 @@
 package dev.twinlane.wire;
 
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.Collections;
-import java.util.BitSet;
-import java.util.ArrayList;
+
 /**
  * A set of symbols in a form that stays short in a file or an entry.
  *

@@ -9,10 +9,11 @@ import org.agrona.MutableDirectBuffer;
  * A run of ticks, 16 bytes each, as the feed, the log and a worker's stream all carry it.
  *
  * <p>The header holds the tag, a base time, and the range of feed sequence numbers that the run
- * covers. In the log it also says of which feed those are: see {@link NamedFeed}. Each tick is two words. The first holds its kind (4 bits), symbol (20) and price (40);
- * the second its size (32), time past the base (20) and index (12). In the log a tick's position is
- * its record's position plus its index, and in the feed its sequence number is the run's first plus
- * its index. So a run can be filtered without renumbering.
+ * covers. In the log it also says of which feed those are: see {@link NamedFeed}. Each tick is two
+ * words. The first holds its kind (4 bits), symbol (20) and price (40); the second its size (32),
+ * time past the base (20) and index (12). In the log a tick's position is its record's position
+ * plus its index, and in the feed its sequence number is the run's first plus its index. So a run
+ * can be filtered without renumbering.
  */
 public final class Ticks {
   public static final int TAG = 1;

@@ -1,16 +1,18 @@
 package dev.twinlane.sim;
 
-import dev.twinlane.fakes.World;
-import java.util.stream.Stream;
-import java.util.SplittableRandom;
-import dev.twinlane.io.Site;
-import dev.twinlane.io.Names;
-import java.util.List;
-import dev.twinlane.fakes.FakeNode;
-import java.util.function.Consumer;
-import static org.assertj.core.api.Assertions.assertThat;
-import static dev.twinlane.fakes.World.SECOND_NS;
 import static dev.twinlane.fakes.World.MILLISECOND_NS;
+import static dev.twinlane.fakes.World.SECOND_NS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.fakes.FakeNode;
+import dev.twinlane.fakes.World;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
 /** Draws faults of nodes, links and sources for a {@link FeedsCluster}. They may overlap. */
 final class FeedFaults {
   private static final int FAULTS = 8;
@@ -59,7 +61,8 @@ final class FeedFaults {
         }
       }
       case 3 -> cut(node.name(), any(logNodes), forNs);
-      case 4 -> cut(node.name(), random.nextBoolean() ? FeedsCluster.SOURCES : Names.WITNESS, forNs);
+      case 4 ->
+          cut(node.name(), random.nextBoolean() ? FeedsCluster.SOURCES : Names.WITNESS, forNs);
       case 5 -> {
         feed.heard = false;
         world.after(forNs, () -> feed.heard = true);

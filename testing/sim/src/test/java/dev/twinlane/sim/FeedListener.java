@@ -1,14 +1,15 @@
 package dev.twinlane.sim;
 
-import dev.twinlane.api.TickKind;
-import java.util.Map;
-import java.util.List;
-import java.util.stream.IntStream;
-import java.util.HashMap;
-import java.util.ArrayList;
-import dev.twinlane.api.Tick;
-import dev.twinlane.api.Strategy;
 import dev.twinlane.api.Context;
+import dev.twinlane.api.Strategy;
+import dev.twinlane.api.Tick;
+import dev.twinlane.api.TickKind;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
 /**
  * A strategy that holds what it hears against the sources' own lists: every event once and in
  * order, unless it has been told of a gap, and never a quote that is not the source's present one.
@@ -77,7 +78,8 @@ final class FeedListener implements Strategy {
     View view = views.stream().filter(one -> one.feed.has(symbol)).findAny().orElseThrow();
     int serial = (int) tick.size();
     var heard = new TrueFeed.Event(serial, symbol, tick.kind(), (int) tick.price());
-    expect(serial == 0 || heard.equals(view.feed.events.get(serial - 1)), view, heard + " is false");
+    expect(
+        serial == 0 || heard.equals(view.feed.events.get(serial - 1)), view, heard + " is false");
     if (view.last != 0) {
       expect(serial == view.last + 1, view, serial + " follows " + view.last + " with no gap told");
       view.last = serial;

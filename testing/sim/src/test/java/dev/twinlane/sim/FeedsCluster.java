@@ -1,42 +1,44 @@
 package dev.twinlane.sim;
 
-import java.util.function.BiFunction;
-import dev.twinlane.fakes.World;
-import dev.twinlane.node.WorkerLaneId;
-import dev.twinlane.node.WorkerHooks;
-import dev.twinlane.wire.VenueSymbols;
-import java.util.TreeMap;
-import dev.twinlane.wire.Topology;
-import dev.twinlane.wire.SymbolRanges;
-import java.util.stream.Stream;
-import dev.twinlane.io.Site;
-import dev.twinlane.wire.Settings;
-import dev.twinlane.node.lane.feed.RecentFeed;
-import dev.twinlane.gateway.Passwords;
-import java.util.Objects;
-import dev.twinlane.node.Nodes;
-import dev.twinlane.io.Names;
-import dev.twinlane.wire.NamedFeed;
-import java.util.Map;
-import java.util.List;
-import dev.twinlane.node.LaneHooks;
-import java.util.stream.IntStream;
-import dev.twinlane.wire.Instrument;
-import java.util.HashMap;
-import dev.twinlane.gateway.GatewayControl;
-import java.util.function.Function;
-import dev.twinlane.gateway.FixSettings;
-import dev.twinlane.fakes.fix.FakeFixVenue;
-import dev.twinlane.fakes.FakeEndpoint;
-import dev.twinlane.io.Environment;
-import dev.twinlane.wire.Deployment;
-import java.util.ArrayList;
-import dev.twinlane.io.Agent;
-import dev.twinlane.engine.artifact.Artifacts;
-import dev.twinlane.api.Strategy;
-import static org.assertj.core.api.Assertions.assertThat;
-import static dev.twinlane.fakes.World.SECOND_NS;
 import static dev.twinlane.fakes.World.MILLISECOND_NS;
+import static dev.twinlane.fakes.World.SECOND_NS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.api.Strategy;
+import dev.twinlane.engine.artifact.Artifacts;
+import dev.twinlane.fakes.FakeEndpoint;
+import dev.twinlane.fakes.World;
+import dev.twinlane.fakes.fix.FakeFixVenue;
+import dev.twinlane.gateway.FixSettings;
+import dev.twinlane.gateway.GatewayControl;
+import dev.twinlane.gateway.Passwords;
+import dev.twinlane.io.Agent;
+import dev.twinlane.io.Environment;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import dev.twinlane.node.LaneHooks;
+import dev.twinlane.node.Nodes;
+import dev.twinlane.node.WorkerHooks;
+import dev.twinlane.node.WorkerLaneId;
+import dev.twinlane.node.lane.feed.RecentFeed;
+import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Instrument;
+import dev.twinlane.wire.NamedFeed;
+import dev.twinlane.wire.Settings;
+import dev.twinlane.wire.SymbolRanges;
+import dev.twinlane.wire.Topology;
+import dev.twinlane.wire.VenueSymbols;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
 /**
  * Two lanes at two FIX venues, whose ticks come from named feeds. Each feed has a strategy of its
  * own, and one more strategy follows them all.
@@ -64,8 +66,10 @@ final class FeedsCluster {
         }
 
         @Override
-        public Agent handler(Environment env, Topology topology, Site site, TrueFeed feed, int number) {
-          return Nodes.feedHandler(env, topology, site, number, ItchPublisher.settings(feed, number));
+        public Agent handler(
+            Environment env, Topology topology, Site site, TrueFeed feed, int number) {
+          return Nodes.feedHandler(
+              env, topology, site, number, ItchPublisher.settings(feed, number));
         }
       };
 
@@ -85,10 +89,15 @@ final class FeedsCluster {
   }
 
   /** The feeds take the venues' symbols in turns, so each has some of both. */
-  FeedsCluster(long seed, int logNodes, List<Kind> kinds, BiFunction<Topology, Integer, Integer> logNodeOfFeed) {
+  FeedsCluster(
+      long seed,
+      int logNodes,
+      List<Kind> kinds,
+      BiFunction<Topology, Integer, Integer> logNodeOfFeed) {
     world = new World(seed);
     Settings settings = Settings.DEFAULTS.withFailureTimeoutMs(40);
-    Topology shape = new Topology(7, 1, Topology.crossedLanes(LANES), settings, logNodes).withGateway();
+    Topology shape =
+        new Topology(7, 1, Topology.crossedLanes(LANES), settings, logNodes).withGateway();
     List<NamedFeed> named = new ArrayList<>();
     for (int number = 1; number <= kinds.size(); number++) {
       int[] symbols =
@@ -97,7 +106,10 @@ final class FeedsCluster {
               .toArray();
       feeds.add(new TrueFeed("feed" + number, seed + number, symbols));
       named.add(
-          new NamedFeed("feed" + number, logNodeOfFeed.apply(shape, number), SymbolRanges.of(IntStream.of(symbols))));
+          new NamedFeed(
+              "feed" + number,
+              logNodeOfFeed.apply(shape, number),
+              SymbolRanges.of(IntStream.of(symbols))));
     }
     topology = shape.withFeeds(named);
     feeds.forEach(feed -> feed.busy = false);
@@ -110,7 +122,9 @@ final class FeedsCluster {
       startFeed(kinds.get(i), feeds.get(i), i + 1);
     }
     for (String north : logNodes(Site.NORTH)) {
-      logNodes(Site.SOUTH).forEach(south -> world.network().delay(north, south, MILLISECOND_NS, MILLISECOND_NS / 4));
+      logNodes(Site.SOUTH)
+          .forEach(
+              south -> world.network().delay(north, south, MILLISECOND_NS, MILLISECOND_NS / 4));
     }
     deploy();
   }
@@ -120,10 +134,19 @@ final class FeedsCluster {
     world.start(host, FakeFixVenue::new);
     List<Instrument> symbols =
         IntStream.range(0, SYMBOLS_A_VENUE)
-            .mapToObj(i -> Instrument.numbered(i).called(TrueFeed.ticker(VenueSymbols.first(number) + i)))
+            .mapToObj(
+                i -> Instrument.numbered(i).called(TrueFeed.ticker(VenueSymbols.first(number) + i)))
             .toList();
     return new FixSettings(
-            host, host, FakeFixVenue.PORT, false, FakeFixVenue.COMP_ID, List.of("A" + number), List.of(), 1, symbols)
+            host,
+            host,
+            FakeFixVenue.PORT,
+            false,
+            FakeFixVenue.COMP_ID,
+            List.of("A" + number),
+            List.of(),
+            1,
+            symbols)
         .numbered(number);
   }
 
@@ -159,7 +182,8 @@ final class FeedsCluster {
     kind.startSource(world, feed, number);
     for (Site site : Site.values()) {
       world.start(
-          topology.feedEndpoint(site, number), env -> kind.handler(env, topology, site, feed, number));
+          topology.feedEndpoint(site, number),
+          env -> kind.handler(env, topology, site, feed, number));
     }
   }
 
@@ -172,7 +196,10 @@ final class FeedsCluster {
   private void deploy() {
     List<String> members =
         Stream.of(Site.values())
-            .flatMap(site -> IntStream.range(0, LANES).mapToObj(lane -> topology.logNodes().endpoint(site, lane)))
+            .flatMap(
+                site ->
+                    IntStream.range(0, LANES)
+                        .mapToObj(lane -> topology.logNodes().endpoint(site, lane)))
             .toList();
     Operator operator = Operator.start(world, members);
     Deployment model = Setting.northTrades(1).plan().deployments().get(0);
@@ -181,8 +208,17 @@ final class FeedsCluster {
       String name = number == 0 ? "all" : feeds.get(number - 1).name;
       Deployment one =
           new Deployment(
-              number, name, number % LANES, Site.values()[number % 2], 1, model.jarHash(), name, Map.of(),
-              FeedListener.symbolsOf(followedBy(name)), model.stateBytes(), model.limits());
+              number,
+              name,
+              number % LANES,
+              Site.values()[number % 2],
+              1,
+              model.jarHash(),
+              name,
+              Map.of(),
+              FeedListener.symbolsOf(followedBy(name)),
+              model.stateBytes(),
+              model.limits());
       operator.deploy(one, Strategies.jar(), () -> deployed.add(name));
     }
     world.runUntil(() -> deployed.size() == feeds.size() + 1, 20 * SECOND_NS);
@@ -190,7 +226,9 @@ final class FeedsCluster {
   }
 
   private List<TrueFeed> followedBy(String strategy) {
-    return feeds.stream().filter(feed -> strategy.equals("all") || feed.name.equals(strategy)).toList();
+    return feeds.stream()
+        .filter(feed -> strategy.equals("all") || feed.name.equals(strategy))
+        .toList();
   }
 
   void runMs(long ms) {
@@ -231,7 +269,9 @@ final class FeedsCluster {
     runMs(500);
     judge();
     for (TrueFeed feed : feeds) {
-      assertThat(of(feed).unknownQuotes()).as("quotes that are not known of " + feed.name).isEmpty();
+      assertThat(of(feed).unknownQuotes())
+          .as("quotes that are not known of " + feed.name)
+          .isEmpty();
     }
   }
 

@@ -79,7 +79,8 @@ final class ItchCluster {
     FeedSettings feed =
         new FeedSettings(ZoneOffset.UTC, symbols, withDepth ? symbols : List.of(), access, access);
     for (Site site : Site.values()) {
-      world.start(topology.feedEndpoint(site), env -> Nodes.feedHandler(env, topology, site, 0, feed));
+      world.start(
+          topology.feedEndpoint(site), env -> Nodes.feedHandler(env, topology, site, 0, feed));
     }
     // On a node that no story stops or cuts off.
     world.start("north.worker2/0", Publisher::new);

@@ -1,24 +1,26 @@
 package dev.twinlane.sim;
 
-import java.time.ZoneOffset;
-import org.agrona.concurrent.UnsafeBuffer;
-import dev.twinlane.api.TickKind;
-import dev.twinlane.feed.mold.RecentMessages;
-import dev.twinlane.feed.mold.MoldPacket;
-import java.util.Map;
-import java.util.List;
-import dev.twinlane.feed.book.ItchWriter;
-import dev.twinlane.feed.book.ItchDecoder;
-import java.io.IOException;
-import java.util.HashMap;
-import dev.twinlane.feed.FeedSettings;
-import dev.twinlane.io.Environment;
-import org.agrona.DirectBuffer;
-import dev.twinlane.io.Datagrams;
-import java.nio.ByteOrder;
-import java.nio.ByteBuffer;
-import dev.twinlane.io.Agent;
 import static dev.twinlane.fakes.World.MILLISECOND_NS;
+
+import dev.twinlane.api.TickKind;
+import dev.twinlane.feed.FeedSettings;
+import dev.twinlane.feed.book.ItchDecoder;
+import dev.twinlane.feed.book.ItchWriter;
+import dev.twinlane.feed.mold.MoldPacket;
+import dev.twinlane.feed.mold.RecentMessages;
+import dev.twinlane.io.Agent;
+import dev.twinlane.io.Datagrams;
+import dev.twinlane.io.Environment;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.time.ZoneOffset;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
 /** Publishes a {@link TrueFeed} as ITCH over MoldUDP64, and repeats what was missed. */
 final class ItchPublisher implements Agent {
   private static final Datagrams.Place ASKERS = new Datagrams.Place("0.0.0.0", 0);

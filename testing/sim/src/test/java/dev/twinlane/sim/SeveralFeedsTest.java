@@ -1,20 +1,22 @@
 package dev.twinlane.sim;
 
-import dev.twinlane.api.TickKind;
-import org.junit.jupiter.api.Test;
-import java.util.stream.Stream;
-import java.util.SplittableRandom;
-import dev.twinlane.io.Site;
-import dev.twinlane.io.Names;
-import java.util.List;
-import dev.twinlane.fakes.FakeNode;
-import java.util.Collections;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.LongStream;
-import static org.assertj.core.api.Assertions.assertThat;
-import static dev.twinlane.fakes.World.SECOND_NS;
 import static dev.twinlane.fakes.World.MILLISECOND_NS;
+import static dev.twinlane.fakes.World.SECOND_NS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.api.TickKind;
+import dev.twinlane.fakes.FakeNode;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
 /** What strategies hear of several feeds, through handlers, lanes, the witness and workers. */
 class SeveralFeedsTest {
   private static final List<FeedsCluster.Kind> THREE = Collections.nCopies(3, FeedsCluster.ITCH);
@@ -91,7 +93,8 @@ class SeveralFeedsTest {
     cluster.runMs(500);
     cluster.feeds.get(0).busy = false;
     FeedListener all = cluster.ofAll();
-    Stream.of(Site.values()).forEach(site -> cluster.world.node(Names.logNode(site)).pauseFor(SECOND_NS));
+    Stream.of(Site.values())
+        .forEach(site -> cluster.world.node(Names.logNode(site)).pauseFor(SECOND_NS));
     cluster.runMs(3000);
     cluster.settleAndJudge();
     assertThat(all.gaps).isZero();
@@ -106,7 +109,11 @@ class SeveralFeedsTest {
     cluster.feeds.get(1).heard = false;
     cluster.runMs(100);
     int lastTrade =
-        late.events.stream().filter(event -> event.kind() == TickKind.TRADE).mapToInt(TrueFeed.Event::serial).max().orElseThrow();
+        late.events.stream()
+            .filter(event -> event.kind() == TickKind.TRADE)
+            .mapToInt(TrueFeed.Event::serial)
+            .max()
+            .orElseThrow();
     cluster.close();
     cluster.runMs(200);
     assertThat(cluster.ofAll().closes).isZero();

@@ -1,11 +1,12 @@
 package dev.twinlane.sim;
 
-import dev.twinlane.wire.VenueSymbols;
 import dev.twinlane.api.TickKind;
-import java.util.SplittableRandom;
-import java.util.List;
-import java.util.stream.IntStream;
+import dev.twinlane.wire.VenueSymbols;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
 /**
  * What one feed's source has said, as a plain list. Each event has its place in the list as its
  * size, so a strategy's tick names the event that it stands for.

@@ -1,7 +1,6 @@
 package dev.twinlane.admin.health;
 
 import dev.twinlane.feed.FeedControl;
-import dev.twinlane.io.Names;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -70,7 +70,9 @@ final class FeedTable {
     table.require(
         !lines.isEmpty(),
         "lines",
-        "the feed's [" + site.label() + "] table needs lines: the addresses at which lines A and B arrive");
+        "the feed's ["
+            + site.label()
+            + "] table needs lines: the addresses at which lines A and B arrive");
     boolean joins = lines.stream().anyMatch(FeedTable::isGroup);
     table.require(
         !joins || table.has("interface"),

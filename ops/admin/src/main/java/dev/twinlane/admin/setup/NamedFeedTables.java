@@ -1,23 +1,27 @@
 package dev.twinlane.admin.setup;
 
 import dev.twinlane.admin.toml.Section;
-import dev.twinlane.wire.VenueSymbols;
-import java.util.TreeMap;
-import dev.twinlane.wire.Topology;
-import dev.twinlane.wire.SymbolRanges;
-import java.util.Set;
-import java.util.Objects;
-import dev.twinlane.wire.NamedFeed;
-import java.util.Map;
-import java.util.List;
-import java.util.stream.IntStream;
-import dev.twinlane.wire.Instrument;
-import java.util.HashSet;
-import java.util.HashMap;
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.server.FeedOrigin;
+import dev.twinlane.wire.Instrument;
+import dev.twinlane.wire.NamedFeed;
+import dev.twinlane.wire.SymbolRanges;
+import dev.twinlane.wire.Topology;
+import dev.twinlane.wire.VenueSymbols;
 import java.util.ArrayList;
-/** Reads {@code [feeds.NAME]}, which divide the symbols of the venues that have no data of their own. */
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * Reads {@code [feeds.NAME]}, which divide the symbols of the venues that have no data of their
+ * own.
+ */
 final class NamedFeedTables {
   private static final String COMMON_KEYS = "kind,symbols,venues,log_node";
 
@@ -41,11 +45,16 @@ final class NamedFeedTables {
     Section tables = top.table("feeds");
     List<String> names = tables.keys();
     top.require(!top.has("feed"), "feeds", "a cluster has [feed] or [feeds.NAME], not both");
-    top.require(!venues.isEmpty(), "feeds", "feeds need a [venues.NAME], whose symbols they follow");
     top.require(
-        !names.isEmpty() && !tables.has("kind"), "feeds", "give the feed a name, as in [feeds.nasdaq]");
+        !venues.isEmpty(), "feeds", "feeds need a [venues.NAME], whose symbols they follow");
     top.require(
-        names.size() <= NamedFeed.MOST, "feeds", "a cluster has at most " + NamedFeed.MOST + " feeds");
+        !names.isEmpty() && !tables.has("kind"),
+        "feeds",
+        "give the feed a name, as in [feeds.nasdaq]");
+    top.require(
+        names.size() <= NamedFeed.MOST,
+        "feeds",
+        "a cluster has at most " + NamedFeed.MOST + " feeds");
     top.require(
         venues.stream().allMatch(venue -> venue.dataLogins().isEmpty()),
         "feeds",
@@ -54,7 +63,12 @@ final class NamedFeedTables {
     divide(tables, names);
     for (String name : names) {
       int number = feeds.size() + 1;
-      int usual = before.stream().filter(was -> was.name().equals(name)).mapToInt(NamedFeed::logNode).findAny().orElse(shape.logNodeFor(number));
+      int usual =
+          before.stream()
+              .filter(was -> was.name().equals(name))
+              .mapToInt(NamedFeed::logNode)
+              .findAny()
+              .orElse(shape.logNodeFor(number));
       add(tables, name, tables.table(name).count("log_node", 1, shape.logNodesPerSite(), usual));
     }
   }

@@ -69,7 +69,8 @@ public final class TestCluster {
             List.of(),
             Map.of(),
             venues,
-            List.of(), List.of());
+            List.of(),
+            List.of());
     NewCluster.write(directory, config);
     return config;
   }

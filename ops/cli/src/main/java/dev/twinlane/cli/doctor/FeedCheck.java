@@ -1,11 +1,9 @@
 package dev.twinlane.cli.doctor;
 
-import dev.twinlane.wire.Topology;
-import dev.twinlane.feed.FeedSettings;
 import dev.twinlane.io.Datagrams;
 import dev.twinlane.io.Names;
-import dev.twinlane.io.Site;
 import dev.twinlane.server.ClusterConfig;
+import dev.twinlane.wire.Topology;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -32,7 +30,9 @@ final class FeedCheck {
             .map(feed -> feed.at(Names.siteOf(node).orElseThrow()))
             .ifPresent(
                 access ->
-                    access.lines().forEach(line -> findings.add(line(line, access.networkInterface()))));
+                    access
+                        .lines()
+                        .forEach(line -> findings.add(line(line, access.networkInterface()))));
       }
     }
     if (!findings.isEmpty()) {

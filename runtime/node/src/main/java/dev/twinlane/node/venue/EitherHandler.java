@@ -1,14 +1,15 @@
 package dev.twinlane.node.venue;
 
-import dev.twinlane.wire.Topology;
-import dev.twinlane.wire.Symbols;
-import dev.twinlane.wire.StreamMessage;
+import dev.twinlane.io.Environment;
 import dev.twinlane.io.Site;
+import dev.twinlane.wire.FeedSilence;
 import dev.twinlane.wire.Settings;
+import dev.twinlane.wire.StreamMessage;
+import dev.twinlane.wire.Symbols;
+import dev.twinlane.wire.Topology;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import dev.twinlane.wire.FeedSilence;
-import dev.twinlane.io.Environment;
+
 /**
  * A named feed, from this site's handler or else from the other site's. A lane cannot move for the
  * sake of one feed, since another feed may be heard only here.

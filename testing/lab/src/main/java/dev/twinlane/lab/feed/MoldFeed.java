@@ -1,7 +1,5 @@
 package dev.twinlane.lab.feed;
 
-import java.util.function.BiFunction;
-import dev.twinlane.wire.Topology;
 import dev.twinlane.evidence.MeterTable;
 import dev.twinlane.exchange.ExchangeConfig;
 import dev.twinlane.feed.FeedSettings;
@@ -26,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -116,14 +115,20 @@ public final class MoldFeed implements AutoCloseable {
     start("feed-writer", () -> writeDay(openNs, timeline));
   }
 
-  /** Writes {@code feed.csv}, if there is a feed, with each handler's endpoint by site and index. */
-  public static void writeTallies(List<MoldFeed> feeds, BiFunction<Site, Integer, String> handlers, Path run)
+  /**
+   * Writes {@code feed.csv}, if there is a feed, with each handler's endpoint by site and index.
+   */
+  public static void writeTallies(
+      List<MoldFeed> feeds, BiFunction<Site, Integer, String> handlers, Path run)
       throws IOException {
     if (!feeds.isEmpty()) {
       try (TableWriter table = MeterTable.FEED.writerIn(run)) {
         for (int i = 0; i < feeds.size(); i++) {
           int index = i;
-          feeds.get(i).sites.forEach((site, way) -> way.writeTallies(handlers.apply(site, index), table));
+          feeds
+              .get(i)
+              .sites
+              .forEach((site, way) -> way.writeTallies(handlers.apply(site, index), table));
         }
       }
     }

@@ -1,10 +1,10 @@
 package dev.twinlane.lab.scenario;
 
-import dev.twinlane.wire.NamedFeed;
-import java.util.stream.IntStream;
 import dev.twinlane.admin.toml.Section;
 import dev.twinlane.feed.FeedHandler;
+import dev.twinlane.wire.NamedFeed;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**

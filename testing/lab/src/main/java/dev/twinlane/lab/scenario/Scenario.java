@@ -1,23 +1,23 @@
 package dev.twinlane.lab.scenario;
 
-import dev.twinlane.wire.SymbolRanges;
-import dev.twinlane.wire.NamedFeed;
-import java.util.stream.IntStream;
-import java.util.ArrayList;
-import dev.twinlane.fixvenue.VenueConfig;
 import dev.twinlane.admin.toml.ClusterTable;
 import dev.twinlane.exchange.ExchangeConfig;
+import dev.twinlane.fixvenue.VenueConfig;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Names;
 import dev.twinlane.market.MarketConfig;
 import dev.twinlane.market.Reading;
 import dev.twinlane.server.ClusterConfig;
+import dev.twinlane.wire.NamedFeed;
 import dev.twinlane.wire.RiskGroup;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.Settings;
+import dev.twinlane.wire.SymbolRanges;
 import dev.twinlane.wire.Topology;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**

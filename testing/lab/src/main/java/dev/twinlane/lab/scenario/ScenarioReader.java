@@ -1,6 +1,5 @@
 package dev.twinlane.lab.scenario;
 
-import dev.twinlane.wire.NamedFeed;
 import static dev.twinlane.admin.toml.Section.MAX_NS;
 import static dev.twinlane.admin.toml.Section.SECOND_NS;
 
@@ -89,10 +88,7 @@ final class ScenarioReader {
             ? exchange.choice("feed", List.of("venue", "moldudp64")).equals("moldudp64")
             : fix && ticks.symbols().stream().allMatch(FeedSettings::canCarry);
     FeedBooks books = FeedBooks.read(market, ticks.symbols().size(), feed);
-    exchange.require(
-        fix || books.feeds() == 1,
-        "feed",
-        "several feeds need protocol = \"fix\"");
+    exchange.require(fix || books.feeds() == 1, "feed", "several feeds need protocol = \"fix\"");
     top.require(!feed || days.count() == 1, "days", "the lab's MoldUDP64 feed plays one day");
     Scenario.Cluster cluster = cluster(top.table("cluster"), links, fix, feed);
     long reportDelayNs = exchange.duration("report_delay", 0, 30 * SECOND_NS, 0);

@@ -1,7 +1,6 @@
 package dev.twinlane.lab.feed;
 
 import dev.twinlane.evidence.MeterTable;
-import dev.twinlane.io.Site;
 import dev.twinlane.lab.faults.Timeline;
 import dev.twinlane.lab.scenario.Scenario;
 import java.io.IOException;

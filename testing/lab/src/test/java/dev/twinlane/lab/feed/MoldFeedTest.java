@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.evidence.MeterTable;
 import dev.twinlane.feed.mold.MoldPacket;
-import dev.twinlane.io.Site;
 import dev.twinlane.lab.scenario.Scenario;
 import java.io.IOException;
 import java.nio.ByteBuffer;

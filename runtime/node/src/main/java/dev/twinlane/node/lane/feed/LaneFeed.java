@@ -1,9 +1,5 @@
 package dev.twinlane.node.lane.feed;
 
-import org.agrona.concurrent.UnsafeBuffer;
-import dev.twinlane.wire.Ticks;
-import java.util.Queue;
-import java.util.ArrayDeque;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Environment;
 import dev.twinlane.node.lane.feed.RecentFeed.Cover;
@@ -12,7 +8,11 @@ import dev.twinlane.node.venue.Source;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.StreamMessage;
 import dev.twinlane.wire.Symbols;
+import dev.twinlane.wire.Ticks;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +53,11 @@ public final class LaneFeed implements Source {
       Settings settings,
       LaneShare share,
       @Nullable FeedTap tap) {
-    this(new LinkedSource(environment, endpoint, StreamMessage.FEED, settings), settings, share, tap);
+    this(
+        new LinkedSource(environment, endpoint, StreamMessage.FEED, settings),
+        settings,
+        share,
+        tap);
   }
 
   /** Likewise, with the lane's own link given. */

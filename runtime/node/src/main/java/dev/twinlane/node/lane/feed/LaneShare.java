@@ -1,10 +1,10 @@
 package dev.twinlane.node.lane.feed;
 
-import dev.twinlane.wire.Settings;
-import java.util.List;
-import java.util.ArrayList;
 import dev.twinlane.node.lane.feed.RecentFeed.Cover;
+import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Symbols;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One lane's part of its node's feed: the symbols that it logs, and since when it has. */

@@ -1,11 +1,11 @@
 package dev.twinlane.node.lane.feed;
 
-import java.util.Map;
-import java.util.HashMap;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.StreamMessage;
 import dev.twinlane.wire.Symbols;
 import dev.twinlane.wire.Ticks;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -1,16 +1,16 @@
 package dev.twinlane.node.lane.feed;
 
-import dev.twinlane.wire.NamedFeed;
-import java.util.Arrays;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.VarintReader;
 import dev.twinlane.io.VarintWriter;
 import dev.twinlane.log.Batch;
 import dev.twinlane.log.ReplicatedLog;
 import dev.twinlane.log.frame.Packing;
+import dev.twinlane.wire.NamedFeed;
 import dev.twinlane.wire.Records;
 import dev.twinlane.wire.TickColumns;
 import dev.twinlane.wire.Ticks;
+import java.util.Arrays;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 
@@ -96,7 +96,9 @@ public class RecordPacking implements Packing {
     long baseNs = Ticks.baseTimeNs(in, run);
     int feed = Ticks.feed(in, run);
     boolean naming = refer && mayName(feed, first);
-    out.put((naming ? NAMED_TICKS : PACKED_TICKS) + FORMS_A_FEED * feed).put(count).put(covered - count);
+    out.put((naming ? NAMED_TICKS : PACKED_TICKS) + FORMS_A_FEED * feed)
+        .put(count)
+        .put(covered - count);
     if (!naming) {
       return columns.write(in, run, count, out.put(first).put(baseNs));
     }

@@ -1,15 +1,15 @@
 package dev.twinlane.node.lane.sequence;
 
-import dev.twinlane.wire.NamedFeed;
-import java.util.List;
-import dev.twinlane.node.lane.state.LaneState;
-import java.util.ArrayList;
 import dev.twinlane.io.Agent;
 import dev.twinlane.node.lane.feed.LaneShare;
+import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.venue.Source;
 import dev.twinlane.wire.FeedSilence;
 import dev.twinlane.wire.Input;
+import dev.twinlane.wire.NamedFeed;
 import dev.twinlane.wire.TradingHours;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 

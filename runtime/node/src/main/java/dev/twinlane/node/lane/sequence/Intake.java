@@ -1,8 +1,6 @@
 package dev.twinlane.node.lane.sequence;
 
-import dev.twinlane.node.lane.state.Cursors;
 import dev.twinlane.node.venue.Source;
-import dev.twinlane.wire.Input;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.StreamMessage;
 

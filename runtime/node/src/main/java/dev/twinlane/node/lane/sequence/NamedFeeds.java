@@ -1,15 +1,16 @@
 package dev.twinlane.node.lane.sequence;
 
-import dev.twinlane.wire.Ticks;
+import dev.twinlane.node.lane.state.LaneState;
+import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.FeedPlaces;
+import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.SymbolRanges;
+import dev.twinlane.wire.Ticks;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import dev.twinlane.wire.Settings;
-import java.util.List;
-import dev.twinlane.node.lane.state.LaneState;
-import dev.twinlane.wire.FeedPlaces;
-import dev.twinlane.wire.Entry;
-import java.util.ArrayList;
+
 /**
  * Merges the named feeds into the log, for one term. Each has its own numbers, so the log holds a
  * place for each.
@@ -77,10 +78,13 @@ final class NamedFeeds {
     FeedPlaces logged = state.feeds.save();
     boolean placed = logged.layout() == layout && logged.places().size() == feeds.length;
     followsOtherFeeds = !placed && !logged.places().isEmpty();
-    long lastTickNs = logged.places().stream().mapToLong(FeedPlaces.Place::lastTickNs).max().orElse(0);
+    long lastTickNs =
+        logged.places().stream().mapToLong(FeedPlaces.Place::lastTickNs).max().orElse(0);
     for (int i = 0; i < feeds.length; i++) {
       FeedPlaces.Place place =
-          placed ? logged.places().get(i) : new FeedPlaces.Place(FeedPlaces.Place.ANY, 0, lastTickNs);
+          placed
+              ? logged.places().get(i)
+              : new FeedPlaces.Place(FeedPlaces.Place.ANY, 0, lastTickNs);
       feeds[i] = new NamedIntake(this, i + 1, inputs.named.get(i), place, placed, settings);
     }
   }

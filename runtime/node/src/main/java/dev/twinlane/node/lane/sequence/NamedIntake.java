@@ -1,29 +1,29 @@
 package dev.twinlane.node.lane.sequence;
 
-import org.agrona.concurrent.UnsafeBuffer;
-import dev.twinlane.wire.Ticks;
-import dev.twinlane.wire.StreamMessage;
-import dev.twinlane.wire.Settings;
-import dev.twinlane.wire.Sequences;
-import dev.twinlane.node.lane.feed.RecentFeed;
-import java.util.Optional;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import org.agrona.MutableDirectBuffer;
-import dev.twinlane.io.MalformedException;
-import dev.twinlane.wire.FeedSilence;
-import dev.twinlane.wire.FeedPlaces;
 import dev.twinlane.feed.FeedHandler;
-import dev.twinlane.wire.Entry;
-import org.agrona.DirectBuffer;
 import dev.twinlane.io.Codec;
+import dev.twinlane.io.MalformedException;
+import dev.twinlane.node.lane.feed.RecentFeed;
+import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.FeedPlaces;
+import dev.twinlane.wire.FeedSilence;
+import dev.twinlane.wire.Sequences;
+import dev.twinlane.wire.Settings;
+import dev.twinlane.wire.StreamMessage;
+import dev.twinlane.wire.Ticks;
+import java.util.Objects;
+import java.util.Optional;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
 /**
  * Draws one named feed for a term.
  *
  * <p>A feed that is silent or late, or whose handler numbers its ticks anew, is <em>lost</em>. Its
  * strategies hear of a gap, and the lane takes no more of its items, since those would make old
- * prices look valid. Once the feed is in time, the lane <em>rejoins</em>: it logs the present quotes
- * and goes on from there.
+ * prices look valid. Once the feed is in time, the lane <em>rejoins</em>: it logs the present
+ * quotes and goes on from there.
  */
 final class NamedIntake extends Intake {
   /** A feed must be this close to the venue's time before it is rejoined. */
@@ -71,7 +71,8 @@ final class NamedIntake extends Intake {
       Settings settings) {
     super(input.source(), place.next(), RecentFeed.window(settings));
     this.all = all;
-    scope = new Entry.FeedGap.Scope(number, "the feed " + input.feed().name(), input.feed().symbols());
+    scope =
+        new Entry.FeedGap.Scope(number, "the feed " + input.feed().name(), input.feed().symbols());
     readyLagNs = settings.readyLagNs();
     watch = new FeedWatch(readyLagNs);
     this.placed = placed;
@@ -80,8 +81,8 @@ final class NamedIntake extends Intake {
   }
 
   /**
-   * Moves to the start of an open day, unless it is in that day. Returns false if the feed cannot be
-   * read from there: it was added during the day, or a handler that heard of the last close late
+   * Moves to the start of an open day, unless it is in that day. Returns false if the feed cannot
+   * be read from there: it was added during the day, or a handler that heard of the last close late
    * has already given ticks of this day.
    */
   boolean enter(Entry.Session open) {

@@ -1,11 +1,9 @@
 package dev.twinlane.node.lane.sequence;
 
-import dev.twinlane.wire.NamedFeed;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.node.lane.command.CommandAppender;
 import dev.twinlane.node.lane.feed.RecentFeed;
-import dev.twinlane.node.lane.feed.TickFilter;
 import dev.twinlane.node.lane.grant.WorkerHealth;
 import dev.twinlane.node.lane.limits.LimitAppender;
 import dev.twinlane.node.lane.state.LaneState;
@@ -15,6 +13,7 @@ import dev.twinlane.node.venue.Source;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.FeedSilence;
 import dev.twinlane.wire.Input;
+import dev.twinlane.wire.NamedFeed;
 import dev.twinlane.wire.OthersReports;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Sequences;

@@ -1,10 +1,11 @@
 package dev.twinlane.node.lane.sequence;
 
-import dev.twinlane.wire.Ticks;
-import dev.twinlane.node.lane.feed.TickFilter;
-import org.agrona.MutableDirectBuffer;
 import dev.twinlane.node.lane.feed.LaneShare;
+import dev.twinlane.node.lane.feed.TickFilter;
+import dev.twinlane.wire.Ticks;
 import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+
 /** Logs the ticks that a lane wants of its feeds' runs. */
 final class TickRuns {
   private final Appender appender;

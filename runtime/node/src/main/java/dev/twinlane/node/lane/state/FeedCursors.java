@@ -1,11 +1,12 @@
 package dev.twinlane.node.lane.state;
 
+import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.FeedPlaces;
 import dev.twinlane.wire.Ticks;
 import java.util.List;
 import java.util.stream.IntStream;
-import dev.twinlane.wire.FeedPlaces;
-import dev.twinlane.wire.Entry;
 import org.agrona.DirectBuffer;
+
 /** Where a lane stands in each named feed. See {@link FeedPlaces}. */
 public final class FeedCursors {
   private int layout;

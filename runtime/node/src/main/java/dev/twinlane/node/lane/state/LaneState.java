@@ -1,6 +1,5 @@
 package dev.twinlane.node.lane.state;
 
-import dev.twinlane.wire.FeedPlaces;
 import dev.twinlane.io.About;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Since;
@@ -11,6 +10,7 @@ import dev.twinlane.node.admin.LaneChangeMessage;
 import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.EntryKinds;
+import dev.twinlane.wire.FeedPlaces;
 import dev.twinlane.wire.FeedSilence;
 import dev.twinlane.wire.Input;
 import dev.twinlane.wire.LaneChange;
