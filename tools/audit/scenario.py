@@ -58,6 +58,12 @@ class Scenario:
         faults = [f for f in self.faults if f.target != "exchange" or f.do in AT_A_FIX_VENUE]
         return replace(self, tables=tables, faults=faults, days=1, grace=self.grace + 4)
 
+    def with_drawn_offers(self) -> Scenario:
+        """Its seed decides what the FIX venue offers against a silent site."""
+        rng = random.Random(f"offers {self.seed}")
+        offers = {"takeover": rng.choice(["busy", "evicts"])}
+        return replace(self, tables={**self.tables, "exchange": {**self.tables["exchange"], **offers}})
+
     def with_surprises(self) -> Scenario:
         """The venue busts, corrects and restates."""
         exchange = {**self.tables.get("exchange", {}), "surprise_ratio": 0.05}

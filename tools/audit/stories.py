@@ -112,7 +112,8 @@ def storm(seed: int, cluster: Table, ticks: int, length: float = STORM_S) -> Sce
         faults.append(rng.choice(choices))
         time = round(end + rng.uniform(0.2, 2.5), 2)
     duration = faults[-1].end + AFTER_S
-    return under_load(f"storm-{seed}", seed, duration, 1, faults, cluster, ticks).at_a_fix_venue()
+    story = under_load(f"storm-{seed}", seed, duration, 1, faults, cluster, ticks)
+    return story.at_a_fix_venue().with_drawn_offers()
 
 
 def heavy_storm(seed: int, cluster: Table, ticks: int) -> Scenario:

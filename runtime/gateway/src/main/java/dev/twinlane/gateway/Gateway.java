@@ -1,5 +1,6 @@
 package dev.twinlane.gateway;
 
+import dev.twinlane.log.ReplicatedLog;
 import dev.twinlane.gateway.log.GatewayReplica;
 import dev.twinlane.gateway.serve.FeedServer;
 import dev.twinlane.gateway.serve.OperatorLinks;
@@ -103,8 +104,10 @@ public final class Gateway implements Agent {
     long deadlineNs = replica.poll(nowNs);
     clock.onReached(replica.state().timeNs());
     if (replica.proposer().joined()) {
+      boolean otherIsDown = replica.log().peerState() == ReplicatedLog.PeerState.DOWN;
       for (int venue = 0; venue < holders.size(); venue++) {
         schedules.get(venue).poll(replica.state(), nowNs);
+        holders.get(venue).setOtherIsDown(otherIsDown);
         holders.get(venue).poll(replica.state(), givingWay(needed), nowNs);
       }
       workers.poll(nowNs);

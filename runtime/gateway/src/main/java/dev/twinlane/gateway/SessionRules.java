@@ -30,7 +30,8 @@ public record SessionRules(
     FixVersion version,
     long logonGapNs,
     boolean forgetsSessionMessages,
-    String pricesFrom) {
+    String pricesFrom,
+    Failover failover) {
   public static final String WHY_NUMBERS_MUST_LAST =
       "a venue that starts its numbers anew at each Logon cannot show which orders it received before"
           + " a connection broke, so an order could be lost or sent twice. Ask it for numbers that last"
@@ -97,6 +98,11 @@ public record SessionRules(
       List<Field> headerTags,
       TradingCalendar calendar,
       boolean resetFlag) {
-    this(rate, logonTags, headerTags, calendar, resetFlag, false, FixVersion.FIX_4_4, 0, false, "");
+    this(rate, logonTags, headerTags, calendar, resetFlag, false, FixVersion.FIX_4_4, 0, false, "", Failover.NONE);
+  }
+
+  public SessionRules with(Failover other) {
+    return new SessionRules(
+        rate, logonTags, headerTags, calendar, resetFlag, fullBook, version, logonGapNs, forgetsSessionMessages, pricesFrom, other);
   }
 }

@@ -104,6 +104,7 @@ final class Rig {
                 List.of(Instrument.named("AAA"), Instrument.named("BBB")))
             .with(orders);
     venue = world.start(VENUE, FakeFixVenue::new);
+    venue.agent().evicts = rules.failover().evicts();
     others = more.stream().map(one -> world.start(one.host(), FakeFixVenue::new)).toList();
     venues = Stream.concat(Stream.of(settings.with(rules)), more.stream()).toList();
     world.start(Names.WITNESS, env -> new Witness(env, config));
@@ -158,7 +159,8 @@ final class Rig {
         version,
         logonGapNs,
         forgetsSessionMessages,
-        pricesFrom);
+        pricesFrom,
+        Failover.NONE);
   }
 
   static SessionRules speaking(FixVersion version) {

@@ -67,6 +67,15 @@ class SeededFaultsTest {
     trial.judge();
   }
 
+  @ParameterizedTest
+  @MethodSource("fewerSeeds")
+  void theyHoldAtAVenueThatEvicts(long seed) {
+    Trial trial = new Trial(seed, SessionRules.NONE.with(new Failover(true, false, false)));
+    trial.play();
+    trial.settle();
+    trial.judge();
+  }
+
   private static final class Trial {
     private final Rig rig;
     private final World world;

@@ -1,5 +1,6 @@
 package dev.twinlane.server;
 
+import dev.twinlane.gateway.Failover;
 import com.fasterxml.jackson.annotation.JacksonInject;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
@@ -67,6 +68,7 @@ public final class Json {
   private static final String NO_LOGON_GAP = "no logon gap";
   private static final String KEEPS_ALL_NUMBERS = "keeps all numbers";
   private static final String OWN_PRICES = "own prices";
+  private static final String PLAIN_FAILOVER = "plain failover";
   private static final String WHOLE_REPLACES = "whole replaces";
   private static final String NO_GATEWAY = "no gateway";
   private static final String NO_FEED_HANDLER = "no feed handler";
@@ -93,6 +95,7 @@ public final class Json {
                   .addValue(NO_LOGON_GAP, 0L)
                   .addValue(KEEPS_ALL_NUMBERS, false)
                   .addValue(OWN_PRICES, "")
+                  .addValue(PLAIN_FAILOVER, Failover.NONE)
                   .addValue(WHOLE_REPLACES, false)
                   .addValue(NO_FEED_HANDLER, false)
                   .addValue(USUAL_PRICING, Pricing.USUAL)
@@ -191,6 +194,10 @@ public final class Json {
     @JacksonInject(value = OWN_PRICES, useInput = OptBoolean.TRUE)
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     String pricesFrom();
+
+    @JacksonInject(value = PLAIN_FAILOVER, useInput = OptBoolean.TRUE)
+    @JsonInclude(value = JsonInclude.Include.CUSTOM, valueFilter = Usual.class)
+    Failover failover();
   }
 
   /** Likewise. */
@@ -206,6 +213,7 @@ public final class Json {
     public boolean equals(Object value) {
       return Pricing.USUAL.equals(value)
           || Lineage.NONE.equals(value)
+          || Failover.NONE.equals(value)
           || value == FixVersion.FIX_4_4;
     }
 

@@ -1,5 +1,6 @@
 package dev.twinlane.server;
 
+import dev.twinlane.gateway.Failover;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -30,7 +31,7 @@ class FullBookSettingTest {
             FixVersion.FIX_4_4,
             0,
             false,
-            "");
+            "", Failover.NONE);
     byte[] json = Json.compact(rules);
 
     assertThat(new String(json, UTF_8).contains("fullBook")).isEqualTo(set);

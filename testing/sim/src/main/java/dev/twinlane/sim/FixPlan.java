@@ -1,5 +1,6 @@
 package dev.twinlane.sim;
 
+import dev.twinlane.gateway.Failover;
 import dev.twinlane.fakes.World;
 import dev.twinlane.fakes.fix.FakeFixVenue;
 import dev.twinlane.fakes.fix.Quirk;
@@ -36,7 +37,8 @@ public record FixPlan(
     double fillRatio,
     int rate,
     Set<Quirk> quirks,
-    int symbols) {
+    int symbols,
+    Failover failover) {
   /** Makes plain venues, which fill often. */
   FixPlan(
       int venues,
@@ -53,7 +55,7 @@ public record FixPlan(
         0.1,
         0,
         Set.of(),
-        Plan.SYMBOLS);
+        Plan.SYMBOLS, Failover.NONE);
   }
 
   static FixPlan draw(Dice dice) {
@@ -71,7 +73,7 @@ public record FixPlan(
         dice.pick(List.of(0.1, 0.1, 0.02, 0.004)),
         dice.oneIn(4) ? (int) dice.anyScale(100, 400) : 0,
         quirks,
-        Plan.SYMBOLS);
+        Plan.SYMBOLS, new Failover(dice.oneIn(2), false, false));
   }
 
   /**
@@ -105,7 +107,7 @@ public record FixPlan(
             IntStream.range(first, first + symbols / venues)
                 .mapToObj(Instrument::numbered)
                 .toList())
-        .with(new SessionRules(rate, List.of(), List.of(), TradingCalendar.NONE, false))
+        .with(new SessionRules(rate, List.of(), List.of(), TradingCalendar.NONE, false).with(failover))
         .numbered(number);
   }
 

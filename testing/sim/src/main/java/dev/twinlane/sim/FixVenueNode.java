@@ -58,6 +58,7 @@ final class FixVenueNode {
     store = world.start("store" + settings.number(), Store::new).agent().environment;
     venue = new FakeFixVenue(store);
     venue.oneLineOnly = plan.oneLineOnly();
+    venue.evicts = plan.failover().evicts();
     venue.market.sessionRejectRatio = plan.sessionRejectRatio();
     venue.market.rejectRatio = market.rejectRatio();
     venue.market.longestDelayNs = Math.max(1, market.reportDelayNs());

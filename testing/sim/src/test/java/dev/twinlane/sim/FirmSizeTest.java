@@ -1,5 +1,6 @@
 package dev.twinlane.sim;
 
+import dev.twinlane.gateway.Failover;
 import static dev.twinlane.sim.Script.NORTH_LOG;
 import static dev.twinlane.sim.Script.NORTH_WORKER;
 import static dev.twinlane.sim.Script.SOUTH_LOG;
@@ -147,7 +148,7 @@ class FirmSizeTest {
   private static Setting setting() {
     Setting setting = Setting.longDay(1, true);
     List<String> logins = List.of("ORDERS1", "ORDERS2");
-    setting.fix = new FixPlan(1, logins, List.of(DATA_LOGIN), true, 0, 0, 0, Set.of(), SYMBOLS);
+    setting.fix = new FixPlan(1, logins, List.of(DATA_LOGIN), true, 0, 0, 0, Set.of(), SYMBOLS, Failover.NONE);
     setting.timeoutMs = 1000;
     setting.segmentBytes = 4 << 20;
     setting.logMemoryBytes = 8 << 20;

@@ -1,5 +1,6 @@
 package dev.twinlane.sim;
 
+import dev.twinlane.gateway.Failover;
 import static dev.twinlane.fakes.World.MILLISECOND_NS;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -138,7 +139,7 @@ class PlantedFixBreachesTest {
     Setting setting = Setting.longDay(1, true);
     setting.fix =
         new FixPlan(
-            1, List.of("ORDERS"), List.of("DATA"), true, 0, 0.02, RATE, Set.of(), Plan.SYMBOLS);
+            1, List.of("ORDERS"), List.of("DATA"), true, 0, 0.02, RATE, Set.of(), Plan.SYMBOLS, Failover.NONE);
     return setting;
   }
 

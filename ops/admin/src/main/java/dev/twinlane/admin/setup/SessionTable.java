@@ -1,5 +1,6 @@
 package dev.twinlane.admin.setup;
 
+import dev.twinlane.gateway.Failover;
 import dev.twinlane.admin.toml.Section;
 import dev.twinlane.gateway.SessionRules;
 import dev.twinlane.gateway.TradingCalendar;
@@ -17,7 +18,7 @@ import java.util.stream.Stream;
 final class SessionTable {
   static final String KEYS =
       "messages_per_second,logon_tags,header_tags,calendar,full_book,"
-          + "version,logon_gap,forgets_session_messages,reset_on_logon,prices_from";
+          + "version,logon_gap,forgets_session_messages,reset_on_logon,prices_from,takeover";
 
   private static final String CALENDAR_KEYS =
       "zone,days,open,close,holidays,early_closes,until,logon_before,logout_after,reset,reset_days,reset_flag";
@@ -49,7 +50,14 @@ final class SessionTable {
         version(venue),
         venue.duration("logon_gap", 0, LONGEST_LOGON_GAP_NS, 0),
         venue.flag("forgets_session_messages", false),
-        pricesFrom);
+        pricesFrom,
+        failover(venue));
+  }
+
+  private static Failover failover(Section venue) {
+    boolean evicts =
+        venue.has("takeover") && venue.choice("takeover", List.of("busy", "evicts")).equals("evicts");
+    return new Failover(evicts, false, false);
   }
 
   private static FixVersion version(Section venue) {

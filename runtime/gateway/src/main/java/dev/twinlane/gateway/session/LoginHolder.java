@@ -1,5 +1,7 @@
 package dev.twinlane.gateway.session;
 
+import dev.twinlane.gateway.state.login.LoginChoice;
+import dev.twinlane.gateway.state.Input;
 import dev.twinlane.gateway.data.FixMarketData;
 import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.gateway.state.login.Holding;
@@ -41,6 +43,7 @@ public final class LoginHolder {
   private String lastForData = "";
 
   private int dataDials;
+  private boolean otherIsDown;
   private int nextToLeave;
   private long offerAtNs;
   private long offerGapNs = FIRST_OFFER_NS;
@@ -52,7 +55,7 @@ public final class LoginHolder {
   public LoginHolder(SiteContext context, Site site, Site usualLeader) {
     this.context = context;
     this.site = site;
-    dialling = new LoginSlot.Dialling(context.environment(), context.venue(), site);
+    dialling = new LoginSlot.Dialling(context, site);
     Site home = usualLeader;
     for (String login : new TreeSet<>(context.venue().loginsWithRetired())) {
       home = context.venue().logins().contains(login) ? home.other() : home;
@@ -100,6 +103,11 @@ public final class LoginHolder {
     }
   }
 
+  /** Says whether neither this site nor the witness has heard the other for a failure timeout. */
+  public void setOtherIsDown(boolean value) {
+    otherIsDown = value;
+  }
+
   /** Call it only during a tenure. It needs no deadline, since the pulses come often enough. */
   public void poll(GatewayState state, List<Site> nowInMaintenance, long nowNs) {
     if (!dialling.inMaintenance.equals(nowInMaintenance)) {
@@ -108,14 +116,17 @@ public final class LoginHolder {
       offerAtNs = nowNs + (dialling.inMaintenance.contains(site) ? 2 * MOVE_GAP_NS : offerGapNs);
       nextToLeave = 0;
     }
+    boolean maySeize = otherIsDown && state.version() >= Input.Seize.SINCE;
+    boolean seizes = maySeize && context.venue().session().failover().evicts();
     dataSlot.poll(
         state,
         context.schedule().trades(state.feed()) && !context.venue().dataLogins().isEmpty(),
+        seizes || (maySeize && canSpareTheData(state)),
         nowNs);
     for (Login login : state.logins()) {
       LoginSlot slot = orderSlots.get(login.name());
       if (slot != null) {
-        slot.poll(state, wants(login, state), nowNs);
+        slot.poll(state, wants(login, state), seizes, nowNs);
         giveWayIfUnheard(slot, login, state);
       }
     }
@@ -124,6 +135,11 @@ public final class LoginHolder {
     } else if (!dialling.inMaintenance.contains(site)) {
       spread(state, nowNs);
     }
+  }
+
+  /** A second data login needs no help from the venue. A false alarm costs a gap in the ticks. */
+  private boolean canSpareTheData(GatewayState state) {
+    return dataRoutes.size() > 1 && state.silentNs(site.other()) > LoginChoice.LIVELY_NS;
   }
 
   /** Returns whether the calendar lets an order login be connected now. */

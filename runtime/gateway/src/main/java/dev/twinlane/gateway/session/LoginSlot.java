@@ -1,5 +1,7 @@
 package dev.twinlane.gateway.session;
 
+import dev.twinlane.gateway.state.Input;
+import dev.twinlane.gateway.log.Proposer;
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.gateway.state.Tenure;
@@ -18,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * site in maintenance takes only what the other does not.
  *
  * <p>If the other site is about to give the login up, it dials ahead, so that no order waits for
- * the socket and its handshake.
+ * the socket and its handshake. It does the same to seize a login from a site that is down. So a
+ * site that cannot reach the venue seizes nothing.
  */
 final class LoginSlot {
   private static final long HEAD_START_NS = 200_000_000L;
@@ -69,14 +72,16 @@ final class LoginSlot {
   /** What a site's slots at one venue share. */
   static final class Dialling {
     private final Environment environment;
+    private final Proposer proposer;
     private final FixSettings venue;
     private final Site site;
     List<Site> inMaintenance = List.of();
     long unreachableUntilNs;
 
-    Dialling(Environment environment, FixSettings venue, Site site) {
-      this.venue = venue;
-      this.environment = environment;
+    Dialling(SiteContext context, Site site) {
+      venue = context.venue();
+      environment = context.environment();
+      proposer = context.proposer();
       this.site = site;
     }
   }
@@ -94,8 +99,10 @@ final class LoginSlot {
     budget = new LogonBudget(dialling.venue);
   }
 
-  void poll(GatewayState state, boolean wanted, long nowNs) {
+  /** With {@code seizes}, it takes the login even from the other site. */
+  void poll(GatewayState state, boolean wanted, boolean seizes, long nowNs) {
     Holding holding = holdingIn.apply(state);
+    boolean seizing = seizes && holding.isAt(site.other());
     boolean free = wanted && holding.isFree();
     takenNs = free && takenNs > 0 ? takenNs : nowNs;
     servedNs = wanted && !holding.isOpen() && servedNs > 0 ? servedNs : nowNs;
@@ -115,8 +122,8 @@ final class LoginSlot {
         connection.leave();
       } else if (!budget.allowsLogon(nowNs) && !connection.isClaiming()) {
         connection.end(Connection.Cause.RELEASED, "");
-      } else if (free && connection.isHeldBack() && nowNs - takenNs >= SETTLE_NS) {
-        connection.proceed();
+      } else if (connection.isHeldBack()) {
+        proceedIfDue(connection, holding, seizing, nowNs);
       }
       tend(connection, holding, nowNs);
     } else if (!budget.allowsLogon(nowNs)) {
@@ -124,9 +131,20 @@ final class LoginSlot {
     } else if (free && nowNs >= retryAtNs && isItsTurn(state, nowNs)) {
       connection = dial.apply(holding);
       yielded = false;
-    } else if (wanted && nowNs >= dialAheadAtNs && isOnOffer(holding)) {
+    } else if (wanted && nowNs >= dialAheadAtNs && (seizing || isOnOffer(holding))) {
       connection = dial.apply(holding);
       connection.holdBack();
+    }
+  }
+
+  private void proceedIfDue(Connection ahead, Holding holding, boolean seizing, long nowNs) {
+    if (seizing && ahead.dialled() && !ahead.ended()) {
+      dialling.proposer.propose(new Input.Seize(holding.connection()));
+      ahead.proceed();
+    } else if (holding.isFree() && nowNs - takenNs >= SETTLE_NS) {
+      ahead.proceed();
+    } else if (holding.isOpen() && !seizing && !isOnOffer(holding)) {
+      ahead.end(Connection.Cause.RELEASED, "");
     }
   }
 
@@ -183,7 +201,7 @@ final class LoginSlot {
     timeouts = Math.min(MOST_TIMEOUTS, timeouts + (present.timedOut ? 1 : 0));
     if (present.isHeldBack()) {
       // A venue need not take a second socket, so this says nothing of the way to it.
-      dialAheadAtNs = nowNs + LAST_RESORT_NS;
+      dialAheadAtNs = ending.cause() == Connection.Cause.RELEASED ? 0 : nowNs + LAST_RESORT_NS;
       if (!present.dialled() && ending.cause() == Connection.Cause.UNREACHABLE) {
         present.route.onNoSession();
       }

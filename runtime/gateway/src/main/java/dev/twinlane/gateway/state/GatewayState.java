@@ -197,6 +197,11 @@ public final class GatewayState {
     return tenures[site.ordinal()];
   }
 
+  /** Returns how long ago a site's last input was logged. */
+  public long silentNs(Site site) {
+    return timeNs - tenure(site).heardNs();
+  }
+
   public Collection<Login> logins() {
     return logins.values();
   }
@@ -376,6 +381,8 @@ public final class GatewayState {
       feed.await(opening);
     } else if (input instanceof Input.Evict evict) {
       evict(site.other(), evict.generation());
+    } else if (input instanceof Input.Seize seize) {
+      appliers.connections().seize(site.other(), seize.connection());
     } else if (input instanceof Input.Connect connect) {
       return appliers.connections().connect(site, connect);
     } else if (input instanceof Input.ConnectData connect) {

@@ -71,6 +71,12 @@ public sealed interface Input {
   @Tag(2)
   record Evict(long generation) implements Input {}
 
+  /** Frees one login of the other site, which keeps its tenure, unless that site is heard again. */
+  @Tag(71)
+  record Seize(long connection) implements Input {
+    public static final int SINCE = 5;
+  }
+
   /**
    * Shows that a site lives, and moves time on. Every lane has logged the reports below a number.
    *

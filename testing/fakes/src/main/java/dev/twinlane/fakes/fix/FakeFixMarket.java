@@ -301,6 +301,14 @@ public final class FakeFixMarket {
     report(order, status, more);
   }
 
+  void onEvicted(FakeFixSession session) {
+    for (FakeFixOrder order : resting().filter(one -> one.session == session).toList()) {
+      if (quirks.shows(Quirk.CANCELS_ON_DISCONNECT, 1)) {
+        end(order, "4", "");
+      }
+    }
+  }
+
   /** Does to a resting order what nobody has asked for. */
   private void meddle(FakeFixOrder order) {
     if (!order.session.connected() && quirks.shows(Quirk.CANCELS_ON_DISCONNECT, 1)) {

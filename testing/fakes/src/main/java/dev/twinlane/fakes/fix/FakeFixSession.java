@@ -58,6 +58,8 @@ public final class FakeFixSession {
   /** How wrong its SendingTime is. */
   long strayNs;
 
+  Runnable onEvicted = () -> {};
+
   private final Environment environment;
   private final Quirks quirks;
   private final String login;
@@ -154,6 +156,14 @@ public final class FakeFixSession {
   public void disconnect() {
     if (current != null) {
       close(current);
+    }
+  }
+
+  void makeWayFor(FakeFixMessage logon) {
+    if (connected() && logon.number() >= expected) {
+      send("5", "58=logged on elsewhere|");
+      disconnect();
+      onEvicted.run();
     }
   }
 

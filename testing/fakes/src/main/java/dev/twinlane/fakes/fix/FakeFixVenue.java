@@ -24,6 +24,9 @@ public final class FakeFixVenue implements Agent, ByteStream.Handler {
   /** Whether it refuses a Logon while the login has a connection, as most venues do. */
   public boolean oneLineOnly = true;
 
+  /** Whether a valid Logon logs the login's first connection out, whatever {@link #oneLineOnly}. */
+  public boolean evicts;
+
   private final Environment environment;
   private final Map<String, FakeFixSession> sessions = new TreeMap<>();
   private final IdentityHashMap<ByteStream, FakeFixSession.Line> lines = new IdentityHashMap<>();
@@ -40,8 +43,13 @@ public final class FakeFixVenue implements Agent, ByteStream.Handler {
   }
 
   public FakeFixSession session(String login) {
-    return sessions.computeIfAbsent(
-        login, name -> new FakeFixSession(environment, name, market.quirks, market::consume));
+    return sessions.computeIfAbsent(login, this::newSession);
+  }
+
+  private FakeFixSession newSession(String login) {
+    FakeFixSession session = new FakeFixSession(environment, login, market.quirks, market::consume);
+    session.onEvicted = () -> market.onEvicted(session);
+    return session;
   }
 
   /** Its process has restarted, with all that it had stored. */
@@ -76,6 +84,9 @@ public final class FakeFixVenue implements Agent, ByteStream.Handler {
       FakeFixMessage message = FakeFixMessage.parse(framed);
       session(message.get(49)).beginString = FakeFixMessage.beginStringOf(framed);
       line.unread.delete(0, at + TRAILER_LENGTH);
+      if (evicts && message.type().equals("A")) {
+        session(message.get(49)).makeWayFor(message);
+      }
       session(message.get(49)).receive(line, message, oneLineOnly);
     }
   }

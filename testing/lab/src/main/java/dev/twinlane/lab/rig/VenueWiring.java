@@ -1,5 +1,7 @@
 package dev.twinlane.lab.rig;
 
+import dev.twinlane.gateway.SessionRules;
+import dev.twinlane.gateway.Failover;
 import dev.twinlane.exchange.ExchangeConfig;
 import dev.twinlane.fixvenue.FixVenues;
 import dev.twinlane.fixvenue.VenueConfig;
@@ -49,6 +51,7 @@ record VenueWiring(Scenario scenario, int number, List<Integer> ports) {
                 .mapToObj(symbol -> scenario.venue().market().instrument(symbols.get(symbol)))
                 .toList())
         .numbered(number)
+        .with(SessionRules.NONE.with(new Failover(terms().rules().evicts(), false, false)))
         .with(OrderSettings.standard(FixVenues.SELF_TRADE_TAG));
   }
 

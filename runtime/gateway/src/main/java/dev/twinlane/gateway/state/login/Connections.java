@@ -1,5 +1,6 @@
 package dev.twinlane.gateway.state.login;
 
+import java.util.function.Predicate;
 import dev.twinlane.gateway.state.Effects;
 import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.gateway.state.Input;
@@ -91,12 +92,24 @@ public class Connections {
   }
 
   public void free(Site site, String why) {
+    free(holding -> holding.isAt(site), why);
+  }
 
+  /** The wish may have been long on its way, so the holder must still be silent. */
+  public void seize(Site holder, long connection) {
+    if (state.silentNs(holder) > Login.PULSE_GRACE_NS) {
+      free(
+          holding -> holding.isAt(holder) && holding.connection() == connection,
+          "its holder, " + holder.label() + ", fell silent");
+    }
+  }
+
+  private void free(Predicate<Holding> which, String why) {
     state.logins().stream()
-        .filter(login -> login.holding().isAt(site))
+        .filter(login -> which.test(login.holding()))
         .forEach(login -> login.disconnect(why));
     for (int venue = 0; venue < state.venues().size(); venue++) {
-      if (state.feed().holding(venue).isAt(site)) {
+      if (which.test(state.feed().holding(venue))) {
         state.feed().disconnect(venue, why);
       }
     }

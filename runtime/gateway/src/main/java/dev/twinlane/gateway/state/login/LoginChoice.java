@@ -12,7 +12,7 @@ public final class LoginChoice {
    * New orders avoid a login whose holder has been silent for this long, or whose way to the venue
    * takes as long, if another is open.
    */
-  private static final long LIVELY_NS = 100_000_000L;
+  public static final long LIVELY_NS = 100_000_000L;
 
   private final GatewayState state;
 
