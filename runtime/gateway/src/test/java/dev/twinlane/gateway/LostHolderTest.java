@@ -69,6 +69,25 @@ class LostHolderTest {
     assertThat(rig.session("A").heard("F")).extracting(one -> one.get(41)).containsExactly(resting);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {150 * MS, SECOND})
+  void changesToOrdersOnALostLoginHoldUpNothing(long sinceLossNs) {
+    String resting = rig.resting();
+    rig.market().answering = true;
+    rig.market().fillRatio = 0;
+    rig.node(Site.SOUTH).pause();
+    rig.grant(0, Site.NORTH);
+    rig.world.runFor(sinceLossNs);
+    for (int round = 0; round < 5; round++) {
+      String cancel = rig.save(Order.Kind.CANCEL, resting, 0);
+      String order = rig.save(Order.Kind.NEW, "", 100);
+      rig.world.runFor(40 * MS);
+      assertThat(rig.lane.outcomes)
+          .containsEntry(cancel, Report.Type.REJECTED)
+          .containsEntry(order, Report.Type.ACCEPTED);
+    }
+  }
+
   @Test
   void aCancelThatHoldsUpNothingWaitsForItsLogin() {
     String resting = rig.resting();

@@ -404,6 +404,9 @@ public final class GatewayState {
       if (login.holding().isAt(site)) {
         login.onHoldersPulse(timeNs, pulse.nextDueNs());
       }
+      if (version() >= 5) {
+        login.standing.onPulse(site, timeNs);
+      }
       appliers.answers().query(login);
       login.onTime(timeNs, feed, anyUnheard);
       readUpToNs = Math.min(readUpToNs, login.hearing.readUpToNs());

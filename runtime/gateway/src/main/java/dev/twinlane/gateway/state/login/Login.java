@@ -32,6 +32,7 @@ public final class Login {
 
   public final OpenRequests requests;
   public final Hearing hearing;
+  public final Standing standing;
   public final Throttle throttle;
   public final OwnShare ownShare;
   private final int venue;
@@ -136,7 +137,8 @@ public final class Login {
       @Since(2) long filledNs,
       @Since(2) boolean loggedOut,
       @Since(8) Optional<KeptNumbers> kept,
-      @Since(8) long reviewedNumber) {}
+      @Since(8) long reviewedNumber,
+      @Since(8) Optional<Standing.Saved> standing) {}
 
   public Login(int venue, String name, Effects effects, IntSupplier version) {
 
@@ -146,6 +148,7 @@ public final class Login {
     this.version = version;
     requests = new OpenRequests(this, version);
     hearing = new Hearing(this);
+    standing = new Standing(this, Optional.empty());
     throttle = new Throttle(version);
     ownShare = new OwnShare(Optional.empty(), version);
   }
@@ -155,6 +158,7 @@ public final class Login {
     this.effects = effects;
     requests = new OpenRequests(this, version);
     hearing = new Hearing(this);
+    standing = new Standing(this, saved.standing);
     venue = saved.venue;
     holding = saved.holding;
     listed = saved.listed;
@@ -225,7 +229,8 @@ public final class Login {
         filledNs,
         loggedOut,
         kept,
-        requests.reviewedNumber);
+        requests.reviewedNumber,
+        standing.saved());
   }
 
   public String name() {
@@ -288,6 +293,10 @@ public final class Login {
   /** Returns whether a request that gets a number now is likely to be written. */
   public boolean isAttended(long timeNs) {
     return holding.isOpen() && (pulseDueNs == 0 || timeNs <= pulseDueNs + PULSE_GRACE_NS);
+  }
+
+  boolean hasLoggedOut() {
+    return loggedOut;
   }
 
   public long openedNs() {
@@ -461,6 +470,9 @@ public final class Login {
     unused = false;
     loggedOut = false;
     hearing.onOpened();
+    if (version.getAsInt() >= 5) {
+      standing.onOpened(timeNs);
+    }
     holding = holding.at(Holding.Stage.OPEN);
     return dead;
   }

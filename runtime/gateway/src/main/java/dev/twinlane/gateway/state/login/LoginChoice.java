@@ -61,6 +61,23 @@ public final class LoginChoice {
             .allMatch(login -> login.holding().isAt(site.other()) && login.hasOrders());
   }
 
+  /** Returns a login that serves a venue on while another is lost, if any does. */
+  public @Nullable Login survivorOf(Login lost) {
+    if (!lost.standing.isLost()) {
+      return null;
+    }
+    Login full = null;
+    for (Login login : state.loginsAt(lost.venue())) {
+      if (login.isAttended(state.timeNs()) && !login.hearing.isSilent(state.timeNs())) {
+        if (login.throttle.hasRoom(true)) {
+          return login;
+        }
+        full = login;
+      }
+    }
+    return full;
+  }
+
   public boolean takesOrders() {
     return IntStream.range(0, state.venues().size())
         .anyMatch(venue -> loginForNewOrders(venue, any -> true, true) != null);

@@ -65,6 +65,12 @@ final class StuckChanges {
       return null;
     }
     long timeNs = state.timeNs();
+    // A lost login has used up the patience of every change that is still to come for it.
+    boolean lost =
+        !track.reaches(order.login, timeNs) && state.choice().survivorOf(order.login) != null;
+    if (lost && harms(track, PATIENCE_NS)) {
+      return obstacle;
+    }
     long waitedNs = track.queue.waitedNs(timeNs);
     boolean due =
         switch (obstacle) {
