@@ -1,6 +1,5 @@
 package dev.twinlane.gateway;
 
-import dev.twinlane.log.ReplicatedLog;
 import dev.twinlane.gateway.log.GatewayReplica;
 import dev.twinlane.gateway.serve.FeedServer;
 import dev.twinlane.gateway.serve.OperatorLinks;
@@ -20,6 +19,7 @@ import dev.twinlane.io.Names;
 import dev.twinlane.io.Network;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.LogConfig;
+import dev.twinlane.log.ReplicatedLog;
 import dev.twinlane.log.StandIn;
 import dev.twinlane.wire.StreamMessage;
 import dev.twinlane.wire.Topology;

@@ -98,11 +98,32 @@ public record SessionRules(
       List<Field> headerTags,
       TradingCalendar calendar,
       boolean resetFlag) {
-    this(rate, logonTags, headerTags, calendar, resetFlag, false, FixVersion.FIX_4_4, 0, false, "", Failover.NONE);
+    this(
+        rate,
+        logonTags,
+        headerTags,
+        calendar,
+        resetFlag,
+        false,
+        FixVersion.FIX_4_4,
+        0,
+        false,
+        "",
+        Failover.NONE);
   }
 
   public SessionRules with(Failover other) {
     return new SessionRules(
-        rate, logonTags, headerTags, calendar, resetFlag, fullBook, version, logonGapNs, forgetsSessionMessages, pricesFrom, other);
+        rate,
+        logonTags,
+        headerTags,
+        calendar,
+        resetFlag,
+        fullBook,
+        version,
+        logonGapNs,
+        forgetsSessionMessages,
+        pricesFrom,
+        other);
   }
 }

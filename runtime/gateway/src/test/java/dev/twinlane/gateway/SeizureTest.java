@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.gateway.GatewayControl.LoginStage;
 import dev.twinlane.gateway.GatewayControl.LoginStatus;
-import dev.twinlane.io.Site;
 import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
 import dev.twinlane.wire.Order;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,5 @@
 package dev.twinlane.server;
 
-import dev.twinlane.gateway.Failover;
 import com.fasterxml.jackson.annotation.JacksonInject;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
@@ -27,6 +26,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import dev.twinlane.feed.FeedSettings;
+import dev.twinlane.gateway.Failover;
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.gateway.LoginSettings;
 import dev.twinlane.gateway.OrderSettings;

@@ -1,9 +1,9 @@
 package dev.twinlane.server;
 
-import dev.twinlane.gateway.Failover;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.gateway.Failover;
 import dev.twinlane.gateway.SessionRules;
 import dev.twinlane.gateway.TradingCalendar;
 import dev.twinlane.gateway.fix.FixVersion;
@@ -31,7 +31,8 @@ class FullBookSettingTest {
             FixVersion.FIX_4_4,
             0,
             false,
-            "", Failover.NONE);
+            "",
+            Failover.NONE);
     byte[] json = Json.compact(rules);
 
     assertThat(new String(json, UTF_8).contains("fullBook")).isEqualTo(set);

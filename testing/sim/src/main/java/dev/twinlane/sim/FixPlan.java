@@ -1,9 +1,9 @@
 package dev.twinlane.sim;
 
-import dev.twinlane.gateway.Failover;
 import dev.twinlane.fakes.World;
 import dev.twinlane.fakes.fix.FakeFixVenue;
 import dev.twinlane.fakes.fix.Quirk;
+import dev.twinlane.gateway.Failover;
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.gateway.SessionRules;
 import dev.twinlane.gateway.TradingCalendar;
@@ -55,7 +55,8 @@ public record FixPlan(
         0.1,
         0,
         Set.of(),
-        Plan.SYMBOLS, Failover.NONE);
+        Plan.SYMBOLS,
+        Failover.NONE);
   }
 
   static FixPlan draw(Dice dice) {
@@ -73,7 +74,8 @@ public record FixPlan(
         dice.pick(List.of(0.1, 0.1, 0.02, 0.004)),
         dice.oneIn(4) ? (int) dice.anyScale(100, 400) : 0,
         quirks,
-        Plan.SYMBOLS, new Failover(dice.oneIn(2), false, false));
+        Plan.SYMBOLS,
+        new Failover(dice.oneIn(2), false, false));
   }
 
   /**
@@ -107,7 +109,9 @@ public record FixPlan(
             IntStream.range(first, first + symbols / venues)
                 .mapToObj(Instrument::numbered)
                 .toList())
-        .with(new SessionRules(rate, List.of(), List.of(), TradingCalendar.NONE, false).with(failover))
+        .with(
+            new SessionRules(rate, List.of(), List.of(), TradingCalendar.NONE, false)
+                .with(failover))
         .numbered(number);
   }
 

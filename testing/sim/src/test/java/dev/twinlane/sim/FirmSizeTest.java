@@ -1,6 +1,5 @@
 package dev.twinlane.sim;
 
-import dev.twinlane.gateway.Failover;
 import static dev.twinlane.sim.Script.NORTH_LOG;
 import static dev.twinlane.sim.Script.NORTH_WORKER;
 import static dev.twinlane.sim.Script.SOUTH_LOG;
@@ -10,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.twinlane.exchange.ExchangeControl;
 import dev.twinlane.fakes.fix.FakeFixMarket;
 import dev.twinlane.fakes.fix.FakeFixVenue;
+import dev.twinlane.gateway.Failover;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.StatusMessage;
@@ -148,7 +148,9 @@ class FirmSizeTest {
   private static Setting setting() {
     Setting setting = Setting.longDay(1, true);
     List<String> logins = List.of("ORDERS1", "ORDERS2");
-    setting.fix = new FixPlan(1, logins, List.of(DATA_LOGIN), true, 0, 0, 0, Set.of(), SYMBOLS, Failover.NONE);
+    setting.fix =
+        new FixPlan(
+            1, logins, List.of(DATA_LOGIN), true, 0, 0, 0, Set.of(), SYMBOLS, Failover.NONE);
     setting.timeoutMs = 1000;
     setting.segmentBytes = 4 << 20;
     setting.logMemoryBytes = 8 << 20;

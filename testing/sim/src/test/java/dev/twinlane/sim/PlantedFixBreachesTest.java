@@ -1,6 +1,5 @@
 package dev.twinlane.sim;
 
-import dev.twinlane.gateway.Failover;
 import static dev.twinlane.fakes.World.MILLISECOND_NS;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +11,7 @@ import dev.twinlane.fakes.fix.FakeFixMarket;
 import dev.twinlane.fakes.fix.FakeFixMessage;
 import dev.twinlane.fakes.fix.FakeFixOrder;
 import dev.twinlane.fakes.fix.FakeFixVenue;
+import dev.twinlane.gateway.Failover;
 import dev.twinlane.gateway.GatewayControl;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
@@ -139,7 +139,16 @@ class PlantedFixBreachesTest {
     Setting setting = Setting.longDay(1, true);
     setting.fix =
         new FixPlan(
-            1, List.of("ORDERS"), List.of("DATA"), true, 0, 0.02, RATE, Set.of(), Plan.SYMBOLS, Failover.NONE);
+            1,
+            List.of("ORDERS"),
+            List.of("DATA"),
+            true,
+            0,
+            0.02,
+            RATE,
+            Set.of(),
+            Plan.SYMBOLS,
+            Failover.NONE);
     return setting;
   }
 

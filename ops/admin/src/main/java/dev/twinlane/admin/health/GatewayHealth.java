@@ -5,6 +5,8 @@ import dev.twinlane.gateway.GatewayControl;
 import dev.twinlane.gateway.GatewayControl.LoginStage;
 import dev.twinlane.gateway.GatewayControl.LoginStatus;
 import dev.twinlane.gateway.state.GatewayState;
+import dev.twinlane.gateway.state.login.Spread;
+import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.StatusMessage.StrategyStatus;
 import dev.twinlane.wire.Topology;
 import dev.twinlane.wire.VenueSymbols;
@@ -65,6 +67,35 @@ public final class GatewayHealth {
                     login.nextIncoming(),
                     login.unanswered()))
         .toList();
+  }
+
+  /** Names each venue at which one site holds more than its share of the order logins. */
+  List<String> unspread() {
+    List<String> remarks = new ArrayList<>();
+    for (int venue = 0;
+        status != null && status.version() >= 5 && venue < venues().size();
+        venue++) {
+      List<LoginStatus> wanted =
+          loginsAt(venue, false).filter(GatewayHealth::isWantedForOrders).toList();
+      for (Site site : Site.values()) {
+        List<LoginStatus> held =
+            wanted.stream().filter(one -> one.holder().equals(site.label())).toList();
+        if (held.size() > Spread.shareOf(wanted.size())) {
+          remarks.add(
+              "%s%s holds %d of the %d logins for orders, and gives one to %s once %s"
+                  .formatted(
+                      at(venue),
+                      site.label(),
+                      held.size(),
+                      wanted.size(),
+                      site.other().label(),
+                      held.stream().allMatch(LoginStatus::hasOrders)
+                          ? "its orders have ended"
+                          : "that site can take it"));
+        }
+      }
+    }
+    return remarks;
   }
 
   /** Returns what in the gateway keeps a strategy from trading, or nothing. */

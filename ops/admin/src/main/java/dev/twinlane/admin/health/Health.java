@@ -181,8 +181,12 @@ public record Health(
             .map(StrategyHealth::number)
             .collect(Collectors.toSet());
     survey.workers().forEach((endpoint, worker) -> workers.put(endpoint, worker(worker, ended)));
+    List<String> maintenance = maintenance(topology, survey);
+    List<String> unspread = maintenance.isEmpty() ? gateway.unspread() : List.of();
+    waiting.addAll(unspread);
     boolean ready =
         allLanesKnown
+            && unspread.isEmpty()
             && survey.lanes().values().stream().allMatch(lane -> lane.goneSite().isEmpty())
             && !live.isEmpty()
             && live.stream()
@@ -194,7 +198,7 @@ public record Health(
         Alert.tidy(alerts),
         List.copyOf(drained),
         List.copyOf(handedOver),
-        maintenance(topology, survey),
+        maintenance,
         List.copyOf(retired),
         strategies,
         gateway.logins(),

@@ -1,7 +1,7 @@
 package dev.twinlane.admin.setup;
 
-import dev.twinlane.gateway.Failover;
 import dev.twinlane.admin.toml.Section;
+import dev.twinlane.gateway.Failover;
 import dev.twinlane.gateway.SessionRules;
 import dev.twinlane.gateway.TradingCalendar;
 import dev.twinlane.gateway.fix.FixVersion;
@@ -56,7 +56,8 @@ final class SessionTable {
 
   private static Failover failover(Section venue) {
     boolean evicts =
-        venue.has("takeover") && venue.choice("takeover", List.of("busy", "evicts")).equals("evicts");
+        venue.has("takeover")
+            && venue.choice("takeover", List.of("busy", "evicts")).equals("evicts");
     return new Failover(evicts, false, false);
   }
 

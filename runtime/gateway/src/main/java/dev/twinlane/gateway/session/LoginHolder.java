@@ -1,12 +1,13 @@
 package dev.twinlane.gateway.session;
 
-import dev.twinlane.gateway.state.login.LoginChoice;
-import dev.twinlane.gateway.state.Input;
 import dev.twinlane.gateway.data.FixMarketData;
 import dev.twinlane.gateway.state.GatewayState;
+import dev.twinlane.gateway.state.Input;
 import dev.twinlane.gateway.state.login.Holding;
 import dev.twinlane.gateway.state.login.Login;
+import dev.twinlane.gateway.state.login.LoginChoice;
 import dev.twinlane.gateway.state.login.Outgoing;
+import dev.twinlane.gateway.state.login.Spread;
 import dev.twinlane.io.Site;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -26,7 +27,10 @@ public final class LoginHolder {
   public static final long MOVE_GAP_NS = 200_000_000L;
 
   /** How long the other site must have been back before it is offered a login. */
-  private static final long FIRST_OFFER_NS = 5 * Connection.SECOND_NS;
+  private static final long FIRST_OFFER_NS = Connection.SECOND_NS;
+
+  /** A login that comes back in maintenance may have orders, so it stays for longer. */
+  private static final long MAINTENANCE_GAP_NS = 5 * Connection.SECOND_NS;
 
   private static final long LONGEST_OFFER_GAP_NS = 600 * Connection.SECOND_NS;
 
@@ -44,6 +48,7 @@ public final class LoginHolder {
 
   private int dataDials;
   private boolean otherIsDown;
+  private int heldThere;
   private int nextToLeave;
   private long offerAtNs;
   private long offerGapNs = FIRST_OFFER_NS;
@@ -112,7 +117,7 @@ public final class LoginHolder {
   public void poll(GatewayState state, List<Site> nowInMaintenance, long nowNs) {
     if (!dialling.inMaintenance.equals(nowInMaintenance)) {
       dialling.inMaintenance = nowInMaintenance;
-      offerGapNs = FIRST_OFFER_NS;
+      offerGapNs = nowInMaintenance.contains(site) ? MAINTENANCE_GAP_NS : FIRST_OFFER_NS;
       offerAtNs = nowNs + (dialling.inMaintenance.contains(site) ? 2 * MOVE_GAP_NS : offerGapNs);
       nextToLeave = 0;
     }
@@ -200,27 +205,36 @@ public final class LoginHolder {
   }
 
   /**
-   * A site that holds every login gives up one that has no orders, so that its loss leaves one
-   * open. If the other site cannot take it, it comes back, and is offered less and less often.
+   * A site that holds more than its share of the logins gives up one that has no orders. If the
+   * other site cannot take it, it comes back, and is offered less and less often.
    */
   private void spread(GatewayState state, long nowNs) {
-    int held = 0;
-    LoginSlot spare = null;
-    for (Login login : state.logins()) {
+    int here = 0;
+    int there = 0;
+    LoginSlot offered = null;
+    for (Login login : state.loginsAt(context.venue().number())) {
       LoginSlot slot = orderSlots.get(login.name());
-      if (slot != null && login.holding().isOpen() && !login.isRetired()) {
-        boolean here = login.holding().isAt(site);
-        offerGapNs = here ? offerGapNs : FIRST_OFFER_NS;
-        held += here ? 1 : 0;
-        spare = login.hasOrders() ? spare : slot;
+      if (slot == null || !login.holding().isOpen() || login.isRetired()) {
+        continue;
+      } else if (login.holding().isAt(site)) {
+        here++;
+        offered =
+            !login.hasOrders() && (offered == null || login.standing.isSpare()) ? slot : offered;
+      } else {
+        there++;
       }
     }
-    if (held < Math.max(2, context.venue().logins().size()) || !isAvailable(site.other(), state)) {
+    boolean available = isAvailable(site.other(), state);
+    offerGapNs = there > heldThere || !available ? FIRST_OFFER_NS : offerGapNs;
+    if (here <= Spread.shareOf(context.venue().logins().size()) || !available) {
       offerAtNs = nowNs + offerGapNs;
-    } else if (nowNs >= offerAtNs && spare != null && spare.connection != null) {
-      spare.connection.leave();
+    } else if (there > heldThere) {
+      offerAtNs = nowNs + MOVE_GAP_NS;
+    } else if (nowNs >= offerAtNs && offered != null && offered.connection != null) {
+      offered.connection.leave();
       offerLater(nowNs);
     }
+    heldThere = there;
   }
 
   public void closeAll() {

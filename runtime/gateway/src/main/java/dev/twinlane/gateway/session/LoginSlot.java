@@ -1,9 +1,9 @@
 package dev.twinlane.gateway.session;
 
-import dev.twinlane.gateway.state.Input;
-import dev.twinlane.gateway.log.Proposer;
 import dev.twinlane.gateway.FixSettings;
+import dev.twinlane.gateway.log.Proposer;
 import dev.twinlane.gateway.state.GatewayState;
+import dev.twinlane.gateway.state.Input;
 import dev.twinlane.gateway.state.Tenure;
 import dev.twinlane.gateway.state.login.Holding;
 import dev.twinlane.io.Environment;

@@ -7,6 +7,7 @@ import dev.twinlane.gateway.state.login.Connections;
 import dev.twinlane.gateway.state.login.Holding;
 import dev.twinlane.gateway.state.login.Login;
 import dev.twinlane.gateway.state.login.LoginChoice;
+import dev.twinlane.gateway.state.login.Spread;
 import dev.twinlane.gateway.state.order.Account;
 import dev.twinlane.gateway.state.order.Admission;
 import dev.twinlane.gateway.state.order.Book;
@@ -45,6 +46,7 @@ public final class GatewayState {
   private final Book book;
   private final Days days;
   private final LoginChoice choice = new LoginChoice(this);
+  private final Spread spread = new Spread(this);
   private Appliers appliers;
 
   /** Null unless the log is at version 3, or a holder of that time has left writes in doubt. */
@@ -249,6 +251,10 @@ public final class GatewayState {
     return choice;
   }
 
+  public Spread spread() {
+    return spread;
+  }
+
   public Waits waits() {
     return new Waits(this, book, appliers.answers());
   }
@@ -413,6 +419,9 @@ public final class GatewayState {
     }
     reports.onCompleteUpTo(Math.min(readUpToNs, appliers.answers().bookedUpToNs()));
     feed.onTime(timeNs);
+    if (version() >= 5) {
+      spread.onPulse();
+    }
     router().onPulse();
     days.onTime();
     router().advanceAll();

@@ -1,12 +1,12 @@
 package dev.twinlane.lab.rig;
 
-import dev.twinlane.gateway.SessionRules;
-import dev.twinlane.gateway.Failover;
 import dev.twinlane.exchange.ExchangeConfig;
 import dev.twinlane.fixvenue.FixVenues;
 import dev.twinlane.fixvenue.VenueConfig;
+import dev.twinlane.gateway.Failover;
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.gateway.OrderSettings;
+import dev.twinlane.gateway.SessionRules;
 import dev.twinlane.io.Site;
 import dev.twinlane.lab.scenario.FixTerms;
 import dev.twinlane.lab.scenario.Scenario;

@@ -1,6 +1,5 @@
 package dev.twinlane.gateway.state.login;
 
-import java.util.function.Predicate;
 import dev.twinlane.gateway.state.Effects;
 import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.gateway.state.Input;
@@ -9,6 +8,7 @@ import dev.twinlane.gateway.state.order.Sweep;
 import dev.twinlane.gateway.state.report.Answers;
 import dev.twinlane.gateway.state.report.Execution;
 import dev.twinlane.io.Site;
+import java.util.function.Predicate;
 
 /**
  * Applies what begins, happens on and ends the connections of logins. A {@link FormerRelease}

@@ -38,7 +38,7 @@ public record Holding(
   }
 
   public boolean isAt(Site site) {
-    return holder.equals(Optional.of(site));
+    return holder.isPresent() && holder.get() == site;
   }
 
   public Holding claimed(String name, Site site, long newConnection) {

@@ -2,8 +2,7 @@ package dev.twinlane.gateway.state.login;
 
 import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.io.Site;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Judges which logins are prompt, and which one a new order should use. It changes nothing. */
@@ -22,11 +21,13 @@ public final class LoginChoice {
 
   /** Returns how long the quickest open login's way to its venue and back seems to take, or 0. */
   public long leastDelayNs() {
-    return state.logins().stream()
-        .filter(login -> login.holding().isOpen())
-        .mapToLong(login -> login.hearing.delayNs(state.timeNs()))
-        .min()
-        .orElse(0);
+    long leastNs = Long.MAX_VALUE;
+    for (Login login : state.logins()) {
+      if (login.holding().isOpen()) {
+        leastNs = Math.min(leastNs, login.hearing.delayNs(state.timeNs()));
+      }
+    }
+    return leastNs == Long.MAX_VALUE ? 0 : leastNs;
   }
 
   /** Returns whether a venue has just answered a site in good time. */
@@ -79,33 +80,54 @@ public final class LoginChoice {
   }
 
   public boolean takesOrders() {
-    return IntStream.range(0, state.venues().size())
-        .anyMatch(venue -> loginForNewOrders(venue, any -> true, true) != null);
+    for (int venue = 0; venue < state.venues().size(); venue++) {
+      if (loginForNewOrders(venue, null, null, true) != null) {
+        return true;
+      }
+    }
+    return false;
   }
 
-  /** Returns the login for a strategy that has nothing unanswered, or null if none may be used. */
-  public @Nullable Login loginForNewOrders(int venue, Predicate<Login> preferred, boolean urgent) {
+  /**
+   * Returns the login for a strategy that has nothing unanswered, or null if none may be used.
+   *
+   * @param wanted the one to use if it is fit
+   * @param site whose logins to prefer to the others
+   */
+  public @Nullable Login loginForNewOrders(
+      int venue, @Nullable Login wanted, @Nullable Site site, boolean urgent) {
     if (state.reports().isFull()) {
       return null;
+    } else if (wanted != null
+        && isUsable(wanted)
+        && isLively(wanted)
+        && wanted.throttle.hasRoom(urgent)) {
+      return wanted;
     }
     Login other = null;
     Login full = null;
     Login silent = null;
-    for (Login login : state.loginsAt(venue)) {
-      if (login.holding().isOpen()
-          && !login.hearing.isSilent(state.timeNs())
-          && !login.isRetired()) {
-        if (!isLively(login)) {
-          silent = silent == null ? login : silent;
-        } else if (!login.throttle.hasRoom(urgent)) {
-          full = login;
-        } else if (preferred.test(login)) {
-          return login;
-        } else {
-          other = other == null ? login : other;
-        }
+    List<Login> logins = state.loginsAt(venue);
+    for (int i = 0; i < logins.size(); i++) {
+      Login login = logins.get(i);
+      if (!isUsable(login)) {
+        continue;
+      } else if (!isLively(login)) {
+        silent = silent == null ? login : silent;
+      } else if (!login.throttle.hasRoom(urgent)) {
+        full = login;
+      } else if (site != null && login.holding().isAt(site)) {
+        return login;
+      } else {
+        other = other == null ? login : other;
       }
     }
     return other != null ? other : full != null ? full : silent;
+  }
+
+  private boolean isUsable(Login login) {
+    return login.holding().isOpen()
+        && !login.hearing.isSilent(state.timeNs())
+        && !login.isRetired();
   }
 }

@@ -66,7 +66,7 @@ public final class Standing {
 
   /** Returns whether it has been attended without a break for long enough to return to it. */
   boolean isSteady(long timeNs) {
-    return timeNs - missedNs > STEADY_NS;
+    return timeNs - Math.max(missedNs, login.openedNs()) > STEADY_NS;
   }
 
   public boolean isSpare() {

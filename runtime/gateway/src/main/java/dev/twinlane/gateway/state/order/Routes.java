@@ -2,9 +2,10 @@ package dev.twinlane.gateway.state.order;
 
 import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.gateway.state.login.Login;
+import dev.twinlane.gateway.state.login.LoginChoice;
+import dev.twinlane.gateway.state.login.Spread;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.Order;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the login for the intent at the head of a track. It changes nothing. */
@@ -24,11 +25,7 @@ final class Routes {
     boolean bound = !track.unanswered.isEmpty();
     boolean urgent = track.queue.isUrgent();
     Login login =
-        order != null
-            ? order.login
-            : bound
-                ? track.login()
-                : state.choice().loginForNewOrders(track.venue, preference(track), urgent);
+        order != null ? order.login : bound ? track.login() : loginForNewOrders(track, urgent);
     // Two logins share no order of arrival.
     if (login == null || !login.holding().isOpen() || (bound && login != track.login())) {
       return null;
@@ -52,26 +49,39 @@ final class Routes {
       return !stuck.staysPending(track, login);
     } else if (newest != null && newest != login) {
       // With orders on two logins it waits at each change between them, so the older must drain.
-      return newest == state.choice().loginForNewOrders(track.venue, preference(track), urgent)
+      return newest == loginForNewOrders(track, urgent)
           && !(router.watchesForStuckChanges() && stuck.staysPending(track, login));
     }
     // One that keeps replacing its orders would have to come back, and wait again each time.
     return state.timeNs() - track.replacedNs > Router.LONGEST_WAIT_NS
-        && state.choice().isWorthLeaving(login)
+        && (state.choice().isWorthLeaving(login)
+            || (goesHome(track, login) && loginForNewOrders(track, urgent) != login))
         && !(router.watchesForStuckChanges() && stuck.staysPending(track, login));
+  }
+
+  private boolean goesHome(StrategyTrack track, Login login) {
+    return state.version() >= 5
+        && state.spread().sendsHome(login, track.account.strategy, track.account.site);
   }
 
   /**
    * A login at the emitter's site fails only with it. But each change of login costs a round trip,
-   * so a strategy stays where its orders rest, unless that holder has missed its pulses, or must
-   * drain a login to hand it back.
+   * so a strategy stays where its orders rest, unless that holder has missed its pulses or the
+   * {@link Spread} needs it elsewhere.
    */
-  private Predicate<Login> preference(StrategyTrack track) {
+  private @Nullable Login loginForNewOrders(StrategyTrack track, boolean urgent) {
+    LoginChoice choice = state.choice();
+    Site emitter = track.account.site;
     Login last = track.loginOfNewestOrder();
     Site holder = last == null ? null : router.punctualHolder(track, last);
-    if (holder != null && !state.choice().awaitsLogin(holder.other(), track.venue)) {
-      return login -> login == last;
+    if (state.version() < 5) {
+      return holder != null && !choice.awaitsLogin(holder.other(), track.venue)
+          ? choice.loginForNewOrders(track.venue, last, null, urgent)
+          : choice.loginForNewOrders(track.venue, null, emitter, urgent);
     }
-    return login -> login.holding().isAt(track.account.site);
+    boolean stays = last != null && holder != null && !last.isRetired() && !goesHome(track, last);
+    Login wanted =
+        stays ? last : state.spread().homeOf(track.account.strategy, emitter, track.venue);
+    return choice.loginForNewOrders(track.venue, wanted, emitter, urgent);
   }
 }

@@ -148,7 +148,7 @@ final class StuckChanges {
     }
     Login bound = track.login();
     Login next =
-        bound != null ? bound : state.choice().loginForNewOrders(track.venue, any -> true, true);
+        bound != null ? bound : state.choice().loginForNewOrders(track.venue, null, null, true);
     return next != null
         && next.holding().isOpen()
         && next.throttle.hasRoom(track.queue.isUrgent())
