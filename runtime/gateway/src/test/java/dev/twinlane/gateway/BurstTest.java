@@ -2,6 +2,7 @@ package dev.twinlane.gateway;
 
 import static dev.twinlane.gateway.Rig.MS;
 import static dev.twinlane.gateway.Rig.SECOND;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.fakes.fix.FakeFixMessage;
@@ -106,6 +107,29 @@ class BurstTest {
     assertThat(oldestNs)
         .as("the oldest at its arrival, by an estimate of the queue")
         .isLessThan(560 * MS);
+  }
+
+  @Test
+  void whatGrowsTooOldInTheIntakeIsNeverLoggedAndTakesItsLaterLegsAlong() {
+    rig.world.network().throttle("north.log", Rig.VENUE, BYTES_A_SECOND);
+    long positionBefore = rig.status(Site.NORTH).member().commitPosition();
+    List<List<Order>> groups = new ArrayList<>();
+    for (int i = 0; i < BURST; i++) {
+      Order first = save(0, Order.Kind.NEW, 0, SECOND / 2);
+      groups.add(List.of(first, rig.lane.saveLegBehind(first)));
+    }
+    rig.world.runFor(1500 * MS);
+
+    Set<String> sent = rig.market().consumed.stream().map(one -> one.get(11)).collect(toSet());
+    Set<List<Boolean>> fates =
+        groups.stream()
+            .map(legs -> legs.stream().map(leg -> sent.contains(FakeLane.text(leg))).toList())
+            .collect(toSet());
+    assertThat(fates).containsExactlyInAnyOrder(List.of(true, true), List.of(false, false));
+    assertThat(rig.lane.strategy(0).outbox).isEmpty();
+    assertThat(rig.status(Site.NORTH).member().commitPosition() - positionBefore)
+        .as("entries, of which each request takes two")
+        .isLessThan(2L * sent.size() + BURST / 2);
   }
 
   private void tradeUntilTheBurstIsAnswered() {

@@ -108,6 +108,18 @@ final class FakeLane {
     return order;
   }
 
+  /** Saves a later leg of a new order, with the next ID as a real replica gives it. */
+  Order saveLegBehind(Order first) {
+    Order leg = new Order();
+    leg.copyFrom(first);
+    leg.id++;
+    leg.rootId = leg.id;
+    leg.linked = true;
+    strategy(leg.strategy).outbox.put(leg.id, leg);
+    strategy(leg.strategy).leaves.put(leg.id, leg.quantity);
+    return leg;
+  }
+
   /** Takes the last intent out of an outbox. Its outcome may then have any terms. */
   Order diverge(int number) {
     Order lacked = strategy(number).outbox.pollLastEntry().getValue();

@@ -1,5 +1,7 @@
 package dev.twinlane.gateway.serve;
 
+import dev.twinlane.wire.VenueMessage;
+import dev.twinlane.gateway.GatewayClock;
 import dev.twinlane.gateway.log.GatewayReplica;
 import dev.twinlane.gateway.log.Proposer;
 import dev.twinlane.gateway.state.Input;
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Holds a site's intents back from the log while either member, or the venue, has enough to do. So
  * the log never has a backlog, and pulses, the venue's answers and halts wait for no burst.
  * Strategies take turns. To the state, an intent that waits here is one that is still on its
- * worker's link.
+ * worker's link. One that grows too old here goes back to its emitter, and costs the log nothing.
  */
 final class Intake {
   /** So many of a site's intents may be on their way through the log. */
@@ -39,6 +41,7 @@ final class Intake {
   private static final long LOOK_AGAIN_NS = 2_000_000;
 
   private final GatewayReplica replica;
+  private final GatewayClock clock;
   private final Int2ObjectHashMap<Line> lines = new Int2ObjectHashMap<>();
 
   /** The lines that have intents, in turn. */
@@ -53,8 +56,19 @@ final class Intake {
   private long otherPulses;
   private int sinceOthersPulse;
 
-  /** An intent and the link that brought it, or a halt that is to follow such intents. */
-  private record Waiting(@Nullable Link link, int venue, Input input) {}
+  private sealed interface Waiting {
+    int venue();
+  }
+
+  private record Intent(Link link, long epoch, Order order, long sinceNs) implements Waiting {
+    @Override
+    public int venue() {
+      return VenueSymbols.venueOf(order.symbol);
+    }
+  }
+
+  /** A halt that is to follow the intents before it. */
+  private record Halt(Input.Halt halt, int venue) implements Waiting {}
 
   /** One strategy's intents, in the order in which they came. */
   private final class Line implements Proposer.Outcome {
@@ -64,15 +78,26 @@ final class Intake {
     /** How often the venue changes from one of the intents to the next. */
     int changesOfVenue;
 
+    /** The last intent that went back from here, or that was dropped as a later leg of that. */
+    @Nullable Intent ended;
+
+    /** The legs of a group have successive IDs. */
+    boolean endsWithItsFirstLeg(Intent next) {
+      return next.order.linked
+          && ended != null
+          && ended.epoch == next.epoch
+          && ended.order.id + 1 == next.order.id;
+    }
+
     void add(Waiting next) {
-      changesOfVenue += intents.isEmpty() || intents.getLast().venue == next.venue ? 0 : 1;
+      changesOfVenue += intents.isEmpty() || intents.getLast().venue() == next.venue() ? 0 : 1;
       intents.add(next);
       waiting++;
     }
 
     Waiting take() {
       Waiting first = intents.remove();
-      changesOfVenue -= intents.isEmpty() || intents.getFirst().venue == first.venue ? 0 : 1;
+      changesOfVenue -= intents.isEmpty() || intents.getFirst().venue() == first.venue() ? 0 : 1;
       waiting--;
       return first;
     }
@@ -89,7 +114,8 @@ final class Intake {
     }
   }
 
-  Intake(GatewayReplica replica) {
+  Intake(GatewayReplica replica, GatewayClock clock) {
+    this.clock = clock;
     this.replica = replica;
   }
 
@@ -102,12 +128,11 @@ final class Intake {
     if (line.intents.isEmpty()) {
       ready.add(line);
     }
-    line.add(
-        new Waiting(
-            link,
-            VenueSymbols.venueOf(intent.symbol),
-            new Input.Submit(epoch, OrderBytes.of(intent))));
-    admit();
+    Order copy = new Order();
+    copy.copyFrom(intent);
+    long timeNs = clock.timeNs();
+    line.add(new Intent(link, epoch, copy, timeNs));
+    admit(timeNs);
   }
 
   /** Returns whether a strategy has an intent here that was caused by a time, or with 0 any. */
@@ -117,15 +142,14 @@ final class Intake {
         && line.intents.stream()
             .anyMatch(
                 one ->
-                    one.input instanceof Input.Submit submit
-                        && (untilNs == 0
-                            || OrderBytes.read(submit.order()).causeTimeNs <= untilNs));
+                    one instanceof Intent intent
+                        && (untilNs == 0 || intent.order.causeTimeNs <= untilNs));
   }
 
   /** Has a halt logged behind the intents that its strategy has here now. */
   void addBehind(Input.Halt halt) {
     Line line = Objects.requireNonNull(lines.get(halt.strategy()));
-    line.add(new Waiting(null, line.intents.getLast().venue, halt));
+    line.add(new Halt(halt, line.intents.getLast().venue()));
   }
 
   void poll(long nowNs) {
@@ -134,7 +158,9 @@ final class Intake {
       ready.addAll(held);
       held.clear();
     }
-    admit();
+    if (!ready.isEmpty()) {
+      admit(clock.timeNs());
+    }
   }
 
   /** Drops what came by a link that has closed. The next emitter finds it in the outbox. */
@@ -142,7 +168,7 @@ final class Intake {
     for (Line line : lines.values()) {
       for (int left = line.intents.size(); left > 0; left--) {
         Waiting one = line.take();
-        if (!link.equals(one.link)) {
+        if (!(one instanceof Intent intent && intent.link.equals(link))) {
           line.add(one);
         }
       }
@@ -151,10 +177,10 @@ final class Intake {
     held.removeIf(line -> line.intents.isEmpty());
   }
 
-  private void admit() {
+  private void admit(long timeNs) {
     while (!ready.isEmpty() && hasRoom()) {
       Line line = ready.remove();
-      if (!takeTurn(line)) {
+      if (!takeTurn(line, timeNs)) {
         held.add(line);
       } else if (!line.intents.isEmpty()) {
         ready.add(line);
@@ -163,22 +189,49 @@ final class Intake {
   }
 
   /** Proposes or drops the first of a line, or returns false if that must wait. */
-  private boolean takeTurn(Line line) {
-    if (line.intents.element().input instanceof Input.Submit first) {
-      Admission admission = replica.state().admission();
-      Order intent = OrderBytes.read(first.order());
-      if (admission.isOver(intent.strategy, first.epoch())) {
-        line.take();
-        return true;
-      } else if (line.changesOfVenue == 0 && admission.addsToABacklog(intent, line.underWay)) {
-        return false; // Unless that would hold up an intent for another venue.
-      }
+  private boolean takeTurn(Line line, long timeNs) {
+    if (!(line.intents.element() instanceof Intent first)) {
+      propose(((Halt) line.take()).halt, line);
+      return true;
     }
+    Order order = first.order;
+    Admission admission = replica.state().admission();
+    if (admission.isOver(order.strategy, first.epoch)) {
+      line.take();
+    } else if (line.endsWithItsFirstLeg(first)) {
+      line.take();
+      line.ended = first;
+    } else if (hasGrownTooOld(first, timeNs)) {
+      line.take();
+      line.ended = first;
+      VenueMessage.CODEC.send(
+          first.link, new VenueMessage.TooLate(order.strategy, first.epoch, order.id));
+    } else if (line.changesOfVenue == 0 && admission.addsToABacklog(order, line.underWay)) {
+      return false; // Unless that would hold up an intent for another venue.
+    } else {
+      line.take();
+      propose(new Input.Submit(first.epoch, OrderBytes.of(order)), line);
+    }
+    return true;
+  }
+
+  /**
+   * The head of a long line is always nearly too old. It would expire in the log or at its login,
+   * and take the place of one that can still go. So the longer it has waited, the sooner it ends.
+   */
+  private static boolean hasGrownTooOld(Intent intent, long timeNs) {
+    Order order = intent.order;
+    long waitedNs = Math.min(timeNs - intent.sinceNs, order.maxAgeNs);
+    return waitedNs > 0
+        && !order.linked
+        && Order.tooOldToSend(timeNs - order.causeTimeNs + waitedNs / 5, order.maxAgeNs);
+  }
+
+  private void propose(Input input, Line line) {
     line.underWay++;
     proposed++;
     sinceOthersPulse++;
-    replica.proposer().propose(line.take().input, line);
-    return true;
+    replica.proposer().propose(input, line);
   }
 
   private boolean hasRoom() {

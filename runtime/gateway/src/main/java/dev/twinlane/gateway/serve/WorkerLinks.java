@@ -49,7 +49,7 @@ public final class WorkerLinks implements LinkHandler {
     this.venues = venues;
     this.replica = replica;
     this.clock = clock;
-    intake = new Intake(replica);
+    intake = new Intake(replica, clock);
   }
 
   @Override
