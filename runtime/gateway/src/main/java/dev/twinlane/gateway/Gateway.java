@@ -8,6 +8,7 @@ import dev.twinlane.gateway.serve.WorkerLinks;
 import dev.twinlane.gateway.session.LoginHolder;
 import dev.twinlane.gateway.session.Schedule;
 import dev.twinlane.gateway.session.SiteContext;
+import dev.twinlane.gateway.session.Switchboard;
 import dev.twinlane.gateway.state.fill.BookedFill;
 import dev.twinlane.gateway.state.fill.FillSearch;
 import dev.twinlane.gateway.state.login.Outgoing;
@@ -35,6 +36,9 @@ import java.util.function.Predicate;
  * exchange, and toward the venues it holds whichever logins the log gives it.
  */
 public final class Gateway implements Agent {
+  /** While only intents and reports come, the calendars and logins are looked after this seldom. */
+  private static final long TENDING_GAP_NS = 1_000_000;
+
   private final Environment environment;
   private final Site site;
   private final GatewayClock clock;
@@ -48,7 +52,11 @@ public final class Gateway implements Agent {
   private final ReportServer reports;
   private final OperatorLinks operators;
   private final StandIn standIn = new StandIn();
+  private final Switchboard switchboard = new Switchboard();
   private long inServiceNs;
+  private long tendAtNs;
+  private ReplicatedLog.PeerState tendedPeer = ReplicatedLog.PeerState.APART;
+  private boolean reachesVenue = true;
 
   public Gateway(
       Environment environment,
@@ -74,7 +82,8 @@ public final class Gateway implements Agent {
               replica::state,
               clock,
               schedule,
-              replica.proposer());
+              replica.proposer(),
+              switchboard);
       holders.add(new LoginHolder(context, site, usualLeader));
     }
     oldFills = new OldFills(environment, replica.proposer(), FillFiles.Kind.FILLS);
@@ -103,19 +112,34 @@ public final class Gateway implements Agent {
     replica.log().setFit(nowNs - inServiceNs < LoginHolder.MOVE_GAP_NS);
     long deadlineNs = replica.poll(nowNs);
     clock.onReached(replica.state().timeNs());
+    if (replica.takeNews() || nowNs >= tendAtNs || replica.log().peerState() != tendedPeer) {
+      tend(needed, nowNs);
+    }
+    switchboard.poll(nowNs);
+    if (switchboard.takeEndings()) {
+      tend(needed, nowNs);
+    }
     if (replica.proposer().joined()) {
-      boolean otherIsDown = replica.log().peerState() == ReplicatedLog.PeerState.DOWN;
-      for (int venue = 0; venue < holders.size(); venue++) {
-        schedules.get(venue).poll(replica.state(), nowNs);
-        holders.get(venue).setOtherIsDown(otherIsDown);
-        holders.get(venue).poll(replica.state(), givingWay(needed), nowNs);
-      }
       workers.poll(nowNs);
     }
     deadlineNs = Math.min(deadlineNs, Math.min(feed.poll(nowNs), reports.poll(nowNs)));
     oldFills.poll(replica.state(), nowNs);
     oldOrders.poll(replica.state(), nowNs);
     return Math.min(deadlineNs, replica.flush(nowNs));
+  }
+
+  private void tend(boolean needed, long nowNs) {
+    tendAtNs = nowNs + TENDING_GAP_NS;
+    tendedPeer = replica.log().peerState();
+    reachesVenue = false;
+    for (int venue = 0; venue < holders.size(); venue++) {
+      if (replica.proposer().joined()) {
+        schedules.get(venue).poll(replica.state(), nowNs);
+        holders.get(venue).setOtherIsDown(tendedPeer == ReplicatedLog.PeerState.DOWN);
+        holders.get(venue).poll(replica.state(), givingWay(needed), nowNs);
+      }
+      reachesVenue |= holders.get(venue).reachesVenue();
+    }
   }
 
   /** A full disk ends a tenure, so the logins leave before that, as they do for maintenance. */
@@ -135,9 +159,7 @@ public final class Gateway implements Agent {
   private final class Events implements GatewayReplica.Member {
     @Override
     public void onNumbered(long connection, Outgoing message) {
-      for (LoginHolder holder : holders) {
-        holder.onNumbered(connection, message);
-      }
+      switchboard.onNumbered(connection, message);
     }
 
     @Override
@@ -194,7 +216,7 @@ public final class Gateway implements Agent {
 
     @Override
     public boolean reachesVenue() {
-      return holders.stream().anyMatch(LoginHolder::reachesVenue);
+      return reachesVenue;
     }
 
     @Override

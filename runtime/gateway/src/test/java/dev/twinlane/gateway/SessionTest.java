@@ -187,7 +187,7 @@ class SessionTest {
     String id = rig.resting();
     venue.losing = message -> message.type().equals("8");
     rig.send("A", "8", "11=" + id + WHOLE_FILL);
-    rig.await(() -> !venue.heard("2").isEmpty());
+    rig.await(() -> venue.heard("2").size() == 2);
     venue.losing = message -> false;
     reconnect();
     assertThat(venue.heard("2")).as("twice on the first connection, then once").hasSize(3);

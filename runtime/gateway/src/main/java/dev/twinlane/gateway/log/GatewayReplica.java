@@ -25,7 +25,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.ExpandableArrayBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,6 +69,7 @@ public final class GatewayReplica implements Agent, GatewayLog {
   private final Eviction eviction;
   private final Background summaries;
   private final long patienceNs;
+  private final ExpandableArrayBuffer payload = new ExpandableArrayBuffer();
   private GatewayState state;
   private @Nullable LogReader reader;
   private @Nullable GatewaySequencer sequencer;
@@ -78,6 +79,15 @@ public final class GatewayReplica implements Agent, GatewayLog {
   private long leaderWorksAt = Long.MAX_VALUE;
 
   private long polledNs;
+
+  /** How many inputs the last poll applied. */
+  private int applied;
+
+  private boolean appliedNews;
+
+  /** The latest time that the venue has named in the batch that is being applied, or 0. */
+  private long venueTimeNs;
+
   private long joiningLife;
   private long joinAtNs;
   private long pulseAtNs;
@@ -170,6 +180,13 @@ public final class GatewayReplica implements Agent, GatewayLog {
     return otherPulses;
   }
 
+  /** Returns whether it has applied anything but intents and reports since the last call. */
+  public boolean takeNews() {
+    boolean any = appliedNews;
+    appliedNews = false;
+    return any;
+  }
+
   /** Applies what is committed. The member then acts on that, and calls {@link #flush}. */
   @Override
   public long poll(long nowNs) {
@@ -180,22 +197,29 @@ public final class GatewayReplica implements Agent, GatewayLog {
     proposer.setTime(nowNs);
     flushSequencer(nowNs);
     long deadlineNs = log.poll(nowNs);
-    boolean applying = log.serving() || log.applicablePosition() > 0;
     long before = state.position();
-    if (applying && follow()) {
+    if (isApplying() && follow()) {
       deadlineNs = nowNs;
     }
     lead();
-    if (applying) {
-      summarize(nowNs, (int) Math.min(state.position() - before, APPLY_SLICE_BYTES));
-    }
+    applied = (int) Math.min(state.position() - before, APPLY_SLICE_BYTES);
     return Math.min(deadlineNs, keepTenure(nowNs));
   }
 
-  /** Appends and sends what this round has proposed. Returns when the log is due, if it has. */
+  private boolean isApplying() {
+    return log.serving() || log.applicablePosition() > 0;
+  }
+
+  /**
+   * Appends and sends what this round has proposed, and then does what no order waits for. Returns
+   * when the log is due, if it has appended.
+   */
   public long flush(long nowNs) {
     long lastPosition = log.lastPosition();
     long dueNs = flushSequencer(nowNs);
+    if (isApplying()) {
+      summarize(nowNs);
+    }
     return log.lastPosition() == lastPosition ? dueNs : pollAgain(nowNs);
   }
 
@@ -227,15 +251,14 @@ public final class GatewayReplica implements Agent, GatewayLog {
       bytes += batch.length();
       unsummedBytes += batch.length();
       // An effect may propose, and an append would end the view.
-      byte[] payload = new byte[batch.length()];
-      batch.buffer().getBytes(batch.offset(), payload);
-      apply(new UnsafeBuffer(payload), batch.lastPosition());
+      payload.putBytes(0, batch.buffer(), batch.offset(), batch.length());
+      applyPayload(batch.length(), batch.lastPosition());
     }
     return bytes >= APPLY_SLICE_BYTES;
   }
 
-  private void apply(DirectBuffer payload, long lastPosition) {
-    for (int record = 0; record < payload.capacity(); record += Records.length(payload, record)) {
+  private void applyPayload(int length, long lastPosition) {
+    for (int record = 0; record < length; record += Records.length(payload, record)) {
       if (Records.position(payload, record) > state.position()) {
         int body = Records.body(record);
         state.moveTo(Records.position(payload, record), payload.getLong(body));
@@ -243,19 +266,24 @@ public final class GatewayReplica implements Agent, GatewayLog {
       }
     }
     state.moveTo(Math.max(state.position(), lastPosition), 0);
+    if (venueTimeNs != 0) {
+      // A time that was only long on its way refutes no lead.
+      member.clock().onVenueTime(venueTimeNs + state.choice().leastDelayNs());
+      venueTimeNs = 0;
+    }
   }
 
   private void apply(DirectBuffer buffer, int offset, int length) {
     Site from = Proposal.site(buffer, offset);
     long life = Proposal.life(buffer, offset);
     Input input = Proposal.input(buffer, offset, length);
+    appliedNews |= !(input instanceof Input.Submit || input instanceof Input.Received);
     if (input instanceof Input.Join join) {
       state.join(from, life, join);
     } else if (state.admit(from, life, Proposal.number(buffer, offset))) {
       String refusal = state.apply(from, input);
-      if (input instanceof Input.Timed timed && timed.sentNs() != 0) {
-        // A time that was only long on its way refutes no lead.
-        member.clock().onVenueTime(timed.sentNs() + state.choice().leastDelayNs());
+      if (input instanceof Input.Timed timed) {
+        venueTimeNs = Math.max(venueTimeNs, timed.sentNs());
       }
       if (from == site && life == proposer.life()) {
         proposer.onApplied(refusal);
@@ -380,7 +408,7 @@ public final class GatewayReplica implements Agent, GatewayLog {
     }
   }
 
-  private void summarize(long nowNs, int applied) {
+  private void summarize(long nowNs) {
     long position = state.position();
     // A small disk may not last until the next is due, and a full one has no room for it.
     boolean crowded = unsummedBytes > Math.max(settings.segmentBytes(), log.dataRoomBytes() / 2);

@@ -1,6 +1,5 @@
 package dev.twinlane.gateway.serve;
 
-import dev.twinlane.wire.VenueMessage;
 import dev.twinlane.gateway.GatewayClock;
 import dev.twinlane.gateway.log.GatewayReplica;
 import dev.twinlane.gateway.log.Proposer;
@@ -9,6 +8,7 @@ import dev.twinlane.gateway.state.order.Admission;
 import dev.twinlane.gateway.state.order.OrderBytes;
 import dev.twinlane.io.Link;
 import dev.twinlane.wire.Order;
+import dev.twinlane.wire.VenueMessage;
 import dev.twinlane.wire.VenueSymbols;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -35,6 +35,9 @@ abstract class Connection implements ByteStream.Handler {
   /** Whether it ended because the venue took longer than that. */
   boolean timedOut;
 
+  /** Whether the {@link Switchboard} is to poll it. */
+  boolean stirred;
+
   private final ByteStream stream;
   private final long heartbeatNs;
   private final long bornNs;
@@ -79,6 +82,7 @@ abstract class Connection implements ByteStream.Handler {
     heardNs = bornNs;
     route.headerTags.forEach(field -> header.add(field.tag(), field.value()));
     stream = context.environment().openStream(address, this);
+    context.switchboard().add(this);
   }
 
   /** Returns the input that asks for the login. */
@@ -100,6 +104,11 @@ abstract class Connection implements ByteStream.Handler {
 
   /** Receives a message that the log has numbered for this connection. */
   void onNumbered(Outgoing message) {}
+
+  /** Returns whether such a message still waits to be written. */
+  boolean hasUnwritten() {
+    return false;
+  }
 
   /** Returns whether a message of a type may pass the venue's Logon. */
   boolean takesBeforeLogon(String type) {
@@ -226,6 +235,7 @@ abstract class Connection implements ByteStream.Handler {
   @Override
   public final void onBytes(ByteStream from, DirectBuffer buffer, int offset, int length) {
     reader = reader == null ? newReader() : reader;
+    context.switchboard().stir(this);
     try {
       MalformedException.check(claimed, "the venue spoke before our Logon");
       reader.read(buffer, offset, length, this::read);
@@ -285,6 +295,7 @@ abstract class Connection implements ByteStream.Handler {
     ending = new Ending(cause, told);
     stream.flush();
     stream.close();
+    context.switchboard().onEnded(this);
     if (claiming) {
       context.proposer().propose(new Input.Disconnect(id, told, cause == Cause.NEEDS_OPERATOR));
     }

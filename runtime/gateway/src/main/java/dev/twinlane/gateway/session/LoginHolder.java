@@ -6,7 +6,6 @@ import dev.twinlane.gateway.state.Input;
 import dev.twinlane.gateway.state.login.Holding;
 import dev.twinlane.gateway.state.login.Login;
 import dev.twinlane.gateway.state.login.LoginChoice;
-import dev.twinlane.gateway.state.login.Outgoing;
 import dev.twinlane.gateway.state.login.Spread;
 import dev.twinlane.io.Site;
 import java.util.ArrayList;
@@ -98,14 +97,6 @@ public final class LoginHolder {
         new FixMarketData(
             context.venue().tickers(), text -> context.environment().alarm(transcript.text(text))),
         lateness);
-  }
-
-  public void onNumbered(long connection, Outgoing message) {
-    for (LoginSlot slot : slots) {
-      if (slot.connection != null && slot.connection.id == connection) {
-        slot.connection.onNumbered(message);
-      }
-    }
   }
 
   /** Says whether neither this site nor the witness has heard the other for a failure timeout. */

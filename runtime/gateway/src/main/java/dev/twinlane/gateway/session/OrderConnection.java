@@ -168,6 +168,11 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
     numbered.add(message);
   }
 
+  @Override
+  boolean hasUnwritten() {
+    return !numbered.isEmpty();
+  }
+
   /** Before the cut nothing may take the number that the GapFill is to name. */
   @Override
   void say(Outgoing.Word word, String argument) {

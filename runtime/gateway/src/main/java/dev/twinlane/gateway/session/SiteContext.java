@@ -26,6 +26,7 @@ public record SiteContext(
     GatewayClock clock,
     Schedule schedule,
     Proposer proposer,
+    Switchboard switchboard,
     IntSupplier version) {
   public static SiteContext of(
       Environment environment,
@@ -35,7 +36,8 @@ public record SiteContext(
       Supplier<GatewayState> state,
       GatewayClock clock,
       Schedule schedule,
-      Proposer proposer) {
+      Proposer proposer,
+      Switchboard switchboard) {
     FixDialect own = venue.orders().loadDialect();
     FixDialect dialect = venue.session().version() == FixVersion.FIX_4_2 ? new Fix42(own) : own;
     Tickers tickers = new Tickers(venue, () -> state.get().symbols());
@@ -61,6 +63,7 @@ public record SiteContext(
         clock,
         schedule,
         proposer,
+        switchboard,
         () -> state.get().version());
   }
 

@@ -8,6 +8,7 @@ import dev.twinlane.gateway.log.PaperLog;
 import dev.twinlane.gateway.session.LoginHolder;
 import dev.twinlane.gateway.session.Schedule;
 import dev.twinlane.gateway.session.SiteContext;
+import dev.twinlane.gateway.session.Switchboard;
 import dev.twinlane.gateway.state.Effects;
 import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.gateway.state.Input;
@@ -52,7 +53,7 @@ final class PaperDay implements Effects {
   private List<Site> inMaintenance = List.of();
   private long position;
 
-  private record Member(GatewayLog atSite, LoginHolder holder) {
+  private record Member(GatewayLog atSite, LoginHolder holder, Switchboard switchboard) {
     void submit(long epoch, Order intent) {
       atSite.proposer().propose(new Input.Submit(epoch, OrderBytes.of(intent)));
     }
@@ -68,6 +69,7 @@ final class PaperDay implements Effects {
     GatewayClock clock = new GatewayClock(world);
     clock.onReading(world.wallClockNs(), 0, true);
     Schedule schedule = Schedule.of(List.of(VENUE), clock, atSite.proposer()).get(0);
+    Switchboard switchboard = new Switchboard();
     SiteContext context =
         SiteContext.of(
             world,
@@ -77,9 +79,10 @@ final class PaperDay implements Effects {
             atSite::state,
             clock,
             schedule,
-            atSite.proposer());
+            atSite.proposer(),
+            switchboard);
     LoginHolder holder = new LoginHolder(context, site, Site.NORTH);
-    Member member = new Member(atSite, holder);
+    Member member = new Member(atSite, holder, switchboard);
     members.add(member);
     return member;
   }
@@ -179,6 +182,7 @@ final class PaperDay implements Effects {
     for (int quietSteps = 0; quietSteps < 2; ) {
       world.pass(STEP_NS);
       boolean committed = log.commit(world.wallClockNs());
+      members.forEach(member -> member.switchboard.poll(world.nowNs()));
       members.forEach(member -> member.holder.poll(state, inMaintenance, world.nowNs()));
       quietSteps = world.venue.deliver() || committed ? 0 : quietSteps + 1;
     }
@@ -191,7 +195,7 @@ final class PaperDay implements Effects {
 
   @Override
   public void onNumbered(long connection, Outgoing message) {
-    members.forEach(member -> member.holder.onNumbered(connection, message));
+    members.forEach(member -> member.switchboard.onNumbered(connection, message));
   }
 
   @Override
