@@ -1,7 +1,9 @@
 package dev.twinlane.wire;
 
 import dev.twinlane.io.BadInputException;
+import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
+import java.util.Arrays;
 
 /**
  * Order IDs. Within a strategy an ID is one {@code long} that grows in log order: the position of
@@ -20,6 +22,9 @@ public final class OrderIds {
   private static final String DIGITS =
       "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz";
 
+  private static final byte[] DIGIT_BYTES = DIGITS.getBytes(StandardCharsets.ISO_8859_1);
+  private static final int RADIX = 62;
+  private static final int SERIES_DIGITS = 5;
   private static final int LENGTH = 20;
 
   /** Rules before version 3 allowed this many ordinals, in IDs that lie below {@link #LEAST}. */
@@ -55,11 +60,20 @@ public final class OrderIds {
 
   /** Returns the 20-character client order ID that a venue sees. */
   public static String text(int series, int lane, int strategy, long id) {
-    return prefix(series) + digits(lane, 1) + digits(strategy, 3) + digits(id, 11);
+    byte[] text = new byte[LENGTH];
+    if (series == UNKNOWN_SERIES) {
+      Arrays.fill(text, (byte) '?');
+    } else {
+      putDigits(series, text, 0, SERIES_DIGITS);
+    }
+    putDigits(lane, text, SERIES_DIGITS, 6);
+    putDigits(strategy, text, 6, 9);
+    putDigits(id, text, 9, LENGTH);
+    return new String(text, StandardCharsets.ISO_8859_1);
   }
 
   public static String prefix(int series) {
-    return series == UNKNOWN_SERIES ? "?????" : digits(series, 5);
+    return text(series, 0, 0, 0).substring(0, SERIES_DIGITS);
   }
 
   public static int drawSeries() {
@@ -105,13 +119,11 @@ public final class OrderIds {
     return new BadInputException("an order ID has " + LENGTH + " letters and digits; " + how);
   }
 
-  private static String digits(long value, int width) {
-    char[] text = new char[width];
+  private static void putDigits(long value, byte[] text, int from, int to) {
     long rest = value;
-    for (int i = width - 1; i >= 0; i--) {
-      text[i] = DIGITS.charAt((int) (rest % DIGITS.length()));
-      rest /= DIGITS.length();
+    for (int i = to - 1; i >= from; i--) {
+      text[i] = DIGIT_BYTES[(int) (rest % RADIX)];
+      rest /= RADIX;
     }
-    return new String(text);
   }
 }

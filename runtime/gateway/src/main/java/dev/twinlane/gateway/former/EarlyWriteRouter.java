@@ -7,7 +7,6 @@ import dev.twinlane.gateway.state.login.Login;
 import dev.twinlane.gateway.state.order.Account;
 import dev.twinlane.gateway.state.order.Book;
 import dev.twinlane.gateway.state.order.LiveOrder;
-import dev.twinlane.gateway.state.order.OrderBytes;
 import dev.twinlane.gateway.state.order.Router;
 import dev.twinlane.gateway.state.order.StrategyTrack;
 import dev.twinlane.io.Site;
@@ -25,7 +24,7 @@ class EarlyWriteRouter extends Router {
 
   /** Books a request that is written already, whatever has become of its order since. */
   LiveOrder addWritten(Login login, LiveOrder.Request request) {
-    Order intent = OrderBytes.read(request.intent());
+    Order intent = request.intent();
     LiveOrder order =
         intent.kind == Order.Kind.NEW
             ? open(intent, request.id(), login)

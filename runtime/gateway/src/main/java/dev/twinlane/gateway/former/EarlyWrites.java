@@ -66,11 +66,10 @@ public final class EarlyWrites {
     login.requests.from(wrote.number()).forEach(moved -> book.touch(moved.order()));
     login.insert(wrote.number());
     login.hearing.onAsked(state.timeNs());
+    Order intent = OrderBytes.read(wrote.order());
     router.addWritten(
         login,
-        new LiveOrder.Request(
-            wrote.number(), wrote.id(), wrote.order(), wrote.epoch(), state.timeNs()));
-    Order intent = OrderBytes.read(wrote.order());
+        new LiveOrder.Request(wrote.number(), wrote.id(), intent, wrote.epoch(), state.timeNs()));
     Account account = book.account(intent.strategy);
     account.inherited.onWrittenEarly(account, intent);
   }

@@ -265,7 +265,7 @@ public final class LostWriteCounts {
             new LiveOrder.Request(
                 number,
                 account.clientOrderId(intent),
-                OrderBytes.of(intent),
+                intent,
                 inherited.reign.epoch(),
                 inherited.reign.endPosition() == 0 ? state.timeNs() : inherited.reign.endNs()));
     order.doomed |= inherited.cancelled.covers(order.root);

@@ -63,7 +63,8 @@ public final class GatewayState {
 
   /** Starts from a {@link #summary}, or from nothing if that is empty. */
   public GatewayState(byte[] summary, Effects effects) {
-    Summary saved = Summary.unpack(summary);
+    Summary.Whole whole = Summary.unpack(summary);
+    Summary saved = whole.summary();
     this.effects = effects;
     version = saved.version();
     position = saved.position();
@@ -80,7 +81,7 @@ public final class GatewayState {
     sortLogins();
     feed = new Feed(saved.feed(), effects);
     reports = new ReportStream(saved.reports(), feed, this::isAtLeast4);
-    book = new Book(saved.book(), logins, effects, this::isAtLeast4);
+    book = new Book(whole.book(), logins, effects, this::version);
     days = new Days(this, book, effects, saved.awaitsAuction());
     appliers = chooseAppliers(saved.ownCancels(), saved.counts());
   }
@@ -101,6 +102,7 @@ public final class GatewayState {
   private void reviewAppliers() {
     if (former != null && former.isOutdated()) {
       appliers = chooseAppliers(router().ownCancels(), former.savedCounts());
+      book.noteAllThatAreDue();
     }
   }
 
@@ -114,7 +116,7 @@ public final class GatewayState {
    * has said so.
    */
   public Supplier<byte[]> summary() {
-    Supplier<Book.Saved> savedBook = book.saved();
+    Supplier<Book.Stored> savedBook = book.saved();
     Summary rest =
         new Summary(
             version,
@@ -131,7 +133,7 @@ public final class GatewayState {
             router().ownCancels(),
             days.awaitsAuction(),
             symbols);
-    return () -> rest.with(savedBook.get()).pack();
+    return () -> rest.pack(savedBook.get());
   }
 
   /**

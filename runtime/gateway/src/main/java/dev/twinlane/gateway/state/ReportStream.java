@@ -1,13 +1,13 @@
 package dev.twinlane.gateway.state;
 
 import dev.twinlane.api.Reason;
+import dev.twinlane.gateway.state.table.Lists;
+import dev.twinlane.gateway.state.table.LongMap;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Sequences;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +16,8 @@ public final class ReportStream {
   /** With so many that some lane has not logged, no new order gets a number. */
   public static final int MOST_KEPT = 100_000;
 
-  private final TreeMap<Long, byte[]> kept = new TreeMap<>();
+  private final LongMap<byte[]> kept = new LongMap<>();
+  private final Report draft = new Report();
 
   /** For each day that is over, the number after its last report. */
   private final List<Long> dayEnds = new ArrayList<>();
@@ -26,9 +27,11 @@ public final class ReportStream {
   private long next;
   private long completeUpToNs;
 
-  record Saved(long next, long completeUpToNs, List<Long> dayEnds, Map<Long, byte[]> kept) {
-    static final Saved EMPTY = new Saved(0, 0, List.of(), Map.of());
+  record Saved(long next, long completeUpToNs, List<Long> dayEnds, List<Kept> kept) {
+    static final Saved EMPTY = new Saved(0, 0, List.of(), List.of());
   }
+
+  record Kept(long sequence, byte[] report) {}
 
   ReportStream(Saved saved, Feed feed, BooleanSupplier isAtLeast4) {
     this.feed = feed;
@@ -36,11 +39,15 @@ public final class ReportStream {
     next = saved.next;
     completeUpToNs = saved.completeUpToNs;
     dayEnds.addAll(saved.dayEnds);
-    kept.putAll(saved.kept);
+    saved.kept.forEach(one -> kept.put(one.sequence, one.report));
   }
 
   Saved saved() {
-    return new Saved(next, completeUpToNs, List.copyOf(dayEnds), new TreeMap<>(kept));
+    List<Long> sequences = kept.keys();
+    List<byte[]> reports = kept.values();
+    List<Kept> all =
+        Lists.computed(reports.size(), i -> new Kept(sequences.get(i), reports.get(i)));
+    return new Saved(next, completeUpToNs, List.copyOf(dayEnds), all);
   }
 
   public long next() {
@@ -58,7 +65,7 @@ public final class ReportStream {
 
   /** Returns the number of the oldest report that it still has, or else of the next. */
   public long firstKept() {
-    return kept.isEmpty() ? next : kept.firstKey();
+    return kept.isEmpty() ? next : kept.key(kept.first());
   }
 
   /** Returns the number after the last report of a day so far. */
@@ -95,12 +102,18 @@ public final class ReportStream {
 
   public void add(
       Report.Type type, Order order, long epoch, long leavesQuantity, Occasion occasion) {
-    Report report = new Report();
-    report.type = type;
-    report.order.copyFrom(order);
-    report.epoch = epoch;
-    report.leavesQuantity = leavesQuantity;
-    add(report, occasion);
+    add(draft(type, order, epoch, leavesQuantity), occasion);
+  }
+
+  /** Returns a report to fill in further and {@link #add}. The next call reuses it. */
+  public Report draft(Report.Type type, Order order, long epoch, long leavesQuantity) {
+    draft.type = type;
+    draft.order.copyFrom(order);
+    draft.epoch = epoch;
+    draft.leavesQuantity = leavesQuantity;
+    draft.fillQuantity = 0;
+    draft.fillPrice = 0;
+    return draft;
   }
 
   public void add(Report report, Occasion occasion) {
@@ -117,6 +130,12 @@ public final class ReportStream {
 
   /** The books keep the venue's names as they came. Its other texts are printable already. */
   private static Report.Details printable(Report.Details raw) {
+    if (isPrintable(raw.executionId())
+        && isPrintable(raw.account())
+        && isPrintable(raw.venueOrderId())
+        && isPrintable(raw.refersTo())) {
+      return raw;
+    }
     return new Report.Details(
         printable(raw.executionId()),
         raw.reason(),
@@ -126,6 +145,15 @@ public final class ReportStream {
         raw.fields(),
         raw.sent(),
         raw.received());
+  }
+
+  private static boolean isPrintable(String name) {
+    for (int i = 0; i < name.length(); i++) {
+      if (name.charAt(i) < ' ') {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Each control character becomes its picture in Unicode, so that names stay distinct. */
@@ -142,7 +170,7 @@ public final class ReportStream {
   }
 
   void dropBelow(long sequence) {
-    kept.headMap(sequence).clear();
+    kept.removeBelow(sequence);
   }
 
   void beginDay(int day) {

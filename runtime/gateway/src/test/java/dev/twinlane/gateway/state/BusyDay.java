@@ -251,7 +251,8 @@ final class BusyDay implements Effects {
       if (one.message instanceof Outgoing.Request request) {
         Outgoing.Subject order = request.order();
         note(one.connection, request.number(), request.id(), request.totalQuantity());
-        note(order.acceptedId(), order.venueId(), order.strategy(), order.account(), order.ticker());
+        note(
+            order.acceptedId(), order.venueId(), order.strategy(), order.account(), order.ticker());
         digest.update(OrderBytes.of(request.intent()));
         digest.update(OrderBytes.of(order.root()));
       } else {

@@ -45,7 +45,9 @@ final class RandomReports implements Effects {
   }
 
   long checksum() {
-    deeds.update(Codec.of(Summary.class).toBytes(Summary.unpack(state.summary().get())));
+    Summary.Whole whole = Summary.unpack(state.summary().get());
+    deeds.update(Codec.of(Summary.class).toBytes(whole.summary()));
+    whole.book().records().forEach(deeds::update);
     return deeds.getValue();
   }
 

@@ -7,7 +7,9 @@ import dev.twinlane.wire.Entry;
 import java.lang.management.ManagementFactory;
 import java.util.function.Supplier;
 
-/** Times the gateway's state alone, from decoded inputs to numbered messages and encoded reports. */
+/**
+ * Times the gateway's state alone, from decoded inputs to numbered messages and encoded reports.
+ */
 public final class StateBenchmark {
   private static final int INTENTS_A_STEP = 50;
   private static final int STEPS = 6_000;

@@ -1,12 +1,13 @@
 package dev.twinlane.gateway.state.login;
 
 import dev.twinlane.gateway.state.order.LiveOrder;
+import dev.twinlane.gateway.state.table.LongMap;
+import dev.twinlane.gateway.state.table.SortedKeys;
 import dev.twinlane.wire.Order;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -22,7 +23,7 @@ public final class OpenRequests {
   private static final int REVIEWED_AT_ONCE = 64;
 
   /** By their numbers. Only {@link #await} and {@link #stopAwaiting} change it. */
-  private final TreeMap<Long, AwaitedRequest> unanswered = new TreeMap<>();
+  private final LongMap<AwaitedRequest> unanswered = new LongMap<>();
 
   private final RequestIndex index = new RequestIndex();
 
@@ -44,12 +45,11 @@ public final class OpenRequests {
    * Returns whether the venue is a window behind. A request that it never answers counts briefly.
    */
   public boolean isCrowded(long timeNs) {
-    Map.Entry<Long, AwaitedRequest> behind =
-        unanswered.floorEntry(login.nextOutgoing() - Login.WINDOW);
+    AwaitedRequest behind = floor(login.nextOutgoing() - Login.WINDOW);
     if (behind == null) {
       return false;
     }
-    long sentNs = behind.getValue().request().sentNs();
+    long sentNs = behind.request().sentNs();
     return timeNs - sentNs
         < (login.hearing.probe.echoedNs() >= sentNs ? Hearing.STALLED_NS : Hearing.ECHO_LOST_NS);
   }
@@ -64,10 +64,9 @@ public final class OpenRequests {
         || login.hearing.isSilent(timeNs)) {
       return false;
     }
-    Map.Entry<Long, AwaitedRequest> behind =
-        unanswered.floorEntry(
-            login.nextOutgoing() + coming - login.hearing.congestion.mostUnderWay());
-    return behind != null && !hasReached(behind.getValue().request());
+    AwaitedRequest behind =
+        floor(login.nextOutgoing() + coming - login.hearing.congestion.mostUnderWay());
+    return behind != null && !hasReached(behind.request());
   }
 
   /**
@@ -76,15 +75,13 @@ public final class OpenRequests {
    */
   public long queueNs(long timeNs, long maxAgeNs) {
     long ahead = Math.min(unanswered.size(), login.nextOutgoing() - login.consumedBelow());
-    Map.Entry<Long, AwaitedRequest> oldest =
-        ahead < Login.WINDOW / 8 ? null : unanswered.ceilingEntry(login.consumedBelow());
-    if (oldest == null || hasReached(oldest.getValue().request())) {
+    AwaitedRequest oldest =
+        ahead < Login.WINDOW / 8 ? null : ceiling(unanswered, login.consumedBelow());
+    if (oldest == null || hasReached(oldest.request())) {
       return 0;
     }
     long shownNs =
-        ahead < Login.WINDOW
-            ? 0
-            : timeNs - oldest.getValue().request().sentNs() - login.writeDelayNs() / 2;
+        ahead < Login.WINDOW ? 0 : timeNs - oldest.request().sentNs() - login.writeDelayNs() / 2;
     return Math.max(
         shownNs * 9 / 8,
         Math.min(maxAgeNs / 2, maxAgeNs / 3 / Login.WINDOW * Math.min(ahead, 2 * Login.WINDOW)));
@@ -108,29 +105,30 @@ public final class OpenRequests {
 
   /** Returns whether a takeover may yet find one of a strategy's earlier requests dead. */
   public boolean mayLoseOneBefore(long number, int strategy) {
-    Long last = index.intentsOf(strategy).lowerKey(number);
-    return last != null && last >= login.consumedBelow();
+    AwaitedRequest first = ceiling(index.intentsOf(strategy), login.consumedBelow());
+    return first != null && first.request().number() < number;
   }
 
   /** Likewise, of those before an intent that has no number. Numbers and IDs rise together. */
   public boolean mayLoseOneBefore(Order intent) {
-    Map.Entry<Long, AwaitedRequest> first =
-        index.intentsOf(intent.strategy).ceilingEntry(login.consumedBelow());
-    return first != null && first.getValue().request().intentId() < intent.id;
+    AwaitedRequest first = ceiling(index.intentsOf(intent.strategy), login.consumedBelow());
+    return first != null && first.request().intentId() < intent.id;
   }
 
   /** Returns the oldest unanswered request for any of a strategy's orders. */
   public LiveOrder.@Nullable Request oldestFor(int strategy) {
-    Map.Entry<Long, AwaitedRequest> intent = index.intentsOf(strategy).firstEntry();
-    Map.Entry<Long, AwaitedRequest> own = index.ownFor(strategy).firstEntry();
-    Map.Entry<Long, AwaitedRequest> oldest =
-        own == null || (intent != null && intent.getKey() < own.getKey()) ? intent : own;
-    return oldest == null ? null : oldest.getValue().request();
+    AwaitedRequest intent = ceiling(index.intentsOf(strategy), Long.MIN_VALUE);
+    AwaitedRequest own = ceiling(index.ownFor(strategy), Long.MIN_VALUE);
+    AwaitedRequest oldest =
+        own == null || (intent != null && intent.request().number() < own.request().number())
+            ? intent
+            : own;
+    return oldest == null ? null : oldest.request();
   }
 
   /** Returns whether at least so many of the gateway's own requests since a time are unanswered. */
   public boolean awaitsOwnRequests(int count, long afterNs) {
-    Iterator<AwaitedRequest> newestFirst = index.allOwn().descendingMap().values().iterator();
+    Iterator<AwaitedRequest> newestFirst = index.allOwn().descending().iterator();
     int found = 0;
     while (found < count
         && newestFirst.hasNext()
@@ -152,7 +150,7 @@ public final class OpenRequests {
 
   /** Returns the unanswered requests that were sent before a time, oldest first. */
   public Stream<AwaitedRequest> sentBefore(long timeNs) {
-    return unanswered.values().stream().takeWhile(one -> one.request().sentNs() < timeNs);
+    return unanswered.from(Long.MIN_VALUE).takeWhile(one -> one.request().sentNs() < timeNs);
   }
 
   /**
@@ -172,7 +170,8 @@ public final class OpenRequests {
 
   private NavigableMap<Long, AwaitedRequest> firstFew(long fromNumber, long beforeNs) {
     TreeMap<Long, AwaitedRequest> few = new TreeMap<>();
-    for (AwaitedRequest one : unanswered.tailMap(fromNumber).values()) {
+    for (int at = unanswered.ceiling(fromNumber); at != SortedKeys.NONE; at = unanswered.next(at)) {
+      AwaitedRequest one = unanswered.value(at);
       if (one.request().sentNs() >= beforeNs || few.size() == REVIEWED_AT_ONCE) {
         break;
       }
@@ -183,8 +182,10 @@ public final class OpenRequests {
 
   /** Asks the venue what became of a request, if that is the next and the rate has room. */
   public void query(AwaitedRequest awaited) {
-    Long next = unanswered.ceilingKey(queriedBelow);
-    if (next != null && next == awaited.request().number() && hasRoomToAsk(awaited.request())) {
+    AwaitedRequest next = ceiling(unanswered, queriedBelow);
+    if (next != null
+        && next.request().number() == awaited.request().number()
+        && hasRoomToAsk(awaited.request())) {
       askAfter(awaited);
     }
   }
@@ -203,7 +204,7 @@ public final class OpenRequests {
   /** Questions leave half of the rate to orders, but a busy login still asks after its oldest. */
   private boolean hasRoomToAsk(LiveOrder.Request request) {
     return login.throttle.hasRoom(false)
-        && (login.throttle.isHalfFree() || request.number() == unanswered.firstKey());
+        && (login.throttle.isHalfFree() || request.number() == firstNumber());
   }
 
   public boolean isEmpty() {
@@ -216,34 +217,39 @@ public final class OpenRequests {
 
   /** Returns when the oldest was sent, or the end of time. */
   long oldestSentNs() {
-    return isEmpty() ? Long.MAX_VALUE : unanswered.firstEntry().getValue().request().sentNs();
+    return isEmpty() ? Long.MAX_VALUE : unanswered.value(unanswered.first()).request().sentNs();
   }
 
   /** Returns those from a number on. */
   public List<AwaitedRequest> from(long number) {
-    return List.copyOf(unanswered.tailMap(number).values());
+    return unanswered.from(number).toList();
   }
 
   List<Long> numbers(long from, long end) {
-    return List.copyOf(unanswered.subMap(from, end).keySet());
+    return unanswered
+        .from(from)
+        .map(one -> one.request().number())
+        .takeWhile(number -> number < end)
+        .toList();
   }
 
   @Nullable Long numberBefore(long number) {
-    return unanswered.lowerKey(number);
+    int before = unanswered.lower(number);
+    return before == SortedKeys.NONE ? null : unanswered.key(before);
   }
 
   List<AwaitedRequest> ofStrategyFrom(int strategy, long number) {
     return Stream.of(index.intentsOf(strategy), index.ownFor(strategy))
-        .flatMap(some -> some.tailMap(number).values().stream())
+        .flatMap(some -> some.from(number))
         .sorted(Comparator.comparingLong(one -> one.request().number()))
         .toList();
   }
 
   /** Gives each request from a number on the next number. */
   void shiftFrom(long number) {
-    for (Long last = unanswered.lowerKey(login.nextOutgoing());
+    for (Long last = numberBefore(login.nextOutgoing());
         last != null && last >= number;
-        last = unanswered.lowerKey(last)) {
+        last = numberBefore(last)) {
       AwaitedRequest one = Objects.requireNonNull(unanswered.get(last));
       stopAwaiting(last);
       LiveOrder.Request old = one.request();
@@ -256,10 +262,18 @@ public final class OpenRequests {
   }
 
   public Stream<AwaitedRequest> newestFirst() {
-    return unanswered.descendingMap().values().stream();
+    return unanswered.descending();
   }
 
   public long firstNumber() {
-    return unanswered.firstKey();
+    return unanswered.key(unanswered.first());
+  }
+
+  private @Nullable AwaitedRequest floor(long number) {
+    return unanswered.valueOrNull(unanswered.floor(number));
+  }
+
+  private static @Nullable AwaitedRequest ceiling(LongMap<AwaitedRequest> some, long number) {
+    return some.valueOrNull(some.ceiling(number));
   }
 }

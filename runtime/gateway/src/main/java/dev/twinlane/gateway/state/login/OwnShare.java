@@ -1,8 +1,10 @@
 package dev.twinlane.gateway.state.login;
 
-import java.util.Map;
+import dev.twinlane.gateway.state.table.LongLongMap;
+import dev.twinlane.gateway.state.table.SortedKeys;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.IntSupplier;
 
 /** Holds the gateway's own cancels to half of a login's rate, while any strategy trades on. */
@@ -12,19 +14,25 @@ public final class OwnShare {
   private final Throttle sent;
 
   /** By strategy, when it last wanted an order or a replace sent. Some may be long past. */
-  private final TreeMap<Integer, Long> wantedNs = new TreeMap<>();
+  private final LongLongMap wantedNs = new LongLongMap();
 
-  record Saved(Throttle.Saved sent, Map<Integer, Long> wantedNs) {}
+  record Saved(Throttle.Saved sent, List<Wanted> wantedNs) {}
+
+  record Wanted(int strategy, long timeNs) {}
 
   OwnShare(Optional<Saved> saved, IntSupplier version) {
     sent = saved.map(one -> new Throttle(one.sent, version)).orElseGet(() -> new Throttle(version));
-    saved.ifPresent(one -> wantedNs.putAll(one.wantedNs));
+    saved.ifPresent(one -> one.wantedNs.forEach(last -> onWanted(last.strategy, last.timeNs)));
   }
 
   Optional<Saved> saved() {
+    List<Wanted> wanted = new ArrayList<>(wantedNs.size());
+    for (int at = wantedNs.first(); at != SortedKeys.NONE; at = wantedNs.next(at)) {
+      wanted.add(new Wanted((int) wantedNs.key(at), wantedNs.value(at)));
+    }
     return sent.count() == 0 && wantedNs.isEmpty()
         ? Optional.empty()
-        : Optional.of(new Saved(sent.saved(), new TreeMap<>(wantedNs)));
+        : Optional.of(new Saved(sent.saved(), wanted));
   }
 
   public void onWanted(int strategy, long timeNs) {
@@ -32,7 +40,7 @@ public final class OwnShare {
   }
 
   public void onHalted(int strategy) {
-    wantedNs.remove(strategy);
+    wantedNs.removeKey(strategy);
   }
 
   public void onSent() {
@@ -41,8 +49,8 @@ public final class OwnShare {
 
   void onTime(long timeNs) {
     sent.onTime(timeNs);
-    while (!wantedNs.isEmpty() && timeNs - wantedNs.firstEntry().getValue() > TRADING_NS) {
-      wantedNs.pollFirstEntry();
+    while (!wantedNs.isEmpty() && timeNs - wantedNs.value(wantedNs.first()) > TRADING_NS) {
+      wantedNs.removeAt(wantedNs.first());
     }
   }
 

@@ -1,44 +1,48 @@
 package dev.twinlane.gateway.state.login;
 
-import java.util.Collections;
-import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.TreeMap;
-import org.agrona.collections.Int2ObjectHashMap;
+import dev.twinlane.gateway.state.table.LongMap;
 
 /** A login's unanswered requests by who has asked for them, each in the order of their numbers. */
 final class RequestIndex {
-  private final Int2ObjectHashMap<TreeMap<Long, AwaitedRequest>> intents =
-      new Int2ObjectHashMap<>();
-  private final Int2ObjectHashMap<TreeMap<Long, AwaitedRequest>> own = new Int2ObjectHashMap<>();
-  private final TreeMap<Long, AwaitedRequest> allOwn = new TreeMap<>();
+  private final LongMap<LongMap<AwaitedRequest>> intents = new LongMap<>();
+  private final LongMap<LongMap<AwaitedRequest>> own = new LongMap<>();
+  private final LongMap<AwaitedRequest> allOwn = new LongMap<>();
 
   void add(AwaitedRequest one) {
-    (one.request().isOwn() ? own : intents)
-        .computeIfAbsent(one.order().root.strategy, any -> new TreeMap<>())
-        .put(one.request().number(), one);
-    if (one.request().isOwn()) {
+    boolean isOwn = one.request().isOwn();
+    of(isOwn ? own : intents, one.order().root.strategy).put(one.request().number(), one);
+    if (isOwn) {
       allOwn.put(one.request().number(), one);
     }
   }
 
   void remove(AwaitedRequest one) {
-    (one.request().isOwn() ? own : intents)
-        .get(one.order().root.strategy)
-        .remove(one.request().number());
-    allOwn.remove(one.request().number());
+    boolean isOwn = one.request().isOwn();
+    of(isOwn ? own : intents, one.order().root.strategy).removeKey(one.request().number());
+    if (isOwn) {
+      allOwn.removeKey(one.request().number());
+    }
   }
 
-  NavigableMap<Long, AwaitedRequest> intentsOf(int strategy) {
-    return Objects.requireNonNullElse(intents.get(strategy), Collections.emptyNavigableMap());
+  LongMap<AwaitedRequest> intentsOf(int strategy) {
+    return of(intents, strategy);
   }
 
   /** Returns the gateway's own requests for a strategy's orders. */
-  NavigableMap<Long, AwaitedRequest> ownFor(int strategy) {
-    return Objects.requireNonNullElse(own.get(strategy), Collections.emptyNavigableMap());
+  LongMap<AwaitedRequest> ownFor(int strategy) {
+    return of(own, strategy);
   }
 
-  NavigableMap<Long, AwaitedRequest> allOwn() {
+  LongMap<AwaitedRequest> allOwn() {
     return allOwn;
+  }
+
+  private static LongMap<AwaitedRequest> of(LongMap<LongMap<AwaitedRequest>> all, int strategy) {
+    LongMap<AwaitedRequest> some = all.get(strategy);
+    if (some == null) {
+      some = new LongMap<>();
+      all.put(strategy, some);
+    }
+    return some;
   }
 }

@@ -1,6 +1,8 @@
 package dev.twinlane.gateway.state.order;
 
 import dev.twinlane.gateway.former.InheritedIntents;
+import dev.twinlane.gateway.state.table.LongLongMap;
+import dev.twinlane.gateway.state.table.SortedKeys;
 import dev.twinlane.io.Since;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.CancelScope;
@@ -11,22 +13,20 @@ import dev.twinlane.wire.VenueSymbols;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** One strategy's epoch, its tracks, and its orders that are not finished. */
 public final class Account {
   private static final int PRUNED_EVERY = 256;
+  private static final int CHECKED_FOR_EACH_LEG = 3;
 
   public final int strategy;
 
   /** By venue, as far as it has used them. */
   final List<StrategyTrack> tracks = new ArrayList<>(1);
 
-  /** By the ID of their first intent. */
-  public final TreeMap<Long, LiveOrder> orders = new TreeMap<>();
+  final Shelf shelf;
+  final OrderList orders;
 
   /** Only a {@link FormerRelease} uses it. */
   public final InheritedIntents inherited;
@@ -48,18 +48,22 @@ public final class Account {
   boolean gaveBack;
 
   /** The intents that a leg which is yet to come may belong to. */
-  private final TreeSet<Long> firsts = new TreeSet<>();
+  private final LongLongMap firsts = new LongLongMap();
 
   /** The intents that a later leg has followed. Some may be finished. */
-  private final TreeSet<Long> followed = new TreeSet<>();
+  private final LongLongMap followed = new LongLongMap();
+
+  /** The last of those that was checked for being finished. */
+  private long checkedId;
 
   /** The last of this epoch's intents that came too late. Its legs share that fate. */
   private long lateId = -1;
 
-  /** How many of its orders rest though they must end, and an ID that none of those precedes. */
-  private int uncancelled;
+  /** Those of its orders that rest though they must end. */
+  private final OrderList uncancelled;
 
-  private long uncancelledFrom = Long.MAX_VALUE;
+  /** Whether the router has it among those that {@link #waits wait}. */
+  boolean isWaiting;
 
   /** How many {@link Sweeps} have yet to look at some of its orders. */
   int sweeps;
@@ -86,15 +90,23 @@ public final class Account {
       List<StrategyTrack.Saved> tracks,
       Site site,
       InheritedIntents.Saved inherited,
-      @Since(2) List<Long> followed) {}
+      @Since(2) List<Long> followed,
+      @Since(8) long checkedId) {}
 
-  Account(int strategy) {
-    this.strategy = strategy;
-    inherited = new InheritedIntents(InheritedIntents.Saved.EMPTY);
+  Account(int strategy, Shelf shelf) {
+    this(strategy, shelf, InheritedIntents.Saved.EMPTY);
   }
 
-  Account(Saved saved) {
-    strategy = saved.strategy;
+  private Account(int strategy, Shelf shelf, InheritedIntents.Saved inherited) {
+    this.strategy = strategy;
+    this.shelf = shelf;
+    this.inherited = new InheritedIntents(inherited);
+    orders = new OrderList(shelf);
+    uncancelled = new OrderList(shelf);
+  }
+
+  Account(Saved saved, Shelf shelf) {
+    this(saved.strategy, shelf, saved.inherited);
     lane = saved.lane;
     series = saved.series;
     name = saved.name;
@@ -102,15 +114,17 @@ public final class Account {
     epoch = saved.epoch;
     right = saved.right;
     gaveBack = saved.gaveBack;
-    firsts.addAll(saved.firsts);
+    saved.firsts.forEach(firsts::add);
     lateId = saved.lateId;
-    followed.addAll(saved.followed);
+    saved.followed.forEach(followed::add);
     site = saved.site;
-    inherited = new InheritedIntents(saved.inherited);
+    checkedId = saved.checkedId;
     saved.tracks.forEach(track -> tracks.add(new StrategyTrack(this, track)));
   }
 
   Saved saved() {
+    List<StrategyTrack.Saved> savedTracks = new ArrayList<>(tracks.size());
+    tracks.forEach(track -> savedTracks.add(track.saved()));
     return new Saved(
         strategy,
         lane,
@@ -120,12 +134,13 @@ public final class Account {
         epoch,
         right,
         gaveBack,
-        List.copyOf(firsts),
+        firsts.keys(),
         lateId,
-        tracks.stream().map(StrategyTrack::saved).toList(),
+        savedTracks,
         site,
         inherited.saved(),
-        List.copyOf(followed));
+        followed.keys(),
+        checkedId);
   }
 
   /** A cancel or a replace has the symbol of its order, and so its track. */
@@ -164,37 +179,45 @@ public final class Account {
     return new VenueMessage.Inherited(strategy, epoch, lastTaken, awaited);
   }
 
-  void enqueue(Order intent, byte[] bytes, long timeNs) {
+  void enqueue(Order intent, long timeNs) {
     long firstId = see(intent);
     if (firstId != lateId) {
-      trackOf(intent).queue.add(intent, firstId, bytes, timeNs);
+      trackOf(intent).queue.add(intent, firstId, timeNs);
     }
   }
 
-  /** From version 5, it forgets finished intents only once they are at least half of all. */
-  void onLaterLeg(Order leg, boolean prunesSeldom) {
-    if (followed.add(leg.id - 1)
-        && followed.size() % PRUNED_EVERY == 0
-        && (!prunesSeldom
-            || followed.size()
-                > 2
-                    * tracks.stream()
-                        .mapToInt(one -> one.orders.size() + one.queue.size())
-                        .sum())) {
-      followed.removeIf(
-          id -> !orders.containsKey(id) && tracks.stream().noneMatch(one -> one.queue.holds(id)));
+  /** From version 5, it forgets finished intents a few at a time. */
+  void onLaterLeg(Order leg, boolean inSteps) {
+    boolean isNew = followed.add(leg.id - 1);
+    if (inSteps) {
+      for (int i = 0; i < CHECKED_FOR_EACH_LEG && followed.size() > PRUNED_EVERY; i++) {
+        int next = followed.higher(checkedId);
+        checkedId = followed.key(next == SortedKeys.NONE ? followed.first() : next);
+        unfollowIfFinished(checkedId);
+      }
+    } else if (isNew && followed.size() % PRUNED_EVERY == 0) {
+      followed.keys().forEach(this::unfollowIfFinished);
+    }
+  }
+
+  private void unfollowIfFinished(long id) {
+    for (StrategyTrack track : tracks) {
+      if (track.queue.holds(id)) {
+        return;
+      }
+    }
+    if (!orders.contains(id)) {
+      followed.removeKey(id);
     }
   }
 
   /** An order has begun, or has ceased, to count as uncancelled. */
   void countUncancelled(LiveOrder order) {
-    uncancelled += order.countsAsUncancelled ? 1 : -1;
-    uncancelledFrom =
-        uncancelled == 0
-            ? Long.MAX_VALUE
-            : order.countsAsUncancelled
-                ? Math.min(uncancelledFrom, order.root.id)
-                : uncancelledFrom;
+    if (order.countsAsUncancelled) {
+      uncancelled.add(order);
+    } else {
+      uncancelled.remove(order);
+    }
   }
 
   boolean hasOrdersAt(int venue) {
@@ -205,40 +228,29 @@ public final class Account {
    * Returns what rests though it must end, if anything does. During a sweep, any order may be such.
    */
   @Nullable Uncancelled uncancelled() {
-    if (sweeps > 0 && !orders.isEmpty()) {
-      LiveOrder oldest = orders.firstEntry().getValue();
-      return new Uncancelled(name, orders.size(), oldest.ids.get(0), oldest.login.name());
-    } else if (uncancelled > 0) {
-      for (LiveOrder order : orders.tailMap(uncancelledFrom).values()) {
-        if (order.countsAsUncancelled) {
-          uncancelledFrom = order.root.id;
-          return new Uncancelled(name, uncancelled, order.ids.get(0), order.login.name());
-        }
-      }
-    }
-    return null;
+    OrderList such = sweeps > 0 ? orders : uncancelled;
+    LiveOrder oldest = such.after(Long.MIN_VALUE);
+    return oldest == null
+        ? null
+        : new Uncancelled(name, such.size(), oldest.ids.get(0), oldest.login.name());
   }
 
   /** See {@link CancelScope#takes}. */
   boolean isTaken(LiveOrder order, CancelScope scope, long untilNs) {
-    return scope.takes(order.root, followed.contains(order.root.id), untilNs);
+    return scope.takes(order.root, followed.containsKey(order.root.id), untilNs);
   }
 
   boolean hasQueuedCausedBy(long timeNs) {
     return tracks.stream()
         .anyMatch(
-            track ->
-                track
-                    .queue
-                    .newestFirst()
-                    .anyMatch(one -> OrderBytes.read(one.intent()).causeTimeNs <= timeNs));
+            track -> track.queue.newestFirst().anyMatch(one -> one.intent().causeTimeNs <= timeNs));
   }
 
   /** Notes its emitter's next intent, and returns the ID of that one's first leg. */
   public long see(Order intent) {
-    long firstId =
-        intent.linked ? Objects.requireNonNullElse(firsts.lower(intent.id), intent.id) : intent.id;
-    firsts.headSet(firstId).clear();
+    int before = intent.linked ? firsts.lower(intent.id) : SortedKeys.NONE;
+    long firstId = before == SortedKeys.NONE ? intent.id : firsts.key(before);
+    firsts.removeBelow(firstId);
     firsts.add(firstId);
     trackOf(intent).seenId = intent.id;
 
@@ -287,9 +299,12 @@ public final class Account {
 
   /** Returns whether it waits for something that time, an answer or a login may bring. */
   boolean waits() {
-    return right == Right.FENCING
-        || hasQueued()
-        || tracks.stream().anyMatch(track -> !track.refusals.isEmpty());
+    for (int i = 0; i < tracks.size(); i++) {
+      if (!tracks.get(i).queue.isEmpty() || !tracks.get(i).refusals.isEmpty()) {
+        return true;
+      }
+    }
+    return right == Right.FENCING;
   }
 
   public String clientOrderId(Order intent) {

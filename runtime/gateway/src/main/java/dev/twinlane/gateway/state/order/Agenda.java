@@ -40,7 +40,8 @@ public final class Agenda {
   /** Sets the time of a task, unless it has one. */
   public void put(Task task, LiveOrder order, long dueNs) {
     census.touch(order);
-    if (order.dueNs.putIfAbsent(task, dueNs) == null) {
+    if (!order.dueNs.containsKey(task)) {
+      order.setDue(task, dueNs);
       line(task, order.login).add(new Item(dueNs, order));
     }
   }
@@ -54,7 +55,13 @@ public final class Agenda {
   }
 
   void clear(LiveOrder order) {
-    List.copyOf(order.dueNs.keySet()).forEach(task -> remove(task, order));
+    if (!order.dueNs.isEmpty()) {
+      List.copyOf(order.dueNs.keySet()).forEach(task -> remove(task, order));
+    }
+  }
+
+  void onLoaded(LiveOrder order) {
+    order.dueNs.forEach((task, dueNs) -> line(task, order.login).add(new Item(dueNs, order)));
   }
 
   /** Returns the order of a login for which a task has been due longest, if any. */

@@ -8,13 +8,14 @@ import dev.twinlane.gateway.state.fill.FillFinder;
 import dev.twinlane.gateway.state.login.AwaitedRequest;
 import dev.twinlane.gateway.state.login.Login;
 import dev.twinlane.gateway.state.report.Execution;
+import dev.twinlane.gateway.state.table.LongMap;
+import dev.twinlane.gateway.state.table.SortedKeys;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Since;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
 import java.util.ArrayDeque;
-import java.util.Collection;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,8 +23,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,21 +34,18 @@ public final class Book {
   /** So many finished orders are remembered, to tell a fill that is repeated from a late one. */
   private static final int FINISHED_KEPT = 1024;
 
-  /** A test's summary of up to so many orders checks that none has changed untouched. */
-  private static final int MOST_CHECKED = 2000;
-
   private final Effects effects;
-  private final BooleanSupplier keepsOldIds;
-  private final TreeMap<Integer, Account> accounts = new TreeMap<>();
-  private final Map<String, LiveOrder> byId = new HashMap<>();
+  private final IntSupplier version;
+  private final LongMap<Account> accounts = new LongMap<>();
+  private final OrderNames names;
   private final ArrayDeque<LiveOrder> finished = new ArrayDeque<>();
 
   /** Those that may turn out to rest after all stay apart, so that no busy day displaces them. */
   private final ArrayDeque<LiveOrder> presumedEnded = new ArrayDeque<>();
 
-  private final SavedOrders savedOrders = new SavedOrders();
-  private final Census census = new Census(this::accountOf, savedOrders);
-  private final Collection<Login> logins;
+  final Shelf shelf;
+  private final Census census;
+  private final Map<String, Login> logins;
 
   /** How many more intents have left the queues than have come, since the last pulse. */
   int movedSincePulse;
@@ -56,15 +54,15 @@ public final class Book {
   public final Set<Integer> parking = new TreeSet<>();
 
   public final Executions executions;
-  public final Agenda agenda = new Agenda(census);
+  public final Agenda agenda;
 
   public final Survey survey = new Survey(this);
   public final Sweeps sweeps = new Sweeps(this);
 
-  /** {@code orders} ends with the finished ones, oldest first. */
+  /** From cluster version 5, {@code orders} is empty. See {@link Stored}. */
   public record Saved(
       List<Account.Saved> accounts,
-      List<LiveOrder.Saved> orders,
+      List<FormerOrder> orders,
       Executions.Saved executions,
       @Since(2) Map<String, Long> surveyedNs,
       @Since(8) Map<String, Survey.Place> surveys,
@@ -81,59 +79,79 @@ public final class Book {
             0);
   }
 
-  public Book(
-      Saved saved, Map<String, Login> logins, Effects effects, BooleanSupplier keepsOldIds) {
+  /**
+   * A book as a summary holds it. Its orders, in either form, end with the finished ones, oldest
+   * first.
+   *
+   * @param records see {@link OrderRecords}
+   */
+  public record Stored(Saved saved, List<byte[]> records) {}
+
+  public Book(Stored stored, Map<String, Login> logins, Effects effects, IntSupplier version) {
+    Saved saved = stored.saved;
     this.effects = effects;
-    this.logins = logins.values();
-    this.keepsOldIds = keepsOldIds;
+    this.logins = logins;
+    this.version = version;
+    shelf = new Shelf(logins);
+    names = new OrderNames(shelf);
+    census = new Census(this::accountOf, shelf);
+    agenda = new Agenda(census);
     executions = new Executions(saved.executions, effects);
     survey.begunNs.putAll(saved.surveyedNs);
     survey.places.putAll(saved.surveys);
-    saved.accounts.forEach(account -> accounts.put(account.strategy(), new Account(account)));
-    accounts.values().stream()
+    saved.accounts.forEach(one -> accounts.put(one.strategy(), new Account(one, shelf)));
+    accounts().stream()
         .filter(one -> !one.inherited.parked.isEmpty())
         .forEach(one -> parking.add(one.strategy));
     sweeps.load(saved.sweeps);
     movedSincePulse = saved.movedSincePulse;
-    for (LiveOrder.Saved stored : saved.orders) {
-      LiveOrder order = new LiveOrder(stored, Objects.requireNonNull(logins.get(stored.login())));
-      add(order);
-      order.requests.forEach(request -> index(order, request));
-      stored.agenda().forEach(due -> agenda.put(due.task(), order, due.timeNs()));
-      retireIfFinished(order);
-      census.onApplied();
-      savedOrders.onLoaded(order, stored);
+    for (FormerOrder former : saved.orders) {
+      LiveOrder order = former.load(Objects.requireNonNull(logins.get(former.login())));
+      load(order, shelf.codec().store(order));
     }
+    stored.records.forEach(record -> load(shelf.codec().load(record), record));
+  }
+
+  private void load(LiveOrder order, byte[] record) {
+    add(order);
+    order.requests.forEach(request -> index(order, request));
+    agenda.onLoaded(order);
+    noteIfDue(order);
+    retireIfFinished(order);
+    census.onApplied();
+    shelf.onLoaded(order, record);
   }
 
   /** Returns the book as it is now. Any thread may ask for it later. */
-  public Supplier<Saved> saved() {
+  public Supplier<Stored> saved() {
     census.onApplied();
-    Supplier<Stream<LiveOrder.Saved>> unfinished = savedOrders.share();
-    assert size() > MOST_CHECKED || unfinished().allMatch(savedOrders::matches)
-        : "an order has changed untouched";
-    List<Account.Saved> savedAccounts = accounts.values().stream().map(Account::saved).toList();
-    List<LiveOrder.Saved> ended =
-        Stream.concat(presumedEnded.stream(), finished.stream()).map(LiveOrder::saved).toList();
+    Supplier<List<byte[]>> unfinished = shelf.share();
+    List<byte[]> ended = new ArrayList<>();
+    presumedEnded.forEach(order -> ended.add(shelf.codec().store(order)));
+    finished.forEach(order -> ended.add(shelf.codec().store(order)));
+    List<Account.Saved> savedAccounts = new ArrayList<>();
+    accounts().forEach(account -> savedAccounts.add(account.saved()));
     Executions.Saved fills = executions.saved();
     Map<String, Long> surveyedNs = new TreeMap<>(survey.begunNs);
     Map<String, Survey.Place> surveys = new TreeMap<>(survey.places);
     Sweeps.Saved unfinishedSweeps = sweeps.saved();
     int moved = movedSincePulse;
-    return () ->
-        new Saved(
-            savedAccounts,
-            Stream.concat(unfinished.get(), ended.stream()).toList(),
-            fills,
-            surveyedNs,
-            surveys,
-            unfinishedSweeps,
-            moved);
+    boolean asRecords = version.getAsInt() >= 5;
+    OrderRecords codec = new OrderRecords(Map.copyOf(logins));
+    return () -> {
+      List<byte[]> records = unfinished.get();
+      records.addAll(ended);
+      List<FormerOrder> former =
+          asRecords ? List.of() : records.stream().map(codec::load).map(FormerOrder::of).toList();
+      return new Stored(
+          new Saved(savedAccounts, former, fills, surveyedNs, surveys, unfinishedSweeps, moved),
+          asRecords ? records : List.of());
+    };
   }
 
-  /** See {@link SavedOrders#save}. */
+  /** See {@link Shelf#save}. */
   public boolean saveSome(int most, boolean forASummary) {
-    return savedOrders.save(most, forASummary);
+    return shelf.save(most, forASummary);
   }
 
   /** Brings the counts and indexes up to date with what an input has changed. */
@@ -156,7 +174,7 @@ public final class Book {
   /** Returns how many orders are not finished. */
   public int size() {
     int size = 0;
-    for (Login login : logins) {
+    for (Login login : logins.values()) {
       size += login.liveOrders;
     }
     return size;
@@ -166,38 +184,59 @@ public final class Book {
     return census.resting();
   }
 
-  /** Returns the unfinished order that follows one, by strategy and ID. */
-  @Nullable LiveOrder after(int strategy, long id) {
-    for (Account account : accounts.tailMap(strategy).values()) {
-      Map.Entry<Long, LiveOrder> next =
-          account.strategy == strategy
-              ? account.orders.higherEntry(id)
-              : account.orders.firstEntry();
-      if (next != null) {
-        return next.getValue();
+  /** Returns the first account with an unfinished order that follows one, by strategy and ID. */
+  @Nullable Account withOrderAfter(int strategy, long id) {
+    for (int at = accounts.ceiling(strategy); at != SortedKeys.NONE; at = accounts.next(at)) {
+      Account account = accounts.value(at);
+      if (account.orders.hasAfter(account.strategy == strategy ? id : Long.MIN_VALUE, 1)) {
+        return account;
       }
     }
     return null;
   }
 
-  public Collection<Account> accounts() {
+  public List<Account> accounts() {
     return accounts.values();
   }
 
   public Stream<StrategyTrack> tracks() {
-    return accounts.values().stream().flatMap(account -> account.tracks.stream());
+    return accounts().stream().flatMap(account -> account.tracks.stream());
   }
 
   public StrategyTrack trackOf(LiveOrder order) {
-    return accountOf(order).trackOf(order.root);
+    if (order.track == null) {
+      order.track = account(order.root.strategy).trackOf(order.root);
+    }
+    return order.track;
   }
 
-  public Stream<LiveOrder> unfinished() {
-    return accounts.values().stream().flatMap(account -> account.orders.values().stream());
+  /** Notes that an order awaits a request of the gateway's own, and returns whether it does. */
+  boolean noteIfDue(LiveOrder order) {
+    boolean due = order.needsOwnRequest() && order.isListed;
+    if (due) {
+      order.login.ownRequestsDue.add(order);
+    }
+    return due;
+  }
+
+  /** Walks the whole book for such orders, which the rules of release 0.4 did not always note. */
+  public void noteAllThatAreDue() {
+    for (Account account : accounts()) {
+      for (LiveOrder order = account.orders.after(Long.MIN_VALUE);
+          order != null;
+          order = account.orders.after(order.root.id)) {
+        noteIfDue(order);
+      }
+    }
   }
 
   public Account account(int strategy) {
-    return accounts.computeIfAbsent(strategy, Account::new);
+    Account account = accounts.get(strategy);
+    if (account == null) {
+      account = new Account(strategy, shelf);
+      accounts.put(strategy, account);
+    }
+    return account;
   }
 
   public @Nullable Account knownAccount(int strategy) {
@@ -205,16 +244,16 @@ public final class Book {
   }
 
   Account accountOf(LiveOrder order) {
-    return account(order.root.strategy);
+    return order.track != null ? order.track.account : account(order.root.strategy);
   }
 
   public @Nullable LiveOrder find(String id) {
-    return touched(byId.get(id));
+    return touched(names.find(id));
   }
 
   /** Returns the symbol of the order that an ID finds, or -1. It changes nothing. */
   public int symbolOf(String id) {
-    LiveOrder order = byId.get(id);
+    LiveOrder order = names.find(id);
     return order == null ? -1 : order.root.symbol;
   }
 
@@ -247,7 +286,8 @@ public final class Book {
   }
 
   private @Nullable LiveOrder findById(Execution news) {
-    return touched(byId.getOrDefault(news.clientOrderId(), byId.get(news.originalId())));
+    LiveOrder order = find(news.clientOrderId());
+    return order != null ? order : find(news.originalId());
   }
 
   /** Like {@link #find(Execution)}, for news whose ID the log need not have. */
@@ -315,7 +355,7 @@ public final class Book {
 
   /** Counts an order as unfinished again, whether or not it was still remembered. */
   public void revive(LiveOrder order) {
-    if (!accountOf(order).orders.containsKey(order.root.id)) {
+    if (!accountOf(order).orders.contains(order.root.id)) {
       finished.remove(order);
       presumedEnded.remove(order);
       add(order);
@@ -364,13 +404,18 @@ public final class Book {
   }
 
   void add(LiveOrder order) {
-    accountOf(order).orders.put(order.root.id, order);
+    StrategyTrack track = trackOf(order);
+    // A strategy that is deployed anew may repeat the number of a forgotten order.
+    LiveOrder namesake = track.account.orders.get(order.root.id);
+    if (namesake != null) {
+      unlist(namesake);
+    }
+    names.remember(order);
+    track.account.orders.add(order);
+    track.orders.add(order);
     order.login.liveOrders++;
-    trackOf(order).orders.put(order.root.id, order);
     order.isListed = true;
-
     touch(order);
-    order.ids.forEach(id -> byId.put(id, order));
   }
 
   /** Notes that a request has its number. */
@@ -389,39 +434,41 @@ public final class Book {
   private void index(LiveOrder order, LiveOrder.Request request) {
     touch(order);
     order.login.requests.await(new AwaitedRequest(order, request));
-    byId.put(request.id(), order);
+    names.onAwaited(order, request);
     if (!request.isOwn()) {
       StrategyTrack track = trackOf(order);
       track.unanswered.put(request.intentId(), order.login);
-      if (!request.id().equals(order.ids.get(0)) && request.kind() == Order.Kind.REPLACE) {
+      if (request.kind() == Order.Kind.REPLACE && !request.id().equals(order.ids.get(0))) {
         track.replacedNs = Math.max(track.replacedNs, request.sentNs());
       }
     }
   }
 
   public void stopAwaiting(LiveOrder order, LiveOrder.Request request) {
-    order.requests.remove(request);
+    boolean wasAwaited = order.requests.remove(request);
     order.chainBroken &= !order.requests.isEmpty();
     touch(order);
     order.login.requests.stopAwaiting(request.number());
-    if (!order.ids.contains(request.id())) {
-      byId.remove(request.id());
+    if (wasAwaited) {
+      names.onAnswered(order, request);
     }
     if (!request.isOwn()) {
-      trackOf(order).unanswered.remove(request.intentId());
+      trackOf(order).unanswered.removeKey(request.intentId());
     }
   }
 
   /** Makes an ID that the venue has accepted the one that later changes refer to. */
   public void moveChain(LiveOrder order, String id) {
     touch(order);
-    byId.put(id, order);
-    order.moveTo(id).ifPresent(old -> leaveToTheDisks(order, old));
+    String dropped = order.moveTo(id);
+    names.onMoved(order, id, dropped);
+    if (dropped != null) {
+      leaveToTheDisks(order, dropped);
+    }
   }
 
   private void leaveToTheDisks(LiveOrder order, String id) {
-    byId.remove(id, order);
-    if (keepsOldIds.getAsBoolean() && !order.recalled) {
+    if (version.getAsInt() >= 4 && !order.recalled) {
       effects.onForgotten(BookedFill.naming(order, id), Optional.empty());
     }
   }
@@ -442,19 +489,21 @@ public final class Book {
   }
 
   private boolean unlist(LiveOrder order) {
-    boolean listed = accountOf(order).orders.remove(order.root.id, order);
-    if (listed) {
-      order.login.liveOrders--;
-      trackOf(order).orders.remove(order.root.id);
-      order.isListed = false;
-
-      touch(order);
+    if (!order.isListed) {
+      return false;
     }
-    return listed;
+    order.isListed = false;
+    accountOf(order).orders.remove(order);
+    trackOf(order).orders.remove(order);
+    order.login.liveOrders--;
+    order.login.ownRequestsDue.remove(order);
+    touch(order);
+    census.recount(order); // No index may keep its slot, which can soon be another's.
+    return true;
   }
 
   void forget(LiveOrder order) {
     unlist(order);
-    order.ids.forEach(id -> byId.remove(id, order));
+    names.forget(order);
   }
 }

@@ -17,28 +17,26 @@ import java.util.stream.Stream;
  * again when the input has been applied.
  */
 final class Census {
-  private static final Comparator<LiveOrder> AS_LISTED =
+  static final Comparator<LiveOrder> AS_LISTED =
       Comparator.<LiveOrder>comparingInt(one -> one.root.strategy)
           .thenComparingLong(one -> one.root.id);
   private static final Comparator<LiveOrder> BY_FIRST_ID =
       Comparator.comparing(one -> one.ids.get(0));
 
   private final Function<LiveOrder, Account> accountOf;
-  private final SavedOrders saved;
+  private final Shelf shelf;
   private final List<LiveOrder> touched = new ArrayList<>();
-  private final Map<String, LiveOrder> byVenueId = new HashMap<>();
-
-  /** The names that several orders bear, in place of that. A venue may give the same to all. */
-  private final Map<String, TreeSet<LiveOrder>> namesakes = new HashMap<>();
+  private final VenueNames venueNames;
 
   /** By login, the vanished orders that await no question, the earliest first. */
   private final Map<Login, TreeSet<LiveOrder>> vanished = new HashMap<>();
 
   private long resting;
 
-  Census(Function<LiveOrder, Account> accountOf, SavedOrders saved) {
+  Census(Function<LiveOrder, Account> accountOf, Shelf shelf) {
     this.accountOf = accountOf;
-    this.saved = saved;
+    this.shelf = shelf;
+    venueNames = new VenueNames(shelf);
   }
 
   /** The present input may change an order, or may have. */
@@ -51,9 +49,10 @@ final class Census {
 
   /** No order changes any more until it is touched again. */
   void onApplied() {
-    for (LiveOrder order : touched) {
+    for (int i = 0; i < touched.size(); i++) {
+      LiveOrder order = touched.get(i);
       recount(order);
-      saved.onChanged(order);
+      shelf.onChanged(order);
       order.isTouched = false;
     }
     touched.clear();
@@ -66,14 +65,17 @@ final class Census {
   /** Returns the unfinished orders that bear a name of the venue's, by strategy and ID. */
   Stream<LiveOrder> withVenueId(String venueId) {
     touched.forEach(this::recount);
-    TreeSet<LiveOrder> all = namesakes.get(venueId);
-    return all != null ? all.stream() : Stream.ofNullable(byVenueId.get(venueId));
+    return venueNames.bearers(venueId);
   }
 
   /** Returns a login's orders that vanished before a time and await no question, by first ID. */
   List<LiveOrder> vanishedBefore(Login login, long timeNs) {
     touched.forEach(this::recount);
-    return vanishedOn(login).stream()
+    NavigableSet<LiveOrder> all = vanishedOn(login);
+    if (all.isEmpty() || all.first().indexedVanishedNs >= timeNs) {
+      return List.of();
+    }
+    return all.stream()
         .takeWhile(one -> one.indexedVanishedNs < timeNs)
         .sorted(BY_FIRST_ID)
         .toList();
@@ -88,7 +90,15 @@ final class Census {
                     .thenComparing(BY_FIRST_ID)));
   }
 
-  private void recount(LiveOrder order) {
+  /** Notes how an order was counted when it became a record. It had not vanished. */
+  static void onTakenOut(LiveOrder order) {
+    order.countsAsResting = order.rests();
+    order.countsAsUncancelled = order.rests() && order.doomed;
+    order.indexedVenueId = order.venueId;
+  }
+
+  /** Counts an order now, and not only once the input has been applied. */
+  void recount(LiveOrder order) {
     boolean rests = order.isListed && order.rests();
     if (rests != order.countsAsResting) {
       order.countsAsResting = rests;
@@ -101,9 +111,7 @@ final class Census {
     }
     String venueId = order.isListed ? order.venueId : "";
     if (!venueId.equals(order.indexedVenueId)) {
-      unname(order);
-      order.indexedVenueId = venueId;
-      name(order);
+      venueNames.rename(order, venueId);
     }
     long vanishedNs =
         order.vanishedNs == 0 || order.dueNs.containsKey(Agenda.Task.ASK) ? 0 : order.vanishedNs;
@@ -114,29 +122,5 @@ final class Census {
         vanishedOn(order.login).add(order);
       }
     }
-  }
-
-  private void name(LiveOrder order) {
-    String venueId = order.indexedVenueId;
-    if (venueId.isEmpty()) {
-      return;
-    }
-    TreeSet<LiveOrder> all = namesakes.get(venueId);
-    LiveOrder other = all == null ? byVenueId.put(venueId, order) : null;
-    if (other != null) {
-      byVenueId.remove(venueId);
-      all = new TreeSet<>(AS_LISTED);
-      all.add(other);
-      namesakes.put(venueId, all);
-    }
-    if (all != null) {
-      all.add(order);
-    }
-  }
-
-  private void unname(LiveOrder order) {
-    byVenueId.remove(order.indexedVenueId, order);
-    namesakes.computeIfPresent(
-        order.indexedVenueId, (venueId, all) -> all.remove(order) && all.isEmpty() ? null : all);
   }
 }

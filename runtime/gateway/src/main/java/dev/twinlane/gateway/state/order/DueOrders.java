@@ -1,30 +1,50 @@
 package dev.twinlane.gateway.state.order;
 
-import java.util.Comparator;
-import java.util.PriorityQueue;
+import dev.twinlane.gateway.state.table.LongLongMap;
+import dev.twinlane.gateway.state.table.LongMap;
 
-/**
- * The orders that await a request of the gateway's own, by their first IDs. A halt adds a whole
- * book in about that order, which costs a heap one comparison each.
- */
+/** The orders that await a request of the gateway's own, by the text of their first IDs. */
 public final class DueOrders {
-  private final PriorityQueue<LiveOrder> heap =
-      new PriorityQueue<>(Comparator.comparing(order -> order.ids.get(0)));
+  /** So many characters of an ID name its series, lane and strategy. Its number follows. */
+  private static final int PREFIX = 9;
+
+  /** The slots, by prefix and then by number. No inner map is empty. */
+  private final LongMap<LongLongMap> slots = new LongMap<>();
+
+  private static long prefixOf(LiveOrder order) {
+    String id = order.ids.get(0);
+    long prefix = 0;
+    for (int i = 0; i < PREFIX; i++) {
+      prefix = prefix << 7 | id.charAt(i);
+    }
+    return prefix;
+  }
 
   void add(LiveOrder order) {
-    if (!order.isDue) {
-      order.isDue = true;
-      heap.add(order);
+    long prefix = prefixOf(order);
+    LongLongMap same = slots.get(prefix);
+    if (same == null) {
+      same = new LongLongMap();
+      slots.put(prefix, same);
+    }
+    same.put(order.root.id, order.slot);
+  }
+
+  void remove(LiveOrder order) {
+    LongLongMap same = isEmpty() ? null : slots.get(prefixOf(order));
+    if (same != null && same.removeKey(order.root.id) && same.isEmpty()) {
+      slots.removeKey(prefixOf(order));
     }
   }
 
   boolean isEmpty() {
-    return heap.isEmpty();
+    return slots.isEmpty();
   }
 
-  LiveOrder take() {
-    LiveOrder order = heap.remove();
-    order.isDue = false;
+  LiveOrder take(Shelf shelf) {
+    LongLongMap same = slots.value(slots.first());
+    LiveOrder order = shelf.get((int) same.value(same.first()));
+    remove(order);
     return order;
   }
 }

@@ -1,13 +1,13 @@
 package dev.twinlane.gateway.state.order;
 
+import dev.twinlane.gateway.state.table.Lists;
+import dev.twinlane.gateway.state.table.LongMap;
 import dev.twinlane.wire.Order;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The intents of a {@link StrategyTrack} that have no number yet. They get theirs in order. */
 public final class IntentQueue {
@@ -17,7 +17,7 @@ public final class IntentQueue {
   private static final long LONGEST_PATIENCE_NS = 250_000_000L;
   private static final long NEVER = Long.MAX_VALUE;
 
-  private final TreeMap<Long, Queued> intents = new TreeMap<>();
+  private final LongMap<Queued> intents = new LongMap<>();
   private long pressedAtNs = NEVER;
   private int newOrders;
 
@@ -25,28 +25,44 @@ public final class IntentQueue {
   private final TreeSet<Queued> expiring =
       new TreeSet<>(Comparator.comparingLong(Queued::expiryNs).thenComparingLong(Queued::id));
 
+  /** The newest of those, which is kept apart, since most leave before another comes. */
+  private @Nullable Queued fresh;
+
   /** Whether it has waited so long that only its emitter can say if it may still go. */
   boolean stale;
 
   /** {@code firstId} is that of its first leg, or its own. */
-  record Queued(long id, long firstId, byte[] intent, long sinceNs, long expiryNs) {
+  record Queued(long id, long firstId, Order intent, long sinceNs, long expiryNs) {
     private boolean isNew() {
-      return OrderBytes.read(intent).kind == Order.Kind.NEW;
+      return intent.kind == Order.Kind.NEW;
     }
   }
 
-  record Saved(List<Queued> intents, long pressedAtNs, boolean stale) {}
+  record SavedIntent(long id, long firstId, byte[] intent, long sinceNs, long expiryNs) {
+    private static SavedIntent of(Queued one) {
+      return new SavedIntent(
+          one.id, one.firstId, OrderBytes.of(one.intent), one.sinceNs, one.expiryNs);
+    }
+
+    private Queued load() {
+      return new Queued(id, firstId, OrderBytes.read(intent), sinceNs, expiryNs);
+    }
+  }
+
+  record Saved(List<SavedIntent> intents, long pressedAtNs, boolean stale) {}
 
   IntentQueue() {}
 
   IntentQueue(Saved saved) {
-    saved.intents.forEach(this::put);
+    saved.intents.forEach(one -> put(one.load()));
     pressedAtNs = saved.pressedAtNs;
     stale = saved.stale;
   }
 
   Saved saved() {
-    return new Saved(List.copyOf(intents.values()), pressedAtNs, stale);
+    List<Queued> all = intents.values();
+    return new Saved(
+        Lists.computed(all.size(), i -> SavedIntent.of(all.get(i))), pressedAtNs, stale);
   }
 
   boolean isEmpty() {
@@ -62,7 +78,7 @@ public final class IntentQueue {
   }
 
   Queued first() {
-    return intents.firstEntry().getValue();
+    return intents.value(intents.first());
   }
 
   public long waitedNs(long timeNs) {
@@ -76,7 +92,7 @@ public final class IntentQueue {
 
   /** Returns whether it holds a cancel, a hedge, or a leg whose first may have gone. */
   boolean isUrgent() {
-    return intents.size() > expiring.size();
+    return intents.size() > expiring.size() + (fresh == null ? 0 : 1);
   }
 
   int newOrders() {
@@ -88,23 +104,23 @@ public final class IntentQueue {
   }
 
   Stream<Queued> newestFirst() {
-    return Stream.iterate(
-            intents.lastEntry(), Objects::nonNull, one -> intents.lowerEntry(one.getKey()))
-        .map(Map.Entry::getValue);
+    return intents.descending();
   }
 
   /** Returns a time before which no intent expires. */
   long expiryNs() {
-    return expiring.isEmpty() ? NEVER : expiring.first().expiryNs;
+    return Math.min(
+        fresh == null ? NEVER : fresh.expiryNs,
+        expiring.isEmpty() ? NEVER : expiring.first().expiryNs);
   }
 
-  void add(Order intent, long firstId, byte[] bytes, long timeNs) {
+  void add(Order intent, long firstId, long timeNs) {
     boolean mustGo = intent.linked || intent.maxAgeNs >= NEVER - Math.max(0, intent.causeTimeNs);
     put(
         new Queued(
             intent.id,
             firstId,
-            bytes,
+            intent,
             timeNs,
             mustGo ? NEVER : intent.causeTimeNs + intent.maxAgeNs));
     pressedAtNs =
@@ -115,13 +131,25 @@ public final class IntentQueue {
     intents.put(intent.id, intent);
     newOrders += intent.isNew() ? 1 : 0;
     if (intent.expiryNs != NEVER) {
-      expiring.add(intent);
+      sortIn();
+      fresh = intent;
+    }
+  }
+
+  private void sortIn() {
+    if (fresh != null) {
+      expiring.add(fresh);
+      fresh = null;
     }
   }
 
   void remove(Queued intent) {
-    intents.remove(intent.id);
-    expiring.remove(intent);
+    intents.removeKey(intent.id);
+    if (fresh != null && fresh.id == intent.id) {
+      fresh = null;
+    } else if (intent.expiryNs != NEVER) {
+      expiring.remove(intent);
+    }
     newOrders -= intent.isNew() ? 1 : 0;
     if (isEmpty()) {
       clear();
@@ -133,6 +161,7 @@ public final class IntentQueue {
     if (timeNs <= expiryNs()) {
       return List.of();
     }
+    sortIn();
     List<Queued> expired =
         expiring.stream()
             .takeWhile(one -> timeNs > one.expiryNs)
@@ -143,15 +172,17 @@ public final class IntentQueue {
   }
 
   void removeLaterLegs(long firstId) {
-    Map.Entry<Long, Queued> next;
-    while ((next = intents.higherEntry(firstId)) != null && next.getValue().firstId == firstId) {
-      remove(next.getValue());
+    Queued next;
+    while ((next = intents.valueOrNull(intents.higher(firstId))) != null
+        && next.firstId == firstId) {
+      remove(next);
     }
   }
 
   void clear() {
     intents.clear();
     expiring.clear();
+    fresh = null;
     newOrders = 0;
     pressedAtNs = NEVER;
     stale = false;

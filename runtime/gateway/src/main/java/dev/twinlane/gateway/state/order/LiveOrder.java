@@ -5,28 +5,33 @@ import dev.twinlane.gateway.state.login.Login;
 import dev.twinlane.gateway.state.login.Outgoing;
 import dev.twinlane.gateway.state.report.Clues;
 import dev.twinlane.gateway.state.report.Execution;
-import dev.twinlane.io.Since;
 import dev.twinlane.wire.Order;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** An order that has a number. */
+/**
+ * An order that has a number. A {@link Shelf} keeps most of them as bytes, so nothing outside the
+ * book may hold one from one input to the next.
+ */
 public final class LiveOrder extends Indexed {
   public static final long ANY = Long.MAX_VALUE;
 
   /** Besides its first ID, so many of the latest find it. */
   private static final int RECENT_IDS = 3;
 
+  private static final Clues.Term[] TERMS = Clues.Term.values();
+  private static final Clues.Sign[] SIGNS = Clues.Sign.values();
+
   public final Order root;
   final String strategy;
   public final Login login;
 
   /** Its first ID, and then the latest that the venue has accepted. */
-  public final List<String> ids = new ArrayList<>();
+  public final List<String> ids = new ArrayList<>(2);
 
   public String venueId = "";
   public long filledQuantity;
@@ -125,15 +130,15 @@ public final class LiveOrder extends Indexed {
   /** Whether the venue has called it calculated while a part of it rested. */
   public boolean restsCalculated;
 
-  /** See {@link Agenda}. */
-  final Map<Agenda.Task, Long> dueNs = new EnumMap<>(Agenda.Task.class);
+  /** See {@link Agenda}. Few orders have a task, so the others share one empty map. */
+  Map<Agenda.Task, Long> dueNs = Collections.emptyMap();
 
   /**
    * A request that has a number and no answer.
    *
    * @param epoch {@link #OWN} if no strategy has asked for it
    */
-  public record Request(long number, String id, byte[] intent, long epoch, long sentNs) {
+  public record Request(long number, String id, Order intent, long epoch, long sentNs) {
     static final long OWN = 0;
 
     public boolean isOwn() {
@@ -141,53 +146,13 @@ public final class LiveOrder extends Indexed {
     }
 
     public Order.Kind kind() {
-      return OrderBytes.read(intent).kind;
+      return intent.kind;
     }
 
     public long intentId() {
-      return OrderBytes.read(intent).id;
+      return intent.id;
     }
   }
-
-  record Saved(
-      byte[] root,
-      String strategy,
-      String login,
-      List<String> ids,
-      String venueId,
-      long filledQuantity,
-      long leavesQuantity,
-      long price,
-      long wantedLeaves,
-      boolean doomed,
-      boolean ended,
-      boolean recounted,
-      long vanishedNs,
-      boolean pendingNew,
-      List<Request> requests,
-      boolean chainBroken,
-      @Since(2) boolean recalled,
-      @Since(2) boolean presumedEnded,
-      @Since(2) String spelling,
-      @Since(2) String shownId,
-      @Since(2) long owedQuantity,
-      @Since(2) long promisedQuantity,
-      @Since(2) boolean asked,
-      @Since(2) int refusals,
-      @Since(2) List<Agenda.Due> agenda,
-      @Since(2) int cancelsSent,
-      @Since(2) String account,
-      @Since(2) String ticker,
-      @Since(2) long copiedUpToNs,
-      @Since(2) String copiedId,
-      @Since(2) String settledId,
-      @Since(8) Clues.Term term,
-      @Since(8) Clues.Sign refusalSign,
-      @Since(8) Clues.Sign answerSign,
-      @Since(8) long bustedInDoubt,
-      @Since(8) int replacedMark,
-      @Since(8) boolean rescaled,
-      @Since(8) boolean restsCalculated) {}
 
   LiveOrder(Order root, String id, String strategy, Login login) {
     this.strategy = strategy;
@@ -198,86 +163,47 @@ public final class LiveOrder extends Indexed {
     price = root.price;
   }
 
-  LiveOrder(Saved saved, Login login) {
-    this.login = login;
-    root = OrderBytes.read(saved.root);
-    strategy = saved.strategy;
-    ids.addAll(saved.ids);
-    venueId = saved.venueId;
-    filledQuantity = saved.filledQuantity;
-    leavesQuantity = saved.leavesQuantity;
-    price = saved.price;
-    wantedLeaves = saved.wantedLeaves;
-    doomed = saved.doomed;
-    ended = saved.ended;
-    recounted = saved.recounted;
-    vanishedNs = saved.vanishedNs;
-    pendingNew = saved.pendingNew;
-    requests.addAll(saved.requests);
-    chainBroken = saved.chainBroken;
-    recalled = saved.recalled;
-    presumedEnded = saved.presumedEnded;
-    spelling = saved.spelling;
-    shownId = saved.shownId;
-    owedQuantity = saved.owedQuantity;
-    promisedQuantity = saved.promisedQuantity;
-    asked = saved.asked;
-    refusals = saved.refusals;
-    cancelsSent = saved.cancelsSent;
-    account = saved.account;
-    ticker = saved.ticker;
-    copiedUpToNs = saved.copiedUpToNs;
-    copiedId = saved.copiedId;
-    settledId = saved.settledId;
-    term = saved.term;
-    refusalSign = saved.refusalSign;
-    answerSign = saved.answerSign;
-    bustedInDoubt = saved.bustedInDoubt;
-    replacedMark = saved.replacedMark;
-    rescaled = saved.rescaled;
-    restsCalculated = saved.restsCalculated;
+  /**
+   * Stores or loads each plain field. Summaries hold them in this order, so a new one goes last.
+   */
+  void exchange(OrderRecords fields) {
+    venueId = fields.text(venueId);
+    filledQuantity = fields.number(filledQuantity);
+    leavesQuantity = fields.number(leavesQuantity);
+    price = fields.number(price);
+    wantedLeaves = ANY - fields.number(ANY - wantedLeaves);
+    doomed = fields.flag(doomed);
+    ended = fields.flag(ended);
+    recounted = fields.flag(recounted);
+    vanishedNs = fields.number(vanishedNs);
+    pendingNew = fields.flag(pendingNew);
+    chainBroken = fields.flag(chainBroken);
+    recalled = fields.flag(recalled);
+    presumedEnded = fields.flag(presumedEnded);
+    spelling = fields.text(spelling);
+    shownId = fields.text(shownId);
+    owedQuantity = fields.number(owedQuantity);
+    promisedQuantity = fields.number(promisedQuantity);
+    asked = fields.flag(asked);
+    refusals = (int) fields.number(refusals);
+    cancelsSent = (int) fields.number(cancelsSent);
+    account = fields.text(account);
+    ticker = fields.text(ticker);
+    copiedUpToNs = fields.number(copiedUpToNs);
+    copiedId = fields.text(copiedId);
+    settledId = fields.text(settledId);
+    term = fields.choice(term, TERMS);
+    refusalSign = fields.choice(refusalSign, SIGNS);
+    answerSign = fields.choice(answerSign, SIGNS);
+    bustedInDoubt = fields.number(bustedInDoubt);
+    replacedMark = (int) fields.number(replacedMark);
+    rescaled = fields.flag(rescaled);
+    restsCalculated = fields.flag(restsCalculated);
   }
 
-  Saved saved() {
-    return new Saved(
-        OrderBytes.of(root),
-        strategy,
-        login.name(),
-        List.copyOf(ids),
-        venueId,
-        filledQuantity,
-        leavesQuantity,
-        price,
-        wantedLeaves,
-        doomed,
-        ended,
-        recounted,
-        vanishedNs,
-        pendingNew,
-        List.copyOf(requests),
-        chainBroken,
-        recalled,
-        presumedEnded,
-        spelling,
-        shownId,
-        owedQuantity,
-        promisedQuantity,
-        asked,
-        refusals,
-        dueNs.entrySet().stream().map(due -> new Agenda.Due(due.getKey(), due.getValue())).toList(),
-        cancelsSent,
-        account,
-        ticker,
-        copiedUpToNs,
-        copiedId,
-        settledId,
-        term,
-        refusalSign,
-        answerSign,
-        bustedInDoubt,
-        replacedMark,
-        rescaled,
-        restsCalculated);
+  void setDue(Agenda.Task task, long timeNs) {
+    dueNs = dueNs.isEmpty() ? new EnumMap<>(Agenda.Task.class) : dueNs;
+    dueNs.put(task, timeNs);
   }
 
   public boolean rests() {
@@ -307,9 +233,18 @@ public final class LiveOrder extends Indexed {
   /** Hears the answer to its first request, which holds that request as it was written. */
   void onFirstAnswer(Execution news) {
     String sent = news.details().sent();
-    account =
-        sent.contains("|1=" + news.details().account() + "|") ? news.details().account() : account;
-    ticker = sent.contains("|55=" + news.facts().ticker() + "|") ? news.facts().ticker() : ticker;
+    account = hasField(sent, "|1=", news.details().account()) ? news.details().account() : account;
+    ticker = hasField(sent, "|55=", news.facts().ticker()) ? news.facts().ticker() : ticker;
+  }
+
+  private static boolean hasField(String message, String tag, String value) {
+    for (int at = message.indexOf(tag); at >= 0; at = message.indexOf(tag, at + 1)) {
+      int start = at + tag.length();
+      if (message.startsWith(value, start) && message.startsWith("|", start + value.length())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the ID of its chain that the venue has accepted last. */
@@ -343,9 +278,9 @@ public final class LiveOrder extends Indexed {
 
   /** Returns its unanswered request with an ID, if it has one. */
   public @Nullable Request awaited(String id) {
-    for (Request request : requests) {
-      if (request.id.equals(id)) {
-        return request;
+    for (int i = 0; i < requests.size(); i++) {
+      if (requests.get(i).id.equals(id)) {
+        return requests.get(i);
       }
     }
     return null;
@@ -363,9 +298,10 @@ public final class LiveOrder extends Indexed {
   }
 
   /** Moves the chain on. Returns the ID that no longer finds it, if one does not. */
-  Optional<String> moveTo(String id) {
+  @Nullable String moveTo(String id) {
+    String dropped = ids.size() > RECENT_IDS ? ids.remove(1) : null;
     ids.add(id);
-    return ids.size() > RECENT_IDS + 1 ? Optional.of(ids.remove(1)) : Optional.empty();
+    return dropped;
   }
 
   /** Returns whether a change's quantity depends on a habit of the venue's that is in doubt. */

@@ -9,6 +9,7 @@ import dev.twinlane.gateway.state.login.AwaitedRequest;
 import dev.twinlane.gateway.state.login.Login;
 import dev.twinlane.gateway.state.login.Throttle;
 import dev.twinlane.gateway.state.report.Answers;
+import dev.twinlane.gateway.state.table.LongMap;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.CancelScope;
 import dev.twinlane.wire.Entry;
@@ -17,9 +18,7 @@ import dev.twinlane.wire.Report;
 import dev.twinlane.wire.VenueMessage;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,7 +54,7 @@ public class Router {
   private final Effects effects;
   private final StuckChanges stuck;
   private final Routes routes;
-  private final TreeSet<Integer> waiting = new TreeSet<>();
+  private final LongMap<Account> waiting = new LongMap<>();
   private long ownCancels;
   private long turns;
 
@@ -66,11 +65,8 @@ public class Router {
     this.effects = effects;
     stuck = new StuckChanges(state);
     routes = new Routes(state, this, stuck);
-    book.accounts().stream().filter(Account::waits).forEach(one -> waiting.add(one.strategy));
+    book.accounts().stream().filter(Account::waits).forEach(this::noteThatItWaits);
     turns = book.tracks().mapToLong(one -> one.turn).max().orElse(0);
-    book.unfinished()
-        .filter(LiveOrder::needsOwnRequest)
-        .forEach(order -> order.login.ownRequestsDue.add(order));
   }
 
   public long ownCancels() {
@@ -111,7 +107,7 @@ public class Router {
     }
     book.movedSincePulse = Math.max(0, book.movedSincePulse - 1);
     onSubmitted(account, intent);
-    account.enqueue(intent, submit.order(), state.timeNs());
+    account.enqueue(intent, state.timeNs());
     advance(account);
   }
 
@@ -120,9 +116,10 @@ public class Router {
       account.onLaterLeg(intent, state.version() >= 5);
     }
     if (intent.kind != Order.Kind.CANCEL) {
-      state
-          .loginsAt(account.trackOf(intent).venue)
-          .forEach(login -> login.ownShare.onWanted(intent.strategy, state.timeNs()));
+      List<Login> logins = state.loginsAt(account.trackOf(intent).venue);
+      for (int i = 0; i < logins.size(); i++) {
+        logins.get(i).ownShare.onWanted(intent.strategy, state.timeNs());
+      }
     }
   }
 
@@ -234,7 +231,7 @@ public class Router {
     }
     long delayNs = state.timeNs() - first.sinceNs();
     for (IntentQueue.Queued one : track.queue.newestFirst().toList()) {
-      if (wouldBeTooOld(OrderBytes.read(one.intent()), 2 * delayNs)) {
+      if (wouldBeTooOld(one.intent(), 2 * delayNs)) {
         track.queue.remove(one);
         onLate(track.account, one.id());
       }
@@ -271,19 +268,20 @@ public class Router {
       return;
     }
     PriorityQueue<StrategyTrack> line = new PriorityQueue<>(WHOSE_TURN);
-    waiting.forEach(strategy -> line.addAll(book.account(strategy).tracks));
+    // A step can make another track less urgent, so even the empty ones affect the heap's order.
+    waiting.values().forEach(account -> line.addAll(account.tracks));
     while (!line.isEmpty()) {
       StrategyTrack track = line.remove();
       if (step(track)) {
         line.add(track);
       }
     }
-    List.copyOf(waiting).forEach(strategy -> rest(book.account(strategy)));
+    waiting.values().forEach(this::rest);
   }
 
   private void advance(Account account) {
-    for (StrategyTrack track : account.tracks) {
-      while (step(track)) {}
+    for (int i = 0; i < account.tracks.size(); i++) {
+      while (step(account.tracks.get(i))) {}
     }
     rest(account);
   }
@@ -303,7 +301,12 @@ public class Router {
   /** Does what is due once a queue can move no further. */
   private void rest(StrategyTrack track) {
     reportRefusals(track);
-    track.queue.takeExpired(state.timeNs()).forEach(one -> onLate(track.account, one.id()));
+    if (track.queue.isEmpty()) {
+      return;
+    }
+    for (IntentQueue.Queued expired : track.queue.takeExpired(state.timeNs())) {
+      onLate(track.account, expired.id());
+    }
     long overNs = track.queue.waitedNs(state.timeNs()) - LONGEST_WAIT_NS;
     // A login that is at its rate has room again within one window.
     track.queue.stale |=
@@ -322,17 +325,25 @@ public class Router {
   }
 
   private void rest(Account account) {
-    account.tracks.forEach(this::rest);
+    for (int i = 0; i < account.tracks.size(); i++) {
+      rest(account.tracks.get(i));
+    }
     // While no login is open the intents are best left with the emitter. At night it has none.
     boolean idle = !state.feed().isOpen() && !account.gaveBack;
     if (account.right == Account.Right.FENCING && (idle || state.choice().takesOrders())) {
       beginTrading(account);
     }
     if (account.waits()) {
-      waiting.add(account.strategy);
-    } else {
-      waiting.remove(account.strategy);
+      noteThatItWaits(account);
+    } else if (account.isWaiting) {
+      account.isWaiting = false;
+      waiting.removeKey(account.strategy);
     }
+  }
+
+  private void noteThatItWaits(Account account) {
+    account.isWaiting = true;
+    waiting.put(account.strategy, account);
   }
 
   protected void beginTrading(Account account) {
@@ -345,7 +356,7 @@ public class Router {
   /** Deals with the head of a queue, or returns false if that must wait. */
   private boolean handle(StrategyTrack track, IntentQueue.Queued head) {
     Account account = track.account;
-    Order intent = OrderBytes.read(head.intent());
+    Order intent = head.intent();
     boolean bygone = intent.causeTimeNs < state.feed().dayEndedNs(track.venue);
     // The head of a long queue is nearly too old, and would waste its number on a withdrawal.
     long marginNs = Math.min(track.queue.waitedNs(state.timeNs()), intent.maxAgeNs) / 5;
@@ -396,7 +407,7 @@ public class Router {
     // This cancel fails if the request before it does, and the order must end all the same.
     order.doomed |= chained && intent.kind == Order.Kind.CANCEL;
 
-    send(order, id, intent, head.intent(), account.epoch);
+    send(order, id, intent, account.epoch);
     onSent(order, intent);
     return true;
   }
@@ -442,7 +453,11 @@ public class Router {
     track.refusals.put(
         head.id(),
         new StrategyTrack.Refusal(
-            head.id(), head.intent(), track.account.epoch, why.reason(), why.words()));
+            head.id(),
+            OrderBytes.of(head.intent()),
+            track.account.epoch,
+            why.reason(),
+            why.words()));
     return true;
   }
 
@@ -495,8 +510,8 @@ public class Router {
   }
 
   private boolean mayLoseOneBefore(StrategyTrack track, StrategyTrack.Refusal refusal) {
-    Map.Entry<Long, Login> last = track.unanswered.lowerEntry(refusal.id());
-    return last != null && mayLoseOneBefore(last.getValue(), OrderBytes.read(refusal.intent()));
+    Login last = track.unanswered.valueOrNull(track.unanswered.lower(refusal.id()));
+    return last != null && mayLoseOneBefore(last, OrderBytes.read(refusal.intent()));
   }
 
   protected boolean mayLoseOneBefore(Login login, Order intent) {
@@ -504,8 +519,7 @@ public class Router {
   }
 
   private void askIfDue(LiveOrder order) {
-    if (order.needsOwnRequest()) {
-      order.login.ownRequestsDue.add(order);
+    if (book.noteIfDue(order)) {
       sendOwnRequests(order.login);
     }
   }
@@ -516,7 +530,7 @@ public class Router {
         && login.throttle.hasRoom(true)
         && !(state.feed().isOpen() && login.ownShare.isUsedUp(login.throttle.rate()))
         && !isCrowded(login)) {
-      LiveOrder order = login.ownRequestsDue.take();
+      LiveOrder order = login.ownRequestsDue.take(book.shelf);
       if (order.needsOwnRequest()) {
         cancelOrTrim(order);
       }
@@ -552,7 +566,7 @@ public class Router {
     own.quantity = order.allowedLeaves();
     own.price = order.price;
     own.maxAgeNs = Order.NEVER_EXPIRES;
-    send(order, nextOwnId(), own, OrderBytes.of(own), LiveOrder.Request.OWN);
+    send(order, nextOwnId(), own, LiveOrder.Request.OWN);
   }
 
   /** It is shorter than any strategy's ID, and the time sets it apart from another log's. */
@@ -562,10 +576,10 @@ public class Router {
         + Long.toString(ownCancels++, Character.MAX_RADIX);
   }
 
-  private void send(LiveOrder order, String id, Order intent, byte[] bytes, long epoch) {
+  private void send(LiveOrder order, String id, Order intent, long epoch) {
     long number = order.login.send(next -> order.request(next, id, intent));
     order.login.hearing.onAsked(state.timeNs());
-    book.await(order, new LiveOrder.Request(number, id, bytes, epoch, state.timeNs()));
+    book.await(order, new LiveOrder.Request(number, id, intent, epoch, state.timeNs()));
   }
 
   /** An epoch that awaits {@code FENCED} has sent nothing, and will find all in its outbox. */

@@ -2,7 +2,7 @@ package dev.twinlane.gateway.state.order;
 
 import dev.twinlane.api.Reason;
 import dev.twinlane.gateway.state.login.Login;
-import java.util.Iterator;
+import dev.twinlane.gateway.state.table.LongMap;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
@@ -21,10 +21,10 @@ public final class StrategyTrack {
    * By ID, the logins of its intents that have a number and no answer. Only an undeclared intent
    * can be on another login than the rest.
    */
-  final TreeMap<Long, Login> unanswered = new TreeMap<>();
+  final LongMap<Login> unanswered = new LongMap<>();
 
   /** Those of its account's orders that are at its venue. */
-  final TreeMap<Long, LiveOrder> orders = new TreeMap<>();
+  final OrderList orders;
 
   /** The highest ID that has an outcome. */
   public long answeredId = -1;
@@ -52,6 +52,7 @@ public final class StrategyTrack {
   StrategyTrack(Account account, int venue) {
     this.account = account;
     this.venue = venue;
+    orders = new OrderList(account.shelf);
     queue = new IntentQueue();
   }
 
@@ -62,6 +63,7 @@ public final class StrategyTrack {
     seenId = saved.seenId;
     turn = saved.turn;
     replacedNs = saved.replacedNs;
+    orders = new OrderList(account.shelf);
     queue = new IntentQueue(saved.queue);
     saved.refusals.forEach(refusal -> refusals.put(refusal.id, refusal));
   }
@@ -73,22 +75,18 @@ public final class StrategyTrack {
 
   /** Returns the login of its last unanswered intent, if it has one. */
   public @Nullable Login login() {
-    return unanswered.isEmpty() ? null : unanswered.get(unanswered.lastKey());
+    return unanswered.valueOrNull(unanswered.last());
   }
 
   @Nullable Login loginOfNewestOrder() {
-    return orders.isEmpty() ? null : orders.lastEntry().getValue().login;
+    return orders.loginOfNewest();
   }
 
-  @Nullable Login loginOfNewestOrder(int mostSearched) {
-    Iterator<LiveOrder> newestFirst = account.orders.descendingMap().values().iterator();
-    for (int i = 0; !orders.isEmpty() && i < mostSearched && newestFirst.hasNext(); i++) {
-      Login login = newestFirst.next().login;
-      if (login.venue() == venue) {
-        return login;
-      }
-    }
-    return null;
+  /** Returns none if its strategy has so many newer orders at other venues. */
+  @Nullable Login loginOfNewestOrder(int mostNewer) {
+    return orders.isEmpty() || account.orders.hasAfter(orders.newestId(), mostNewer)
+        ? null
+        : orders.loginOfNewest();
   }
 
   /**
@@ -103,7 +101,7 @@ public final class StrategyTrack {
   /** Returns the IDs that have left the queue, and whose outcomes are still to come. */
   LongStream awaited() {
     return LongStream.concat(
-        unanswered.keySet().stream().mapToLong(id -> id),
+        unanswered.keys().stream().mapToLong(id -> id),
         refusals.keySet().stream().mapToLong(id -> id));
   }
 

@@ -157,7 +157,7 @@ final class StuckChanges {
                 .queue
                 .newestFirst()
                 .limit(MOST_SEARCHED)
-                .map(one -> track.account.orders.get(OrderBytes.read(one.intent()).rootId))
+                .map(one -> track.account.orders.get(one.intent().rootId))
                 .anyMatch(order -> order != null && obstacle(track, order) == null));
   }
 }

@@ -39,18 +39,21 @@ public final class Survey {
         places.put(login.name(), place);
         return;
       }
-      LiveOrder order = book.after(place.strategy, place.id);
-      if (order == null) {
+      Account account = book.withOrderAfter(place.strategy, place.id);
+      if (account == null) {
         return;
       }
+      long id =
+          account.orders.idAfter(account.strategy == place.strategy ? place.id : Long.MIN_VALUE);
+      LiveOrder order = account.orders.loginOf(id) == login ? account.orders.get(id) : null;
       long dueNs = Math.max(place.dueNs, timeNs);
-      if (order.login == login
+      if (order != null
           && order.root.causeTimeNs < login.openedNs()
           && (order.vanishedNs == 0 || order.asked)) {
         book.agenda.put(Agenda.Task.ASK, order, dueNs);
         dueNs += QUESTION_GAP_NS;
       }
-      place = new Place(order.root.strategy, order.root.id, dueNs);
+      place = new Place(account.strategy, id, dueNs);
     }
   }
 }

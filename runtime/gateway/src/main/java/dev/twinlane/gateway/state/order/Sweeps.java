@@ -44,7 +44,7 @@ public final class Sweeps {
       account.sweeps++;
       Sweep rest =
           walk(
-              new Sweep(cause, account.strategy, Long.MIN_VALUE, account.orders.lastKey()),
+              new Sweep(cause, account.strategy, Long.MIN_VALUE, account.orders.newestId()),
               router,
               inSteps);
       if (rest != null) {
@@ -77,7 +77,8 @@ public final class Sweeps {
   private @Nullable Sweep walk(Sweep sweep, Router router, boolean inSteps) {
     Account account = book.account(sweep.strategy());
     long afterId = sweep.afterId();
-    for (LiveOrder order : account.orders.subMap(afterId, false, sweep.upToId(), true).values()) {
+    LiveOrder order;
+    while ((order = account.orders.after(afterId)) != null && order.root.id <= sweep.upToId()) {
       if (inSteps && seenSincePulse == BETWEEN_PULSES) {
         return new Sweep(sweep.cause(), sweep.strategy(), afterId, sweep.upToId());
       }

@@ -55,7 +55,7 @@ public class Transitions {
 
   public void accept(LiveOrder order, Request request, long venueLeaves, Occasion at) {
     book.stopAwaiting(order, request);
-    Order intent = OrderBytes.read(request.intent());
+    Order intent = request.intent();
     if (intent.kind != Order.Kind.NEW) {
       book.moveChain(order, request.id());
     }
@@ -140,7 +140,7 @@ public class Transitions {
   }
 
   private void outcome(Report.Type type, LiveOrder order, Request request, Occasion at) {
-    Order intent = OrderBytes.read(request.intent());
+    Order intent = request.intent();
     StrategyTrack track = book.trackOf(order);
     track.answeredId = Math.max(track.answeredId, intent.id);
     state.reports().add(type, intent, request.epoch(), order.reportedLeaves(), at);
@@ -183,13 +183,12 @@ public class Transitions {
   }
 
   private void report(Report.Type type, LiveOrder order, long quantity, long price, Occasion at) {
-    Report report = new Report();
-    report.type = type;
-    report.order.copyFrom(order.root);
-    report.epoch = book.accountOf(order).epoch;
+    Report report =
+        state
+            .reports()
+            .draft(type, order.root, book.accountOf(order).epoch, order.reportedLeaves());
     report.fillQuantity = quantity;
     report.fillPrice = price;
-    report.leavesQuantity = order.reportedLeaves();
     state.reports().add(report, at);
   }
 }

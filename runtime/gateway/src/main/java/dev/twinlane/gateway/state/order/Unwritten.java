@@ -30,13 +30,12 @@ record Unwritten(Order intent, long firstId, long sinceNs) {
         .refusals
         .tailMap(late.intentId(), false)
         .values()
-        .forEach(refusal -> all.add(of(refusal.intent(), timeNs)));
+        .forEach(refusal -> all.add(of(OrderBytes.read(refusal.intent()), timeNs)));
     all.sort(Comparator.comparingLong(one -> one.intent.id));
     return withFirstLegs(all);
   }
 
-  private static Unwritten of(byte[] bytes, long sinceNs) {
-    Order intent = OrderBytes.read(bytes);
+  private static Unwritten of(Order intent, long sinceNs) {
     return new Unwritten(intent, intent.id, sinceNs);
   }
 
@@ -64,6 +63,6 @@ record Unwritten(Order intent, long firstId, long sinceNs) {
   }
 
   void addTo(IntentQueue queue) {
-    queue.add(intent, firstId, OrderBytes.of(intent), sinceNs);
+    queue.add(intent, firstId, sinceNs);
   }
 }

@@ -11,7 +11,6 @@ import dev.twinlane.gateway.state.order.Agenda;
 import dev.twinlane.gateway.state.order.Book;
 import dev.twinlane.gateway.state.order.LiveOrder;
 import dev.twinlane.gateway.state.order.LiveOrder.Request;
-import dev.twinlane.gateway.state.order.OrderBytes;
 import dev.twinlane.gateway.state.order.Router;
 import dev.twinlane.gateway.state.order.Transitions;
 import dev.twinlane.wire.Order;
@@ -255,7 +254,7 @@ public class Answers {
           + order.requests.get(0).id()
           + " first, which was sent before it for the same order";
     } else if (accepted) {
-      long quantity = OrderBytes.read(request.intent()).quantity;
+      long quantity = request.intent().quantity;
       transitions.accept(order, request, quantity, at);
     } else {
       transitions.reject(order, request, at);

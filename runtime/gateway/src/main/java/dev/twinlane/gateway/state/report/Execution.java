@@ -135,7 +135,12 @@ public record Execution(
   }
 
   public boolean namesSymbolOf(Order order) {
-    return facts.bearers.stream().anyMatch(bearer -> bearer.symbol == order.symbol);
+    for (int i = 0; i < facts.bearers.size(); i++) {
+      if (facts.bearers.get(i).symbol == order.symbol) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns whether it names neither the other side nor another listed symbol. */

@@ -9,7 +9,6 @@ import dev.twinlane.gateway.state.order.Agenda;
 import dev.twinlane.gateway.state.order.Book;
 import dev.twinlane.gateway.state.order.LiveOrder;
 import dev.twinlane.gateway.state.order.LiveOrder.Request;
-import dev.twinlane.gateway.state.order.OrderBytes;
 import dev.twinlane.gateway.state.order.Transitions;
 import dev.twinlane.gateway.state.report.Execution.Status;
 import dev.twinlane.wire.Order;
@@ -141,7 +140,7 @@ public final class Reading {
     order.recounted |= news.filledQuantity() < order.filledQuantity;
     transitions.acceptIfNew(order, at);
     if (named.kind() == Order.Kind.REPLACE) {
-      long asked = OrderBytes.read(named.intent()).quantity;
+      long asked = named.intent().quantity;
       boolean overtaken =
           named.id().equals(order.shownId) && (order.isAheadOf(news) || precedesAFill(order, news));
       boolean dropsItsFills =
@@ -202,7 +201,7 @@ public final class Reading {
   /** A dialect may rescale only the prices that it writes, unless it has shown otherwise. */
   private void takePrice(LiveOrder order, Execution news, Request named) {
     long price = news.priceFor(order.root);
-    if (price == 0 || OrderBytes.read(named.intent()).isMarket()) {
+    if (price == 0 || named.intent().isMarket()) {
       return;
     } else if (price == order.price && !order.login.readsPrices) {
       state.loginsAt(order.login.venue()).forEach(one -> one.readsPrices = true);
