@@ -1,5 +1,6 @@
 package dev.twinlane.engine;
 
+import dev.twinlane.wire.BookNews;
 import dev.twinlane.wire.Records;
 import java.util.ArrayDeque;
 import java.util.Objects;
@@ -96,6 +97,16 @@ public final class Backlog {
     this.onFirstEntry = onFirstEntry;
   }
 
+  /** Returns whether an entry is a tick of a price, and neither a record nor news of a book. */
+  static boolean isTick(long[] words, int entry) {
+    return words[entry] != 0 && !BookNews.is(words[entry + 2]);
+  }
+
+  /** Returns the index of a tick's symbol, and 0 for a record. */
+  static int symbol(long[] words, int entry) {
+    return (int) words[entry + 3];
+  }
+
   /** Returns how many entries it holds that its reader has not taken. */
   public int size() {
     return earlierEntries + writeAt / ENTRY_WORDS;
@@ -141,19 +152,26 @@ public final class Backlog {
     }
   }
 
-  void addTick(long position, long timeNs, long firstWord, long size, int symbol) {
-    int at = reserve();
+  /** Adds a tick if its last block has room, and returns whether it has. */
+  boolean offerTick(long position, long timeNs, long firstWord, long size, int symbol) {
     long[] words = room;
-    words[at] = position;
-    words[at + 1] = timeNs;
-    words[at + 2] = firstWord;
+    int at = writeAt;
+    if (at == words.length) {
+      return false;
+    }
+    writeAt = at + ENTRY_WORDS;
     words[at + 3] = size << Integer.SIZE | symbol;
+    words[at + 2] = firstWord;
+    words[at + 1] = timeNs;
+    words[at] = position;
+    return true;
   }
 
   void addRecord(DirectBuffer records, int record) {
     int at = reserve();
     room[at] = 0;
     room[at + 1] = recordsAt;
+    room[at + 3] = 0;
     int length = Records.length(records, record);
     Objects.requireNonNull(last).records.putBytes(recordsAt, records, record, length);
     recordsAt += length;
@@ -167,7 +185,7 @@ public final class Backlog {
     return writeAt - ENTRY_WORDS;
   }
 
-  private void addBlock() {
+  void addBlock() {
     Block block = blocks.take();
     earlierEntries = size();
     if (last == null) {

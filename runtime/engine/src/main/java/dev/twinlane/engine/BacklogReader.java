@@ -3,7 +3,6 @@ package dev.twinlane.engine;
 import dev.twinlane.engine.Backlog.Block;
 import dev.twinlane.engine.sandbox.Meter;
 import dev.twinlane.wire.Order;
-import dev.twinlane.wire.Ticks;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +29,6 @@ public final class BacklogReader {
   /** How many of the next entries have been looked at for hints. */
   private int hinted;
 
-  private boolean interrupted;
   private long deliveries;
 
   public BacklogReader(Replica replica, Backlog backlog, Replayer.Listener listener) {
@@ -109,12 +107,12 @@ public final class BacklogReader {
 
   /** For the listener: ends {@link #replay} after the entry in hand. */
   public void interrupt() {
-    interrupted = true;
+    cursor.interrupted = true;
   }
 
   /** Returns whether the last {@link #replay} was interrupted. */
   public boolean interrupted() {
-    return interrupted;
+    return cursor.interrupted;
   }
 
   /** Asks the strategy which state its next ticks will use, unless it has been asked already. */
@@ -124,18 +122,13 @@ public final class BacklogReader {
     }
     cursor.meter = Meter.current();
     Block current = advance();
-    long[] words = current.words;
     int at = current.length;
-    if (runner.beginHints()) {
-      at = readAt;
-      do {
-        if (words[at] != 0) {
-          show(words, at);
-          runner.hint(prefetcher);
-        }
-        at += Backlog.ENTRY_WORDS;
-      } while (at < current.length && prefetcher.hasRoom());
+    if (runner.beginHints((at - readAt) / Backlog.ENTRY_WORDS)) {
+      at = runner.loop.hint(runner, prefetcher, current.words, readAt, at);
       runner.endHints();
+    }
+    if (runner.symbolRows != null) {
+      runner.symbolRows.touch(current.words, readAt, at, prefetcher);
     }
     hinted = (at - readAt) / Backlog.ENTRY_WORDS;
   }
@@ -143,9 +136,9 @@ public final class BacklogReader {
   /** Applies up to so many entries, and returns how many. */
   public int replay(int most, Prefetcher prefetcher) {
     cursor.meter = Meter.current();
-    interrupted = false;
+    cursor.interrupted = false;
     int count = 0;
-    while (count < most && entries > 0 && !interrupted) {
+    while (count < most && entries > 0 && !cursor.interrupted) {
       if (hinted == 0) {
         hint(prefetcher);
         prefetcher.fetch();
@@ -176,24 +169,29 @@ public final class BacklogReader {
     int start = readAt;
     int end = start + most * Backlog.ENTRY_WORDS;
     int at = start;
-    for (; at < end && !interrupted; at += Backlog.ENTRY_WORDS) {
-      if (words[at] == 0) {
-        replayer.apply(current.records, (int) words[at + 1]);
-        cursor.cause = Order.Cause.TICK;
+    while (at < end && !cursor.interrupted) {
+      if (Backlog.isTick(words, at) && runner.awaits(words[at]) && runner.takesTicksPlainly()) {
+        int next = runner.loop.deliver(runner, words, at, end);
+        deliveries += (next - at) / Backlog.ENTRY_WORDS;
+        at = next;
       } else {
-        show(words, at);
-        cursor.position = words[at];
-        deliveries += runner.tick() ? 1 : 0;
+        applyOne(current, at);
+        at += Backlog.ENTRY_WORDS;
       }
     }
     readAt = at;
     return (at - start) / Backlog.ENTRY_WORDS;
   }
 
-  private void show(long[] words, int tick) {
-    cursor.symbol = (int) words[tick + 3];
-    cursor.firstTickWord = words[tick + 2];
-    cursor.secondTickWord = Ticks.secondWord(words[tick + 3] >>> Integer.SIZE, 0, 0);
-    cursor.causeTimeNs = words[tick + 1];
+  private void applyOne(Block current, int at) {
+    long[] words = current.words;
+    if (words[at] == 0) {
+      replayer.apply(current.records, (int) words[at + 1]);
+      cursor.cause = Order.Cause.TICK;
+    } else {
+      cursor.readTick(words, at);
+      cursor.position = words[at];
+      deliveries += runner.tick() ? 1 : 0;
+    }
   }
 }

@@ -42,6 +42,7 @@ import java.util.stream.Stream;
  */
 public final class Ledger {
   final Memory memory;
+  final SymbolRows symbolRows;
   public final SubscribedSymbols subscription;
   public final ReplicaFields fields;
   final Timers timers;
@@ -108,6 +109,7 @@ public final class Ledger {
         new Positions(take(Positions.words(symbols)), positionsTail, corrections, exact, fields);
     formerGroups = new GuessedGroups(legs, positions, symbols, fields);
     prices = new MarketPrices(take(symbols), quotes, priceTimes, marks, positions, fields);
+    symbolRows = new SymbolRows(prices, subscription.symbolCount());
     intents =
         new Intents(take(Intents.words(limits.outboxIntents())), deployment.strategy(), fields);
     orders =

@@ -9,25 +9,23 @@ import dev.twinlane.state.PrefetchList;
  * processor overlaps those reads, where the same reads made by one delivery after another would
  * each wait for main memory in turn.
  */
-public final class Prefetcher implements Prefetch {
+public final class Prefetcher extends PrefetchList implements Prefetch {
   /** Few enough that the first word is still cached when its tick is delivered. */
-  private static final int CAPACITY = 256;
+  private static final int CAPACITY = 512;
 
-  private final PrefetchList touches = new PrefetchList(CAPACITY);
+  public Prefetcher() {
+    super(CAPACITY);
+  }
 
   @Override
   public void word(LongArray array, long index) {
-    if (array instanceof Region region && index >= 0 && index < region.length()) {
-      region.touch(index, touches);
+    if (array instanceof StateArray state) {
+      state.touch(index, this);
     }
   }
 
   /** Returns whether another tick's hints would probably fit. */
   public boolean hasRoom() {
-    return touches.count() < CAPACITY / 2;
-  }
-
-  public void fetch() {
-    touches.read();
+    return count() < CAPACITY / 4;
   }
 }

@@ -1,5 +1,7 @@
 package dev.twinlane.engine;
 
+import java.util.Objects;
+import org.agrona.UnsafeApi;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Records;
 import dev.twinlane.wire.ReplicaEntries;
@@ -14,6 +16,13 @@ public final class RecordRouter {
   /** Waking thousands for a checkpoint in one go would keep the thread from its lease. */
   private static final int MEMBERS_AT_ONCE = 256;
 
+  private static final int TICKS_AT_ONCE = 128;
+  private static final int LISTED_AT_ONCE = 512;
+
+  /** So many deliveries are listed for each tick, of which the next tick overwrites any excess. */
+  private static final int LISTED_BLINDLY = 4;
+
+  private static final long FIRST_WORD_AT = UnsafeApi.arrayBaseOffset(long[].class);
   private static final int RULES = Entry.CODEC.tagOf(Entry.Rules.class);
 
   private final Backlog[] backlogs;
@@ -26,6 +35,12 @@ public final class RecordRouter {
 
   /** For each backlog, the time before which it needs no clock entry. */
   final long[] quietUntilNs;
+
+  /** The two words of each tick in hand. */
+  private final long[] ticks = new long[2 * TICKS_AT_ONCE];
+
+  /** For each delivery in hand, where its tick lies, above its place among the subscribers. */
+  private final long[] listed;
 
   private long position;
   private long clockPosition;
@@ -42,6 +57,7 @@ public final class RecordRouter {
     byPlace = Arrays.stream(subscribers.replicas).mapToObj(members::get).toArray(Backlog[]::new);
     members.forEach(member -> byStrategy.put(member.strategy, member));
     position = members.stream().mapToLong(Backlog::givenThrough).min().orElse(0);
+    listed = new long[LISTED_AT_ONCE + backlogs.length + LISTED_BLINDLY];
     quietUntilNs = new long[backlogs.length];
     for (int i = 0; i < backlogs.length; i++) {
       quietUntilNs[i] = Long.MIN_VALUE;
@@ -133,39 +149,94 @@ public final class RecordRouter {
     }
   }
 
+  /**
+   * How many backlogs take a tick cannot be predicted, and a wrong guess would stall the processor
+   * at every tick. So some ticks are first spread out into a list of deliveries, with few branches,
+   * and one flat loop then deals that list.
+   */
   private boolean dealTicks(DirectBuffer records, int record, long limit) {
     int run = Records.body(record);
     int count = Ticks.count(Records.bodyLength(records, record));
     long firstPosition = Records.position(records, record);
     long baseTimeNs = Ticks.baseTimeNs(records, run);
-    for (int i = 0; i < count; i++) {
-      long second = records.getLong(Ticks.at(run, i) + Long.BYTES);
-      long at = firstPosition + Ticks.index(second);
-      if (at > position) {
-        if (dealt >= limit) {
-          return false;
-        }
-        position = at;
-        long first = records.getLong(Ticks.at(run, i));
-        dealt += dealTick(at, baseTimeNs + Ticks.timeOffsetNs(second), first, Ticks.size(second));
-      }
+    int next = 0;
+    while (next < count && firstPosition + indexOf(records, run, next) <= position) {
+      next++;
     }
-    return true;
+    while (next < count && dealt < limit) {
+      int copied = Math.min(TICKS_AT_ONCE, count - next);
+      copy(records, Ticks.at(run, next), copied * Ticks.TICK_BYTES);
+      next += dealCopied(copied, limit, firstPosition, baseTimeNs);
+      position = firstPosition + indexOf(records, run, next - 1);
+    }
+    return next == count;
   }
 
-  /** Returns how many got it. */
-  private int dealTick(long at, long tickNs, long firstWord, long size) {
-    int id = Ticks.symbol(firstWord);
-    Backlog[] takers = byPlace;
-    int[] symbols = subscribers.symbols;
+  /** Words in an array are read in fewer instructions than those of a buffer. */
+  private void copy(DirectBuffer records, int from, int bytes) {
+    records.boundsCheck(from, bytes);
+    UnsafeApi.copyMemory(
+        records.byteArray(), records.addressOffset() + from, ticks, FIRST_WORD_AT, bytes);
+  }
+
+  private static int indexOf(DirectBuffer records, int run, int tick) {
+    return Ticks.index(records.getLong(Ticks.at(run, tick) + Long.BYTES));
+  }
+
+  /** Deals some of the {@link #ticks}, and returns how many. */
+  private int dealCopied(int copied, long limit, long firstPosition, long baseTimeNs) {
+    int wanted = (int) Math.min(LISTED_AT_ONCE, limit - dealt);
     int count = 0;
-    for (int place = subscribers.start(id), end = subscribers.start(id + 1); place < end; place++) {
+    int tick = 0;
+    for (; tick < copied && count < wanted; tick++) {
+      count = list(2 * tick, Ticks.symbol(ticks[2 * tick]), count);
+    }
+    dealt += count;
+    for (int i = 0; (i = dealListed(i, count, firstPosition, baseTimeNs)) < count; ) {
+      byPlace[(int) listed[i]].addBlock();
+    }
+    return tick;
+  }
+
+  /** Adds a tick's deliveries to the list, and returns the list's new length. */
+  private int list(int tick, int symbolId, int count) {
+    int place = subscribers.start(symbolId);
+    int takers = subscribers.start(symbolId + 1) - place;
+    long delivery = (long) tick << Integer.SIZE | place;
+    long[] list = listed;
+    int i = 0;
+    do {
+      list[count + i] = delivery + i;
+      list[count + i + 1] = delivery + i + 1;
+      list[count + i + 2] = delivery + i + 2;
+      list[count + i + 3] = delivery + i + 3;
+      i += LISTED_BLINDLY;
+    } while (i < takers);
+    return count + takers;
+  }
+
+  /**
+   * Deals the list from {@code first} on, and returns where it stopped: at {@code end}, or at a
+   * backlog that lacks room. With no call in it, the loop keeps its values in registers.
+   */
+  private int dealListed(int first, int end, long firstPosition, long baseTimeNs) {
+    Backlog[] takers = Objects.requireNonNull(byPlace);
+    int[] symbols = Objects.requireNonNull(subscribers.symbols);
+    long[] list = Objects.requireNonNull(listed);
+    long[] words = Objects.requireNonNull(ticks);
+    for (int i = first; i < end; i++) {
+      int tick = (int) (list[i] >>> Integer.SIZE);
+      int place = (int) list[i];
+      long second = words[tick + 1];
+      long at = firstPosition + Ticks.index(second);
+      long tickNs = baseTimeNs + Ticks.timeOffsetNs(second);
       Backlog backlog = takers[place];
-      if (at > backlog.givenThrough) {
-        backlog.addTick(at, tickNs, firstWord, size, symbols[place]);
-        count++;
+      if (at <= backlog.givenThrough) {
+        dealt--;
+      } else if (!backlog.offerTick(at, tickNs, words[tick], Ticks.size(second), symbols[place])) {
+        return i;
       }
     }
-    return count;
+    return end;
   }
 }

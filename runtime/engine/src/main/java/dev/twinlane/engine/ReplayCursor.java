@@ -28,6 +28,9 @@ public final class ReplayCursor implements Tick {
   /** The tick's symbol, as the strategy now being called numbers it. */
   int symbol;
 
+  /** See {@link BacklogReader#interrupt}. */
+  boolean interrupted;
+
   ReplayCursor(long position, Replayer.Listener listener) {
     this.position = position;
     this.listener = listener;
@@ -38,6 +41,15 @@ public final class ReplayCursor implements Tick {
     firstTickWord = buffer.getLong(Ticks.at(run, i));
     secondTickWord = buffer.getLong(Ticks.at(run, i) + Long.BYTES);
     causeTimeNs = Ticks.baseTimeNs(buffer, run) + Ticks.timeOffsetNs(secondTickWord);
+  }
+
+  /** Shows the tick of a {@link Backlog}'s entry, without moving the position. */
+  void readTick(long[] words, int entry) {
+    long sizeAndSymbol = words[entry + 3];
+    symbol = (int) sizeAndSymbol;
+    firstTickWord = words[entry + 2];
+    secondTickWord = Ticks.secondWord(Ticks.size(sizeAndSymbol), 0, 0);
+    causeTimeNs = words[entry + 1];
   }
 
   public void causedBy(Order.Cause kind, long timeNs) {

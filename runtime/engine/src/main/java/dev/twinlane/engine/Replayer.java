@@ -184,7 +184,7 @@ public final class Replayer {
     for (int place = all.start(id), end = all.start(id + 1); place < end; place++) {
       cursor.symbol = all.symbols[place];
       Runner runner = runners[all.replicas[place]];
-      if (runner.beginHints()) {
+      if (runner.beginHints(1)) {
         runner.hint(hints);
         runner.endHints();
       }

@@ -473,9 +473,15 @@ public final class Replica implements Stateful {
   /**
    * Returns how this machine has spoiled the replica or a data set that it reads, or empty. It is
    * no part of the replicated state. Such a replica must be replaced, and nothing of it may be sent
-   * or saved.
+   * or saved. Only the thread that has the replica may ask.
    */
   public String damage() {
+    ledger.memory.makeOwedChecks();
+    return knownDamage();
+  }
+
+  /** Like {@link #damage}, but quick: it leaves the check of small arrays for later. */
+  public String knownDamage() {
     for (int i = 0; i < loadedData.size(); i++) {
       if (loadedData.get(i).isDamaged()) {
         ledger.memory.distrust("a data set that it reads is damaged in memory");

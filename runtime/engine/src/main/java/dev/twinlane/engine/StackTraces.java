@@ -1,5 +1,6 @@
 package dev.twinlane.engine;
 
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -12,6 +13,10 @@ final class StackTraces {
   private static final int MOST_CAUSES = 4;
   private static final int MOST_MESSAGE_CHARS = 500;
 
+  /** A trace shows no frame of a copy of the loop, and goes on with its reader. */
+  private static final Set<String> CALLERS =
+      Set.of(Runner.class.getName(), TickLoop.class.getName(), BacklogReader.class.getName());
+
   private StackTraces() {}
 
   /** Gives the frames down to the runtime's call, and likewise for each cause. */
@@ -23,7 +28,7 @@ final class StackTraces {
       lines.add((depth == 0 ? "" : "caused by ") + next.getClass().getName() + suffix(message));
       if (inherits(next, "getStackTrace")) {
         Arrays.stream(next.getStackTrace())
-            .takeWhile(frame -> !frame.getClassName().equals(Runner.class.getName()))
+            .takeWhile(frame -> !CALLERS.contains(frame.getClassName()))
             .limit(MOST_FRAMES)
             .forEach(frame -> lines.add("  at " + frame));
       }

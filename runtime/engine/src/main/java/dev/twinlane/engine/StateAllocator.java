@@ -24,6 +24,7 @@ final class StateAllocator extends Configured implements Setup {
   private final Map<String, NamedState> declared = new LinkedHashMap<>();
   private final Gauges gauges;
   private final BookWatch books;
+  private final SymbolRows symbolRows;
   private boolean skipsTicks;
   private long usedBytes;
   private int unnamed;
@@ -35,6 +36,7 @@ final class StateAllocator extends Configured implements Setup {
     this.data = data;
     memory = ledger.memory;
     books = ledger.books;
+    symbolRows = ledger.symbolRows;
     firstOffset = Ledger.headBytes(deployment);
     allowedBytes = deployment.stateBytes();
   }
@@ -52,10 +54,11 @@ final class StateAllocator extends Configured implements Setup {
     if (length > (allowedBytes - usedBytes) / Long.BYTES) {
       throw new BudgetExceeded("more state than the " + allowedBytes + " bytes allowed");
     }
-    Region region = new Region(memory, firstOffset + usedBytes, length);
+    StateArray array = new StateArray(memory, firstOffset + usedBytes, length);
+    symbolRows.consider(array);
     usedBytes += length * Long.BYTES;
-    declared.put(key, new NamedState(key, shape, region));
-    return region;
+    declared.put(key, new NamedState(key, shape, array.region));
+    return array;
   }
 
   @Override

@@ -124,7 +124,7 @@ final class StrategyContext extends Configured implements Context {
 
   @Override
   public Ticket marketOrder(Side side, int symbol, long quantity) {
-    runner.noteTicket();
+    runner.noteRequest();
     return desk.ticket().openAtMarket(side, symbol, quantity);
   }
 
@@ -150,23 +150,25 @@ final class StrategyContext extends Configured implements Context {
 
   @Override
   public Ticket order(Side side, int symbol, long quantity, long price) {
-    runner.noteTicket();
+    runner.noteRequest();
     return desk.ticket().open(side, symbol, quantity, price);
   }
 
   @Override
   public Ticket basket() {
-    runner.noteTicket();
+    runner.noteRequest();
     return desk.ticket().openBasket();
   }
 
   @Override
   public Receipt cancel(long orderId) {
+    runner.noteRequest();
     return desk.cancel(orderId);
   }
 
   @Override
   public Receipt replace(long orderId, long quantity, long price) {
+    runner.noteRequest();
     return desk.replace(orderId, quantity, price);
   }
 

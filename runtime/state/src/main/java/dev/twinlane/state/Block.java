@@ -95,33 +95,48 @@ public final class Block {
     }
   }
 
+  /** Returns the array that holds its words, or null if they lie off the heap. */
+  long @Nullable [] array() {
+    return ALL_OFF_HEAP ? null : array;
+  }
+
+  /** Returns the address of its first byte, for the static methods. It starts a line. */
+  long origin() {
+    return array() == null ? start : 0;
+  }
+
   public long get(long offset) {
-    long[] words = ALL_OFF_HEAP ? null : array;
-    long value = words == null ? UnsafeApi.getLong(start + offset) : words[(int) (offset >>> 3)];
+    long value = get(array(), origin() + offset);
     Reference.reachabilityFence(this);
     return value;
   }
 
-  /** Returns a word's upper half, in fewer instructions than a shift of the whole takes. */
-  long upperHalf(long offset) {
-    if (!ALL_OFF_HEAP && array != null) {
-      return get(offset) >>> Integer.SIZE;
-    }
-    long half = Integer.toUnsignedLong(UnsafeApi.getInt(start + offset + UPPER_HALF_AT));
-    Reference.reachabilityFence(this);
-    return half;
-  }
-
-  long address(long offset) {
-    return ALL_OFF_HEAP || array == null ? start + offset : 0;
-  }
-
   public void put(long offset, long value) {
+    put(array(), origin() + offset, value);
+    Reference.reachabilityFence(this);
+  }
+
+  static boolean isOffHeap(long @Nullable [] array) {
+    return ALL_OFF_HEAP || array == null;
+  }
+
+  /** Reads a word of a block that the caller keeps reachable. */
+  static long get(long @Nullable [] array, long address) {
+    return ALL_OFF_HEAP || array == null ? UnsafeApi.getLong(address) : array[(int) (address >>> 3)];
+  }
+
+  /** Returns a word's upper half, in fewer instructions than a shift of the whole takes. */
+  static long upperHalf(long @Nullable [] array, long address) {
+    return isOffHeap(array)
+        ? Integer.toUnsignedLong(UnsafeApi.getInt(address + UPPER_HALF_AT))
+        : get(array, address) >>> Integer.SIZE;
+  }
+
+  static void put(long @Nullable [] array, long address, long value) {
     if (ALL_OFF_HEAP || array == null) {
-      UnsafeApi.putLong(start + offset, value);
-      Reference.reachabilityFence(this);
+      UnsafeApi.putLong(address, value);
     } else {
-      array[(int) (offset >>> 3)] = value;
+      array[(int) (address >>> 3)] = value;
     }
   }
 

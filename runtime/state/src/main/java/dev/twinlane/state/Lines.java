@@ -1,5 +1,7 @@
 package dev.twinlane.state;
 
+import java.lang.ref.Reference;
+import org.jspecify.annotations.Nullable;
 import org.agrona.DirectBuffer;
 import org.agrona.UnsafeApi;
 
@@ -11,8 +13,10 @@ import org.agrona.UnsafeApi;
  * <p>An offset counts the bytes of the content alone. A place counts the sums too.
  */
 public final class Lines {
+  static final int LINE_WORDS = 7;
+
   /** The content of one line. */
-  static final int CONTENT_BYTES = 7 * Long.BYTES;
+  static final int CONTENT_BYTES = LINE_WORDS * Long.BYTES;
 
   /** The content of one page of the machine. A memory has whole pages. */
   static final int PAGE_BYTES = 64 * CONTENT_BYTES;
@@ -73,30 +77,46 @@ public final class Lines {
 
   /** Returns whether the line of a place matches its sum. */
   static boolean isSound(Block block, long place) {
-    long line = place & -LINE_BYTES;
-    return block.get(line + CONTENT_BYTES) == addUp(block, line);
+    boolean sound = isSound(block.array(), block.origin() + place);
+    Reference.reachabilityFence(block);
+    return sound;
+  }
+
+  /** Likewise by a {@link Block}'s array and an address in it. */
+  static boolean isSound(long @Nullable [] array, long address) {
+    long line = address & -LINE_BYTES;
+    return Block.get(array, line + CONTENT_BYTES) == addUp(array, line);
+  }
+
+  /** Returns whether all lines from that of one address to that of another are sound. */
+  static boolean areSound(long @Nullable [] array, long first, long last) {
+    boolean sound = true;
+    for (long line = first & -LINE_BYTES; line <= last; line += LINE_BYTES) {
+      sound &= isSound(array, line);
+    }
+    return sound;
   }
 
   /** Changes a word and its sum. A line that was not sound stays so. */
-  static void replace(Block block, long place, long former, long value) {
-    long change = (folded(value) - folded(former)) * WEIGHTS[(int) (place >>> 3) & 7];
-    long sum = block.get(place | CONTENT_BYTES) + change;
-    block.put(place, value);
-    block.put(place | CONTENT_BYTES, sum);
+  static void replace(long @Nullable [] array, long address, long former, long value) {
+    long change = (folded(value) - folded(former)) * WEIGHTS[(int) (address >>> 3) & 7];
+    long sum = Block.get(array, address | CONTENT_BYTES) + change;
+    Block.put(array, address, value);
+    Block.put(array, address | CONTENT_BYTES, sum);
   }
 
-  private static long addUp(Block block, long line) {
-    return folded(block, line) * W0
-        + folded(block, line + 8) * W1
-        + folded(block, line + 16) * W2
-        + folded(block, line + 24) * W3
-        + folded(block, line + 32) * W4
-        + folded(block, line + 40) * W5
-        + folded(block, line + 48) * W6;
+  private static long addUp(long @Nullable [] array, long line) {
+    return folded(array, line) * W0
+        + folded(array, line + 8) * W1
+        + folded(array, line + 16) * W2
+        + folded(array, line + 24) * W3
+        + folded(array, line + 32) * W4
+        + folded(array, line + 40) * W5
+        + folded(array, line + 48) * W6;
   }
 
-  private static long folded(Block block, long place) {
-    return block.upperHalf(place) ^ block.get(place);
+  private static long folded(long @Nullable [] array, long address) {
+    return Block.upperHalf(array, address) ^ Block.get(array, address);
   }
 
   /** A product never carries a bit downwards, so two words' top bits would cancel without this. */
@@ -118,7 +138,7 @@ public final class Lines {
   void addUp(long offset, int bytes) {
     long end = place(offset + bytes);
     for (long line = place(offset) & -LINE_BYTES; line < end; line += LINE_BYTES) {
-      block.put(line + CONTENT_BYTES, addUp(block, line));
+      block.put(line + CONTENT_BYTES, addUp(block.array(), block.origin() + line));
     }
   }
 

@@ -1,12 +1,13 @@
 package dev.twinlane.state;
 
+import org.jspecify.annotations.Nullable;
 import org.agrona.UnsafeApi;
 
 /**
  * Words that are about to be used. Reading them in a loop that does nothing else lets the processor
- * wait for many at once. No memory may be freed between {@link #add} and {@link #read}.
+ * wait for many at once. No memory may be freed between {@link #add} and {@link #fetch}.
  */
-public final class PrefetchList {
+public class PrefetchList {
   private final long[] addresses;
   private int count;
 
@@ -14,29 +15,33 @@ public final class PrefetchList {
   @SuppressWarnings("UnusedVariable")
   private long sum;
 
-  public PrefetchList(int capacity) {
+  protected PrefetchList(int capacity) {
     addresses = new long[capacity];
   }
 
   /** Notes a word, unless this is full or the memory is small enough to stay in the cache. */
-  public void add(Memory memory, long word) {
-    long address = memory.address(word);
-    if (address != 0 && count < addresses.length) {
+  final void add(long @Nullable [] array, long address) {
+    if (Block.isOffHeap(array) && count < addresses.length) {
       addresses[count++] = address;
     }
   }
 
-  public int count() {
+  protected final int count() {
     return count;
   }
 
+  /** Takes what a caller has read only to bring it into the cache. */
+  public final void keep(long read) {
+    sum += read;
+  }
+
   /** Reads the words, and forgets them. */
-  public void read() {
+  public final void fetch() {
     long total = 0;
     for (int i = 0; i < count; i++) {
       total += UnsafeApi.getLong(addresses[i]);
     }
-    sum = total;
+    keep(total);
     count = 0;
   }
 }

@@ -26,10 +26,21 @@ final class UndoLog {
       if (at == entries.length) {
         grow();
       }
-      entries[at] = offset;
-      entries[at + 1] = former;
-      length = at + 2;
+      addToShort(offset, former);
     }
+  }
+
+  /** Returns whether a transaction is open, and has room for a write without borrowing. */
+  boolean staysShort() {
+    return (length & -OWN_LENGTH) == 0;
+  }
+
+  /** Notes a write of an open transaction that has room for it. */
+  void addToShort(long offset, long former) {
+    int at = length;
+    entries[at] = offset;
+    entries[at + 1] = former;
+    length = at + 2;
   }
 
   private void grow() {

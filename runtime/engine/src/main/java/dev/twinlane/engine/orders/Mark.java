@@ -9,6 +9,9 @@ public final class Mark {
   /** A trade may lie this part of the price outside the book, besides the spread. */
   private static final long ODD_BEYOND_ONE_IN = 100;
 
+  /** A shift by this gives a smaller part than that. */
+  private static final int SURELY_NEAR_SHIFT = 7;
+
   private Mark() {}
 
   /** Returns whether a book has both sides, and an offer of at most twice the bid. */
@@ -31,6 +34,15 @@ public final class Mark {
   public static boolean isOddTrade(long price, long tickBefore, long bid, long ask) {
     int side = sideFarOutside(price, bid, ask);
     return side != 0 && side != sideFarOutside(tickBefore, bid, ask) && isSound(bid, ask);
+  }
+
+  /**
+   * Returns a number that is negative unless the book is sound and a price above 0 is near it. That
+   * price is the next mark, whatever kind of tick brought it. It takes no branch.
+   */
+  static long plainness(long price, long bid, long ask) {
+    long slack = ask >> SURELY_NEAR_SHIFT;
+    return (2 * bid - ask) | (price - bid + slack) | (ask + slack - price);
   }
 
   private static int sideFarOutside(long price, long bid, long ask) {

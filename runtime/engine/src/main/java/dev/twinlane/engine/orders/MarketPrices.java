@@ -78,12 +78,46 @@ public final class MarketPrices {
 
   /** Notes a tick, whose words are as {@link Ticks} has them. */
   public void note(int symbol, long firstWord, long secondWord, long timeNs) {
-    long price = Ticks.size(secondWord) == 0 ? 0 : Ticks.price(firstWord);
+    if (!notePlain(symbol, firstWord, secondWord, timeNs)) {
+      long price = Ticks.size(secondWord) == 0 ? 0 : Ticks.price(firstWord);
+      noteSlowly(symbol, Ticks.kindOrdinal(firstWord), price, timeNs);
+    }
+  }
+
+  /** Notes a tick that needs no more than a few stores. Any other must go to {@link #note}. */
+  public boolean notePlain(int symbol, long firstWord, long secondWord, long timeNs) {
+    if (!isTicking(symbol)) {
+      return false;
+    }
+    long price = Ticks.price(firstWord);
     int row = symbol * WIDTH;
-    if ((ticking[symbol >>> 6] & (1L << symbol)) == 0) {
+    long[] all = rows;
+    all[row + Ticks.kindOrdinal(firstWord)] = price;
+    // The kinds come in no order, so one test of signs stands for all that makes a tick unusual.
+    long plainness = Mark.plainness(price, all[row + BID], all[row + ASK]);
+    if ((plainness | (price - 1) | (Ticks.size(secondWord) - 1) | all[row + MARK]) < 0) {
+      return false;
+    }
+    all[row + PRICED_NS] = timeNs;
+    all[row + MARK] = price;
+    all[row + LAST] = price;
+    return true;
+  }
+
+  /** Reads a symbol's row, to bring it into the cache. The result means nothing. */
+  public long touch(int symbol) {
+    return rows[symbol * WIDTH] + rows[symbol * WIDTH + PRICED_NS];
+  }
+
+  private boolean isTicking(int symbol) {
+    return (ticking[symbol >>> 6] & (1L << symbol)) != 0;
+  }
+
+  private void noteSlowly(int symbol, int kind, long price, long timeNs) {
+    int row = symbol * WIDTH;
+    if (!isTicking(symbol)) {
       noteFirst(symbol, price);
     }
-    int kind = Ticks.kindOrdinal(firstWord);
     rows[row + kind] = price;
     if (price != 0) {
       long before = rows[row + MARK];

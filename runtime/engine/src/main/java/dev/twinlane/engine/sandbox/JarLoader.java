@@ -10,7 +10,7 @@ import java.util.List;
 final class JarLoader extends ClassLoader {
   final Program program;
   private final ClassHierarchy hierarchy;
-  private final boolean forOneStrategy;
+  final boolean forOneStrategy;
 
   JarLoader(Program program, boolean forOneStrategy) {
     super("strategy", ClassLoader.getPlatformClassLoader());

@@ -63,6 +63,11 @@ public final class StrategyCode {
     }
   }
 
+  /** Returns whether a strategy's class was loaded for that one strategy. */
+  public static boolean hasClassOfItsOwn(Strategy strategy) {
+    return strategy.getClass().getClassLoader() instanceof JarLoader jar && jar.forOneStrategy;
+  }
+
   private Strategy make(String className, boolean countsWork) {
     Meter.current().reset(Meter.EVENT_STEPS, countsWork);
     try {

@@ -352,7 +352,9 @@ final class Replicas implements Agent {
   /** This is the way from replay to the emitter: a slot that is woken emits after the batch. */
   private void onTurnEnded(ReplicaSlot slot, ReplayTask task, long nowNs) {
     TurnEvents turn = task.events();
-    condemnIfDamaged(slot, slot.replica());
+    if (!slot.replica().knownDamage().isEmpty()) {
+      condemnIfDamaged(slot, slot.replica());
+    }
     slot.noteProgress();
     if (turn.outboxChanged() || slot.emitMissed) {
       wake(slot);
