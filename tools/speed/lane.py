@@ -3,7 +3,7 @@
 python3 -m tools.speed.lane [--mix MIX] [--frame MICROSECONDS] [--standby] BUILD...
 
 A BUILD is a folder under a checkout's target/builds, and may be followed by options of the JVM: BUILD,-XX:+A,-XX:-B.
-Each line gives the median and the tenth percentile of a delivery's processor time. Builds that agree show the same hash.
+Each line gives a delivery's median processor time, and its median ratio to the first build's. Builds that agree show the same hash.
 """
 
 import argparse
@@ -11,6 +11,7 @@ import os
 import subprocess
 import tempfile
 from pathlib import Path
+from statistics import median
 
 PACKAGE = "dev.twinlane.bench.lane"
 SOURCES = Path(__file__).resolve().parents[2] / "testing/bench/src/test/java" / PACKAGE.replace(".", "/")
@@ -56,9 +57,11 @@ def main() -> None:
         lanes = [start(variant, classes, arguments) for variant in args.builds]
         greetings = [read(lane) for lane in lanes]
         rounds = [[take_turn(lane) for lane in lanes] for _ in range(args.rounds)]
-        for variant, lane, greeting, times in zip(args.builds, lanes, greetings, map(sorted, zip(*rounds))):
+        for i, lane in enumerate(lanes):
             lane.communicate()
-            print(f"{args.mix} {times[len(times) // 2]:.0f}/{times[len(times) // 10]:.0f} ns, {greeting}: {variant}")
+            time = median(times[i] for times in rounds)
+            ratio = median(times[i] / times[0] for times in rounds)
+            print(f"{args.mix} {time:.0f} ns, {ratio:.2f} of the first, {greetings[i]}: {args.builds[i]}")
 
 
 if __name__ == "__main__":

@@ -1,14 +1,14 @@
 package dev.twinlane.engine;
 
-import java.util.Objects;
-import org.agrona.UnsafeApi;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Records;
 import dev.twinlane.wire.ReplicaEntries;
 import dev.twinlane.wire.Ticks;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.agrona.DirectBuffer;
+import org.agrona.UnsafeApi;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /** Deals one stream of {@link Records} out to the backlogs of the replicas that need each. */

@@ -122,7 +122,9 @@ public final class Block {
 
   /** Reads a word of a block that the caller keeps reachable. */
   static long get(long @Nullable [] array, long address) {
-    return ALL_OFF_HEAP || array == null ? UnsafeApi.getLong(address) : array[(int) (address >>> 3)];
+    return ALL_OFF_HEAP || array == null
+        ? UnsafeApi.getLong(address)
+        : array[(int) (address >>> 3)];
   }
 
   /** Returns a word's upper half, in fewer instructions than a shift of the whole takes. */

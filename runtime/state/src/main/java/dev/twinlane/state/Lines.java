@@ -1,9 +1,9 @@
 package dev.twinlane.state;
 
 import java.lang.ref.Reference;
-import org.jspecify.annotations.Nullable;
 import org.agrona.DirectBuffer;
 import org.agrona.UnsafeApi;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A memory's words as they are stored, with no bounds checks. Each cache line holds seven words and

@@ -1,7 +1,7 @@
 package dev.twinlane.state;
 
-import org.jspecify.annotations.Nullable;
 import org.agrona.UnsafeApi;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Words that are about to be used. Reading them in a loop that does nothing else lets the processor

@@ -4,7 +4,7 @@ import dev.twinlane.engine.Replica;
 import dev.twinlane.engine.artifact.Artifacts;
 import dev.twinlane.engine.sandbox.StrategyCode;
 import dev.twinlane.host.Affinity;
-import dev.twinlane.wire.Settings;
+import dev.twinlane.io.Site;
 import dev.twinlane.node.WorkerHooks;
 import dev.twinlane.node.worker.replay.CostMeter;
 import dev.twinlane.node.worker.replay.Replay;
@@ -13,7 +13,7 @@ import dev.twinlane.state.BarrierWarmup;
 import dev.twinlane.state.PageSupply;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Order;
-import dev.twinlane.io.Site;
+import dev.twinlane.wire.Settings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,7 +37,7 @@ import java.util.Random;
 final class LaneBenchmark implements Replay.Owner, WorkerHooks {
   private static final int PASS_NS = 20_000_000;
   private static final int WARM_PASSES = 250;
-  private static final int TIMED_PASSES = 5;
+  private static final int TIMED_PASSES = 2;
   private static final long JOINING_NS = 300_000_000;
 
   private final int frameNs;
@@ -68,7 +68,11 @@ final class LaneBenchmark implements Replay.Owner, WorkerHooks {
 
   private Deployment deployment(Mix mix, Mix.Group group, int nth) {
     int[] symbols =
-        random.ints(10, mix.symbols).distinct().limit(group.symbols() + group.hotSymbols()).toArray();
+        random
+            .ints(10, mix.symbols)
+            .distinct()
+            .limit(group.symbols() + group.hotSymbols())
+            .toArray();
     for (int hot = 0; hot < group.hotSymbols(); hot++) {
       symbols[hot] = (nth + hot) % 10;
     }
