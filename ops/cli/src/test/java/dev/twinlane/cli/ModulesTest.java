@@ -38,7 +38,7 @@ class ModulesTest {
           state, io
           wire, api io
           output, io
-          feed, api io wire
+          feed, api io wire adapter
           market, api io wire feed
           exchange, api io wire market server
           fixvenue, api io wire market server exchange output host

@@ -1,5 +1,6 @@
 package dev.twinlane.adapter;
 
+import java.util.function.Function;
 import java.net.MalformedURLException;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -20,27 +21,37 @@ public final class Adapters {
    * @throws IllegalArgumentException if there is none, or it cannot be loaded
    */
   public static VenueAdapter find(String name, String jar) {
-    TreeMap<String, VenueAdapter> found = new TreeMap<>();
+    return find(VenueAdapter.class, VenueAdapter::name, "dialect", name, jar);
+  }
+
+  /** Likewise for a kind of feed. */
+  public static FeedAdapter findFeed(String name, String jar) {
+    return find(FeedAdapter.class, FeedAdapter::name, "feed adapter", name, jar);
+  }
+
+  private static <T> T find(
+      Class<T> type, Function<T, String> naming, String what, String name, String jar) {
+    TreeMap<String, T> found = new TreeMap<>();
     try {
-      ServiceLoader.load(VenueAdapter.class, loaderOf(jar))
-          .forEach(adapter -> found.putIfAbsent(adapter.name(), adapter));
+      ServiceLoader.load(type, loaderOf(what, jar))
+          .forEach(adapter -> found.putIfAbsent(naming.apply(adapter), adapter));
     } catch (ServiceConfigurationError | LinkageError | MalformedURLException e) {
       throw new IllegalArgumentException("an adapter cannot be loaded: " + e.getMessage(), e);
     }
-    VenueAdapter adapter = found.get(name);
+    T adapter = found.get(name);
     if (adapter == null) {
       throw new IllegalArgumentException(
-          "no dialect is named " + name + "; there are " + String.join(", ", found.keySet()));
+          "no " + what + " is named " + name + "; there are " + String.join(", ", found.keySet()));
     }
     return adapter;
   }
 
-  private static ClassLoader loaderOf(String jar) throws MalformedURLException {
+  private static ClassLoader loaderOf(String what, String jar) throws MalformedURLException {
     ClassLoader own = Adapters.class.getClassLoader();
     if (jar.isEmpty()) {
       return own;
     } else if (!Files.isRegularFile(Path.of(jar))) {
-      throw new IllegalArgumentException("the dialect's jar " + jar + " is no file on this host");
+      throw new IllegalArgumentException("the " + what + "'s jar " + jar + " is no file on this host");
     }
     return new URLClassLoader(new URL[] {Path.of(jar).toUri().toURL()}, own);
   }

@@ -9,6 +9,8 @@ final class FeedClock {
   private static final long HEARTBEAT_DUE_NS = 1_100_000_000;
 
   private final VenueDays days;
+  private final long jitterNs;
+  private final long heartbeatDueNs;
   private long lateNs;
 
   /** The lesser lateness of the last two packets, since one alone may be an accident. */
@@ -20,7 +22,13 @@ final class FeedClock {
   private long presumedNs;
 
   FeedClock(VenueDays days) {
+    this(days, JITTER_NS, HEARTBEAT_DUE_NS);
+  }
+
+  FeedClock(VenueDays days, long jitterNs, long heartbeatDueNs) {
     this.days = days;
+    this.jitterNs = jitterNs;
+    this.heartbeatDueNs = heartbeatDueNs;
   }
 
   /** No tick before this time is still to come. */
@@ -35,7 +43,7 @@ final class FeedClock {
 
   /** Returns the time that a punctual feed has reached. */
   long punctualNs() {
-    return Math.max(0, days.timeNs() - JITTER_NS);
+    return Math.max(0, days.timeNs() - jitterNs);
   }
 
   /** Notes the time of a message that came straight from a line. */
@@ -63,7 +71,7 @@ final class FeedClock {
    */
   void update(boolean complete, boolean inSession, long messageNs) {
     provenNs = Math.max(provenNs, messageNs);
-    long quietNs = complete ? Math.min(punctualNs(), heardNs + HEARTBEAT_DUE_NS) : 0;
+    long quietNs = complete ? Math.min(punctualNs(), heardNs + heartbeatDueNs) : 0;
     presumedNs = Math.max(presumedNs, inSession ? Math.max(provenNs, quietNs) : messageNs);
   }
 }

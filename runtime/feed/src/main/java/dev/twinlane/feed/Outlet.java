@@ -8,15 +8,25 @@ import org.jspecify.annotations.Nullable;
 
 /** How a handler's ticks appear to the lanes: under which symbols, and in whose numbering. */
 final class Outlet {
+  /** Which days begin with every bid and ask. */
+  enum Restating {
+    NEVER,
+    /** Before the first day, no lane has a quote to replace. */
+    FROM_THE_SECOND_DAY,
+    EACH_DAY
+  }
+
   /** That of feed 0, whose symbols are the first venue's and whose numbering counts as its. */
-  static final Outlet OF_THE_VENUE = new Outlet(new int[0], 0);
+  static final Outlet OF_THE_VENUE = new Outlet(new int[0], 0, Restating.FROM_THE_SECOND_DAY);
 
   /** For each of the handler's symbols, the cluster's number. It is empty if they are the same. */
   private final int[] symbols;
 
-  private StreamMessage.@Nullable Source numbering;
+  private final StreamMessage.@Nullable Source numbering;
+  private final Restating restating;
 
-  private Outlet(int[] symbols, long id) {
+  private Outlet(int[] symbols, long id, Restating restating) {
+    this.restating = restating;
     this.symbols = symbols;
     numbering = id == 0 ? null : new StreamMessage.Source(id);
   }
@@ -24,7 +34,20 @@ final class Outlet {
   /** Handlers share a numbering only if they give the same {@code fingerprint}. */
   static Outlet of(NamedFeed feed, int fingerprint) {
     long id = (long) feed.name().hashCode() << Integer.SIZE ^ feed.symbols().bounds().hashCode();
-    return new Outlet(feed.symbols().stream().toArray(), positive(31 * id + fingerprint));
+    return new Outlet(feed.symbols().stream().toArray(), positive(31 * id + fingerprint), Restating.FROM_THE_SECOND_DAY);
+  }
+
+  /** Makes that of a handler which shares its numbering with no other. */
+  static Outlet alone(NamedFeed feed, long random, Restating restating) {
+    return new Outlet(feed.symbols().stream().toArray(), positive(random), restating);
+  }
+
+  int symbols() {
+    return symbols.length;
+  }
+
+  boolean restatesAtTheOpenOf(int day) {
+    return restating == Restating.EACH_DAY || (restating == Restating.FROM_THE_SECOND_DAY && day > 1);
   }
 
   /** Keeps clear of the values that {@link FeedPlaces.Place} has a use for. */

@@ -36,10 +36,10 @@ final class TickNumberer implements MoldReceiver.Listener, TickSink {
   private static final long CLOCK_ERROR_NS = TimeUnit.HOURS.toNanos(1);
 
   /** A message whose time is further ahead of the venue's clock does not move time. */
-  private static final long MOST_AHEAD_NS = TimeUnit.SECONDS.toNanos(1);
+  static final long MOST_AHEAD_NS = TimeUnit.SECONDS.toNanos(1);
 
   /** No line is this late, and time zones differ by more. */
-  private static final long MOST_BEHIND_NS = TimeUnit.MINUTES.toNanos(10);
+  static final long MOST_BEHIND_NS = TimeUnit.MINUTES.toNanos(10);
 
   /** So many packets in a row are no accident. */
   private static final int MISTIMED_PACKETS = 3;

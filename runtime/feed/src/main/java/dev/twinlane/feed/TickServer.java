@@ -54,6 +54,8 @@ final class TickServer extends StreamService {
   private boolean alive;
   private boolean healthy;
   private boolean wholeBooks;
+  private boolean standsBy;
+  private boolean givesQuotes = true;
   private @Nullable Opening opening;
 
   /** The venue's time when a lane was first seen ahead of the tape, or 0. */
@@ -75,6 +77,12 @@ final class TickServer extends StreamService {
     wholeBooks = nowWholeBooks;
     alive = nowAlive;
     healthy = nowHealthy;
+  }
+
+  /** A handler that stands by is silent even at night. One without quotes lets no lane rejoin. */
+  void restrict(boolean nowStandsBy, boolean nowGivesQuotes) {
+    standsBy = nowStandsBy;
+    givesQuotes = nowGivesQuotes;
   }
 
   /**
@@ -108,7 +116,7 @@ final class TickServer extends StreamService {
 
   /** No feed is expected while the market is closed. */
   boolean isServing() {
-    return days.isKnown() && (healthy || !days.isOpen());
+    return !standsBy && days.isKnown() && (healthy || !days.isOpen());
   }
 
   /** A feed that died before today still owes the open, since log time does not pass that. */
@@ -216,6 +224,7 @@ final class TickServer extends StreamService {
     } else if (today != null
         && days.isOpen()
         && healthy
+        && givesQuotes
         && clock.provenNs() > Math.max(ask.afterNs(), today.openNs())) {
       List<byte[]> runs = tape.next() == 0 ? List.of() : tape.quotesAt(tape.next()).asRuns();
       runs.forEach(run -> outlet.renumber(new UnsafeBuffer(run), Ticks.count(run.length)));
@@ -252,9 +261,8 @@ final class TickServer extends StreamService {
         sequence, any -> Math.max(days.timeNs(), clock.provenNs()) + CLOCK_SLACK_NS);
   }
 
-  /** Before the first day, no lane has a quote to replace. */
   private boolean restatesQuotes(StreamMessage.Hours day) {
-    return day.day() > 1 && clock.provenNs() >= day.openNs();
+    return outlet.restatesAtTheOpenOf(day.day()) && clock.provenNs() >= day.openNs();
   }
 
   private long sendOpeningQuotes(Link link, long sequence, StreamMessage.Hours day) {

@@ -53,6 +53,11 @@ final class VenueDays implements LinkHandler, Agent {
     return last == null ? 0 : last.timeNs();
   }
 
+  /** Returns how long ago the venue last told its time. */
+  long unheardNs(long nowNs) {
+    return last == null ? Long.MAX_VALUE : nowNs - dialer.heardNs();
+  }
+
   /** Returns about how far a time is ahead of the venue's clock, or else of the machine's. */
   long aheadNs(long timeNs) {
     if (reachedNs == 0) {

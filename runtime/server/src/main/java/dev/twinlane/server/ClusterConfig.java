@@ -1,5 +1,6 @@
 package dev.twinlane.server;
 
+import dev.twinlane.feed.own.OwnFeedSettings;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.twinlane.feed.FeedSettings;
 import dev.twinlane.gateway.FixSettings;
@@ -168,6 +169,11 @@ public record ClusterConfig(
   /** Returns the settings of a feed, if it is one of ITCH. */
   public Optional<FeedSettings> itch(int feed) {
     return feed == 0 ? feeds.stream().findAny() : Optional.ofNullable(origins.get(feed - 1).itch());
+  }
+
+  /** Returns the settings of a feed, if a firm's own adapter decodes it. */
+  public Optional<OwnFeedSettings> own(int feed) {
+    return feed == 0 ? Optional.empty() : Optional.ofNullable(origins.get(feed - 1).own());
   }
 
   /** Returns the operator's way to the gateway, if there is one. */

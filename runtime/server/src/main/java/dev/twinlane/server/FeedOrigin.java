@@ -1,8 +1,17 @@
 package dev.twinlane.server;
 
+import dev.twinlane.feed.own.OwnFeedSettings;
 import dev.twinlane.feed.FeedSettings;
 import dev.twinlane.wire.NamedFeed;
 import org.jspecify.annotations.Nullable;
 
-/** Where the handlers of a {@link NamedFeed} get their data. */
-public record FeedOrigin(@Nullable FeedSettings itch) {}
+/** Where the handlers of a {@link NamedFeed} get their data. Only the part of its kind is there. */
+public record FeedOrigin(@Nullable FeedSettings itch, @Nullable OwnFeedSettings own) {
+  public FeedOrigin(FeedSettings itch) {
+    this(itch, null);
+  }
+
+  public FeedOrigin(OwnFeedSettings own) {
+    this(null, own);
+  }
+}

@@ -1,5 +1,7 @@
 package dev.twinlane.server;
 
+import dev.twinlane.feed.own.OwnFeedSettings;
+import dev.twinlane.feed.own.OwnFeedHandler;
 import dev.twinlane.feed.FeedSettings;
 import dev.twinlane.feed.FeedWarmup;
 import dev.twinlane.gateway.Passwords;
@@ -136,6 +138,10 @@ final class RunningNode implements Closeable {
   }
 
   private Agent feedHandler(Environment environment, Site site, int feed) {
+    OwnFeedSettings own = config.own(feed).orElse(null);
+    if (own != null) {
+      return new OwnFeedHandler(environment, config.topology(), site, feed, own);
+    }
     FeedSettings itch = config.itch(feed).orElseThrow();
     FeedWarmup.run(environment, itch);
     return Nodes.feedHandler(environment, config.topology(), site, feed, itch);

@@ -9,7 +9,14 @@ import dev.twinlane.io.Site;
  * @param logNode the number of the log nodes that run its handlers
  * @param symbols those that it gives ticks for. No other feed has them
  */
-public record NamedFeed(String name, int logNode, SymbolRanges symbols) {
+public record NamedFeed(String name, Kind kind, int logNode, SymbolRanges symbols) {
+  /** What its handlers read. */
+  public enum Kind {
+    ITCH,
+    /** A source that a firm's own adapter decodes. */
+    OWN
+  }
+
   public static final int MOST = 64;
 
   /** The cluster version from which lanes read named feeds. */

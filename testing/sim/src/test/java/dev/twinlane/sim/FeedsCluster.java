@@ -53,6 +53,10 @@ final class FeedsCluster {
 
   /** Starts a feed's source, and makes its handlers. */
   interface Kind {
+    default NamedFeed.Kind kind() {
+      return NamedFeed.Kind.ITCH;
+    }
+
     void startSource(World world, TrueFeed feed, int number);
 
     Agent handler(Environment environment, Topology topology, Site site, TrueFeed feed, int number);
@@ -76,6 +80,9 @@ final class FeedsCluster {
   final World world;
   final Topology topology;
   final List<TrueFeed> feeds = new ArrayList<>();
+
+  /** By feed, and then by site. */
+  final List<FakeEndpoint<Agent>> handlers = new ArrayList<>();
 
   /** By strategy, its two replicas. */
   private final Map<String, List<FeedListener>> replicas = new TreeMap<>();
@@ -107,7 +114,7 @@ final class FeedsCluster {
       feeds.add(new TrueFeed("feed" + number, seed + number, symbols));
       named.add(
           new NamedFeed(
-              "feed" + number,
+              "feed" + number, kinds.get(number - 1).kind(),
               logNodeOfFeed.apply(shape, number),
               SymbolRanges.of(IntStream.of(symbols))));
     }
@@ -181,9 +188,9 @@ final class FeedsCluster {
   private void startFeed(Kind kind, TrueFeed feed, int number) {
     kind.startSource(world, feed, number);
     for (Site site : Site.values()) {
-      world.start(
+      handlers.add(world.start(
           topology.feedEndpoint(site, number),
-          env -> kind.handler(env, topology, site, feed, number));
+          env -> kind.handler(env, topology, site, feed, number)));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.twinlane.sim;
 
+import java.util.ArrayList;
 import static dev.twinlane.fakes.World.MILLISECOND_NS;
 import static dev.twinlane.fakes.World.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -140,7 +141,9 @@ class SeveralFeedsTest {
   @MethodSource("seeds")
   void underAnyFaultsAStrategyHearsWhatTheSourceSaidOrIsToldOfAGap(long seed) {
     SplittableRandom random = new SplittableRandom(seed);
-    List<FeedsCluster.Kind> kinds = Collections.nCopies(1 + random.nextInt(4), FeedsCluster.ITCH);
+    List<FeedsCluster.Kind> all = new ArrayList<>(List.of(TextVendor.Way.values()));
+    all.addAll(List.of(FeedsCluster.ITCH, FeedsCluster.ITCH));
+    List<FeedsCluster.Kind> kinds = random.ints(1 + random.nextInt(4), 0, all.size()).mapToObj(all::get).toList();
     new FeedFaults(new FeedsCluster(seed, 1 + random.nextInt(2), kinds), random).play();
   }
 }

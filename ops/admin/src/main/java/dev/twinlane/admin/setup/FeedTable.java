@@ -73,20 +73,26 @@ final class FeedTable {
         "the feed's ["
             + site.label()
             + "] table needs lines: the addresses at which lines A and B arrive");
-    boolean joins = lines.stream().anyMatch(FeedTable::isGroup);
-    table.require(
-        !joins || table.has("interface"),
-        "lines",
-        "a multicast group needs interface: the name of the network interface to join it on");
+    String networkInterface = networkInterface(table, lines);
     List<Datagrams.Place> servers = places(table, "rerequest");
     table.require(
         servers.stream().noneMatch(FeedTable::isGroup),
         "rerequest",
         "a re-request server cannot be a multicast group");
-    return new FeedSettings.Access(lines, joins ? table.text("interface") : "", servers);
+    return new FeedSettings.Access(lines, networkInterface, servers);
   }
 
-  private static List<Datagrams.Place> places(Section table, String key) {
+  /** Returns the interface on which to join those lines that are groups, or empty if none is. */
+  static String networkInterface(Section table, List<Datagrams.Place> lines) {
+    boolean joins = lines.stream().anyMatch(FeedTable::isGroup);
+    table.require(
+        !joins || table.has("interface"),
+        "lines",
+        "a multicast group needs interface: the name of the network interface to join it on");
+    return joins ? table.text("interface") : "";
+  }
+
+  static List<Datagrams.Place> places(Section table, String key) {
     List<Datagrams.Place> places = new ArrayList<>();
     for (String text : table.texts(key)) {
       Matcher parts = ADDRESS.matcher(text);

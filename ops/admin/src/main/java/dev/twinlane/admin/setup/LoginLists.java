@@ -68,10 +68,11 @@ final class LoginLists {
     return all.stream()
         .flatMap(login -> Stream.of(login.north(), login.south()))
         .flatMap(site -> site.places().isEmpty() ? hostAndPort.stream() : site.places().stream())
-        .allMatch(
-            one ->
-                one.host().equals("localhost")
-                    || new Address(one.host(), one.port()).staysOnMachine());
+        .allMatch(one -> staysOnMachine(one.host(), one.port()));
+  }
+
+  static boolean staysOnMachine(String host, int port) {
+    return host.equals("localhost") || new Address(host, port).staysOnMachine();
   }
 
   /**
@@ -129,7 +130,7 @@ final class LoginLists {
         .over(new AtSite(List.of(), SessionTable.fields(entry.table("header_tags"))));
   }
 
-  private static List<Place> places(Section table, String key) {
+  static List<Place> places(Section table, String key) {
     List<Place> places = table.texts(key).stream().map(text -> place(table, key, text)).toList();
     table.require(
         !table.has(key) || (!places.isEmpty() && places.size() <= LoginSettings.MAX_ADDRESSES),

@@ -142,10 +142,13 @@ final class NamedFeedTables {
           "the feed %s would have %s at two venues; give each of them a feed of its own"
               .formatted(name, ticker.name()));
     }
-    table.choice("kind", List.of(FeedTable.KIND));
-    table.allow((COMMON_KEYS + "," + FeedTable.KEYS).split(","));
-    feeds.add(new NamedFeed(name, logNode, symbols));
-    origins.add(new FeedOrigin(FeedTable.itch(tables, name, tickers, table)));
+    boolean itch = table.text("kind").equals(FeedTable.KIND);
+    table.allow((COMMON_KEYS + "," + (itch ? FeedTable.KEYS : OwnFeedTable.KEYS)).split(","));
+    feeds.add(new NamedFeed(name, itch ? NamedFeed.Kind.ITCH : NamedFeed.Kind.OWN, logNode, symbols));
+    origins.add(
+        itch
+            ? new FeedOrigin(FeedTable.itch(tables, name, tickers, table))
+            : new FeedOrigin(OwnFeedTable.read(table, tickers)));
   }
 
   private static IntStream symbolsOf(FixSettings venue) {

@@ -181,7 +181,7 @@ final class VenueTable {
   }
 
   /** Only the certificates are kept, so a key in the same file reaches no node's configuration. */
-  private static String certificates(Section table) {
+  static String certificates(Section table) {
     Path file = table.path("trust");
     try (InputStream bytes = Files.newInputStream(file)) {
       StringBuilder pem = new StringBuilder();

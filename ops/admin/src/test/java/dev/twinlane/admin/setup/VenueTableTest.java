@@ -327,6 +327,27 @@ class VenueTableTest {
   }
 
   @Test
+  void aFirmsOwnFeedIsLoadedWhenItIsConfigured() throws IOException {
+    String toml =
+        TOML.replace("data_logins = [\"DATA1\"]\n", "")
+            + """
+            [feeds.vendor]
+            kind = "example-feed"
+            options = { user = "ann" }
+            north = { servers = ["feed.example:9000"] }
+            south = { servers = ["127.0.0.1:9000"] }
+            """;
+    ClusterConfig config = apply(toml).config();
+
+    assertThat(config.own(1).orElseThrow().tls()).isTrue();
+    assertThat(ClusterFiles.read(directory.resolve("prod"))).isEqualTo(config);
+    assertThatThrownBy(() -> apply(toml.replace("user", "usr")))
+        .hasMessageContaining("has only the option user");
+    assertThatThrownBy(() -> apply(toml.replace("example-feed", "other")))
+        .hasMessageContaining("no feed adapter is named other");
+  }
+
+  @Test
   void venueTakesThePlaceOfTheExchangeNode() throws IOException {
     ClusterConfig config = apply(TOML).config();
 

@@ -1,5 +1,6 @@
 package dev.twinlane.cli.doctor;
 
+import dev.twinlane.feed.own.OwnFeedSettings;
 import dev.twinlane.io.Datagrams;
 import dev.twinlane.io.Names;
 import dev.twinlane.server.ClusterConfig;
@@ -33,6 +34,11 @@ final class FeedCheck {
                     access
                         .lines()
                         .forEach(line -> findings.add(line(line, access.networkInterface()))));
+        OwnFeedSettings own = config.own(Topology.feedAt(endpoint)).orElse(null);
+        if (own != null) {
+          OwnFeedSettings.Access access = own.at(Names.siteOf(node).orElseThrow());
+          access.lines().forEach(line -> findings.add(line(line, access.networkInterface())));
+        }
       }
     }
     if (!findings.isEmpty()) {

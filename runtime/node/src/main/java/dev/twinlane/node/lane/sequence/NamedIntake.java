@@ -56,6 +56,9 @@ final class NamedIntake extends Intake {
   /** The time of the last item that was taken, or of the run that waits. */
   long reachedNs;
 
+  /** Whether no tick has come since the last gap, so that another gap would tell nothing. */
+  private boolean inGap;
+
   private boolean runWaits;
   private long nowNs;
   private long movedAtNs;
@@ -76,6 +79,7 @@ final class NamedIntake extends Intake {
     readyLagNs = settings.readyLagNs();
     watch = new FeedWatch(readyLagNs);
     this.placed = placed;
+    inGap = place.isLost();
     numbering = place.numbering();
     lastTickNs = place.lastTickNs();
   }
@@ -92,6 +96,7 @@ final class NamedIntake extends Intake {
     }
     boolean whole = lastTickNs < open.timeNs() && (placed || all.time.feedNs() <= open.timeNs());
     placed = true;
+    inGap = false;
     numbering = FeedPlaces.Place.ANY;
     next = Sequences.first(day);
     return whole;
@@ -118,7 +123,9 @@ final class NamedIntake extends Intake {
   /** Tells the strategies that they do not know this feed's prices. */
   void lose() {
     rest();
-    all.appender.addLeavingOpen(gapUntil(next + 1));
+    if (!inGap) {
+      all.appender.addLeavingOpen(gapUntil(next + 1));
+    }
     numbering = FeedPlaces.Place.LOST;
     askAgainNs = ASK_AGAIN_NS;
     all.logPlaces();
@@ -170,6 +177,7 @@ final class NamedIntake extends Intake {
     next = quotes.next();
     all.logPlaces();
     reach(quotes.timeNs());
+    inGap &= quotes.runs().isEmpty();
     for (byte[] run : quotes.runs()) {
       all.runs.logUnnumbered(scope.feed(), next, all.time.feedNs(), new UnsafeBuffer(run));
     }
@@ -243,6 +251,7 @@ final class NamedIntake extends Intake {
       lastTickNs = all.runs.lastNs;
       loggedNext = end;
     }
+    inGap = false;
     next = end;
     all.time.onFeedsReached(lastNs);
   }
@@ -274,6 +283,7 @@ final class NamedIntake extends Intake {
     }
     reach(isItem ? Math.min(Ticks.baseTimeNs(run, 0), all.limitNs()) : all.time.feedNs());
     all.runs.logUnnumbered(scope.feed(), next, all.time.feedNs(), run);
+    inGap = false;
     next += isItem ? 1 : 0;
   }
 
@@ -284,11 +294,14 @@ final class NamedIntake extends Intake {
 
   @Override
   void onGap(long to, int venues) {
-    all.appender.add(gapUntil(to));
+    if (!inGap) {
+      all.appender.add(gapUntil(to));
+    }
     next = to;
   }
 
   private Entry.FeedGap gapUntil(long to) {
+    inGap = true;
     return new Entry.FeedGap(next, to, 0, Optional.of(scope));
   }
 }

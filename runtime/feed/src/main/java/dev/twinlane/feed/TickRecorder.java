@@ -1,0 +1,213 @@
+package dev.twinlane.feed;
+
+import dev.twinlane.wire.Topology;
+import dev.twinlane.wire.Ticks;
+import dev.twinlane.api.TickKind;
+import dev.twinlane.wire.StreamMessage;
+import dev.twinlane.io.Site;
+import org.jspecify.annotations.Nullable;
+import dev.twinlane.io.Names;
+import java.util.List;
+import dev.twinlane.wire.FeedSilence;
+import dev.twinlane.io.Environment;
+/**
+ * Numbers the ticks of a source whose two sites share no numbering, and serves them to the lanes of
+ * both sites. The numbering is this recorder's own, so a lane that comes from the other site's
+ * recorder tells its strategies of a gap, and asks for the present quotes.
+ */
+public final class TickRecorder implements TickPort {
+  private static final int KEPT_TICKS = 1 << 20;
+
+  /** The venue's clock is heard a commit late, so the wall clock may be believed for so much. */
+  private static final long MOST_AHEAD_NS = 100_000_000;
+
+  /** It serves for so long after its source has gone, so that the lanes hear of the gap. */
+  private static final long LAST_WORD_NS = 100_000_000;
+
+  /** Whether lanes are to read this recorder. */
+  public enum Role {
+    /** The other site's serves. */
+    STANDBY,
+    /** It hears no source, and serves only while the market is closed. */
+    DEAF,
+    LIVE
+  }
+
+  /**
+   * How a source keeps time.
+   *
+   * @param jitterNs how much later than usual a tick may come
+   * @param quietNs for how long it may say nothing
+   * @param lastsTheNight whether its quotes outlast a close, so that each open restates them
+   */
+  public record Pace(long jitterNs, long quietNs, boolean lastsTheNight) {}
+
+  private final Environment environment;
+  private final VenueDays days;
+  private final FeedClock clock;
+  private final Tape tape;
+  private final TickServer server;
+  private final int symbols;
+  private final boolean lastsTheNight;
+  private boolean inLoss;
+  private long presentNs;
+
+  /** No later tick bears an earlier time. */
+  private long latestNs;
+
+  private long lostUntilNs;
+  private long lastTradeNs;
+
+  /** The latest time that the source has told since the last poll, or 0. */
+  private long toldNs;
+
+  private long timeErrorNs;
+  private long losses;
+  private long liveAtNs = Long.MIN_VALUE / 2;
+  private int day;
+
+  public TickRecorder(Environment environment, Topology topology, Site site, int feed, Pace pace) {
+    this.environment = environment;
+    Outlet outlet =
+        Outlet.alone(
+            topology.feed(feed),
+            environment.random().nextLong(),
+            pace.lastsTheNight ? Outlet.Restating.EACH_DAY : Outlet.Restating.NEVER);
+    symbols = outlet.symbols();
+    lastsTheNight = pace.lastsTheNight;
+    days = new VenueDays(environment, topology.venueEndpoint(site));
+    clock = new FeedClock(days, pace.jitterNs, pace.quietNs);
+    tape = new Tape(KEPT_TICKS, symbols);
+    server = new TickServer(topology.settings(), symbols, tape, days, clock, outlet);
+    environment.network().listen(StreamMessage.FEED, Names::isLogNode, server);
+  }
+
+  /** Returns whether it has heard what time it is. Until then, nothing may be added. */
+  public boolean hasBegun() {
+    return tape.next() != 0;
+  }
+
+  public boolean isMarketOpen() {
+    return days.isOpen();
+  }
+
+  /** Returns whether the site's gateway tells the time. */
+  public boolean hearsTheVenue(long nowNs) {
+    return hasBegun() && days.unheardNs(nowNs) < FeedSilence.AFTER_NS;
+  }
+
+  /** Returns the day that opened last. */
+  public StreamMessage.@Nullable Hours today() {
+    return days.today();
+  }
+
+  /** Reads the clocks. Call it before each batch of ticks. */
+  public void beginBatch() {
+    long venueNs = days.timeNs() + Math.min(FeedSilence.AFTER_NS, days.unheardNs(environment.nowNs()));
+    presentNs = Math.max(venueNs, Math.min(environment.wallClockNs(), venueNs + MOST_AHEAD_NS));
+  }
+
+  @Override
+  public long presentNs() {
+    return presentNs;
+  }
+
+  /** A trade from before a loss is left out, since the lanes may have had it. */
+  @Override
+  public void add(long timeNs, TickKind kind, int symbol, long price, long size) {
+    onHeard(timeNs);
+    if (kind != TickKind.TRADE || timeNs >= lostUntilNs) {
+      lastTradeNs = kind == TickKind.TRADE ? latestNs : lastTradeNs;
+      tape.add(latestNs, Ticks.firstWord(kind, symbol, price), size);
+    }
+  }
+
+  @Override
+  public void onHeard(long timeNs) {
+    if (inLoss) {
+      endLoss();
+    }
+    toldNs = Math.max(toldNs, Math.max(1, timeNs));
+    latestNs = Math.max(latestNs, Math.min(timeNs, presentNs));
+  }
+
+  /** Has no later tick bear an earlier time, whatever the source's clock says. */
+  public void advanceTo(long timeNs) {
+    latestNs = Math.max(latestNs, timeNs);
+  }
+
+  @Override
+  public void onLoss() {
+    beginBatch();
+    advanceTo(presentNs);
+    lostUntilNs = latestNs;
+    inLoss = true;
+    losses++;
+    leap(lostUntilNs);
+    forgetQuotes();
+  }
+
+  /** Notes that the source is heard again. If a day has opened meanwhile, that lacks ticks too. */
+  private void endLoss() {
+    StreamMessage.Hours today = days.today();
+    inLoss = false;
+    if (lastsTheNight && today != null && lostUntilNs < today.openNs()) {
+      advanceTo(today.openNs());
+      lostUntilNs = latestNs;
+      leap(lostUntilNs);
+    }
+  }
+
+  public void forgetQuotes() {
+    tape.assume(new Quotes(symbols));
+  }
+
+  /** The numbers must stay near the time, from which each day's are counted. */
+  private void leap(long lostNs) {
+    tape.leapTo(Math.max(tape.next() + 1, days.timeNs() / TickNumberer.NS_PER_NUMBER), lostNs);
+  }
+
+  public long latestNs() {
+    return latestNs;
+  }
+
+  public long lastTradeNs() {
+    return lastTradeNs;
+  }
+
+  /** Serves what has been added. Returns when it is next due. */
+  public long poll(Role role, long nowNs) {
+    long dueNs = days.poll(nowNs);
+    if (!days.isKnown()) {
+      return dueNs;
+    }
+    StreamMessage.Hours today = days.today();
+    if (tape.next() == 0) {
+      onLoss();
+      losses = 0;
+    } else if (today != null && today.day() != day) {
+      day = today.day();
+      leap(0);
+    }
+    if (toldNs != 0) {
+      long aheadNs = toldNs - presentNs;
+      boolean wrong = aheadNs > TickNumberer.MOST_AHEAD_NS || aheadNs < -TickNumberer.MOST_BEHIND_NS;
+      timeErrorNs = wrong ? aheadNs : 0;
+      clock.onLiveMessage(toldNs);
+      clock.onUpToDate();
+      toldNs = 0;
+    }
+    liveAtNs = role == Role.LIVE ? nowNs : liveAtNs;
+    clock.update(role == Role.LIVE, true, latestNs);
+    advanceTo(clock.provenNs());
+    server.restrict(role == Role.STANDBY, role == Role.LIVE);
+    server.update(true, nowNs - liveAtNs < LAST_WORD_NS, true);
+    return Math.min(dueNs, server.poll(nowNs));
+  }
+
+  /** {@code messages} is how many the source has sent. */
+  public FeedControl.Status status(String feed, long messages, List<FeedControl.Line> lines) {
+    return new FeedControl.Status(
+        "", days.isOpen(), server.isServing(), messages + 1, 0, false, true, 0, losses, 0, 0, timeErrorNs, lines, feed);
+  }
+}

@@ -1,0 +1,82 @@
+package dev.twinlane.sim;
+
+import dev.twinlane.feed.own.OwnFeedHandler;
+import org.junit.jupiter.api.Test;
+import java.util.stream.Stream;
+import dev.twinlane.io.Site;
+import dev.twinlane.io.Names;
+import java.util.List;
+import dev.twinlane.fakes.FakeNode;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import static org.assertj.core.api.Assertions.fail;
+import static org.assertj.core.api.Assertions.assertThat;
+import static dev.twinlane.fakes.World.MILLISECOND_NS;
+/** What strategies hear of a feed that a firm's own adapter decodes. */
+class OwnFeedTest {
+  private static FeedsCluster trading(TextVendor.Way way) {
+    FeedsCluster cluster = new FeedsCluster(1, 1, List.of(way));
+    cluster.open();
+    cluster.runMs(300);
+    return cluster;
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void theServingSitesLossCostsOneGapAndQuotesComeBack(TextVendor.Way way) {
+    FeedsCluster cluster = trading(way);
+    TrueFeed feed = cluster.feeds.get(0);
+    assertThat(cluster.of(feed).gaps).isZero();
+
+    cluster.world.node(Names.logNode(servingSite(cluster))).powerLoss();
+    cluster.runMs(480);
+    assertThat(cluster.of(feed).lastTrade(feed)).isGreaterThan(feed.events.size() - 30);
+    cluster.settleAndJudge();
+    assertThat(cluster.of(feed).gaps).isEqualTo(1);
+    assertThat(cluster.of(feed).silences).isZero();
+  }
+
+  @Test
+  void theOtherSitesLossAndReturnCostNothing() {
+    FeedsCluster cluster = trading(TextVendor.Way.TCP);
+    FakeNode other = cluster.world.node(Names.logNode(servingSite(cluster).other()));
+    other.powerLoss();
+    cluster.runMs(500);
+    other.restart();
+    cluster.runMs(2000);
+    cluster.settleAndJudge();
+    assertThat(cluster.ofAll().gaps).isZero();
+  }
+
+  @Test
+  void aSiteThatLosesItsWayToTheSourceGivesUpItsTurn() {
+    FeedsCluster cluster = trading(TextVendor.Way.TCP);
+    TrueFeed feed = cluster.feeds.get(0);
+    cluster.world.network().cut(FeedsCluster.SOURCES, Names.logNode(servingSite(cluster)));
+    cluster.runMs(450);
+    assertThat(cluster.of(feed).lastTrade(feed)).isGreaterThan(feed.events.size() - 30);
+    cluster.settleAndJudge();
+    assertThat(cluster.of(feed).gaps).isEqualTo(1);
+  }
+
+  @Test
+  void twoLinesThatLoseAndReorderDatagramsGiveEveryTickAndEachDayBeginsWithAllQuotes() {
+    FeedsCluster cluster = trading(TextVendor.Way.TWO_LINES);
+    cluster.world.datagrams().disturb(0.005, 0.1, 5 * MILLISECOND_NS);
+    cluster.runMs(1000);
+    cluster.close();
+    cluster.runMs(300);
+    cluster.open();
+    cluster.runMs(300);
+    cluster.settleAndJudge();
+    assertThat(cluster.ofAll().gaps).isZero();
+    assertThat(cluster.ofAll().closes).isEqualTo(1);
+  }
+
+  private static Site servingSite(FeedsCluster cluster) {
+    return Stream.of(Site.values())
+        .filter(site -> ((OwnFeedHandler) cluster.handlers.get(site.ordinal()).agent()).status().serving())
+        .reduce((one, both) -> fail("both sites serve"))
+        .orElseThrow();
+  }
+}

@@ -1,0 +1,177 @@
+package dev.twinlane.sim;
+
+import dev.twinlane.fakes.World;
+import org.agrona.concurrent.UnsafeBuffer;
+import dev.twinlane.wire.Topology;
+import dev.twinlane.api.TickKind;
+import dev.twinlane.io.Site;
+import dev.twinlane.feed.own.OwnFeedSettings;
+import dev.twinlane.feed.own.OwnFeedHandler;
+import dev.twinlane.io.Names;
+import dev.twinlane.wire.NamedFeed;
+import java.util.Map;
+import java.util.List;
+import java.util.LinkedHashMap;
+import dev.twinlane.wire.Instrument;
+import java.io.IOException;
+import dev.twinlane.fakes.FakeStreams;
+import dev.twinlane.io.Environment;
+import org.agrona.DirectBuffer;
+import dev.twinlane.io.Datagrams;
+import dev.twinlane.io.ByteStream;
+import dev.twinlane.io.Agent;
+import dev.twinlane.adapter.example.ExampleFeed;
+import java.math.BigDecimal;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static dev.twinlane.fakes.World.MILLISECOND_NS;
+/**
+ * Publishes a {@link TrueFeed} in the form that {@link ExampleFeed} reads. Over TCP each connection
+ * has its own numbers, so the two sites share none.
+ */
+final class TextVendor implements Agent, ByteStream.Handler {
+  private static final int PORT = 9000;
+  private static final long TURN_NS = 2 * MILLISECOND_NS;
+  private static final long HEARTBEAT_NS = 200 * MILLISECOND_NS;
+
+  /** How a site gets the feed. */
+  enum Way implements FeedsCluster.Kind {
+    TCP,
+    ONE_CONNECTION,
+    TWO_LINES;
+
+    @Override
+    public NamedFeed.Kind kind() {
+      return NamedFeed.Kind.OWN;
+    }
+
+    @Override
+    public void startSource(World world, TrueFeed feed, int number) {
+      world.start(host(number), env -> new TextVendor(env, feed, number, this));
+    }
+
+    @Override
+    public Agent handler(Environment env, Topology topology, Site site, TrueFeed feed, int number) {
+      var access =
+          this == TWO_LINES
+              ? new OwnFeedSettings.Access(List.of(), lines(number), "eth0")
+              : new OwnFeedSettings.Access(List.of(new OwnFeedSettings.Server(host(number), PORT)), List.of(), "");
+      var settings =
+          new OwnFeedSettings(
+              "example-feed",
+              "",
+              this == TWO_LINES ? Map.of() : Map.of("user", site.label()),
+              feed.tickers().stream().map(Instrument::named).toList(),
+              HEARTBEAT_NS,
+              this == ONE_CONNECTION,
+              false,
+              "",
+              access,
+              access);
+      return new OwnFeedHandler(env, topology, site, number, settings);
+    }
+  }
+
+  private static final class Session {
+    final StringBuilder unsent = new StringBuilder();
+    long number = 1;
+  }
+
+  private final Environment environment;
+  private final TrueFeed feed;
+  private final Way way;
+  private final List<Datagrams.Place> lines;
+  private final Datagrams socket;
+  private final Session broadcast = new Session();
+  private final Map<ByteStream, Session> sessions = new LinkedHashMap<>();
+  private long turnAtNs;
+  private long heartbeatAtNs;
+
+  private TextVendor(Environment environment, TrueFeed feed, int number, Way way) throws IOException {
+    this.environment = environment;
+    this.feed = feed;
+    this.way = way;
+    lines = lines(number);
+    socket = environment.openDatagrams(new Datagrams.Place("192.0.2.9", number), "", (buffer, offset, length) -> {});
+    FakeStreams.listen(environment, PORT, this);
+  }
+
+  private static String host(int number) {
+    return Names.endpoint(FeedsCluster.SOURCES, number);
+  }
+
+  private static List<Datagrams.Place> lines(int number) {
+    return List.of(new Datagrams.Place("233.252.0.1", number), new Datagrams.Place("233.252.0.2", number));
+  }
+
+  @Override
+  public long poll(long nowNs) {
+    if (nowNs < turnAtNs) {
+      return turnAtNs;
+    }
+    turnAtNs = nowNs + TURN_NS;
+    List<Session> all = way == Way.TWO_LINES ? List.of(broadcast) : List.copyOf(sessions.values());
+    if (feed.busy) {
+      TrueFeed.Event event = feed.next();
+      all.forEach(session -> write(session, event));
+    } else if (nowNs >= heartbeatAtNs) {
+      heartbeatAtNs = nowNs + HEARTBEAT_NS;
+      all.forEach(session -> session.unsent.append(session.number + " H " + environment.wallClockNs() + "\n"));
+    }
+    UnsafeBuffer datagram = take(broadcast);
+    if (feed.heard && datagram.capacity() > 0) {
+      lines.forEach(line -> socket.send(line, datagram, 0, datagram.capacity()));
+    }
+    sessions.forEach(
+        (stream, session) -> {
+          if (feed.heard && !session.unsent.isEmpty()) {
+            UnsafeBuffer bytes = take(session);
+            stream.write(bytes, 0, bytes.capacity());
+          }
+        });
+    return turnAtNs;
+  }
+
+  private static UnsafeBuffer take(Session session) {
+    byte[] bytes = session.unsent.toString().getBytes(US_ASCII);
+    session.unsent.setLength(0);
+    return new UnsafeBuffer(bytes);
+  }
+
+  private void write(Session session, TrueFeed.Event event) {
+    session.unsent.append(
+        String.join(
+            " ",
+            Long.toString(session.number++),
+            event.kind().name().substring(0, 1),
+            TrueFeed.ticker(event.symbol()),
+            BigDecimal.valueOf(event.price(), 4).toPlainString(),
+            Integer.toString(event.serial()),
+            environment.wallClockNs() + "\n"));
+  }
+
+  @Override
+  public void onOpen(ByteStream stream) {}
+
+  /** Any bytes are a subscription. One that is allowed one connection ends the other. */
+  @Override
+  public void onBytes(ByteStream stream, DirectBuffer buffer, int offset, int length) {
+    if (way == Way.ONE_CONNECTION) {
+      sessions.keySet().stream().filter(other -> !other.equals(stream)).forEach(ByteStream::close);
+      sessions.keySet().retainAll(List.of(stream));
+    }
+    Session session = sessions.computeIfAbsent(stream, any -> new Session());
+    for (int symbol : feed.symbols) {
+      for (TickKind side : List.of(TickKind.BID, TickKind.ASK)) {
+        int serial = feed.quoteAfter(feed.events.size(), symbol, side);
+        if (serial > 0) {
+          write(session, feed.events.get(serial - 1));
+        }
+      }
+    }
+  }
+
+  @Override
+  public void onClose(ByteStream stream, String reason) {
+    sessions.remove(stream);
+  }
+}
